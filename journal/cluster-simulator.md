@@ -163,4 +163,8 @@ Twelve safeguards were then taken out of the real code, one at a time, and the s
 | The lesson ignores an older record | Nothing: the planner passes none on. `TestARecordThatComesLateChangesNothing` fails. |
 | A takeover ends the sessions of unlisted clients | Nothing. `TestATakeoverEndsTheSessionOfAClientThatIsNotListed` fails. |
 
-The first two that survive need a relay that wakes with an old record after two takeovers, which no scenario aims at yet. `tools/model` covers them. The wait for packets that a relay holds cannot fail here, since no packet is held.
+Random faults hardly ever meet the moments that the last four need, such as a cut in the millisecond after a room names a relay. So `TestAStaleOwner` steers ten scenarios there, and takes a second.
+The older record survived even then, because the check read the record that a lesson was given. It now reads the budget in force on the packet path too.
+`testdata/safeguards.yaml` lists these twelve and three of [returning without the store](return-without-the-store.md), and `-take-out` shows that all fifteen fail. Three are enforced in two places, and are taken out of both.
+
+The wait for packets that a relay holds cannot fail here, since no packet is held.

@@ -21,9 +21,9 @@
  * KEPT_BY_ROUTE    A client trusts a kept connection again once any node's route names its relay.
  * BACK_FROM_LATER  An owner takes back, without the store, a client that has seen a higher epoch.
  * BACK_UNLISTED    It takes back one that it has begun to take off the record.
- * RELOAD_TELLS_ALL A client whose seat passes to its member's next page says `leave` to other nodes too.
+ * RELOAD_TELLS_ALL A client whose place passes to its member's next page says `leave` to other nodes too.
  *
- * With SEATS, an owner may let a member back in without the store.
+ * With READMITS, an owner may let a member back in without the store. With RELOADS too, that may be on a new page.
  * With KEEPS, a move closes no connection. Both ends keep it, and it may serve a later epoch.
  * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
 
@@ -276,10 +276,10 @@ inline apply(learner, later) {
     copy(w, stored[top]); isFormer(s); \
     if :: FIT_TO_STAND_BY -> printf("owner %d adds or drops the standby %d\n", r, s); w.standbys = w.standbys ^ BIT(s); lineups++; write() :: else fi }
 
-#if defined(SEATS) && !defined(BACK_UNLISTED)
-#define UNSEAT(c) unlisted[r] = unlisted[r] | BIT(c); withheld[r] = withheld[r] & ~BIT(c)
+#if defined(READMITS) && !defined(BACK_UNLISTED)
+#define UNRESERVE(c) unlisted[r] = unlisted[r] | BIT(c); withheld[r] = withheld[r] & ~BIT(c)
 #else
-#define UNSEAT(c) skip
+#define UNRESERVE(c) skip
 #endif
 /* Once the store is back, one write lists the next page in the place of the earlier. */
 #define RELIST(c) \
@@ -288,7 +288,7 @@ inline apply(learner, later) {
 
 #define UNLIST(c) \
   d_step { MAY_WRITE && STILL_OWNS && unlists < UNLISTS && (stored[top].clients & BIT(c)) -> \
-    printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); UNSEAT(c); \
+    printf("owner %d gives up client %d\n", r, c); unlists++; link[r] = link[r] & ~BIT(c); UNRESERVE(c); \
     copy(w, stored[top]); w.clients = w.clients & ~BIT(c); write() }
 
 /* An entry goes on its relay's own word, or on that of its last client. The wait after that outlasts every held packet.
@@ -420,11 +420,11 @@ inline follow(route) {
 #else
 #define SAW_NO_LATER(r) (told[c] == VIEW(r).epoch || !HONEST(c))
 #endif
-#define SEATED(r) (OWNS(r) && VIEW(r).life == stay[c] && (VIEW(r).clients & ~unlisted[r] & BIT(c)) && SAW_NO_LATER(r))
+#define RESERVED(r) (OWNS(r) && VIEW(r).life == stay[c] && (VIEW(r).clients & ~unlisted[r] & BIT(c)) && SAW_NO_LATER(r))
 
 /* Without the store, an owner takes back a client that the record is sure to list, or any page of a member whose `leave` it withholds. */
 #define COME_BACK(r) \
-  d_step { stay[c] && (SEATED(r) || (withheld[r] & BIT(c))) && !(LIVE(r) & BIT(c)) -> \
+  d_step { stay[c] && (RESERVED(r) || (withheld[r] & BIT(c))) && !(LIVE(r) & BIT(c)) -> \
     printf("client %d comes back to relay %d without the store\n", c, r); \
     if :: withheld[r] & BIT(c) -> closeAll() :: else fi; \
     follow(VIEW(r)); link[r] = link[r] | BIT(c); kept[r] = kept[r] & ~BIT(c) }
@@ -436,7 +436,7 @@ inline follow(route) {
 #endif
 inline closeAll() { for (j : 0 .. RELAYS - 1) { link[j] = link[j] & ~(HONEST(c) -> BIT(c) : 0) }; skip }
 #define RELOAD(r) \
-  d_step { stay[c] && uses[c] == r && SEATED(r) && !reloadedAt[c] && !(withheld[r] & BIT(c)) -> \
+  d_step { stay[c] && uses[c] == r && RESERVED(r) && !reloadedAt[c] && !(withheld[r] & BIT(c)) -> \
     printf("client %d reloads, and says leave to relay %d\n", c, r); withheld[r] = withheld[r] | BIT(c); LEAVE_OWNER; closeAll(); told[c] = 0; uses[c] = NONE; \
     for (j : 0 .. RELAYS - 1) { unlisted[j] = unlisted[j] | (j != r && HONEST(c) -> BIT(c) : 0) }; skip }
 
@@ -466,8 +466,10 @@ end:
   :: ANNOUNCED(0) :: ANNOUNCED(1) :: ANNOUNCED(2)
   :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
   :: JOIN(0) :: JOIN(1) :: JOIN(2)
-#ifdef SEATS
+#ifdef READMITS
   :: COME_BACK(0) :: COME_BACK(1) :: COME_BACK(2)
+#endif
+#ifdef RELOADS
   :: RELOAD(0) :: RELOAD(1) :: RELOAD(2)
 #endif
   fi; d_step { judge() } } od

@@ -110,9 +110,9 @@ func (w *world) checkMedia(l *class) {
 		if !h.carries() {
 			continue
 		}
-		if h.record.Revision < l.acknowledged {
+		if h.record.Revision < l.acknowledged || h.media.budget.BurstBytes < l.burst {
 			w.violate("durable", "%s carries %s by revision %d, and %d is acknowledged", h.p.name, l.id, h.record.Revision, l.acknowledged)
-			l.acknowledged = 0
+			l.acknowledged, l.burst = 0, 0
 		}
 		if other := l.carriers[h.record.Epoch]; other != nil && other != h.p.node {
 			w.violate("epoch", "%s and %s have both carried %s at epoch %d", other.name, h.p.name, l.id, h.record.Epoch)
@@ -184,7 +184,7 @@ func (w *world) change(l *class, done func()) {
 			p.awaitApplied(r, func() {
 				w.log("%s acknowledges %s@%d", p.name, l.id, r.Revision)
 				w.acknowledgements++
-				l.acknowledged = max(l.acknowledged, r.Revision)
+				l.acknowledged, l.burst = max(l.acknowledged, r.Revision), max(l.burst, r.Budget.BurstBytes)
 				done()
 			})
 		}

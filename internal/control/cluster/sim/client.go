@@ -27,6 +27,7 @@ type class struct {
 	over    bool
 
 	acknowledged int64 // the revision of the last change that was
+	burst        int   // of that change's budget. Each raises it.
 	carriers     map[uint64]*node
 	evenings     int // moves to even the load
 }

@@ -28,11 +28,12 @@ var (
 type mediaRoom struct {
 	host   *host
 	active bool
+	budget media.Budget
 	peers  []*peer
 }
 
 func (h *host) openMedia(config lesson.MediaConfig) lesson.Media {
-	h.media = &mediaRoom{host: h, active: !config.Standby}
+	h.media = &mediaRoom{host: h, active: !config.Standby, budget: config.Budget}
 	return h.media
 }
 
@@ -57,9 +58,9 @@ func (m *mediaRoom) Deactivate(string) {
 	}
 }
 
-func (m *mediaRoom) Close()               { m.active = false }
-func (*mediaRoom) SetBudget(media.Budget) {}
-func (*mediaRoom) Shard() int             { return 0 }
+func (m *mediaRoom) Close()                   { m.active = false }
+func (m *mediaRoom) SetBudget(b media.Budget) { m.budget = b }
+func (*mediaRoom) Shard() int                 { return 0 }
 
 // peer is a lesson.Peer: the relay's end of a connection. Either end may close without the other's knowledge.
 type peer struct {

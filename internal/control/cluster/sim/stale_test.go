@@ -90,6 +90,11 @@ var staleOwners = map[string]func(stage){
 		s.inflict(cutFromCluster, s.owner)
 		s.tryChange()
 	},
+	"gets-a-late-record": func(s stage) {
+		late := s.record()
+		s.mustChange()
+		s.owner.process.applyStored(late) // as a peer's call that was held up brings it
+	},
 	"clients-return": func(s stage) {
 		s.inflict(cutFromCluster, s.owner)
 		s.mustChange()
@@ -155,7 +160,7 @@ var staleOwners = map[string]func(stage){
 	},
 }
 
-// In each scenario a relay believes that it owns a room which it has lost. A change must wait for it, or it must carry nothing.
+// In each scenario a relay has a record that is out of date. A change must wait for it, or it must carry nothing.
 func TestAStaleOwner(t *testing.T) {
 	for name, play := range staleOwners {
 		t.Run(name, func(t *testing.T) {

@@ -67,7 +67,7 @@
   with: "if false {"
   also: [{file: ../plan/record.go, text: "h != nil && h.Revision >= r.Revision", with: "false"}]
   package: internal/control/cluster/sim
-  test: TestSingleFaultsInTurn/^3$
+  test: TestAStaleOwner/late-record
 - name: a-takeover-ends-unlisted-clients
   file: ../../lesson/record.go
   text: "if !slices.Contains(l.record.Clients, s.client) {"
