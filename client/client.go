@@ -60,14 +60,16 @@ type Client struct {
 	running  sync.WaitGroup // the sockets' goroutines
 
 	// The rest belongs to the goroutine that polls.
-	now, ticked time.Duration
-	token       string
-	state       *TrackState // nil until it is set
-	people      []Person
-	paused      []pausedVideo
-	views       []protocol.View // all that are not Large; a sent message may share them
-	said        said
-	made        uint64 // endpoints so far
+	now, ticked  time.Duration
+	token        string
+	state        *TrackState // nil until it is set
+	room, member string      // once a relay has said
+	lesson       LessonState
+	people       []Person
+	paused       []pausedVideo
+	views        []protocol.View // all that are not Large; a sent message may share them
+	said         said
+	made         uint64 // endpoints so far
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine

@@ -57,8 +57,10 @@ type Config struct {
 	OnBitrate func(bps int)
 	// OnTrackBitrate does the same for the camera and the screen.
 	OnTrackBitrate func(video Source, bps int)
-	// OnPeople gets everyone who is connected, this client included, on each change.
+	// OnPeople gets everyone who is connected, this client included, on each change. Only a tutor is shown others who wait.
 	OnPeople func([]Person)
+	// OnLesson gets each change of whether the lesson is recorded, whether it awaits a tutor, and when it ends.
+	OnLesson func(LessonState)
 	// OnVideoPaused says that a member's video stopped, or started again, for
 	// lack of bandwidth on this client's link.
 	// With AllTracks it is about their camera.
@@ -114,7 +116,7 @@ func (s Status) String() string {
 }
 
 type (
-	// Person is a connected member: Member, Name, Role, State and Tracks.
+	// Person is a connected member: Member, Name, Role, State, Tracks, Waiting, and what they are Denied.
 	Person = protocol.Person
 	// TrackState has the fields AudioMuted, VideoMuted and Screen.
 	TrackState = protocol.State
@@ -131,4 +133,6 @@ const (
 	CodeRemoved  = protocol.CodeRemoved  // the member is not in the room
 	CodeReplaced = protocol.CodeReplaced // the member joined from a newer client
 	CodeFull     = protocol.CodeFull     // the cluster has no space for the lesson
+	CodeNotOpen  = protocol.CodeNotOpen  // the room opens later, At that time
+	CodeClosed   = protocol.CodeClosed   // the room's time is over
 )

@@ -58,7 +58,7 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.epoch = m.Route.Epoch
 		c.showPeople()
 	case protocol.TypeWelcome:
-		s.relay = m.Relay
+		s.relay, c.room, c.member = m.Relay, m.Room, m.Member
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		if media := c.connectionWith(m.Relay); media != nil {
 			media.servers = m.ICEServers
@@ -92,7 +92,7 @@ func (c *Client) take(s *socket, m protocol.Message) {
 	case protocol.TypeOffer:
 		c.answer(s, m)
 	case protocol.TypeRoster:
-		s.people = m.People
+		s.people, s.lesson = append([]Person{}, slices.Concat(m.People, m.Waiting)...), m.Lesson
 		if fromOwner {
 			c.keepPauses(m.People) // a pause ends with its member's stay, and the relay does not say so
 		}
@@ -149,9 +149,13 @@ func (c *Client) negotiate(media *connection, offer protocol.StandbySDP) string 
 func (c *Client) showPeople() {
 	s := c.ownerSocket()
 	// A standby's socket may have died long ago, so its roster counts only once it has announced the takeover.
-	if s == nil || s.epoch < c.machine.Route().Epoch || s.people == nil || slices.Equal(c.people, s.people) {
+	if s == nil || s.epoch < c.machine.Route().Epoch || s.people == nil {
 		return
 	}
+	if c.showLesson(s.lesson); slices.Equal(c.people, s.people) {
+		return
+	}
+	c.obeyPermissions(s.people)
 	c.people = s.people
 	if c.config.OnPeople != nil {
 		c.config.OnPeople(slices.Clone(c.people))

@@ -34,6 +34,7 @@ type socket struct {
 	relay  string // from its welcome
 	epoch  uint64 // of the last route that it brought
 	people []Person
+	lesson LessonState
 	ping   ping
 }
 

@@ -40,7 +40,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		ReadOnlyKeys: n.keys.ReadOnlyKeys, RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
+		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
 	mux.HandleFunc("POST /speedtest", speedTest)

@@ -4,10 +4,13 @@
 import { Lesson, LessonError } from "../sdk/index.js";
 import { baseURL } from "../sdk/protocol.js";
 import { setUpControls } from "./controls.js";
-import { find } from "./dom.js";
+import { find, setText } from "./dom.js";
 import { ending } from "./messages.js";
+import { setUpPeople } from "./people.js";
 import { load, save } from "./saved.js";
 import { Grid, Tile } from "./tiles.js";
+
+/** @import { Person } from "../sdk/index.js" */
 
 /** A warm failover is over before anyone could read why the picture hitched. */
 const RECONNECTING_SHOWN_MS = 1200;
@@ -19,34 +22,56 @@ const myTile = new Tile(lesson.me);
 const sound = find("#sound", HTMLButtonElement);
 let reconnectingUntil = 0;
 let poorLink = false;
+let hadCompany = false;
 
-/** @param {string} code */
-function showEnding(code) {
-  const { title, advice, retry } = ending(code);
+/**
+ * @param {string} code
+ * @param {Date} [at]
+ */
+function showEnding(code, at) {
+  const { title, advice, retry } = ending(code, at);
   find("#ended-title", HTMLElement).textContent = title;
   find("#ended-advice", HTMLElement).textContent = advice;
   find("#rejoin", HTMLElement).hidden = !retry;
-  find("#settings", HTMLDialogElement).close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   document.body.dataset.view = "ended";
   find("#ended-title", HTMLElement).focus();
 }
 
 function showStatus() {
   const reconnecting = lesson.state === "reconnecting" || performance.now() < reconnectingUntil;
+  const [{ waiting, role }, alone] = [lesson.me, lesson.people.every((person) => person.waiting)];
+  hadCompany ||= !alone;
   let text = "";
   if (reconnecting) text = "Reconnecting… Stay on this page.";
   else if (lesson.state === "connecting") text = "Joining your lesson…";
-  else if (lesson.state === "connected" && lesson.people.length === 0) text = "You're the first one here.";
+  else if (waiting) text = "";
+  else if (lesson.awaitsTutor && role === "student") text = "You'll see and hear the other students when your tutor is here.";
+  else if (lesson.state === "connected" && alone) text = hadCompany ? "Everyone else has left." : "You're the first one here.";
   else if (poorLink) text = "Your connection is weak.";
   const status = find("#status", HTMLElement);
   status.classList.toggle("reconnecting", reconnecting);
   status.hidden = !text;
-  if (status.textContent !== text) status.textContent = text; // or screen readers repeat it
+  setText(status, text);
+}
+
+/**
+ * An observer has a sign in place of a tile, and someone else who waits has neither.
+ * @param {Person} person
+ */
+function showPerson(person) {
+  if (person.self) find("#waiting", HTMLElement).hidden = !person.waiting;
+  if (document.body.dataset.view === "lobby") myTile.update();
+  else if (person.role === "observer" || (person.waiting && !person.self)) grid.remove(person);
+  else if (grid.tiles.has(person)) grid.update(person);
+  else grid.add(person.self ? myTile : new Tile(person));
 }
 
 /** Trades the invitation that `brightrelay dev` prints for a member of this tab's own. */
 async function acceptInvite() {
-  const body = JSON.stringify({ invite: link.get("invite"), name: find("#name", HTMLInputElement).value.trim() });
+  const name = find("#name", HTMLInputElement).value.trim();
+  save("name", name);
+  const body = JSON.stringify({ invite: link.get("invite"), name });
   const response = await fetch("dev/join", { method: "POST", body, headers: { "Content-Type": "application/json" } });
   if (response.status === 409) throw new LessonError("room_full", "the room is full");
   if (!response.ok) throw new LessonError(response.status < 500 ? "bad_token" : "unreachable", await response.text());
@@ -84,23 +109,24 @@ async function join() {
   } catch (error) {
     lesson.leave();
     const code = error instanceof LessonError ? (error.reason ?? error.code) : "unreachable";
-    showEnding(code === "ended" ? "left" : code);
+    showEnding(code === "ended" ? "left" : code, error instanceof LessonError ? error.at : undefined);
   }
 }
 
-lesson.on("joined", (person) => grid.add(new Tile(person)));
+lesson.on("joined", showPerson);
 lesson.on("left", (person) => grid.remove(person));
-lesson.on("changed", (person) => (person.self && !grid.tiles.has(person) ? myTile.update() : grid.update(person)));
+lesson.on("changed", showPerson);
 lesson.on("token", (token) => save("token", { of: link.get("token"), token }));
 lesson.on("soundblocked", () => (sound.hidden = false));
-lesson.on("ended", ({ code }) => showEnding(code));
+lesson.on("ended", ({ code, at }) => showEnding(code, at));
 lesson.on("quality", ({ level }) => (poorLink = level === "poor"));
 lesson.on("state", (state) => {
   if (state !== "reconnecting") return;
   reconnectingUntil = performance.now() + RECONNECTING_SHOWN_MS;
   setTimeout(showStatus, RECONNECTING_SHOWN_MS + 1);
 });
-for (const event of /** @type {const} */ (["state", "joined", "left", "quality"])) lesson.on(event, showStatus);
+for (const event of /** @type {const} */ (["state", "joined", "left", "changed", "quality", "awaitstutor"])) lesson.on(event, showStatus);
+setUpPeople(lesson);
 
 find("#lobby", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
@@ -119,6 +145,7 @@ addEventListener("hashchange", () => location.reload());
 
 if (link.has("token") || link.has("invite")) {
   find("#name-field", HTMLElement).hidden = !link.has("invite");
+  find("#name", HTMLInputElement).value = load("name", "");
   find("#preview", HTMLElement).append(myTile.root);
   myTile.follow(setUpControls(lesson, link.has("overlay")));
 } else {

@@ -17,6 +17,16 @@ function showProblems() {
   notice.hidden = problems.size === 0;
 }
 
+/**
+ * @param {string} about a device, or what else the problem is with
+ * @param {string} text empty if it is over
+ */
+export function showProblem(about, text) {
+  if (text) problems.set(about, text);
+  else problems.delete(about);
+  showProblems();
+}
+
 /** @param {unknown} error */
 function showDeviceProblem(error) {
   if (!(error instanceof LessonError)) throw error;
@@ -25,8 +35,7 @@ function showDeviceProblem(error) {
   // The browser's refusal, the system's and a closed picker have one name. Only Chromium's words tell them apart.
   const refused = problem === "denied" && /system/i.test(String(error.cause));
   if (error.code === "screen_denied" && !refused && navigator.userAgent.includes("Chrome/")) return;
-  problems.set(device, deviceProblem(refused ? `${device}_refused` : error.code));
-  showProblems();
+  showProblem(device, deviceProblem(refused ? `${device}_refused` : error.code));
 }
 
 /**
@@ -48,12 +57,11 @@ export function setUpControls(lesson, overlay) {
     problems.clear();
     showProblems();
   });
-  lesson.on("deviceerror", showDeviceProblem);
+  lesson.on("deviceerror", (error) => lesson.me.role !== "observer" && showDeviceProblem(error));
 
   const microphone = toggle(lesson, "microphone", ["Mute", "Unmute"]);
   const camera = toggle(lesson, "camera", ["Stop video", "Start video"]);
   toggle(lesson, "screen", ["Stop sharing", "Share"]);
-  find("#screen", HTMLElement).hidden = !navigator.mediaDevices?.getDisplayMedia;
 
   const lists = [list(lesson, "camera", camera), list(lesson, "microphone", microphone)];
   find("#open-settings", HTMLElement).addEventListener("click", async () => {
@@ -102,14 +110,18 @@ function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
   const choice = new Choice(lesson, device, showDeviceProblem);
   const show = () => {
-    find("span", HTMLElement, button).textContent = labels[choice.on ? 0 : 1];
+    const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
+    if (observes) showProblem(device, "");
+    else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);
+    button.disabled = !allowed;
+    button.hidden = observes || (device === "screen" && !navigator.mediaDevices?.getDisplayMedia);
+    find("span", HTMLElement, button).textContent = allowed ? labels[choice.on ? 0 : 1] : "Locked";
     find("small", HTMLElement, button).hidden = !choice.starting;
     if (device === "screen") button.classList.toggle("is-on", choice.on);
     else button.classList.toggle("is-off", !choice.on);
   };
   button.addEventListener("click", () => {
-    problems.delete(device);
-    showProblems();
+    showProblem(device, "");
     choice.switch(!choice.on);
   });
   choice.addEventListener("change", show);

@@ -8,7 +8,7 @@ import { percent, rate } from "./dom.js";
  *   pacer_delay_ms: number, token_bytes: number, resends: number, refusals: number, keyframe_requests: number,
  *   paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
  */
-/** @typedef {{id: string, name: string, role: string, connected: boolean, samples: Sample[] | null, moved?: Move}} PersonStats */
+/** @typedef {{id: string, name: string, role: string, may_publish?: string[], waiting?: boolean, connected: boolean, samples: Sample[] | null, moved?: Move}} PersonStats */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{cause: string, from: number, to: number, text: string}} Incident */
 

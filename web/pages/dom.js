@@ -25,6 +25,15 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
+/**
+ * Leaves the same text alone, or screen readers would repeat it, and a selection would be lost.
+ * @param {Element} target
+ * @param {string} text
+ */
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
 /** @param {number} share */
 export const percent = (share) => `${(share * 100).toFixed(1)}%`;
 

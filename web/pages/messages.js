@@ -7,6 +7,8 @@ const DEVICE_PROBLEMS = {
   missing: "We can't find a $. Plug one in, then press its button below.",
   busy: "Your $ didn't start. Close other apps that use it, then press its button below.",
   unsupported: "This browser can't use the $ on this page.",
+  forbidden: "Your tutor has turned your $ off.",
+  screen_forbidden: "Your tutor has stopped your screen sharing.",
   screen_denied: "Nothing was shared. If you did pick a screen, allow this browser to record it in your system's settings.",
   screen_refused: "Your system is blocking screen sharing. Allow this browser to record the screen in its settings.",
   screen_missing: "There is no screen to share. Check that your system allows this browser to record it.",
@@ -21,6 +23,8 @@ const ENDINGS = {
   page_hidden: { title: "You left the lesson", advice: "You can go straight back in.", retry: true },
   removed: { title: "You are no longer in this lesson", advice: "If that seems wrong, ask your tutor for a new link." },
   replaced: { title: "You joined somewhere else", advice: "The lesson goes on in your other tab or device.", retry: true },
+  not_open: { title: "This lesson hasn't opened yet", advice: "You can join from $.", retry: true },
+  closed: { title: "This lesson has ended", advice: "It closed on $." },
   no_room: { title: "This lesson is over", advice: "If you expected it to be on, ask your tutor for a new link." },
   bad_token: { title: "This link doesn't work", advice: "It may be incomplete or too old. Ask your tutor for a new one." },
   no_link: { title: "You need a lesson link", advice: "Open the link that your tutor sent you." },
@@ -41,7 +45,21 @@ export function deviceProblem(code) {
   return (DEVICE_PROBLEMS[code] ?? DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", device);
 }
 
-/** @param {string} code */
-export function ending(code) {
-  return ENDINGS[code] ?? { title: "Something went wrong", advice: `Please try again. (${code})`, retry: true };
+/**
+ * @param {string} code
+ * @param {Date} [at] when the room opens, or closed
+ */
+export function ending(code, at) {
+  const known = ENDINGS[code] ?? { title: "Something went wrong", advice: `Please try again. (${code})`, retry: true };
+  return at ? { ...known, advice: known.advice.replace("$", at.toLocaleString([], { dateStyle: "full", timeStyle: "short" })) } : known;
+}
+
+/**
+ * What a tutor is told when a change to someone has failed.
+ * @param {string} code
+ * @param {string} name
+ */
+export function callProblem(code, name) {
+  if (code === "pending") return `The change for ${name} is saved, but may not have reached everyone yet.`;
+  return `The change for ${name} didn't go through. Please try again. (${code})`;
 }

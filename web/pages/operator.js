@@ -1,8 +1,9 @@
 // The operator's page. The API key stays in memory, and the fragment names the lesson on show.
 
+import { SOURCES } from "../sdk/protocol.js";
 import { clock, drawChart } from "./chart.js";
 import { diagnose, presence, startOf, timeOf } from "./diagnosis.js";
-import { element, find, percent, rate } from "./dom.js";
+import { element, find, percent, rate, setText } from "./dom.js";
 
 /** @import { Chart, Span } from "./chart.js" */
 /** @import { Incident, PersonStats } from "./diagnosis.js" */
@@ -10,7 +11,7 @@ import { element, find, percent, rate } from "./dom.js";
  * @typedef {{name: string, zone: string, region?: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
  *   standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, unfit?: string}} Relay
  * @typedef {{id: string, members: {id: string, name: string}[] | null, owner: string, standby: string, epoch: number,
- *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}}} Room
+ *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}, opens?: string, closes?: string, needs_tutor?: boolean, record?: boolean}} Room
  */
 
 const REFRESH_MS = 2000;
@@ -114,9 +115,22 @@ function relayRow(relay, stale) {
 }
 
 /** @param {Room} room */
+function rulesOf({ opens, closes, needs_tutor, record }) {
+  const time = (/** @type {string} */ at) => new Date(at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  return [opens && `opens ${time(opens)}`, closes && `closes ${time(closes)}`, needs_tutor && "needs a tutor", record && "recorded"].filter(Boolean).join("; ");
+}
+
+/** @param {PersonStats} person */
+function standingOf(person) {
+  const { role, waiting, may_publish: allowed = SOURCES } = person;
+  const limited = role !== "observer" && allowed.length < SOURCES.length;
+  return [role, presence(person), waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
+}
+
+/** @param {Room} room */
 function roomRow(room) {
   const link = element("a", { href: `#${new URLSearchParams({ room: room.id })}` }, room.id);
-  return [link, (room.members ?? []).map(({ id, name }) => name || id).join(", "), room.owner, room.standby];
+  return [link, (room.members ?? []).map(({ id, name }) => name || id).join(", "), room.owner, room.standby, rulesOf(room)];
 }
 
 /** Each table fills by itself: the relays are worth seeing when the store is down. */
@@ -130,7 +144,7 @@ async function showCluster() {
       if (stale) throw new Error("This node cannot reach the cluster's store, so its list of relays is old. Try another node's page.");
     }),
     get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
-      fillTable("#rooms", ["Room", "Members", "Relay", "Standby"], (page.rooms ?? []).map(roomRow));
+      fillTable("#rooms", ["Room", "Members", "Relay", "Standby", "Rules"], (page.rooms ?? []).map(roomRow));
       next = page.next ?? "";
       Object.assign(find("#more", HTMLElement), { hidden: !next && !after, textContent: next ? "Next page" : "First page" });
     }).catch(clearing("#rooms")),
@@ -144,6 +158,16 @@ function incidentItem({ from, to, text }) {
 }
 
 /**
+ * @param {string} member
+ * @param {Incident[]} incidents
+ */
+function earlierIncidents(member, incidents) {
+  const id = `earlier-${member}`;
+  return element("details", { id, open: document.getElementById(id)?.hasAttribute("open") },
+    element("summary", {}, `…and ${incidents.length} earlier.`), element("ul", {}, ...incidents.map(incidentItem)));
+}
+
+/**
  * @param {PersonStats} person
  * @param {Incident[]} incidents
  * @param {Span} span
@@ -151,11 +175,11 @@ function incidentItem({ from, to, text }) {
 function personSection(person, incidents, span) {
   const samples = person.samples ?? [];
   const section = element("article", {},
-    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, `${person.role}, ${presence(person)}`)),
+    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, standingOf(person))),
   );
   if (samples.length === 0) return section;
   const items = incidents.slice(0, INCIDENTS_SHOWN).map(incidentItem);
-  if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, `…and ${incidents.length - INCIDENTS_SHOWN} earlier.`));
+  if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, earlierIncidents(person.id, incidents.slice(INCIDENTS_SHOWN))));
   const period = `From ${clock(startOf(samples[0]))} to ${clock(timeOf(samples[samples.length - 1]))}`;
   const nothing = element("p", { className: "up" }, `${period}, this relay saw nothing that would freeze this person's picture.`);
   section.append(
@@ -172,10 +196,16 @@ async function showLesson(id) {
   const [room, stats] = await Promise.all([get(path), get(`${path}/stats`)]);
   if (id !== roomOnShow()) return;
   const { ratio, burst_bytes, max_age_ms } = room.budget;
-  find("#lesson-facts", HTMLElement).textContent =
+  setText(find("#lesson-facts", HTMLElement),
     (room.owner ? `On ${room.owner} (epoch ${room.epoch}), standby ${room.standby || "none"}. ` : "Not on any relay. ") +
+    (rulesOf(room) && `Rules: ${rulesOf(room)}. `) +
     `Repair budget: ratio ${ratio}, burst ${Math.round(burst_bytes / 1024)} KiB, age limit ${max_age_ms} ms. ` +
-    "A lesson's history starts again when it moves to another relay.";
+    "A lesson's history starts again when it moves to another relay.");
+  // A refresh would take away the text that the operator is about to copy.
+  const selection = getSelection();
+  const held = Boolean(selection && !selection.isCollapsed && find("#people", HTMLElement).contains(selection.anchorNode));
+  find("#held", HTMLElement).hidden = !held;
+  if (held) return;
   const people = stats.people ?? [];
   const times = people.flatMap((person) => (person.samples ?? []).map(timeOf));
   const span = { from: Math.min(...times), to: Math.max(...times) };

@@ -1,4 +1,5 @@
 import { find } from "./dom.js";
+import { Speaker } from "./speaker.js";
 
 /** @import { Person, Track } from "../sdk/index.js" */
 /** @import { Choice } from "./choice.js" */
@@ -76,7 +77,7 @@ export class Tile {
   }
 }
 
-/** Lays out the tiles. The latest screen to be shared, or a tile that was tapped since, is shown large. */
+/** Lays out the tiles. The latest screen to be shared, or a tile that was tapped since, is shown large. With neither, a class shows its speaker large. */
 export class Grid {
   /** @type {Map<Person, Tile>} */
   tiles = new Map();
@@ -86,13 +87,19 @@ export class Grid {
   #pinned;
   /** @type {Tile[]} those of the others that show a screen */
   #screens = [];
+  #speaker = new Speaker();
+  /** @type {Tile | undefined} */
+  #speakers;
   #root;
 
   /** @param {HTMLElement} root */
   constructor(root) {
     this.#root = root;
     new ResizeObserver(() => this.#layOut()).observe(root);
-    setInterval(() => this.#all.forEach((tile) => tile.watch()), LOOK_EVERY_MS);
+    setInterval(() => {
+      for (const tile of this.#all) tile.watch();
+      if (this.#speakersTile() !== this.#speakers) this.#layOut();
+    }, LOOK_EVERY_MS);
   }
 
   /** @param {Tile} tile */
@@ -127,11 +134,11 @@ export class Grid {
   /** @param {Tile} tile */
   #place(tile) {
     Object.assign(tile.root, { tabIndex: 0, role: "button" });
-    tile.root.addEventListener("click", () => {
+    tile.root.onclick = () => { // one's own tile may be placed again
       this.#pinned = this.#pinned === tile || this.#all.length === 1 ? undefined : tile;
       this.#layOut();
-    });
-    tile.root.addEventListener("keydown", ({ key, repeat }) => !repeat && (key === "Enter" || key === " ") && tile.root.click());
+    };
+    tile.root.onkeydown = ({ key, repeat }) => void (!repeat && (key === "Enter" || key === " ") && tile.root.click());
     if (tile.person.role === "tutor") this.#root.prepend(tile.root);
     else this.#root.append(tile.root);
     return tile;
@@ -148,6 +155,13 @@ export class Grid {
     tiles.delete(person);
   }
 
+  /** A pair stays side by side. */
+  #speakersTile() {
+    const others = [...this.tiles.keys()].filter(({ self }) => !self);
+    const speaker = this.#speaker.choose(others, performance.now());
+    return speaker && this.tiles.size > 2 ? this.tiles.get(speaker) : undefined;
+  }
+
   #layOut() {
     const tiles = this.#all;
     const screens = tiles.filter(({ person, track }) => track.source === "screen" && !person.self);
@@ -155,7 +169,8 @@ export class Grid {
     const pinnedEnded = this.#screens.some((tile) => tile === this.#pinned && !screens.includes(tile));
     if (begun.length > 0 || pinnedEnded) this.#pinned = undefined;
     this.#screens = [...begun, ...this.#screens.filter((tile) => screens.includes(tile))];
-    const large = this.#pinned ?? this.#screens[0];
+    this.#speakers = this.#speakersTile();
+    const large = this.#pinned ?? this.#screens[0] ?? this.#speakers;
     for (const tile of tiles) tile.root.ariaPressed = String(tile.root.classList.toggle("large", tile === large && tiles.length > 1));
 
     const { width, height } = this.#root.getBoundingClientRect();

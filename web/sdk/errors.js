@@ -3,7 +3,7 @@ export class LessonError extends Error {
   /**
    * @param {string} code
    * @param {string} message
-   * @param {ErrorOptions & {reason?: string}} [options]
+   * @param {ErrorOptions & {reason?: string, at?: string | Date}} [options]
    */
   constructor(code, message, options) {
     super(message, options);
@@ -11,5 +11,7 @@ export class LessonError extends Error {
     this.code = code;
     /** Which part of the way to the relay failed, if the code is `unreachable`. */
     this.reason = options?.reason;
+    /** When the room opens, if the code is `not_open`, or when it closed, if it is `closed`. */
+    this.at = options?.at ? new Date(options.at) : undefined;
   }
 }

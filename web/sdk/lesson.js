@@ -5,12 +5,14 @@ import { People } from "./rendering/people.js";
 import { SMALL } from "./devices/publisher.js";
 import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
+import { SOURCES } from "./protocol.js";
+import { TutorCalls } from "./tutor.js";
 import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
 
 /** @import { Source } from "./devices/devices.js" */
 /** @import { PeopleEvents } from "./rendering/people.js" */
-/** @import { LinkReport } from "./protocol.js" */
+/** @import { LinkReport, RosterLesson, TrackSource } from "./protocol.js" */
 
 /**
  * @typedef {object} JoinOptions
@@ -40,7 +42,10 @@ import { startWorker } from "./worker.js";
  * @property {LessonState} state
  * @property {Quality} quality every 2 s
  * @property {string} token a renewed one, with which to join again
- * @property {LessonError} deviceerror a device that was in use stopped
+ * @property {boolean} recording
+ * @property {boolean} awaitstutor
+ * @property {Date | undefined} closes
+ * @property {LessonError} deviceerror a device that was in use stopped, or is no longer allowed
  * @property {LessonError} ended the lesson is over for you, and not because you left
  */
 /** @typedef {OwnEvents & PeopleEvents} LessonEvents */
@@ -65,6 +70,11 @@ export class Lesson extends Emitter {
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
   #allDevices = [this.#microphone, this.#camera, this.#screen];
+  /** @type {readonly TrackSource[]} as the devices last followed it */
+  #mayPublish = SOURCES;
+  /** @type {RosterLesson} as the page was last told */
+  #told = {};
+  #tutorCalls = new TutorCalls(() => this.#relays?.standing);
   #stills = new StillTracks();
   #upright = new Upright(() => this.#publish());
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
@@ -86,6 +96,22 @@ export class Lesson extends Emitter {
   /** Everyone else. */
   get people() {
     return this.#people.others;
+  }
+
+  /** Whether the lesson is recorded. Your page must show that. */
+  get recording() {
+    return Boolean(this.#people.lesson.recording);
+  }
+
+  /** Whether the room needs a tutor and has none, so that students get nothing from each other. */
+  get awaitsTutor() {
+    return Boolean(this.#people.lesson.awaits_tutor);
+  }
+
+  /** When the lesson ends, if the room has such a time. */
+  get closes() {
+    const { closes } = this.#people.lesson;
+    return closes ? new Date(closes) : undefined;
   }
 
   /** The id of the relay that carries the lesson now. */
@@ -124,7 +150,7 @@ export class Lesson extends Emitter {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
       token: (renewed) => this.emit("token", renewed),
-      refused: ({ code, message, reason }) => this.#end(new LessonError(code, message, { reason })),
+      refused: ({ code, message, reason, at }) => this.#end(new LessonError(code, message, { reason, at })),
     });
     this.#relays = relays;
     for (const device of this.#allDevices) device.joining();
@@ -184,6 +210,32 @@ export class Lesson extends Emitter {
     this.#publish();
   }
 
+  /**
+   * For a tutor: says all that another member may publish. Like `admit` and `remove`, it resolves once that is in force.
+   * @param {string} id
+   * @param {readonly TrackSource[]} sources
+   */
+  async allow(id, sources) {
+    if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera and screen");
+    await this.#tutorCalls.make("PATCH", id, { may_publish: [...sources] });
+  }
+
+  /**
+   * For a tutor: lets in a member who waits.
+   * @param {string} id
+   */
+  admit(id) {
+    return this.#tutorCalls.make("PATCH", id, { waiting: false });
+  }
+
+  /**
+   * For a tutor: removes another member from the room, which voids their tokens.
+   * @param {string} id
+   */
+  remove(id) {
+    return this.#tutorCalls.make("DELETE", id);
+  }
+
   /** Call it from a click, after a `soundblocked` event. */
   playSound() {
     this.#people.play();
@@ -200,7 +252,30 @@ export class Lesson extends Emitter {
    */
   async #set(device, source) {
     this.#requireNotEnded();
+    const kind = SOURCES[this.#allDevices.indexOf(device)];
+    if (source && typeof source !== "string" && !this.me.mayPublish.includes(kind)) throw forbidden(kind);
     await device.set(source);
+  }
+
+  /** A device that is no longer allowed is switched off, so that only its owner can switch it on again. */
+  #followPermissions() {
+    const before = this.#mayPublish;
+    this.#mayPublish = this.me.mayPublish;
+    for (const kind of before.filter((kind) => !this.#mayPublish.includes(kind))) {
+      const device = this.#allDevices[SOURCES.indexOf(kind)];
+      const wasOn = device.track;
+      device.set(false);
+      device.release();
+      if (wasOn) this.emit("deviceerror", forbidden(kind));
+    }
+  }
+
+  #tellOfLesson() {
+    const [before, now] = [this.#told, this.#people.lesson];
+    this.#told = now;
+    if (now.recording !== before.recording) this.emit("recording", this.recording);
+    if (now.awaits_tutor !== before.awaits_tutor) this.emit("awaitstutor", this.awaitsTutor);
+    if (now.closes !== before.closes) this.emit("closes", this.closes);
   }
 
   #requireNotEnded() {
@@ -233,6 +308,8 @@ export class Lesson extends Emitter {
     for (const device of this.#allDevices) device.noticeEnd();
     const relays = this.#relays;
     if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member, relays.paths);
+    this.#followPermissions();
+    this.#tellOfLesson();
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
     relays?.view(this.#people.views);
     if (this.#joining && relays?.flowing) {
@@ -264,6 +341,11 @@ export class Lesson extends Emitter {
     if (error && joined) this.emit("ended", error);
     return error;
   }
+}
+
+/** @param {TrackSource} kind */
+function forbidden(kind) {
+  return new LessonError(`${kind}_forbidden`, `this member may not publish a ${kind}`);
 }
 
 /**

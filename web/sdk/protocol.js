@@ -12,12 +12,14 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
-/** @typedef {{member: string, name?: string, role: "tutor" | "student", state?: MediaState, tracks?: RosterTrack[]}} RosterEntry */
+/** @typedef {"tutor" | "student" | "observer"} Role */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], waiting?: boolean}} RosterEntry */
+/** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
 /** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[]}} Description */
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
-/** @typedef {{code: string, message: string, final?: boolean}} Failure */
+/** @typedef {{code: string, message: string, final?: boolean, at?: string}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
 /** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean, small_offset?: number}} OtherLink */
 /**
@@ -25,12 +27,12 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
-/** @typedef {{type: "welcome", relay: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */
+/** @typedef {{type: "welcome", relay: string, room: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */
 /**
  * @typedef {Welcome | Offer
  *   | {type: "route", route: Route}
- *   | {type: "roster", people?: RosterEntry[]}
+ *   | {type: "roster", people?: RosterEntry[], waiting?: RosterEntry[], lesson?: RosterLesson}
  *   | {type: "paused" | "resumed", member: string, track?: TrackSource}
  *   | {type: "quality", quality: LinkReport}
  *   | {type: "needs", needs?: Need[]}

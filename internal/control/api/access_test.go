@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // newRaisedRig has a cluster version with permissions, and the room "a".
@@ -117,4 +120,57 @@ func TestFourObserversFitBesideEightSeats(t *testing.T) {
 	}
 	members[0].Role, members[11].Role = room.Student, room.Observer
 	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})))
+}
+
+func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
+	r, ctx := newRaisedRig(t), t.Context()
+	r.lesson("b")
+	as := func(roomID, member string) *Client {
+		return &Client{URL: r.URL, HTTP: r.HTTP, Key: r.token(roomID, member)}
+	}
+	mute := func(c *Client, member string) error {
+		return errOf(c.SetPermissions(ctx, "a", member, Permissions{MayPublish: []track.Source{}}))
+	}
+	tutor := as("a", "tutor")
+	before, _ := r.stores.Stores[0].Get(ctx, "a")
+	wantCode(t, "a student", mute(as("a", "pupil"), "tutor"), CodeForbidden)
+	wantCode(t, "a student's removal", as("a", "pupil").RemoveMember(ctx, "a", "tutor"), CodeForbidden)
+	wantCode(t, "another room's tutor", mute(as("b", "tutor"), "pupil"), CodeForbidden)
+	wantCode(t, "a room that is missing", tutor.RemoveMember(ctx, "c", "pupil"), CodeForbidden)
+	wantCode(t, "the tutor themself", mute(tutor, "tutor"), CodeForbidden)
+	wantCode(t, "another call", errOf(tutor.PutMember(ctx, "a", Member{ID: "friend"})), CodeUnauthorized)
+	if after, _ := r.stores.Stores[0].Get(ctx, "a"); after.Revision != before.Revision {
+		t.Error("a refused call was written to the store")
+	}
+	must(t, mute(tutor, "pupil"))
+	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"may_publish":[]`)
+
+	for _, c := range [][3]string{
+		{"PATCH /v1/rooms/a/members/tutor", `{"waiting":true}`, `{"waiting":false}`},
+		{"PUT /v1/rooms/a", `{"closes":"2020-01-01T00:00:00Z"}`, `{"closes":null}`},
+	} {
+		r.expect(c[0], c[1], http.StatusOK)
+		wantCode(t, c[1], mute(tutor, "pupil"), CodeForbidden)
+		r.expect(c[0], c[2], http.StatusOK)
+	}
+	must(t, tutor.RemoveMember(ctx, "a", "pupil"))
+	must(t, r.RemoveMember(ctx, "a", "tutor"))
+	r.lesson("a")
+	wantCode(t, "a token from before a removal", mute(tutor, "pupil"), CodeForbidden)
+}
+
+func TestAMembersFloodOfCallsCostsNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var counts callCounts
+		allowed := 0
+		for i := range 100 {
+			if counts.allow(token.Claims{Member: "ann", Expires: time.Unix(int64(i), 0)}) {
+				allowed++
+			}
+		}
+		other := counts.allow(token.Claims{Member: "tom"})
+		if time.Sleep(2 * time.Second); allowed != tokenCallsPerSecond || !other || !counts.allow(token.Claims{Member: "ann"}) {
+			t.Errorf("%d were allowed, and another member's: %v", allowed, other)
+		}
+	})
 }

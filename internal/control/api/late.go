@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -118,7 +119,7 @@ func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (roo
 	var refusal error
 	stored, err := s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {
 		now := s.Clock.Now()
-		if refusal = c.refuseIfLate(*record, now, adds); refusal != nil {
+		if refusal = cmp.Or(refuseUnlessTutor(r, *record, now), c.refuseIfLate(*record, now, adds)); refusal != nil {
 			return refusal
 		}
 		edited, noted := record.Clone(), c.noted(now)

@@ -12,6 +12,7 @@ paths:
   /v1/time:
     get:
       operationId: getTime
+      security: [{apiKey: []}, {tutorToken: []}]
       summary: Learn the node's time, from which to reckon a deadline
       responses:
         "204":
@@ -68,6 +69,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: setPermissions
+      security: [{apiKey: []}, {tutorToken: []}]
       summary: Mute a member, or let one in who waits
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
@@ -76,6 +78,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeMember
+      security: [{apiKey: []}, {tutorToken: []}]
       summary: End a member's media and void their tokens
       responses:
         "204": {description: The room has no such member now.}
@@ -201,6 +204,7 @@ paths:
 components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer}
+    tutorToken: {type: http, scheme: bearer, description: "A tutor's join token, for the other members of their room while it is open. A page of any origin may send it."}
   parameters:
     room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     member: {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}

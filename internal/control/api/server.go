@@ -35,6 +35,8 @@ type Config struct {
 	APIKeys   []string
 	// ReadOnlyKeys may call only the routes that are readable.
 	ReadOnlyKeys []string
+	// Tokens, unless nil, lets a tutor's join token make the calls that tutorRoutes lists.
+	Tokens *token.Keyring
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -44,8 +46,9 @@ type Config struct {
 
 type server struct {
 	Config
-	calls     chan struct{}
-	deadlines deadlineClock
+	calls      chan struct{}
+	deadlines  deadlineClock
+	tokenCalls callCounts
 }
 
 // handler returns the body of a success, which is nil for 204.
@@ -90,12 +93,19 @@ func NewHandler(c Config) http.Handler {
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for route, handle := range s.routes() {
-		mux.Handle(route, s.serve(route, handle))
+		serve := s.serve(route, handle)
+		if slices.Contains(tutorRoutes, route) {
+			serve = allowAnyOrigin(serve)
+		}
+		mux.Handle(route, serve)
 		method, path, _ := strings.Cut(route, " ")
 		methods[path] = append(methods[path], method)
 	}
 	for path, allowed := range methods {
 		allow := strings.Join(slices.Sorted(slices.Values(allowed)), ", ")
+		if slices.ContainsFunc(tutorRoutes, func(route string) bool { return strings.HasSuffix(route, " "+path) }) {
+			mux.Handle("OPTIONS "+path, allowAnyOrigin(preflight))
+		}
 		refuse := s.refuse(&Error{Code: CodeMethod, Message: "this path takes " + allow})
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", allow)
@@ -143,13 +153,9 @@ func (s *server) serve(route string, handle handler) http.HandlerFunc {
 
 // admit runs the handler if the caller, the node's load and the path allow it.
 func (s *server) admit(r *http.Request, route string, handle handler) (any, error) {
-	if err := Authorize(r, s.APIKeys); err != nil {
-		if Authorize(r, s.ReadOnlyKeys) != nil {
-			return nil, err
-		}
-		if route != unknownRoute && !slices.Contains(readable, route) {
-			return nil, &Error{Code: CodeForbidden, Message: "this API key is read-only: it changes nothing, makes no token and reads no backup"}
-		}
+	r, err := s.authorize(r, route)
+	if err != nil {
+		return nil, err
 	}
 	r = dated(r)
 	socketOf(r).dropWhenCut(r)
@@ -166,6 +172,22 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 		return nil, errStarting
 	}
 	return s.byDeadline(r, handle)
+}
+
+// authorize returns the request, which has a member's claims if that is who makes it.
+func (s *server) authorize(r *http.Request, route string) (*http.Request, error) {
+	noKey := Authorize(r, s.APIKeys)
+	switch {
+	case noKey == nil:
+	case Authorize(r, s.ReadOnlyKeys) != nil:
+		if r, isMember, err := s.asMember(r, route); isMember {
+			return r, err
+		}
+		return r, noKey
+	case route != unknownRoute && !slices.Contains(readable, route):
+		return r, &Error{Code: CodeForbidden, Message: "this API key is read-only: it changes nothing, makes no token and reads no backup"}
+	}
+	return r, nil
 }
 
 // Authorize returns an *Error unless the request bears one of the keys.

@@ -13,9 +13,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -180,6 +183,10 @@ func (g *Gate) listenMedia(node, address string) (string, error) {
 
 // signal carries one WebSocket until either end closes it.
 func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
+	if target, err := url.Parse(node); err == nil && strings.HasPrefix(r.URL.Path, "/v1/") && r.URL.Path != protocol.Path {
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r) // a tutor's calls
+		return
+	}
 	join, refusal := protocol.ParseJoin(r)
 	if refusal != nil {
 		http.Error(w, refusal.Message, http.StatusBadRequest)

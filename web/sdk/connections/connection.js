@@ -23,6 +23,8 @@ export class Connection {
   receivers = new Map();
   /** @type {RosterEntry[] | undefined} unknown until the relay has had a socket */
   roster;
+  /** @type {import("../protocol.js").RosterLesson} that came with it */
+  lesson = {};
   /** When the roster was last known to be up to date. */
   rosterAt = 0;
   /** @type {Map<string, Set<TrackSource>>} by member, the ids of the tracks that are paused for bandwidth */

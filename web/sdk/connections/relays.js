@@ -31,7 +31,7 @@ export const JOIN_TIMEOUT_MS = 20_000;
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
  * @property {(token: string) => void} token
- * @property {(failure: Failure & {reason?: string}) => void} refused the stay is over
+ * @property {(failure: Omit<Failure, "at"> & {reason?: string, at?: string | Date}) => void} refused the stay is over
  */
 /** @typedef {{error?: Failure, ice_servers?: RTCIceServer[]}} InHand the message, or the part of one, that caused an event */
 
@@ -41,6 +41,7 @@ export class Relays {
   owner;
   /** @type {string | undefined} our own member id */
   member;
+  #room = "";
   paths = new Paths();
 
   /** @type {Map<string, Socket>} by URL */
@@ -92,6 +93,11 @@ export class Relays {
   /** Whether the owner's packets are arriving. */
   get flowing() {
     return this.#flowing && Boolean(this.owner?.beating);
+  }
+
+  /** For calls of the HTTP API, once a relay has welcomed us. */
+  get standing() {
+    return this.#room ? { urls: this.#routed.map((url) => url.replace(/^ws/, "http")), token: this.#token, room: this.#room } : undefined;
   }
 
   /** Why the join has not succeeded. */
@@ -365,7 +371,7 @@ export class Relays {
     if (message.type !== "welcome") connection.rosterAt = performance.now(); // any change would have come before this
     switch (message.type) {
       case "welcome":
-        this.member = message.member;
+        [this.member, this.#room] = [message.member, message.room];
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
         this.#tell();
         if (connection !== this.owner) break;
@@ -376,7 +382,8 @@ export class Relays {
         this.#answer(socket, connection, message);
         break;
       case "roster":
-        connection.roster = message.people ?? [];
+        connection.roster = [...(message.people ?? []), ...(message.waiting ?? [])];
+        connection.lesson = message.lesson ?? {};
         connection.paused = new Map([...connection.paused].filter(([id]) => message.people?.some(({ member }) => member === id)));
         break;
       case "paused":

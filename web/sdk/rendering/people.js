@@ -1,9 +1,9 @@
 import { latestSource } from "./reuse.js";
-import { assign, Seat } from "./seat.js";
+import { Seat } from "./seat.js";
 
 /** @import { Connection, Receivers } from "../connections/connection.js" */
 /** @import { Paths } from "../connections/paths.js" */
-/** @import { RosterEntry } from "../protocol.js" */
+/** @import { RosterEntry, RosterLesson } from "../protocol.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 /** @import { Person } from "./seat.js" */
 
@@ -22,6 +22,8 @@ export const REJOIN_GRACE_MS = 5000;
 
 /** Turns the owner's roster and receivers into Persons, and hides that the owner changes. */
 export class People {
+  /** @type {RosterLesson} by the same roster as the people */
+  lesson = {};
   /** @type {Map<string, Seat>} everyone else, by member id */
   #others = new Map();
   #me;
@@ -91,13 +93,15 @@ export class People {
     // While its socket is stalled, a new owner's roster may not know who shares a screen.
     const outdated = owner.rosterAt < this.#rosterAt;
     if (!outdated) this.#rosterAt = owner.rosterAt;
+    const mine = owner.roster?.find(({ member }) => member === myID);
+    if (mine && (!outdated || !this.me.id)) {
+      this.lesson = owner.lesson;
+      if (this.#me.identify(mine)) this.#emit("changed", this.me);
+    }
     for (const entry of owner.roster ?? []) {
-      const { member: id, name = "", role } = entry;
+      const id = entry.member;
       this.#awaited.delete(id);
-      if (id === myID) {
-        if (assign(this.me, { id, name, role })) this.#emit("changed", this.me);
-        continue;
-      }
+      if (id === myID) continue;
       const seat = this.#others.get(id) ?? new Seat(false, this.#emit, this.#refresh);
       show(id, seat, (outdated && seat.entry) || entry);
     }

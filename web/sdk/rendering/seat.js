@@ -9,7 +9,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 /** @import { Receivers } from "../connections/connection.js" */
 /** @import { Link } from "./encodings.js" */
 /** @import { Emit } from "./people.js" */
-/** @import { RosterEntry, Size, TrackSource, View } from "../protocol.js" */
+/** @import { Role, RosterEntry, Size, TrackSource, View } from "../protocol.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 
 /**
@@ -17,7 +17,9 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
  * @typedef {object} Person
  * @property {string} id the member id
  * @property {string} name text, never markup
- * @property {"tutor" | "student"} role
+ * @property {Role} role
+ * @property {readonly TrackSource[]} mayPublish
+ * @property {boolean} waiting they have yet to be let in. Only a tutor is shown others who wait.
  * @property {boolean} self
  * @property {HTMLVideoElement} video their screen while they share it, and else their camera: put it in your page
  * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
@@ -74,7 +76,7 @@ export class Seat {
     this.#refresh = refresh;
     /** @type {Person} */
     this.person = {
-      id: "", name: "", role: "student", self, video: this.#video.element, audio: this.#audio.element,
+      id: "", name: "", role: "student", mayPublish: [...SOURCES], waiting: false, self, video: this.#video.element, audio: this.#audio.element,
       audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false,
       tracks: {
         microphone: this.#track("microphone", () => this.#audio.element),
@@ -98,13 +100,23 @@ export class Seat {
   }
 
   /**
+   * Takes what the room's record says of the person.
+   * @param {RosterEntry} entry
+   * @returns {boolean} whether anything changed
+   */
+  identify({ member: id, name = "", role, denied = [], waiting = false }) {
+    const [before, allowed] = [this.person.mayPublish, SOURCES.filter((source) => !denied.includes(source))];
+    return assign(this.person, { id, name, role, waiting, mayPublish: String(allowed) === String(before) ? before : allowed });
+  }
+
+  /**
    * @param {RosterEntry} entry
    * @param {number} rosterAt when that was last known to be up to date
    * @param {Set<TrackSource>} [paused] ids
    * @returns {boolean} whether anything changed
    */
   describe(entry, rosterAt, paused) {
-    const { member: id, name = "", role, state: { audio_muted = false, video_muted = false, screen = false } = {} } = entry;
+    const { name = "", state: { audio_muted = false, video_muted = false, screen = false } = {} } = entry;
     this.#renamed = Boolean(this.entry) && name !== this.person.name;
     this.entry = entry;
     const audioMuted = audio_muted && !this.#voice.heardSince(rosterAt);
@@ -116,7 +128,8 @@ export class Seat {
     });
     const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
     const speaking = !audioMuted && this.#size("microphone") !== "off" && this.#voice.speaking;
-    return assign(this.person, { id, name, role, audioMuted, videoMuted: video_muted, screen, videoPaused, speaking }) || changes.includes(true);
+    changes.push(this.identify(entry));
+    return assign(this.person, { audioMuted, videoMuted: video_muted, screen, videoPaused, speaking }) || changes.includes(true);
   }
 
   /**

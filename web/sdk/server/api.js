@@ -1,4 +1,6 @@
-// The HTTP API. internal/client/apiclient is its twin in Go.
+// The HTTP API.
+
+import { Caller, memberPath, roomPath, segment } from "../caller.js";
 
 /**
  * @typedef {object} APIOptions
@@ -7,9 +9,18 @@
  * @property {number} [waitMs] how long to go on repeating a call. 30,000 by default; with 0 it makes one try.
  * @property {typeof fetch} [fetch] in place of the global one
  */
-/** @typedef {{id: string, name: string, role: "tutor" | "student"}} Member */
+/** @typedef {{may_publish: ("microphone" | "camera" | "screen")[], waiting: boolean}} Permissions */
+/** @typedef {{id: string, name: string, role: "tutor" | "student" | "observer"} & Partial<Permissions>} Member */
+/**
+ * What is left out keeps its value, and a time of `null` lifts that bound.
+ * @typedef {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string,
+ *   opens?: string | Date | null, closes?: string | Date | null, needs_tutor?: boolean, record?: boolean}} RoomChange
+ */
 /** @typedef {{ratio: number, burst_bytes: number, max_age_ms: number}} Budget */
-/** @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number, region?: string}} Room */
+/**
+ * @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number, region?: string,
+ *   opens?: string, closes?: string, needs_tutor: boolean, record: boolean}} Room
+ */
 /** @typedef {{token: string, expires: string, urls: string[]}} Token */
 /**
  * @typedef {{name: string, zone: string, region?: string, url: string, alive: boolean, draining: boolean, unfit?: string, started?: string, store_leader: boolean,
@@ -22,78 +33,15 @@
  */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
-/**
- * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
- *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
- */
 
-/** A node answers within 5.5 s. */
-const TRY_MS = 7000;
-/** The node has already waited before it refused. */
-const PAUSE_MS = 100;
-/** It keeps the drift between this clock and a node's to milliseconds. */
-const TRUST_TIME_MS = 60_000;
 const PAGE = 1000;
-/** @type {ErrorCode[]} */
-const REPEATED = ["pending", "unavailable", "busy", "no_answer"];
-
-const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
-
-/** A refusal. The code `no_answer` says that no node answered, and `bad_answer` that something else did, such as a proxy. */
-export class APIError extends Error {
-  /**
-   * @param {{code: ErrorCode, message: string, field?: string, relays?: string[]}} refusal
-   * @param {ErrorOptions} [options]
-   */
-  constructor({ code, message, field, relays }, options) {
-    super(field ? `${field}: ${message}` : message, options);
-    this.name = "APIError";
-    this.code = code;
-    /** The part of the request that is `invalid`. */
-    this.field = field;
-    /** Those that a `pending` change waits for. */
-    this.relays = relays;
-  }
-}
-
-/**
- * Keeps an ID within its own part of a path. A URL resolves dots however they are written, so
- * removing the member ".." would delete the room.
- * @param {string} field
- * @param {string} id
- */
-function segment(field, id) {
-  if (typeof id !== "string" || /^\.{0,2}$|\p{Surrogate}/u.test(id)) {
-    throw new APIError({ code: "invalid", field, message: "must be a string that starts with a letter or a digit" });
-  }
-  return encodeURIComponent(id);
-}
-
-/**
- * Refuses what JSON would change in silence: NaN becomes null, which the API takes for a field that is left out.
- * @param {string} field
- * @param {unknown} value
- */
-function unchanged(field, value) {
-  if (typeof value === "number" && !Number.isFinite(value)) throw new APIError({ code: "invalid", field, message: "must be a finite number" });
-  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) throw new APIError({ code: "invalid", field, message: "has half of a surrogate pair" });
-  return value;
-}
-
-const roomPath = (/** @type {string} */ room) => `rooms/${segment("room", room)}`;
-const memberPath = (/** @type {string} */ room, /** @type {string} */ member) => `${roomPath(room)}/members/${segment("member", member)}`;
 
 /**
  * Calls a cluster. Each method repeats its call at the next node while it is pending, unavailable or
  * unanswered, and settles only once no try of it can still take effect.
  */
 export class API {
-  /** @type {{url: string, time?: {said: number, at: number}}[]} */
-  #nodes;
-  #current = 0;
-  #key;
-  #waitMs;
-  #fetch;
+  #caller;
 
   /** @param {APIOptions} options */
   constructor({ urls, key, waitMs = 30_000, fetch = globalThis.fetch }) {
@@ -102,16 +50,13 @@ export class API {
     }
     if (typeof key !== "string" || !/^[!-~]+$/.test(key.trim())) throw new TypeError("key must be one line of api.key");
     if (!(waitMs >= 0)) throw new TypeError("waitMs must be a number of milliseconds");
-    this.#nodes = urls.map((url) => ({ url: url.replace(/\/+$/, "") }));
-    this.#key = key.trim();
-    this.#waitMs = waitMs;
-    this.#fetch = fetch;
+    this.#caller = new Caller(urls, key.trim(), waitMs, fetch);
   }
 
   /**
    * Creates a room, or changes what is named of one. `members` is the whole list.
    * @param {string} room
-   * @param {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string}} [change]
+   * @param {RoomChange} [change]
    * @returns {Promise<Room>}
    */
   async putRoom(room, change = {}) {
@@ -154,6 +99,17 @@ export class API {
    */
   async putMember(room, member) {
     return this.#call("PUT", memberPath(room, member.id), member);
+  }
+
+  /**
+   * Mutes a member, or lets one in who waits.
+   * @param {string} room
+   * @param {string} member
+   * @param {Partial<Permissions>} change
+   * @returns {Promise<Member>}
+   */
+  async setPermissions(room, member, change = {}) {
+    return this.#call("PATCH", memberPath(room, member), change);
   }
 
   /**
@@ -207,100 +163,8 @@ export class API {
     await this.#call(on ? "PUT" : "DELETE", `relays/${segment("relay", relay)}/drain`);
   }
 
-  /**
-   * @param {string} method
-   * @param {string} path
-   * @param {object} [body]
-   * @returns {Promise<any>}
-   */
-  async #call(method, path, body) {
-    const [text, giveUpAt] = [JSON.stringify(body, unchanged), performance.now() + this.#waitMs];
-    // The one POST makes a token, which does no harm if it is late.
-    const isChange = method !== "GET" && method !== "POST";
-    let settlesAt = 0;
-    /** @type {APIError | undefined} */
-    let failure;
-    try {
-      for (; ; await sleep(PAUSE_MS)) {
-        const index = this.#current;
-        const node = this.#nodes[index];
-        let deadline = 0;
-        try {
-          if (method !== "GET" && !(node.time && performance.now() - node.time.at < TRUST_TIME_MS)) await this.#try(node, "GET", "time");
-          deadline = method !== "GET" ? performance.now() + TRY_MS : 0;
-          return await this.#try(node, method, path, text, deadline);
-        } catch (error) {
-          if (!(error instanceof APIError && REPEATED.includes(error.code))) throw error;
-          if (isChange && error.code === "no_answer" && !neverConnected(error.cause)) settlesAt = Math.max(settlesAt, deadline);
-          // That a change is stored says more than a later silence.
-          if (failure?.code !== "pending" || error.code === "pending") failure = error;
-          if (index === this.#current) this.#current = (index + 1) % this.#nodes.length;
-          if (performance.now() >= giveUpAt) throw failure;
-        }
-      }
-    } finally {
-      // Until its deadline, a try that got no answer could undo the caller's next change.
-      while (settlesAt > performance.now()) await sleep(Math.ceil(settlesAt - performance.now()));
-    }
+  /** @type {Caller["call"]} */
+  #call(method, path, body) {
+    return this.#caller.call(method, path, body);
   }
-
-  /**
-   * @param {{url: string, time?: {said: number, at: number}}} node
-   * @param {string} method
-   * @param {string} path
-   * @param {string} [body]
-   * @param {number} [deadline] by `performance.now`
-   */
-  async #try(node, method, path, body, deadline) {
-    const url = `${node.url}/v1/${path}`;
-    const bad = (/** @type {string} */ what) => new APIError({ code: "bad_answer", message: `${method} ${url}: ${what}` });
-    /** @type {Record<string, string>} */
-    const headers = { Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json" };
-    if (deadline) {
-      if (!node.time) throw bad("the node's answers have no Brightrelay-Time header; a proxy must pass it on");
-      // The reading was already old when it came, so the node gives up first.
-      headers["Brightrelay-Deadline"] = new Date(node.time.said + deadline - node.time.at).toISOString();
-    }
-    const timeout = new AbortController();
-    const timer = setTimeout(() => timeout.abort(new Error(`no answer in ${TRY_MS} ms`)), TRY_MS);
-    let response, text;
-    try {
-      // A redirect may turn a change into a GET, whose success would pass for the change's.
-      response = await this.#fetch.call(undefined, url, { method, headers, body, redirect: "manual", signal: timeout.signal });
-      const said = Date.parse(response.headers.get("Brightrelay-Time") ?? "");
-      if (said) node.time = { said, at: performance.now() };
-      text = await response.text();
-    } catch (error) {
-      const cause = /** @type {Error} */ (/** @type {Error} */ (error).cause ?? error);
-      throw new APIError({ code: "no_answer", message: `${method} ${url}: ${cause.message || Reflect.get(cause, "code")}` }, { cause });
-    } finally {
-      clearTimeout(timer);
-    }
-    const answer = parse(text);
-    // A proxy's own page may come with 200.
-    const hasNoAnswer = path === "time" || (method !== "GET" && body === undefined);
-    if (hasNoAnswer ? response.status === 204 : response.ok && answer) return answer;
-    if (typeof answer?.code === "string" && !response.ok) throw new APIError(answer);
-    const failure = bad(`${response.status} ${response.headers.get("Location") ?? text.slice(0, 200)}`);
-    if ([502, 503, 504].includes(response.status)) failure.code = "no_answer"; // a proxy got none
-    throw failure;
-  }
-}
-
-/** @param {string} text */
-function parse(text) {
-  try {
-    return JSON.parse(text);
-  } catch {
-    return undefined;
-  }
-}
-
-/**
- * @param {unknown} cause as Node.js gives it
- * @returns {boolean}
- */
-function neverConnected(cause) {
-  const { syscall, errors } = /** @type {{syscall?: string, errors?: unknown[]}} */ (cause ?? {});
-  return syscall === "connect" || syscall === "getaddrinfo" || Boolean(errors?.every(neverConnected));
 }

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// LessonState has the fields Recording, AwaitsTutor and Closes.
+type LessonState = protocol.LessonState
+
+var errNotInLesson = errors.New("the client is not in a lesson")
+
+// Allow says all that another member may publish, and returns once that is in force. With no sources it mutes them wholly.
+//
+// Allow, Admit and Remove are for a tutor. Anybody else gets an *APIError with the code "forbidden".
+// They repeat their call as API does. They wait, so a callback must not call them.
+func (c *Client) Allow(ctx context.Context, member string, sources ...Source) error {
+	return c.setPermissions(ctx, member, Permissions{MayPublish: append([]Source{}, sources...)})
+}
+
+// Admit lets in a member who waits.
+func (c *Client) Admit(ctx context.Context, member string) error {
+	return c.setPermissions(ctx, member, Permissions{Waiting: new(false)})
+}
+
+// Remove ends another member's media, and voids their tokens.
+func (c *Client) Remove(ctx context.Context, member string) error {
+	return c.asTutor(ctx, func(api *API, room string) error { return api.RemoveMember(ctx, room, member) })
+}
+
+func (c *Client) setPermissions(ctx context.Context, member string, change Permissions) error {
+	return c.asTutor(ctx, func(api *API, room string) error {
+		_, err := api.SetPermissions(ctx, room, member, change)
+		return err
+	})
+}
+
+// asTutor calls the API with the client's token, at the room's own relays first.
+func (c *Client) asTutor(ctx context.Context, call func(api *API, room string) error) error {
+	var room string
+	configs := make(chan APIConfig, 1)
+	c.mail.Post(func() {
+		var urls []string
+		for _, relay := range append([]protocol.Relay{c.machine.Route().Owner}, c.machine.Route().Standbys...) {
+			urls = append(urls, relay.URL)
+		}
+		room = c.room
+		configs <- APIConfig{URLs: slices.DeleteFunc(append(urls, c.config.URLs...), func(url string) bool { return url == "" }), Key: c.token}
+	})
+	var config APIConfig
+	select {
+	case config = <-configs:
+	case <-c.done:
+		return errNotInLesson
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if room == "" {
+		return errNotInLesson
+	}
+	config.HTTP = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: c.config.TLS.Clone()}}
+	defer config.HTTP.CloseIdleConnections()
+	api, err := NewAPI(config)
+	if err != nil {
+		return err
+	}
+	return call(api, room)
+}
+
+func (c *Client) showLesson(state LessonState) {
+	if state == c.lesson {
+		return
+	}
+	if c.lesson = state; c.config.OnLesson != nil {
+		c.config.OnLesson(state)
+	}
+}
+
+// obeyPermissions switches off what a new roster denies this client, so that it stays off when the permission returns.
+func (c *Client) obeyPermissions(roster []Person) {
+	denied := c.deniedIn(roster) &^ c.deniedIn(c.people)
+	if denied == 0 {
+		return
+	}
+	o := &c.outgoing
+	o.mu.Lock()
+	if o.state.Screen && denied.Has(Screen) && !slices.Contains(c.published, Screen) {
+		denied |= track.SetOf(Camera) // which shows the screen
+	}
+	o.state = o.state.Without(denied)
+	c.state = new(o.state)
+	o.mu.Unlock()
+	c.sayWishes()
+}
+
+func (c *Client) deniedIn(roster []Person) track.SourceSet {
+	if i := slices.IndexFunc(roster, func(p Person) bool { return p.Member == c.member }); i >= 0 {
+		return roster[i].Denied
+	}
+	return 0
+}

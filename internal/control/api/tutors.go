@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// A tutor's page makes a few of the API's own calls, with its join token in place of the key.
+// So they are ordered, stored and acknowledged like the backend's, and any node takes them.
+
+var tutorRoutes = []string{"PATCH /v1/rooms/{room}/members/{member}", "DELETE /v1/rooms/{room}/members/{member}", "GET /v1/time"}
+
+// tokenCallsPerSecond lets a page change every member of a full room at once.
+const tokenCallsPerSecond = 32
+
+var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this, to another member of their room, while it is open"}
+
+type claimsKey struct{}
+
+// asMember returns the request with the claims of its join token, if it bears a valid one.
+func (s *server) asMember(r *http.Request, route string) (_ *http.Request, isMember bool, _ error) {
+	if s.Tokens == nil {
+		return r, false, nil
+	}
+	_, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	switch claims, err := s.Tokens.Verify(strings.TrimSpace(text), s.Clock.Now()); {
+	case err != nil || !slices.Contains(tutorRoutes, route):
+		return r, false, nil
+	case !s.tokenCalls.allow(claims):
+		return r, true, &Error{Code: CodeBusy, Message: "this member makes too many calls"}
+	default:
+		return r.WithContext(context.WithValue(r.Context(), claimsKey{}, claims)), true, nil
+	}
+}
+
+// refuseUnlessTutor judges a member's call by the very record that it would change, so a tutor's removal ends their say at once.
+func refuseUnlessTutor(r *http.Request, record room.Room, now time.Time) error {
+	claims, isMember := r.Context().Value(claimsKey{}).(token.Claims)
+	if !isMember {
+		return nil
+	}
+	caller, _ := record.Admit(claims.Member, claims.Incarnation)
+	if claims.Room != record.ID || !caller.Moderates() || caller.ID == r.PathValue("member") || record.OpensAfter(now) || record.ClosedBy(now) {
+		return errNoTutor
+	}
+	return nil
+}
+
+// allowAnyOrigin is safe, since no call goes by a cookie.
+func allowAnyOrigin(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", timeHeader)
+		next(w, r)
+	}
+}
+
+func preflight(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Methods", "PATCH, DELETE")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+deadlineHeader)
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// callCounts counts each member's calls in the present second.
+type callCounts struct {
+	mu     sync.Mutex
+	since  time.Time
+	counts map[token.Claims]int
+}
+
+func (c *callCounts) allow(claims token.Claims) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.since) > time.Second {
+		c.since, c.counts = time.Now(), map[token.Claims]int{}
+	}
+	claims.Expires = time.Time{} // all of a member's tokens share one count
+	c.counts[claims]++
+	return c.counts[claims] <= tokenCallsPerSecond
+}

@@ -1,0 +1,49 @@
+import { APIError, Caller, memberPath } from "./caller.js";
+import { LessonError } from "./errors.js";
+
+/** @typedef {{urls: string[], token: string, room: string}} Standing where a member's calls go, and with what */
+
+const WAIT_MS = 30_000;
+/** @type {Record<string, string>} the SDK's names for the API's codes, where they differ */
+const CODES = { unauthorized: "bad_token", no_answer: "unreachable", bad_answer: "unreachable", busy: "unavailable" };
+
+/** A tutor's changes to other members. They are calls of the HTTP API, with the join token as the key. */
+export class TutorCalls {
+  /** @type {Map<string, Promise<unknown>>} the last call about each member */
+  #last = new Map();
+  #standing;
+
+  /** @param {() => Standing | undefined} standing */
+  constructor(standing) {
+    this.#standing = standing;
+  }
+
+  /**
+   * Calls about one member take turns, so the last one wins even if the page awaits none.
+   * @param {"PATCH" | "DELETE"} method
+   * @param {string} member
+   * @param {object} [body]
+   */
+  make(method, member, body) {
+    // A page may leave right after a call, which must still be made.
+    const known = this.#standing();
+    const call = Promise.resolve(this.#last.get(member)).then(() => send(this.#standing() ?? known, method, member, body));
+    this.#last.set(member, call.catch(() => {}));
+    return call;
+  }
+}
+
+/**
+ * @param {Standing | undefined} standing
+ * @param {string} method
+ * @param {string} member
+ * @param {object} [body]
+ */
+async function send(standing, method, member, body) {
+  if (!standing) throw new LessonError("not_joined", "this needs a Lesson that has joined, and has not ended");
+  try {
+    await new Caller(standing.urls, standing.token, WAIT_MS, fetch).call(method, memberPath(standing.room, member), body);
+  } catch (cause) {
+    throw cause instanceof APIError ? new LessonError(CODES[cause.code] ?? cause.code, cause.message, { cause }) : cause;
+  }
+}
