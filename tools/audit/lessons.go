@@ -25,6 +25,8 @@ type kind struct {
 	harsh bool
 	// lossy lessons have the most loss that is promised on every link, and round trips of up to 200 ms.
 	lossy bool
+	// moderated lessons are those of moderator.go.
+	moderated bool
 	// direct is how many follow the first release's protocol.
 	direct int
 	muted  []peer.Muted
@@ -160,7 +162,7 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 		Person: who, Habits: habits, Link: access, Recorder: s.api.recorder, URLs: s.api.urls, Token: token,
 		Dialer: peer.Dialer{Local: s.wire(access), TLS: s.api.tls, Compress: compress},
 	}}
-	if !l.harsh {
+	if !l.harsh && !l.moderated {
 		s.api.recorder.Edit(func(r *record.Record) {
 			taken.stay = len(r.Stays)
 			r.Stays = append(r.Stays, record.Stay{

@@ -123,7 +123,7 @@ func (o *options) hold(ctx context.Context, load *school, prepared func() error,
 	}
 	open, closeSchool := context.WithCancel(ctx)
 	defer closeSchool()
-	load.ctx, load.wires = open, ctx
+	load.ctx, load.wires, load.moderation = open, ctx, rand.New(rand.NewPCG(o.Seed, 2))
 	if err := load.prepare(o.Lessons, random); err != nil {
 		return err
 	}

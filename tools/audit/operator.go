@@ -213,8 +213,9 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	file := fmt.Sprint(s.backup, ".", s.api.recorder.Now().Milliseconds())
 	s.api.steady.Lock()
 	s.command("backup", file)
-	former := make([][]*seat, len(s.lessons))
-	for i, l := range s.lessons {
+	lessons := slices.Concat(s.lessons, s.moderated)
+	former := make([][]*seat, len(lessons))
+	for i, l := range lessons {
 		former[i] = l.present()
 		s.dismiss(l, former[i]...)
 	}
@@ -224,7 +225,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	if err == nil {
 		restored.Acked = s.commandUntil(awaits, "restore", file, fmt.Sprint("--earlier-nodes-stopped=", stopsAll))
 	}
-	for _, l := range s.lessons {
+	for _, l := range lessons {
 		s.api.note(wiped, l.room, nil, l.held())
 		s.api.note(restored, l.room, l.held(), nil)
 	}
@@ -233,6 +234,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 		return err
 	}
 	inEach(s.lessons, random, func(i int, l *lesson, own *rand.Rand) { s.reopen(l, l.held(), former[i], own) })
+	inEach(s.moderated, s.moderation, func(_ int, l *lesson, own *rand.Rand) { s.gather(l, l.held(), own) })
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -18,9 +19,12 @@ func numberedBudget(n int) record.Value {
 	return record.Value{Budget: record.Budget{Ratio: 1, Burst: n, MaxAgeMS: 400}}
 }
 
-// callFor gives the call that sets a budget, deletes a room, or adds or removes a member.
+// callFor gives the call that sets a budget, deletes a room, or adds, limits or removes a member.
 func callFor(room, key string, value record.Value) (method, path string, body any) {
 	path = "rooms/" + room
+	if member, ok := strings.CutSuffix(key, record.LimitsSuffix); ok {
+		return http.MethodPatch, path + "/members/" + member, permissionsFor(value.Limits)
+	}
 	switch absent := (value == record.Value{}); {
 	case key == record.BudgetKey && absent:
 		return http.MethodDelete, path, nil
@@ -94,7 +98,10 @@ func (a *api) token(ctx context.Context, room, member string) string {
 }
 
 type roomState struct {
-	Members        []struct{ ID, Name string }
+	Members []struct {
+		ID, Name string
+		permissions
+	}
 	Budget         record.Budget
 	Owner, Standby string
 	Epoch          int64
@@ -114,6 +121,7 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 	read.Owner, read.Values[record.BudgetKey] = state.Owner, record.Value{Budget: state.Budget}
 	for _, member := range state.Members {
 		read.Values[member.ID] = record.Value{Name: member.Name}
+		read.Values[member.ID+record.LimitsSuffix] = record.Value{Limits: member.limits()}
 	}
 	a.recorder.Edit(func(r *record.Record) {
 		r.Reads = append(r.Reads, read)

@@ -47,6 +47,9 @@ type school struct {
 
 	rooms   []string
 	lessons []*lesson
+	// moderated lessons take part in no operation of a script, and draw from random numbers of their own.
+	moderated  []*lesson
+	moderation *rand.Rand
 
 	mu    sync.Mutex
 	links []*link.Link
@@ -62,6 +65,9 @@ func (s *school) prepare(count int, random *rand.Rand) error {
 		}
 		s.lessons, s.rooms = append(s.lessons, l), append(s.rooms, l.room)
 	}
+	if err := s.prepareModerated(); err != nil {
+		return err
+	}
 	if s.binary != "" && s.command("backup", s.backup) == 0 {
 		return errors.New("no backup could be made")
 	}
@@ -73,6 +79,7 @@ func (s *school) open(random *rand.Rand) error {
 	for _, number := range random.Perm(len(s.lessons)) {
 		s.gather(s.lessons[number], s.lessons[number].saved, fork(random))
 	}
+	s.openModerated()
 	// A room that nobody touches is the one that a wrong clock would expire.
 	err := errors.Join(s.makeRoom(s.prefix+"idle"), s.startStrays())
 	for number, timeout := range []time.Duration{callTimeout, hastyTimeout} {

@@ -146,8 +146,14 @@ func (p *player) sever(step script.Step) (err error) {
 func (p *player) side(step script.Step, side []*lab.Node) {
 	p.faults.blow(step, "unside", side, sole(side))
 	others, mixes := p.named("*", step.Arg(1)), strings.Split(step.Arg(2), ",")
+	places := map[*lesson]int{}
 	for place, number := range p.random.Perm(len(p.lessons)) {
-		l := p.lessons[number]
+		places[p.lessons[number]] = place
+	}
+	for place, l := range p.moderated {
+		places[l] = place + 1 // A drawn step's first mix divides nobody.
+	}
+	for l, place := range places {
 		seats := l.present()
 		mix := strings.Repeat(mixes[place%len(mixes)][:1], len(seats)) + mixes[place%len(mixes)]
 		mix = mix[len(mix)-len(seats):]

@@ -69,7 +69,7 @@ func Judge(r *record.Record) Verdict {
 	t.indexMoves()
 	results := []*Check{
 		t.identical(), t.nonces(), t.budget(), t.age(), t.lateCounted(),
-		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.races(), t.oneOwner(),
+		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.muted(), t.waiting(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.races(), t.oneOwner(),
 		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(),
 	}
 	if !t.Overlap {

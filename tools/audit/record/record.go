@@ -179,8 +179,14 @@ const NamePrefix = "Pupil No. "
 // DefaultBudget is that of a new room. Pictures are promised to resume under it.
 var DefaultBudget = Budget{Ratio: 0.6, Burst: 512 << 10, MaxAgeMS: 400}
 
-// BudgetKey is the Key of a room's budget. Every other key is a member's id.
+// BudgetKey is the Key of a room's budget. Every other key is a member's id, or that with LimitsSuffix.
 const BudgetKey = "(budget)"
+
+// LimitsSuffix makes a member's id the Key of their Limits.
+const LimitsSuffix = " (limits)"
+
+// Limits are what a member may not do.
+type Limits struct{ NoAudio, NoVideo, Waiting bool }
 
 // Budget is a room's repair budget.
 type Budget struct {
@@ -189,10 +195,11 @@ type Budget struct {
 	MaxAgeMS int     `json:"max_age_ms"`
 }
 
-// Value is a budget, or a member's name. The zero Value is an absent member, or the budget of an absent room.
+// Value is a budget, or a member's name or limits. The zero Value is an absent member, or the budget of an absent room.
 type Value struct {
 	Name   string
 	Budget Budget
+	Limits Limits
 }
 
 // Write is one change, repeated until it was acknowledged. Writes of one key never overlap.

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+// moderatedKind is that of the lessons whose members are muted, sent to wait and let in all through a round,
+// so that every fault meets such changes. Their clients take no notice. Nobody in them is timed.
+var moderatedKind = kind{size: 3, videoBPS: 100_000, moderated: true}
+
+// prepareModerated makes one for every three other lessons, unless the cluster's version has no permissions.
+func (s *school) prepareModerated() error {
+	var cluster struct{ Version int }
+	answer, _ := s.api.insist(s.ctx, http.MethodGet, "relays", nil)
+	if err := json.Unmarshal(answer, &cluster); err != nil || cluster.Version < 2 {
+		return err
+	}
+	for number := range (len(s.lessons) + 2) / 3 {
+		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
+		if l.saved = l.firstValues(s.moderation); !s.api.create(s.ctx, l.room, l.saved, nil) {
+			return fmt.Errorf("room %s could not be made", l.room)
+		}
+		s.moderated, s.rooms = append(s.moderated, l), append(s.rooms, l.room)
+	}
+	return nil
+}
+
+// openModerated leaves the first member of each without limits, so that there is always someone to hear, and to be heard.
+func (s *school) openModerated() {
+	for _, l := range s.moderated {
+		s.gather(l, l.saved, fork(s.moderation))
+		for _, member := range members(l.saved)[1:] {
+			own := fork(s.moderation)
+			s.work.Go(func() { s.moderate(l.room, member, own) })
+		}
+	}
+}
+
+// moderate goes through each kind of limit in turn. Some last for longer than a failover.
+func (s *school) moderate(room, member string, random *rand.Rand) {
+	turns := []record.Limits{{NoAudio: true}, {}, {Waiting: true}, {}, {NoVideo: true}, {Waiting: true}, {NoAudio: true, NoVideo: true}, {}}
+	for turn := random.IntN(len(turns)); s.ctx.Err() == nil; turn++ {
+		sleep(s.ctx, pick(random, between(random, 0, 300), between(random, 1000, 4000), between(random, 1000, 4000)))
+		s.api.write(s.ctx, room, member+record.LimitsSuffix, record.Value{Limits: turns[turn%len(turns)]})
+	}
+}
+
+// permissions is how the API gives a member's limits.
+type permissions struct {
+	MayPublish []string `json:"may_publish"`
+	Waiting    bool     `json:"waiting"`
+}
+
+func permissionsFor(limits record.Limits) permissions {
+	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo}
+	return permissions{slices.DeleteFunc([]string{"microphone", "camera", "screen"}, func(source string) bool { return denied[source] }), limits.Waiting}
+}
+
+func (p permissions) limits() record.Limits {
+	denied := func(source string) bool { return p.MayPublish != nil && !slices.Contains(p.MayPublish, source) }
+	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), Waiting: p.Waiting}
+}
