@@ -30,6 +30,7 @@ var seconds = map[string]int{
 	"go internal/lab/school":          50,
 	"node web/test/outage.test.js":    50,
 	"node web/test/classroom.test.js": 55,
+	"node web/test/access.test.js":    45,
 }
 
 const (

@@ -31,7 +31,7 @@ class Row {
   #names = [element("bdi", {}), element("bdi", {})];
   #note = element("small", {});
   #boxes = SOURCES.map((name) => element("input", { type: "checkbox", name }));
-  #allowed = element("span", { className: "allowed" }, ...this.#boxes.map((box, i) => element("label", {}, box, LABELS[SOURCES[i]])));
+  #allowed = element("span", { className: "allowed" });
   #remove = element("button", { type: "button", className: "remove" }, "Remove");
   #calls = 0;
   #lesson;
@@ -44,6 +44,7 @@ class Row {
   constructor(lesson, person) {
     this.#lesson = lesson;
     this.#person = person;
+    for (const [i, box] of this.#boxes.entries()) this.#allowed.append(element("label", {}, box, LABELS[SOURCES[i]]));
     const admit = element("button", { className: "primary" }, "Let in");
     this.knock = element("p", {}, element("span", {}, this.#names[1], " is waiting."), admit);
     this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#remove, this.#allowed);
