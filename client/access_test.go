@@ -12,7 +12,10 @@ import (
 func TestATutorAdmitsMutesAndRemoves(t *testing.T) {
 	cluster, ctx := startLesson(t, 1), t.Context()
 	change := func(change client.RoomChange) {
-		must(t, func(ctx context.Context) error { _, err := cluster.Nodes[0].API().PutRoom(ctx, roomID, change); return err })
+		must(t, func(ctx context.Context) error {
+			_, err := cluster.Nodes[0].API().PutRoom(ctx, roomID, change)
+			return err
+		})
 	}
 	change(client.RoomChange{Members: []client.Member{{ID: "b", Role: client.Tutor}, {ID: "a", Waiting: new(true)}}})
 	tutor, student := join(t, cluster, "b", true), join(t, cluster, "a", true)

@@ -16,7 +16,11 @@ test("each call works on a cluster whose first node is dead", async (t) => {
 
   const name = "Zoë \"</b>\"";
   const made = await api.putRoom("a.b:c", { members: [{ id: "t", role: "tutor" }], budget: { ratio: 0.4 } });
-  assert.deepEqual(await api.putMember(made.id, { id: "token", name }), { id: "token", name, role: "student" });
+  const added = { id: "token", name, role: "student", may_publish: ["microphone", "camera", "screen"], waiting: false };
+  assert.deepEqual(await api.putMember(made.id, { id: "token", name }), added);
+  assert.deepEqual(await api.setPermissions(made.id, "token", { may_publish: [] }), { ...added, may_publish: [] });
+  assert.equal((await api.putRoom(made.id, { closes: new Date("2099-01-01T01:00+01:00") })).closes, "2099-01-01T00:00:00Z");
+  await assert.rejects(api.putRoom(made.id, { closes: new Date("soon") }), { code: "invalid", field: "closes" });
   assert.deepEqual(await api.setBudget(made.id, { max_age_ms: 300 }), { ...made.budget, ratio: 0.4, max_age_ms: 300 });
   assert.ok(Date.parse((await api.token(made.id, "token", { ttl_seconds: 60 })).expires) < Date.now() + 62_000);
   assert.equal((await api.stats(made.id)).people.length, 2);

@@ -74,6 +74,8 @@ func TestOnlyRoomsThatNoRelayCarriesExpire(t *testing.T) {
 		"never used":             {room.Room{Created: old}, true},
 		"new":                    {room.Room{Created: noon}, false},
 		"used lately":            {room.Room{Created: old, Used: noon}, false},
+		"opens later":            {room.Room{Created: old, Rules: room.Rules{Opens: noon.Add(time.Hour)}}, false},
+		"still open":             {room.Room{Created: old, Rules: room.Rules{Closes: noon.Add(time.Hour)}}, false},
 		"a long lesson":          {room.Room{Created: old, Used: old, Clients: []string{"c"}}, false},
 		"deleted":                {room.Room{Created: noon, Closed: true}, true},
 		"deleted, but left open": {room.Room{Closed: true, Former: []room.Former{{Relay: "a"}}}, false},
@@ -96,5 +98,12 @@ func TestARelayIsDeafOnlyWhenMostPeopleInSeveralRoomsAreUnheard(t *testing.T) {
 	}
 	if !deaf(two, 5) || deaf(two, 6) || deaf(map[string][]string{"a": pair}, 2) {
 		t.Error("want deaf for 4 unheard of 5, but not of 6, and never for one room's outage")
+	}
+}
+
+func TestOneWhoWatchesCostsOnlyTheStreamsThatTheyGet(t *testing.T) {
+	r := room.Room{Members: []room.Member{{Role: room.Tutor}, {Role: room.Student}, {Role: room.Observer}}, Rules: room.Rules{Record: true}}
+	if got := cost(r); got != 6 {
+		t.Errorf("a pair with an observer and a recorder costs %d streams", got)
 	}
 }

@@ -1,0 +1,48 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// newWatched is a presentation whose viewer may be a watcher, beside a member of the class.
+func newWatched(t *testing.T, watcher bool) *presentation {
+	p := newPresentation(t)
+	p.viewer.SetAccess(p.now, Access{Watcher: watcher})
+	p.view(track.Camera, track.Large)
+	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).View(p.now, p.presenter, track.Camera, track.Large)
+	p.settled()
+	p.play()
+	return p
+}
+
+func TestASlowWatcherDoesNotLowerThePublishersRate(t *testing.T) {
+	for _, watcher := range []bool{false, true} {
+		p := newWatched(t, watcher)
+		before := p.presenter.up.limit(p.now)
+		p.viewer.down.allocator.Shed(p.now, allocate.Link{Usable: unit.Kbps})
+		p.viewer.down.allocator.ShareOut(unit.Mbps)
+		if after := p.presenter.up.limit(p.now); (after == before) != watcher {
+			t.Errorf("watcher %v: the limit went from %v to %v", watcher, before, after)
+		}
+	}
+}
+
+func TestAWatcherWhosePictureKeepsBreakingGetsFewKeyframes(t *testing.T) {
+	for watcher, want := range map[bool][2]int{false: {25, 60}, true: {6, 8}} {
+		p, keyframes := newWatched(t, watcher), 0
+		for end := p.now + time.Minute; p.now < end; {
+			sub := p.viewer.down.subscriptionTo(largeCamera)
+			sub.Break(p.now, sub.stream.packets.End()-1)
+			asked, _ := p.play()
+			keyframes += len(asked)
+		}
+		if t.Log(keyframes); keyframes < want[0] || keyframes > want[1] {
+			t.Errorf("watcher %v: %d keyframes in a minute", watcher, keyframes)
+		}
+	}
+}
