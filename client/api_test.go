@@ -9,10 +9,13 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/egress/webhook"
@@ -147,7 +150,7 @@ func TestVerifyWebhookTakesOnlyWhatTheClusterSent(t *testing.T) {
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		got, err := client.VerifyWebhook(ours.WebhookKeys[0]+"\r\n", r.Header, body)
-		if err != nil || got.ID != sent.ID() || got.Type != sent.Type || !got.Timestamp.Equal(sent.Timestamp) || string(got.Data) != string(sent.Data) {
+		if err != nil || got.ID != sent.ID() || got.Type != sent.Type || !got.Timestamp.Equal(sent.Timestamp) || got.Data.Room != "Zoë" {
 			t.Errorf("got %+v, %v", got, err)
 		}
 		for secret, body := range map[string][]byte{theirs.WebhookKeys[0]: body, "": body, ours.WebhookKeys[0]: append(body, ' ')} {
@@ -165,5 +168,16 @@ func TestVerifyWebhookTakesOnlyWhatTheClusterSent(t *testing.T) {
 	}
 	if sender.Run(ctx); sender.Stats().Delivered != 1 {
 		t.Errorf("got %+v", sender.Stats())
+	}
+}
+
+func TestVerifyWebhookRefusesASecretThatAnyoneCouldGuess(t *testing.T) {
+	const secret = "whsec_YQ=="
+	signer, _ := standardwebhooks.NewWebhook(secret)
+	now, body := time.Now(), []byte("{}")
+	signature, _ := signer.Sign("msg_1", now, body)
+	header := http.Header{"Webhook-Id": {"msg_1"}, "Webhook-Timestamp": {strconv.FormatInt(now.Unix(), 10)}, "Webhook-Signature": {signature}}
+	if _, err := client.VerifyWebhook(secret, header, body); err == nil {
+		t.Error("it was taken")
 	}
 }

@@ -11,20 +11,24 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 )
 
+// minSecret is the 24 bytes that Standard Webhooks asks for, in base64. Anyone can sign with an empty secret.
+const minSecret = 32
+
 // WebhookEvent is one thing that happened.
 type WebhookEvent struct {
 	// ID is the same for each of its repeats.
-	ID        string          `json:"-"`
-	Type      string          `json:"type"`
-	Timestamp time.Time       `json:"timestamp"`
-	Data      json.RawMessage `json:"data"`
+	ID        string    `json:"-"`
+	Type      string    `json:"type"`
+	Timestamp time.Time `json:"timestamp"`
+	Data      EventData `json:"data"`
 }
 
 // VerifyWebhook returns the event of a request in the form of Standard Webhooks, if it was signed within five minutes
 // with the secret, which is a line of webhook.key. The body must be as it came.
 func VerifyWebhook(secret string, header http.Header, body []byte) (WebhookEvent, error) {
-	verifier, err := standardwebhooks.NewWebhook(strings.TrimSpace(strings.TrimPrefix(secret, "\uFEFF")))
-	if err != nil {
+	secret = strings.TrimSpace(strings.TrimPrefix(secret, "\uFEFF"))
+	verifier, err := standardwebhooks.NewWebhook(secret)
+	if err != nil || len(strings.TrimPrefix(secret, "whsec_")) < minSecret {
 		return WebhookEvent{}, errors.New("the secret must be one line of webhook.key")
 	}
 	if err := verifier.Verify(body, header); err != nil {

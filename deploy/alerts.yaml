@@ -146,3 +146,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Many losses go unrepaired for lack of tokens. The rooms' ratio or burst is too low for their links.
+      - alert: WebhooksBackedUp
+        expr: >-
+          (brightrelay_webhook_backlog > 0 and rate(brightrelay_webhook_failed_tries_total[15m]) > 0)
+          or brightrelay_webhook_stored_batches > 10000 or brightrelay_webhook_backlog_fullness > 0.1
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events wait on {{ $labels.instance }}. Its log says what the receiver at webhook-url answers. They are kept for three days."
+      - alert: WebhooksLost
+        expr: increase(brightrelay_webhook_given_up_total[1h]) + increase(brightrelay_webhook_dropped_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} gave up on events. Its log has each in full."

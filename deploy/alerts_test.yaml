@@ -105,3 +105,18 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: a hears no other relay. If they run, open the peer port between the nodes, and forget none of them.
+
+  - name: one relay's receiver of webhooks stays down, and another's fails once
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_webhook_backlog{instance="a"}', values: 0 6x40}
+      - {series: 'brightrelay_webhook_failed_tries_total{instance="a"}', values: 0+2x41}
+      - {series: 'brightrelay_webhook_backlog{instance="b"}', values: 3x41}
+      - {series: 'brightrelay_webhook_failed_tries_total{instance="b"}', values: 0x15 1x25}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: WebhooksBackedUp
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Events wait on a. Its log says what the receiver at webhook-url answers. They are kept for three days.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -53,6 +54,11 @@ func (a *admin) connect() error {
 	}
 	if key == "" {
 		keys, err := pki.ReadSecrets(filepath.Join(a.Keys, pki.APIKeyFile))
+		if readOnly := filepath.Join(a.Keys, pki.ReadOnlyKeyFile); errors.Is(err, fs.ErrNotExist) {
+			if keys, err = pki.ReadSecrets(readOnly); errors.Is(err, fs.ErrNotExist) {
+				err = fmt.Errorf("--keys: %s has neither %s nor %s", a.Keys, pki.APIKeyFile, pki.ReadOnlyKeyFile)
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -13,16 +13,21 @@ type devCommand struct {
 	// Link shows repair at work, and makes the picture worse for it. Set it to try a page under loss: journal/switches.md.
 	Link string `placeholder:"NAME" help:"Put each member behind an emulated link, whether their token is from the page or from dev's API: clean, wifi2, wifi8 or mobile15."`
 	JSON bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
+
+	WebhookURL string `env:"BRIGHTRELAY_WEBHOOK_URL" help:"Post events here. The key that signs them is printed."`
 }
 
 func (c *devCommand) Run() error {
-	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link}, func(info dev.Info) {
+	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link, WebhookURL: c.WebhookURL}, func(info dev.Info) {
 		if c.JSON {
 			_ = json.NewEncoder(os.Stdout).Encode(info)
 			return
 		}
 		fmt.Printf("Open this link in two to eight tabs:\n\n  %s\n\n", info.Link)
 		fmt.Printf("Operator's page  %s/operator\nAPI              %s\nAPI key          %s\nLogs and keys    %s\n\n", info.API, info.API, info.APIKey, info.Dir)
+		if c.WebhookURL != "" {
+			fmt.Printf("Webhook key      %s\n\n", info.WebhookKey)
+		}
 		for _, node := range info.Nodes {
 			fmt.Printf("Node %s  %s  pid %d\n", node.ID, node.URL, node.PID)
 		}

@@ -20,6 +20,8 @@ type roomsCommand struct {
 	Delete roomsDelete `cmd:"" help:"End a lesson and delete its room."`
 	Budget roomsBudget `cmd:"" help:"Change a room's repair budget, and show the values in force."`
 	Stats  roomsStats  `cmd:"" help:"Show how each person's link is doing."`
+
+	Attendance roomsAttendance `cmd:"" help:"Show who has been in a room, and when."`
 }
 
 type roomArg struct {

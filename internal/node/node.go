@@ -17,6 +17,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/egress/events"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
@@ -40,6 +41,7 @@ type node struct {
 	store   *store.Store
 	hub     *signal.Hub
 	cluster *cluster.Cluster
+	events  *events.Dispatcher // may be nil
 
 	failed   chan error
 	cleanups []func() // run last to first
@@ -123,6 +125,9 @@ func (n *node) start() (err error) {
 	if n.keys, err = pki.Load(n.Keys); err != nil {
 		return wrong("keys", "%w", err)
 	}
+	if err := n.prepareEvents(); err != nil {
+		return err
+	}
 	// The store starts only once nothing else can refuse to, since a member that
 	// starts must rejoin.
 	sockets, err := n.listenAll()
@@ -166,6 +171,7 @@ func (n *node) start() (err error) {
 	})
 	n.serveHTTP(sockets)
 	n.untilEnd(n.followAddress)
+	n.untilEnd(n.deliverEvents)
 	return nil
 }
 
@@ -181,7 +187,10 @@ func (n *node) fail(err error) {
 func (n *node) openStore(listener net.Listener) (err error) {
 	config := store.Config{
 		Name: n.Name, Members: n.members, Listener: listener, Dir: n.DataDir, Keys: n.keys,
-		External: n.StoreEndpoints, HoldAlone: cluster.HoldAlone, Log: n.log,
+		External: n.StoreEndpoints, HoldAlone: cluster.HoldAlone, Now: n.clock.Now, Log: n.log,
+	}
+	if n.events != nil {
+		config.Delivered = n.events.Delivered
 	}
 	if len(n.members) == 0 && listener != nil {
 		config.Members = map[string]string{n.Name: n.advertised("", listener)}
@@ -199,14 +208,18 @@ func (n *node) openStore(listener net.Listener) (err error) {
 }
 
 func (n *node) startCluster(sockets *sockets) {
-	n.cluster = cluster.New(cluster.Config{
+	config := cluster.Config{
 		Self: store.Relay{
 			Name: n.Name, Zone: n.Zone, Region: n.Region, URL: n.URL, Capacity: n.mostStreams(),
 			PeerAddr: n.peerAddress(sockets.calls),
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Log: n.log,
-	})
+	}
+	if n.events != nil {
+		config.OfferEvents = n.events.Offer
+	}
+	n.cluster = cluster.New(config)
 	n.hub.Directory = n.cluster
 	n.untilEnd(func(ctx context.Context) {
 		if err := n.cluster.Run(ctx); err != nil {

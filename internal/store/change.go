@@ -112,7 +112,7 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 			return nil, err
 		}
 		missing, err := missingOps(r)
-		return slices.Concat(unassign(id, r.Relays(), nil), []*pb.RequestOp{deleteOp(layout.Rooms + id), deleteOp(layout.Handovers + id)}, missing), err
+		return slices.Concat(unassign(id, r.Relays(), nil), []*pb.RequestOp{deleteOp(layout.Rooms + id), deleteOp(layout.Handovers + id)}, missing, s.trackDeletion(r)), err
 	})
 	return err
 }
@@ -144,6 +144,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	holders := before.Relays()
 	stored.handOver(&before)
 	after := before.Clone()
+	after.Outbox.On = after.Outbox.On || s.delivered != nil && s.Version() >= Attendance.Since
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
@@ -162,6 +163,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 			return before, nil, err
 		}
 	}
+	overflow := s.track(&before, &after)
 	value, err := json.Marshal(after)
 	if err != nil {
 		return before, nil, err
@@ -179,7 +181,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	for _, relay := range relays {
 		writes = append(writes, putOp(assignedTo(relay)+id, value))
 	}
-	return after, writes, nil
+	return after, append(writes, overflow...), nil
 }
 
 // unassign deletes the copies that a room's relays hold, except those to keep.

@@ -66,6 +66,11 @@ type Config struct {
 	// A cluster that counts the node as its own can say so meanwhile.
 	HoldAlone time.Duration
 
+	// Now is the time of day for attendance. Nil means this machine's.
+	Now func() time.Time
+	// Delivered, unless nil, turns events on, and says which of them a record may drop.
+	Delivered func(outbox string, number uint64) bool
+
 	Log *slog.Logger
 }
 
@@ -98,6 +103,8 @@ type Store struct {
 	warning           rate.Sometimes
 	unreadableWarning rate.Sometimes
 	counters          counters
+	now               func() time.Time
+	delivered         func(outbox string, number uint64) bool
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -109,8 +116,12 @@ func Open(c Config) (*Store, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{
+		now: c.Now, delivered: c.Delivered,
 		opened:     time.Now(),
 		changes:    newWindow(len(c.External) > 0),
 		identified: make(chan struct{}), doubts: make(chan struct{}, 1),

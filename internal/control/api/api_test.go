@@ -18,8 +18,7 @@ import (
 )
 
 func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
-	r, ctx := newRig(t), t.Context()
-	r.lesson("a")
+	r, ctx := newRaisedRig(t), t.Context()
 	backup, err := r.Backup(ctx, "")
 	for _, err := range []error{
 		err, errOf(r.Rooms(ctx, "", 10)), errOf(r.Room(ctx, "a")), errOf(r.PutMember(ctx, "a", Member{ID: "x"})),
@@ -27,7 +26,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		errOf(r.Token(ctx, "a", "x", time.Hour)), r.RemoveMember(ctx, "a", "x"), errOf(r.Stats(ctx, "a")),
 		errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.2)})), errOf(r.Relays(ctx)),
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
-		r.RaiseVersion(ctx, 1), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
+		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 2), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
 	} {
 		must(t, err)
 	}
@@ -69,7 +68,7 @@ func TestEveryRouteNeedsAKey(t *testing.T) {
 }
 
 func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
-	r := newRig(t)
+	r := newRaisedRig(t)
 	before := r.lesson("room")
 	r.Key = r.stores.Keys.ReadOnlyKeys[0]
 	for route := range (&server{}).routes() {

@@ -121,6 +121,16 @@ paths:
           description: Samples from the relay that carries the room now.
           content: {application/json: {schema: {$ref: "#/components/schemas/LessonStats"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/attendance:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: attendance
+      summary: Read who has been in the room, and when
+      responses:
+        "200":
+          description: The stays of all of the room's lessons.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/relays:
     get:
       operationId: listRelays
@@ -346,6 +356,48 @@ components:
           description: The store's members that are not in its quorum, forgotten ones too. Absent if there are none.
           type: array
           items: {type: string}
+    Attendance:
+      type: object
+      additionalProperties: false
+      required: [members]
+      properties:
+        members:
+          type: array
+          description: Those who have come, also if they were removed since.
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, seconds, stays]
+            properties:
+              id: {$ref: "#/components/schemas/ID"}
+              seconds: {type: integer, description: The sum of the stays.}
+              stays: {type: array, items: {$ref: "#/components/schemas/Stay"}, description: The oldest first.}
+    Stay:
+      type: object
+      additionalProperties: false
+      required: [from, until]
+      properties:
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        ongoing: {type: boolean, description: "The member has not left yet, so `until` may still rise."}
+        estimated: {type: boolean, description: The relay that knew some part of it was lost.}
+    Event:
+      description: The body of a webhook, which goes to the setting `webhook-url`.
+      type: object
+      required: [type, timestamp, data]
+      properties:
+        type: {type: string, description: "`lesson.started`, `lesson.ended`, `member.joined`, `member.left` or `recording.ready`. More may be added."}
+        timestamp: {type: string, format: date-time, description: When it happened.}
+        data:
+          type: object
+          required: [room]
+          properties:
+            room: {$ref: "#/components/schemas/ID"}
+            member: {$ref: "#/components/schemas/ID"}
+            stay: {$ref: "#/components/schemas/Stay"}
+            started: {type: string, format: date-time}
+            attendance: {$ref: "#/components/schemas/Attendance"}
+            location: {type: string}
     LessonStats:
       type: object
       additionalProperties: false

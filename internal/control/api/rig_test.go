@@ -75,6 +75,8 @@ func (c *fakeCluster) Stats(context.Context, room.Room) ([]PersonStats, error) {
 	return []PersonStats{{Member: Member{ID: "pupil"}, Connected: true, Samples: []Sample{{Time: time.Now(), Loss: 0.1}}}}, nil
 }
 
+func (c *fakeCluster) Stays(_ context.Context, r room.Room) []room.Stay { return r.Attendance.Stays }
+
 // rig is a client of a real handler and store. It checks every answer, and every
 // request that succeeds, against the OpenAPI description.
 type rig struct {

@@ -117,6 +117,9 @@ func (s *server) deleteRoom(r *http.Request) (any, error) {
 	if err != nil || !closed.Closed {
 		return nil, err
 	}
+	if closed.Attendance.AnyoneThere() { // the owner deletes it, after storing when each was last heard
+		return nil, nil
+	}
 	// The evidence is for this closing alone. If the record has changed since, or this fails, it goes once it is silent.
 	_ = s.Store.Delete(r.Context(), closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
 	return nil, nil

@@ -70,6 +70,7 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/rooms/{room}/budget":                  s.getBudget,
 		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
+		"GET /v1/rooms/{room}/attendance":              s.attendance,
 		"GET /v1/relays":                               s.listRelays,
 		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
@@ -84,6 +85,7 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
+	"GET /v1/rooms/{room}/attendance",
 }
 
 // NewHandler returns the handler for every path under /v1/.

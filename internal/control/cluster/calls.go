@@ -24,6 +24,7 @@ const (
 	knockPath    = "/peer/v1/knock"
 	reachPath    = "/peer/v1/reach"
 	signPath     = "/peer/v1/sign"
+	staysPath    = "/peer/v1/stays"
 )
 
 // addressee is in every request. It guards against an address that has changed hands.
@@ -58,6 +59,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, knockPath, c.onKnock)
 	handle(c, mux, reachPath, c.onReach)
 	handle(c, mux, signPath, c.onSigning)
+	handle(c, mux, staysPath, c.onStays)
 	server := &http.Server{
 		Handler: mux, TLSConfig: c.config.Keys.ServerTLS(), ReadHeaderTimeout: 5 * time.Second, ConnContext: connlimit.KeepMembers,
 		// Each of a relay's rooms may have a call under way at once.

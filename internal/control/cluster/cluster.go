@@ -25,6 +25,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // writeWithin spans an election in the store. What fails is tried again.
@@ -49,6 +50,8 @@ type Config struct {
 	// Heartbeats and Calls are the peer port's two sockets. Run closes them.
 	Heartbeats *net.UDPConn
 	Calls      net.Listener
+	// OfferEvents, unless nil, gets each record of this relay's own rooms. It must not wait.
+	OfferEvents func(room.Room)
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger

@@ -38,7 +38,7 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 func (c *Cluster) expireRooms(ctx context.Context) {
 	// A tenth of the expiry is precise enough.
 	every(ctx, min(cmp.Or(c.config.RoomExpiry/10, time.Minute), time.Minute), func(ctx context.Context) {
-		if !c.sweeps(ctx) || !c.sureOfTime() {
+		if !c.Sweeps(ctx) || !c.sureOfTime() {
 			return
 		}
 		for after := ""; ; {
@@ -65,9 +65,9 @@ func (c *Cluster) sureOfTime() bool {
 	return agreeing >= min(2, len(c.planner.Relays()))
 }
 
-// sweeps reports whether this is the first relay on the ring that answers.
+// Sweeps reports whether this is the first relay on the ring that answers.
 // Two nodes that both think so only repeat each other's work.
-func (c *Cluster) sweeps(ctx context.Context) bool {
+func (c *Cluster) Sweeps(ctx context.Context) bool {
 	c.mu.Lock()
 	relays := c.planner.Relays()
 	c.mu.Unlock()

@@ -94,6 +94,9 @@ func (c *Cluster) apply(r room.Room) (room.Room, protocol.Route) {
 		go c.tellOnce(tell{addressee: addressee{successor}, Room: &r, Revision: r.Revision})
 	}
 	c.config.Hub.Apply(r, route)
+	if r.Owner == c.name && c.config.OfferEvents != nil {
+		c.config.OfferEvents(r)
+	}
 	c.with(func(p *plan.Planner, now time.Duration) {
 		if why := p.Put(now, r); why != "" {
 			c.counters[takeoverCounter(why)]++

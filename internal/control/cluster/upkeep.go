@@ -19,9 +19,13 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	if ask(c, (*plan.Planner).Storeless) > writeWithin {
 		return
 	}
-	c.write(ctx, chores.Write, func(r *room.Room) {
+	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
 		present := c.config.Hub.Presence(r.ID)
-		c.with(func(p *plan.Planner, _ time.Duration) { p.Tend(c.config.Clock.Now(), r, chores, present) })
+		now := c.config.Clock.Now()
+		tended := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Tend(now, r, chores, present) })
+		if c.observes(r, present) && (tended || r.NeedsObserving(present, now)) {
+			r.Observe(present, now)
+		}
 	})
 	c.deleteExpired(ctx, chores.Delete)
 }

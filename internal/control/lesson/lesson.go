@@ -77,6 +77,7 @@ type Lesson struct {
 	tutors       supervision
 
 	mirroring              mirroring // on the owner
+	hearing                hearing   // likewise
 	hosting                hosting   // on a standby
 	withoutRED, withoutAV1 formatBar
 	announcement           announcement

@@ -53,6 +53,7 @@ func (l *Lesson) Presence() room.Presence {
 	if l.media != nil {
 		p.Shard = l.media.Shard()
 	}
+	l.addHearing(&p)
 	slices.Sort(p.Complaining)
 	slices.Sort(p.Clients)
 	p.Clients = slices.Compact(p.Clients)

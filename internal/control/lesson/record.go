@@ -105,6 +105,7 @@ func (l *Lesson) Drop(revision int64) {
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
 	clear(l.reservations)
+	l.hearing = hearing{since: l.now}
 	for _, s := range l.sessions {
 		s.evidence.againstOwner = againstOwner{}
 	}

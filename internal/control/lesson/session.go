@@ -176,6 +176,7 @@ func (l *Lesson) EndAll(reason *protocol.Error) {
 
 func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.notePathless(s, reason)
+	l.hear(s)
 	s.stage, l.busyAt = ended, l.now
 	l.settleJoin(s)
 	s.media.Close()

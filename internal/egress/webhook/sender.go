@@ -153,11 +153,11 @@ func (s *Sender) Offer(event Event) error {
 	return nil
 }
 
-// Withdraw forgets the events of an outbox that has moved to another node. One in flight may still arrive.
-func (s *Sender) Withdraw(outbox string) {
+// Withdraw forgets an event that has moved to another node. If it is in flight, it may still arrive.
+func (s *Sender) Withdraw(outbox string, number uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range s.outboxes[outbox] {
+	if d := s.outboxes[outbox][number]; d != nil {
 		s.remove(d)
 	}
 }

@@ -148,7 +148,7 @@ func TestASuccessorRepeatsAnEventUnderItsID(t *testing.T) {
 		offer(t, first, e)
 		offer(t, first, e)
 		synctest.Wait()
-		first.Withdraw(e.Outbox)
+		first.Withdraw(e.Outbox, e.Number)
 		time.Sleep(time.Hour)
 		offer(t, second, e)
 		time.Sleep(time.Hour)
@@ -182,7 +182,7 @@ func TestAFullBacklogRefusesAtOnceAndShowsInItsGauge(t *testing.T) {
 		if err != nil || int(metrics[0].Metric[0].Gauge.GetValue()) != want || metrics[1].Metric[0].Gauge.GetValue() < 0.99 || !errors.Is(s.Offer(e), ErrFull) {
 			t.Errorf("want a backlog of %d, got %v, %v", want, metrics, err)
 		}
-		s.Withdraw("a")
+		s.Withdraw("a", 0)
 		offer(t, s, e)
 	}
 }

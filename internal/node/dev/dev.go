@@ -36,6 +36,8 @@ const (
 type Config struct {
 	Port uint16
 	Link string // the name of a built-in link, or empty
+	// WebhookURL, unless empty, gets the events.
+	WebhookURL string
 }
 
 // Info tells a user or a test how to reach the cluster.
@@ -45,6 +47,7 @@ type Info struct {
 	APIKey string `json:"api_key"`
 	// ReadOnlyKey is enough for the operator's page.
 	ReadOnlyKey string `json:"read_only_key"`
+	WebhookKey  string `json:"webhook_key"`
 	Room        string `json:"room"`
 	Dir         string `json:"dir"`
 	Nodes       []Node `json:"nodes"`
@@ -74,7 +77,7 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 		return fmt.Errorf("--port: %w", err)
 	}
 	defer listener.Close()
-	cluster, err := startCluster(ctx)
+	cluster, err := startCluster(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	return nil
 }
 
-func startCluster(ctx context.Context) (*harness.Cluster, error) {
+func startCluster(ctx context.Context, config Config) (*harness.Cluster, error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -107,14 +110,14 @@ func startCluster(ctx context.Context) (*harness.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
 	return harness.Start(ctx, harness.Config{Binary: binary, Nodes: nodes, Args: []string{
-		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text",
+		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text", "--webhook-url=" + config.WebhookURL,
 	}})
 }
 
 func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
 	info := Info{
 		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
-		Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
+		WebhookKey: cluster.Keys.WebhookKeys[0], Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
 	}
 	if lobby.links.link != nil {
 		info.Link += "&overlay"

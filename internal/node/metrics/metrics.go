@@ -86,6 +86,9 @@ func (m *Metrics) ObserveLink(s media.PeerStats) {
 	m.roundTrip.Observe(s.RTT.Seconds())
 }
 
+// Register adds a part's own metrics.
+func (m *Metrics) Register(c prometheus.Collector) { m.registry.MustRegister(c) }
+
 // Handler serves the metrics, with those that it reads from the sources. Call it once.
 func (m *Metrics) Handler(sources Sources) http.Handler {
 	m.registry.MustRegister(collector{sources})

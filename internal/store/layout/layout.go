@@ -18,6 +18,9 @@ const (
 	Receipts  = root + "receipts/"  // + revision + "/" + random
 	fences    = root + "fences/"    // + hash
 	Epoch     = root + "epoch"
+	// Attendance holds the lessons before a room's last, and Backlog the events that no room's owner will deliver.
+	Attendance = root + "attendance/" // + room + "/" + page
+	Backlog    = root + "backlog/"    // + first event's number + "/" + outbox
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// BackupMarks shows which backups are of this store's past.

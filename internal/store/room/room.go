@@ -95,6 +95,9 @@ type Room struct {
 	Used time.Time `json:"used,omitzero"`
 	// Attended is when a client was last known to be in the room. Unlike Used, no call of the API sets it.
 	Attended time.Time `json:"attended,omitzero"`
+	// Attendance and Outbox follow every change: see Track.
+	Attendance Attendance `json:"attendance,omitzero"`
+	Outbox     Outbox     `json:"outbox,omitzero"`
 	// Booked is when the last long-lived token ends. The room is kept until then.
 	Booked time.Time `json:"booked,omitzero"`
 	// Identity is drawn when the record is made. An ID can be used again, and its epochs then start
@@ -125,6 +128,7 @@ func (r Room) Clone() Room {
 	r.Clients, r.Complained = slices.Clone(r.Clients), maps.Clone(r.Complained)
 	r.Removed, r.Calls = maps.Clone(r.Removed), slices.Clone(r.Calls)
 	r.Devices = maps.Clone(r.Devices)
+	r.Attendance.Stays, r.Outbox.Events = slices.Clone(r.Attendance.Stays), slices.Clone(r.Outbox.Events)
 	for i := range r.Former {
 		r.Former[i].Clients = slices.Clone(r.Former[i].Clients)
 	}

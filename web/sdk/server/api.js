@@ -31,6 +31,8 @@ import { Caller, memberPath, roomPath, segment } from "../caller.js";
  *   loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number, pacer_delay_ms: number, token_bytes: number, resends: number,
  *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
  */
+/** @typedef {{from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
+/** @typedef {{members: {id: string, seconds: number, stays: Stay[]}[]}} Attendance */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
 
@@ -148,6 +150,15 @@ export class API {
    */
   async stats(room) {
     return this.#call("GET", `${roomPath(room)}/stats`);
+  }
+
+  /**
+   * Who has been in a room, and when, over all of its lessons.
+   * @param {string} room
+   * @returns {Promise<Attendance>}
+   */
+  async attendance(room) {
+    return this.#call("GET", `${roomPath(room)}/attendance`);
   }
 
   /** @returns {Promise<Relay[]>} */

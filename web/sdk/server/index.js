@@ -5,6 +5,7 @@ export { API } from "./api.js";
 export { verifyWebhook } from "./webhooks.js";
 
 /** @typedef {import("./api.js").APIOptions} APIOptions */
+/** @typedef {import("./api.js").Attendance} Attendance */
 /** @typedef {import("./api.js").Budget} Budget */
 /** @typedef {import("./api.js").LessonStats} LessonStats */
 /** @typedef {import("./api.js").Member} Member */

@@ -1,4 +1,8 @@
-/** @typedef {{id: string, type: string, timestamp: string, data: Record<string, any>}} WebhookEvent its repeats have the same `id` */
+/**
+ * @typedef {{room: string, member?: string, stay?: import("./api.js").Stay, started?: string,
+ *   attendance?: import("./api.js").Attendance, location?: string}} EventData the event's type says which it has
+ */
+/** @typedef {{id: string, type: string, timestamp: string, data: EventData}} WebhookEvent its repeats have the same `id` */
 
 /** An older request may be a replay. */
 const TOLERANCE_S = 300;

@@ -1,0 +1,72 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Attendance lists those who have been in a room, in the order in which they first came.
+type Attendance struct {
+	Members []MemberAttendance `json:"members"`
+}
+
+// MemberAttendance is one member's stays, and their sum to the nearest second.
+type MemberAttendance struct {
+	ID      string `json:"id"`
+	Seconds int    `json:"seconds"`
+	Stays   []Stay `json:"stays"`
+}
+
+// Stay is a time that a member spent in a lesson.
+type Stay struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+	// Ongoing says that the member has not left yet, so that Until may still rise.
+	Ongoing bool `json:"ongoing,omitempty"`
+	// Estimated says that the relay that knew some part of it was lost.
+	Estimated bool `json:"estimated,omitempty"`
+}
+
+// EventData is the "data" of a webhook. Its type says which fields are set beside Room.
+type EventData struct {
+	Room   string `json:"room"`
+	Member string `json:"member,omitempty"`
+	// Stay is the one that a member.left ends.
+	Stay *Stay `json:"stay,omitempty"`
+	// Started is when the lesson of a lesson.ended began, or the recording of a recording.ready.
+	Started time.Time `json:"started,omitzero"`
+	// Attendance is that of the lesson that has ended.
+	Attendance *Attendance `json:"attendance,omitempty"`
+	// Location is the folder of a recording's files.
+	Location string `json:"location,omitempty"`
+}
+
+// StayOf gives a stored stay its form on the wire.
+func StayOf(s room.Stay) Stay {
+	return Stay{From: s.From.Time(), Until: s.Until.Time(), Ongoing: !s.Final, Estimated: s.Estimated}
+}
+
+// AttendanceOf sorts stored stays by member.
+func AttendanceOf(stays []room.Stay) Attendance {
+	all, places := Attendance{Members: []MemberAttendance{}}, map[string]int{}
+	var sums []time.Duration
+	for _, s := range stays {
+		i, known := places[s.Member]
+		if !known {
+			i, places[s.Member] = len(sums), len(sums)
+			all.Members, sums = append(all.Members, MemberAttendance{ID: s.Member}), append(sums, 0)
+		}
+		m, stay := &all.Members[i], StayOf(s)
+		sums[i] += stay.Until.Sub(stay.From)
+		m.Stays, m.Seconds = append(m.Stays, stay), int(sums[i].Round(time.Second).Seconds())
+	}
+	return all
+}
+
+// Attendance returns who has been in a room, and when, over all of its lessons.
+func (c *Client) Attendance(ctx context.Context, roomID string) (Attendance, error) {
+	return request[Attendance](ctx, c, http.MethodGet, roomPath(roomID)+"/attendance", nil)
+}

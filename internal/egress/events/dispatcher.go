@@ -1,0 +1,166 @@
+// Package events feeds the sender of webhooks from the store. A room's owner delivers the events in its record.
+// One node delivers the backlog: those that were left when a room lost its owner. See journal/attendance.md.
+package events
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/egress/webhook"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// reviewEvery is how often refused events are offered again, and those of rooms that have moved are withdrawn.
+const reviewEvery = time.Second
+
+// Sources is where a Dispatcher finds events.
+type Sources struct {
+	// Owned returns this relay's rooms that hold any.
+	Owned func() []room.Room
+	// Leads reports whether this node should deliver the backlog. Two that both think so only cause repeats.
+	Leads func(context.Context) bool
+	Store interface {
+		Backlog(ctx context.Context, from string, limit int) (store.BacklogPage, error)
+		DropFromBacklog(ctx context.Context, keys []string) error
+	}
+}
+
+// Dispatcher is safe for concurrent use.
+type Dispatcher struct {
+	sender *webhook.Sender
+	now    func() time.Time
+	log    *slog.Logger
+
+	stored  atomic.Int64  // batches, if this node leads
+	dropped atomic.Uint64 // events
+
+	mu      sync.Mutex
+	rooms   map[string]*outbox // by name
+	batches map[string]*batch  // by key
+	awaited map[eventID]*batch
+}
+
+// outbox is what has been offered of a room's events: all up to a number, of which some are not yet done.
+type outbox struct {
+	offered uint64
+	waiting []uint64
+	missed  bool // by the last review
+}
+
+type eventID struct {
+	outbox string
+	number uint64
+}
+
+// New returns a Dispatcher that delivers nothing until Run. It sets config.Done.
+func New(config webhook.Config) (d *Dispatcher, err error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	d = &Dispatcher{
+		now: config.Now, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{},
+	}
+	config.Done = d.done
+	d.sender, err = webhook.New(config)
+	return d, err
+}
+
+// Run delivers until ctx ends.
+func (d *Dispatcher) Run(ctx context.Context, from Sources) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { d.sender.Run(ctx) })
+	tasks.Go(func() { d.drainBacklog(ctx, from) })
+	for wait.Sleep(ctx, reviewEvery) {
+		d.review(from.Owned())
+	}
+}
+
+// Offer takes a stored record of a room that this relay owns. It never waits.
+func (d *Dispatcher) Offer(r room.Room) {
+	if len(r.Outbox.Events) == 0 {
+		return
+	}
+	name := r.OutboxName()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	o := d.rooms[name]
+	if o == nil {
+		o = &outbox{}
+		d.rooms[name] = o
+	}
+	o.missed = false
+	for _, e := range r.Outbox.Events {
+		if e.Number > o.offered {
+			if d.sender.Offer(render(r.ID, name, e)) != nil {
+				return
+			}
+			o.offered, o.waiting = e.Number, append(o.waiting, e.Number)
+		}
+	}
+}
+
+// review withdraws an outbox only when it is missed twice, since the list may be older than an Offer.
+func (d *Dispatcher) review(owned []room.Room) {
+	for _, r := range owned {
+		d.Offer(r)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, o := range d.rooms {
+		if o.missed {
+			delete(d.rooms, name)
+			for _, number := range o.waiting {
+				if d.awaited[eventID{name, number}] == nil {
+					d.sender.Withdraw(name, number)
+				}
+			}
+		}
+		o.missed = true
+	}
+}
+
+// Delivered reports whether a room's record may drop an event.
+func (d *Dispatcher) Delivered(name string, number uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	o := d.rooms[name]
+	return o != nil && number <= o.offered && !slices.Contains(o.waiting, number)
+}
+
+func (d *Dispatcher) done(name string, number uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isIt := func(n uint64) bool { return n == number }
+	if o := d.rooms[name]; o != nil {
+		o.waiting = slices.DeleteFunc(o.waiting, isIt)
+	}
+	if b := d.awaited[eventID{name, number}]; b != nil {
+		b.waiting = slices.DeleteFunc(b.waiting, isIt)
+		delete(d.awaited, eventID{name, number})
+	}
+}
+
+func render(roomID, outbox string, e room.Event) webhook.Event {
+	data := apiclient.EventData{Room: roomID, Member: e.Member, Location: e.Location}
+	if e.Started != 0 {
+		data.Started = e.Started.Time()
+	}
+	if e.Type == room.LessonEnded {
+		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
+	} else if len(e.Stays) > 0 {
+		data.Stay = new(apiclient.StayOf(e.Stays[0]))
+	}
+	encoded, _ := json.Marshal(data) // it has only plain fields
+	return webhook.Event{Outbox: outbox, Number: e.Number, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}
+}

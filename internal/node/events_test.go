@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+)
+
+// application takes webhooks once it has been given their key, and is down until then.
+type application struct {
+	key    atomic.Pointer[string]
+	mu     sync.Mutex
+	events map[string]client.WebhookEvent // by ID
+}
+
+func (a *application) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if a.key.Load() == nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	event := must(client.VerifyWebhook(*a.key.Load(), r.Header, must(io.ReadAll(r.Body))))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.events[event.ID] = event
+}
+
+// await returns the events by type and member, once there are just those wanted.
+func (a *application) await(t *testing.T, want ...string) map[string]client.WebhookEvent {
+	t.Helper()
+	named := map[string]client.WebhookEvent{}
+	eventually(t, "get the events", func(context.Context) error {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, e := range a.events {
+			named[strings.TrimSpace(e.Type+" "+e.Data.Member)] = e
+		}
+		if got := slices.Sorted(maps.Keys(named)); len(a.events) != len(want) || !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+			return fmt.Errorf("got %q under %d IDs", got, len(a.events))
+		}
+		return nil
+	})
+	return named
+}
+
+func TestABillOutlastsTheRelayTheRoomAndTheReceiver(t *testing.T) {
+	t.Parallel()
+	app := &application{events: map[string]client.WebhookEvent{}}
+	receiver := httptest.NewServer(app)
+	t.Cleanup(receiver.Close)
+	c := harnesstest.Start(t, 3, "--shards", "1", "--webhook-url", receiver.URL)
+	backend := must(client.NewAPI(client.APIConfig{URLs: c.URLs(), Key: c.Keys.APIKeys[0]}))
+	tokens := makeRoom(t, c.Nodes[0].API(), "maths", "ann", "bob")
+	var moves atomic.Int32
+	from, until := map[string]time.Time{}, map[string]time.Time{}
+	join := func(member string) *client.Client {
+		joined := must(client.Join(t.Context(), client.Config{URLs: c.URLs(), Token: tokens[member], Audio: true, OnRelay: func(string, uint64) { moves.Add(1) }}))
+		t.Cleanup(joined.Close)
+		if from[member].IsZero() {
+			from[member] = time.Now()
+		}
+		return joined
+	}
+	join("ann")
+	join("bob").Close()
+	bob := join("bob")      // a reload
+	time.Sleep(time.Second) // a leave that died with its relay would keep the deletion pending
+
+	owner := c.Named(awaitRoom(t, c.Nodes[0].API(), "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" }).Owner)
+	before := moves.Load()
+	owner.Kill()
+	eventually(t, "fail over", func(context.Context) error {
+		if moved := moves.Load() - before; moved < 2 {
+			return fmt.Errorf("%d have moved", moved)
+		}
+		return nil
+	})
+	until["bob"] = time.Now()
+	bob.Close()
+	time.Sleep(4 * time.Second)
+
+	check := func(what string, got client.Attendance) {
+		near := func(a, b time.Time) bool { return a.Sub(b).Abs() < 3*time.Second }
+		if len(got.Members) != 2 || slices.ContainsFunc(got.Members, func(m client.MemberAttendance) bool {
+			return len(m.Stays) != 1 || !near(m.Stays[0].From, from[m.ID]) || !near(m.Stays[0].Until, until[m.ID])
+		}) {
+			t.Errorf("%s has %+v, for stays from %v until %v", what, got, from, until)
+		}
+	}
+	for _, n := range c.Nodes {
+		if until["ann"] = time.Now(); n != owner {
+			check(n.Name, must(n.API().Attendance(t.Context(), "maths")))
+		}
+	}
+	must(0, backend.DeleteRoom(t.Context(), "maths"))
+	time.Sleep(time.Second)
+	app.key.Store(&c.Keys.WebhookKeys[0])
+	events := app.await(t, "lesson.started", "member.joined ann", "member.joined bob", "member.left ann", "member.left bob", "lesson.ended")
+	check("lesson.ended", *events["lesson.ended"].Data.Attendance)
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// StoredBatch is a batch of events in the backlog. It never changes.
+type StoredBatch struct {
+	Key string `json:"-"`
+	room.Batch
+}
+
+// BacklogPage is a run of batches, the oldest first.
+type BacklogPage struct {
+	Batches []StoredBatch
+	// Next, unless empty, is where the next page starts.
+	Next string
+	// Remaining counts the batches from this page to the end.
+	Remaining int
+}
+
+func batchOps(b room.Batch) []*pb.RequestOp {
+	if len(b.Events) == 0 {
+		return nil
+	}
+	value, _ := json.Marshal(b) // it has only plain fields
+	return []*pb.RequestOp{putOp(fmt.Sprintf("%s%016d/%s", layout.Backlog, b.Events[0].Number, b.Outbox), value)}
+}
+
+// AddToBacklog stores events that need no room's record.
+func (s *Store) AddToBacklog(ctx context.Context, b room.Batch) error {
+	_, err := s.transact(ctx, &pb.TxnRequest{Success: batchOps(b)})
+	return err
+}
+
+// Backlog returns up to limit batches. An empty from is the start.
+func (s *Store) Backlog(ctx context.Context, from string, limit int) (page BacklogPage, err error) {
+	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(cmp.Or(from, layout.Backlog)), RangeEnd: prefixEnd(layout.Backlog), Limit: int64(limit)})
+	if err != nil {
+		return page, err
+	}
+	page.Batches, _ = decodeAll(found.Kvs, func(kv *mvccpb.KeyValue) (StoredBatch, error) {
+		b := StoredBatch{Key: string(kv.Key)}
+		err := unmarshal(kv, func(value []byte) error { return json.Unmarshal(value, &b) })
+		return b, err
+	}, s.noteUnreadable)
+	if page.Remaining = int(found.Count); found.More {
+		page.Next = string(found.Kvs[len(found.Kvs)-1].Key) + "\x00"
+	}
+	return page, nil
+}
+
+// DropFromBacklog deletes batches.
+func (s *Store) DropFromBacklog(ctx context.Context, keys []string) error {
+	for some := range slices.Chunk(keys, maxOps-1) {
+		writes := []*pb.RequestOp{putOp(layout.Barrier, nil)} // as in dropReceipts
+		for _, key := range some {
+			writes = append(writes, deleteOp(key))
+		}
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

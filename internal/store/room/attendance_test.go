@@ -1,0 +1,228 @@
+package room
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// class runs one room as its owner and the store would, in steps of the owner's upkeep.
+type class struct {
+	room       Room
+	start, now time.Time
+	owned      time.Time
+	clients    []string        // connected to the owner
+	silent     map[string]bool // members
+	heard      []Heard
+	storeless  bool
+	writes     int
+}
+
+func newClass() *class {
+	start := time.Unix(1_900_000_000, 0)
+	c := &class{room: New("maths", start), start: start, now: start, owned: start, silent: map[string]bool{}}
+	c.room.Members = []Member{{ID: "ann", Incarnation: "1"}, {ID: "bob", Incarnation: "1"}}
+	c.room.Owner, c.room.Outbox.On = "r1", true
+	return c
+}
+
+func (c *class) write(change func(*Room)) {
+	before := c.room.Clone()
+	change(&c.room)
+	c.room.Track(&before, c.now)
+	c.writes++
+}
+
+func (c *class) join(client string) {
+	c.clients = append(c.clients, client)
+	c.write(func(r *Room) { r.AddClients([]string{client}) })
+}
+
+func (c *class) leave(client string) {
+	c.clients = slices.DeleteFunc(c.clients, func(other string) bool { return other == client })
+}
+
+// move gives the room an owner that knows nothing of the past.
+func (c *class) move() { c.owned, c.heard = c.now, nil }
+
+func (c *class) presence() Presence {
+	c.heard = slices.DeleteFunc(c.heard, func(h Heard) bool { return h.Last > 2*time.Minute })
+	for i, h := range c.heard {
+		connected := slices.ContainsFunc(c.clients, func(client string) bool { return memberOf(client) == h.Member })
+		c.heard[i] = Heard{h.Member, h.First + time.Second/4, h.Last + time.Second/4, connected}
+	}
+	for _, client := range c.clients {
+		member := memberOf(client)
+		switch i := slices.IndexFunc(c.heard, func(h Heard) bool { return h.Member == member && h.Last <= LeaveAfter }); {
+		case c.silent[member]:
+		case i >= 0:
+			c.heard[i].Last = 0
+		default:
+			c.heard = append(c.heard, Heard{Member: member, Connected: true})
+		}
+	}
+	return Presence{Clients: c.clients, Owned: c.now.Sub(c.owned), Heard: c.heard}
+}
+
+func (c *class) pass(seconds int) {
+	for range 4 * seconds {
+		c.now = c.now.Add(time.Second / 4)
+		p := c.presence()
+		if !c.storeless && (!slices.Equal(c.room.Clients, c.clients) || c.room.NeedsObserving(p, c.now)) {
+			c.write(func(r *Room) { r.Observe(p, c.now); r.Clients = slices.Clone(c.clients) })
+		}
+	}
+}
+
+// events gives times in seconds, and marks an estimate with a tilde.
+func (c *class) events() string {
+	second := func(m Millis) int { return int(m.Time().Sub(c.start).Seconds()) }
+	var all []string
+	for _, e := range c.room.Outbox.Events {
+		_, verb, _ := strings.Cut(string(e.Type), ".")
+		text := strings.TrimSpace(fmt.Sprint(e.Member, " ", verb, " ", second(e.At)))
+		for _, s := range e.Stays {
+			if e.Type == LessonEnded {
+				text += fmt.Sprintf(" [%s %d-%d%s]", s.Member, second(s.From), second(s.Until), map[bool]string{true: "~"}[s.Estimated])
+			}
+		}
+		all = append(all, text)
+	}
+	return strings.Join(all, ", ")
+}
+
+func TestAttendance(t *testing.T) {
+	const unbroken = "ann left 200, ended 200 [ann 0-200]"
+	for name, test := range map[string]struct {
+		at100 func(*class) // Ann joins at 0, and all leave at 200
+		want  string
+	}{
+		"a plain lesson":  {func(*class) {}, unbroken},
+		"a reload":        {func(c *class) { c.leave("ann/1"); c.pass(5); c.join("ann/2") }, unbroken},
+		"a short outage":  {func(c *class) { c.silent["ann"] = true; c.pass(14); clear(c.silent) }, unbroken},
+		"a warm failover": {(*class).move, unbroken},
+		"a cold failover": {func(c *class) { c.move(); c.leave("ann/1"); c.pass(3); c.join("ann/1") }, "ann left 200, ended 200 [ann 0-200~]"},
+		"a cold failover with a quick dial": {
+			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, unbroken,
+		},
+		"a long outage that the connection survives": {
+			func(c *class) { c.silent["ann"] = true; c.pass(25); clear(c.silent) },
+			"ann left 100, ended 100 [ann 0-100], started 125, ann joined 125, ann left 200, ended 200 [ann 125-200]",
+		},
+		"a break while another stays": {
+			func(c *class) { c.join("bob/1"); c.leave("ann/1"); c.pass(30); c.join("ann/2") },
+			"bob joined 100, ann left 100, ann joined 130, bob left 200, ann left 200, ended 200 [ann 0-100] [bob 100-200] [ann 130-200]",
+		},
+		"a laptop that is shut":            {func(c *class) { c.silent["ann"] = true; c.pass(10); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]"},
+		"a deletion after that":            {func(c *class) { c.silent["ann"] = true; c.pass(10); c.write((*Room).Close) }, "ann left 100, ended 100 [ann 0-100]"},
+		"a leave that dies with the owner": {func(c *class) { c.leave("ann/1"); c.move() }, "ann left 100, ended 100 [ann 0-100~]"},
+		"time in the waiting room": {
+			func(c *class) {
+				wait := func(waiting bool) { c.write(func(r *Room) { r.Members[1].Waiting = waiting }); c.pass(5) }
+				wait(true)
+				c.join("bob/1")
+				c.pass(25)
+				wait(false)
+				wait(true)
+				wait(false)
+			},
+			"bob joined 130, bob left 135, bob joined 140, ann left 200, bob left 200, ended 200 [ann 0-200] [bob 130-135] [bob 140-200]",
+		},
+		"the room's closing time": {func(c *class) { c.room.Closes = c.now.Add(50 * time.Second) }, "ann left 150, ended 150 [ann 0-150]"},
+		"a recorder":              {func(c *class) { c.room.Record = true; c.join(RecorderID + "/1") }, unbroken},
+		"coming and going while the store is down": {
+			func(c *class) {
+				c.join("bob/1")
+				c.storeless = true
+				for _, clients := range []string{"ann/1 bob/1", "ann/2", "ann/2 bob/2", "ann/2"} {
+					c.clients = strings.Fields(clients)
+					c.pass(20)
+				}
+				c.storeless = false
+			},
+			"bob joined 100, bob left 120, bob joined 140, bob left 160, ann left 200, ended 200 [ann 0-200] [bob 100-120] [bob 140-160]",
+		},
+		"the room made again at once": {
+			func(c *class) {
+				members := c.room.Members
+				c.write((*Room).Close)
+				c.leave("ann/1")
+				c.write(func(r *Room) { r.Reopen(c.now); r.Members = members })
+			},
+			"ann left 100, ended 100 [ann 0-100~]",
+		},
+		"dials that never connect": {
+			func(c *class) {
+				c.silent["bob"] = true
+				for range 2 {
+					c.join("bob/1")
+					c.pass(10)
+					c.leave("bob/1")
+					c.pass(1)
+				}
+			},
+			"bob joined 100, bob left 100, ann left 200, ended 200 [ann 0-200] [bob 100-100]",
+		},
+	} {
+		c := newClass()
+		c.join("ann/1")
+		c.pass(100)
+		test.at100(c)
+		c.pass(200 - int(c.now.Sub(c.start).Seconds()))
+		c.clients = nil
+		c.pass(16)
+		if got, want := c.events(), "started 0, ann joined 0, "+test.want; got != want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, want)
+		}
+	}
+}
+
+func TestAttendanceAloneCostsNoWrite(t *testing.T) {
+	c := newClass()
+	c.room.Outbox.On = false
+	c.join("ann/1")
+	c.pass(5400)
+	c.leave("ann/1")
+	c.pass(60)
+	if stays := c.room.Attendance.Stays; c.writes != 2 || len(stays) != 1 || stays[0].Until-stays[0].From != 5400_000 {
+		t.Errorf("%d writes stored %+v", c.writes, stays)
+	}
+}
+
+func TestARoomThatLostAllItsRelaysIsNotBilledUntilNextWeek(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(1000)
+	c.now = c.now.Add(7 * 24 * time.Hour)
+	c.write(func(r *Room) { r.Release(); r.Owner = "r2"; r.AddClients([]string{"ann/2"}) })
+	if got := c.events(); !strings.Contains(got, "ended 1860 [ann 0-1860~], started 605800") {
+		t.Error(got)
+	}
+}
+
+func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
+	const visits = 3 * MaxStays
+	c := newClass()
+	c.join("ann/1")
+	for range visits {
+		c.join("bob/1")
+		c.pass(1)
+		c.leave("bob/1")
+		if c.pass(20); len(c.room.Attendance.Stays) > MaxStays {
+			t.Fatal("the record has too many stays")
+		}
+	}
+	c.leave("ann/1")
+	c.pass(20)
+	var billed []Stay
+	for _, e := range c.room.Outbox.Events {
+		if e.Type == LessonEnded {
+			billed = append(billed, e.Stays...)
+		}
+	}
+	if kept := append(slices.Concat(c.room.Attendance.NewPages...), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(kept, billed) {
+		t.Errorf("of %d stays, %d are kept and %d billed", visits+1, len(kept), len(billed))
+	}
+}

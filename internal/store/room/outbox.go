@@ -1,0 +1,75 @@
+package room
+
+import "slices"
+
+// EventType is the "type" of a webhook.
+type EventType string
+
+// The types.
+const (
+	LessonStarted  EventType = "lesson.started"
+	LessonEnded    EventType = "lesson.ended"
+	MemberJoined   EventType = "member.joined"
+	MemberLeft     EventType = "member.left"
+	RecordingReady EventType = "recording.ready"
+)
+
+// maxOutbox holds a full class's joins and leaves. More would slow every write of a room whose receiver is down.
+const maxOutbox = 32
+
+// Event is something that the application has yet to be told.
+type Event struct {
+	// Number rises within an outbox.
+	Number uint64    `json:"n"`
+	Type   EventType `json:"type"`
+	At     Millis    `json:"at"`
+
+	// The type says which of these it has.
+	Member   string `json:"m,omitempty"`
+	Started  Millis `json:"started,omitempty"`
+	Stays    []Stay `json:"stays,omitempty"`
+	Location string `json:"location,omitempty"`
+}
+
+// Outbox holds a room's events until they are known to be delivered.
+type Outbox struct {
+	// On says that the room has events. It lasts to a lesson's end, so that a node without the setting loses none.
+	On     bool    `json:"on,omitempty"`
+	Events []Event `json:"events,omitempty"`
+	Last   uint64  `json:"last,omitempty"`
+}
+
+// add takes numbers from the clock, so that a store that goes back uses none twice.
+func (o *Outbox) add(e Event) {
+	if o.On {
+		o.Last = max(o.Last+1, uint64(e.At))
+		e.Number = o.Last
+		o.Events = append(o.Events, e)
+	}
+}
+
+// OutboxName tells a room's events from those of any other that has had its ID.
+func (r Room) OutboxName() string { return r.ID + "/" + r.Identity }
+
+// Batch holds events that no room's owner will deliver.
+type Batch struct {
+	Room   string  `json:"room"`
+	Outbox string  `json:"outbox"`
+	Events []Event `json:"events"`
+}
+
+// Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no owner.
+func (r *Room) Spill(delivered func(outbox string, number uint64) bool) (b Batch) {
+	o := &r.Outbox
+	if len(o.Events) == 0 {
+		return b
+	}
+	name := r.OutboxName()
+	if delivered != nil {
+		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
+	}
+	if r.Owner == "" || len(o.Events) > maxOutbox {
+		b, o.Events = Batch{r.ID, name, o.Events}, nil
+	}
+	return b
+}
