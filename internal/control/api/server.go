@@ -161,11 +161,13 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 	}
 	r = dated(r)
 	socketOf(r).dropWhenCut(r)
-	select {
-	case s.calls <- struct{}{}:
-		defer func() { <-s.calls }()
-	default:
-		return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node"}
+	if r.Context().Value(claimsKey{}) == nil { // a member has a limit of their own, and must not use up the backend's
+		select {
+		case s.calls <- struct{}{}:
+			defer func() { <-s.calls }()
+		default:
+			return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node"}
+		}
 	}
 	if err := validatePath(r); err != nil {
 		return nil, err

@@ -67,7 +67,7 @@ func (l *Lesson) publishersFor(s *Session) []string {
 	}
 	members := make([]string, 0, len(l.record.Members))
 	for _, member := range l.record.Members {
-		if !member.Waiting && !member.Role.Watches() {
+		if member.TakesPart() {
 			members = append(members, member.ID)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -29,12 +30,12 @@ func newClass(t *testing.T, rules room.Rules, present ...string) *class {
 	return c
 }
 
-// enter joins a member who plays every format, unless they only watch.
+// enter joins a member who plays every format, unless they only watch or wait.
 func (c *class) enter(id string) {
 	member, _ := c.stored.Member(id)
 	ch := c.channel("laptop", time.Minute)
 	ch.Claims.Member, ch.Claims.Incarnation, ch.Join.Tracks = id, member.Incarnation, track.Plain
-	ch.Join.Features.RED, ch.Join.Features.AV1 = !member.Role.Watches(), !member.Role.Watches()
+	ch.Join.Features.RED, ch.Join.Features.AV1 = member.TakesPart(), member.TakesPart()
 	c.channels[id] = ch
 	c.a.Join(ch)
 	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })
@@ -122,6 +123,16 @@ func TestNobodyAdaptsToOneWhoOnlyWatches(t *testing.T) {
 		if access := peerOf(c.a, id).access; !access.Watcher || access.Denied != track.AllSources || access.Hidden != nil {
 			t.Errorf("%s has %+v", id, access)
 		}
+	}
+}
+
+func TestAClassChangesItsFormatsOnlyWhenItLetsSomeoneIn(t *testing.T) {
+	c := newClass(t, room.Rules{}, "tom")
+	c.change("ann", func(m *room.Member) { m.Waiting = true })
+	c.enter("ann")
+	before := c.a.allowedFormats()
+	if c.change("ann", func(m *room.Member) { m.Waiting = false }); !before.AV1 || c.a.offers.Allow(negotiate.Formats{}) {
+		t.Errorf("while she waited the room had %+v", before)
 	}
 }
 

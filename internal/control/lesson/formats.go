@@ -19,14 +19,18 @@ type formatBar struct {
 
 // holds reports whether publishers must do without the format.
 func (b *formatBar) holds(l *Lesson, cannotPlay func(*Session) bool) bool {
-	if b.onOwner || slices.ContainsFunc(l.sessions, func(s *Session) bool { return !s.access.Watcher && cannotPlay(s) }) {
+	bars := func(s *Session) bool {
+		member, _ := l.record.Member(s.member())
+		return cannotPlay(s) && member.TakesPart()
+	}
+	if b.onOwner || slices.ContainsFunc(l.sessions, bars) {
 		b.seenAt = l.now
 	}
 	b.onOwner = b.onOwner && !l.owned()
 	return l.since(b.seenAt) < formatAgainAfter
 }
 
-// allowedFormats are those that every member plays. One who only watches has no say.
+// allowedFormats are those that every member plays. One who only watches or waits has no say.
 func (l *Lesson) allowedFormats() negotiate.Formats {
 	return negotiate.Formats{
 		RED: !l.withoutRED.holds(l, func(s *Session) bool { return !s.features.TakesRED() }),

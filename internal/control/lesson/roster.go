@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
@@ -28,10 +29,13 @@ func (l *Lesson) tellEveryone() {
 }
 
 func (l *Lesson) sendRoster() {
-	for _, s := range l.sessions {
-		if s.channel != nil {
-			l.send(s, l.rosterFor(s))
+	var roster protocol.Message
+	differs := l.awaitsTutor() || slices.ContainsFunc(l.sessions, func(s *Session) bool { return l.memberOf(s).Waiting })
+	for i, s := range l.sessions {
+		if i == 0 || differs {
+			roster = l.rosterFor(s)
 		}
+		l.send(s, roster)
 	}
 }
 

@@ -37,6 +37,9 @@ func (m Member) MayPublish() track.SourceSet {
 	return track.AllSources &^ m.Denied
 }
 
+// TakesPart reports whether the member is one of the class, and has been let in.
+func (m Member) TakesPart() bool { return !m.Role.Watches() && !m.Waiting }
+
 // Moderates reports whether the member is a tutor who may act as one.
 func (m Member) Moderates() bool { return m.Role == Tutor && !m.Waiting }
 
