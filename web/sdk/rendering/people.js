@@ -96,6 +96,7 @@ export class People {
     const mine = owner.roster?.find(({ member }) => member === myID);
     if (mine && (!outdated || !this.me.id)) {
       this.lesson = owner.lesson;
+      if (mine.waiting) this.#awaited.clear();
       if (this.#me.identify(mine)) this.#emit("changed", this.me);
     }
     for (const entry of owner.roster ?? []) {
