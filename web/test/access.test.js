@@ -134,6 +134,9 @@ test("who may do what", async (t) => {
     await operator.page.locator("#key").fill(cluster.info.read_only_key);
     await operator.click("#sign-in button");
     await operator.shows(/Rules: needs a tutor[^]*may publish microphone and camera[^]*observer/);
+    await operator.page.$eval("#people bdi", (name) => getSelection()?.selectAllChildren(name));
+    await operator.shows("stand still while text is selected");
+    assert.equal(await operator.page.evaluate(() => String(getSelection())), "m0");
 
     await cluster.api("PUT", `rooms/${id}`, { closes: new Date(Date.now() + 120_000) });
     await tutor.shows("The lesson ends at");

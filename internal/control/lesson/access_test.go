@@ -182,11 +182,11 @@ func TestStudentsReachEachOtherOnlyWithATutor(t *testing.T) {
 func TestNeitherAShortOutageNorAFailoverIsAnAbsence(t *testing.T) {
 	c := newClass(t, room.Rules{NeedsTutor: true}, "ann", "bob", "tom")
 	c.a.end(c.a.sessionOf("tom"), nil)
-	if c.pass(TutorGrace - time.Second); !reaches(c.a, "ann", "bob") {
+	if c.pass(tutorGrace - time.Second); !reaches(c.a, "ann", "bob") {
 		t.Fatal("a short outage parted the students")
 	}
 	c.write(func(r *room.Room) { r.Clients = r.Clients[:2]; r.Promote("b", 2) })
-	if c.b.wait(TutorGrace - time.Second); !reaches(c.b, "ann", "bob") {
+	if c.b.wait(tutorGrace - time.Second); !reaches(c.b, "ann", "bob") {
 		t.Fatal("the failover parted them")
 	}
 	if c.b.wait(time.Second + upkeepEvery); reaches(c.b, "ann", "bob") {
@@ -197,7 +197,7 @@ func TestNeitherAShortOutageNorAFailoverIsAnAbsence(t *testing.T) {
 func TestAFailoverDoesNotBringBackASilentTutor(t *testing.T) {
 	c := newClass(t, room.Rules{NeedsTutor: true}, "ann", "bob", "tom")
 	peerOf(c.a, "tom").silence, peerOf(c.b, "tom").silence = time.Hour, time.Hour
-	c.pass(TutorGrace + upkeepEvery)
+	c.pass(tutorGrace + upkeepEvery)
 	apart := !reaches(c.a, "ann", "bob")
 	if c.write(func(r *room.Room) { r.Promote("b", 2) }); !apart || reaches(c.b, "ann", "bob") {
 		t.Errorf("before the failover they were apart: %v", apart)

@@ -9,8 +9,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// TutorGrace is how long a tutor who has not said "leave" counts as present after their last packet. It spans a change of network.
-const TutorGrace = 15 * time.Second
+// tutorGrace is how long a tutor who has not said "leave" counts as present after their last packet.
+const tutorGrace = room.LeaveAfter
 
 // supervision holds the tutors who count as present, and when each was last heard. Only a room that needs a tutor has any.
 // The owner decides. A standby has the owner's last list, or nil.
@@ -37,7 +37,7 @@ func (l *Lesson) countTutors() {
 	}
 	maps.DeleteFunc(l.tutors, func(id string, heard time.Time) bool {
 		member, _ := l.record.Member(id)
-		return !member.Moderates() || l.owned() && l.since(heard) > TutorGrace
+		return !member.Moderates() || l.owned() && l.since(heard) > tutorGrace
 	})
 }
 
