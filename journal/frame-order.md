@@ -17,7 +17,7 @@ There were two causes.
 
 A frame is shown only if it was captured after the one on screen, by every witness. The element moves only between a cover and the encoding which that cover shows at the time. All other changes happen inside the cover.
 
-The witnesses are the relay's offset, and the frames' own transits. `web/sdk/rendering/frame-order.js` has both. With no offset the transits decide alone, so a cover needs no message from the relay to start.
+At first the witnesses were the relay's offset and the frames' own transits, which decided alone while there was no offset. [One exact witness](#one-exact-witness) has replaced them.
 
 | Option | Verdict |
 | --- | --- |
@@ -125,10 +125,39 @@ The release's SDK played one starved run of `b` against a relay with the reports
 
 The harness counted steps back of 10 s where the frames' numbers went forward, and we leave those out. Two were in a run of `school15`, whose delay had passed the clip's loop. One was in `swing8` with the corrected offset, where a frame's time of display was before its capture.
 
+## One exact witness
+
+Two witnesses made a step back rare, but each could be wrong, and so could both. The transits also needed the worker to see each frame arrive, which made a late worker's cover late.
+And `swing8` still counted a step back in 4 of 54 runs.
+
+**Those four were probably the harness's.** Their records were not kept. The one such record that was has frames 35, 45, 47 and 49 in that order. Chromium gave three of them one `expectedDisplayTime`,
+which for 47 was before its capture, so the harness took it for the 47 of the clip's last loop. Eight more minutes of `swing8`, traced in both views, had no step back.
+The harness now takes the later of that time and `presentationTime`, and counts no step back where the number has just moved on.
+
+That trace also paired 12,289 twins. The offset was right to 1 ms for all but 93, and every one of those was frame 0, which the fake device shows twice at each loop. That may also explain the seven outliers above.
+So the sender's stamps are exact, and the work was to have them at once, and for every camera. The offset had come 1.5 to 1.8 s after the second encoding's first frame.
+
+| To have them at once | Verdict |
+| --- | --- |
+| **`abs-capture-time` in the packets** | Chosen. Chromium 156 accepts it when offered, and lists it beside the RTP timestamp in `getSynchronizationSources`. It needs no message, so a stalled socket does not matter. It costs about 12 bytes a second. |
+| **The relay tells the offset in the roster, as soon as it has it** | Chosen for Firefox 153, which declines the extension. The relay reads it from the extension too, and from sender reports where there is none. |
+| Send both encodings at the start of each connection | Everyone would pay in the busiest second of a failover. Not built. |
+
+| To make a page's own frames agree | Verdict |
+| --- | --- |
+| **Both senders share the track, and so one translation of its clock** | Chosen. They then share a frame rate, which [cost a cover 0.2 to 0.7 dB](cover.md#frame-rate). Cameras straight from a device keep their clone. |
+| Restamp each frame so far ahead that Chromium's running mean starts afresh each time | It rests on a constant inside libwebrtc, and falsifies the track's frame rate. Not built. |
+
+A shared track also shrinks for both senders when one gives up lines, so each is given a size and not a ratio. Our first try gave `scaleResolutionDownTo` to the small one alone, and the large one then stayed at 180 lines.
+
+A frame of the other encoding whose order is unknown now waits. If no offset has come after 2 s of a still picture, it is shown: that assumes that no frame is 2 s on its way while the offset is missing too.
+A cover that shows nothing through 3 s of frames is given up for 30 s, and the element changes tracks by the same rule.
+
+The tests that fed the merger offsets of up to 400 ms out went with the second witness. In their place, the browser test measures that twins' stamps agree to 4 ms, with the relay's offset hidden from Chromium.
+
 ## What is left
 
-- While the offset is missing, or a page's own frames have put it out, [a large encoding behind a standing queue can step back](bugs/first-large-frame-behind-a-queue.md).
 - A browser with no cover applies the rule to what it polls ten times a second.
-- If the worker starts after a connection has, it sees no arrivals, and that connection's cover begins later by the large encoding's buffer.
+- The element's move into or out of a cover is not ordered frame by frame. A worker that lags the page by several frames at that moment could repeat them. We have not seen it.
+- A sender with an earlier SDK and page-made frames can still part its clocks.
 - Firefox's covers pass the browser tests, but its steps back were not counted. Nor were the sender reports of Firefox or Safari compared with the truth.
-- A cover that never shows leaves the element on the encoding that it had. Nothing bounds that wait if the relay then stops that encoding. We know of no cause for it.

@@ -31,6 +31,7 @@ func (m *member) SendRTP([]byte, []byte, uint64, time.Duration) {
 
 func (*member) SendRTCP([]byte)                       {}
 func (*member) VideoPaused(*Peer, track.Source, bool) {}
+func (*member) SmallOffsetChanged(uint32)             {}
 func (*member) NeedsChanged(track.Needs)              {}
 func (*member) Desynced()                             {}
 

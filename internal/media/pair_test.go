@@ -11,6 +11,7 @@ import (
 
 // recorder is an Output that keeps totals, and so does not allocate.
 type recorder struct {
+	offsets                          []uint32
 	mediaBytes, resentBytes, resends int
 	latestExpiry                     time.Duration
 	desynced                         bool
@@ -32,6 +33,8 @@ func (*recorder) SendRTCP([]byte) {}
 func (r *recorder) VideoPaused(_ *Peer, _ track.Source, paused bool) {
 	r.pauses = append(r.pauses, paused)
 }
+func (r *recorder) SmallOffsetChanged(offset uint32) { r.offsets = append(r.offsets, offset) }
+
 func (r *recorder) NeedsChanged(needs track.Needs) { r.needs = needs }
 func (r *recorder) Desynced()                      { r.desynced = true }
 

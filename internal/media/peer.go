@@ -36,6 +36,8 @@ type Output interface {
 	VideoPaused(from *Peer, id track.Source, paused bool)
 	// NeedsChanged gives the peer's own encodings that anybody needs. It need not send the rest.
 	NeedsChanged(needs track.Needs)
+	// SmallOffsetChanged gives the RTP timestamp of the peer's small camera encoding less that of the large one, for one instant.
+	SmallOffsetChanged(offset uint32)
 	// Desynced says that only a new connection can make this peer's media flow again.
 	Desynced()
 }

@@ -61,6 +61,7 @@ type reception struct {
 func (p *Peer) onSenderReport(now time.Duration, report wire.SenderReport) {
 	if s := p.up.streamOf(report.SSRC); s != nil {
 		s.reception.senderReport, s.reception.senderReportAt = report, now
+		s.clock = clockReading{report.NTP, report.Timestamp}
 	}
 }
 

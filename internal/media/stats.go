@@ -28,9 +28,6 @@ type PeerStats struct {
 	Short bool
 	// LimitBps is the estimate while the link itself, and not a small tile or the relay's CPU, holds the media down. Else it is zero.
 	LimitBps int
-	// SmallOffset is the RTP timestamp of the camera's small encoding less that of the large one, for one instant.
-	SmallOffset      uint32
-	KnowsSmallOffset bool
 }
 
 // Stats returns the peer's present state.
@@ -42,7 +39,6 @@ func (p *Peer) Stats() PeerStats {
 	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited
 	stats.Loss, stats.UplinkLoss = d.path.Down.Share(), p.up.link.Up.Share()
 	stats.Down, stats.Up = d.path.Down.Total(), p.up.link.Up.Total()
-	stats.SmallOffset, stats.KnowsSmallOffset = p.up.smallOffset()
 	stats.PausedStreams = d.allocator.Count(allocate.Paused)
 	stats.Short = d.allocator.Short() || stats.PausedStreams+d.allocator.Count(allocate.Low) > 0
 	if stats.Short && d.estimator.EverLimited() {

@@ -66,6 +66,7 @@ type stream struct {
 
 	gaps      repair.Gaps
 	reception reception
+	clock     clockReading
 	requests  keyframe.Policy
 	pages     pages
 }

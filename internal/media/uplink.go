@@ -29,6 +29,7 @@ type uplink struct {
 	rateLimit meter.Allowance
 	needs     track.Needs
 	needsTold bool
+	offset    toldOffset
 
 	advancedAt time.Duration // when the newest packet of any stream came
 }
@@ -94,6 +95,9 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		return
 	}
 	s.usesRequestID = s.usesRequestID || extensions.HasRequest
+	if extensions.CaptureTime != 0 {
+		s.clock = clockReading{extensions.CaptureTime, h.Timestamp}
+	}
 	end := s.packets.End()
 	switch {
 	case wrapped:
@@ -132,6 +136,7 @@ func (u *uplink) upkeep(now time.Duration) {
 	}
 	u.estimator.Upkeep(now, u.link.RTT())
 	u.tellNeeds(now)
+	u.tellSmallOffset()
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.

@@ -87,6 +87,7 @@ type Answer struct {
 const (
 	audioLevelURI    = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 	absSendTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	captureTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
 	transportSeqURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	reportRequestURI = "http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02"
 
@@ -219,6 +220,8 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	}
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
+	} else if w.setup == "active" { // It lets a viewer order the frames of two encodings from the first on.
+		w.line("a=extmap:%d %s", wire.ExtensionCaptureTime, captureTimeURI)
 	}
 	if c.Video && l == downlink && w.reportRequests {
 		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)

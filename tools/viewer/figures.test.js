@@ -37,8 +37,10 @@ test("an older frame is a step back", () => {
 
 test("a frame whose capture was missed is not taken for the one from the clip's last loop", () => {
   const frames = Array.from({ length: 120 }, (_, i) => ({ who: 0, n: i % 50, at: 100 * i, height: 720, psnr: 40, presented: i }));
-  const seats = [{ captured: frames.toSpliced(70, 2) }, { shown: frames.map((frame) => ({ ...frame, at: frame.at + 100 })), joinAt: 0 }];
-  assert.equal(pictureFigures(/** @type {any} */ ({ from: { at: 1000 }, to: { at: 11_000 }, seats }), 1, 0).back, 0);
+  for (const [first, count] of [[70, 2], [99, 2], [70, 9]]) {
+    const seats = [{ captured: frames.toSpliced(first, count) }, { shown: frames.map((frame) => ({ ...frame, at: frame.at + 100 })), joinAt: 0 }];
+    assert.equal(pictureFigures(/** @type {any} */ ({ from: { at: 1000 }, to: { at: 11_000 }, seats }), 1, 0).back, 0, `${count} missed from ${first}`);
+  }
 });
 
 /**

@@ -13,7 +13,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], waiting?: boolean}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
@@ -21,7 +21,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean, at?: string}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
-/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean, small_offset?: number}} OtherLink */
+/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,

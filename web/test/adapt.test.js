@@ -9,7 +9,7 @@ import { SOUNDS } from "../sdk/devices/copies.js";
 import { Demand } from "../sdk/devices/demand.js";
 import { Encodings } from "../sdk/rendering/encodings.js";
 import { Paths } from "../sdk/connections/paths.js";
-import { holdsWithdrawn } from "../sdk/rendering/withdrawn.js";
+import { holdsWithdrawn, withdraw } from "../sdk/rendering/withdrawn.js";
 import { copier } from "../sdk/worker/red.js";
 
 /** @import { TestContext } from "node:test" */
@@ -137,7 +137,7 @@ test("with no cover, the encoding that the relay sends is played, whichever was 
   assert.deepEqual([played([800, 380], [640, 600]), played([900, 590], [640, 600]), played([1000, 900], [640, 600])], [1, 1, 0], "a large one that comes late");
 });
 
-test("a picture goes on with the small encoding, though the cover never shows", (t) => {
+test("a picture goes on with the small encoding, though the cover never shows, and then changes without it", (t) => {
   t.mock.getter(CanvasCover, "usable", () => true);
   const configure = t.mock.method(CanvasCover.prototype, "configure");
   /** A page in which every call works, and no frame is ever shown. @type {any} */
@@ -150,9 +150,9 @@ test("a picture goes on with the small encoding, though the cover never shows", 
     getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: 90 * latest[rank] }] : []),
   })));
   for (clock.now = 100; clock.now < 10_000; clock.now += 100) {
-    latest.splice(0, 2, clock.now < 1000 ? 0 : clock.now, clock.now);
-    encodings.update(receivers, "large", { loss: 0.1 }, () => true);
-    assert.deepEqual([receivers.indexOf(encodings.receiver), encodings.covered], [1, undefined], `at ${clock.now} ms`);
+    latest.splice(0, 2, clock.now < 1000 ? 0 : clock.now, Math.min(clock.now, 4000));
+    encodings.update(receivers, "large", { loss: 0.1, smallOffset: 0 }, () => true);
+    assert.deepEqual([receivers.indexOf(encodings.receiver), encodings.covered], [clock.now <= 4000 ? 1 : 0, undefined], `at ${clock.now} ms`);
   }
   assert.ok(configure.mock.callCount() > 0, "no cover was made");
 });
@@ -169,4 +169,17 @@ test("the first picture to come is not withdrawn for being of the other encoding
     return receivers.map(holdsWithdrawn);
   };
   assert.deepEqual([withdrawn(0, 0), withdrawn(0, 100), withdrawn(50, 200)], [[false, false], [false, false], [true, false]]);
+});
+
+test("an empty element gets a picture, though the large encoding has so few frames that the two lead in turn", (t) => {
+  const [clock, encodings, everyMs] = [virtualClock(t), new Encodings("camera"), [300, 50]];
+  const latest = (/** @type {number} */ rank) => clock.now - (clock.now % everyMs[rank]);
+  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({
+    track: { kind: "video" }, jitterBufferTarget: 190, getSynchronizationSources: () => [{ timestamp: latest(rank), rtpTimestamp: 90 * latest(rank) }],
+  })));
+  receivers.forEach(withdraw); // as on a connection that serves again
+  for (clock.now = 100; !encodings.receiver || holdsWithdrawn(encodings.receiver); clock.now += 100) {
+    assert.ok(clock.now < 1000, "the chosen encoding is always a withdrawn one");
+    encodings.update(receivers, "large", { loss: 0.1 }, () => false);
+  }
 });

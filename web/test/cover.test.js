@@ -34,7 +34,8 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
   const faults = policy ? undefined : new Worker(URL.createObjectURL(new Blob([`
     let fault;
     onmessage = ({ data }) => (fault = data);
-    onrtctransform = ({ transformer: { readable, writable, options: kind } }) => readable.pipeThrough(new TransformStream({
+    const kept = []; // or Chromium may collect one, and no frame ever passes
+    onrtctransform = ({ transformer, transformer: { readable, writable, options: kind } }) => kept.push(transformer) && readable.pipeThrough(new TransformStream({
       async transform(frame, out) {
         while (kind === "video" && fault === "stall") await new Promise((resolve) => setTimeout(resolve, 10));
         if (kind === "video" || fault !== "bursts" || Math.floor(frame.timestamp / 960) % 10 >= 3) out.enqueue(frame);
@@ -58,18 +59,17 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
   while (!policy && !helper.worker && !helper.redStripper) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
-  let [skewMs, skewed] = [0, 0];
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...args) {
       super(...args);
-      super.addEventListener("message", ({ data }) => JSON.parse(data).quality?.others?.m0?.small_offset && (alignedBy = lesson.relay));
+      super.addEventListener("message", ({ data }) => JSON.parse(data).people?.[0].small_offset && (alignedBy = lesson.relay));
     }
 
-    /** The SDK is told an offset that is out by `skewMs`, as it is once the sender's clocks have parted. @param {any[]} args */
+    /** Chromium is never told the offset, as behind a stalled socket, so it must go by the frames' own times. @param {any[]} args */
     addEventListener(...[type, listener, options]) {
-      const skew = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" ? (skewed = skewMs, value + 90 * skewMs) : value);
-      const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, skew)) } : event);
+      const hide = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" && "MediaStreamTrackGenerator" in window ? undefined : value);
+      const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, hide)) } : event);
       super.addEventListener(type, heed, options);
     }
   };
@@ -115,10 +115,14 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
     }, 50);
     // The SDK sends a generated track as it is, like a real camera's.
     const track = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
-    // A frame comes late as the small encoding starts, as on a busy machine. Chromium then stamps one encoding too early for good.
+    // A frame comes late as an encoding starts, as on a busy machine. Given a clone, Chromium then stamps one encoding too early for good.
     const FIRST_FRAME_LATE_MS = 250;
     let lateMs = 0;
-    track.clone = () => ((lateMs = FIRST_FRAME_LATE_MS), MediaStreamTrack.prototype.clone.call(track));
+    const { replaceTrack } = RTCRtpSender.prototype;
+    RTCRtpSender.prototype.replaceTrack = function (next) {
+      if (next?.kind === "video") lateMs = FIRST_FRAME_LATE_MS;
+      return replaceTrack.call(this, next);
+    };
     const hiccup = new TransformStream({
       async transform(frame, out) {
         if (lateMs) await new Promise((resolve) => setTimeout(resolve, lateMs));
@@ -151,8 +155,6 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       shown: () => shown.splice(0),
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
-      /** Whether the SDK has been told such an offset. */
-      skew: (/** @type {number} */ ms) => (skewMs = ms) === skewed,
       /** The track in play gets no buffer, whatever the SDK asks for. */
       hurry() {
         const [track] = /** @type {MediaStream} */ (video().srcObject).getTracks();
@@ -168,6 +170,23 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
         }
       },
       drawn: () => drawn,
+      /** By how much the two encodings' times of capture differ, for each picture that both bring in a second. */
+      async twinsApartMs() {
+        const videos = connected().flatMap((one) => one.getReceivers()).filter((one) => one.track.kind === "video" && one.getSynchronizationSources().length > 0);
+        const [large, small] = await Promise.all(videos.map(async (receiver) => {
+          /** @type {Map<number, number>} */
+          const stamps = new Map();
+          const write = (/** @type {any} */ frame) => {
+            const [{ rtpTimestamp, captureTimestamp }] = /** @type {any[]} */ (receiver.getSynchronizationSources());
+            stamps.set(captureTime(frame), captureTimestamp + ((frame.metadata().rtpTimestamp - rtpTimestamp) | 0) / 90);
+            frame.close();
+          };
+          const { readable } = new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: receiver.track });
+          await readable.pipeTo(new WritableStream({ write }), { signal: AbortSignal.timeout(1000) }).catch(() => {});
+          return stamps;
+        }));
+        return [...(small ?? [])].flatMap(([picture, stamp]) => (large.has(picture) ? String(Math.abs(stamp - Number(large.get(picture)))) : []));
+      },
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
@@ -272,7 +291,10 @@ test("loss and tiles", async (t) => {
     await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500"), plays(student, codec)]);
 
     await members[1].setLink(lossy);
-    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100 at 15")]);
+    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
+    const apartMs = /** @type {number[]} */ ([]);
+    await until("pictures in both encodings", async () => apartMs.push(...(await call(student, "twinsApartMs"))) >= 5);
+    assert.ok(Math.max(...apartMs) < 4, `the encodings' clocks are ${apartMs} ms apart`);
     await call(student, "fault", "bursts");
     await until("the copies to fill in for lost sound", async () => {
       const grew = await growth(student, "inbound-rtp", "audio");
@@ -314,10 +336,7 @@ test("loss and tiles", async (t) => {
     }
     await Promise.all([hears(student, tutor, true), becomes(student, "covered", true)]);
     await isCovered();
-    for (const ms of [250, -350]) {
-      await until("a wrong offset", () => call(student, "skew", ms));
-      await isCovered();
-    }
+    for (let i = 0; i < 2; i++) await isCovered();
     const drawn = new Set(await call(tutor, "drawn"));
     assert.deepEqual(shown.filter(({ captured }) => !drawn.has(captured)), [], "times that were never drawn");
     assert.deepEqual(stepsBack(shown), [], "steps back in time");

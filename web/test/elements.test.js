@@ -15,6 +15,15 @@ import { Tab } from "./lib/tab.js";
  * @param {{urls: string[], token: string, tutor: boolean}} options
  */
 async function join({ urls, token, tutor }) {
+  /** @type {Map<WebSocket, string>} the latest roster on each */
+  const rosters = new Map();
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...args) {
+      super(...args);
+      this.addEventListener("message", ({ data, isTrusted }) => isTrusted && JSON.parse(data).type === "roster" && rosters.set(this, data));
+    }
+  };
   /** @type {Lesson} */
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
   /** @param {string} colour */
@@ -62,6 +71,23 @@ async function join({ urls, token, tutor }) {
     style: (/** @type {string} */ text) => void (lesson.people[0].video.style.cssText = text),
     share: () => lesson.setCamera(false).then(() => lesson.setScreen(screen.track)),
     draw: screen.draw,
+    /** The standby knows nothing of the share until it has taken over. Gives whether there is one to play that. @param {string} ownerURL */
+    misinform(ownerURL) {
+      const standby = [...rosters.keys()].find(({ url, readyState }) => readyState === WebSocket.OPEN && new URL(url).host !== new URL(ownerURL).host);
+      if (!standby || !rosters.get(standby)?.includes('"screen":true')) return false;
+      const say = (/** @type {string | undefined} */ data) => standby.dispatchEvent(new MessageEvent("message", { data }));
+      say(rosters.get(standby)?.replace('"screen":true', '"screen":false').replace(/("source":"screen","sending":)true/, "$1false"));
+      const owner = lesson.relay;
+      const timer = setInterval(() => (lesson.relay === owner ? say('{"type":"pong"}') : (clearInterval(timer), say(rosters.get(standby)))), 1);
+      return true;
+    },
+    /** Closes the connection that has carried the screen, once it is no longer in use. */
+    async dropKept() {
+      const used = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter((one) => one.getSenders().some(({ track }) => track === screen.track));
+      const owner = lesson.relay;
+      while (lesson.relay === owner) await new Promise((resolve) => setTimeout(resolve, 20));
+      for (const one of used) Object.defineProperty(one, "connectionState", { value: "failed" }).dispatchEvent(new Event("connectionstatechange"));
+    },
     paint: screen.paint,
     /** Keeps the page's thread, and so the SDK, from running. */
     work(/** @type {number} */ ms) {
@@ -141,7 +167,23 @@ test("elements in Chromium", async (t) => {
     assert.ok(!(await call(student, "seen")).includes("black"));
   });
 
-  await t.test("and from one that comes before the SDK has followed the move", knownBug("first-frame-before-the-move"), async () => {
+  await t.test("it stays, though the new relay had not heard of the share", async () => {
+    const { url } = await cluster.node(id, "owner");
+    await until("a standby's roster", () => call(student, "misinform", url));
+    await drain();
+    await sleep(300);
+    assert.deepEqual(await call(student, "seen"), ["blue"]);
+  });
+
+  await t.test("and though its sender gets a new connection with the old relay", async () => {
+    await until("the screen", () => call(tutor, "draw").then(() => call(student, "renewed")), (colour) => colour === "blue");
+    await Promise.all([call(tutor, "dropKept"), drain()]);
+    await Promise.all(tabs.map((tab) => tab.isWarm()));
+    await sleep(500);
+    assert.deepEqual(await call(student, "seen"), ["blue"]);
+  });
+
+  await t.test("a still screen is shown from a frame that comes before the SDK has followed the move", knownBug("first-frame-before-the-move"), async () => {
     await Promise.all(tabs.map((tab) => tab.isWarm()));
     const owner = await cluster.node(id, "owner");
     await call(tutor, "paint", "red");

@@ -63,7 +63,7 @@ func (s *Session) describe(member room.Member, reaches bool) protocol.Person {
 	}
 	off := track.AllSources
 	if reaches {
-		off = s.deniedTracks(member)
+		off, person.SmallOffset = s.deniedTracks(member), s.smallOffset
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
 	return person
@@ -80,6 +80,12 @@ func (l *Lesson) showState(s *Session, state protocol.State) {
 		s.state, l.announcement = state, rosterDue
 		l.limit(s)
 	}
+}
+
+// SmallOffsetChanged says how the clocks of a session's two camera encodings differ. Viewers may be waiting for it to change encodings.
+func (l *Lesson) SmallOffsetChanged(s *Session, offset uint32) {
+	l.announceSoon()
+	s.smallOffset, l.announcement = &offset, rosterDue
 }
 
 // announceSoon passes what the clients have said on to the others, and to the standbys.

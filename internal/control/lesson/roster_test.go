@@ -27,6 +27,17 @@ func TestWhatAClientLeavesOutOnItsNewChannelIsEmpty(t *testing.T) {
 	}
 }
 
+func TestViewersAreToldTheOffsetOfACamerasEncodingsWithoutWaitingForAReport(t *testing.T) {
+	l := newRig("a", room.Room{Members: []room.Member{{ID: "ann"}, {ID: "bob"}}})
+	ann, bob := l.put("ann", direct), l.put("bob", direct)
+	l.SmallOffsetChanged(ann, 7)
+	l.wait(announceEvery)
+	rosters := l.sent(bob.channel, protocol.TypeRoster)
+	if offset := rosters[len(rosters)-1].People[0].SmallOffset; offset == nil || *offset != 7 {
+		t.Errorf("%+v", rosters)
+	}
+}
+
 func TestStandbysAreToldOnlyTheViewsThatNameSomething(t *testing.T) {
 	l := &Lesson{record: room.Room{Members: []room.Member{{ID: "ann"}}}}
 	known := protocol.View{Member: "ann", Track: track.Camera, Size: track.Off}

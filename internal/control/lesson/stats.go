@@ -100,9 +100,7 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 		if other.sampled.Short {
 			link.LimitBps = other.sampled.EstimateBps
 		}
-		if other.sampled.KnowsSmallOffset {
-			link.SmallOffset = new(other.sampled.SmallOffset)
-		}
+		link.SmallOffset = other.smallOffset
 		if other != s && !other.access.Watcher && !slices.Contains(s.access.Hidden, other.member()) {
 			links[other.member()] = link
 		}

@@ -145,6 +145,8 @@ type Person struct {
 	Denied track.SourceSet `json:"denied,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
+	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
+	SmallOffset *uint32 `json:"small_offset,omitempty"`
 }
 
 // State is what a member says about their own tracks.
@@ -191,6 +193,6 @@ type OtherLink struct {
 	LimitBps int `json:"limit_bps,omitempty"`
 	// NoCopies says that they gain nothing from redundant audio.
 	NoCopies bool `json:"no_copies,omitempty"`
-	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
+	// SmallOffset repeats the roster's.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
 }

@@ -47,6 +47,8 @@ func passEvent(l *lesson.Lesson, s *lesson.Session, event shard.Event) {
 		l.VideoResumed(s, event.From, event.Track)
 	case shard.NeedsChanged:
 		l.NeedsChanged(s, event.Needs)
+	case shard.SmallOffsetChanged:
+		l.SmallOffsetChanged(s, event.SmallOffset)
 	}
 }
 

@@ -64,6 +64,8 @@ const (
 	VideoResumed
 	// NeedsChanged gives the session's own encodings that are needed now.
 	NeedsChanged
+	// SmallOffsetChanged says how the clocks of the session's two camera encodings differ.
+	SmallOffsetChanged
 )
 
 // Event is news of one Session.
@@ -73,6 +75,8 @@ type Event struct {
 	Track track.Source
 	Needs track.Needs
 	Err   error
+
+	SmallOffset uint32
 }
 
 // Errors of calls, and reasons for Failed.

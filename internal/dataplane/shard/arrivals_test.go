@@ -76,7 +76,8 @@ type stalling struct {
 	meanwhile func()
 }
 
-func (stalling) NeedsChanged(track.Needs) {}
+func (stalling) SmallOffsetChanged(uint32) {}
+func (stalling) NeedsChanged(track.Needs)  {}
 
 func (s stalling) SendRTCP([]byte) {
 	s.meanwhile()

@@ -81,5 +81,9 @@ func (o output) VideoPaused(from *media.Peer, id track.Source, paused bool) {
 
 func (o output) NeedsChanged(needs track.Needs) { o.emit(Event{Kind: NeedsChanged, Needs: needs}) }
 
+func (o output) SmallOffsetChanged(offset uint32) {
+	o.emit(Event{Kind: SmallOffsetChanged, SmallOffset: offset})
+}
+
 // Desynced leaves the closing until the core has returned.
 func (o output) Desynced() { o.shard.commands.Post(func() { o.fail(ErrDesynced) }) }

@@ -21,6 +21,7 @@ type Extensions struct {
 	HasAbsSendTime, HasTransportSeq bool
 	AbsSendTime                     uint32 // 24 bits; see AbsSendTime
 	TransportSeq                    uint16
+	CaptureTime                     uint64 // as NTP on the sender's clock, or zero
 	// HasRequest is set by any element with ExtensionReportRequest's id. Request is valid if it is the relay's.
 	HasRequest bool
 	Request    ReportRequest
@@ -60,6 +61,8 @@ func ParseExtensions(header []byte) (e Extensions, ok bool) {
 		switch {
 		case id == ExtensionAbsSendTime && size == 3:
 			e.HasAbsSendTime, e.AbsSendTime = true, uint24(value)
+		case id == ExtensionCaptureTime && size >= 8:
+			e.CaptureTime = binary.BigEndian.Uint64(value)
 		case id == ExtensionTransportSeq && size == 2:
 			e.HasTransportSeq, e.TransportSeq = true, binary.BigEndian.Uint16(value)
 		case id == ExtensionTransportSeq:

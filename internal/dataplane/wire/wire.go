@@ -7,6 +7,7 @@ package wire
 const (
 	ExtensionAudioLevel    = 1
 	ExtensionAbsSendTime   = 3 // publisher to relay
+	ExtensionCaptureTime   = 4 // publisher to subscriber
 	ExtensionTransportSeq  = 5 // relay to subscriber
 	ExtensionReportRequest = 6 // in its place, with a request for a report
 

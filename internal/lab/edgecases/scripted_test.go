@@ -141,6 +141,7 @@ func (s *seat) SendRTCP(packet []byte) {
 	s.inbox = append(s.inbox, func() { s.endpoint.ReceiveRTCP(s.script.now, packet) })
 }
 
+func (s *seat) SmallOffsetChanged(uint32)                   {}
 func (s *seat) NeedsChanged(track.Needs)                    {}
 func (s *seat) VideoPaused(*media.Peer, track.Source, bool) {}
 

@@ -174,6 +174,9 @@ func (c *connection) NeedsChanged(needs track.Needs) {
 	c.signal(func() { c.person.standin.SetNeeds(needs) })
 }
 
+// SmallOffsetChanged is of no use to a stand-in, whose frames carry their time.
+func (*connection) SmallOffsetChanged(uint32) {}
+
 func (c *connection) Desynced() {
 	c.person.lesson.counts[desynced]++
 	c.person.reconnect()

@@ -5,7 +5,7 @@ import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
 import { announceEnd } from "../devices/still.js";
-import { lease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
+import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
 import { redStripper } from "../worker.js";
 
 /** @import { ConnectionEvent } from "./failover.js" */
@@ -29,8 +29,6 @@ export class Connection {
   rosterAt = 0;
   /** @type {Map<string, Set<TrackSource>>} by member, the ids of the tracks that are paused for bandwidth */
   paused = new Map();
-  /** @type {Map<string, number | undefined>} by member, what ties together the clocks of their camera's encodings */
-  smallOffsets = new Map();
   pageTimes = new PageTimes();
   /** A packet has come since the connection was put to use. */
   beating = false;
@@ -125,9 +123,10 @@ export class Connection {
   /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
   keep() {
     [this.#kept, this.#output, this.#bytes] = [true, undefined, undefined];
-    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map(), smallOffsets: new Map() });
+    Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map() });
     this.rest();
     this.#peer.getReceivers().forEach(setAside);
+    this.#peer.getReceivers().forEach(renewLease);
   }
 
   /**

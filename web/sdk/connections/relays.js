@@ -394,7 +394,6 @@ export class Relays {
         break;
       case "quality":
         if (connection !== this.owner) break;
-        connection.smallOffsets = new Map(Object.entries(message.quality.others ?? {}).map(([member, link]) => [member, link.small_offset]));
         this.#dialler.learn(this.#routed); // not before, so that it slows no join
         this.paths.update(message.quality);
         this.#demand.settle();

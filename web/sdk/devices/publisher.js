@@ -2,7 +2,7 @@ import { Blank } from "./blank.js";
 import { SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { SoundSender } from "./sound-sender.js";
-import { IS_FIREFOX } from "../worker.js";
+import { IS_CHROMIUM, IS_FIREFOX } from "../worker.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -166,7 +166,7 @@ export class Publisher {
   #videoTrack(line) {
     const fed = IS_FIREFOX && line.track && this.#output;
     const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
-    const track = line.rank > 0 ? this.#cloneOf(device) : device;
+    const track = line.rank > 0 ? (this.#cloneOf(device && needsOneTrack(device) ? null : device) ?? device) : device;
     return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
   }
 
@@ -206,15 +206,14 @@ export class Publisher {
     const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     // Firefox repeats the last frame of a track that has been taken away, unless the encoding is inactive.
     const active = !this.#output || sends(source, rank);
+    const camera = source === "camera" ? this.#output?.devices.camera : undefined;
     if (rank > 0) {
-      const scaleResolutionDownBy = Math.max(1, linesOf(this.#clone?.track) / SMALL.lines || 1);
-      const maxFramerate = this.#output?.demand.coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
-      return { active, maxBitrate: smallBps, maxFramerate, scaleResolutionDownBy };
+      const maxFramerate = this.#clone && this.#output?.demand.coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
+      return { active, maxBitrate: smallBps, maxFramerate, ...scaling(camera, SMALL.lines) };
     }
     const beside = small ? smallBps : 0;
     const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
-    const scaleResolutionDownBy = (this.#thin && source === "camera" && linesOf(this.#output?.devices.camera) / THIN_UPLINK.lines) || 1;
-    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, scaleResolutionDownBy: Math.max(1, scaleResolutionDownBy) };
+    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, ...scaling(camera, this.#thin ? THIN_UPLINK.lines : Infinity) };
   }
 
   /** @param {Line} line */
@@ -248,6 +247,27 @@ export class Publisher {
     this.#clone.track.enabled = track.enabled; // a page may blank its camera this way
     return this.#clone.track;
   }
+}
+
+/**
+ * Whether a camera's two senders must share its track. Unless frames come straight from a device, Chromium stamps each
+ * clone's by a clock of its own, and viewers could not order them. See journal/frame-order.md.
+ * @param {MediaStreamTrack} camera
+ */
+function needsOneTrack(camera) {
+  return IS_CHROMIUM && !camera.getSettings().groupId;
+}
+
+/**
+ * The parameters that hold a camera's encoding to so many lines.
+ * @param {MediaStreamTrack | null | undefined} camera
+ * @param {number} lines
+ */
+function scaling(camera, lines) {
+  const by = Math.max(1, linesOf(camera) / lines || 1);
+  // A shared track shrinks when one encoding gives up lines, which a ratio would pass on to the other. Chromium needs a size for both or neither.
+  const { width, height } = camera && needsOneTrack(camera) ? camera.getSettings() : {};
+  return { scaleResolutionDownBy: by, scaleResolutionDownTo: width && height ? { maxWidth: Math.ceil(width / by), maxHeight: Math.ceil(height / by) } : undefined };
 }
 
 /**

@@ -1,10 +1,11 @@
 import { Merger } from "./merge.js";
 import { Player } from "./player.js";
 import { trackOf } from "./reuse.js";
+import { Timeline } from "./timeline.js";
 
-/** @import { Timeline, Timing } from "./frame-order.js" */
+/** @import { Timing } from "./timeline.js" */
 /** @import { MergeSettings, OnScreen } from "./merge.js" */
-/** @typedef {{receiver: RTCRtpReceiver, timeline: Timeline}} Encoding */
+/** @typedef {{receiver: RTCRtpReceiver}} Encoding */
 
 /** @type {boolean | undefined} */
 let supported;
@@ -71,8 +72,8 @@ export class CanvasCover {
  * @param {Encoding} encoding
  * @param {(video: HTMLVideoElement, timing: Timing) => void} onFrame
  */
-function play({ receiver, timeline }, onFrame) {
-  const player = new Player("video");
+function play({ receiver }, onFrame) {
+  const [player, timeline] = [new Player("video"), new Timeline()];
   const video = player.element;
   video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
     video.requestVideoFrameCallback(presented);

@@ -1,19 +1,23 @@
 import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
-import { follows, LARGE, SMALL, Timeline } from "./frame-order.js";
+import { follows, LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "./frame-order.js";
 import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 import { worker } from "../worker.js";
 
 /** @import { Size, TrackSource } from "../protocol.js" */
-/** @import { Frame } from "./frame-order.js" */
+/** @import { Frame, Stamps } from "./frame-order.js" */
 /** @import { Lease } from "./withdrawn.js" */
 /** @typedef {{loss: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
-/** @typedef {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, timeline: Timeline, frame?: Frame, at: number}} Encoding with its latest frame, and when that came */
+/** @typedef {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, frame?: Frame, stamps?: Stamps}} Encoding with its latest frame, and the latest that said when it was captured */
 
 /** An encoding has stopped once the other has had a frame so much more recently. */
 const BEHIND_MS = 100;
+/** A cover that shows nothing while frames come for `afterMs` is given up, and another is tried after `forMs`. */
+const STUCK = { afterMs: LONGEST_TRANSIT_MS + 1000, forMs: 30_000 };
+/** A longer time between two frames is an outage, which is no fault of a cover. */
+const FRAME_GAP_MS = 250;
 
 /**
  * Chooses what to play of one track's encodings. The relay may send the small one in place of the large at any time, and says nothing.
@@ -36,7 +40,9 @@ export class Encodings {
   #made;
   /** The rank of the encoding in its track. @type {number | undefined} */
   #shows;
-  #coverFailed = false;
+  /** For how long frames have come since the cover last said that it shows them. */
+  #unshownMs = 0;
+  #uncoveredUntil = 0;
   #source;
   #changed;
 
@@ -68,55 +74,68 @@ export class Encodings {
   update(receivers, size, link, inPlay) {
     if (receivers.length !== this.#encodings.length || this.#encodings.some(({ track, lease }, i) => track !== trackOf(receivers[i]) || lease?.ended)) {
       this.close();
-      this.#encodings = receivers.map((receiver) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver), timeline: new Timeline(), at: -Infinity }));
+      this.#encodings = receivers.map((receiver) => ({ receiver, track: trackOf(receiver), lease: leaseOf(receiver) }));
       this.#playing = this.#made = undefined;
-      this.#coverFailed = false;
+      this.#uncoveredUntil = 0;
     }
     const hasChoice = size !== "off" && receivers.length > 1;
-    const Maker = hasChoice && this.#source === "camera" && !this.#coverFailed && (worker ? Cover : CanvasCover.usable && CanvasCover);
+    if (hasChoice) this.#look(); // each look waits for another of the browser's threads
+    const offset = offsetBetween(this.#encodings[LARGE]?.stamps, this.#encodings[SMALL]?.stamps) ?? link.smallOffset;
+    const Maker = hasChoice && this.#source === "camera" && performance.now() >= this.#uncoveredUntil && (worker ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && size === "large" && link.loss);
     this.#followCover(size);
     if (!Maker) this.close();
 
-    const played = this.#playing?.frame && this.receiver;
+    const shown = this.#encodings.some(({ track }) => inPlay(track)) || Boolean(this.#made && inPlay(this.#made));
+    const played = shown && this.#playing?.frame && this.receiver;
     const asked = this.#encodings.at(size === "small" ? -1 : 0);
     this.#playing = size === "off" ? undefined : (this.#playing ?? asked);
-    if (hasChoice && !this.#cover) this.#choose(asked, Maker, link, inPlay); // each look waits for another of the browser's threads
-    // The picture that an unplayed one may have kept is old by the time it is played again. The first of all to come is played at once.
+    if (hasChoice && !this.#cover) this.#choose(asked, Maker, offset, shown);
+    // The picture that an unplayed one may have kept is old by the time it is played again. An empty element must not wait for each in turn.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
 
     const bufferMs = bufferFor(this.#source, link.loss, link.pageMs);
     // A cover holds the small frames itself, and can still use one that comes late. It must not fall behind an element that still plays them.
     const holdsSmall = size === "large" && (this.covered || this.#playing === this.#encodings[LARGE]);
-    this.#cover?.configure({ offset: link.smallOffset, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
+    this.#cover?.configure({ offset, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
     receivers.forEach((receiver, rank) => buffer(receiver, rank === SMALL && this.covered ? null : bufferMs));
   }
 
   close() {
     this.#cover?.close();
     this.#cover = this.covered = this.#shows = undefined;
+    this.#unshownMs = 0;
+  }
+
+  /** Notes each encoding's latest frame, and gives up a cover that shows none of them. */
+  #look() {
+    const newest = () => Math.max(...this.#encodings.map(cameAt));
+    const before = newest();
+    this.#encodings.forEach(look);
+    if (this.#cover) this.#unshownMs += Math.min(newest() - before, FRAME_GAP_MS);
+    if (this.#unshownMs > STUCK.afterMs) this.#uncoveredUntil = performance.now() + STUCK.forMs;
   }
 
   /**
    * @param {Encoding | undefined} asked
    * @param {typeof Cover | typeof CanvasCover | false} Maker
-   * @param {Link} link
-   * @param {(track: MediaStreamTrack) => boolean} inPlay
+   * @param {number | undefined} offset
+   * @param {boolean} shown whether an element has any of their tracks
    */
-  #choose(asked, Maker, { smallOffset }, inPlay) {
-    this.#encodings.forEach(look);
+  #choose(asked, Maker, offset, shown) {
     const [playing, other] = this.#playing === this.#encodings[LARGE] ? this.#encodings : this.#encodings.toReversed();
-    const otherIsSent = other.frame && other.at - playing.at > (other === asked ? -1 : BEHIND_MS);
+    const otherIsSent = other.frame && cameAt(other) - cameAt(playing) > (other === asked ? -1 : BEHIND_MS);
     // With nothing on screen, any frame will do.
-    const shown = this.#encodings.some(({ track }) => inPlay(track)) || (this.#made && inPlay(this.#made));
     if (!playing.frame || !shown || holdsWithdrawn(playing.receiver)) {
       if (otherIsSent) this.#playing = other;
     } else if (!Maker) {
-      if (otherIsSent && other.frame && follows(other.frame, playing.frame, smallOffset)) this.#playing = other;
+      if (otherIsSent && other.frame && follows(other.frame, playing.frame, offset)) this.#playing = other;
     } else if (otherIsSent || other === asked || this.wantsCover) {
-      const onScreen = { frame: playing.frame, ageMs: Math.max(0, performance.now() - playing.at) };
-      this.#cover = new Maker(this.#encodings, onScreen, (shows) => {
-        if (shows === "failed") this.#coverFailed = true;
+      const { rank, rtp, at } = playing.frame;
+      this.#cover = new Maker(this.#encodings, { rank, rtp, ageMs: Math.max(0, performance.now() - at) }, (shows) => {
+        this.#unshownMs = 0;
+        if (shows === this.#shows) return;
+        if (shows === "failed") this.#uncoveredUntil = Infinity;
         else this.#shows = shows;
         this.#changed();
       });
@@ -143,6 +162,11 @@ export class Encodings {
 function look(encoding, rank) {
   const source = latestSource(encoding.receiver);
   if (!source || source.rtpTimestamp === encoding.frame?.rtp) return;
-  encoding.at = source.timestamp - performance.timeOrigin;
-  encoding.frame = { ...encoding.timeline.place(source.rtpTimestamp, encoding.at), rank };
+  encoding.frame = { rank, rtp: source.rtpTimestamp, at: source.timestamp - performance.timeOrigin };
+  if (Reflect.get(source, "captureTimestamp")) encoding.stamps = source;
+}
+
+/** @param {Encoding} encoding */
+function cameAt({ frame }) {
+  return frame?.at ?? -Infinity;
 }

@@ -1,5 +1,5 @@
-// Tells which of two frames of a camera was captured first, though each encoding has a clock of its own.
-// See journal/frame-order.md.
+// Tells which of two frames of a camera was captured first, though each encoding has an RTP clock of its own.
+// Only the sender's stamps count. Arrivals say nothing, since either encoding may wait in a queue. See journal/frame-order.md.
 
 /** The encodings' ranks. */
 export const [LARGE, SMALL] = [0, 1];
@@ -7,82 +7,47 @@ export const [LARGE, SMALL] = [0, 1];
 const TICKS_PER_MS = 90;
 /** Both encodings stamp one camera frame alike, to within this. */
 const SAME_MS = 8;
-/** A large frame takes up to this much longer than its twin to be encoded and sent. */
-const SLOWER_MS = 30;
 /** A timestamp or an offset that is so far out is from a sender who has connected again, whose clocks start at random. */
-const NEW_CLOCK_MS = 10_000;
-/** How many frames' transits are looked at. The quickest of even a few has met no loss, and that of all no queue. */
-const TRANSITS = { few: 3, some: 15, many: 90, all: 900 };
-/** An encoding starts with a backlog behind its keyframe. That has gone once so many frames, by rank, have come no quicker. */
-const STEADY_FRAMES = [4, 1];
+export const NEW_CLOCK_MS = 20_000;
+/** No frame is taken to be so long on its way, so one that comes this much after another was captured after it. */
+export const LONGEST_TRANSIT_MS = 2000;
+
+/** @typedef {{rank: number, rtp: number, at: number}} Frame `at` is when it was decoded, in milliseconds */
+/** @typedef {{rtpTimestamp: number, captureTimestamp?: number}} Stamps a frame's time on its encoding's clock, and on the sender's in milliseconds */
 
 /**
- * @typedef {object} Timing
- * @property {number} rtp
- * @property {number} time on its encoding's clock, in milliseconds
- * @property {Record<keyof typeof TRANSITS, number>} quickest when it would have been received, by the quickest of so many recent transits
- * @property {number} steady for how many frames the transits have not fallen
- */
-/** @typedef {Timing & {rank: number}} Frame */
-
-/** Places one encoding's frames in time. */
-export class Timeline {
-  /** How long after their time the last frames were received. @type {number[]} */
-  #transits = [];
-  #low = { transit: Infinity, frames: 0 };
-  /** @type {{rtp: number, time: number, receivedAt: number} | undefined} */
-  #last;
-
-  /**
-   * @param {number} rtp
-   * @param {number} receivedAt when its last packet came, in milliseconds
-   * @returns {Timing}
-   */
-  place(rtp, receivedAt) {
-    const last = this.#last ?? { rtp, time: 0, receivedAt };
-    const [stepMs, passedMs] = [ticksToMs(rtp - last.rtp), receivedAt - last.receivedAt];
-    const newClock = Math.abs(stepMs - passedMs) > NEW_CLOCK_MS;
-    if (newClock) this.#transits = [];
-    const time = last.time + (newClock ? passedMs : stepMs);
-    this.#last = { rtp, time, receivedAt };
-
-    const transit = receivedAt - time;
-    if (this.#transits.push(transit) > TRANSITS.all) this.#transits.shift();
-    if (newClock || transit < this.#low.transit - SAME_MS / 2) this.#low = { transit, frames: 0 };
-    const [few, some, many, all] = Object.values(TRANSITS).map((count) => time + Math.min(...this.#transits.slice(-count)));
-    return { rtp, time, quickest: { few, some, many, all }, steady: this.#low.frames++ };
-  }
-}
-
-/**
- * How much later a small frame was captured than a large one, at least and at most, in milliseconds.
- *
- * There are two witnesses. Twin frames are sent together, so they are received together but for loss and queues.
- * The relay's offset is from the sender's reports, and knows no queue. But it comes late, and a hiccup puts it out if the sender's page makes its own frames.
- * @param {Frame} small
- * @param {Frame} large
- * @param {number} [offset] the small encoding's RTP timestamp less the large one's
- */
-export function lead(small, large, offset) {
-  // Either one's recent transits may all have met a queue, which makes its frames seem later than they are.
-  const least = Math.min(small.quickest.some - large.quickest.some, small.quickest.many - large.quickest.many);
-  const told = offset === undefined ? NaN : ticksToMs(small.rtp - offset - large.rtp);
-  if (!(Math.abs(told - least) < NEW_CLOCK_MS)) return { least, most: small.quickest.some - large.quickest.all, told: false };
-  return { least: Math.min(told, least), most: Math.max(told, small.quickest.few - large.quickest.many), told: true };
-}
-
-/**
- * Whether a frame was captured after another, by every witness.
+ * How much later a frame was captured than another, in milliseconds. It is NaN if nothing ties their clocks together.
  * @param {Frame} frame
  * @param {Frame} other
- * @param {number} [offset] as for `lead`
+ * @param {number} [offset] the small encoding's RTP timestamp less the large one's, for one instant
  */
-export function follows(frame, other, offset) {
-  if (frame.rank === other.rank) return frame.time > other.time;
-  const { least, most, told } = frame.rank === SMALL ? lead(frame, other, offset) : lead(other, frame, offset);
-  // A large frame's slower way makes a small one seem earlier than it is.
-  return (told || frame.steady >= STEADY_FRAMES[frame.rank]) && (frame.rank === SMALL ? least >= SAME_MS : -most > SAME_MS + SLOWER_MS);
+export function capturedAfter(frame, other, offset) {
+  if (frame.rank !== other.rank && offset === undefined) return NaN;
+  const ms = ticksToMs(frame.rtp - other.rtp - (frame.rank - other.rank) * (offset ?? 0));
+  return Math.abs(ms - (frame.at - other.at)) < NEW_CLOCK_MS ? ms : NaN;
+}
+
+/**
+ * Whether a frame is known to have been captured after the one on screen.
+ * @param {Frame} frame
+ * @param {Frame} shown
+ * @param {number} [offset] as for `capturedAfter`
+ */
+export function follows(frame, shown, offset) {
+  const ms = capturedAfter(frame, shown, offset);
+  if (frame.rank === shown.rank) return Number.isNaN(ms) || ms > 0;
+  return Number.isNaN(ms) ? frame.at - shown.at > LONGEST_TRANSIT_MS : ms >= SAME_MS;
+}
+
+/**
+ * The offset by one frame of each encoding, if both say when they were captured.
+ * @param {Stamps} [large]
+ * @param {Stamps} [small]
+ */
+export function offsetBetween(large, small) {
+  if (!large?.captureTimestamp || !small?.captureTimestamp) return undefined;
+  return (small.rtpTimestamp - large.rtpTimestamp - Math.round(TICKS_PER_MS * (small.captureTimestamp - large.captureTimestamp))) >>> 0;
 }
 
 /** @param {number} ticks a difference of RTP timestamps, which may have wrapped */
-const ticksToMs = (ticks) => (ticks | 0) / TICKS_PER_MS;
+export const ticksToMs = (ticks) => (ticks | 0) / TICKS_PER_MS;

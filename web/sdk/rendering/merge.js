@@ -1,11 +1,12 @@
-import { follows, LARGE, lead, SMALL } from "./frame-order.js";
+import { capturedAfter, follows, LARGE, SMALL } from "./frame-order.js";
 
-/** @import { Frame, Timing } from "./frame-order.js" */
+/** @import { Frame } from "./frame-order.js" */
+/** @import { Timing } from "./timeline.js" */
 /** @typedef {{now: () => number, wait: (then: () => void, ms: number) => void}} Clock */
-/** @typedef {{frame: Frame, ageMs: number}} OnScreen the last frame that was played before the merger was made */
+/** @typedef {{rank: number, rtp: number, ageMs: number}} OnScreen the last frame that was played before the merger was made */
 /**
  * @typedef {object} MergeSettings
- * @property {number} [offset] the small encoding's RTP timestamp less the large one's, once the relay has told it
+ * @property {number} [offset] the small encoding's RTP timestamp less the large one's, once it is known
  * @property {number} [soundMs] how long the sound is buffered. Without it, a small frame waits for nothing.
  */
 
@@ -17,6 +18,8 @@ const GUARD_MS = 20;
 const KEPT = 30;
 /** After so long with no large frame, their lag is out of date, and a small frame waits no longer than the sound does. */
 const LAPSE_MS = 1000;
+/** How often a merger that shows frames says so. */
+const REPORT_EVERY_MS = 500;
 
 /**
  * Decides which frames of a camera's two encodings are shown, and when: the large one's at once, and the small
@@ -27,34 +30,35 @@ export class Merger {
   #settings = {};
   /** @type {{frame: Frame, at: number}} */
   #shown;
-  /** The last large frame, shown or not. @type {{frame: Frame, at: number} | undefined} */
+  /** The last large frame, shown or not. @type {Frame & Timing | undefined} */
   #large;
   /** How long after their time the last large frames were decoded. @type {number[]} */
   #lags = [];
-  /** Small frames, the oldest first. @type {{frame: Frame, show: () => void}[]} */
+  /** Small frames, the oldest first. @type {{frame: Frame & Timing, show: () => void}[]} */
   #waiting = [];
   #stalled;
   #wakeAt = Infinity;
-  /** @type {number | undefined} */
-  #toldRank;
+  #reported = { rank: NaN, at: 0 };
   #clock;
-  #onRank;
+  #onShow;
 
   /**
    * @param {Clock} clock
    * @param {OnScreen} onScreen
-   * @param {(rank: number) => void} onRank is told the encoding of the first frame shown, and each change
+   * @param {(rank: number) => void} onShow is told the encoding that is shown: at first, at each change, and now and then
    */
-  constructor(clock, { frame, ageMs }, onRank) {
+  constructor(clock, { rank, rtp, ageMs }, onShow) {
     this.#clock = clock;
-    this.#onRank = onRank;
-    this.#shown = { frame, at: clock.now() - ageMs };
-    this.#stalled = frame.rank === SMALL;
+    this.#onShow = onShow;
+    const at = clock.now() - ageMs;
+    this.#shown = { frame: { rank, rtp, at }, at };
+    this.#stalled = rank === SMALL;
   }
 
   /** @param {MergeSettings} settings */
   configure(settings) {
     this.#settings = settings;
+    this.#cover();
   }
 
   /**
@@ -63,9 +67,9 @@ export class Merger {
    * @param {() => void} show is called at once, or never
    */
   large(timing, show) {
-    const [frame, at] = [{ ...timing, rank: LARGE }, this.#clock.now()];
-    this.#large = { frame, at };
-    if (this.#lags.push(at - frame.time) > KEPT) this.#lags.shift();
+    const frame = { ...timing, rank: LARGE, at: this.#clock.now() };
+    this.#large = frame;
+    if (this.#lags.push(frame.at - frame.time) > KEPT) this.#lags.shift();
     this.#stalled = false;
     if (this.#isNew(frame)) this.#show(frame, show);
     this.#cover();
@@ -77,7 +81,7 @@ export class Merger {
    * @param {() => void} show is called if and when it is to be shown
    */
   small(timing, show) {
-    this.#waiting.push({ frame: { ...timing, rank: SMALL }, show });
+    this.#waiting.push({ frame: { ...timing, rank: SMALL, at: this.#clock.now() }, show });
     this.#cover();
   }
 
@@ -91,29 +95,33 @@ export class Merger {
    * @param {() => void} show
    */
   #show(frame, show) {
-    this.#shown = { frame, at: this.#clock.now() };
+    const [{ rank }, at] = [frame, this.#clock.now()];
+    this.#shown = { frame, at };
     show();
-    if (frame.rank !== this.#toldRank) this.#onRank((this.#toldRank = frame.rank));
+    if (rank === this.#reported.rank && at - this.#reported.at < REPORT_EVERY_MS) return;
+    this.#reported = { rank, at };
+    this.#onShow(rank);
   }
 
   /**
    * The large encoding's lag includes its wait for the sound, so the lips stay in step on the small one.
-   * @param {Frame} small
+   * @param {Frame & Timing} small
    */
   #dueAt(small) {
     const { offset, soundMs } = this.#settings;
     if (soundMs === undefined) return 0;
-    const withSound = small.quickest.some + soundMs;
-    if (!this.#large) return withSound;
-    const { frame, at } = this.#large;
+    const [large, withSound] = [this.#large, small.earliest + soundMs];
+    if (!large) return withSound;
     const lag = this.#lags.slice().sort((a, b) => a - b)[this.#lags.length >> 2];
-    return Math.min(frame.time + lead(small, frame, offset).most + lag + GUARD_MS, Math.max(withSound, at + LAPSE_MS));
+    const withLarge = large.time + capturedAfter(small, large, offset) + lag + GUARD_MS;
+    return Number.isNaN(withLarge) ? withSound : Math.min(withLarge, Math.max(withSound, large.at + LAPSE_MS));
   }
 
   #cover() {
     const [waiting, now] = [this.#waiting, this.#clock.now()];
-    while (waiting.length > 0 && (!this.#isNew(waiting[0].frame) || (waiting.length > 1 && this.#dueAt(waiting[1].frame) <= now))) waiting.shift();
-    if (waiting.length === 0) return;
+    // The newest is kept, since the offset may be about to come.
+    while (waiting.length > 1 && (!this.#isNew(waiting[0].frame) || this.#dueAt(waiting[1].frame) <= now)) waiting.shift();
+    if (waiting.length === 0 || !this.#isNew(waiting[0].frame)) return;
     const { frame, show } = waiting[0];
     const due = Math.max(this.#dueAt(frame), this.#stalled || this.#settings.soundMs === undefined ? 0 : this.#shown.at + STALL_MS);
     if (due <= now) {

@@ -19,6 +19,8 @@ import { Seat } from "./seat.js";
 
 /** After a cold failover, the others need a moment to find the new relay. */
 export const REJOIN_GRACE_MS = 5000;
+/** And those who have found it need this long to tell it what they send. */
+const RETELL_MS = 1000;
 
 /** Turns the owner's roster and receivers into Persons, and hides that the owner changes. */
 export class People {
@@ -31,7 +33,7 @@ export class People {
   #owner;
   /** @type {Set<string>} those who have not yet appeared on the present owner */
   #awaited = new Set();
-  #awaitedUntil = 0;
+  #movedAt = 0;
   /** Of the roster that people are shown by. */
   #rosterAt = 0;
   #emit;
@@ -67,7 +69,8 @@ export class People {
   update(owner, myID, paths) {
     const now = performance.now();
     const link = (/** @type {string} */ id) => ({
-      loss: paths.lossFrom(id), smallOffset: owner.smallOffsets.get(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
+      loss: paths.lossFrom(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
+      smallOffset: owner.roster?.find(({ member }) => member === id)?.small_offset,
     });
     /** @type {(id: string, seat: Seat, entry: RosterEntry) => void} */
     const show = (id, seat, entry) => {
@@ -81,13 +84,13 @@ export class People {
     if (owner !== this.#owner) {
       this.#owner = owner;
       this.#awaited = new Set(this.#others.keys());
-      this.#awaitedUntil = now + REJOIN_GRACE_MS;
+      this.#movedAt = this.#others.size > 0 ? now : -Infinity;
     }
     for (const [id, seat] of this.#others) {
       if (owner.roster?.some(({ member }) => member === id)) continue;
       // The new owner's roster may be stuck in TCP while their media flows.
       const receivers = owner.receivers.get(id);
-      if (seat.entry && this.#awaited.has(id) && (!owner.roster || now < this.#awaitedUntil || isPlaying(receivers))) show(id, seat, seat.entry);
+      if (seat.entry && this.#awaited.has(id) && (!owner.roster || now < this.#movedAt + REJOIN_GRACE_MS || isPlaying(receivers))) show(id, seat, seat.entry);
       else this.#remove(id);
     }
     // While its socket is stalled, a new owner's roster may not know who shares a screen.
@@ -104,7 +107,9 @@ export class People {
       this.#awaited.delete(id);
       if (id === myID) continue;
       const seat = this.#others.get(id) ?? new Seat(false, this.#emit, this.#refresh);
-      show(id, seat, (outdated && seat.entry) || entry);
+      // A share may have begun just before the move, and a still screen would not fill its element again.
+      const doubted = seat.person.screen && !entry.state?.screen && now < this.#movedAt + RETELL_MS;
+      show(id, seat, ((outdated || doubted) && seat.entry) || entry);
     }
   }
 

@@ -31,6 +31,15 @@ export function lease(receiver, carries) {
   withdraw(receiver);
 }
 
+/**
+ * Lets a picture from a track that has been stopped outlast the m-line's next use, of which that track can show nothing.
+ * @param {RTCRtpReceiver} receiver
+ */
+export function renewLease(receiver) {
+  const last = leases.get(receiver);
+  if (last) leases.set(receiver, { ...last });
+}
+
 /** @param {RTCRtpReceiver | undefined} receiver */
 export function leaseOf(receiver) {
   return receiver && leases.get(receiver);

@@ -1,6 +1,6 @@
-import { Timeline } from "../rendering/frame-order.js";
+import { Timeline } from "../rendering/timeline.js";
 
-/** @import { Timing } from "../rendering/frame-order.js" */
+/** @import { Timing } from "../rendering/timeline.js" */
 
 /** More frames than a receiver's buffer holds. */
 const KEPT = 120;

@@ -11,12 +11,12 @@ const now = () => performance.now();
 const timestamp = () => Math.round(1000 * now());
 
 /** @param {CoverJob} job */
-export function cover({ inputs, timed, onScreen: { frame: { rank, rtp }, ageMs }, out, port }) {
+export function cover({ inputs, timed, onScreen, out, port }) {
   const writer = out.getWriter();
   const ending = new AbortController();
   const timings = timed.map((receiver) => arrivals.get(receiver) ?? new Arrivals());
   const clock = { now, wait: (/** @type {() => void} */ then, /** @type {number} */ ms) => void setTimeout(() => attempt(then), ms) };
-  const merger = new Merger(clock, { frame: { ...timings[rank].of(rtp), rank }, ageMs }, (shows) => port.postMessage(shows));
+  const merger = new Merger(clock, onScreen, (shows) => port.postMessage(shows));
   /** The longer side of the large picture, which a small one is shown at. */
   let side = 0;
   /** A write fails only once the page has stopped the track. @param {VideoFrame} frame */
