@@ -21,9 +21,9 @@ type said struct {
 // sayWishes tells the relays what has changed, at once unless they have just been told.
 func (c *Client) sayWishes() {
 	said := &c.said
-	if c.state != nil && (said.state == nil || *said.state != *c.state) && c.now >= said.stateAt {
-		switchesOn := switchesOn(said.state, *c.state)
-		said.state, said.stateAt = c.state, c.now+tickEvery
+	if state, known := c.stateToSay(); known && (said.state == nil || *said.state != state) && c.now >= said.stateAt {
+		switchesOn := switchesOn(said.state, state)
+		said.state, said.stateAt = new(state), c.now+tickEvery
 		for _, s := range c.sockets {
 			if c.sendState(s); switchesOn {
 				c.confirm(s)
@@ -36,6 +36,15 @@ func (c *Client) sayWishes() {
 			c.sendViews(s)
 		}
 	}
+}
+
+// stateToSay adds that the program has been told of a recording, which is not the program's to say.
+func (c *Client) stateToSay() (state TrackState, known bool) {
+	if c.state != nil {
+		state = *c.state
+	}
+	state.Told = c.lesson.Recording
+	return state, c.state != nil || c.said.state != nil || state.Told
 }
 
 // sendState and sendViews give every socket the same, so that a change that is taken back leaves none behind.

@@ -159,3 +159,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} gave up on events. Its log has each in full."
+      - alert: LessonNotRecorded
+        expr: avg_over_time(brightrelay_lessons_unrecorded[1m]) > 0.5 or min_over_time(brightrelay_people_unrecorded[1m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A lesson on {{ $labels.instance }} is not recorded in full. Check that enough recorders run and can store, and that no client has an old SDK."

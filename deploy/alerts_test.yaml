@@ -120,3 +120,20 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: Events wait on a. Its log says what the receiver at webhook-url answers. They are kept for three days.
+
+  - name: one lesson has no recorder, one has an old client, and one waits a moment
+    interval: 15s
+    input_series:
+      - {series: 'brightrelay_lessons_unrecorded{instance="a"}', values: 0 1x20}
+      - {series: 'brightrelay_people_unrecorded{instance="b"}', values: 0 1x20}
+      - {series: 'brightrelay_lessons_unrecorded{instance="c"}', values: 0x13 1 0x6}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: LessonNotRecorded
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: A lesson on a is not recorded in full. Check that enough recorders run and can store, and that no client has an old SDK.
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations:
+              summary: A lesson on b is not recorded in full. Check that enough recorders run and can store, and that no client has an old SDK.

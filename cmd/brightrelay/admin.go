@@ -32,6 +32,7 @@ type admin struct {
 	JSON   bool          `help:"Print the answer, or the error, as JSON."`
 
 	client *api.Client
+	tls    *tls.Config
 }
 
 func (a *admin) connect() error {
@@ -64,8 +65,9 @@ func (a *admin) connect() error {
 		}
 		key = keys[0]
 	}
+	a.tls = &tls.Config{RootCAs: roots}
 	a.client = &api.Client{URL: urls[0], Others: urls[1:], Key: key, HTTP: &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}},
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: a.tls},
 	}}
 	return nil
 }

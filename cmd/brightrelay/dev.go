@@ -15,10 +15,11 @@ type devCommand struct {
 	JSON bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
 
 	WebhookURL string `env:"BRIGHTRELAY_WEBHOOK_URL" help:"Post events here. The key that signs them is printed."`
+	Archive    string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory or bucket for recordings. Default: a temporary directory, which goes at the end."`
 }
 
 func (c *devCommand) Run() error {
-	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link, WebhookURL: c.WebhookURL}, func(info dev.Info) {
+	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link, WebhookURL: c.WebhookURL, Archive: c.Archive}, func(info dev.Info) {
 		if c.JSON {
 			_ = json.NewEncoder(os.Stdout).Encode(info)
 			return
@@ -31,6 +32,7 @@ func (c *devCommand) Run() error {
 		for _, node := range info.Nodes {
 			fmt.Printf("Node %s  %s  pid %d\n", node.ID, node.URL, node.PID)
 		}
+		fmt.Printf("Recorder %s  pid %d\n", info.Archive, info.RecorderPID)
 		fmt.Println("\nKill a node to see its lesson move; it starts again after 5 s. Ctrl-C stops everything.")
 	})
 }

@@ -30,6 +30,7 @@ type commands struct {
 	Restore restoreCommand `cmd:"" help:"Add the rooms of a backup that do not exist."`
 
 	CheckFastPath checkFastPathCommand `cmd:"" help:"Say whether a network device can use the fast path, or why not."`
+	Record        recordCommand        `cmd:"" help:"Record the lessons of rooms that have the record flag. Any number share them."`
 	Recordings    recordingsCommand    `cmd:"" help:"List, export and erase the recordings in an archive."`
 }
 

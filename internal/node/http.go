@@ -40,7 +40,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Observe: n.metrics.ObserveAPI, Log: n.log,
+		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
 	mux.HandleFunc("POST /speedtest", speedTest)
@@ -53,7 +53,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
-		Awaited: n.cluster.Awaited, Standing: n.cluster.Standing, Ports: n.ports,
+		Awaited: n.cluster.Awaited, Standing: n.cluster.Standing, Ports: n.ports, Unrecorded: n.cluster.Unrecorded,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats

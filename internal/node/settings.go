@@ -59,7 +59,8 @@ type Settings struct {
 	RoomExpiry time.Duration `env:"ROOM_EXPIRY" group:"Cluster" default:"0" help:"Delete a room that nobody has changed or been in for this long, such as 2160h. With 0, rooms stay until you delete them."`
 
 	// WebhookURL tells the application who attends, for about one more write a lesson. Only the operator knows it: journal/attendance.md.
-	WebhookURL string `env:"WEBHOOK_URL" group:"Events" help:"Post events here, signed with webhook.key. The same on every node."`
+	WebhookURL string `env:"WEBHOOK_URL" group:"Events and recordings" help:"Post events here, signed with webhook.key. The same on every node."`
+	Archive    string `env:"ARCHIVE" group:"Events and recordings" placeholder:"PLACE" help:"A directory or s3://BUCKET/PREFIX, for each 'brightrelay record' that names none."`
 
 	StoreMembers []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
 	StoreListen  string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`

@@ -273,7 +273,10 @@ export class Lesson extends Emitter {
   #tellOfLesson() {
     const [before, now] = [this.#told, this.#people.lesson];
     this.#told = now;
-    if (now.recording !== before.recording) this.emit("recording", this.recording);
+    if (now.recording !== before.recording) {
+      this.emit("recording", this.recording);
+      this.#relays?.confirmRecording(this.recording);
+    }
     if (now.awaits_tutor !== before.awaits_tutor) this.emit("awaitstutor", this.awaitsTutor);
     if (now.closes !== before.closes) this.emit("closes", this.closes);
   }

@@ -2,13 +2,17 @@
 // so the exported file itself shows whether sound and picture are in step.
 
 import assert from "node:assert/strict";
-import { mkdirSync } from "node:fs";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
+import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { build, ENOUGH_CORES, run, scratch, sleep, start } from "./lib/support.js";
+import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @typedef {{from_ms: number, until_ms: number}} Span */
@@ -72,6 +76,15 @@ function onsets(levels, stepMs) {
   return levels.flatMap((on, i) => (on && i >= quiet && !levels.slice(i - quiet, i).includes(true) ? [i * stepMs] : []));
 }
 
+/** @param {number[]} levels of each picture */
+function flashesIn(levels) {
+  const seen = onsets(levels.map((level) => level > 55), 1000 / FPS).map((at) => ({ at, level: levels[Math.round((at * FPS) / 1000)] }));
+  const full = seen.map(({ level }) => level).sort((a, b) => a - b)[Math.floor(seen.length * 0.75)];
+  return seen.map(({ at, level }) => at - (full - level) * MS_PER_LEVEL);
+}
+
+const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
+
 /**
  * @param {Buffer} sound 16 bits at 8 kHz
  * @param {number} hertz
@@ -89,14 +102,32 @@ function beeps(sound, hertz) {
   return onsets(levels, (1000 * STEP) / RATE);
 }
 
+/**
+ * Starts `dev`, with a receiver for its webhooks.
+ * @param {import("node:test").TestContext} t
+ */
+async function clusterWithEvents(t) {
+  /** @type {Map<string, import("../sdk/server/index.js").WebhookEvent>} */
+  const received = new Map();
+  const receiver = createServer(async (request, response) => {
+    const event = await verifyWebhook(cluster.info.webhook_key, request.headers, await buffer(request));
+    received.set(event.id, event);
+    response.end();
+  }).listen(0, "127.0.0.1");
+  t.after(() => void receiver.close());
+  await once(receiver, "listening");
+  const cluster = await clusterFor(t, `--webhook-url=http://127.0.0.1:${Object(receiver.address()).port}`);
+  return { cluster, events: (/** @type {string} */ type) => [...received.values()].filter((event) => event.type === type).map(({ data }) => data) };
+}
+
 test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", async (t) => {
-  const [archive, file] = [join(scratch, "archive"), join(scratch, "-lesson: $(one).mp4")];
-  mkdirSync(archive);
-  const [cluster] = await Promise.all([clusterFor(t), build("./test/recorder")]);
+  const { cluster, events } = await clusterWithEvents(t);
+  const [{ archive, api_key, nodes }, file] = [cluster.info, join(scratch, "-lesson: $(one).mp4")];
+  const api = new API({ urls: nodes.map(({ url }) => url), key: api_key });
   const browser = await browserFor(t, chromium());
   const link = { name: "mobile15" };
   const name = "../Zoë \"<b>\"";
-  const { id, members } = await cluster.room({ link, name }, { link }, { link }, {});
+  const { id, members } = await cluster.room({ link, name }, { link }, { link });
   const tabs = [];
   for (const [i, tone] of TONES.entries()) {
     const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
@@ -105,24 +136,28 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   }
   await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
 
-  /** Each has a spool of its own, as if the last one's machine were gone. */
-  const record = async (/** @type {string} */ spool) => {
-    const recorder = await start("./test/recorder", archive, join(scratch, spool), id, members[3].token, ...members[3].urls);
-    t.after(recorder.stop);
-    return recorder;
-  };
-  const first = await record("spool1");
+  await api.putRoom(id, { record: true });
+  await Promise.all(tabs.map((tab) => tab.page.waitForSelector("#recording", { visible: true })));
   await sleep(PHASE_MS);
   process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
   const relayDied = Date.now();
-  await sleep(PHASE_MS + 1600); // the worst moment is just before a flush
-  process.kill(first.announced, "SIGKILL");
+  await sleep(PHASE_MS / 2);
+  // It has a spool of its own, as on another machine.
+  const second = spawn(await build("../cmd/brightrelay"), ["record", "--url", nodes.map(({ url }) => url).join(), "--api-key", api_key, "--spool", join(scratch, "spool")], { stdio: "ignore" });
+  t.after(() => void second.kill());
+  await sleep(PHASE_MS / 2 + 1600); // the worst moment is just before a flush
+  process.kill(cluster.info.recorder_pid, "SIGSTOP"); // its sockets stay open, as when a machine is lost, and `dev` starts no other
   const recorderDied = Date.now();
-  const second = await record("spool2");
   await sleep(PHASE_MS);
-  await second.stop();
+  process.kill(cluster.info.recorder_pid, "SIGKILL");
+  await api.putRoom(id, { record: false });
   /** @type {number[][]} */
   const stalls = await Promise.all(tabs.map((tab) => tab.page.evaluate(() => Reflect.get(window, "stalls"))));
+  const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
+  assert.equal(ready.location, `${archive}/rooms/${id}/recordings/`);
+  const { members: attended } = await api.attendance(id);
+  assert.deepEqual(attended.map(({ stays }) => [stays.length, Math.abs(Date.parse(stays[0].until) - Date.now()) < 3000]), members.map(() => [1, true]));
+  assert.deepEqual(["lesson.started", "member.joined", "member.left", "recording.ready"].map((type) => events(type).length), [1, 3, 0, 1]);
   await closeWithoutErrors(tabs);
 
   const command = async (/** @type {string[]} */ ...args) => (await run(await build("../cmd/brightrelay"), ["recordings", ...args, "--archive", archive])).stdout;
@@ -149,16 +184,20 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const stalled = stalls[i].map((at) => ({ from_ms: at - Date.parse(began), until_ms: at - Date.parse(began) + 200 }));
     const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps, ...stalled].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
     const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
-    const seen = onsets(levels.map((level) => level > 55), 1000 / FPS).map((at) => ({ at, level: levels[Math.round((at * FPS) / 1000)] }));
-    const full = seen.map(({ level }) => level).sort((a, b) => a - b)[Math.floor(seen.length * 0.75)];
-    const flashes = seen.map(({ at, level }) => at - (full - level) * MS_PER_LEVEL);
+    const flashes = flashesIn(levels);
     const heard = beeps(sound, tone);
-    const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
-    // Every flash outside the listed gaps has its beep. A beep with no flash is not noticed, as long as ten flashes are left.
-    return [...new Set([...flashes.filter(isWhole), ...heard.filter((at) => at < length_ms - 300 && isWhole(at)).map((at) => nearest(flashes, at))])]
-      .map((flash) => Math.round(nearest(heard, flash) - flash));
+    const due = heard.filter((at) => at < length_ms - 300 && isWhole(at));
+    // An encoder at loss may skip one flash, but only a frozen picture misses two in a row.
+    const frozen = (/** @type {number[]} */ seen) => due.filter((at) => Math.abs(nearest(seen, at) - at) > 500).filter((at, n, missed) => at - missed[n - 1] < 1500);
+    const from = Math.round(((due.find((at, n) => due[n + 1] - at < 1500) ?? NaN) / 1000 - 0.3) * FPS);
+    return {
+      // Every flash outside the listed gaps has its beep.
+      late: [...new Set([...flashes.filter(isWhole), ...due.map((at) => nearest(flashes, at))])].map((flash) => Math.round(nearest(heard, flash) - flash)),
+      frozenAt: frozen(flashes),
+      wouldNotice: frozen(flashesIn([...levels].fill(levels[from], from, from + 2 * FPS))).length > 0,
+    };
   });
-  t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter((at) => at > Date.parse(began)).length), soundLateMs: people }));
+  t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter((at) => at > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
 
   for (const [cause, each] of Object.entries(lost)) {
     assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
@@ -170,8 +209,9 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     }
   }
   // On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together.
-  await t.test("within 80 ms", { skip: availableParallelism() < ENOUGH_CORES && `it needs ${ENOUGH_CORES} cores` }, () => {
-    for (const late of people) {
+  await t.test("within 80 ms, and with no freeze that the manifest leaves out", { skip: availableParallelism() < ENOUGH_CORES && `it needs ${ENOUGH_CORES} cores` }, () => {
+    for (const { late, frozenAt, wouldNotice } of people) {
+      assert.deepEqual({ frozenAt, wouldNotice }, { frozenAt: [], wouldNotice: true });
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
     }
   });

@@ -26,6 +26,8 @@ type Cluster interface {
 	// Forget declares a relay's process, or all that a store.Wait stands for, gone for good.
 	// Unless started names the process, it drops only a relay that no room waits for.
 	Forget(ctx context.Context, relay string, started *time.Time) error
+	// ClaimUnrecorded returns some of this relay's rooms that lack their recorder, and then not again for a moment. It lists the relays' URLs too.
+	ClaimUnrecorded(limit int) (rooms []room.Room, relays []string)
 	// Stays returns those in a room's record, with the open ones brought up to now.
 	Stays(ctx context.Context, r room.Room) []room.Stay
 	// Stats asks the room's owner for its people's samples. Only the ID of each

@@ -131,6 +131,41 @@ paths:
           description: The stays of all of the room's lessons.
           content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/recordings:
+    post:
+      operationId: claimLessons
+      summary: For `brightrelay record`, claim this relay's lessons that lack a recorder
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {limit: {type: integer, minimum: 0, maximum: 100}}}}}
+      responses:
+        "200":
+          description: Lessons that no other recorder is offered for 2 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lessons, relays]
+                properties:
+                  lessons:
+                    type: array
+                    items: {type: object, properties: {room: {type: string}, token: {type: string}, urls: {type: array, items: {type: string}}}}
+                  relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
+                  archive: {type: string, description: The relay's setting.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/recordings:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    post:
+      operationId: announceRecording
+      summary: For `brightrelay record`, store the event `recording.ready`
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [started, location], properties: {started: {type: string, format: date-time}, location: {type: string}}}
+      responses:
+        "200":
+          description: It is not announced while the lesson is still to be recorded.
+          content: {application/json: {schema: {type: object, required: [announced], properties: {announced: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/relays:
     get:
       operationId: listRelays

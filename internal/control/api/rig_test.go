@@ -77,6 +77,10 @@ func (c *fakeCluster) Stats(context.Context, room.Room) ([]PersonStats, error) {
 
 func (c *fakeCluster) Stays(_ context.Context, r room.Room) []room.Stay { return r.Attendance.Stays }
 
+func (c *fakeCluster) ClaimUnrecorded(int) ([]room.Room, []string) {
+	return []room.Room{{ID: "a", Rules: room.Rules{Record: true}}}, nil
+}
+
 // rig is a client of a real handler and store. It checks every answer, and every
 // request that succeeds, against the OpenAPI description.
 type rig struct {

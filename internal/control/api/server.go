@@ -37,6 +37,8 @@ type Config struct {
 	ReadOnlyKeys []string
 	// Tokens, unless nil, lets a tutor's join token make the calls that tutorRoutes lists.
 	Tokens *token.Keyring
+	// Archive is where recorders write, unless they name another.
+	Archive string
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -71,6 +73,8 @@ func (s *server) routes() map[string]handler {
 		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
+		"POST /v1/recordings":                          s.claimLessons,
+		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
 		"GET /v1/relays":                               s.listRelays,
 		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),

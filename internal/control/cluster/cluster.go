@@ -69,6 +69,7 @@ type Cluster struct {
 	applying   roomLocks
 	departures departures
 	controls   controls
+	claims     claims
 	ports      portCheck // for checkPorts alone
 	// portsSilent says that no witness reached this relay in the last round.
 	portsSilent, keysDisputed atomic.Bool
@@ -106,6 +107,7 @@ func New(config Config) *Cluster {
 		outlet:     newOutlet(config.Heartbeats),
 		peerHTTP:   newPeerClient(config.Keys),
 		parties:    parties{last: map[string]*party{}},
+		claims:     claims{at: map[string]time.Time{}},
 		departures: departures{words: map[leaver]heldWord{}},
 		joined:     make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{}, desertions: map[string]desertion{},

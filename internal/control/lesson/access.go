@@ -13,7 +13,7 @@ import (
 
 // mayReach reports whether anything of one participant's, media or a message, may go to another now.
 func (l *Lesson) mayReach(from, to room.Member) bool {
-	return l.record.MayReach(from, to, l.tutorPresent())
+	return l.record.MayReach(from, to, l.tutorPresent()) && l.mayRecord(from, to)
 }
 
 // memberOf takes one whom the record has just lost for waiting.

@@ -120,7 +120,7 @@ func TestNobodyAdaptsToOneWhoOnlyWatches(t *testing.T) {
 		t.Errorf("the room has %+v, and Ann is told of %+v", formats, links)
 	}
 	for _, id := range []string{"mum", room.RecorderID} {
-		if access := peerOf(c.a, id).access; !access.Watcher || access.Denied != track.AllSources || access.Hidden != nil {
+		if access := peerOf(c.a, id).access; !access.Watcher || access.Denied != track.AllSources || id == "mum" && access.Hidden != nil {
 			t.Errorf("%s has %+v", id, access)
 		}
 	}

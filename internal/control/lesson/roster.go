@@ -79,6 +79,7 @@ func (l *Lesson) showState(s *Session, state protocol.State) {
 		l.announceSoon()
 		s.state, l.announcement = state, rosterDue
 		l.limit(s)
+		l.limitRecorder()
 	}
 }
 

@@ -118,6 +118,7 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
 	l.limit(s)
+	l.limitRecorder()
 	s.id, s.identity, s.revision = l.config.Credentials.SessionID(), l.record.Identity, l.record.Revision
 	s.negotiation = newNegotiation(0)
 	s.party = l.offers.Join(negotiate.Config{

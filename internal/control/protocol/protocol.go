@@ -156,6 +156,8 @@ type State struct {
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
 	// SmallCamera says that the camera's picture is no larger than its small encoding's.
 	SmallCamera bool `json:"small_camera,omitempty"`
+	// Told says that the client knows that the lesson is recorded. The recorder gets nothing of any other.
+	Told bool `json:"told,omitempty"`
 }
 
 // Quality describes the receiver's own link. Counts run from the session's start.

@@ -124,6 +124,12 @@ func (h *Hub) Presence(roomID string) (p room.Presence) {
 	return p
 }
 
+// Recording says what keeps a room's lesson from being recorded.
+func (h *Hub) Recording(roomID string) (r lesson.Recording) {
+	h.with(roomID, func(l *lesson.Lesson) { r = l.Recording() })
+	return r
+}
+
 // Prove has a standby probe a room's clients. Their replies show in its Presence.
 func (h *Hub) Prove(roomID string) { h.with(roomID, (*lesson.Lesson).Prove) }
 

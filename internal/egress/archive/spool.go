@@ -66,6 +66,12 @@ func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spoo
 // Bytes is the size of what waits on the disk.
 func (s *Spool) Bytes() int64 { return s.bytes.Load() }
 
+// Holds reports whether any of a room's files wait there.
+func (s *Spool) Holds(ctx context.Context, room string) bool {
+	files, err := s.disk.Files(ctx, RoomFolder(room))
+	return err != nil || len(files) > 0
+}
+
 // Put returns once a file under Rooms is in the archive, or on the disk. No other data may ever have its name.
 // The data must not change afterwards.
 func (s *Spool) Put(name string, data []byte) error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	flushEvery = 2 * time.Second
 	// maxStoring bounds the memory of a lesson whose archive and disk both hang: over 10 s of a full room's files.
 	maxStoring = 256
+	// aloneFor is just over the time after which a lesson has ended.
+	aloneFor = room.LeaveAfter + time.Second/2
 )
 
 // Config says which lesson to record, and where to.
@@ -32,7 +35,9 @@ type Config struct {
 	// Told reports whether someone knows of the recording. Nothing is stored of anyone else, not even their name.
 	// It is asked at each change of the roster, and must not block.
 	Told func(client.Person) bool
-	Log  *slog.Logger
+	// OnLoss, unless nil, is called for each file that could not be kept. It must not block.
+	OnLoss func()
+	Log    *slog.Logger
 }
 
 // Stats counts what one session did.
@@ -47,6 +52,7 @@ type recorder struct {
 	Config
 	storing sync.WaitGroup
 	warn    rate.Sometimes
+	company bool // on the roster; only for the goroutine that polls
 
 	mu      sync.Mutex
 	session session
@@ -54,7 +60,7 @@ type recorder struct {
 	stats   Stats
 }
 
-// Record joins a lesson and records it, until ctx ends or a relay ends the stay. It returns once all is stored.
+// Record joins a lesson and records it, until it is over, ctx ends or a relay refuses. It returns once all is stored.
 func Record(ctx context.Context, config Config) (Stats, error) {
 	if config.Room == "" || config.Spool == nil || config.Told == nil {
 		return Stats{}, errors.New("a recorder needs a Room, a Spool and Told")
@@ -74,7 +80,12 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	}
 	r.session.askForKeyframe = func(id trackID) { _ = lesson.RequestKeyframe(id.member, id.source) } // it is a video
 	defer context.AfterFunc(ctx, lesson.Leave)()
-	for flushed := time.Now(); lesson.Status() != client.Closed; {
+	for flushed, accompanied := time.Now(), time.Now(); lesson.Status() != client.Closed; {
+		if r.company && lesson.Status() == client.Connected {
+			accompanied = time.Now()
+		} else if time.Since(accompanied) > aloneFor {
+			lesson.Leave()
+		}
 		if sockets.poll(lesson); time.Since(flushed) >= flushEvery-pollEvery {
 			flushed = time.Now()
 			r.locked(func() { r.session.flush(flushed) })
@@ -97,6 +108,7 @@ func (r *recorder) locked(do func()) {
 }
 
 func (r *recorder) onPeople(people []client.Person) {
+	r.company = len(people) > 0
 	told := []person{}
 	for _, p := range people {
 		if r.Told(p) {
@@ -142,7 +154,9 @@ func (r *recorder) store(f file) {
 
 func (r *recorder) lose(f file, err error) {
 	r.stats.FilesLost++
-	f.lost()
+	if f.lost(); r.OnLoss != nil {
+		r.OnLoss()
+	}
 	r.warn.Do(func() {
 		r.Log.Error("part of a recording is lost", "room", r.Room, "files", r.stats.FilesLost, "error", err)
 	})

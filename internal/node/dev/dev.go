@@ -15,8 +15,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
@@ -38,6 +40,8 @@ type Config struct {
 	Link string // the name of a built-in link, or empty
 	// WebhookURL, unless empty, gets the events.
 	WebhookURL string
+	// Archive takes the recordings. If it is empty, they go when the cluster does.
+	Archive string
 }
 
 // Info tells a user or a test how to reach the cluster.
@@ -50,6 +54,8 @@ type Info struct {
 	WebhookKey  string `json:"webhook_key"`
 	Room        string `json:"room"`
 	Dir         string `json:"dir"`
+	Archive     string `json:"archive"`
+	RecorderPID int    `json:"recorder_pid"`
 	Nodes       []Node `json:"nodes"`
 }
 
@@ -77,6 +83,14 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 		return fmt.Errorf("--port: %w", err)
 	}
 	defer listener.Close()
+	if config.Archive == "" {
+		if config.Archive, err = os.MkdirTemp("", "brightrelay-archive-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(config.Archive)
+	} else if _, err := archive.Open(config.Archive); err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
 	cluster, err := startCluster(ctx, config)
 	if err != nil {
 		return err
@@ -97,9 +111,34 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 
-	ready(describe(cluster, "http://"+listener.Addr().String(), lobby))
+	recorder, err := cluster.StartRecorder()
+	if err != nil {
+		return err
+	}
+	info := describe(cluster, "http://"+listener.Addr().String(), lobby)
+	info.Archive, info.RecorderPID = config.Archive, recorder.PID()
+	ready(info)
+	var recording sync.WaitGroup
+	defer recording.Wait()
+	recording.Go(func() { keepRecording(ctx, cluster, recorder) })
 	keepRunning(ctx, cluster)
 	return nil
+}
+
+// keepRecording restarts a recorder that has ended, until ctx does.
+func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harness.Recorder) {
+	defer func() { recorder.Stop() }()
+	for wait.Sleep(ctx, time.Second) {
+		if recorder.Running() {
+			continue
+		}
+		if next, err := cluster.StartRecorder(); err != nil {
+			fmt.Fprintf(os.Stderr, "The recorder cannot start again: %v\n", err)
+		} else {
+			recorder = next
+			fmt.Fprintf(os.Stderr, "The recorder started again: pid %d\n", recorder.PID())
+		}
+	}
 }
 
 func startCluster(ctx context.Context, config Config) (*harness.Cluster, error) {
@@ -110,7 +149,7 @@ func startCluster(ctx context.Context, config Config) (*harness.Cluster, error) 
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
 	return harness.Start(ctx, harness.Config{Binary: binary, Nodes: nodes, Args: []string{
-		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text", "--webhook-url=" + config.WebhookURL,
+		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text", "--webhook-url=" + config.WebhookURL, "--archive=" + config.Archive,
 	}})
 }
 

@@ -62,6 +62,11 @@ type Attendance struct {
 // AnyoneThere reports whether a stay is open.
 func (a Attendance) AnyoneThere() bool { return slices.ContainsFunc(a.Stays, Stay.Open) }
 
+// NeedsRecorder reports whether a lesson is to be recorded, and is not over.
+func (r Room) NeedsRecorder(at time.Time) bool {
+	return r.Record && !r.Closed && !r.ClosedBy(at) && slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return !s.Final && !r.hasLeft(s, at) })
+}
+
 // current returns the member's stay that is not final, or nil.
 func (a Attendance) current(member string) *Stay {
 	if i := slices.IndexFunc(a.Stays, func(s Stay) bool { return s.Member == member && !s.Final }); i >= 0 {

@@ -226,3 +226,10 @@ func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
 		t.Errorf("of %d stays, %d are kept and %d billed", visits+1, len(kept), len(billed))
 	}
 }
+
+func TestNoChangeWaitsForARecorderThatDiedWithItsRelay(t *testing.T) {
+	r := Room{Owner: "r1", Standby: "r2", Clients: []string{"ann/1", RecorderID + "/1"}}
+	if r.Promote("r2", 1); !slices.Equal(r.Former[0].Clients, []string{"ann/1"}) {
+		t.Error(r.Former)
+	}
+}

@@ -100,9 +100,11 @@ func (r *Room) Release() {
 //
 // Invariant: every client that may publish to a relay is listed, under the owner or under that former owner.
 func (r *Room) retire(epoch uint64) {
+	// A recorder publishes nothing. One that dies with the owner's machine must not keep the room's changes pending.
+	clients := slices.DeleteFunc(slices.Clone(r.Clients), func(client string) bool { return memberOf(client) == RecorderID })
 	for i, relay := range append([]string{r.Owner}, r.Standbys()...) {
-		if held := r.Epoch + uint64(i); held < epoch && len(r.Clients) > 0 {
-			r.Former = append(r.Former, Former{Relay: relay, Epoch: held, Clients: slices.Clone(r.Clients)})
+		if held := r.Epoch + uint64(i); held < epoch && len(clients) > 0 {
+			r.Former = append(r.Former, Former{Relay: relay, Epoch: held, Clients: slices.Clone(clients)})
 		}
 	}
 	r.Epoch = epoch

@@ -54,6 +54,7 @@ export class Relays {
   #dialler = new Dialler();
   /** @type {View[]} */
   #views = [];
+  #toldOfRecording = false;
   /** @type {(() => void) | undefined} */
   #stopTicker;
   /** Offers are answered strictly in order. */
@@ -139,6 +140,12 @@ export class Relays {
     this.#tell();
   }
 
+  /** @param {boolean} told whether the page knows that the lesson is recorded. Until then the recorder gets nothing of it. */
+  confirmRecording(told) {
+    this.#toldOfRecording = told;
+    this.#tell();
+  }
+
   leave() {
     this.#stopTicker?.();
     this.#network.close();
@@ -172,7 +179,7 @@ export class Relays {
   #tell() {
     for (const socket of this.#sockets.values()) {
       if (!this.#connections.has(socket.relay ?? "")) continue;
-      socket.tell({ type: "state", state: stateOf(this.#devices) });
+      socket.tell({ type: "state", state: { ...stateOf(this.#devices), told: this.#toldOfRecording || undefined } });
       socket.tell({ type: "view", views: this.#views });
     }
   }

@@ -43,7 +43,10 @@ export class Cluster {
     this.#dev = dev;
     this.#rig = rig;
     this.#seed = seed;
-    /** @type {{link: string, api: string, api_key: string, read_only_key: string, nodes: {id: string, pid: number, url: string}[]}} */
+    /**
+     * @type {{link: string, api: string, api_key: string, read_only_key: string, webhook_key: string, archive: string, recorder_pid: number,
+     *   nodes: {id: string, pid: number, url: string}[]}}
+     */
     this.info = dev.announced;
   }
 

@@ -9,7 +9,7 @@
   test: TestAStaleOwner/clients-stay
 - name: a-former-owner-is-listed
   file: ../../../store/room/succession.go
-  text: "held < epoch && len(r.Clients) > 0"
+  text: "held < epoch && len(clients) > 0"
   with: "false"
   package: internal/control/cluster/sim
   test: TestAStaleOwner/clients-stay

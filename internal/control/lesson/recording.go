@@ -1,0 +1,50 @@
+package lesson
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// recorderGoneAfter and a successor's join leave a dead recorder's gap under 5 s. A live one answers the relay's probes sooner.
+const recorderGoneAfter = time.Second
+
+// Recording says what keeps a lesson from being recorded.
+type Recording struct {
+	// LacksRecorder says that members are there, and no recorder is heard.
+	LacksRecorder bool
+	// Untold counts the members whose clients have not confirmed that they know.
+	Untold int
+}
+
+// Recording is for the owner of a room that is to be recorded.
+func (l *Lesson) Recording() (r Recording) {
+	recorded := false
+	for _, s := range l.sessions {
+		if s.member() == room.RecorderID {
+			recorded = min(s.media.Silence(), l.since(l.hearing.since)) < recorderGoneAfter
+		} else if !l.memberOf(s).Waiting {
+			if r.LacksRecorder = true; !s.state.Told {
+				r.Untold++
+			}
+		}
+	}
+	r.LacksRecorder = r.LacksRecorder && !recorded
+	return r
+}
+
+// mayRecord keeps from a recorder, whatever program it is, all who have not been told.
+func (l *Lesson) mayRecord(from, to room.Member) bool {
+	if to.Role != room.Recorder {
+		return true
+	}
+	s := l.sessionOf(from.ID)
+	return s != nil && s.state.Told
+}
+
+// limitRecorder must follow a new session, and a change of any one's state.
+func (l *Lesson) limitRecorder() {
+	if s := l.sessionOf(room.RecorderID); s != nil {
+		l.limit(s)
+	}
+}

@@ -1,0 +1,35 @@
+package lesson
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestTheRecorderGetsOnlyThoseWhoConfirmThatTheyWereTold(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann", "bob", room.RecorderID)
+	c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{Told: true}})
+	c.pass(announceEvery)
+	for _, relay := range []*rig{c.a, c.b} {
+		if !reaches(relay, "ann", room.RecorderID) || reaches(relay, "bob", room.RecorderID) || !reaches(relay, "bob", "ann") {
+			t.Errorf("%s hides %v from the recorder", relay.config.Relay, peerOf(relay, room.RecorderID).access.Hidden)
+		}
+	}
+	if c.enter("ann"); reaches(c.a, "ann", room.RecorderID) || c.a.Recording().Untold != 2 {
+		t.Error("a new client counts as told")
+	}
+}
+
+func TestALessonLacksARecorderThatHasFallenSilent(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann")
+	before := c.a.Recording()
+	c.enter(room.RecorderID)
+	c.pass(2 * time.Second)
+	during := c.a.Recording()
+	peerOf(c.a, room.RecorderID).silence = recorderGoneAfter
+	if after := c.a.Recording(); !before.LacksRecorder || during.LacksRecorder || !after.LacksRecorder {
+		t.Error(before, during, after)
+	}
+}

@@ -1,0 +1,57 @@
+package recording
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+)
+
+func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
+	ready := make(chan client.EventData, 10)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var event client.WebhookEvent
+		if json.NewDecoder(r.Body).Decode(&event) == nil && event.Type == "recording.ready" {
+			ready <- event.Data
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	ctx, dir := t.Context(), t.TempDir()
+	a, cluster := must(archive.Open(dir)), harnesstest.Start(t, 1, "--shards=1", "--archive", dir, "--webhook-url", receiver.URL)
+	node, first := cluster.Nodes[0].API(), must(cluster.StartRecorder())
+	must(node.PutRoom(ctx, "maths", api.RoomChange{Members: []api.Member{{ID: "ann"}}, Record: new(true)}))
+	ann := must(client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: must(node.Token(ctx, "maths", "ann", 0)).Token, Audio: true}))
+	t.Cleanup(ann.Close)
+
+	await(t, "the recorder", func() bool { return len(must(a.Files(ctx, unannounced))) > 0 })
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); len(must(node.ClaimLessons(ctx, 1)).Lessons) > 0 {
+			t.Fatal("the recorder of a silent lesson was taken for dead")
+		}
+	}
+	began := time.Now()
+	await(t, "some sound", func() bool {
+		check(t, ann.WriteAudio(uint32(time.Since(began).Milliseconds()/20*960), 30, silence))
+		found := must(ReadManifest(ctx, a, "maths")).Recordings
+		return len(found) > 0 && len(found[0].Tracks) > 0 && len(found[0].Tracks[0].Segments) > 0
+	})
+	check(t, syscall.Kill(first.PID(), syscall.SIGKILL))
+	check(t, node.DeleteRoom(ctx, "maths"))
+	t.Cleanup(must(cluster.StartRecorder()).Stop)
+
+	await(t, "the event", func() bool { return len(ready) > 0 && len(must(a.Files(ctx, unannounced))) == 0 })
+	data := <-ready
+	if sessions, _ := os.ReadDir(data.Location); data.Room != "maths" || len(sessions) != 1 || !strings.HasPrefix(data.Location, filepath.Join(dir, "rooms")) {
+		t.Errorf("got %+v, which has %v", data, sessions)
+	}
+}
