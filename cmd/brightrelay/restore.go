@@ -11,10 +11,14 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // smallPageRooms are for a store too slow to take a full page in the time of one call.
 const smallPageRooms = 50
+
+// pageStays take under half of what a call may send.
+const pageStays = 4 * room.MaxRestoredStays
 
 type restoreCommand struct {
 	Admin admin  `embed:""`
@@ -32,7 +36,7 @@ func (c *restoreCommand) Run() error {
 	var unconfirmed []pendingPage
 	run := rand.Text()
 	for done, size, more := 0, api.MaxRestoreRooms, true; more; {
-		rooms := saved.Rooms[done:min(done+size, len(saved.Rooms))]
+		rooms := room.FitStays(saved.Rooms[done:min(done+size, len(saved.Rooms))], pageStays)
 		page := api.BackupPage{
 			Rooms: rooms, Origin: saved.Origin, Marks: saved.Marks, EarlierNodesStopped: c.EarlierNodesStopped,
 			Run: fmt.Sprint(run, done/api.MaxRestoreRooms),

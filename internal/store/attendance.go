@@ -23,8 +23,8 @@ func pagesOf(id string) string { return layout.Attendance + id + "/" }
 
 func pageKey(id string, number int) string { return fmt.Sprintf("%s%08d", pagesOf(id), number) }
 
-func dropPagesOp(id string) *pb.RequestOp {
-	return deleteRangeOp(pagesOf(id), string(prefixEnd(pagesOf(id))))
+func dropPagesOp(id string, from int) *pb.RequestOp {
+	return deleteRangeOp(pageKey(id, from), string(prefixEnd(pagesOf(id))))
 }
 
 // track adds attendance and events to a change, and returns the writes for what no longer fits the record. Nearly always there are none.
@@ -36,7 +36,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	after.Track(before, s.now())
 	after.Outbox.On = after.Outbox.On && a.Started != 0
 	if a.Pages < before.Attendance.Pages {
-		writes = append(writes, dropPagesOp(after.ID))
+		writes = append(writes, dropPagesOp(after.ID, a.Pages))
 	}
 	for i, stays := range a.NewPages {
 		value, _ := json.Marshal(attendancePage{stays}) // it has only plain fields
@@ -53,22 +53,22 @@ func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
 	gone.Release()
 	writes := s.track(&r, &gone)
 	if gone.Attendance.Pages > 0 {
-		writes = append(writes, dropPagesOp(r.ID))
+		writes = append(writes, dropPagesOp(r.ID, 0))
 	}
 	return writes
 }
 
-// EarlierStays returns those of a room's lessons that have left its record.
-func (s *Store) EarlierStays(ctx context.Context, r room.Room) (stays []room.Stay, err error) {
+// EarlierStays returns those of a room's lessons that have left its record. A revision of zero is the present.
+func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) (stays []room.Stay, err error) {
 	const step = 500 // pages, so that no one read holds up the store
 	for from := 0; from < r.Attendance.Pages; from += step {
 		to := min(from+step, r.Attendance.Pages)
-		found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, from)), RangeEnd: []byte(pageKey(r.ID, to))})
+		found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, from)), RangeEnd: []byte(pageKey(r.ID, to)), Revision: revision})
 		if err != nil {
 			return nil, err
 		}
 		if len(found.Kvs) != to-from {
-			return nil, UnavailableError("the room's attendance was deleted while it was read")
+			return nil, fmt.Errorf("%w: some of %s is missing, or has just been deleted", ErrUnreadable, pagesOf(r.ID))
 		}
 		for _, kv := range found.Kvs {
 			var page attendancePage

@@ -50,6 +50,11 @@ func (s *server) backup(r *http.Request) (any, error) {
 		page.Next = s.instant(found.Revision) + "/" + found.Rooms[len(found.Rooms)-1].ID
 	}
 	page.Rooms = slices.DeleteFunc(found.Rooms, func(record room.Room) bool { return record.Closed })
+	if err == nil {
+		var unreadable []string
+		unreadable, err = s.addEarlierStays(r.Context(), page.Rooms, found.Revision)
+		page.Unreadable = append(page.Unreadable, unreadable...)
+	}
 	if err == nil && revision == 0 && r.URL.Query().Get("mark") != "false" {
 		page.Marks, _ = s.Store.MarkBackup(r.Context()) // a store that takes no writes needs its backup most
 	}
@@ -95,7 +100,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 	kept := map[string]bool{}
 	var result RestoreResult
 	var written []room.Room
-	for i, outcome := range s.Store.UpsertMany(ctx, ids, func(record *room.Room) error {
+	for i, outcome := range s.upsertRestored(ctx, ids, saved, func(record *room.Room) error {
 		if record.Revision == 0 && stored {
 			return store.ErrNotFound
 		}

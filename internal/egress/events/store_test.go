@@ -65,13 +65,13 @@ func TestAWeeklyRoomKeepsItsSizeItsAttendanceAndItsEvents(t *testing.T) {
 		r = must(s.Update(ctx, "maths", func(r *room.Room) error { r.Clients = nil; r.Release(); return nil }))
 		sizes = append(sizes, len(must(json.Marshal(r))))
 	}
-	if stays := append(must(s.EarlierStays(ctx, r)), r.Attendance.Stays...); len(stays) != weeks || sizes[weeks-1] > sizes[1]+5 {
+	if stays := append(must(s.EarlierStays(ctx, r, 0)), r.Attendance.Stays...); len(stays) != weeks || sizes[weeks-1] > sizes[1]+5 {
 		t.Errorf("%d stays, in records of %v bytes", len(stays), sizes)
 	}
 
 	must(s.Update(ctx, "maths", join("ann/1")))
 	must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
-	if _, err := s.EarlierStays(ctx, r); err == nil {
+	if _, err := s.EarlierStays(ctx, r, 0); err == nil {
 		t.Error("the attendance outlived its room")
 	}
 	ids := map[string]bool{}

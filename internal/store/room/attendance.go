@@ -57,6 +57,8 @@ type Attendance struct {
 	Pages int `json:"pages,omitempty"`
 	// NewPages are the last of those, which the change in hand has taken out of the record. The store writes them with it.
 	NewPages [][]Stay `json:"-"`
+
+	restored []Stay // by the change in hand
 }
 
 // AnyoneThere reports whether a stay is open.
@@ -101,8 +103,9 @@ func (r *Room) Track(before *Room, at time.Time) {
 		}
 	}
 	r.settle(at, reopened)
-	if reopened && len(a.Stays) > 0 {
+	if restored := a.restored; reopened && a.Pages+len(a.Stays)+len(restored) > 0 {
 		*a = Attendance{Observed: now} // the owner may still remember the earlier room
+		a.addPage(restored)
 	}
 	for _, client := range r.Clients {
 		if member := memberOf(client); r.counts(member, at) && (!slices.Contains(before.Clients, client) || r.admitted(before, member, at)) {
@@ -135,10 +138,8 @@ func (r *Room) arrive(fresh Stay) {
 		r.endLesson(fresh.From)
 	}
 	if a.Started == 0 {
-		if past := a.finished(); len(past) > 0 {
-			a.Pages, a.NewPages = a.Pages+1, append(a.NewPages, past)
-			a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
-		}
+		a.addPage(a.finished())
+		a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
 		a.Started = fresh.From
 		r.Outbox.add(Event{Type: LessonStarted, At: fresh.From})
 	}
@@ -170,6 +171,12 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 func (r *Room) endLesson(at Millis) {
 	r.Outbox.add(Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: r.Attendance.finished()})
 	r.Attendance.Started = 0
+}
+
+func (a *Attendance) addPage(stays []Stay) {
+	if len(stays) > 0 {
+		a.Pages, a.NewPages = a.Pages+1, append(a.NewPages, stays)
+	}
 }
 
 func (a Attendance) finished() []Stay {

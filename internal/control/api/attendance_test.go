@@ -1,0 +1,32 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
+	const rooms, stays = 6, room.MaxRestoredStays / 2
+	r, ctx := newRaisedRig(t), t.Context()
+	backup, err := r.Backup(ctx, "")
+	must(t, err)
+	for i := range rooms {
+		saved := room.New(fmt.Sprint("old", i), time.Unix(1e9, 0))
+		saved.Attendance.Stays = slices.Repeat([]room.Stay{{Member: strings.Repeat("x", 64), From: 1e12, Until: 1e12 + 1000, Final: true}}, stays)
+		backup.Rooms = append(backup.Rooms, saved)
+	}
+	for range 2 {
+		must(t, r.DeleteRoom(ctx, "old5"))
+		must(t, errOf(r.Restore(ctx, backup)))
+		if got, err := r.Attendance(ctx, "old5"); err != nil || len(got.Members) != 1 || got.Members[0].Seconds != stays {
+			t.Fatalf("it has %d members, %v", len(got.Members), err)
+		}
+		backup, err = r.Backup(ctx, "")
+		must(t, err)
+	}
+}
