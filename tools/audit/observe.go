@@ -37,6 +37,11 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 	if err != nil {
 		return nil, err
 	}
+	stop, err := receiveEvents(recorder)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	nodes, err := lab.StartCluster(network, o.Binary, dir, round.Nodes, round.Members, recorder)
 	if err != nil {
 		return nil, err
@@ -59,6 +64,9 @@ func (o *options) observeLab(ctx context.Context, dir string) (*record.Recorder,
 	err = o.hold(ctx, load, keepOldDisks, func(random *rand.Rand) error {
 		return (&player{school: load, network: network, nodes: nodes, random: random}).play(round)
 	})
+	if err == nil {
+		load.endLessons(ctx)
+	}
 	for _, node := range nodes {
 		node.Stop(syscall.SIGKILL)
 		log, readErr := os.ReadFile(node.LogFile)

@@ -222,6 +222,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	wiped := record.Write{Began: s.api.recorder.Now(), GivenUp: true}
 	err := replace()
 	restored := record.Write{Began: s.api.recorder.Now()}
+	s.api.recorder.Edit(func(r *record.Record) { r.Rebuilt = restored.Began })
 	if err == nil {
 		restored.Acked = s.commandUntil(awaits, "restore", file, fmt.Sprint("--earlier-nodes-stopped=", stopsAll))
 	}

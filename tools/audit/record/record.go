@@ -47,6 +47,10 @@ type Record struct {
 	Crowded []Span
 	Stalls  []Span
 	Mishaps []Mishap
+	// EventsDue says that every lesson has been ended, so that Events must be whole. Rebuilt is when the store was last emptied.
+	Events    []Event
+	EventsDue bool
+	Rebuilt   Time
 	// Captures were made on the relays' machines, and are added when the record is judged again.
 	Captures [][]Sighting
 }

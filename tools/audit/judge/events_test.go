@@ -1,0 +1,47 @@
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+func TestEachLostOrChangedEventFails(t *testing.T) {
+	var all []record.Event
+	for i, body := range []string{
+		`"lesson.started","timestamp":FROM,"data":{"room":"r"}`,
+		`"member.joined","timestamp":FROM,"data":{"room":"r","member":"bob"}`,
+		`"member.left","data":{"room":"r","member":"bob","stay":{"from":FROM,"until":"2030-01-01T00:01:00Z"}}`,
+		`"lesson.ended","data":{"room":"r","started":FROM,"attendance":{"members":[{"id":"bob","stays":[{"from":FROM}]}]}}`,
+	} {
+		e := record.Event{ID: fmt.Sprint(i), Body: `{"type":` + strings.ReplaceAll(body, "FROM", `"2030-01-01T00:00:01Z"`) + "}"}
+		if err := json.Unmarshal([]byte(e.Body), &e); err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, e)
+	}
+	violations := func(events ...record.Event) int {
+		return Events(&record.Record{Began: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), EventsDue: true, Events: events, Sessions: []*record.Session{
+			{Person: record.Person{Room: "r", Member: "bob", Since: 1}, Played: []record.Play{{At: 2 * time.Second}}},
+		}}).Violations
+	}
+	if violations(slices.Concat(all, all)...) > 0 {
+		t.Error("repeats fail")
+	}
+	renamed, changed := all[1], all[1]
+	renamed.ID, changed.Body = "other", "{}"
+	spoilt := [][]record.Event{nil, append(slices.Clone(all), renamed), append(slices.Clone(all), changed)}
+	for i := range all {
+		spoilt = append(spoilt, slices.Delete(slices.Clone(all), i, i+1))
+	}
+	for i, events := range spoilt {
+		if violations(events...) == 0 {
+			t.Errorf("case %d passes", i)
+		}
+	}
+}
