@@ -35,6 +35,27 @@ disk if that fails or takes a second. A name is never used twice, so "it exists"
 An erasure could be undone by a spool that empties later. `Erase` leaves a dated note first. A spool reads it before and after each batch, and removes what is older.
 In a bucket that keeps versions, a plain delete only hides a file, so each version is named.
 
+## Sharing the lessons
+
+| Option | Verdict |
+| --- | --- |
+| Recorders watch the store, and take leases there | A write for each lesson, the cluster's own keys on each recorder, and no successor without a quorum. |
+| Rooms are hashed over a list of recorders | It needs a second failure detector, and a recorder can be alive and yet not reach one relay. |
+| Each recorder asks each relay, four times a second | Chosen. The owner already knows whether it hears a recorder. It offers a lesson after 1 s of silence, and to one recorder each 2 s. If two come, the rule for a member's devices keeps the later. |
+
+A recorder that can store nothing leaves its lessons. Then one gauge on the relays covers every cause, and recorders need no metrics of their own.
+
+No change waits for a recorder to leave a former owner, since it publishes nothing. One that shared a dead relay's machine would have kept every mute in its rooms pending.
+
+`recording.ready` must outlive the recorder, and the room. So its debt is a mark in the archive, which any recorder may settle once the cluster says that the lesson is over.
+
+`--keep-days` is off by default, because it deletes what cannot be replaced.
+
+## Who has been told
+
+That the relay has sent a roster proves nothing: an earlier SDK ignores the field, and a stalled socket never delivers it. So a client adds `told` to its state, which the standbys get as they do a mute.
+The relay hides everyone else from the recorder, and the recorder checks again. Whether the page then draws a sign, only its author can ensure.
+
 ## Export
 
 One ffmpeg with a filter graph over all tracks was the obvious way. But a browser changes a camera's size as its link changes, which restarts the whole graph, and a change between VP8 and AV1 is not possible within an input.

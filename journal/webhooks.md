@@ -3,7 +3,7 @@
 ## The problem
 
 A backend bills by attendance, so each event must arrive at least once: through a relay's death, and a receiver that is down for a day.
-On the hour a cluster has 2,000 joins a second. Nothing emits events yet; this is the part that delivers them.
+On the hour a cluster has 2,000 joins a second. This is the part that delivers them. [Another entry](attendance.md) has where they come from.
 
 ## Where events wait
 

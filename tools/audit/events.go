@@ -55,8 +55,8 @@ func (s *school) endLessons(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, eventsWithin)
 	defer cancel()
-	for _, l := range s.lessons {
-		s.work.Go(func() { s.api.attempt(ctx, http.MethodDelete, "rooms/"+l.room, nil, true) })
+	for _, room := range s.rooms {
+		s.work.Go(func() { s.api.attempt(ctx, http.MethodDelete, "rooms/"+room, nil, true) })
 	}
 	s.work.Wait()
 	await(ctx, eventsWithin, func() (complete bool) {
