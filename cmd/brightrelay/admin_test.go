@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,5 +28,15 @@ func TestACommandGoesOnToTheNextNodeButReportsALoneOneAtOnce(t *testing.T) {
 		if room.ID != want || (err == nil) != (want != "") || tries > 2 {
 			t.Errorf("at %s, %d tries got %+v, %v", urls, tries, room, err)
 		}
+	}
+}
+
+func TestKeysMayHoldOnlyTheReadOnlyKey(t *testing.T) {
+	a, key := &admin{URL: "http://127.0.0.1:1", Keys: t.TempDir()}, strings.Repeat("k", 32)
+	if err := os.WriteFile(filepath.Join(a.Keys, "readonly.key"), []byte(key), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := a.connect(); err != nil || a.client.Key != key {
+		t.Error(err)
 	}
 }
