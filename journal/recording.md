@@ -39,7 +39,7 @@ In a bucket that keeps versions, a plain delete only hides a file, so each versi
 
 | Option | Verdict |
 | --- | --- |
-| Recorders watch the store, and take leases there | A write for each lesson, the cluster's own keys on each recorder, and no successor without a quorum. |
+| Recorders watch the store, and take leases there | Further writes for each lesson, and the cluster's own keys on each recorder. |
 | Rooms are hashed over a list of recorders | It needs a second failure detector, and a recorder can be alive and yet not reach one relay. |
 | Each recorder asks each relay, four times a second | Chosen. The owner already knows whether it hears a recorder. It offers a lesson after 1 s of silence, and to one recorder each 2 s. If two come, the rule for a member's devices keeps the later. |
 

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -56,7 +57,7 @@ func (c *recordCommand) Run() error {
 	if s.Archive, err = archive.Open(s.Location); err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	lock, err := c.lockSpool()
+	lock, err := c.lockSpool(s.Location)
 	if err == nil {
 		defer lock.Close()
 		s.Spool, err = archive.NewSpool(s.Archive, filepath.Dir(lock.Name()), int64(c.SpoolMB)*1e6, s.Log)
@@ -73,13 +74,14 @@ func (c *recordCommand) Run() error {
 }
 
 // lockSpool takes the first folder that no recorder is using. So several can share a machine, and a restart finds what the last one left.
-func (c *recordCommand) lockSpool() (*fileutil.LockedFile, error) {
+func (c *recordCommand) lockSpool(location string) (*fileutil.LockedFile, error) {
 	if c.Spool == "" {
 		cache, err := os.UserCacheDir()
 		if err != nil {
 			return nil, err
 		}
-		c.Spool = filepath.Join(cache, "brightrelay", "spool")
+		// One archive's leftovers must not be uploaded to another.
+		c.Spool = filepath.Join(cache, "brightrelay", fmt.Sprintf("spool-%.8x", sha256.Sum256([]byte(location))))
 	}
 	for i := 0; ; i++ {
 		dir := filepath.Join(c.Spool, strconv.Itoa(i))
