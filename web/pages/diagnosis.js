@@ -30,6 +30,7 @@ const LONGEST_WHOLE_MS = 3500;
 const MOVES = {
   dead: "had stopped answering", deaf: "could not be reached by most of its clients", complaint: "could not be reached by a member",
   storeless: "was cut off from the store", starved: "was overloaded", drain: "was being drained", uneven: "had more than its share of the load",
+  far: "was far from a member with a lossy link",
 };
 
 /** @param {Sample} sample */

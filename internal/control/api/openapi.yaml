@@ -462,7 +462,7 @@ components:
       properties:
         time: {type: string, format: date-time}
         from: {type: string, description: The relay that had the room before.}
-        cause: {type: string, enum: [dead, deaf, complaint, storeless, starved, drain, uneven]}
+        cause: {type: string, enum: [dead, deaf, complaint, storeless, starved, drain, uneven, far]}
     Sample:
       description: >-
         Rates and counts cover `duration_ms`. Older samples are merged into longer

@@ -20,7 +20,7 @@ const (
 
 // Presence returns who is, or was, connected here.
 func (l *Lesson) Presence() room.Presence {
-	p := room.Presence{Epoch: l.record.Epoch, Devices: maps.Clone(l.devices)}
+	p := room.Presence{Epoch: l.record.Epoch, Links: l.links(), Devices: maps.Clone(l.devices)}
 	p.Clients = l.admitted()
 	p.Unlisted = slices.DeleteFunc(slices.Clone(p.Clients), func(client string) bool { return slices.Contains(l.record.Clients, client) })
 	for _, c := range l.joining {
@@ -80,8 +80,12 @@ func (s *Session) hasPath() bool { return s.stage == connected && s.media.Silenc
 // Prove has a standby probe its clients. Their replies show in its Presence.
 func (l *Lesson) Prove() {
 	for _, s := range l.sessions {
-		for turn := range provingProbes {
-			l.after(time.Duration(turn)*reach.UnheardEvery, s.probe)
-		}
+		l.prove(s)
+	}
+}
+
+func (l *Lesson) prove(s *Session) {
+	for turn := range provingProbes {
+		l.after(time.Duration(turn)*reach.UnheardEvery, s.probe)
 	}
 }

@@ -38,6 +38,7 @@ func (l *Lesson) upkeep() {
 		l.sendQuality(s)
 	}
 	l.reviewFormats()
+	l.measureLinks()
 	l.reviewTutors()
 	l.enforceHours()
 	if l.since(l.keepaliveAt) > keepaliveEvery {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -27,6 +28,8 @@ type Contact struct {
 	// SinceMove is the time since its address last changed.
 	SinceMove time.Duration
 	Replies   uint64
+	// RoundTrip is the least of a probe, or zero before the first reply.
+	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
 }
@@ -37,7 +40,7 @@ func (s *Session) Contact() (Contact, bool) {
 	now := udp.Now()
 	return Contact{
 		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
-		Replies: s.replies.Load(), Tunnelled: s.tunnelled.Load(),
+		Replies: s.replies.Load(), RoundTrip: time.Duration(s.roundTripMS.Load()) * time.Millisecond, Tunnelled: s.tunnelled.Load(),
 	}, fedBack != 0
 }
 
@@ -103,6 +106,7 @@ func (s *shard) handleReply(p *udp.Packet, id transport.CheckID) {
 	case s.prove(session, p, false):
 		session.replied.Store(int64(p.Arrival))
 		session.replies.Add(1)
+		session.roundTripMS.Store(min(age, cmp.Or(session.roundTripMS.Load(), age)))
 		switch probeKind(sentAt(id)) % probeKinds {
 		case challengeProbe:
 			session.takeAnswer(p, id)

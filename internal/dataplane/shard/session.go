@@ -56,6 +56,7 @@ type Session struct {
 
 	heard, fedBack, replied, moved atomic.Int64  // times
 	replies                        atomic.Uint64 // to probes
+	roundTripMS                    atomic.Uint32
 	ended, tunnelled               atomic.Bool
 
 	config   SessionConfig

@@ -25,6 +25,8 @@ type Presence struct {
 	Searching []string
 	// Cold lists the standbys to which some client of this owner is not connected.
 	Cold []string
+	// Links has each member's, if one is lossy or the owner has asked.
+	Links map[string]Link
 	// Shard carries the room's media, if it has any.
 	Shard int
 	// Owned is how long this process has owned the room. Heard has who was there meanwhile, the earliest first.

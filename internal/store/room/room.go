@@ -83,6 +83,8 @@ type Room struct {
 	Devices map[string]Device `json:"devices,omitempty"`
 	// Complained holds when each member's complaint last moved the room.
 	Complained map[string]time.Time `json:"complained,omitempty"`
+	// Survey may be nil.
+	Survey *Survey `json:"survey,omitempty"`
 	// Outran is when the room last began again above a route that its store had lost.
 	Outran time.Time `json:"outran,omitzero"`
 	// Refused is when the lesson last found no space. Every node goes by it, so its members are refused together.

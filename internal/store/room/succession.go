@@ -107,7 +107,7 @@ func (r *Room) retire(epoch uint64) {
 			r.Former = append(r.Former, Former{Relay: relay, Epoch: held, Clients: slices.Clone(clients)})
 		}
 	}
-	r.Epoch = epoch
+	r.Epoch, r.Survey = epoch, nil
 }
 
 // DropFormerClients takes out of the former owners' lists the clients that have left them,

@@ -136,10 +136,11 @@ func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
 	}
 	ready := len(keep(h.Clients, func(client string) bool { return slices.Contains(present.Ready, client) }))
 	var takes, needsProof bool
-	if why == Uneven {
+	if why.optional() {
 		// Only this owner knows which clients have left a former one.
 		settled := streams > 0 && ready == len(h.Clients) && d.now-max(h.since, h.namedAt) > evenAfterMove && len(h.Former) == 0
-		takes, needsProof = settled && d.rooms < evenPerRound && d.fits(streams, d.limitFor(h)) && d.evens(h), true
+		gains := why == Uneven && d.evens(h) || why == Far && h.Surveys(d.p.self.Name) && isNearer(h.Survey.Links, present.Links)
+		takes, needsProof = settled && d.rooms < evenPerRound && d.fits(streams, d.limitFor(h)) && gains, true
 	} else {
 		if d.now-h.drainingAt > drainEndsAfter {
 			h.drainingSince = d.now

@@ -50,6 +50,7 @@ type held struct {
 	entered  bool // a client has come, at this epoch
 	gathered bool // and a second
 	arrival  Arrival
+	surveys  surveys
 
 	// These are zero while they do not hold.
 	taking                    Cause

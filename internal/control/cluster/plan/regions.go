@@ -96,7 +96,7 @@ func (l *lineup) secondFor(h *held, first, second *standby) *standby {
 	if spare != nil && (first.space < streams || spare.near && better(spare, first, streams, spare.either+2*l.tolerance-first.either)) {
 		return spare
 	}
-	if second != nil && !second.near {
+	if second != nil && !second.near && h.Survey == nil {
 		return second
 	}
 	if guard := l.bestOf(l.guards, h); guard != nil {

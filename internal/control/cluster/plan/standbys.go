@@ -96,10 +96,15 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 			continue
 		}
 		present, next := l.of(h), trials[h.ID]
-		if next == nil {
+		if h.surveys.next = nil; next == nil {
+			h.surveys.next = l.nextSurvey(h, presence[h.ID])
+		}
+		if survey := h.surveys.next; survey != nil {
+			next = []*standby{present[0], l.relay(survey.Relay)}
+		} else if next == nil {
 			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold)
 		}
-		if !slices.Equal(next, present) {
+		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
 			count(h, present, -1)
 			count(h, next, 1)
 			changes[h.ID] = nil

@@ -44,12 +44,16 @@ const (
 	Overloaded Cause = "starved"
 	Draining   Cause = "drain"
 	Uneven     Cause = "uneven"
+	Far        Cause = "far" // see survey.go
 )
 
 // Causes lists them all.
-var Causes = []Cause{Dead, Deaf, Complaint, Storeless, Overloaded, Draining, Uneven}
+var Causes = []Cause{Dead, Deaf, Complaint, Storeless, Overloaded, Draining, Uneven, Far}
 
-func (why Cause) gradual() bool { return why == Overloaded || why == Draining || why == Uneven }
+func (why Cause) gradual() bool { return why == Overloaded || why == Draining || why.optional() }
+
+// optional moves wait until every client is known to reach the standby.
+func (why Cause) optional() bool { return why == Uneven || why == Far }
 
 // takeovers is a standby's state.
 type takeovers struct {
@@ -140,7 +144,8 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 			causes[partner] = why
 		}
 	}
-	if len(causes) == 0 && len(p.takeovers.complaints) == 0 {
+	surveyed := mayDrain && p.ring.inRegions && !p.Draining() && p.calm(now)
+	if len(causes) == 0 && len(p.takeovers.complaints) == 0 && !surveyed {
 		return nil
 	}
 	troubled := map[string]Cause{}
@@ -159,6 +164,8 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 		}
 		if why != "" && isNext && (troubled[id] == "" || !why.gradual()) {
 			troubled[id] = why
+		} else if surveyed && troubled[id] == "" && h.Surveys(p.self.Name) {
+			troubled[id] = Far
 		}
 	}
 	return troubled
@@ -200,17 +207,17 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 		if now-p.outOfTouch < detect.DeadAfter && p.Peers.Verdict(now, h.Owner) == detect.Dead {
 			present.Complaining = slices.Compact(slices.Sorted(slices.Values(slices.Concat(present.Complaining, present.Searching))))
 		}
-		if place < 0 || place > 0 && (why.gradual() || why == Complaint && len(present.Complaining) == 0) {
+		if place < 0 || place > 0 && why != Far && (why.gradual() || why == Complaint && len(present.Complaining) == 0) {
 			continue
 		}
 		if (why == Deaf || why == Complaint) && p.awaitsShedding(now, h.Owner) {
 			ignored++
 			continue
 		}
-		if place > 0 && !p.passesOver(now, h, present) {
+		if place > 0 && why != Far && !p.passesOver(now, h, present) {
 			continue
 		}
-		if why == Uneven && pinned(h.Complained, wall) || why.gradual() && !round.takes(h, why, present) {
+		if why.optional() && pinned(h.Complained, wall) || why.gradual() && !round.takes(h, why, present) {
 			continue
 		}
 		t := Takeover{Cause: why, Room: h.ID, handover: room.Handover{From: h.Tenure(), To: p.self.Name, Place: place, Complained: h.Complained}}
@@ -276,7 +283,7 @@ func (p *Planner) Take(now time.Duration, r *room.Room) {
 	}
 	// An overloaded owner seems dead and alive by turns, so any failure will do.
 	present := cmp.Or(p.failure(now, r.Owner), p.reasonToDrain(now, r.Owner))
-	if t.Cause != Complaint && t.Cause != Uneven && (present == "" || present == Uneven) {
+	if t.Cause != Complaint && !t.Cause.optional() && (present == "" || present == Uneven) {
 		return
 	}
 	t.handover.Apply(r)

@@ -95,6 +95,7 @@ func (p *Planner) Tend(wall time.Time, r *room.Room, chores Chores, present room
 	}
 	if standbys, ok := chores.standbys[r.ID]; ok {
 		r.SetStandbys(standbys)
+		r.Survey = p.rooms.held[r.ID].surveys.next
 		return true
 	}
 	return changed

@@ -75,7 +75,7 @@ func (w *world) took(p *process, r room.Room, from string, why plan.Cause) {
 	switch {
 	case why == plan.Uneven:
 		l.evenings++
-	case !w.promised:
+	case !w.promised, why == plan.Far:
 	case why == plan.Overloaded && w.now-loser.overloadedAt < blameLasts+4*w.store.sync:
 	case loser.faults == 0 && w.now-loser.faultEnded > blameLasts+4*w.store.sync && len(r.Clients) > 0:
 		w.violate("needless", "%s took %s from %s as %s", p.name, r.ID, from, why)

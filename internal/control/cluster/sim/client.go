@@ -37,6 +37,8 @@ type client struct {
 	class       *class
 	member, id  string
 	delay       time.Duration // one way, to any node
+	at          time.Duration // as in a place. It adds only to the round trip that relays measure.
+	loss        float64       // that relays measure
 	began       time.Duration
 	machine     *failover.Machine // nil until it starts
 	sockets     []*socket

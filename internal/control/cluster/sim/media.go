@@ -145,7 +145,12 @@ func (p *peer) Contact() (reach.Contact, bool) {
 		}
 		return p.now() - at
 	}
+	var roundTrip time.Duration
+	if p.replies > 0 {
+		roundTrip = 2 * (p.remote.client.delay + (p.remote.client.at - p.process().at).Abs())
+	}
 	return reach.Contact{
+		RoundTrip:     roundTrip,
 		SinceFeedback: since(p.fedBackAt), SinceAny: since(max(p.fedBackAt, p.repliedAt)), SinceMove: uptime, Replies: p.replies,
 	}, p.fedBackAt != 0
 }
@@ -154,7 +159,6 @@ func (p *peer) Close()                           { p.closed = true }
 func (p *peer) Announce(epoch uint64)            { p.epoch = epoch }
 func (p *peer) Silence() time.Duration           { return p.now() - p.heardAt }
 func (p *peer) Unreached(age time.Duration) bool { return p.answered && !p.up && p.Silence() >= age }
-func (p *peer) Stats() (media.PeerStats, bool)   { return media.PeerStats{Resends: 1}, p.startedAt != 0 }
 func (*peer) Transport() transport.Offer         { return relayOffer }
 func (*peer) Downlink() (media.Downlink, bool)   { return media.Downlink{}, false }
 func (*peer) Narrow() bool                       { return false }
@@ -164,3 +168,10 @@ func (*peer) SetTutor(bool)                      {}
 func (*peer) SetOff([]track.Source)              {}
 func (*peer) SetViews([]track.View)              {}
 func (*peer) SetLinks(int, media.Downlink)       {}
+
+func (p *peer) Stats() (media.PeerStats, bool) {
+	if p.startedAt == 0 {
+		return media.PeerStats{}, false
+	}
+	return media.PeerStats{Resends: 1, Loss: p.remote.client.loss}, true
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 )
 
 // The regions lie on a line, so the middle one is the next to both others.
@@ -109,4 +111,36 @@ func TestARegionOfOneZoneKeepsItsLessonsThroughADeathAndLosesNoneWithTheZone(t *
 		w.run(4 * time.Second)
 		w.expectRegions(lessons, "middle")
 	})
+}
+
+func TestALessonThatNamesNoRegionMovesOnceToItsLossiestMember(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []int{1, 3} {
+		simulateRegions(t, zones, func(w *world) {
+			w.run(30 * time.Second) // a relay that has just started takes no lesson that is doing well
+			pairs := func(region string, tutorsLoss, studentsLoss float64) []*class {
+				lessons := w.pairsIn(region, 10)
+				for _, l := range lessons {
+					tutor, student := l.clients[0], l.clients[1]
+					tutor.loss, student.loss, student.at = tutorsLoss, studentsLoss, regionsAt["east"]
+				}
+				return lessons
+			}
+			lossy, staying := pairs("", 0, 0.15), slices.Concat(pairs("", 0, 0), pairs("", 0.08, 0.08), pairs("west", 0, 0.15))
+			w.run(3 * time.Second)
+			misplaced := slices.DeleteFunc(slices.Clone(lossy), func(l *class) bool { return w.byName[w.store.rooms[l.id].Owner].region == "east" })
+			w.run(30 * time.Second)
+			w.expectRegions(lossy, "east")
+			w.run(time.Minute)
+			w.expectRegions(lossy, "east", "east")
+			if w.moves[plan.Far] != len(misplaced) || len(misplaced) == 0 {
+				w.violate("needless", "%d moves, for %d lessons that began far from their student", w.moves[plan.Far], len(misplaced))
+			}
+			for _, l := range append(lossy, staying...) {
+				if r := w.store.rooms[l.id]; r.Survey != nil || zones > 1 && w.byName[r.SecondStandby].region != w.byName[r.Owner].region {
+					w.violate("region", "%s still tries %s", l.id, r.SecondStandby)
+				}
+			}
+		})
+	}
 }

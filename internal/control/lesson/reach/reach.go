@@ -11,6 +11,8 @@ type Contact struct {
 	// SinceMove is the time since its address last changed.
 	SinceMove time.Duration
 	Replies   uint64
+	// RoundTrip is the least of a probe, or zero before the first reply.
+	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
 }
