@@ -25,3 +25,8 @@ Two equally lossy members on two sides give the same mean anywhere between them,
 ## The cost
 
 Each region tried is one handshake for each member, and one write. After the move the room has no warm standby for about a second, since it passes over the first.
+
+## On real processes
+
+Nine nodes stood in three regions, 40, 110 and 150 ms apart, with 60 rooms that named none. Every second person lost 10%, on thinned media. In one run, 20 rooms moved within a minute, with no gap over 1.4 s and no broken promise.
+But 50 of 126 people were still in another region, most of them 40 ms away. With no moves, about 84 would be. We have not traced why those stayed.

@@ -41,3 +41,7 @@ A member still waits for the quorum if their page crashed, if they open a second
 ## Checks
 
 The model's first run failed, by its own fault: it gave a new page the old one's place on the lists of other relays.
+It is safe at four writes with a liar. A search that added restarts and deletions was stopped unfinished.
+
+The outside test then had sound back 0.17 s after a link's return at the median, and 0.28 s at worst, in two runs. Reloads took 0.03 s at the median.
+But one reload of 45 still waited 54 s. Its token did not name the owner, and a member with no leader refused every call, even a read of its own copy. Most tokens do name the owner, which hid that.

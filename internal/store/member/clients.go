@@ -36,6 +36,9 @@ func (m *server) newClientServer(etcd *running) *grpc.Server {
 		return answer, err
 	}
 	refuseLost := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if read, _ := request.(*pb.RangeRequest); read.GetSerializable() {
+			return handle(ctx, request) // it needs no leader
+		}
 		changed := etcd.LeaderChangedNotify()
 		if etcd.Lead() == 0 {
 			return nil, rpctypes.ErrGRPCNoLeader
