@@ -67,6 +67,7 @@ func Start(config Config) (*Engine, error) {
 	}
 	if tuned {
 		go e.paceCollector()
+		go e.keepHugePages()
 	}
 	return e, nil
 }
