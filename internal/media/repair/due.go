@@ -96,6 +96,9 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 			}
 		}
 		t.lookAgain(due, seq)
+		if seq > t.troubled && now < t.quietUntil(t.deliveries.At(seq)) {
+			break // Those after it were sent later, and are just as quiet.
+		}
 		if due <= now && len(list) < cap(list) {
 			list = append(list, Due{Seq: seq, Rank: rank - t.Lead(), Track: track})
 		}
@@ -110,7 +113,7 @@ func (t *Track) insurance(now time.Duration, seq int64, record *delivery) (due, 
 	if now > deadline {
 		return unit.Never, 0
 	}
-	due, risk := t.insure(now, record, born)
+	due, risk := t.insure(now, seq, record)
 	if due > now {
 		return due, 0
 	}

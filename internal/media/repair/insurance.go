@@ -115,30 +115,48 @@ func (t *Track) risk(record *delivery, silent bool) float64 {
 	return risk
 }
 
-// insure says when to send a packet again if no word of it comes, or to look at it
-// again, and its risk then. Waiting for word is cheapest, so a copy is due only
-// when the time left could no longer bring the risk down to what is accepted.
-func (t *Track) insure(now time.Duration, record *delivery, born time.Duration) (due time.Duration, risk float64) {
-	l, video := t.link, t.stream.Video
-	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
-	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
-		return unit.Never, 0
-	}
-	deadline, accepted := l.PlayDeadline(born), l.odds.acceptedVideo
-	if !video {
-		deadline, accepted = min(deadline, born+audioDeadline), l.odds.acceptedAudio
+// accepted is the risk of losing a packet for good that is worth no copy.
+func (t *Track) accepted() float64 {
+	accepted := t.link.odds.acceptedVideo
+	if !t.stream.Video {
+		accepted = t.link.odds.acceptedAudio
 	}
 	if t.stream.Small || t.stream.Screen {
 		accepted *= smallRisk
 	}
-	overdueAt := record.sentAt + l.path.Patience()
+	return accepted
+}
+
+// quietUntil is the time before which a packet needs no insurance, whatever its age, or zero.
+func (t *Track) quietUntil(record *delivery) time.Duration {
+	l, video := t.link, t.stream.Video
+	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
+	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
+		return unit.Never
+	}
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would
 	// double the stream, which only audio and a small encoding are small enough for.
 	untroubled := record.last == FirstCopy && record.flying&^record.suspected != 0 && !record.overtaken &&
-		(video || l.odds.copyLoss <= accepted) && (!t.stream.Small || !l.odds.far)
-	if untroubled && now < overdueAt {
-		return overdueAt, 0
+		(video || l.odds.copyLoss <= t.accepted()) && (!t.stream.Small || !l.odds.far)
+	if untroubled {
+		return record.sentAt + l.path.Patience()
 	}
+	return 0
+}
+
+// insure says when to send a packet again if no word of it comes, or to look at it
+// again, and its risk then. Waiting for word is cheapest, so a copy is due only
+// when the time left could no longer bring the risk down to what is accepted.
+func (t *Track) insure(now time.Duration, seq int64, record *delivery) (due time.Duration, risk float64) {
+	if until := t.quietUntil(record); now < until {
+		return until, 0
+	}
+	l, video, born := t.link, t.stream.Video, t.born(seq)
+	deadline, accepted := l.PlayDeadline(born), t.accepted()
+	if !video {
+		deadline = min(deadline, born+audioDeadline)
+	}
+	overdueAt := record.sentAt + l.path.Patience()
 	dueFor := func(risk float64, earliest time.Duration) time.Duration {
 		if risk <= accepted || max(earliest, now) > deadline {
 			return unit.Never

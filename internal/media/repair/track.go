@@ -39,6 +39,7 @@ type Track struct {
 	settled    int64 // no delivery before this needs repair
 	done       int64 // nor can come to need it
 
+	troubled   int64 // every packet after this was sent once, in order, and no word speaks against it
 	link       *Link
 	stream     Stream
 	flow       Flow
@@ -111,7 +112,7 @@ func (t *Track) Spoil(first, end int64) {
 func (t *Track) OnLateArrival(now time.Duration, seq int64) {
 	if record := t.delivery(seq); record != nil && record.state == awaited {
 		record.state, record.overtaken = queued, true
-		t.lookAgain(now, seq)
+		t.onTrouble(now, seq)
 	}
 }
 
@@ -128,11 +129,14 @@ func (t *Track) OnSentFirst(now time.Duration, seq int64, transportSeq uint16) {
 }
 
 // OnSent takes a further copy.
-func (t *Track) OnSent(now time.Duration, seq int64) { t.onSent(now, seq, t.deliveries.At(seq)) }
+func (t *Track) OnSent(now time.Duration, seq int64) {
+	t.troubled = max(t.troubled, seq)
+	t.onSent(now, seq, t.deliveries.At(seq))
+}
 
 func (t *Track) onSent(now time.Duration, seq int64, record *delivery) {
 	record.onSent(now)
-	due, _ := t.insure(now, record, t.born(seq))
+	due, _ := t.insure(now, seq, record)
 	t.lookAgain(due, seq)
 }
 
@@ -161,7 +165,7 @@ func (t *Track) OnReportLost(now time.Duration, seq int64, which Copies) {
 	if record := t.flying(seq, which); record != nil {
 		record.flying &^= which
 		record.unknown |= which
-		t.lookAgain(now, seq)
+		t.onTrouble(now, seq)
 	}
 }
 
@@ -170,7 +174,7 @@ func (t *Track) OnSuspected(now time.Duration, seq int64, which Copies) bool {
 	record := t.flying(seq, which)
 	if record != nil {
 		record.suspected |= which
-		t.lookAgain(now, seq)
+		t.onTrouble(now, seq)
 	}
 	return record != nil
 }
@@ -195,6 +199,12 @@ func (t *Track) born(seq int64) time.Duration { return t.stream.Packets.At(seq).
 
 // reported says whether the subscriber's feedback covers the stream.
 func (t *Track) reported() bool { return t.stream.Numbered && t.link.path.Reports() }
+
+// onTrouble has a packet looked at in the next tick.
+func (t *Track) onTrouble(now time.Duration, seq int64) {
+	t.troubled = max(t.troubled, seq)
+	t.lookAgain(now, seq)
+}
 
 // lookAgain has a packet looked at again by the given time.
 func (t *Track) lookAgain(at time.Duration, seq int64) {

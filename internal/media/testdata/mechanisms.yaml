@@ -14,7 +14,7 @@
   test: TestUntunedLinks/^loss-far$
 - name: audio-insurance
   file: repair/insurance.go
-  text: "(video || l.odds.copyLoss <= accepted)"
+  text: "(video || l.odds.copyLoss <= t.accepted())"
   with: "true"
   package: scenarios
   test: TestUntunedLinks/^loss-both$
