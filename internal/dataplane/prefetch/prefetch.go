@@ -44,3 +44,12 @@ func (l List) Warm() {
 		s.warm()
 	}
 }
+
+// Start warms the first line of a value.
+func Start[T any](v *T) { prefetch(spanOf(v, 1).from, 1) }
+
+// AddBefore lists a value up to one of its fields.
+func AddBefore[T, F any](l *List, v *T, field *F) {
+	from := spanOf(v, 1).from
+	*l = append(*l, span{from, spanOf(field, 1).from - from})
+}

@@ -33,7 +33,8 @@ type Room struct {
 	peers    int
 	streams  int           // as last added to the shard's
 	state    prefetch.List // as of the last sweep
-	arrivals []arrival     // only during a tick
+	lean     prefetch.List
+	arrivals []arrival // only during a tick
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {

@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
+	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // memoryOf returns a cipher's round keys and tables, whose type the library hides. They are only warmed.
@@ -19,13 +20,13 @@ func memoryOf(aead cipher.AEAD) []byte {
 // ListState lists the memory that SealRTP reads.
 func (s *Sender) ListState(l *prefetch.List) {
 	prefetch.Add(l, &s.rtp)
-	prefetch.AddSlice(l, s.rtp.memory)
+	s.rtp.list(l)
 }
 
 // ListState lists the memory that OpenRTP reads.
 func (r *Receiver) ListState(l *prefetch.List) {
 	prefetch.Add(l, r)
-	prefetch.AddSlice(l, r.rtp.memory)
+	r.rtp.list(l)
 	prefetch.AddSlice(l, r.streams)
 }
 
@@ -34,4 +35,13 @@ func (r *Receiver) WarmRTCP() {
 	const usualSources = 4 // a plain client's
 	prefetch.Slice(r.rtcp.memory)
 	prefetch.Slice(r.rtcpSources[:min(len(r.rtcpSources), usualSources)])
+}
+
+func (k *sessionKey) list(l *prefetch.List) {
+	if !trial.Lean {
+		prefetch.AddSlice(l, k.memory)
+		return
+	}
+	prefetch.AddSlice(l, k.memory[:184])
+	prefetch.AddSlice(l, k.memory[len(k.memory)-272:])
 }
