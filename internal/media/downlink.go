@@ -28,21 +28,23 @@ type downlink struct {
 	core          *Core
 	subscriptions []*subscription // those in the send loop
 
-	orders    orders
-	pacer     pacer.Pacer
-	gather    gathering
-	rush      bwe.Rush
-	bucket    budget.Bucket
-	repair    repair.Link
-	path      feedback.Path
+	orders  orders
+	pacer   pacer.Pacer
+	gather  gathering
+	rush    bwe.Rush
+	bucket  budget.Bucket
+	repair  repair.Link
+	path    feedback.Path
+	backlog time.Duration // longestWait, as of the last upkeep
+	totals  PeerStats
+
+	// The rest is policy, which only reports and upkeep read.
 	estimator bwe.Estimator
 	allocator allocate.Allocator
 
 	peakDemand unit.Rate     // of the streams that are not paused, with room to send their keyframes in time
-	backlog    time.Duration // longestWait, as of the last upkeep
-	overdue    time.Duration // the same, less what a screen may wait
+	overdue    time.Duration // the backlog, less what a screen may wait
 	opening    bool          // a picture has yet to appear
-	totals     PeerStats
 	claims     []*claim
 }
 

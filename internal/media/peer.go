@@ -80,14 +80,14 @@ type Peer struct {
 	config     PeerConfig
 	joinedAt   time.Duration
 
-	down    downlink
-	up      uplink
-	reports reports
-
 	hearing       hearing
 	feedbackLimit meter.Allowance
 	tenure        budget.Tenure
 	sendingSince  time.Duration
+
+	up      uplink
+	down    downlink // packets and ticks read nothing from its estimator on
+	reports reports
 
 	access      Access
 	switchedOff track.SourceSet

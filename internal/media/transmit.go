@@ -10,7 +10,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // maxPadding is the most that one RTP packet can hold.
@@ -114,7 +113,7 @@ func (d *downlink) numbers(sub *subscription) bool {
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
 func (d *downlink) compose(now time.Duration, sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte, flags feedback.Flags) {
 	bytes := sub.stream.packets.Bytes(p)
-	if trial.On(8) && now-p.Born() > TickInterval {
+	if now-p.Born() > TickInterval { // It came in an earlier turn.
 		prefetch.Slice(bytes)
 	}
 	d.peer.sendingSince = sub.stream.up.advancedAt

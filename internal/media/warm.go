@@ -4,16 +4,10 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 func (p *Peer) listState(l *prefetch.List) {
-	if trial.Lean {
-		prefetch.AddBefore(l, p, &p.down.estimator)
-		prefetch.AddBefore(l, &p.down.totals, &p.sendingSince)
-	} else {
-		prefetch.Add(l, p)
-	}
+	prefetch.AddBefore(l, p, &p.down.estimator)
 	prefetch.AddSlice(l, p.up.streams)
 	prefetch.AddSlice(l, p.down.subscriptions)
 	for _, s := range p.up.streams {
@@ -43,36 +37,19 @@ func (r *Room) WarmRings(now time.Duration) {
 		if now >= p.upkeepAt {
 			p.warmUpkeep()
 		}
-		if trial.On(5) {
-			for _, s := range p.up.streams {
-				s.packets.Warm(s.packets.End())
-			}
-		}
-		if trial.On(6) {
-			for _, sub := range p.down.subscriptions {
-				sub.repair.WarmNext()
-			}
-		}
-		if trial.On(7) && now >= r.releaseAt {
-			for _, sub := range p.down.subscriptions {
-				sub.repair.WarmOwed()
-			}
-		}
-		if now < p.down.dueAt {
-			continue
-		}
 		for _, sub := range p.down.subscriptions {
-			if now >= sub.repair.DueAt() {
+			if now >= min(sub.repair.DueAt(), r.releaseAt) {
 				sub.repair.Warm()
 			}
 		}
 	}
 }
 
+// warmPolicy asks for the part of a Peer that listState leaves out.
+func (p *Peer) warmPolicy() { prefetch.From(p, &p.down.estimator) }
+
 func (p *Peer) warmUpkeep() {
-	if trial.On(1) {
-		prefetch.Value(&p.down)
-	}
+	p.warmPolicy()
 	p.down.path.WarmOldest()
 	for _, s := range p.up.streams {
 		s.packets.WarmOldest()
@@ -84,13 +61,9 @@ func (p *Peer) warmUpkeep() {
 
 // WarmFeedback prepares the cache for ReceiveRTCP. It reads only what ListState lists.
 func (p *Peer) WarmFeedback() {
-	if trial.On(1) {
-		prefetch.Value(&p.down.estimator)
-		prefetch.Value(&p.down.allocator)
-	}
+	p.warmPolicy()
 	p.down.path.WarmUnreported()
 	for _, sub := range p.down.subscriptions {
 		sub.repair.Warm()
 	}
 }
-func (r *Room) WarmHistory(size int) { r.history.WarmNext(size) }

@@ -45,11 +45,14 @@ func (l List) Warm() {
 	}
 }
 
-// Start warms the first line of a value.
-func Start[T any](v *T) { prefetch(spanOf(v, 1).from, 1) }
-
 // AddBefore lists a value up to one of its fields.
 func AddBefore[T, F any](l *List, v *T, field *F) {
 	from := spanOf(v, 1).from
 	*l = append(*l, span{from, spanOf(field, 1).from - from})
+}
+
+// From warms a value from one of its fields on.
+func From[T, F any](v *T, field *F) {
+	whole, from := spanOf(v, 1), spanOf(field, 1).from
+	prefetch(from, whole.from+whole.size-from)
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // A tick finds each room's state out of the cache. So media waits in its inbox for its room's turn,
@@ -26,16 +25,8 @@ type arrival struct {
 // that comes for one of its sessions must call it first, so as not to overtake.
 func (r *Room) deliver() {
 	for i, a := range r.arrivals {
-		if trial.On(3) {
-			if i == 0 {
-				prefetch.Slice(a.packet.Data)
-			}
-			if i+1 < len(r.arrivals) {
-				prefetch.Slice(r.arrivals[i+1].packet.Data)
-			}
-		}
-		if trial.On(4) && a.kind == transport.RTP && r.media != nil {
-			r.media.WarmHistory(len(a.packet.Data))
+		if i+1 < len(r.arrivals) {
+			prefetch.Slice(r.arrivals[i+1].packet.Data)
 		}
 		a.session.handleMedia(a.packet, a.kind, a.entered)
 	}

@@ -3,11 +3,9 @@ package shard
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/track"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // unheardAfter is twice the silence at which a client is sent checks, which it would have answered.
@@ -56,9 +54,6 @@ func (s *Session) unsent(size int) {
 type output struct{ *Session }
 
 func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
-	if trial.On(9) {
-		prefetch.Slice(o.shard.outbox.Buffer()[:len(payload)])
-	}
 	packet := o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index)
 	if o.dropClosedLeg(); o.leg != nil {
 		if packet = o.stamp(packet, expires); packet == nil {

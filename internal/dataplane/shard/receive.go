@@ -11,7 +11,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 const (
@@ -45,9 +44,6 @@ func (s *shard) receive() {
 		if drops != s.stats.Counters[KernelDrops] {
 			s.stats.Counters[KernelDrops] = drops
 			s.core.Overflowed(now)
-		}
-		if trial.On(0) {
-			s.warmSenders(batch)
 		}
 		for i := range batch {
 			s.handle(&batch[i], now)

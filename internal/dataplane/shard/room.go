@@ -33,8 +33,7 @@ type Room struct {
 	peers    int
 	streams  int           // as last added to the shard's
 	state    prefetch.List // as of the last sweep
-	lean     prefetch.List
-	arrivals []arrival // only during a tick
+	arrivals []arrival     // only during a tick
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {

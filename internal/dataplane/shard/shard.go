@@ -12,7 +12,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 const (
@@ -189,7 +188,6 @@ func (s *shard) step() {
 		s.sweep(now)
 	}
 	s.publish()
-	trial.Step(udp.Now(), func() time.Duration { return readClock(3) }, s.stats.Counters[PacketsIn], s.outbox.Stats.Packets, s.outbox.Stats.Messages)
 }
 
 func (s *shard) tick() {

@@ -2,9 +2,7 @@ package shard
 
 import (
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // warmSteps are taken for a room during the turns of those before it. Each reads only what the one before asked for.
@@ -12,21 +10,13 @@ var warmSteps = [...]func(*Room){
 	prefetch.Value[Room],
 	func(r *Room) {
 		if r.busy() {
-			if trial.On(1) {
-				prefetch.Slice(r.lean)
-			} else {
-				prefetch.Slice(r.state)
-			}
+			prefetch.Slice(r.state)
 			prefetch.Slice(r.arrivals)
 		}
 	},
 	func(r *Room) {
 		if r.busy() {
-			if trial.On(1) {
-				r.lean.Warm()
-			} else {
-				r.state.Warm()
-			}
+			r.state.Warm()
 			for _, a := range r.arrivals {
 				prefetch.Value(a.packet)
 			}
@@ -34,11 +24,9 @@ var warmSteps = [...]func(*Room){
 	},
 	func(r *Room) {
 		if r.busy() {
+			prefetch.Slice(r.arrivals[0].packet.Data)
 			r.media.WarmRings(r.shard.receivedAt)
 			for _, a := range r.arrivals {
-				if trial.On(2) {
-					prefetch.Slice(a.packet.Data[:min(len(a.packet.Data), 128)])
-				}
 				if a.kind == transport.RTCP {
 					a.session.warmRTCP()
 				}
@@ -70,13 +58,6 @@ func (s *shard) warmAfter(turn int) {
 
 // listState finds the memory that the room's turn reads.
 func (r *Room) listState() {
-	trial.Lean = true
-	r.listState2()
-	r.lean = append(r.lean[:0], r.state...)
-	trial.Lean = false
-	r.listState2()
-}
-func (r *Room) listState2() {
 	r.state = r.state[:0]
 	r.media.ListState(&r.state)
 	for _, s := range r.open {
@@ -85,23 +66,5 @@ func (r *Room) listState2() {
 			s.sender.ListState(&r.state)
 			s.receiver.ListState(&r.state)
 		}
-	}
-}
-
-// warmSenders asks for what sorting a batch reads. Each pass reads only what the one before asked for.
-func (s *shard) warmSenders(batch []udp.Packet) {
-	senders := make([]*Session, 0, 64) // a batch stays on the stack
-	for i := range batch {
-		if session := s.byAddr[batch[i].From]; session != nil {
-			prefetch.Start(session)
-			senders = append(senders, session)
-		}
-	}
-	for _, session := range senders {
-		prefetch.Value(session.room)
-	}
-	for _, session := range senders {
-		waiting := session.room.arrivals
-		prefetch.Slice(waiting[len(waiting):min(len(waiting)+1, cap(waiting))])
 	}
 }

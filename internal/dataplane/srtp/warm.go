@@ -5,7 +5,6 @@ import (
 	"reflect"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 // memoryOf returns a cipher's round keys and tables, whose type the library hides. They are only warmed.
@@ -17,16 +16,23 @@ func memoryOf(aead cipher.AEAD) []byte {
 	return reflect.SliceAt(reflect.TypeFor[byte](), v.UnsafePointer(), int(v.Type().Elem().Size())).Bytes()
 }
 
+// listState leaves out the middle of the cipher's memory, which is for longer keys and for decrypting blocks.
+func (k *sessionKey) listState(l *prefetch.List) {
+	const roundKeys, table = 184, 272 // bytes
+	prefetch.AddSlice(l, k.memory[:min(roundKeys, len(k.memory))])
+	prefetch.AddSlice(l, k.memory[max(0, len(k.memory)-table):])
+}
+
 // ListState lists the memory that SealRTP reads.
 func (s *Sender) ListState(l *prefetch.List) {
 	prefetch.Add(l, &s.rtp)
-	s.rtp.list(l)
+	s.rtp.listState(l)
 }
 
 // ListState lists the memory that OpenRTP reads.
 func (r *Receiver) ListState(l *prefetch.List) {
 	prefetch.Add(l, r)
-	r.rtp.list(l)
+	r.rtp.listState(l)
 	prefetch.AddSlice(l, r.streams)
 }
 
@@ -35,13 +41,4 @@ func (r *Receiver) WarmRTCP() {
 	const usualSources = 4 // a plain client's
 	prefetch.Slice(r.rtcp.memory)
 	prefetch.Slice(r.rtcpSources[:min(len(r.rtcpSources), usualSources)])
-}
-
-func (k *sessionKey) list(l *prefetch.List) {
-	if !trial.Lean {
-		prefetch.AddSlice(l, k.memory)
-		return
-	}
-	prefetch.AddSlice(l, k.memory[:184])
-	prefetch.AddSlice(l, k.memory[len(k.memory)-272:])
 }

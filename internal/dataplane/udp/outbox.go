@@ -3,14 +3,12 @@ package udp
 import (
 	"net/netip"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/trial"
 )
 
 const (
 	// outboxSize keeps a batch in the processor's cache, and its system call to
 	// about a quarter of a millisecond.
-	outboxSize = 192
+	outboxSize = 64
 
 	// ExpiryMargin is how long before its expiry a packet is already dropped. It
 	// covers the system call, inside which the clock cannot be read.
@@ -67,9 +65,7 @@ func NewOutbox() *Outbox {
 }
 
 // Full reports whether the Outbox must be sent before the next Buffer or Add.
-func (o *Outbox) Full() bool {
-	return len(o.packets) == outboxSize || !trial.On(10) && len(o.packets) >= 64
-}
+func (o *Outbox) Full() bool { return len(o.packets) == outboxSize }
 
 // Buffer returns an empty slice. A packet appended to it needs no copy in Add.
 func (o *Outbox) Buffer() []byte {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/trial"
 	"golang.org/x/sys/unix"
 )
 
@@ -53,7 +52,6 @@ func (c *Conn) Send(o *Outbox) {
 		}
 		sent, errno := transfer(fd, unix.SYS_SENDMMSG, o.system.messages[:count])
 		now, done := o.now(), 0
-		trial.Sys += now - began
 		if sent > 0 {
 			done = ends[sent-1]
 			o.countSent(waiting[:done], began, now)

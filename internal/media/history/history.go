@@ -5,7 +5,6 @@ package history
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/media/window"
 )
 
@@ -136,14 +135,5 @@ func (h *History) KeepOnly(n Needed) {
 	}
 	for !h.pages.Empty() && h.pages.At(h.pages.First()).bytes == nil {
 		h.pages.Pop()
-	}
-}
-
-// WarmNext prepares the cache for the place that a packet of that size would take.
-func (h *History) WarmNext(size int) {
-	if !h.pages.Empty() && h.used+size <= pageSize {
-		prefetch.Slice(h.pages.At(h.pages.End() - 1).bytes[h.used:][:size])
-	} else if spare := h.pool.spare; len(spare) > 0 {
-		prefetch.Slice(spare[len(spare)-1][:size])
 	}
 }

@@ -217,5 +217,3 @@ func (t *Track) Warm() {
 	t.deliveries.Warm(max(t.done, t.Next()-usualUnreported))
 	t.stream.Packets.Warm(max(t.settled, t.Next()-usualUnreported))
 }
-func (t *Track) WarmNext() { t.deliveries.Warm(t.Next()) }
-func (t *Track) WarmOwed() { t.deliveries.Warm(t.done) }
