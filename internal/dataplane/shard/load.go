@@ -52,7 +52,7 @@ func (e *Engine) Load() Load {
 	}
 	load.Saturated = load.Saturated || load.Lagging || capacity.Saturated(all.CPU, processCPU, cores)
 	if all.Booked >= 1 {
-		e.taken.Store(1 - e.sharing.left(udp.Now(), e.cores)/e.cores)
+		e.taken.Store(1 - e.sharing.left(udp.Now(), time.Second, e.cores)/e.cores)
 	}
 	e.estimating.Lock()
 	defer e.estimating.Unlock()

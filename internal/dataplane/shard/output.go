@@ -16,7 +16,7 @@ const unheardAfter = 500 * time.Millisecond
 func (e *Engine) SetCutOff(cutOff bool) { e.cutOff.Store(cutOff) }
 
 func (s *Session) isOutOfReach() bool {
-	return s.shard.engine.cutOff.Load() && s.peer != nil && udp.Now()-max(s.mediaAt, time.Duration(s.replied.Load())) >= unheardAfter
+	return s.shard.engine.cutOff.Load() && s.peer != nil && udp.Now()-time.Duration(max(s.mediaAt.Load(), s.replied.Load())) >= unheardAfter
 }
 
 // send is for all but RTP, which has limits.

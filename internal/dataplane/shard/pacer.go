@@ -119,7 +119,9 @@ func (p *Pacer) Charge(price time.Duration) {
 func (e *Engine) spare() float64 { return e.spareOf(e.cores) }
 
 // spareForLessons leaves out what other processes take. On shared cores a crowd would otherwise be in before its price showed.
-func (e *Engine) spareForLessons() float64 { return e.spareOf(e.sharing.left(udp.Now(), e.cores)) }
+func (e *Engine) spareForLessons() float64 {
+	return e.spareOf(e.sharing.left(udp.Now(), capacity.Window, e.cores))
+}
 
 func (e *Engine) spareOf(left float64) float64 {
 	var pressure, cpu float64

@@ -45,9 +45,8 @@ func (s *Session) Contact() (Contact, bool) {
 }
 
 // SinceMedia is the time since the client's last SRTP or SRTCP, or since the session was opened. A firewall may pass checks alone.
-func (s *Session) SinceMedia() (since time.Duration) {
-	s.shard.call(func() { since = udp.Now() - max(s.opened, s.mediaAt) })
-	return since
+func (s *Session) SinceMedia() time.Duration {
+	return udp.Now() - max(s.opened, time.Duration(s.mediaAt.Load()))
 }
 
 // Unreached reports whether a session that is at least so old has its client's answer, and still no path that works both ways.

@@ -206,7 +206,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 	if kind == transport.RTCP {
 		s.noteReporter(p.Data)
 	}
-	s.mediaAt = p.Arrival
+	advance(&s.mediaAt, p.Arrival)
 	s.noteHeard()
 	s.freeHandshake()
 	switch {

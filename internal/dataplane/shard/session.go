@@ -32,7 +32,7 @@ type Session struct {
 	local    netip.Addr  // the relay's end of the path; see udp.Packet
 	leg      *tunnel.Leg // nil unless the path is through TURN
 	legAt    netip.AddrPort
-	mediaAt  time.Duration // its last authentic SRTP or SRTCP
+	mediaAt  atomic.Int64 // its last authentic SRTP or SRTCP
 
 	legs               []*tunnel.Leg // all that it has had
 	handshake          *transport.Handshake
@@ -57,7 +57,7 @@ type Session struct {
 	heard, fedBack, replied, moved atomic.Int64  // times
 	replies                        atomic.Uint64 // to probes
 	roundTripMS                    atomic.Uint32
-	ended, tunnelled               atomic.Bool
+	ended, tunnelled, provenWide   atomic.Bool
 
 	config   SessionConfig
 	ice      transport.Credentials
@@ -161,9 +161,11 @@ func (s *Session) open() {
 	s.shard.shared.sessions.Add(1)
 }
 
-func (s *Session) noteHeard() {
-	if heard := s.path.Heard(); heard-time.Duration(s.heard.Load()) > heardResolution {
-		s.heard.Store(int64(heard))
+func (s *Session) noteHeard() { advance(&s.heard, s.path.Heard()) }
+
+func advance(shared *atomic.Int64, to time.Duration) {
+	if to-time.Duration(shared.Load()) > heardResolution {
+		shared.Store(int64(to))
 	}
 }
 

@@ -18,10 +18,11 @@ type sharing struct {
 	taken          float64       // cores
 }
 
-func (s *sharing) left(now time.Duration, cores float64) float64 {
+// left measures again if the last measure is that old. Each takes half a millisecond.
+func (s *sharing) left(now, maxAge time.Duration, cores float64) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if elapsed := now - s.at; elapsed >= capacity.Window {
+	if elapsed := now - s.at; elapsed >= maxAge {
 		used := readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 		idle, known := capacity.Idle(procfs.DefaultMountPoint)
 		if s.taken = 0; known && s.at != 0 {

@@ -47,6 +47,7 @@ func (s *Session) noteAddress() {
 	if to == s.legAt {
 		return
 	}
+	s.provenWide.Store(false)
 	if s.leg, s.legAt = s.shard.engine.tunnels.Leg(to), to; s.leg != nil && !slices.Contains(s.legs, s.leg) {
 		if s.legs = append(s.legs, s.leg); len(s.legs) > maxLegs {
 			s.legs[0].Cut()

@@ -25,12 +25,15 @@ type width struct {
 // Narrow reports whether the session's path has proved too narrow for video. Each call probes it,
 // until that is known, so call it every few seconds. Loss is no sign: video that cannot pass is soon not sent.
 func (s *Session) Narrow() (narrow bool) {
+	if s.provenWide.Load() {
+		return false
+	}
 	s.shard.call(func() {
 		w := &s.width
 		if to := s.path.Current(); to != w.addr {
 			*w = width{addr: to}
 		}
-		if s.phase != connected || w.wide {
+		if s.provenWide.Store(w.wide); s.phase != connected || w.wide {
 			return
 		}
 		narrow = w.smallReplies >= provingSmallReplies
