@@ -11,6 +11,7 @@ import (
 type simCommand struct {
 	playFlags
 	Seeds    int  `default:"1" placeholder:"N" help:"Play N seeds in a row, and judge each of them and their pool."`
+	Filling  bool `help:"Give rooms on good links every other tick, as a busy relay does."`
 	Counters bool `help:"Print what the media core and the links counted."`
 }
 
@@ -38,7 +39,7 @@ func (c *simCommand) Run() error {
 // play returns a pool only for several seeds.
 func (c *simCommand) play() (*sim.Result, *sim.Pool, error) {
 	s := c.load()
-	options := sim.Options{Plot: c.HTML != ""}
+	options := sim.Options{Plot: c.HTML != "", Filling: c.Filling}
 	if c.Seeds == 1 {
 		result, err := sim.Run(s, options)
 		return result, nil, err

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -52,3 +55,14 @@ func (s *shard) freeInbox() *udp.Inbox {
 	s.inboxesUsed++
 	return s.inboxes[s.inboxesUsed-1]
 }
+
+// countTick counts a late tick as two, so that no room rests through it.
+func (s *shard) countTick(now time.Duration) {
+	if s.ticks++; now-s.tickedAt > 3*media.TickInterval/2 {
+		s.ticks++
+	}
+	s.tickedAt = now
+}
+
+// rests reports whether this tick passes the room by. The next one never does.
+func (s *shard) rests(r *Room) bool { return r.restsIn == s.ticks }

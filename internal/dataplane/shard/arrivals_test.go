@@ -51,6 +51,34 @@ func TestMediaKeepsItsOrderWhenATickRunsOutOfInboxes(t *testing.T) {
 	}
 }
 
+func TestARestingRoomsMediaWaitsForOneTickAndStaysWhole(t *testing.T) {
+	r := newRig(t, 1)
+	room := r.room(false)
+	a, b := r.pair(room)
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	s.call(func() {
+		s.tick()
+		s.tick()
+		for range 3 {
+			before := s.core.Counters[counter.PacketsReceived]
+			room.restsIn, s.tickedAt = s.ticks+1, udp.Now()+time.Hour // on time, however slow the machine
+			a.speak()
+			s.tick()
+			resting := s.core.Counters[counter.PacketsReceived] - before
+			a.speak()
+			s.tick()
+			after := s.core.Counters[counter.PacketsReceived] - before
+			room.restsIn, s.tickedAt = s.ticks+1, udp.Now()-2*media.TickInterval
+			a.speak()
+			s.tick()
+			if late := s.core.Counters[counter.PacketsReceived] - before; resting != 0 || after != 2 || late != 3 {
+				t.Errorf("the room had %d packets while it rested, %d afterwards, and %d after a late tick", resting, after, late)
+			}
+		}
+	})
+}
+
 func TestACheckDoesNotOvertakeMedia(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))

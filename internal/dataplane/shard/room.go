@@ -33,7 +33,8 @@ type Room struct {
 	peers    int
 	streams  int           // as last added to the shard's
 	state    prefetch.List // as of the last sweep
-	arrivals []arrival     // only during a tick
+	arrivals []arrival     // until its next turn
+	restsIn  int           // the tick that passes it by
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
@@ -168,7 +169,7 @@ func (r *Room) addPeers(n int) {
 	if before == 0 {
 		s.active = append(s.active, r)
 	} else if r.peers == 0 {
-		s.active = remove(s.active, r)
+		s.active, r.arrivals = remove(s.active, r), nil
 	}
 }
 

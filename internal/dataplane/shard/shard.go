@@ -54,8 +54,11 @@ type shard struct {
 	plain     [udp.MaxDatagram]byte // the packet just decrypted
 
 	inboxes     []*udp.Inbox // as many as the busiest tick has needed
+	lastInboxes []*udp.Inbox // of the tick before, where the media of resting rooms waits
 	inboxesUsed int          // in this tick
 	receivedAt  time.Duration
+	ticks       int // see countTick
+	tickedAt    time.Duration
 
 	handshakes      int // running, and not yet done
 	awaitsHandshake []*Session
@@ -191,13 +194,16 @@ func (s *shard) step() {
 }
 
 func (s *shard) tick() {
+	s.countTick(udp.Now())
 	s.receive()
 	for turn := -len(warmSteps); turn < 0; turn++ {
 		s.warmAfter(turn)
 	}
 	firstReceivedAt := s.receivedAt
 	for turn, room := range s.active {
-		s.warmAfter(turn)
+		if s.warmAfter(turn); s.rests(room) {
+			continue
+		}
 		room.deliver()
 		now := udp.Now()
 		if now-s.receivedAt > maxUnread {
@@ -209,12 +215,14 @@ func (s *shard) tick() {
 			s.flush()
 			s.outbox.Deadline = now + maxHold
 		}
-		room.media.Tick(now)
+		if room.media.Tick(now); s.meter.cadence.Filling() && (s.ticks+turn)%2 == 0 && room.media.MayRest() {
+			room.restsIn = s.ticks + 1 // half of them in each tick, so that ticks stay even for the rest
+		}
 	}
 	if s.receivedAt != firstReceivedAt {
 		s.deliverAll()
 	}
-	s.inboxesUsed = 0
+	s.inboxes, s.lastInboxes, s.inboxesUsed = s.lastInboxes, s.inboxes, 0
 }
 
 // send queues a datagram, which is best built in the outbox's own buffer.

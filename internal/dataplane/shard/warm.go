@@ -45,7 +45,7 @@ func (s *Session) warmRTCP() {
 }
 
 // busy guesses whether the room's turn will read enough of its state to repay warming it.
-func (r *Room) busy() bool { return len(r.arrivals) > 0 }
+func (r *Room) busy() bool { return len(r.arrivals) > 0 && !r.shard.rests(r) }
 
 // warmAfter takes one step for each of the rooms that follow a turn, which may lie before the first.
 func (s *shard) warmAfter(turn int) {

@@ -38,6 +38,7 @@ type lesson struct {
 	reportDue time.Duration
 
 	counts, beforeMeasured Counters
+	resting                bool // the next tick passes the room by
 	measuring              bool
 	checked                cast.Checked
 
@@ -107,7 +108,9 @@ func (l *lesson) step(start time.Duration) {
 	for _, p := range l.people {
 		p.playUntil(l.now)
 	}
-	l.deliverToRelay()
+	if !l.resting {
+		l.deliverToRelay()
+	}
 	for len(l.events) > 0 && l.run.measured.From+l.events[0].At <= l.now {
 		l.apply(l.events[0])
 		l.events = l.events[1:]
@@ -120,7 +123,10 @@ func (l *lesson) step(start time.Duration) {
 	}
 	l.reportLinks()
 	l.measure(l.now >= l.run.measured.From && l.now < l.run.measured.To)
-	l.room.Tick(l.relayNow())
+	if !l.resting {
+		l.room.Tick(l.relayNow())
+	}
+	l.resting = !l.resting && l.run.options.Filling && l.room.MayRest()
 	if l.run.timeline != nil && l.now >= l.sampleDue {
 		l.sample()
 	}

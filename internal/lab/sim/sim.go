@@ -40,6 +40,8 @@ type Options struct {
 	Tap func(Packet) bool
 	// Takeover, unless zero, is when every room moves to a warm standby, from the start of the measured time.
 	Takeover time.Duration
+	// Filling lets rooms rest, as a shard does that is filling.
+	Filling bool
 	// Plot records Result.Timeline.
 	Plot bool
 }

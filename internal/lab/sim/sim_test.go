@@ -292,3 +292,21 @@ expect: {campus.recovery_ms: {max: 1000}, campus.up_queue_drops: {max: 0}}
 		}
 	}
 }
+
+func TestOnlyRoomsOnGoodLinksRest(t *testing.T) {
+	s := parse(t, `
+duration: 5s
+rooms:
+  - {name: good, count: 2, people: [{count: 2, link: clean}]}
+  - {name: lossy, count: 2, people: [{link: clean}, {link: mobile15}]}
+`)
+	usual, filling := run(t, s, sim.Options{}), run(t, s, sim.Options{Filling: true})
+	mustPass(t, filling.Report)
+	if *usual.Counters["lossy"] != *filling.Counters["lossy"] {
+		t.Error("a room with a lossy link was served differently")
+	}
+	good := filling.Report.Rooms["good"]
+	if later := good.FrameDelayP50MS - usual.Report.Rooms["good"].FrameDelayP50MS; later < 1 || later > 6 || good.LateFrames > 0 {
+		t.Errorf("on good links, frames came %v ms later, and %v of them late", later, good.LateFrames)
+	}
+}
