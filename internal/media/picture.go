@@ -85,7 +85,7 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 			return other != sub && other.heeded() && !other.flowing && !other.down.path.Dark()
 		})
 	}
-	need.Rationed = sub.rationed(now)
+	need.Rationed, need.Costly = sub.rationed(now), sub.stream.costly()
 	switch sub.stream.need(now, need) {
 	case keyframe.Granted:
 		d.totals.KeyframeRequests++

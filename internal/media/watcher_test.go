@@ -10,11 +10,11 @@ import (
 )
 
 // newWatched is a presentation whose viewer may be a watcher, beside a member of the class.
-func newWatched(t *testing.T, watcher bool) *presentation {
+func newWatched(t *testing.T, watcher bool, video track.Source) *presentation {
 	p := newPresentation(t)
 	p.viewer.SetAccess(p.now, Access{Watcher: watcher})
-	p.view(track.Camera, track.Large)
-	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).View(p.now, p.presenter, track.Camera, track.Large)
+	p.view(video, track.Large)
+	p.room.Join(p.now, PeerConfig{Output: &recorder{}}).View(p.now, p.presenter, video, track.Large)
 	p.settled()
 	p.play()
 	return p
@@ -22,7 +22,7 @@ func newWatched(t *testing.T, watcher bool) *presentation {
 
 func TestASlowWatcherDoesNotLowerThePublishersRate(t *testing.T) {
 	for _, watcher := range []bool{false, true} {
-		p := newWatched(t, watcher)
+		p := newWatched(t, watcher, track.Camera)
 		before := p.presenter.up.limit(p.now)
 		p.viewer.down.allocator.Shed(p.now, allocate.Link{Usable: unit.Kbps})
 		p.viewer.down.allocator.ShareOut(unit.Mbps)
@@ -33,16 +33,21 @@ func TestASlowWatcherDoesNotLowerThePublishersRate(t *testing.T) {
 }
 
 func TestAWatcherWhosePictureKeepsBreakingGetsFewKeyframes(t *testing.T) {
-	for watcher, want := range map[bool][2]int{false: {25, 60}, true: {6, 8}} {
-		p, keyframes := newWatched(t, watcher), 0
+	for _, c := range []struct {
+		watcher     bool
+		video       track.Source
+		ssrc        uint32
+		least, most int
+	}{{false, track.Camera, largeCamera, 25, 60}, {true, track.Camera, largeCamera, 6, 8}, {true, track.Screen, screen, 2, 3}} {
+		p, keyframes := newWatched(t, c.watcher, c.video), 0
 		for end := p.now + time.Minute; p.now < end; {
-			sub := p.viewer.down.subscriptionTo(largeCamera)
+			sub := p.viewer.down.subscriptionTo(c.ssrc)
 			sub.Break(p.now, sub.stream.packets.End()-1)
 			asked, _ := p.play()
 			keyframes += len(asked)
 		}
-		if t.Log(keyframes); keyframes < want[0] || keyframes > want[1] {
-			t.Errorf("watcher %v: %d keyframes in a minute", watcher, keyframes)
+		if keyframes < c.least || keyframes > c.most {
+			t.Errorf("%+v: %d keyframes in a minute", c, keyframes)
 		}
 	}
 }

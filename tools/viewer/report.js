@@ -18,7 +18,7 @@ for (const path of paths) {
   /** @type {import("./record.js").Run} */
   const run = JSON.parse(readFileSync(path, "utf8"));
   for (const viewer of CELLS[run.cell].judged) {
-    for (const who of [...run.seats.keys()].filter((who) => who !== viewer)) {
+    for (const who of [...CELLS[run.cell].tiles.keys()].filter((who) => who !== viewer)) {
       const stream = `${run.cell} ${who}>${viewer} ${run.label}${values.means ? "" : ` ${run.seed}`}`;
       groups.set(stream, [...(groups.get(stream) ?? []), figures(run, viewer, who)]);
     }

@@ -16,6 +16,7 @@ func (s *Session) SetAccess(access media.Access) {
 		if s.access = access; s.peer == nil {
 			return
 		}
+		r.deliver() // what came under a mute must not pass for later
 		s.peer.SetAccess(udp.Now(), access)
 		r.countStreams()
 		for _, publisher := range r.open {

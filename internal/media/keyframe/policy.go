@@ -36,6 +36,8 @@ const (
 	wordBurst, wordsPerSecond = 3, 1.0 / 6
 	// All who only watch share so many keyframes in a row, and then one in 10 s. The last keptForJoins are for one who has just come.
 	rationBurst, keptForJoins, rationPerSecond = 5, 3, 0.1
+	// A costly one counts for more, since a screen's text then takes seconds to turn sharp again.
+	costlyRations = 3
 
 	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
 	// pays for it, so the threshold rises by as much again for each earlyViewers.
@@ -80,8 +82,8 @@ type Need struct {
 	Again bool
 	// Shared says that another viewer lacks the picture too, so the keyframe is not for this one alone.
 	Shared bool
-	// Rationed says that the viewer only watches, and that others would pay.
-	Rationed bool
+	// Rationed says that the viewer only watches, and that others would pay. Costly says that they would pay much.
+	Rationed, Costly bool
 }
 
 // canWait reports a viewer's picture that has only just broken, or has yet to.
@@ -161,7 +163,11 @@ func (p *Policy) weighRationed(now time.Duration, need Need) Answer {
 	if p.ration.Refill(now, rationPerSecond, rationBurst); p.ration.Left() < 1 || need.Viewer != 0 && p.ration.Left() < keptForJoins+1 {
 		return Refused
 	}
-	p.ration.Charge(1)
+	if need.Costly && need.Viewer != 0 {
+		p.ration.Charge(costlyRations)
+	} else {
+		p.ration.Charge(1)
+	}
 	p.wanted, p.prepaid, p.nextAt = true, true, max(p.nextAt, now)
 	return Granted
 }
