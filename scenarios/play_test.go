@@ -16,7 +16,7 @@ import (
 const mostPackets = 800_000
 
 // playedWhole have bounds on events so rare that fewer lessons would say nothing.
-var playedWhole = []string{"lossy", "swing"}
+var playedWhole = []string{"lossy", "swing", "swing-av1"}
 
 // ceiling is the open bug for which a bound is missed, and the most that its figure may be meanwhile.
 type ceiling struct {

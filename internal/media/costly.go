@@ -16,8 +16,6 @@ const (
 	thinUplink = 1200 * unit.Kbps
 	// costlyAskFor is how long the publisher is asked for a packet. Chromium keeps one for 3 s.
 	costlyAskFor = 2500 * ms
-	// fallenBacklog is the longest that a camera's missing packets may take on an uplink that has just shrunk.
-	fallenBacklog = 200 * ms
 )
 
 // costly reports whether the stream is such a video.
@@ -42,19 +40,6 @@ func (s *stream) dropSpoiled(now time.Duration) {
 		end = cure
 	}
 	s.broke(now, s.gaps.Abandon(&s.packets, end))
-}
-
-// dropFallenBacklog gives up a large camera's frames that were made for an uplink's old rate. Their
-// resends would fill it for seconds, and push out the small encoding. See journal/swinging-links.md.
-func (s *stream) dropFallenBacklog(now time.Duration) {
-	up := &s.up.estimator
-	if !s.video || s.small || s.isScreen() || s.gaps.Missing() == 0 || !up.Fallen(now) {
-		return
-	}
-	spoiled := s.brokenAt > s.keyframes.Newest() && up.Overflows()
-	if spoiled || float64(s.gaps.MissingBytes()) > up.Estimate().BytesIn(fallenBacklog) {
-		s.broke(now, s.gaps.Abandon(&s.packets, s.packets.End()))
-	}
 }
 
 // keyframeUnderWay reports whether a costly keyframe that was asked for may be among the packets that are still to come.

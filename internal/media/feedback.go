@@ -41,6 +41,9 @@ func (d *downlink) afterNews(now time.Duration) {
 		d.core.count(counter.Congestions)
 		d.allocator.OnCongestion(now)
 	}
+	if d.estimator.Fallen(now) && !d.repair.Fallen {
+		d.onFall(now)
+	}
 	d.repair.Congested, d.repair.Fallen = d.estimator.Congested(), d.estimator.Fallen(now)
 	if !d.peer.up.sendsVideo() { // A publisher's own resends make a queue all the time, and its uplink is measured and steered.
 		d.path.WatchCrowding(now, d.estimator.LastWait())

@@ -12,6 +12,8 @@ const (
 	unreportedGain = 1.5
 	// leastCarefulPace keeps audio and its repair from taking all of a pace that follows thin media.
 	leastCarefulPace = 350 * unit.Kbps
+	// warnedPace carries audio and a small encoding, with their repair, on a link that may have fallen.
+	warnedPace = 400 * unit.Kbps
 )
 
 // orders are all that the send loop knows of the estimator. They are worked out again
@@ -45,6 +47,8 @@ func (d *downlink) renewOrders(now time.Duration) {
 func (d *downlink) pace(now time.Duration) unit.Rate {
 	pace := d.estimator.Pace()
 	switch {
+	case d.estimator.Warned(now):
+		return min(pace, warnedPace)
 	case d.estimator.Probing(now):
 		return d.estimator.ProbePace()
 	case d.estimator.Dipping(now) && !d.opening:

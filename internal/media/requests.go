@@ -14,15 +14,17 @@ import (
 // sendRequests asks the publisher for missing packets and for keyframes.
 func (u *uplink) sendRequests(now time.Duration) {
 	u.dueAt = unit.Never
+	u.detectFall(now)
 	packet := u.peer.beginRequests()
-	empty := len(packet)
+	empty, drowning := len(packet), u.core.drowning(now)
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
 		Queue: u.estimator.Queue(), LastWait: u.estimator.LastWait(), Rate: u.estimator.Link(),
-		KnowsRTT: u.peer.reports.echoed, Unwelcome: u.core.drowning(now),
+		KnowsRTT: u.peer.reports.echoed,
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
+		publisher.Unwelcome = drowning || s.floods(now)
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
 		s.dropFallenBacklog(now)
@@ -33,14 +35,19 @@ func (u *uplink) sendRequests(now time.Duration) {
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
-		if repair.Bursty(u.link.Up.Expected()) && !u.estimator.Overflows() && !s.source.Withheld() && !publisher.Unwelcome {
+		hasRoom := !u.estimator.Overflows() || s.small && u.estimator.Fallen(now)
+		if repair.Bursty(u.link.Up.Expected()) && hasRoom && !s.source.Withheld() && !drowning {
 			packet = u.appendNACK(now, packet, s, s.tail(u.core.listenedUntil(now)))
 		}
 		packet = u.appendPLI(now, packet, s)
 	}
-	if len(packet) > empty {
-		u.peer.sendRTCP(now, packet)
+	if len(packet) == empty {
+		return
 	}
+	if u.estimator.Flooded(now) { // The way down has probably fallen too, and drops most reports.
+		packet = u.appendLimit(u.peer.makeRoom(now, packet, limitSize), u.peer.reports.limit)
+	}
+	u.peer.sendRTCP(now, packet)
 }
 
 // tail is the packets that should have come by now, though no gap shows them missing.
@@ -69,7 +76,7 @@ func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, request
 }
 
 func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
-	if s.keyframeUnderWay(now) {
+	if s.keyframeUnderWay(now) || s.awaitsDrain(now) {
 		u.dueAt = min(u.dueAt, now+unit.Upkeep/2)
 		return packet
 	}

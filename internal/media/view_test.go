@@ -156,7 +156,7 @@ func TestAPublishersLimitIsWhatItsViewersCanTakeOfAllItsVideos(t *testing.T) {
 	const usable = unit.Mbps
 	allocator := &p.viewer.down.allocator
 	allocator.Shed(p.now, allocate.Link{Usable: unit.Kbps})
-	allocator.ShareOut(usable)
+	allocator.ShareOut(usable, bwe.FillShare)
 	// The encodings that nobody watches neither lift the limit nor take from the others' shares.
 	unwatched := p.presenter.up.streamOf(smallCamera).source.Demand() + p.presenter.up.streamOf(otherScreen).source.Demand()
 	if got, want := p.presenter.up.limit(p.now), usable*bwe.FillShare+unwatched; unwatched == 0 || got < 0.99*want || got > 1.01*want {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -25,7 +26,7 @@ func TestASlowWatcherDoesNotLowerThePublishersRate(t *testing.T) {
 		p := newWatched(t, watcher, track.Camera)
 		before := p.presenter.up.limit(p.now)
 		p.viewer.down.allocator.Shed(p.now, allocate.Link{Usable: unit.Kbps})
-		p.viewer.down.allocator.ShareOut(unit.Mbps)
+		p.viewer.down.allocator.ShareOut(unit.Mbps, bwe.FillShare)
 		if after := p.presenter.up.limit(p.now); (after == before) != watcher {
 			t.Errorf("watcher %v: the limit went from %v to %v", watcher, before, after)
 		}

@@ -109,6 +109,33 @@ test("a camera in AV1 keeps its lines through a keyframe, but not at the lasting
   assert.equal((await starved({ targetBitrate: 90_000, framesPerSecond: 10, seconds: 15 })).keepsLines, false, "at one that is too low");
 });
 
+test("a mere cover in AV1 is thinner while the large encoding is held low", async () => {
+  /** @type {(mimeType: string, steps: [number, boolean][]) => Promise<unknown[]>} */
+  async function smallRates(mimeType, steps) {
+    /** @type {RTCRtpEncodingParameters[]} */
+    const encodings = [{}, {}];
+    const senders = encodings.map((encoding) => ({ replaceTrack() {}, getParameters: () => ({ encodings: [encoding], codecs: [{ mimeType }] }), setParameters() {} }));
+    const [publisher, demand] = [new Publisher(), new Demand()];
+    publisher.accept([{ source: "camera", encodings: [{ mid: "0" }, { mid: "1" }] }], (mid) => /** @type {never} */ ({ sender: senders[Number(mid)] }));
+    await publisher.answered();
+    /** @type {any} */
+    const camera = { getSettings: () => ({ frameRate: 30 }), clone: () => camera, stop() {} };
+    const send = () => publisher.send({ devices: { ...NO_DEVICES, camera }, demand, sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps: Infinity });
+    const rates = [];
+    await send();
+    for (const [targetBitrate, cover_only] of steps) {
+      demand.tell([{ source: "camera" }, { source: "camera", encoding: 1, cover_only }]);
+      publisher.observe([{ mid: "0", bytesSent: 1, timestamp: 0, framesPerSecond: 30, targetBitrate }]);
+      await send();
+      rates.push(encodings[1].maxBitrate);
+    }
+    return rates;
+  }
+  const av1 = await smallRates("video/AV1", [[500e3, true], [250e3, true], [250e3, false], [500e3, true], [700e3, true]]);
+  assert.deepEqual(av1, [100e3, 45e3, 100e3, 45e3, 100e3]);
+  assert.deepEqual(await smallRates("video/VP8", [[250e3, true]]), [100e3]);
+});
+
 test("a browser that is not Firefox is given no blank track, and a number that lifts a cover's frame rate", async (t) => {
   Object.assign(globalThis, { document: {} });
   t.after(() => Reflect.deleteProperty(globalThis, "document"));

@@ -39,7 +39,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	m := plan.Rooms.Media
 	media := standin.Media{
 		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS), AudioPackets: m.AudioPackets,
-		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, LeastKeyframe: m.LeastKeyframe,
+		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, LeastKeyframe: m.LeastKeyframe, Lags: m.EncoderLags,
 		SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK, NoWorker: m.NoWorker,
 	}
 	for _, p := range plan.People {

@@ -101,6 +101,7 @@ func (m *Media) read(v value) {
 		"small_video":     func(v value) { m.smallGiven = true; bitrate(&m.SmallBps, maxVideoKbps)(v) },
 		"frame_spread":    func(v value) { m.spreadGiven = true; number(&m.FrameSpread, 0, 2)(v) },
 		"keyframe_factor": func(v value) { m.factorGiven = true; number(&m.KeyframeFactor, 1, 100)(v) },
+		"encoder_lags":    boolean(&m.EncoderLags),
 		"least_keyframe":  integer(&m.LeastKeyframe, 0, 1_000_000),
 		"no_worker":       boolean(&m.NoWorker),
 		"adapts":          boolean(&m.Adapts),

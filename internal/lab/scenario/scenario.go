@@ -98,6 +98,7 @@ type Media struct {
 	FrameSpread        float64
 	KeyframeFactor     float64
 	LeastKeyframe      int // bytes
+	EncoderLags        bool
 	Adapts             bool
 	NoWorker           bool
 	FirstSeq           int // or RandomSeq

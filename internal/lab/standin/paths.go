@@ -20,9 +20,9 @@ const (
 	// Beyond waitNearRTT, a link's loss also counts for up to mostForWait times as much in how long a viewer waits.
 	waitNearRTT, mostForWait = 110 * time.Millisecond, 1.4
 	// A link has room for full copies if it carries them for each voice beside a picture.
-	voiceBps, pictureBps = 150_000, 400_000
+	voiceBps, pictureBps = 150_000, 525_000
 	// One that has lacked that room needs regainBps more.
-	regainBps = 225_000
+	regainBps = 125_000
 
 	// A frame of the small encoding is shown once the large one has stalled for coverAfter,
 	// and coverLag later than the large one's would have been.

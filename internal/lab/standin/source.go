@@ -33,6 +33,10 @@ const (
 	openingBps = 550_000
 	// coverFPS is the small encoding's frame rate while it is only a cover.
 	coverFPS = 15
+	// It then has thinCoverBps, if the camera has under thinCoverBelow.
+	thinCoverBps, thinCoverBelow = 45_000, 600_000
+	// A lagging encoder keeps lagKeeps of its size from frame to frame, until that is within lagsAbove times its target.
+	lagKeeps, lagsAbove = 0.93, 1.5
 	// besideScreen is the part of its rate that is left to it while a screen is sent.
 	besideScreen = 0.2
 	// encodeJitter is how much the time to capture and encode a frame varies on a machine that is not busy.
@@ -50,6 +54,8 @@ type Media struct {
 	KeyframeFactor     float64 // a keyframe's size, in mean frames
 	LeastKeyframe      int     // in bytes, of the largest encoding
 	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
+	// Lags keeps its lines at any rate, and takes about a second to slow down, as Chromium's AV1 does.
+	Lags bool
 	// Browser adds what Chromium's encoder does under the SDK.
 	Browser bool
 	// NoWorker is a Browser that can make neither a cover nor copies of its audio.
@@ -175,7 +181,7 @@ func (c *camera) restart() {
 
 func (c *camera) setRate(bps int) {
 	c.bps = min(bps, c.media.VideoBps)
-	c.scaled = c.media.Browser && float64(c.bps) < scaledBelow*float64(c.fullBps)
+	c.scaled = c.media.Browser && !c.media.Lags && float64(c.bps) < scaledBelow*float64(c.fullBps)
 }
 
 // share serves the small encoding first, as Chromium does, but beside the large one with no more than half.
@@ -184,12 +190,18 @@ func (c *camera) share(sendsLarge, sendsSmall bool) {
 	if sendsLarge {
 		small = min(small, c.bps/2)
 	}
+	if sendsLarge && c.bps < thinCoverBelow && c.encoders[len(c.encoders)-1].every > 1 {
+		small = min(small, thinCoverBps)
+	}
 	large := c.bps
 	if sendsSmall {
 		large -= small
 	}
 	for i, e := range c.encoders {
 		mean := float64([...]int{large, small}[i]*e.every) / 8 / c.media.FPS
+		if c.media.Lags && i == 0 && sendsLarge && mean*lagsAbove < e.meanBytes {
+			mean = e.meanBytes * lagKeeps
+		}
 		if mean < e.meanBytes {
 			e.excessBytes *= mean / e.meanBytes
 		}

@@ -28,6 +28,8 @@ const (
 	crowdedGain     = 1.1
 	// pauseDeficit keeps a passing squeeze, met with a backlog, from lowering anything.
 	pauseDeficit = 150 * ms
+	// Up to slowingDeficit, a covered video counts as what its publisher was told to send. Its cover moves meanwhile.
+	slowingDeficit = time.Second
 	// settlesIn is how long after a takeover the first keyframes and guesses inflate each stream's rate.
 	settlesIn = 2 * time.Second
 	// resumeMargin is the room that a stream needs beyond its rate, for its keyframe and its swings.
@@ -168,7 +170,11 @@ func (a *Allocator) fit(now time.Duration, room unit.Rate) (lowered bool) {
 	}
 	for _, c := range a.claims {
 		if c.rung > c.bottom() {
-			keep(c, c.cost(Top, a.short)-c.cost(Low, a.short), Low)
+			step := c.cost(Top, a.short) - c.cost(Low, a.short)
+			if c.view.Covered && a.deficit < slowingDeficit {
+				step = min(step, c.view.Top.limit)
+			}
+			keep(c, step, Low)
 		}
 	}
 	return lowered

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -44,7 +45,7 @@ func (v *viewer) play(d time.Duration, usable unit.Rate) {
 				v.Raise(v.now, link)
 			}
 		}
-		v.ShareOut(usable)
+		v.ShareOut(usable, bwe.FillShare)
 	}
 }
 

@@ -21,8 +21,24 @@ const (
 	decentVideo = 600 * unit.Kbps
 )
 
-// ShareOut sets what each publisher should send for all to fit, while the link is short.
-func (a *Allocator) ShareOut(usable unit.Rate) {
+// OnFall takes the word that the link has shrunk, so that no deficit need build up first.
+func (a *Allocator) OnFall(usable unit.Rate) {
+	a.short = true
+	a.ShareOut(usable, bwe.FillShare)
+}
+
+// AwaitsSlowdown reports a covered video whose publisher has been told to fit the link, and still sends far more.
+func (c *Claim) AwaitsSlowdown() bool {
+	const spans, farMore = 2, 2
+	top := c.view.Top
+	if !c.view.Covered || c.rung != Top || top.meter.Rolled() < spans {
+		return false
+	}
+	return top.limit <= max(c.share*resumeMargin, bwe.MinPublish) && top.meter.Over(spans)/farMore > top.limit
+}
+
+// ShareOut sets what each publisher should send for all to fit, while the link is short. fill is the part of the room for video that they get.
+func (a *Allocator) ShareOut(usable, fill unit.Rate) {
 	if !a.short {
 		return
 	}
@@ -39,7 +55,7 @@ func (a *Allocator) ShareOut(usable unit.Rate) {
 			}
 		}
 	}
-	limited, room := false, usable*bwe.FillShare-small
+	limited, room := false, usable*fill-small
 	for _, c := range a.claims {
 		if s := c.view.Top; c.slowable() {
 			c.share = room * s.weight() / weights

@@ -42,6 +42,8 @@ type Estimator struct {
 	prober prober
 	fall   fall
 
+	warnedUntil time.Duration
+
 	thin       unit.Rate // the thinFloor while it holds, and else zero
 	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
 	overtakes  bool      // a miss is no sign of a crowd
@@ -155,6 +157,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	if e.fall.observe(now, e.estimate, demand, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
 		e.crowd.excuse(now)
 	}
+	e.settleWarning(now)
 }
 
 // steer follows the queue down, or grows without one.

@@ -12,8 +12,12 @@ const (
 	// The first guess of someone who joins a crowd is no such rate.
 	steadyFor, fallsWithin = 2 * time.Second, 1500 * ms
 	fallBy                 = 2
+	// fallQueue is a wait that the burst of a frame does not explain.
+	fallQueue = 60 * ms
 	// aftermath is how long what was sent at the old rate still fills the queue, or is missed.
 	aftermath = 2 * time.Second
+	// floodLasts is how long a publisher takes to hear of its new limit, and to send what it had encoded by then.
+	floodLasts = 500 * ms
 	// overflowCut is the most that is left of an estimate that an overflow cuts. Above it, the queue's own rules are enough.
 	overflowCut = 0.6
 	// The link is back at backAt of its old rate.
@@ -22,6 +26,8 @@ const (
 	returnProbe, returnGap = 25 * ms, 500 * ms
 	// After ownProbes have come no faster than ownGain times the estimate, the bottleneck is this sender's own.
 	ownProbes, ownGain = 3, 1.5
+	// Nobody else needs room to grow there, so ownFill takes the place of FillShare.
+	ownFill = 0.94
 )
 
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
@@ -55,6 +61,17 @@ func (f *fall) observe(now time.Duration, estimate, load unit.Rate, troubled boo
 
 func (f *fall) wasSteady(now time.Duration) bool { return f.level > 0 && now-f.steadyAt < fallsWithin }
 
+// shownBy is the rate of a steady link whose queue has just shown it to carry under one part in fallBy of a load, and else zero.
+func (f *fall) shownBy(now time.Duration, delay *delayMeter, load unit.Rate) unit.Rate {
+	if delay.last <= fallQueue || delay.ordered || !f.wasSteady(now) {
+		return 0
+	}
+	if carried := delay.overflow.carried(); max(carried, minEstimate) < load/fallBy {
+		return carried
+	}
+	return 0
+}
+
 // down reports a link that has fallen, and may yet come back.
 func (f *fall) down() bool { return f.from != 0 }
 
@@ -63,10 +80,48 @@ func (f *fall) recent(now time.Duration) bool { return f.down() && now-f.at < af
 // Fallen reports whether the link has just shrunk to under half of its rate.
 func (e *Estimator) Fallen(now time.Duration) bool { return e.fall.recent(now) }
 
+// Warn takes a fall of the same person's uplink. A radio's two directions mostly fall together, and
+// the reports that would show it are now lost in the uplink's queue.
+func (e *Estimator) Warn(now time.Duration) {
+	if e.fall.wasSteady(now) {
+		e.warnedUntil = now + floodLasts
+	}
+}
+
+// Warned reports whether the link may have fallen too. The next report that can tell ends that.
+func (e *Estimator) Warned(now time.Duration) bool { return now < e.warnedUntil }
+
+func (e *Estimator) settleWarning(now time.Duration) {
+	fellBy := e.warnedUntil - floodLasts - fallQueue
+	if e.Fallen(now) || e.delay.lastSent > fellBy && e.delay.last < congestedQueue {
+		e.warnedUntil = 0
+	}
+}
+
+// DetectFall reports whether a steady uplink has just begun to carry under half of what it did, and takes that rate.
+// Call it when packets are missed: until the next Upkeep, most of what the publisher sends would be dropped.
+func (u *Uplink) DetectFall(now time.Duration) bool {
+	carried := u.fall.shownBy(now, &u.delay, min(u.fall.level, u.received.Rate()))
+	if carried == 0 {
+		return false
+	}
+	u.limit(now, carried)
+	u.trains.restart(carried)
+	u.link, u.draining = carried, true
+	return u.fall.observe(now, u.estimate, 0, true)
+}
+
+// Flooded reports whether what the publisher made for the link's old rate may still be filling it.
+func (u *Uplink) Flooded(now time.Duration) bool { return u.fall.down() && now-u.fall.at < floodLasts }
+
 // overflowRate is what a steady link carries that has begun to overflow, and else zero.
 func (e *Estimator) overflowRate(now time.Duration) unit.Rate {
 	if !e.fall.wasSteady(now) && !e.fall.recent(now) {
 		return 0
+	}
+	if carried := e.fall.shownBy(now, &e.delay, e.fall.level/startGain); carried > 0 {
+		e.delay.queue = e.delay.last // There is no time to see whether it lasts.
+		return carried
 	}
 	return e.delay.overflow.rate()
 }
@@ -90,6 +145,14 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	p.probe = probe{target: max(e.estimate*fallBy, minProbe), length: returnProbe, endsAt: now + returnProbe, forReturn: true}
 	p.returnAt = now + returnGap
 	return true
+}
+
+// Fill is the part of a short link that publishers are asked to fill.
+func (e *Estimator) Fill() unit.Rate {
+	if e.fall.down() && e.fall.held >= ownProbes {
+		return ownFill
+	}
+	return FillShare
 }
 
 // concludeReturn takes the rate at which such a probe arrived, and reports whether the link has grown.

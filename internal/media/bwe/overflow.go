@@ -32,7 +32,7 @@ func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bo
 		m.packets, m.gaps = m.packets/2, m.gaps/2
 	}
 	// A radio's burst of loss takes packets that have had their time on the link. So the longest gap is left out.
-	if !follows && arriving > m.longest.arriving {
+	if arriving > m.longest.arriving {
 		size, arriving, m.longest = m.longest.bytes, m.longest.arriving, stretch{bytes: size, arriving: arriving}
 	}
 	m.arrived.add(size, 0, arriving)
@@ -43,7 +43,15 @@ func (m *overflowMeter) add(size int, arriving time.Duration, queued, follows bo
 
 // rate is zero unless the buffer overflows.
 func (m *overflowMeter) rate() unit.Rate {
-	if m.gaps < leastGaps || 2*m.gaps <= m.packets || m.arrived.arriving < minOverflow {
+	if m.gaps < leastGaps || 2*m.gaps <= m.packets {
+		return 0
+	}
+	return m.carried()
+}
+
+// carried is the rate of the arrivals behind the present queue, or zero while they are too few.
+func (m *overflowMeter) carried() unit.Rate {
+	if m.arrived.arriving < minOverflow {
 		return 0
 	}
 	return unit.RateOf(m.arrived.bytes, m.arrived.arriving)

@@ -41,6 +41,11 @@ func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	m.lastSent, m.lastArrival, m.lastWaited = sent, arrived, waited
 }
 
+// restart forgets all but a rate that was measured otherwise.
+func (m *trainMeter) restart(rate unit.Rate) {
+	m.train = stretch{bytes: leastTrain, arriving: time.Duration(leastTrain / rate.BytesIn(time.Second) * float64(time.Second))}
+}
+
 // rate is zero while it is unknown.
 func (m *trainMeter) rate(now time.Duration) unit.Rate {
 	if m.train.bytes < leastTrain || m.train.arriving <= 0 || now-m.measuredAt > trainExpiry {

@@ -44,3 +44,27 @@ func TestOnlyAQueueProvesAnUplinksRate(t *testing.T) {
 		t.Errorf("%v is proven without a queue, and %v with one", unproven, u.Proven())
 	}
 }
+
+func TestAnUplinksFallIsDetectedWithinAnUpkeepAndAStallIsNone(t *testing.T) {
+	const size, every, steady = 1000, 5 * ms, 4 * time.Second
+	for name, c := range map[string]struct {
+		onWire, stall time.Duration
+		falls         bool
+	}{"to 600 kbit/s": {13 * ms, 0, true}, "to 1.3 Mbit/s": {6 * ms, 0, false}, "a stall": {ms, 300 * ms, false}} {
+		u, arrived, onWire, fell := NewUplink(), time.Duration(0), ms, false
+		for sent := time.Duration(0); sent < steady+unit.Upkeep; sent += every {
+			if sent == steady {
+				arrived, onWire = arrived+c.stall, c.onWire
+			}
+			arrived = max(arrived, time.Minute+sent) + onWire
+			u.OnPacket(arrived, wire.AbsSendTime(sent), size)
+			if sent%unit.Upkeep == 0 && sent < steady {
+				u.Upkeep(arrived, 50*ms)
+			}
+			fell = fell || u.DetectFall(arrived)
+		}
+		if fell != c.falls || fell != (u.Estimate() < 600*unit.Kbps) {
+			t.Errorf("%s: a fall is %v, and the estimate %v", name, fell, u.Estimate())
+		}
+	}
+}

@@ -43,7 +43,7 @@ type Publisher struct {
 	Loss        float64       // in the worse direction
 	Rate        unit.Rate     // the link's own
 	Video       bool
-	Unwelcome   bool // the relay has no room for resends, which would push other packets out of its socket
+	Unwelcome   bool // resends would push other packets out of the link, or the relay's socket
 	KnowsRTT    bool // a report has let it measure its round trip
 }
 

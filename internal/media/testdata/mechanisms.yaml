@@ -1172,7 +1172,7 @@
   test: TestTheLossOfAFallStartsNoTrial
 - name: fall-burst
   file: bwe/overflow.go
-  text: "if !follows && arriving > m.longest.arriving"
+  text: "if arriving > m.longest.arriving"
   with: "if false"
   package: internal/media/bwe
   test: TestARadiosBurst
@@ -1201,11 +1201,53 @@
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
 - name: fall-up-backlog
-  file: costly.go
+  file: fall.go
   text: "!up.Fallen(now)"
   with: "true"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+- name: fall-at-once
+  file: bwe/fall.go
+  text: "if carried == 0 {"
+  with: "if true {"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-down-at-once
+  file: bwe/fall.go
+  text: "startGain); carried > 0"
+  with: "startGain); false"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-warns-downlink
+  file: orders.go
+  text: "case d.estimator.Warned(now):"
+  with: "case false:"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-no-large-nack
+  file: requests.go
+  text: "drowning || s.floods(now)"
+  with: "drowning"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-awaits-drain
+  file: requests.go
+  text: "|| s.awaitsDrain(now)"
+  with: ""
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-awaits-slowdown
+  file: picture.go
+  text: "|| sub.awaitsSlowdown(now)"
+  with: ""
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: covered-keeps-rung
+  file: allocate/allocate.go
+  text: "a.deficit < slowingDeficit"
+  with: "false"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
 - name: fall-up-trains
   file: bwe/train.go
   text: "m.fallen && m.train"

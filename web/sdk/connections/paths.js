@@ -15,9 +15,9 @@ const DISTANCE = { nearMs: 80, most: 3 };
 /** A far link's resends need longer, so its loss also counts for more in how long a viewer waits. */
 const WAIT_FOR_DISTANCE = { nearMs: 110, most: 1.4 };
 /** A link has room for full copies if it carries them for each voice beside a modest picture. */
-const [VOICE_BPS, PICTURE_BPS] = [150_000, 400_000];
+const [VOICE_BPS, PICTURE_BPS] = [150_000, 525_000];
 /** One that has lacked that room needs so much more. Its estimate wavers, and each return to full copies would overfill it. */
-const REGAIN_BPS = 225_000;
+const REGAIN_BPS = 125_000;
 
 const lossToSound = (loss = 0, rttMs = 0) => loss * Math.min(DISTANCE.most, Math.max(1, (rttMs / DISTANCE.nearMs) ** 2));
 const lossToWait = (loss = 0, rttMs = 0) => loss * Math.min(WAIT_FOR_DISTANCE.most, Math.max(1, rttMs / WAIT_FOR_DISTANCE.nearMs));

@@ -42,6 +42,11 @@ const CAMERA_BESIDE_SCREEN_BPS = 300_000;
  * It has every frame while someone watches it. As a mere cover it has fewer, which are sharper and have fewer packets to lose.
  */
 export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 3 };
+/**
+ * While the large encoding is held to under `belowBps`, and until it has `untilBps`, a mere cover in AV1 has only `bps`.
+ * It is seldom seen, and would take a third of a thin link. See journal/swinging-links.md.
+ */
+const THIN_COVER = { bps: 45_000, belowBps: 450_000, untilBps: 650_000 };
 /** What browsers send at most. Safari before 2026 keeps its last cap when it is given none. */
 const ANY_FRAME_RATE = 60;
 /**
@@ -68,6 +73,7 @@ export class Publisher {
   #output;
   #opening = true;
   #thin = false;
+  #thinCover = false;
   #resting = false;
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
@@ -135,7 +141,9 @@ export class Publisher {
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
-      if (frameRate) this.#cameraLines.observe(frames, frameRate);
+      if (!frameRate) continue;
+      this.#cameraLines.observe(frames, frameRate);
+      this.#thinCover = line.codec === AV1 && (frames.targetBitrate || Infinity) < (this.#thinCover ? THIN_COVER.untilBps : THIN_COVER.belowBps);
     }
   }
 
@@ -203,12 +211,13 @@ export class Publisher {
     const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
     const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
     const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, this.#output?.cameraBps || Infinity);
-    const smallBps = Math.round(Math.min(SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
+    const coverOnly = this.#output?.demand.coverOnly;
+    const smallBps = Math.round(Math.min(coverOnly && this.#thinCover ? THIN_COVER.bps : SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     // Firefox repeats the last frame of a track that has been taken away, unless the encoding is inactive.
     const active = !this.#output || sends(source, rank);
     const camera = source === "camera" ? this.#output?.devices.camera : undefined;
     if (rank > 0) {
-      const maxFramerate = this.#clone && this.#output?.demand.coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
+      const maxFramerate = this.#clone && coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
       return { active, maxBitrate: smallBps, maxFramerate, ...scaling(camera, SMALL.lines) };
     }
     const beside = small ? smallBps : 0;
