@@ -12,8 +12,9 @@ import (
 const (
 	// fallenBacklog is the longest that a camera's missing packets may take on an uplink that has just shrunk.
 	fallenBacklog = 200 * ms
-	// slowsWithin is the longest that a covered viewer's keyframe waits for its publisher to slow down.
-	slowsWithin = 1500 * ms
+	// A covered viewer's keyframe waits up to slowsWithin for its publisher to slow down. After a fall it
+	// waits slowsAfter at least: an encoder first drops frames, and would still make it at the old quality.
+	slowsAfter, slowsWithin = 600 * ms, 1500 * ms
 )
 
 func (s *stream) isLargeCamera() bool { return s.id == track.Camera && !s.small }
@@ -68,5 +69,9 @@ func (d *downlink) onFall(now time.Duration) {
 
 // awaitsSlowdown reports whether a keyframe would still be made for a rate that the viewer's link no longer has.
 func (sub *subscription) awaitsSlowdown(now time.Duration) bool {
-	return sub.stream.isLargeCamera() && now-sub.stoppedAt < slowsWithin && sub.claim.AwaitsSlowdown()
+	waited := now - sub.stoppedAt
+	if !sub.stream.isLargeCamera() || waited >= slowsWithin {
+		return false
+	}
+	return sub.stoppedAt == sub.down.estimator.FellAt() && sub.claim.view.Covered && waited < slowsAfter || sub.claim.AwaitsSlowdown()
 }

@@ -83,7 +83,7 @@ func (d *downlink) allocate(now time.Duration) {
 		d.measureDemand(now)
 	}
 	d.raiseOrProbe(now, false)
-	d.allocator.ShareOut(link.Usable, d.estimator.Fill())
+	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
 	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty
 }
 

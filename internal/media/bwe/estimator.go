@@ -154,6 +154,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	} else {
 		e.steer(now, elapsed, sender)
 	}
+	e.holdToMeasured()
 	if e.fall.observe(now, e.estimate, demand, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
 		e.crowd.excuse(now)
 	}

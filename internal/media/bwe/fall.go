@@ -20,14 +20,16 @@ const (
 	floodLasts = 500 * ms
 	// overflowCut is the most that is left of an estimate that an overflow cuts. Above it, the queue's own rules are enough.
 	overflowCut = 0.6
+	// A queue of up to noisyQueue leaves measuredShare of the rate to which the link fell.
+	noisyQueue, measuredShare = 80 * ms, 0.93
 	// The link is back at backAt of its old rate.
 	backAt = 0.75
 	// A probe for the way back goes at fallBy times the estimate. In returnProbe, it builds about the queue that is tolerated.
 	returnProbe, returnGap = 25 * ms, 500 * ms
 	// After ownProbes have come no faster than ownGain times the estimate, the bottleneck is this sender's own.
 	ownProbes, ownGain = 3, 1.5
-	// Nobody else needs room to grow there, so ownFill takes the place of FillShare.
-	ownFill = 0.94
+	// Nobody else needs room to grow there, so all of it is filled, less what clears a backlog of up to mostBacklog in a second.
+	mostBacklog = 300 * ms
 )
 
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
@@ -37,6 +39,7 @@ type fall struct {
 	steadyAt, troubledAt time.Duration
 
 	from unit.Rate // zero unless the link has yet to come back
+	to   unit.Rate // what it has been measured to carry since
 	at   time.Duration
 	// held counts the probes that the link has held to its rate. One that passes before ownProbes ends the search.
 	// Where many share a link, any short probe passes, and proves nothing.
@@ -49,7 +52,7 @@ func (f *fall) observe(now time.Duration, estimate, load unit.Rate, troubled boo
 		f.from = 0
 	}
 	if fell = f.wasSteady(now) && estimate < f.level/fallBy; fell {
-		f.from, f.at, f.held, f.level = max(f.from, f.level), now, 0, 0
+		f.from, f.to, f.at, f.held, f.level = max(f.from, f.level), estimate, now, 0, 0
 	}
 	if troubled || fell || f.troubledAt == 0 {
 		f.troubledAt = now
@@ -79,6 +82,9 @@ func (f *fall) recent(now time.Duration) bool { return f.down() && now-f.at < af
 
 // Fallen reports whether the link has just shrunk to under half of its rate.
 func (e *Estimator) Fallen(now time.Duration) bool { return e.fall.recent(now) }
+
+// FellAt is the time of the last fall, or zero.
+func (e *Estimator) FellAt() time.Duration { return e.fall.at }
 
 // Warn takes a fall of the same person's uplink. A radio's two directions mostly fall together, and
 // the reports that would show it are now lost in the uplink's queue.
@@ -136,6 +142,19 @@ func (e *Estimator) followOverflow(now time.Duration, delivered unit.Rate) {
 	e.estimate = max(e.estimate, e.floor(), e.thin)
 }
 
+// holdToMeasured keeps a short queue from cutting a fallen link's estimate far below its measured
+// rate. On so thin a link such a queue is two or three packets, and their rate is mostly noise.
+func (e *Estimator) holdToMeasured() {
+	f := &e.fall
+	if !f.down() || !e.congested {
+		return
+	}
+	if e.delay.queue > noisyQueue || e.crowd.onTrial() {
+		f.to = min(f.to, e.estimate)
+	}
+	e.estimate = max(e.estimate, f.to*measuredShare)
+}
+
 // ProbeForReturn starts a probe for the rate that the link had before it fell, if one is due.
 func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	p := &e.prober
@@ -147,10 +166,10 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	return true
 }
 
-// Fill is the part of a short link that publishers are asked to fill.
-func (e *Estimator) Fill() unit.Rate {
+// Fill is the part of a short link that publishers are asked to fill, while video waits so long in the relay.
+func (e *Estimator) Fill(backlog time.Duration) unit.Rate {
 	if e.fall.down() && e.fall.held >= ownProbes {
-		return ownFill
+		return unit.Rate(1 - min(backlog, mostBacklog).Seconds())
 	}
 	return FillShare
 }
@@ -158,6 +177,9 @@ func (e *Estimator) Fill() unit.Rate {
 // concludeReturn takes the rate at which such a probe arrived, and reports whether the link has grown.
 func (e *Estimator) concludeReturn(arrived unit.Rate, passed bool) (grown bool) {
 	f := &e.fall
+	if !passed {
+		f.to = (f.to + min(arrived, e.estimate)) / 2
+	}
 	switch {
 	case f.held >= ownProbes:
 		if passed {
