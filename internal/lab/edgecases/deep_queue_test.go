@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
@@ -58,7 +57,7 @@ expect: {pair.late_audio: {max: 0.3}, pair.late_frames: {max: 0.3}}
 func TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue(t *testing.T) {
 	t.Parallel()
 	for _, route := range []string{"delay: 450ms, jitter: 60ms", "delay: 600ms, jitter: 30ms", "delay: 550ms, jitter: 100ms"} {
-		wantVideoAfter(t, t, fmt.Sprintf("{at: 0s, set_link: home, to: {%s}}", route))
+		wantVideoAfter(t, fmt.Sprintf("{at: 0s, set_link: home, to: {%s}}", route))
 	}
 }
 
@@ -68,11 +67,11 @@ func TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue(t *testing.T) {
 	for step := range 12 {
 		steps = append(steps, fmt.Sprintf("{at: %dms, set_link: home, to: {delay: %dms, jitter: 30ms}}", 200*step, 50*(step+1)))
 	}
-	knownbug.Expect(t, "longer-route", func(judge testing.TB) { wantVideoAfter(t, judge, strings.Join(steps, ", ")) })
+	wantVideoAfter(t, strings.Join(steps, ", "))
 }
 
 // wantVideoAfter plays changes of a roomy link's route, and wants 300 kbit/s of video for each viewer 10 s after the first.
-func wantVideoAfter(t *testing.T, judge testing.TB, events string) {
+func wantVideoAfter(t *testing.T, events string) {
 	const viewers, soon = 4, 10 * time.Second
 	var lock sync.Mutex
 	sent := map[int]int{} // bytes of video in the last 5 s
@@ -92,6 +91,6 @@ events: [%s]
 		return true
 	}})
 	if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*300_000/8 {
-		judge.Errorf("%s: %v", events, sent)
+		t.Errorf("%s: %v", events, sent)
 	}
 }

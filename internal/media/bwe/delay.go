@@ -134,9 +134,14 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 	case m.jumpHigh > m.jumpLow+spreadOf(m.jumpLow) || m.jumpLow < busyAbove:
 		m.jumpAt = 0
 	case sent-m.jumpAt > detourAfter:
-		m.base.raise(m.jumpLow)
-		m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
+		m.lengthen(m.jumpLow)
 	}
+}
+
+// lengthen takes so much of the queue for the route's own delay.
+func (m *delayMeter) lengthen(by time.Duration) {
+	m.base.raise(by)
+	m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
 }
 
 // spreadOf is the jitter that a route may have which is so much longer. Taken for a queue, a jump that is deep would never be forgotten.

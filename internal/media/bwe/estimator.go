@@ -41,6 +41,7 @@ type Estimator struct {
 	dip    dip
 	prober prober
 	fall   fall
+	route  route
 
 	warnedUntil time.Duration
 
@@ -125,6 +126,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
+	e.watchRoute(now, sender)
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)
