@@ -103,8 +103,64 @@ In `school8` the tutor's view went from 30.4 dB to 39 or 40, probably since the 
 | The same rules on any link, steady before or not | A crowd's fairness fell from 0.92 to 0.62, and another lost all its sound. Joins on thin links paused for longer. |
 | Give up an uplink's backlog whenever it is thin; always forget its rate sooner | `up-thin` had 2.3 keyframes a minute, and `capacity-storm` recovered too late. |
 
+## The second pass: what separated that from the oracle
+
+The aims were 3% frozen and 36 dB. Traces of `sim` and of Chromium, every 100 ms, showed five things.
+
+1. **The fall was seen after 250 to 450 ms.** The uplink was judged only at an upkeep, and wanted a queue that had lasted. The downlink's reports were lost in the uplink's queue. The buffer of 190 ms hides a fall only if the cover is repaired by about 230 ms.
+2. **The relay asked for the large encoding's packets meanwhile.** A browser sends resends first, so they pushed the cover out.
+3. **Chromium's AV1 takes a second to slow down.** Told 250 kbit/s, it sent 1,070, 850 and 480 in the next three half seconds. A keyframe that was asked for at once aged in the relay and failed, so a fall cost about three.
+   The stand-in obeyed at once, which is probably why holding a keyframe back had gained nothing in `sim` above. With `encoder_lags` it is the largest gain of all. That model is now too harsh on the way up: 5.6% where Chromium had 1.3.
+4. **The large encoding had a third of the link.** Of 600 kbit/s, full copies of the sound took up to 149, since lean sound began only under 550. The cover took 105, and a sixth of the rest was left unused.
+5. **The estimate wandered between 360 and 700.** At 600 kbit/s one full packet waits 16 ms, which counts as a busy link, so two or three packets made a rate. Once a queue of 28 ms cut it to 100, and the picture stopped for 2.3 s.
+
+`sim` with `encoder_lags`, 120 lessons, and one rule taken out. Entries are frozen %; reckoned PSNR. Differences under 0.15 points are noise.
+
+| Without | Student | Tutor |
+| --- | --- | --- |
+| Nothing | 1.0; 36.0 | 1.7; 36.1 |
+| An uplink's fall is read from its arrivals at the first gap | 1.4; 36.0 | **2.7**; 36.1 |
+| The same rule on a downlink | **1.4**; 35.9 | 1.9; 36.1 |
+| An uplink's fall warns the downlink | **1.6**; 35.9 | 1.9; 36.1 |
+| No NACK of the large encoding for 500 ms | 1.0; 36.0 | **2.2**; 36.1 |
+| The cover's tail is asked for despite the queue | 1.0; 36.0 | 1.9; 36.2 |
+| Each request repeats the limit | 1.1; 36.0 | 1.8; 36.1 |
+| An uplink's keyframe waits for the queue | 1.4; 35.8 | **5.5**; 35.8 |
+| A downlink's fall slows and stops the large encoding at once | 1.2; 35.9 | 1.7; 36.1 |
+| Its keyframe waits for the publisher | 1.1; **35.8** | 1.8; 36.1 |
+| A covered video keeps its rung meanwhile | 0.9; 35.9 | 1.8; 36.1 |
+| A cover of 45 kbit/s | 1.4; **35.1** | 2.4; **35.2** |
+| Lean sound under 675 kbit/s | 1.1; 35.9 | 1.8; 36.1 |
+
+Three rules came later, and took the student to 1.0; 36.5. Holding the estimate to the measured rate gave 0.1 to 0.3 dB, and filling a link of one's own about 0.2. The least wait of 600 ms for a keyframe is from a trace of Chromium, and was not measured alone.
+Where only the uplink falls, the warning costs the student 0.03 points.
+
+| Chromium | Runs | Student | Tutor |
+| --- | --- | --- | --- |
+| Quick detection, thin cover and lean sound, on a machine that was short of CPU | 6 | 3.4; 35.0 | 1.0; 35.7 |
+| And the rung is kept | 6 | 3.2; 35.7 | 1.3; 36.2 |
+| And keyframes wait, with the longer lead below | 3 | 1.6; 35.1 | 1.4; 36.2 |
+| And 0.92 of the link is filled | 3 | 1.2; 36.0 | 1.5; 36.1 |
+
+| What failed | Result in `sim` |
+| --- | --- |
+| Any wait of 60 ms on an uplink stops the large encoding's NACKs | 0.8 points gained at the fall, and 0.6 lost later, since a thin link often has such a wait. |
+| The old rules, judged every 20 ms | Nothing. They want a queue that lasts. |
+| A fall at a wait of 40 ms | 0.3 to 0.4 points worse. |
+| A warned pace of 250 kbit/s | 0.35 points worse: it leaves no room to repair the cover. |
+| The cover leads by 1 s in place of 300 ms on a short link | 2 points alone, but only 0.1 once keyframes wait, for 0.1 dB. |
+| Probes for the return every 250 ms | Nothing. |
+| No room for resends in an uplink's limit | 0.3 dB, with twice the freezes in the slow time. |
+
+## Slides were no worse
+
+Four seeds each, with both builds running at the same time, before the second pass. `eslide` froze 9.8% against 9.6 in 9cdb8be, and `vslide` 3.9% (one run did not finish) against 4.1. Single runs of one build differ by a point, so the point above was noise.
+
 ## Still missed
 
-The aims were 3% frozen and 36 dB. Most of what is frozen lies in the first two seconds of a fall. In the slow time the large encoding gets only 170 to 200 kbit/s, beside a cover of 100, and takes 4 s to recover from its keyframe.
-A thinner cover on a short link should give 0.4 dB, and a share above 0.84 of a link that is one's own a little more. Neither was tried.
-A fall within 2 s of other trouble counts as none, and can still start a trial.
+- The student hears the tutor after about 300 ms. Their sound's target is 225 to 240 ms where the SDK asks for about 190, probably since Chromium keeps it in step with a picture that waits in the relay.
+- With no loss there is no cover, and each fall stops the picture for about a second, or two on the way up in `sim`.
+- Behind a buffer of 400 ms, `sim` still freezes 6%.
+- A fall within 2 s of other trouble counts as none, and can still start a trial.
+- With `encoder_lags`, the worst of 480 falls stopped a picture for 1.2, 1.8 and 2.7 s on three seeds. So `swing-av1` has no bound on that.
+- Three rules each move `swing-av1` by little more than its seeds do, so no test fails without one of them: the downlink's quick detection, the pause in NACKs, and the cover's insurance through a fall.

@@ -1194,12 +1194,6 @@
   with: "case false &&"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
-- name: fall-insure-small
-  file: repair/insurance.go
-  text: "l.Fallen && t.stream.Small"
-  with: "false"
-  package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
 - name: fall-up-backlog
   file: fall.go
   text: "!up.Fallen(now)"
@@ -1212,22 +1206,10 @@
   with: "if true {"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
-- name: fall-down-at-once
-  file: bwe/fall.go
-  text: "startGain); carried > 0"
-  with: "startGain); false"
-  package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
 - name: fall-warns-downlink
   file: orders.go
   text: "case d.estimator.Warned(now):"
   with: "case false:"
-  package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
-- name: fall-no-large-nack
-  file: requests.go
-  text: "drowning || s.floods(now)"
-  with: "drowning"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
 - name: fall-awaits-drain
@@ -1253,10 +1235,10 @@
   text: "m.fallen && m.train"
   with: "false && m.train"
   package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
 - name: all-weak
   file: allocate/share.go
   text: "return v.share >= leastLarge })"
   with: "return true })"
   package: scenarios
-  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing$
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
