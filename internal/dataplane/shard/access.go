@@ -13,10 +13,10 @@ func (s *Session) SetAccess(access media.Access) {
 	s.watcher = access.Watcher
 	r.reweigh()
 	s.shard.call(func() {
+		r.deliver() // what came under a mute must not pass for later
 		if s.access = access; s.peer == nil {
 			return
 		}
-		r.deliver() // what came under a mute must not pass for later
 		s.peer.SetAccess(udp.Now(), access)
 		r.countStreams()
 		for _, publisher := range r.open {
