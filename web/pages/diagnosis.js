@@ -132,11 +132,12 @@ function receiving(sample, others, joins, maxAgeMs) {
   if (sample.paused_streams > 0) {
     return ["paused", `Their link carried only ${rate(sample.estimate_bps)}, so video was paused to keep the sound.`];
   }
+  // Every join asks for keyframes, and a viewer may start on one that has waited already.
+  const atJoin = joins.some((join) => overlap(join, sample));
+  if (atJoin && sample.duration_ms <= LONGEST_WHOLE_MS) return undefined;
   const queue = sample.queue_delay_ms + sample.pacer_delay_ms;
   if (queue >= LONG_QUEUE_MS) return ["queue", `Their link was full: packets waited ${queue} ms.`];
-  if (sample.keyframe_requests === 0 || joins.some((join) => overlap(join, sample))) {
-    return undefined; // every join asks for keyframes
-  }
+  if (sample.keyframe_requests === 0 || atJoin) return undefined;
 
   const found = failedRepair(sample, others, maxAgeMs);
   if (!found || sample.duration_ms <= LONGEST_WHOLE_MS) return found;

@@ -96,3 +96,12 @@ test("an outage that begins at the end of a sample is no full link", () => {
   const student = person("student", [{}, {}, { pacer_delay_ms: 400 }, { silent_ms: 2478, pacer_delay_ms: 321 }, { silent_ms: 500 }, {}]);
   assert.deepEqual(diagnose(student, [student], 400).map(({ cause }) => cause), ["silent"]);
 });
+
+test("the wait of a join's first keyframe is no full link, but one that lasts is", () => {
+  const causes = (/** @type {Partial<Sample>[]} */ ...changes) => {
+    const student = person("sam", changes);
+    return diagnose(student, [student], 400).map(({ cause }) => cause);
+  };
+  assert.deepEqual(causes({ pacer_delay_ms: 201 }, {}), []);
+  assert.deepEqual(causes(...Array(3).fill({ pacer_delay_ms: 201 })), ["queue"]);
+});
