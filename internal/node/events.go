@@ -19,6 +19,7 @@ const versionEvery = 250 * time.Millisecond
 // prepareEvents comes before the store opens, which asks the dispatcher what has been delivered.
 func (n *node) prepareEvents() (err error) {
 	if n.WebhookURL == "" {
+		n.metrics.Register(events.Unused())
 		return nil
 	}
 	if len(n.keys.WebhookKeys) == 0 {

@@ -13,7 +13,7 @@ import (
 func TestEveryMetricInTheManualAndTheAlertsIsServed(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	n := s.start("first", "--turn-listen", "127.0.0.1:0", "--webhook-url", "http://"+freeAddress(t))
+	n := s.start("first", "--turn-listen", "127.0.0.1:0")
 	enter(t, n.url, joinAs(makeRoom(t, n.api, "maths", "ann")["ann"]))
 	if err := expectStatus(s.http, n.url+"/metrics", http.StatusUnauthorized); err != nil {
 		t.Error(err)

@@ -129,6 +129,9 @@ func (d *Dispatcher) forget(keys ...string) {
 	}
 }
 
+// Unused gives the metrics of a node that sends no events, so that every node serves the same ones.
+func Unused() prometheus.Collector { return &Dispatcher{sender: &webhook.Sender{}} }
+
 // Describe makes the Dispatcher a Prometheus collector.
 func (d *Dispatcher) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(d, ch) }
 
