@@ -141,6 +141,7 @@ Where only the uplink falls, the warning costs the student 0.03 points.
 | And the rung is kept | 6 | 3.2; 35.7 | 1.3; 36.2 |
 | And keyframes wait, with the longer lead below | 3 | 1.6; 35.1 | 1.4; 36.2 |
 | And 0.92 of the link is filled | 3 | 1.2; 36.0 | 1.5; 36.1 |
+| **Chosen**, on new seeds | 6 | 1.6; 36.1 | 1.6; 36.4 |
 
 | What failed | Result in `sim` |
 | --- | --- |
@@ -158,7 +159,9 @@ Four seeds each, with both builds running at the same time, before the second pa
 
 ## Still missed
 
-- The student hears the tutor after about 300 ms. Their sound's target is 225 to 240 ms where the SDK asks for about 190, probably since Chromium keeps it in step with a picture that waits in the relay.
+- The student hears the tutor after 280 ms in the last row, but after 310 in the one before. There the sound's target was 225 to 240 ms where the SDK asks for about 190, probably since Chromium keeps it in step with a picture that waits in the relay.
+- The student still gets 11 large keyframes a minute, where the falls need 3.6.
+- Cell `b` was not worked on. Six runs of an early build of this pass had 0.4; 40.6 and 0.6; 40.2, with 380 ms from mouth to ear.
 - With no loss there is no cover, and each fall stops the picture for about a second, or two on the way up in `sim`.
 - Behind a buffer of 400 ms, `sim` still freezes 6%.
 - A fall within 2 s of other trouble counts as none, and can still start a trial.

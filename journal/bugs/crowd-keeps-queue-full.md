@@ -21,6 +21,8 @@ After a drain the link counts as a crowd's for ten minutes. The floor of 350 cat
 | 280 kbit/s, 500 ms | 40% | 0 |
 
 On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced. A run on d97f941 was wrong again: 15% of the sound was on time, with 33 of 50 videos paused. That was not traced either, and no test plays it.
+It is about every other run. Before [the quicker rules for a fall](../swinging-links.md), two runs had 100 and 61% of the sound on time, and with them four had 96, 28, 100 and 25%.
+In the one bad run that was read, the queue never drained, though up to 40 videos were paused, and about 16 resumed into it. Probably those who join behind the full queue take it for their link's own delay.
 
 **Cost:** in late frames. Thirty SDK viewers on 0.22 of their need, whose sound was on time before too: 2% became 8%, since small encodings have no floor there either.
 One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that link, which lose over 15%: 82% became 99%, and late sound 17% became 26%, since the least estimate leaves no room for its repair. Six other downloads moved by two points at most.
