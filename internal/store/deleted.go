@@ -60,3 +60,8 @@ func (s *Store) dropCalls(ctx context.Context, since int64) error {
 		}
 	}
 }
+
+// DeleteClosed removes the record of a closing that its relays have applied, unless it has changed since.
+func (s *Store) DeleteClosed(ctx context.Context, closed room.Room) error {
+	return s.Delete(ctx, closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
+}

@@ -37,6 +37,14 @@ func (s *timings) add(took time.Duration, err error) {
 	}
 }
 
+// at returns a quantile, once nothing is added any more.
+func (s *timings) at(share float64) time.Duration {
+	if slices.Sort(s.took); len(s.took) == 0 {
+		return 0
+	}
+	return s.took[int(share*float64(len(s.took)-1))].Round(100 * time.Microsecond)
+}
+
 // print goes past the benchmark's log, which keeps only ten lines.
 func (s *timings) print(b *testing.B, what string) {
 	s.mu.Lock()
@@ -45,11 +53,7 @@ func (s *timings) print(b *testing.B, what string) {
 		b.Errorf("%s: never done", what)
 		return
 	}
-	slices.Sort(s.took)
-	at := func(share float64) time.Duration {
-		return s.took[int(share*float64(len(s.took)-1))].Round(100 * time.Microsecond)
-	}
-	fmt.Printf("%-34s %7d times  p50 %-9v p99 %-9v max %v\n", what, len(s.took), at(0.5), at(0.99), at(1))
+	fmt.Printf("%-34s %7d times  p50 %-9v p99 %-9v max %v\n", what, len(s.took), s.at(0.5), s.at(0.99), s.at(1))
 	if s.failures > 0 {
 		b.Errorf("%s: %d failed, such as: %v", what, s.failures, s.example)
 	}

@@ -38,7 +38,7 @@ func relayName(i int) string { return fmt.Sprint("simulated-", i%*relays) }
 func BenchmarkStore(b *testing.B) {
 	r, ctx := connectRelays(b), b.Context()
 	repeat(b, "fill the store", 1, func(int) error { return r.fill(ctx) })
-	repeat(b, "all relays read their rooms at once", 1, func(int) error { r.watch(b); return nil })
+	repeat(b, "all relays read their rooms at once", 1, func(int) error { r.watch(b, *relays); return nil })
 	atRate(b, "store a join", int(cmp.Or(*duration, time.Minute).Seconds())**rate, func(i int) error {
 		id := i * 7919 % *rooms
 		_, err := r.stores[id%*relays].Update(ctx, lessonID(id), func(record *room.Room) error {
@@ -97,10 +97,13 @@ func (r *simulatedRelays) fill(ctx context.Context) error {
 	return nil
 }
 
-// watch returns once every relay has its first batch.
-func (r *simulatedRelays) watch(b *testing.B) {
+// watch returns once every relay has its first batch. So many start together.
+func (r *simulatedRelays) watch(b *testing.B, together int) {
 	var caughtUp sync.WaitGroup
 	for i, s := range r.stores {
+		if i%together == 0 {
+			caughtUp.Wait()
+		}
 		caughtUp.Add(1)
 		done := sync.OnceFunc(caughtUp.Done)
 		go s.WatchAssigned(b.Context(), relayName(i), func(batch store.Batch[room.Room]) {
