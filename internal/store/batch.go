@@ -135,7 +135,7 @@ func (b *batch) read(ctx context.Context, s *Store) error {
 
 // swap makes the writes if the room is as it was planned from, and otherwise reads it.
 func (r batchRoom) swap(readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
-	swap := &pb.TxnRequest{Compare: unchanged(layout.Rooms+r.id, r.current.record, readAt), Success: writes}
+	swap := ifUnchanged(layout.Rooms+r.id, r.current.record, readAt, writes)
 	if !r.read { // a guess may be the record without its handover
 		swap.Compare = append(swap.Compare, noHandover(r.id))
 	}

@@ -218,18 +218,27 @@ func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	}
 }
 
-// labelled returns a request that also reads the label, last, and writes to no other store.
+// labelled returns a request that writes to no other store. Unless it writes, it also reads the label, last.
 func (l label) labelled(request *pb.TxnRequest) *pb.TxnRequest {
 	read := getOp(layout.Label)
 	read.GetRequestRange().Serializable = request.Success[0].GetRequestRange().GetSerializable()
-	with := &pb.TxnRequest{Success: append(slices.Clip(request.Success), read)}
-	if slices.ContainsFunc(request.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }) {
-		with.Failure = append(slices.Clip(request.Failure), read)
-		with.Compare = append(slices.Clip(request.Compare), &pb.Compare{
-			Key: []byte(layout.Label), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(l)},
-		})
+	if !slices.ContainsFunc(request.Success, isWrite) {
+		return &pb.TxnRequest{Success: append(slices.Clip(request.Success), read)}
 	}
-	return with
+	isThisStore := &pb.Compare{Key: []byte(layout.Label), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(l)}}
+	return &pb.TxnRequest{
+		Compare: append(slices.Clip(request.Compare), isThisStore),
+		Success: request.Success,
+		Failure: append(slices.Clip(request.Failure), read),
+	}
+}
+
+// answering returns the label of the store that has answered a labelled request.
+func (l label) answering(request *pb.TxnRequest, response *pb.TxnResponse) label {
+	if len(request.Compare) > 0 && response.Succeeded {
+		return l
+	}
+	return labelIn(response)
 }
 
 // labelIn takes the label off the end of an answer.

@@ -43,6 +43,8 @@ func txnOp(nested *pb.TxnRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}}
 }
 
+func isWrite(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }
+
 func deleteOp(key string) *pb.RequestOp { return deleteRangeOp(key, "") }
 
 func deleteRangeOp(from, to string) *pb.RequestOp {

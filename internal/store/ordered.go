@@ -48,7 +48,7 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floorN
 	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)
-		if err == nil && (s.sourceOf(labelIn(response), response.Header) != known || response.Header.Revision < floor) {
+		if err == nil && (s.sourceOf(known.label.answering(labelled, response), response.Header) != known || response.Header.Revision < floor) {
 			return nil, s.doubt()
 		}
 		return response, err

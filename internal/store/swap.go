@@ -36,8 +36,8 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 		if err != nil || len(writes) == 0 {
 			return 0, err
 		}
-		revision, err := s.commit(ctx, keys[0], current[0], readAt, writes)
-		if err != nil || revision != 0 {
+		revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, writes), readAt)
+		if err != nil || outcome.won {
 			return revision, err
 		}
 		s.counters.conflicts.Add(1)
@@ -51,7 +51,7 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 func (s *Store) swapHopefully(ctx context.Context, keys []string, plan plan) (int64, error) {
 	if current, readAt, err := readKeys(ctx, keys, s.readOneMember); err == nil {
 		if writes, err := plan(current); err == nil && len(writes) > 0 {
-			if revision, err := s.commit(ctx, keys[0], current[0], readAt, writes); err != nil || revision != 0 {
+			if revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, writes), readAt); err != nil || outcome.won {
 				return revision, err
 			}
 		}
@@ -77,40 +77,44 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 	return current, response.Header.Revision, nil
 }
 
-// commit makes the writes if the key is still as it was read, and returns
-// their revision, or zero if not.
+// ifUnchanged is the compare-and-swap that makes the writes if the key is still as it was read.
+func ifUnchanged(key string, current *mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: unchanged(key, current, readAt), Success: writes}
+}
+
+// commit tries one compare-and-swap. It returns the revision of its writes if it won, and otherwise that of its reads.
 //
 // The transaction may be sent several times, and the copy that is answered need not
 // be the first to arrive, nor the last. Once one copy has been tried, all others fail.
 // By the receipt they tell whether that one succeeded.
-func (s *Store) commit(ctx context.Context, key string, current *mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) (int64, error) {
+func (s *Store) commit(ctx context.Context, swap *pb.TxnRequest, readAt int64) (int64, outcome, error) {
 	if isOverdue(ctx) {
-		return 0, s.giveUp()
+		return 0, outcome{}, s.giveUp()
 	}
 	receipt := s.receipts.take(readAt)
-	request := &pb.TxnRequest{
-		Compare: unchanged(key, current, readAt),
-		Success: append(writes, putOp(receipt.key, nil)),
-		Failure: []*pb.RequestOp{getOp(receipt.key)},
-	}
-	response, err := s.transact(ctx, request)
+	response, err := s.transact(ctx, &pb.TxnRequest{
+		Compare: swap.Compare,
+		Success: append(swap.Success, putOp(receipt.key, nil)),
+		Failure: append([]*pb.RequestOp{getOp(receipt.key)}, swap.Failure...),
+	})
 	if err != nil {
-		return 0, err // a copy may still write the receipt, so it is not used again
+		return 0, outcome{}, err // a copy may still write the receipt, so it is not used again
 	}
 	defer s.receipts.giveBack(receipt, response.Header.Revision)
 	if response.Succeeded {
-		return response.Header.Revision, nil
+		return response.Header.Revision, outcome{won: true}, nil
 	}
-	if written := firstIn(response.Responses[0]).GetModRevision(); written > readAt {
-		return written, nil
+	found := foundIn(response)
+	if written := found[0].GetModRevision(); written > readAt {
+		return written, outcome{won: true}, nil
 	}
-	if ctx.Err() != nil { // after a long pause, the receipt may have been swept
-		return 0, ErrUnavailable
+	if isOverdue(ctx) { // after a long pause, the receipt may have been swept
+		return 0, outcome{}, s.giveUp()
 	}
-	return 0, nil
+	return response.Header.Revision, outcome{current: found[1:]}, nil
 }
 
-// outcome is that of one compare-and-swap among several. A loser gets the present values of the keys that it reads.
+// outcome is that of one compare-and-swap. A loser gets the present values of the keys that it reads.
 type outcome struct {
 	won     bool
 	current []*mvccpb.KeyValue
@@ -120,6 +124,13 @@ type outcome struct {
 // and may write that key then only together with another that it reads.
 // Only the first copy of the transaction tries them, and that one writes the receipt whatever they do.
 func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt int64) (revision int64, _ []outcome, _ error) {
+	if len(swaps) == 1 && !slices.ContainsFunc(swaps[0].Failure, isWrite) { // nesting costs etcd's applying thread a fifth more
+		revision, only, err := s.commit(ctx, swaps[0], readAt)
+		if err != nil {
+			return 0, nil, err
+		}
+		return revision, []outcome{only}, nil
+	}
 	if isOverdue(ctx) {
 		return 0, nil, s.giveUp()
 	}
@@ -145,7 +156,7 @@ func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt i
 	}
 	outcomes := make([]outcome, len(swaps))
 	for i, answer := range response.Responses[1:] {
-		outcomes[i] = outcome{answer.GetResponseTxn().Succeeded, foundIn(answer)}
+		outcomes[i] = outcome{answer.GetResponseTxn().Succeeded, foundIn(answer.GetResponseTxn())}
 	}
 	return response.Header.Revision, outcomes, nil
 }
@@ -170,15 +181,15 @@ func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision
 	outcomes := make([]outcome, len(swaps))
 	written := func(kv *mvccpb.KeyValue) bool { return kv.GetModRevision() == revision }
 	for i, answer := range response.Responses {
-		found := foundIn(answer)
+		found := foundIn(answer.GetResponseTxn())
 		outcomes[i] = outcome{written(found[0]) && !slices.ContainsFunc(found[1:], written), found}
 	}
 	return revision, outcomes, nil
 }
 
-// foundIn returns the record or nil for each read of a nested transaction.
-func foundIn(answer *pb.ResponseOp) (found []*mvccpb.KeyValue) {
-	for _, r := range answer.GetResponseTxn().Responses {
+// foundIn returns the record or nil for each read of a transaction.
+func foundIn(answer *pb.TxnResponse) (found []*mvccpb.KeyValue) {
+	for _, r := range answer.Responses {
 		if r.GetResponseRange() != nil {
 			found = append(found, firstIn(r))
 		}
