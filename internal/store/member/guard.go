@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -43,7 +44,7 @@ type keyIndex interface {
 	Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error)
 }
 
-type storedRecord struct{ revision, record []byte }
+type storedRecord struct{ revision, record, value []byte }
 
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
@@ -52,6 +53,7 @@ func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	g.index = func() keyIndex { return index.Interface().(keyIndex) }
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
+	*private[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
 	sealIndex(etcd)
 	g.wrote = snapshotBySize(etcd)
 	return kv.Restore(etcd.Backend())
@@ -71,7 +73,7 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 		}
 		if err == nil && disk.IsIntact(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
 			if string(kv.Key) == layout.Label && g.label.Load() == nil {
-				g.label.Store(&storedRecord{bytes.Clone(revision), bytes.Clone(records[i])})
+				g.label.Store(&storedRecord{bytes.Clone(revision), bytes.Clone(records[i]), bytes.Clone(kv.Value)})
 			}
 			continue
 		}

@@ -99,7 +99,10 @@ func TestNoFlippedBitInARecordChangesWhatAWriteDecides(t *testing.T) {
 			{Key: []byte(room), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}},
 			{Key: []byte(layout.Label), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: putOf(layout.Label).Value}},
 		},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(layout.Sweep)}}},
+		Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(layout.Sweep)}},
+			{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(room)}}}, // a comparison reads no record
+		},
 	}
 	etcd.KV().Commit()
 	if !must(etcd.Txn(t.Context(), swap)).Succeeded || g.damaged.Load() {
