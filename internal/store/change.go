@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,8 +48,9 @@ func (s *Store) UpdateFrom(ctx context.Context, known room.Room, change Change) 
 //
 // For a missing room, change gets a new one with its recent calls and removals, whose Revision is zero. If it then
 // returns ErrNotFound, the room stays missing, and no earlier creation can land either.
+// A room that change leaves closed, and that no relay can be carrying, is deleted in the same write.
 func (s *Store) Upsert(ctx context.Context, id string, change Change) (room.Room, error) {
-	return s.changeOne(ctx, room.Room{ID: id}, edit{change: change, upsert: true})
+	return s.changeOne(ctx, room.Room{ID: id}, edit{change: change, upsert: true, deletes: true})
 }
 
 func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Room, error) {
@@ -101,26 +101,12 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	return changed, refusal
 }
 
-// Delete removes a room's record if it exists and passes the test.
-func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error {
-	_, err := s.swap(ctx, []string{layout.Rooms + id}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		if current[0] == nil {
-			return nil, nil
-		}
-		r, err := decodeRoomOf(id, current[0])
-		if err != nil || !test(r) {
-			return nil, err
-		}
-		missing, err := missingOps(r)
-		return slices.Concat(unassign(id, r.Relays(), nil), []*pb.RequestOp{deleteOp(layout.Rooms + id), deleteOp(layout.Handovers + id)}, missing, s.trackDeletion(r)), err
-	})
-	return err
-}
-
 // edit is a Change, and whether Update's rules or Upsert's apply to it.
 type edit struct {
 	change Change
 	upsert bool
+	// deletes says that a record which isSpent is not kept.
+	deletes bool
 	// promotes says that the change is a room.Handover, which needs no compare-and-swap.
 	promotes bool
 }
@@ -163,13 +149,17 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 			return before, nil, err
 		}
 	}
+	if e.deletes && current != nil && isSpent(after) {
+		writes, err := deleteOps(after, holders, stored.handover != nil)
+		return after, append(writes, s.trackDeletion(before)...), err
+	}
 	overflow := s.track(&before, &after)
-	value, err := json.Marshal(after)
+	value, err := after.MarshalJSON()
 	if err != nil {
 		return before, nil, err
 	}
 	if !e.upsert && stored.handover == nil { // not against the stored bytes, whose fields another program may order differently
-		if unchanged, err := json.Marshal(before); err != nil || bytes.Equal(value, unchanged) {
+		if unchanged, err := before.MarshalJSON(); err != nil || bytes.Equal(value, unchanged) {
 			return before, nil, err
 		}
 	}

@@ -12,6 +12,44 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
+// Delete removes a room's record if it exists and passes the test.
+func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error {
+	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		stored := storedRoomOf(current)
+		if stored.record == nil {
+			return nil, nil
+		}
+		r, err := decodeRoomOf(id, stored.record)
+		if err != nil || !test(r) {
+			return nil, err
+		}
+		writes, err := deleteOps(r, r.Relays(), stored.handover != nil)
+		return append(writes, s.trackDeletion(r)...), err
+	})
+	return err
+}
+
+// DeleteClosed removes the record that Upsert returned for a closing, unless it has gone with that, or changed since.
+func (s *Store) DeleteClosed(ctx context.Context, closed room.Room) error {
+	if isSpent(closed) {
+		return nil
+	}
+	return s.Delete(ctx, closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
+}
+
+// isSpent reports whether a room is closed, and no relay has to confirm that.
+func isSpent(r room.Room) bool { return r.Closed && len(r.Clients) == 0 && len(r.Former) == 0 }
+
+// deleteOps removes a room's record, and the copies that these relays hold.
+func deleteOps(r room.Room, holders []string, hasHandover bool) ([]*pb.RequestOp, error) {
+	writes := append(unassign(r.ID, holders, nil), deleteOp(layout.Rooms+r.ID))
+	if hasHandover {
+		writes = append(writes, deleteOp(layout.Handovers+r.ID))
+	}
+	missing, err := missingOps(r)
+	return append(writes, missing...), err
+}
+
 // A missing room's recent calls and removals are kept for a sweep interval or two, and a new record starts with them.
 // Otherwise a late call could make a deleted room again, or change its successor. They are written only with the room's fence.
 type storedCalls struct {
@@ -59,9 +97,4 @@ func (s *Store) dropCalls(ctx context.Context, since int64) error {
 			return err
 		}
 	}
-}
-
-// DeleteClosed removes the record of a closing that its relays have applied, unless it has changed since.
-func (s *Store) DeleteClosed(ctx context.Context, closed room.Room) error {
-	return s.Delete(ctx, closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
 }

@@ -46,3 +46,32 @@ func TestAMissingRoomsCallsAreKeptUntilASweep(t *testing.T) {
 		t.Errorf("%d are left after a sweep", remembered())
 	}
 }
+
+func TestClosingARoomDeletesItAtOnceUnlessARelayMayCarryIt(t *testing.T) {
+	t.Parallel()
+	s, ctx := storetest.New(t), t.Context()
+	clients := []string{room.ClientKey("tutor", "laptop")}
+	for id, lists := range map[string]room.Room{
+		"empty": {}, "running": {Clients: clients}, "moved": {Former: []room.Former{{Relay: "c", Clients: clients}}},
+	} {
+		made, err := s.Upsert(ctx, id, func(r *room.Room) error {
+			r.Owner, r.Standby, r.Clients, r.Former = id, "b", lists.Clients, lists.Former
+			return nil
+		})
+		must(t, err)
+		closed, err := s.Upsert(ctx, id, func(r *room.Room) error { r.Close(); return nil })
+		if must(t, err); !closed.Closed || closed.Revision <= made.Revision {
+			t.Errorf("closing gave %+v", closed)
+		}
+		expect := func(when string, gone bool) {
+			_, err := s.Get(ctx, id)
+			copies := patiently(t, func() ([]room.Room, error) { return s.Assigned(ctx, id) })
+			if errors.Is(err, store.ErrNotFound) != gone || (len(copies) == 0) != gone {
+				t.Errorf("room %s, %s: %v, and %d copies", id, when, err, len(copies))
+			}
+		}
+		expect("once it is closed", id == "empty")
+		must(t, s.DeleteClosed(ctx, closed))
+		expect("in the end", true)
+	}
+}

@@ -165,7 +165,7 @@ func TestAChangeStaysPendingUntilItIsApplied(t *testing.T) {
 		"budget":   func() error { return errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.01)})) },
 		"deletion": func() error { return r.DeleteRoom(ctx, "a") },
 	} {
-		r.lesson("a")
+		r.runningLesson("a")
 		r.cluster.stuck.Store(true)
 		wantCode(t, name, change(), CodePending)
 		wantCode(t, name+", repeated", change(), CodePending)
@@ -325,7 +325,7 @@ func TestRestoreAddsMissingRoomsAndUndoesNoRemoval(t *testing.T) {
 
 func TestASlowDeletionDoesNotEndTheWaitOfALaterOne(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
-	r.lesson("a")
+	r.runningLesson("a")
 	backup, err := r.Backup(ctx, "")
 	must(t, err)
 	r.cluster.meanwhile = func() {

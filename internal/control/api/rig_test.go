@@ -202,3 +202,12 @@ func wantCode(t *testing.T, what string, err error, want Code) {
 }
 
 func errOf[T any](_ T, err error) error { return err }
+
+// runningLesson has a client, so that its deletion must wait for a relay.
+func (r *rig) runningLesson(id string) {
+	r.lesson(id)
+	must(r.t, errOf(r.stores.Stores[0].Update(r.t.Context(), id, func(record *room.Room) error {
+		record.Owner, record.Clients = "n0", []string{room.ClientKey("tutor", "laptop")}
+		return nil
+	})))
+}

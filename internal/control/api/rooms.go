@@ -121,7 +121,7 @@ func (s *server) deleteRoom(r *http.Request) (any, error) {
 		return nil, nil
 	}
 	// The evidence is for this closing alone. If the record has changed since, or this fails, it goes once it is silent.
-	_ = s.Store.Delete(r.Context(), closed.ID, func(record room.Room) bool { return record.Revision == closed.Revision })
+	_ = s.Store.DeleteClosed(r.Context(), closed)
 	return nil, nil
 }
 
