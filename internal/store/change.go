@@ -65,15 +65,14 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	}
 	defer turn.pass()
 	if !enter(s.changes.places, queued.Done()) {
-		return room.Room{}, s.giveUp()
+		err := s.giveUp()
+		if ago, ok := s.confirmedAgo(); ok && ago < maxQueueWait { // others were answered meanwhile
+			err = errOverloaded
+		}
+		return room.Room{}, err
 	}
 	began := time.Now()
 	defer func() { s.changes.leave(time.Since(began), isOverdue(ctx)) }()
-	if !s.throttle.begin(time.Now()) {
-		s.counters.unavailable.Add(1)
-		return room.Room{}, errOverloaded
-	}
-	defer s.throttle.end()
 
 	if known.Revision != 0 {
 		var results []Result

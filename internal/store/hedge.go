@@ -152,7 +152,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			plan.refused(time.Now(), a.endpoint, s.pauseAfterRefusal())
 			if errors.Is(rpctypes.Error(a.err), rpctypes.ErrTooManyRequests) {
 				plan.notBefore[a.endpoint], isOverloaded = time.Now().Add(CallTimeout), true
-				s.throttle.cut(time.Now())
+				s.changes.refused()
 			}
 			// Each further copy would add to the load.
 			if refusers[a.endpoint] = true; isOverloaded && len(refusers) == len(s.endpoints) {

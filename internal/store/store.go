@@ -94,7 +94,6 @@ type Store struct {
 	quotaBytes        int64
 	own               *endpoint // the member's
 	changes           *window
-	throttle          throttle
 	outage            outage
 	turns             turns
 	receipts          receipts

@@ -9,34 +9,37 @@ const (
 	minWindow, firstWindow = 2, 8
 	// A change that takes resendAfter is sent twice. These keep below that, also when the window has just doubled.
 	quickChange, slowChange = resendAfter / 4, resendAfter * 2 / 3
+	// regrowth is what a change adds where a refusal takes one place, so in a lasting overload there is one refusal for 16 changes.
+	regrowth = 1.0 / 16
 )
 
-// window bounds a node's changes in progress. An external etcd refuses nothing, and does the work of calls that were
-// given up. So it gets only as many as it has answered quickly, and the rest wait at the node, where giving up costs it nothing.
+// window bounds a node's changes in progress. The rest wait at the node, where giving up costs the store nothing.
+// It narrows when a member refuses a call. An external etcd refuses nothing, so there it is timed: it follows how long answers take.
 type window struct {
 	places chan struct{} // holds one for each change in progress, and one for each place that is shut
-	adapts bool
+	timed  bool
 
 	mu   sync.Mutex
 	size float64
 	shut int
 }
 
-func newWindow(adapts bool) *window {
-	w := &window{places: make(chan struct{}, maxChanges), adapts: adapts, size: maxChanges}
-	if adapts {
+func newWindow(timed bool) *window {
+	w := &window{places: make(chan struct{}, maxChanges), timed: timed, size: maxChanges}
+	if timed {
 		w.size = firstWindow
 		w.fit()
 	}
 	return w
 }
 
-// leave gives back a place. A full window doubles with each round trip while answers are quick, and halves while they are slow.
+// leave gives back a place. A full, timed window doubles with each round trip while answers are quick, and halves while they are slow.
 func (w *window) leave(took time.Duration, timedOut bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
-	case !w.adapts:
+	case !w.timed:
+		w.size += regrowth
 	case timedOut && took > quickChange:
 		w.size = minWindow
 	case took > slowChange && w.size > firstWindow:
@@ -49,6 +52,14 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 	}
 	w.size = min(w.size, maxChanges)
 	w.shut++
+	w.fit()
+}
+
+// refused takes a member's refusal.
+func (w *window) refused() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.size = max(minWindow, min(w.size, float64(len(w.places)-w.shut))-1)
 	w.fit()
 }
 
