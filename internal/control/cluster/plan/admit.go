@@ -120,6 +120,9 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		r.Owner = owner
 		r.SetStandbys(p.firstStandbys(now, *r))
 	}
+	if owner == p.self.Name && !begun && p.lineup != nil {
+		p.lineup.assign(now, r)
+	}
 	return nil
 }
 

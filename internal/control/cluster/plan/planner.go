@@ -58,6 +58,7 @@ type Planner struct {
 	silentSince map[string]time.Duration // by peer
 	rooms       *holdings
 	placer      *placer
+	lineup      *lineup // of the last round of upkeep
 	census      census
 	zones       zoneWatch
 	regions     regions

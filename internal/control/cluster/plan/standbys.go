@@ -41,7 +41,7 @@ type lineup struct {
 	now            time.Duration
 	relays         map[string]*standby
 	usable, guards []*standby
-	// Shares may differ by tolerance, which is a quarter of a fair one. Those of first standbys
+	// Shares may differ by tolerance, which is a quarter of a fair one or the largest room. Those of first standbys
 	// may differ only by slack, which runs out as this relay fills up.
 	tolerance, slack int
 	// fullShare is what each first standby keeps slack for.
@@ -84,12 +84,13 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 	for _, name := range p.guardsOf(p.self.Name, accepts) {
 		l.guards = append(l.guards, l.relay(name))
 	}
-	l.tolerance = p.rooms.reserved / max(len(preferred), 1) / 4
+	l.tolerance = max(p.rooms.reserved/max(len(preferred), 1)/4, p.rooms.largest())
 	l.slack = min(l.tolerance, max(p.Report(now).Limit-p.rooms.reserved, 0)/max(len(preferred), 1))
 	l.fullShare = max(p.Report(now).Limit, p.rooms.reserved) / max(len(preferred), 1)
 	for _, h := range owned {
 		count(h, l.of(h), 1)
 	}
+	p.lineup = &l
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
 		if len(changes) >= p.pace(now, h) {

@@ -109,6 +109,19 @@ func TestARushFillsNoRelayPastItsLimitAndLeavesSlackForADeath(t *testing.T) {
 	})
 }
 
+func TestARushOfLessonsNeedsFewChangesOfStandby(t *testing.T) {
+	simulate(t, []size{{8, 2}}, func(w *world) {
+		for _, n := range w.nodes {
+			n.capacity = 600
+		}
+		w.fill(0.5, 3*time.Second)
+		if w.run(7 * time.Second); w.lineups > len(w.lessons)/10 {
+			w.violate("restless", "%d changes of standby in %d lessons", w.lineups, len(w.lessons))
+		}
+		w.expectAllPlaying()
+	})
+}
+
 func TestHundredsOfRelays(t *testing.T) {
 	simulate(t, []size{{400, 1}}, func(w *world) {
 		w.fill(0.1, 500*ms)
