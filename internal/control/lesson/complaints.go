@@ -79,8 +79,10 @@ func (l *Lesson) TellUnheard(owner string, members []string, keepsUp bool) {
 		if s.role == Active || !slices.Contains(members, s.member()) {
 			continue
 		}
-		s.probe()
 		contact, carried := s.media.Contact()
+		if s.evidence.silences.Probes(l.now, contact) {
+			s.probe()
+		}
 		canReply = canReply || carried
 		if s.evidence.silences.AwaitsOwner(l.now, contact.SinceMove) {
 			continue

@@ -31,10 +31,11 @@ func (w *watch) play(lasts time.Duration, reachesOwner, reachesStandby func() bo
 			}
 		}
 		contact := Contact{SinceAny: w.now.Sub(w.standbyHeard), Replies: w.replies}
+		asked := unheard && w.standby.Probes(w.now, contact)
 		if unheard && w.standby.Proves(w.now, contact) && provenAfter == 0 {
 			provenAfter = passed
 		}
-		if between, _ := w.standby.Between(w.now, contact); unheard || between {
+		if between, _ := w.standby.Between(w.now, contact); asked || between {
 			if probes++; reachesStandby() {
 				w.standbyHeard, w.replies = w.now, w.replies+1
 			}
@@ -77,5 +78,17 @@ func TestOneLongOutageLeavesTheProbesBrisk(t *testing.T) {
 	w.play(10*time.Second, passes(0), passes(0))
 	if w.play(200*time.Millisecond, passes(1), passes(1)); w.owner.budget.rests(w.now) || w.standby.budget.rests(w.now) {
 		t.Error("they rest")
+	}
+}
+
+func TestALongSilenceDrawsFewProbesAndCanStillBeProven(t *testing.T) {
+	w := newWatch()
+	calm, _ := w.play(10*time.Second, passes(1), passes(1))
+	w.play(2*time.Second, passes(0), passes(0))
+	if late, _ := w.play(960*time.Millisecond, passes(0), passes(0)); late > 2.1*calm {
+		t.Errorf("two relays send %.1f probes a second, where the owner sent %.1f while calm", late, calm)
+	}
+	if _, after := w.play(1200*time.Millisecond, passes(0), passes(1)); after == 0 {
+		t.Error("the standby has no proof")
 	}
 }

@@ -37,6 +37,9 @@ const (
 	DialLasts = 6 * time.Second
 	// givesUpAfter is the shortest spell in which a client closes the owner's connection, and keeps the standbys'.
 	givesUpAfter = 3 * time.Second
+	// slowAfter is when a spell has had time for several proofs. From then on all relays probe only once in
+	// probeAfter, since the probes may be what fills a queue. They keep one pace, so the odds of a false proof stay the same.
+	slowAfter = time.Second
 	// leastRepeat is TCP's first pause, on a long path.
 	leastRepeat = 400 * time.Millisecond
 )
@@ -74,8 +77,10 @@ func (m *Monitor) Delivered(d media.Delivery) { m.loss.media.take(d) }
 
 // listen says whether to probe the client, and whether to report it. Silences add up only on a relay that keeps up with its sockets.
 func (m *Monitor) listen(now time.Time, contact Contact, keepsUp bool) (probe, unheard bool) {
-	probe = contact.SinceFeedback >= probeAfter && now.Sub(m.probedAt) >= probeAfter-UnheardEvery/2
+	probe = contact.SinceFeedback >= probeAfter && isSlowProbeDue(now, m.probedAt)
 	switch {
+	case contact.SinceAny >= restingUnheardAfter+slowAfter: // never before the standbys
+		unheard = true
 	case m.budget.rests(now):
 		unheard = contact.SinceAny >= restingUnheardAfter
 		probe = probe || unheard
@@ -95,6 +100,8 @@ func (m *Monitor) listen(now time.Time, contact Contact, keepsUp bool) (probe, u
 	return probe, unheard
 }
 
+func isSlowProbeDue(now, last time.Time) bool { return now.Sub(last) >= probeAfter-UnheardEvery/2 }
+
 // Silences is a standby's view of the spells in which the owner does not hear a client.
 type Silences struct {
 	began, reportedAt time.Time // of the latest
@@ -105,6 +112,20 @@ type Silences struct {
 	// Nothing is proven until heldUntil, since the owner may have yet to hear what this standby has.
 	heldUntil time.Time
 	darkSince time.Time // the last reply, or the start of these spells
+	probedAt  time.Time
+	isSlow    bool // until the spell ends
+}
+
+// Probes says whether a standby should answer the owner's report with a probe. It comes before Proves.
+func (d *Silences) Probes(now time.Time, contact Contact) bool {
+	gap := now.Sub(d.reportedAt)
+	isLong := gap <= spellLasts && (d.isSlow || now.Sub(d.began) >= slowAfter)
+	isDark := gap <= shakyFor+unheardAfter && min(now.Sub(d.darkSince), contact.SinceAny) >= slowAfter // lost reports split a spell
+	if d.isSlow = isLong || isDark; d.isSlow && !isSlowProbeDue(now, d.probedAt) {
+		return false
+	}
+	d.probedAt = now
+	return true
 }
 
 // Proves takes the owner's report, given this standby's own contact with the client.
