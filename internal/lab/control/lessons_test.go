@@ -22,6 +22,8 @@ import (
 var (
 	firstLessons = flag.Int("lessons", 400, "lessons a second in the first step of BenchmarkLessons")
 	lessonSteps  = flag.Int("steps", 20, "the most steps in BenchmarkLessons")
+	// The cluster's simulator gives the default: see journal/rush.md.
+	standbyChanges = flag.Int("standby-changes", 1, "lessons in 100 whose standbys change in BenchmarkLessons")
 )
 
 // changeWithin is the target for 99 changes in 100.
@@ -30,8 +32,12 @@ const changeWithin = 100 * time.Millisecond
 // BenchmarkLessons finds how many whole lessons a second a full store carries. Each step offers a seventh more, until two in a row miss the target.
 func BenchmarkLessons(b *testing.B) {
 	r, ctx := connectRelays(b), b.Context()
+	checked := time.After(70 * time.Second) // each member checks its disk in its first minute, and then rests a hundred times as long
 	repeat(b, "fill the store", 1, func(int) error { return r.fill(ctx) })
 	r.watch(b, 10)
+	r.turnOnEvents(b)
+	<-checked
+	go drainBacklog(ctx, r.stores[0])
 	carried, next := 0, *rooms
 	for step, perSecond, misses := 0, *firstLessons, 0; step < *lessonSteps && misses < 2; step, perSecond = step+1, perSecond*8/7 {
 		l := &lessons{simulatedRelays: r}
@@ -131,11 +137,13 @@ func (l *lessons) run(ctx context.Context, i int, due time.Time) {
 			})
 		})
 	}
-	tend(func(r *room.Room) { r.Standby, r.SecondStandby = r.SecondStandby, r.Standby })
-	if err == nil && (!slices.Equal(record.Clients, clients) || len(record.Members) != len(members) || record.Standby != relayName(i+2)) {
+	if i*37%100 < *standbyChanges {
+		tend(func(r *room.Room) { r.Standby, r.SecondStandby = r.SecondStandby, r.Standby })
+	}
+	if err == nil && (!slices.Equal(record.Clients, clients) || len(record.Members) != len(members) || !hasEvents(record)) {
 		l.wrong.Add(1)
 	}
-	tend(func(r *room.Room) { r.Clients = nil; r.Attend(time.Now()) })
+	tend(func(r *room.Room) { r.Clients = nil; r.Attend(time.Now()); observeLeaves(r) })
 	step(&l.changes, func() (room.Room, error) {
 		closed, err := change(func(r *room.Room) error { r.Close(); return nil })
 		if err == nil {

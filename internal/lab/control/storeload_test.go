@@ -52,7 +52,7 @@ func BenchmarkStore(b *testing.B) {
 }
 
 func connectRelays(b *testing.B) *simulatedRelays {
-	var config store.Config
+	config := withEvents()
 	if *remoteMembers == "" {
 		local := storetest.NewCluster(b, 3)
 		config.Members, config.Keys = local.Members, local.Keys
