@@ -10,12 +10,12 @@
 takeovers waited behind them.
 
 **Fix.** A member lets 192 calls for joins and changes into etcd at once. A burst waits for up to 1 s, and a lasting excess is refused. A node sends a refused
-call to each member once, and then lowers its own limit, which doubles back each second. Takeovers, probes and plain reads pass freely.
+call to each member once, and then lowers its own limit, which doubled back each second until [the window took that over](../store-limiters.md). Takeovers, probes and plain reads pass freely.
 
 `BenchmarkStore` with 40 relays and 5,000 rooms, three members on two cores, 15 s, one run each: at 3,000 joins a second, 25,107 were stored and no leader
 resigned. ce391a4 stored 4,630, and two resigned. At 1,000 a second neither failed any. It was not run with 400 relays.
 
-**Test.** `TestAnExcessOfWritesIsRefusedAndDelaysNoTakeover`, `TestABurstOfWritesWaitsItsTurn`, `TestANodeRefusesItsOwnExcessUntilTheStoreRecovers`,
+**Test.** `TestAnExcessOfWritesIsRefusedAndDelaysNoTakeover`, `TestABurstOfWritesWaitsItsTurn`, `TestANodeHoldsBackItsOwnExcessUntilTheStoreRecovers`,
 `TestAChangeThatEveryMemberRefusesAsTooManyIsNotSentAgain`.
 
 **Cost.** Right at the limit it refuses what might have passed. With three members on one core and a median of 0.7 to 0.9 s, it refused 23% where ce391a4 failed
