@@ -24,4 +24,19 @@ func (p *Peer) SetOrdered(ordered bool) {
 	p.down.path.Ordered = ordered
 	p.down.estimator.SetOrdered(ordered)
 	p.up.estimator.SetOrdered(ordered)
+	p.SetTCPState(false, 0)
+}
+
+// SetTCPState says whether several connections take turns, and what share of the relay's segments TCP has lately repeated.
+func (p *Peer) SetTCPState(spread bool, repeated float64) {
+	p.down.path.Spread = spread
+	p.down.estimator.SetRepeated(repeated)
+	p.down.estimator.SetSpread(spread)
+	p.up.estimator.SetSpread(spread)
+}
+
+// TakeStall reports whether, since the last call, a packet in either direction has waited far longer than the one before.
+func (p *Peer) TakeStall() bool {
+	down, up := p.down.estimator.TakeStall(), p.up.estimator.TakeStall()
+	return down || up
 }

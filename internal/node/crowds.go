@@ -60,6 +60,7 @@ func (n *node) guard(s *sockets) {
 	}
 	descriptors := connlimit.Descriptors()
 	share := shareOut(descriptors, n.MaxConnections, turnPorts)
+	n.turnConnections = share.turn
 	if share.webSockets < n.MaxConnections {
 		n.log.Info("the limit on open files lowers --max-connections", "limit", descriptors, "max_connections", share.webSockets)
 		n.MaxConnections = share.webSockets

@@ -36,6 +36,8 @@ type node struct {
 	clock   *wallclock.Clock
 
 	ports   map[string]*connlimit.Listener
+
+	turnConnections int // that each of TURN's ports may hold
 	engine  *shard.Engine
 	turn    *turn.Server // may be nil
 	store   *store.Store

@@ -148,7 +148,7 @@ func join(t *testing.T, find, replacement string, seed uint64) (connected bool) 
 		connected = shake(t, version, client, answer.Fingerprint, meddle(seed)) == nil
 		const large = 1224
 		relay := NewCredentials()
-		for _, probe := range [][]byte{NewProbe(relay, answer.ICE, CheckID{}), NewLargeProbe(relay, answer.ICE, CheckID{}, large)} {
+		for _, probe := range [][]byte{Lite.NewProbe(relay, answer.ICE, CheckID{}), Lite.NewLargeProbe(relay, answer.ICE, CheckID{}, large)} {
 			if len(probe) > large || !IsReply(AnswerProbe(probe, answer.ICE), answer.ICE) {
 				t.Errorf("a probe of %d bytes, which is too large or cannot be answered", len(probe))
 			}

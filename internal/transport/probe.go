@@ -10,21 +10,20 @@ import (
 // with no help from the page, so it shows whether a path works both ways.
 
 // NewProbe builds the relay's check.
-func NewProbe(relay, client Credentials, id CheckID) []byte {
-	return newProbe(relay, client, id)
+func (r Role) NewProbe(relay, client Credentials, id CheckID) []byte {
+	return r.newProbe(relay, client, id)
 }
 
 // NewLargeProbe builds a check that is filled up to a size, or to three bytes less.
-func NewLargeProbe(relay, client Credentials, id CheckID, size int) []byte {
+func (r Role) NewLargeProbe(relay, client Credentials, id CheckID, size int) []byte {
 	const header, filler = 4, 0xC0FF // unassigned, and of the range that a client ignores
-	fill := max(0, size-len(NewProbe(relay, client, id))-header) &^ 3
-	return newProbe(relay, client, id, stun.RawAttribute{Type: filler, Value: make([]byte, fill)})
+	fill := max(0, size-len(r.NewProbe(relay, client, id))-header) &^ 3
+	return r.newProbe(relay, client, id, stun.RawAttribute{Type: filler, Value: make([]byte, fill)})
 }
 
-func newProbe(relay, client Credentials, id CheckID, more ...stun.Setter) []byte {
+func (r Role) newProbe(relay, client Credentials, id CheckID, more ...stun.Setter) []byte {
 	return signed(client.Password, append([]stun.Setter{
-		stun.BindingRequest, stun.NewTransactionIDSetter(id), username(client, relay),
-		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
+		stun.BindingRequest, stun.NewTransactionIDSetter(id), username(client, relay), r.attribute(),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, reflexivePriority)},
 	}, more...)...)
 }

@@ -110,6 +110,11 @@ func (r *Responder) Parse(datagram []byte) (ufrag []byte, ok bool) {
 
 // Reply authenticates the parsed check. The reply is valid until the next call.
 func (r *Responder) Reply(relay Credentials, from netip.AddrPort) ([]byte, Verdict) {
+	return r.ReplyAs(Lite, relay, from)
+}
+
+// ReplyAs is Reply for a relay in either Role.
+func (r *Responder) ReplyAs(role Role, relay Credentials, from netip.AddrPort) ([]byte, Verdict) {
 	r.password = append(r.password[:0], relay.Password...)
 	if stun.MessageIntegrity(r.password).Check(&r.request) != nil {
 		return nil, Unsigned
@@ -120,7 +125,7 @@ func (r *Responder) Reply(relay Credentials, from netip.AddrPort) ([]byte, Verdi
 		_, _ = stun.CodeUnknownAttribute.AddTo(&r.reply), unknown.AddTo(&r.reply)
 		return r.sign(), Refused
 	}
-	if r.request.Contains(stun.AttrICEControlled) { // a lite agent cannot take the other role
+	if r.Role() != role {
 		r.begin(stun.BindingError)
 		_ = stun.CodeRoleConflict.AddTo(&r.reply)
 		return r.sign(), Refused

@@ -108,6 +108,8 @@ test("the pages", async (t) => {
     const tabs = await classOf(blocked, cluster, members);
     await failOver({ cluster, id, tabs }, "SIGSTOP");
     assert.deepEqual(await tabs[0].pathsUsed(), new Set(["relay tcp"]));
+    // Only ICE's controlled agent follows the relay from one connection of a bond to the next.
+    await until("a bond", () => tabs[0].stats("transport"), (all) => all.length > 0 && all.every(({ iceRole }) => iceRole === "controlled"));
     await closeWithoutErrors(tabs);
   });
 

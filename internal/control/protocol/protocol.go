@@ -116,6 +116,14 @@ type ICEServer struct {
 	URLs       []string `json:"urls"`
 	Username   string   `json:"username,omitempty"`
 	Credential string   `json:"credential,omitempty"`
+	Bond       *Bond    `json:"bond,omitempty"`
+}
+
+// Bond offers other credentials for a TURN server, whose allocations share one relayed address.
+type Bond struct {
+	Connections int    `json:"connections"`
+	Username    string `json:"username"`
+	Credential  string `json:"credential"`
 }
 
 // Stream says where a plain client's offer carries another member's microphone and video.

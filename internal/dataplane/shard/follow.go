@@ -86,7 +86,7 @@ func (s *Session) challengeAt(p *udp.Packet) {
 	if p.From != s.challenge.addr || p.Arrival-s.challenge.began > replyWithin {
 		s.challenge = challenge{addr: p.From, began: p.Arrival, first: id}
 	}
-	s.shard.send(transport.NewProbe(s.ice, s.answer.ICE, id), p.Local, p.From, 0)
+	s.shard.send(s.role.NewProbe(s.ice, s.answer.ICE, id), p.Local, p.From, 0)
 }
 
 // takeAnswer is given each fresh reply to a challenge. One from elsewhere ends the challenge too, or a bystander

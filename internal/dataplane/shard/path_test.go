@@ -178,8 +178,8 @@ func TestOnlyAFreshSignedReplyCountsAsContact(t *testing.T) {
 	id, _ := transport.ReplyID(b.probeReplies[0])
 	stranger, old := transport.NewCredentials(), id
 	binary.BigEndian.PutUint32(old[len(probeKey{}):], uint32((udp.Now() - 2*replyWithin).Milliseconds()))
-	b.send(transport.AnswerProbe(transport.NewProbe(b.session.ice, stranger, id), stranger))
-	b.send(transport.AnswerProbe(transport.NewProbe(b.session.ice, b.answer.ICE, old), b.answer.ICE))
+	b.send(transport.AnswerProbe(transport.Lite.NewProbe(b.session.ice, stranger, id), stranger))
+	b.send(transport.AnswerProbe(transport.Lite.NewProbe(b.session.ice, b.answer.ICE, old), b.answer.ICE))
 	r.until("both to be dropped", func() bool { return r.counted(DroppedUnauthenticated) == 2 })
 	if replies() != 0 {
 		t.Error("a forged or an old reply counted")

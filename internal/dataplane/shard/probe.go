@@ -70,7 +70,7 @@ func (s *Session) Delivery(take func(media.Delivery)) {
 func (s *Session) Probe() {
 	s.shard.commands.Post(func() {
 		if s.phase == connected {
-			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
+			s.send(s.role.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
 		}
 	})
 }

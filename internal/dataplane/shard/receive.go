@@ -120,7 +120,11 @@ func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 		s.count(DroppedUnknownSender)
 		return
 	}
-	reply, verdict := s.responder.Reply(session.ice, mapped)
+	role := s.responder.Role()
+	if role != transport.Lite && s.engine.tunnels.Leg(p.From) == nil { // only TURN steers a client
+		role = transport.Lite
+	}
+	reply, verdict := s.responder.ReplyAs(role, session.ice, mapped)
 	switch verdict {
 	case transport.Unsigned:
 		s.count(DroppedUnauthenticated)
@@ -130,6 +134,7 @@ func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 		s.send(reply, p.Local, p.From, 0)
 		return
 	case transport.Accepted, transport.Nominated:
+		session.role = role
 	}
 	if s.prove(session, p, verdict == transport.Nominated) {
 		s.send(reply, p.Local, p.From, 0)

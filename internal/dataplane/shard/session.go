@@ -37,6 +37,7 @@ type Session struct {
 	legs               []*tunnel.Leg // all that it has had
 	handshake          *transport.Handshake
 	phase              phase
+	role               transport.Role
 	keys               transport.Keys
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge

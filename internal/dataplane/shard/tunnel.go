@@ -45,6 +45,7 @@ func (s *Session) stamp(packet []byte, expires time.Duration) []byte {
 func (s *Session) noteAddress() {
 	to := s.path.Current()
 	if to == s.legAt {
+		s.exchangeWithLeg()
 		return
 	}
 	s.provenWide.Store(false)
@@ -57,6 +58,16 @@ func (s *Session) noteAddress() {
 	s.tunnelled.Store(s.leg != nil)
 	if s.peer != nil {
 		s.peer.SetOrdered(s.leg != nil)
+	}
+}
+
+// exchangeWithLeg tells the media core and TURN what the other has seen of the path.
+func (s *Session) exchangeWithLeg() {
+	if s.leg == nil || s.peer == nil {
+		return
+	}
+	if s.peer.SetTCPState(s.leg.Spread(), s.leg.Repeated()); s.peer.TakeStall() {
+		s.leg.NoteStall()
 	}
 }
 

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"net/netip"
-
-	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // Some tunnels drop large datagrams without a word. Checks and audio pass, and video does not.
@@ -39,8 +37,8 @@ func (s *Session) Narrow() (narrow bool) {
 		narrow = w.smallReplies >= provingSmallReplies
 		for range min(1+w.smallReplies, probesPerRound) { // one is usually enough, and a thin link feels more
 			// The large one goes first, so that a queue which is nearly full does not favour the small.
-			s.send(transport.NewLargeProbe(s.ice, s.answer.ICE, s.probeID(largeProbe), videoDatagram))
-			s.send(transport.NewProbe(s.ice, s.answer.ICE, s.probeID(smallProbe)))
+			s.send(s.role.NewLargeProbe(s.ice, s.answer.ICE, s.probeID(largeProbe), videoDatagram))
+			s.send(s.role.NewProbe(s.ice, s.answer.ICE, s.probeID(smallProbe)))
 		}
 	})
 	return narrow

@@ -74,6 +74,9 @@ type Leg struct {
 	unsent atomic.Int64 // bytes of first sends that never left, and still have their tokens
 	// Bytes of first sends, which may wrap. The shard counts the one, and TURN the other.
 	stamped, accounted uint32
+
+	spread, stalled atomic.Bool
+	repeated        atomic.Uint64
 }
 
 // Open announces the leg whose packets come from an address.

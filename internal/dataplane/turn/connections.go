@@ -64,6 +64,8 @@ type connection struct {
 
 	writing atomic.Int64 // the GoneBy of the packet that pion has been given
 	flight  flight
+	// readInOrder is the kernel's count of segments out of order, when the reader last found none of them waiting.
+	readInOrder atomic.Uint32
 }
 
 func newConnections(grace time.Duration, maxChannels int) *connections {

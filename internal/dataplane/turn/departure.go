@@ -53,11 +53,21 @@ type flight struct {
 	open   time.Duration
 	closed []batch
 	check  *time.Timer // nil while nothing is held
+	// The leg is told of the segments since these counts.
+	leg           *tunnel.Leg
+	sent, repeats uint32
 }
 
 type batch struct {
 	end    uint64
 	goneBy time.Duration
+}
+
+// serve must come before any of a leg's packets is written.
+func (c *connection) serve(leg *tunnel.Leg) {
+	c.flight.mu.Lock()
+	defer c.flight.mu.Unlock()
+	c.flight.leg = leg
 }
 
 // Write notes how long the kernel may hold the packet that pion is writing.
@@ -82,6 +92,10 @@ func (c *connection) checkFlight() {
 	defer f.mu.Unlock()
 	if f.open != 0 {
 		f.closed, f.open = append(f.closed, batch{f.written, f.open}), 0
+	}
+	if sent, repeats := c.segments(); sent != 0 {
+		f.leg.NoteSegments(sent-f.sent, repeats-f.repeats)
+		f.sent, f.repeats = sent, repeats
 	}
 	held := c.unacknowledged()
 	f.closed = slices.DeleteFunc(f.closed, func(b batch) bool { return b.end+held <= f.written })

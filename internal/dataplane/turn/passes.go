@@ -24,6 +24,8 @@ const (
 	credentialLife = 2 * time.Minute
 	// maxAllocationsPerUser allows TCP and TLS on a few interfaces, across a change of network.
 	maxAllocationsPerUser = 16
+	// bondSuffix ends the user name under which a session's allocations are bonded.
+	bondSuffix = ":bond"
 )
 
 var errNoPlace = errors.New("the user has no place for another allocation")
@@ -82,7 +84,7 @@ func (p *passes) admits(user string) bool {
 func (p *passes) authenticate(request *pion.RequestAttributes) (user string, key []byte, ok bool) {
 	until, user, _ := strings.Cut(request.Username, ":")
 	expiry, err := strconv.ParseInt(until, 10, 64)
-	if err != nil || !p.admits(user) || request.Method == stun.MethodAllocate && time.Now().Unix() > expiry {
+	if err != nil || !p.admits(strings.TrimSuffix(user, bondSuffix)) || request.Method == stun.MethodAllocate && time.Now().Unix() > expiry {
 		p.refused.Add(1)
 		return "", nil, false
 	}
@@ -93,7 +95,7 @@ func (p *passes) authenticate(request *pion.RequestAttributes) (user string, key
 func (p *passes) hasPlace(user string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.checkPlace(user)
+	return p.checkPlace(strings.TrimSuffix(user, bondSuffix))
 }
 
 func (p *passes) checkPlace(user string) bool {

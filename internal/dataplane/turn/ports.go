@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +30,11 @@ type mediaPorts struct {
 	passes        *passes
 	sockets       sync.Map // by the very net.Addr that pion was given
 	refused, late atomic.Uint64
+
+	bondsMu   sync.Mutex // taken before any bond's own
+	bonds     map[bondKey]*bond
+	spares    atomic.Int64 // the members of bonds, beyond one each
+	maxSpares int64
 }
 
 func (m *mediaPorts) permits(_ net.Addr, peer net.IP) bool {
@@ -45,35 +51,49 @@ func (m *mediaPorts) family(ipv4 bool) []MediaPort {
 }
 
 func (m *mediaPorts) AllocatePacketConn(config pion.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	ports := m.family(config.Network == "udp4")
-	if len(ports) == 0 {
-		return nil, nil, errFamily
+	if user, bonded := strings.CutSuffix(config.UserID, bondSuffix); bonded {
+		joined, err := m.joinBond(bondKey{user, config.Network})
+		if err != nil {
+			return nil, nil, err
+		}
+		return joined, joined.relayed, nil
 	}
-	port := ports[0]
-	local := netip.AddrPortFrom(port.Local.Addr(), uint16(config.RequestedPort))
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local))
-	if err != nil {
+	socket := &relaySocket{user: config.UserID}
+	if err := m.passes.hold(socket); err != nil {
 		return nil, nil, err
+	}
+	own, err := m.openOutlet(config.Network, config.RequestedPort, socket.cut)
+	if err != nil {
+		m.passes.release(socket)
+		return nil, nil, err
+	}
+	socket.open(own)
+	return socket, socket.relayed, nil
+}
+
+func (m *mediaPorts) openOutlet(network string, port int, cut func()) (*outlet, error) {
+	ports := m.family(network == "udp4")
+	if len(ports) == 0 {
+		return nil, errFamily
+	}
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ports[0].Local.Addr(), uint16(port))))
+	if err != nil {
+		return nil, err
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // the shards warn if the system allows less
-	socket := &relaySocket{PacketConn: conn, ports: ports, all: m, user: config.UserID}
-	if err := m.passes.hold(socket); err != nil {
-		_ = conn.Close()
-		return nil, nil, err
-	}
-	relayed := netip.AddrPortFrom(port.Advertised.Addr(), addrPort(conn.LocalAddr()).Port())
-	socket.leg = m.tunnels.Open(addrPort(conn.LocalAddr()), relayed, socket.cut)
-	socket.relayed = net.UDPAddrFromAddrPort(relayed)
-	m.sockets.Store(socket.relayed, socket)
-	return socket, socket.relayed, nil
+	local := addrPort(conn.LocalAddr())
+	leg := m.tunnels.Open(local, netip.AddrPortFrom(ports[0].Advertised.Addr(), local.Port()), cut)
+	return &outlet{PacketConn: conn, ports: ports, all: m, leg: leg}, nil
 }
 
 // attach gives an allocation's socket its client. Until then it forwards nothing.
 func (m *mediaPorts) attach(relayed net.Addr, client *connection) {
-	if found, ok := m.sockets.Load(relayed); ok {
+	if found, ok := m.sockets.Load(relayed); ok && client != nil {
 		socket := found.(*relaySocket)
-		if socket.client.Store(client); !m.passes.admits(socket.user) {
-			socket.cut() // it was revoked while there was nothing to cut
+		client.serve(socket.leg)
+		// It may have been revoked while there was nothing to cut.
+		if socket.client.Store(client); !m.passes.admits(socket.user) || !socket.takesFamilyOf(client.RemoteAddr()) {
+			socket.cut()
 		}
 	}
 }
@@ -86,17 +106,62 @@ func (m *mediaPorts) AllocateConn(pion.AllocateConnConfig) (net.Conn, error) {
 	return nil, errOnlyUDP
 }
 
-// relaySocket translates between advertised and local addresses, and drops what has neither.
-type relaySocket struct {
+// outlet is the socket behind a relayed address. It translates between advertised and local addresses, and drops what has neither.
+type outlet struct {
 	net.PacketConn
 	// ports are those of the allocation's family. One socket may be advertised in both,
 	// and a client has no permission for a reply that bears the other's address.
-	ports   []MediaPort
-	all     *mediaPorts
+	ports []MediaPort
+	all   *mediaPorts
+	leg   *tunnel.Leg
+
+	first    sync.Once
+	overIPv4 bool // its first client came so
+}
+
+// takesFamilyOf keeps a bond to one IP version. A browser that has both opens each connection twice, and would use up its quota.
+func (o *outlet) takesFamilyOf(client net.Addr) bool {
+	addr, _ := netip.ParseAddrPort(client.String())
+	o.first.Do(func() { o.overIPv4 = addr.Addr().Is4() })
+	return o.overIPv4 == addr.Addr().Is4()
+}
+
+// delivery is a shard's packet, and that shard's advertised address.
+type delivery struct {
+	tunnel.Parcel
+	from netip.AddrPort
+}
+
+func (o *outlet) receive(buffer []byte) (delivery, error) {
+	for {
+		n, from, err := o.ReadFrom(buffer)
+		if err != nil {
+			return delivery{}, err
+		}
+		port := slices.IndexFunc(o.ports, func(port MediaPort) bool { return port.Local == addrPort(from) })
+		if parcel := o.leg.Unpack(buffer[:n]); port >= 0 && !parcel.Stray {
+			return delivery{parcel, o.ports[port].Advertised}, nil
+		}
+		o.all.refused.Add(1)
+	}
+}
+
+func (o *outlet) Close() error {
+	o.leg.Close()
+	return o.PacketConn.Close()
+}
+
+// relaySocket is one allocation.
+type relaySocket struct {
+	*outlet
 	user    string
 	relayed net.Addr
-	leg     *tunnel.Leg
 	client  atomic.Pointer[connection]
+}
+
+func (r *relaySocket) open(o *outlet) {
+	r.outlet, r.relayed = o, net.UDPAddrFromAddrPort(o.leg.Relayed)
+	o.all.sockets.Store(r.relayed, r)
 }
 
 // WriteTo is called by the goroutine that has just read the packet from the client.
@@ -114,26 +179,31 @@ func (r *relaySocket) WriteTo(packet []byte, to net.Addr) (int, error) {
 // ReadFrom returns the next packet that may leave the node now. pion writes it to the client at once.
 func (r *relaySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	for {
-		n, from, err := r.PacketConn.ReadFrom(buffer)
+		d, err := r.receive(buffer)
 		if err != nil {
 			return 0, nil, err
 		}
-		client := r.client.Load()
-		port := slices.IndexFunc(r.ports, func(port MediaPort) bool { return port.Local == addrPort(from) })
-		parcel := r.leg.Unpack(buffer[:n])
-		if port < 0 || client == nil || parcel.Stray {
-			r.all.refused.Add(1)
-			continue
+		if r.release(d.Parcel) {
+			return len(d.Packet), net.UDPAddrFromAddrPort(d.from), nil
 		}
-		client.writing.Store(0)
-		if !client.clear(parcel) || r.leg.Void(parcel) {
-			r.all.late.Add(1)
-			continue
-		}
-		r.leg.Sent(parcel)
-		client.writing.Store(int64(parcel.GoneBy))
-		return len(parcel.Packet), net.UDPAddrFromAddrPort(r.ports[port].Advertised), nil
 	}
+}
+
+// release waits until the connection can take a parcel, and reports whether that may still leave.
+func (r *relaySocket) release(parcel tunnel.Parcel) bool {
+	client := r.client.Load()
+	if client == nil {
+		r.all.refused.Add(1)
+		return false
+	}
+	client.writing.Store(0)
+	if !client.clear(parcel) || r.leg.Void(parcel) {
+		r.all.late.Add(1)
+		return false
+	}
+	r.leg.Sent(parcel)
+	client.writing.Store(int64(parcel.GoneBy))
+	return true
 }
 
 func (r *relaySocket) cut() {
@@ -142,11 +212,14 @@ func (r *relaySocket) cut() {
 	}
 }
 
-func (r *relaySocket) Close() error {
-	r.leg.Close()
+func (r *relaySocket) forget() {
 	r.all.passes.release(r)
 	r.all.sockets.Delete(r.relayed)
-	return r.PacketConn.Close()
+}
+
+func (r *relaySocket) Close() error {
+	r.forget()
+	return r.outlet.Close()
 }
 
 // addrPort is zero for anything but a UDP address.

@@ -17,6 +17,8 @@ const (
 	// leastTimeout, beyond the round trip, is a quarter of Linux's, and still more than its delayed acknowledgement.
 	// longestTimeout is the least that Linux allows.
 	leastTimeout, longestTimeout = 50 * time.Millisecond, time.Second
+	// overdueAfter, beyond the round trip, suggests a loss long before TCP acts on it.
+	overdueAfter = 10 * time.Millisecond
 )
 
 // CheckKernel says why connections cannot have the congestion control that suits media, if they cannot.
@@ -68,17 +70,29 @@ func (c *connection) readDated(b []byte) (int, error) {
 		c.emptyAt = began
 	}
 	c.arrival.Held = max(0, c.arrival.At-c.order.earliest(began, c.outOfOrder(), c.holdsNothing))
+	if !c.order.broken {
+		c.readInOrder.Store(c.order.segments)
+	}
 	return n, err
 }
 
-// outOfOrder counts the segments that have ever come ahead of a missing one.
-func (c *connection) outOfOrder() (segments uint32) {
+// info is zero for a closed connection.
+func (c *connection) info() (info unix.TCPInfo) {
 	c.control(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			segments = info.Rcv_ooopack
+		if found, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *found
 		}
 	})
-	return segments
+	return info
+}
+
+// outOfOrder counts the segments that have ever come ahead of a missing one.
+func (c *connection) outOfOrder() uint32 { return c.info().Rcv_ooopack }
+
+// segments counts those with data that have ever been sent, and the repeats among them.
+func (c *connection) segments() (sent, repeats uint32) {
+	info := c.info()
+	return info.Data_segs_out, info.Total_retrans
 }
 
 // holdsNothing reports whether the kernel has no received bytes, in order or out of it.
@@ -112,14 +126,24 @@ func (c *connection) awaitAllSent(within time.Duration) (sent bool) {
 }
 
 // sendsAtOnce reports whether both of TCP's windows have room for a packet.
-func (c *connection) sendsAtOnce(size int) (room bool) {
-	held := c.unacknowledged()
-	c.control(func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		room = err == nil && info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd &&
-			held+uint64(size+framing) <= uint64(info.Snd_wnd)
-	})
-	return room
+func (c *connection) sendsAtOnce(size int) bool {
+	held, info := c.unacknowledged(), c.info()
+	return info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd && held+uint64(size+framing) <= uint64(info.Snd_wnd)
+}
+
+func (c *connection) inspect() (_ condition, losses uint32) {
+	info := c.info()
+	losses = info.Total_retrans + info.Rcv_ooopack
+	idle, rtt := time.Duration(info.Last_data_sent)*time.Millisecond, time.Duration(info.Rtt)*time.Microsecond
+	switch {
+	case info.State != unix.BPF_TCP_ESTABLISHED || info.Notsent_bytes > 0:
+		return blocked, losses
+	case info.Unacked >= info.Snd_cwnd:
+		return full, losses
+	case info.Unacked > 0 && idle > rtt+overdueAfter, info.Sacked+info.Lost+info.Retrans > 0, info.Rcv_ooopack != c.readInOrder.Load():
+		return heldUp, losses
+	}
+	return free, losses
 }
 
 // unacknowledged is the bytes that the kernel holds, sent or not.

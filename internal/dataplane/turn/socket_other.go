@@ -8,11 +8,13 @@ import "time"
 
 type drain struct{}
 
-func (c *connection) cut()                            { _ = c.Conn.Close() }
-func (c *connection) configure()                      {}
-func (c *connection) awaitAllSent(time.Duration) bool { return true }
-func (c *connection) sendsAtOnce(int) bool            { return true }
-func (c *connection) unacknowledged() uint64          { return 0 }
+func (c *connection) cut()                             { _ = c.Conn.Close() }
+func (c *connection) configure()                       {}
+func (c *connection) awaitAllSent(time.Duration) bool  { return true }
+func (c *connection) sendsAtOnce(int) bool             { return true }
+func (c *connection) inspect() (condition, uint32)     { return free, 0 }
+func (c *connection) segments() (sent, repeats uint32) { return 0, 0 }
+func (c *connection) unacknowledged() uint64           { return 0 }
 
 // readDated dates bytes by when they were read.
 func (c *connection) readDated(b []byte) (int, error) {

@@ -53,6 +53,8 @@ type Config struct {
 	Media []MediaPort
 	// Tunnels is shared with the shards behind those ports.
 	Tunnels *tunnel.Hub
+	// SpareConnections bounds those that bonds hold beyond one each, so that they keep nobody out. With none left, no bond is offered.
+	SpareConnections int
 }
 
 // Stats counts what a Server holds and what it has refused.
@@ -83,7 +85,7 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.New("turn: the TLS listener needs a certificate")
 	}
 	s := &Server{passes: newPasses(), conns: newConnections(allocateWithin, len(config.Media)+spareChannels)}
-	s.ports = &mediaPorts{tunnels: config.Tunnels, passes: s.passes}
+	s.ports = &mediaPorts{tunnels: config.Tunnels, passes: s.passes, bonds: map[bondKey]*bond{}, maxSpares: int64(config.SpareConnections)}
 	s.SetMedia(config.Media)
 	var listeners []pion.ListenerConfig
 	add := func(listener net.Listener, url string) {
@@ -154,7 +156,11 @@ func (s *Server) Credentials(session string) protocol.ICEServer {
 
 func (s *Server) credentialsUntil(session string, expiry time.Time) protocol.ICEServer {
 	username, password := s.passes.issue(session, expiry)
-	return protocol.ICEServer{URLs: s.urls, Username: username, Credential: password}
+	server := protocol.ICEServer{URLs: s.urls, Username: username, Credential: password}
+	if s.ports.spares.Load()+bondSize <= s.ports.maxSpares {
+		server.Bond = &protocol.Bond{Connections: bondSize, Username: username + bondSuffix, Credential: s.passes.sign(username + bondSuffix)}
+	}
+	return server
 }
 
 // Revoke voids a session's credentials, and cuts the connections of its allocations. It does not wait.

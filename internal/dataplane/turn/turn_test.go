@@ -66,7 +66,7 @@ func startWith(t *testing.T, tcp net.Listener, tunnels *tunnel.Hub, aliases ...s
 	f := &fixture{media: listenUDP(t), advertised: listenUDP(t), roots: x509.NewCertPool()}
 	f.roots.AddCert(https.Certificate())
 	f.config = Config{
-		TCP: tcp, TLS: listenTCP(t), Tunnels: tunnels,
+		TCP: tcp, TLS: listenTCP(t), Tunnels: tunnels, SpareConnections: bondSize,
 		TLSConfig: &tls.Config{Certificates: https.TLS.Certificates},
 	}
 	for _, address := range append(aliases, f.advertised.LocalAddr().String()) {

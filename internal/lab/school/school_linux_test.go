@@ -24,9 +24,8 @@ import (
 
 const (
 	students = 30
-	// linkBps is a third of what their tutors would send, behind a queue of queueTime.
-	linkBps   = 16_000_000
-	queueTime = 100 * time.Millisecond
+	// linkBps is a third of what their lessons would send.
+	linkBps = 16_000_000
 
 	settleTime, measuredTime = 12 * time.Second, 15 * time.Second
 	lateAfter                = 400 * time.Millisecond
@@ -37,24 +36,48 @@ const (
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
 
+// link is the school's, in the direction that is full.
+type link struct {
+	up     bool
+	buffer time.Duration
+	// The most that it may drop, and the least of the sound that must be in time.
+	mostDropped, leastTimely float64
+}
+
 // TCP hides loss from the relay and repeats what a full queue drops, so a crowd on it could keep a link swamped.
 func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
-	if os.Getenv(insideVariable) == "" {
-		runIsolated(t)
-		return
+	for name, full := range map[string]link{
+		"down":    {buffer: 100 * time.Millisecond, mostDropped: 0.02, leastTimely: 0.98},
+		"up":      {up: true, buffer: 100 * time.Millisecond, mostDropped: 0.05, leastTimely: 0.95},
+		"shallow": {buffer: 15 * time.Millisecond, mostDropped: 0.2, leastTimely: 0.95},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if os.Getenv(insideVariable) == "" {
+				runIsolated(t)
+			} else {
+				fill(t, full)
+			}
+		})
 	}
+}
+
+func fill(t *testing.T, full link) {
 	run(t, "ip link set lo up mtu 1500 gso_max_segs 1")
 	node := harnesstest.Start(t, 1, "--shards=1").Nodes[0]
 	address, _ := url.Parse(node.URL)
-	// The students alone get their media from this port. All else passes the queue by.
-	run(t, "tc qdisc add dev lo root handle 1: htb")
-	run(t, fmt.Sprintf("tc class add dev lo parent 1: classid 1:1 htb rate %d quantum 1514", linkBps))
-	run(t, fmt.Sprintf("tc qdisc add dev lo parent 1:1 handle 2: bfifo limit %.0f", linkBps/8*queueTime.Seconds()))
-	run(t, "tc filter add dev lo parent 1: protocol ip u32 match ip sport "+address.Port()+" 0xffff flowid 1:1")
+	// The students alone have their media on this port. All else passes the queue by. The queue is on the way in,
+	// as a router's is: on the way out, the kernel would tell TCP of each drop at once.
+	run(t, "ip link add school up type ifb")
+	run(t, "tc qdisc add dev school root handle 1: htb default 1")
+	run(t, fmt.Sprintf("tc class add dev school parent 1: classid 1:1 htb rate %d quantum 1514", linkBps))
+	run(t, fmt.Sprintf("tc qdisc add dev school parent 1:1 handle 2: bfifo limit %.0f", linkBps/8*full.buffer.Seconds()))
+	run(t, "tc qdisc add dev lo ingress")
+	port := map[bool]string{false: "sport ", true: "dport "}[full.up] + address.Port()
+	run(t, "tc filter add dev lo ingress protocol ip u32 match ip "+port+" 0xffff action mirred egress redirect dev school")
 
 	lessons := make([]*lesson, students)
 	for i := range lessons {
-		lessons[i] = startLesson(t, node, fmt.Sprint("room", i))
+		lessons[i] = startLesson(t, node, fmt.Sprint("room", i), full.up)
 	}
 	time.Sleep(settleTime)
 	before, began := readQueue(t), time.Now()
@@ -81,10 +104,10 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 	used := float64(after.Bytes-before.Bytes) * 8 / seconds / linkBps
 	t.Logf("%.0f%% of the link is used, it drops %.2f%%, and its median queue is %v. %.1f%% of the sound is in time, %.0f%% of the frames come, and %v students see some",
 		100*used, 100*dropped, waits[len(waits)/2], 100*timely, 100*frames, seeing)
-	if dropped > 0.02 || waits[len(waits)/2] > queueTime/2 {
+	if dropped > full.mostDropped || waits[len(waits)/2] > full.buffer/2 {
 		t.Error("the link is swamped")
 	}
-	if timely < 0.98 {
+	if timely < full.leastTimely {
 		t.Error("the sound is late")
 	}
 	if used < 0.5 {
@@ -93,7 +116,7 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 }
 
 func runIsolated(t *testing.T) {
-	command := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$")
+	command := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 	command.Env = append(os.Environ(), insideVariable+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	output, err := command.CombinedOutput()
@@ -118,13 +141,13 @@ type queue struct{ Bytes, Packets, Drops, Backlog int64 }
 
 func readQueue(t *testing.T) queue {
 	var all []queue
-	if err := json.Unmarshal(run(t, "tc -s -j qdisc show dev lo parent 1:1"), &all); err != nil || len(all) != 1 {
+	if err := json.Unmarshal(run(t, "tc -s -j qdisc show dev school parent 1:1"), &all); err != nil || len(all) != 1 {
 		t.Fatal("tc shows no queue:", err)
 	}
 	return all[0]
 }
 
-// lesson is a tutor on an ample link, whose camera follows the relay's limit, and a student who watches through TURN.
+// lesson is a tutor on an ample link and a student on TURN. One watches the other, whose camera follows the relay's limit.
 type lesson struct {
 	bitrate             atomic.Int64
 	keyframeDue         atomic.Bool
@@ -136,7 +159,7 @@ func (l *lesson) begin() {
 	l.frames.Store(0)
 }
 
-func startLesson(t *testing.T, node *harness.Node, room string) *lesson {
+func startLesson(t *testing.T, node *harness.Node, room string, up bool) *lesson {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	must := func(call func() error) {
@@ -162,24 +185,28 @@ func startLesson(t *testing.T, node *harness.Node, room string) *lesson {
 	l := &lesson{}
 	l.bitrate.Store(client.DefaultVideoBitrate)
 	l.keyframeDue.Store(true)
-	tutor := join("tutor", client.Config{
-		Audio: true, Video: true, OnBitrate: func(bps int) { l.bitrate.Store(int64(bps)) }, OnKeyframeNeeded: func() { l.keyframeDue.Store(true) },
+	from, to := "tutor", "student"
+	if up {
+		from, to = to, from
+	}
+	publisher := join(from, client.Config{
+		ForceTURN: up, Audio: true, Video: true, OnBitrate: func(bps int) { l.bitrate.Store(int64(bps)) }, OnKeyframeNeeded: func() { l.keyframeDue.Store(true) },
 	})
-	join("student", client.Config{ForceTURN: true, OnPacket: l.take})
+	join(to, client.Config{ForceTURN: !up, OnPacket: l.take})
 	var publishing sync.WaitGroup
-	publishing.Go(func() { l.publish(t.Context(), tutor) })
+	publishing.Go(func() { l.publish(t.Context(), publisher) })
 	t.Cleanup(publishing.Wait)
 	return l
 }
 
-func (l *lesson) publish(ctx context.Context, tutor *client.Client) {
+func (l *lesson) publish(ctx context.Context, publisher *client.Client) {
 	const voiceBytes, keyframeTimes = 160, 4
 	ticker := time.NewTicker(time.Second / audioPerSecond)
 	defer ticker.Stop()
 	for n := uint32(0); ctx.Err() == nil; n++ {
 		<-ticker.C
 		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(client.Now()))
-		_ = tutor.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
+		_ = publisher.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
 		if n%(audioPerSecond/framesPerSecond) != 0 {
 			continue
 		}
@@ -187,7 +214,7 @@ func (l *lesson) publish(ctx context.Context, tutor *client.Client) {
 		if l.keyframeDue.Swap(false) {
 			size, header = size*keyframeTimes, []byte{0x10, 0x20, 0, 0x9d, 0x01, 0x2a}
 		}
-		tutor.WriteVideo(n*90_000/audioPerSecond, append(header, make([]byte, size)...))
+		publisher.WriteVideo(n*90_000/audioPerSecond, append(header, make([]byte, size)...))
 	}
 }
 

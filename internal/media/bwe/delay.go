@@ -46,8 +46,12 @@ type delayMeter struct {
 	// deep keeps a queue that outlasts baseSpan from passing for the link's own delay.
 	deep bool
 	// ordered says that packets also wait behind a lost one, as on TCP.
-	ordered bool
-	median  median
+	ordered  bool
+	spread   bool // over several connections
+	stalled  bool // since TakeStall
+	median   median
+	lasting  minimum
+	standing time.Duration // the least wait of an overfillSpan
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -70,17 +74,21 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	}
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	span := queueSpan
-	if m.ordered {
+	if m.spread {
+		span = spreadSpan
+	} else if m.ordered {
 		span = orderedSpan
 	}
 	least := m.recent.add(sent, waited, span)
+	m.stalled = m.stalled || waited > m.last+stallJump
 	m.least, m.last = least, waited
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
 	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
-	if m.ordered {
+	if m.ordered || m.spread {
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
+		m.standing = m.lasting.add(sent, m.last, overfillSpan)
 	}
 	m.watchDetour(sent, waited)
 	m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows)

@@ -45,6 +45,9 @@ type Estimator struct {
 
 	warnedUntil time.Duration
 
+	overfill overfill
+	repeated float64 // by TCP
+
 	thin       unit.Rate // the thinFloor while it holds, and else zero
 	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
 	overtakes  bool      // a miss is no sign of a crowd
@@ -157,6 +160,10 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.steer(now, elapsed, sender)
 	}
 	e.holdToMeasured()
+	if to, holds := e.overfill.observe(now, elapsed, e.delay.standing, e.repeated, e.estimate); holds {
+		e.rival.yield(to)
+		e.limit(now, to)
+	}
 	if e.fall.observe(now, e.estimate, demand, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
 		e.crowd.excuse(now)
 	}

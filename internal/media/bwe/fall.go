@@ -66,7 +66,7 @@ func (f *fall) wasSteady(now time.Duration) bool { return f.level > 0 && now-f.s
 
 // shownBy is the rate of a steady link whose queue has just shown it to carry under one part in fallBy of a load, and else zero.
 func (f *fall) shownBy(now time.Duration, delay *delayMeter, load unit.Rate) unit.Rate {
-	if delay.last <= fallQueue || delay.ordered || !f.wasSteady(now) {
+	if delay.last <= fallQueue || delay.ordered || delay.spread || !f.wasSteady(now) {
 		return 0
 	}
 	if carried := delay.overflow.carried(); max(carried, minEstimate) < load/fallBy {

@@ -3,6 +3,7 @@ package bwe
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -10,9 +11,15 @@ import (
 const (
 	// orderedSpan takes the place of queueSpan, and outlasts the repair of a loss.
 	orderedSpan = 300 * ms
+	// spreadSpan does so where several connections take turns. In that time, one of them is not stalled.
+	spreadSpan = 100 * ms
 	// A full link with a shallow buffer makes stall after stall, with a moment between them. So what most packets
 	// wait beyond usualMedian is a queue too. That median moves by one part in medianSlope of the time.
 	usualMedian, medianSlope = 30 * ms, 10
+	// The mean wait is of about meanMemory packets, of which none counts for more than longestInMean.
+	meanMemory, longestInMean = 64, time.Second
+	// stallJump is more than jitter or a queue adds from one packet to the next.
+	stallJump = 80 * ms
 
 	// longBacklog is a wait in a publisher's TCP that its sound cannot hide.
 	longBacklog = 300 * ms
@@ -31,6 +38,57 @@ func (e *Estimator) SetOrdered(ordered bool) { e.delay.ordered = ordered }
 
 // SetOrdered says whether the link is a TCP connection.
 func (u *Uplink) SetOrdered(ordered bool) { u.ceiling = ceiling{applies: ordered} }
+
+// SetSpread says whether several TCP connections take turns. Some packets are then late whatever the rate.
+func (e *Estimator) SetSpread(spread bool) { e.delay.spread = spread }
+
+// SetSpread is the Estimator's. No keyframe holds up every packet of a spreadSpan, so less of a queue is tolerated.
+func (u *Uplink) SetSpread(spread bool) {
+	if u.delay.spread, u.tolerated = spread, uplinkQueue; spread {
+		u.tolerated = uplinkQueue / 2
+	}
+}
+
+// lateness is what is known of an uplink on which several connections take turns.
+type lateness struct {
+	mean      time.Duration
+	overtaken meter.Average
+	overfill  overfill
+}
+
+// overtaken notes a packet's wait where several connections take turns, and reports whether a later one has come.
+// It has then waited for TCP, and says as little of the link as a lost one would.
+func (u *Uplink) overtaken(sent, now time.Duration) bool {
+	m := &u.delay
+	wait := m.last + (now - m.lastArrival) - (sent - m.lastSent)
+	overtaken := sent < m.lastSent && now-m.lastArrival < longestInMean // or its sender's clock has gone back
+	m.stalled = m.stalled || wait > m.last+stallJump
+	u.lateness.mean += (min(max(wait, 0), longestInMean) - u.lateness.mean) / meanMemory
+	u.lateness.overtaken.Count(overtaken, meanMemory)
+	return overtaken
+}
+
+func (u *Uplink) capOverfill(now time.Duration) {
+	// One loss makes several packets late, so no share of them is beyond a radio.
+	loss := min(u.lateness.overtaken.Mean, collapseLoss)
+	if to, holds := u.lateness.overfill.observe(now, unit.Upkeep, u.delay.standing, loss, u.estimate); holds {
+		u.limit(now, to)
+	}
+}
+
+// backlog is what the publisher's packets wait in its own kernel.
+func (u *Uplink) backlog() time.Duration {
+	if u.delay.spread {
+		return u.lateness.mean
+	}
+	return u.delay.last
+}
+
+// TakeStall reports whether there has been one since the last call.
+func (c *controller) TakeStall() (stalled bool) {
+	stalled, c.delay.stalled = c.delay.stalled, false
+	return stalled
+}
 
 // median follows the wait that is exceeded half of the time.
 type median struct{ wait time.Duration }

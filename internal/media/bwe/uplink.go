@@ -53,6 +53,7 @@ type Uplink struct {
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
 	ceiling  ceiling
+	lateness lateness
 	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
 	received meter.Rate
 	beside   meter.Rate // audio and feedback
@@ -148,6 +149,11 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	// The send time wraps every 64 s, so only the arrival can place it after a mute.
 	sent := wire.ExtendAbsSendTime(now+u.lead, absSendTime)
 	u.lead = sent - now
+	if u.delay.spread && u.overtaken(sent, now) {
+		u.received.Add(size)
+		u.untimed += size
+		return
+	}
 	carried := size + u.untimed // since the last
 	u.untimed, u.timedAt = 0, now
 	u.delay.add(sent, now, carried, true)
@@ -166,7 +172,9 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
-	u.link = u.trains.rate(now)
+	if u.link = u.trains.rate(now); u.delay.spread { // Its trains are TCP's.
+		u.link = 0
+	}
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
@@ -178,9 +186,12 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	}
 	// TCP loses nothing, and has its ceiling.
 	u.draining = u.fall.observe(now, u.estimate, u.received.Rate(), u.congested || u.ceiling.applies) || u.draining && u.congested
+	if u.delay.spread && now-u.timedAt <= queueHolds {
+		u.capOverfill(now)
+	}
 	u.trains.fallen = u.fall.down()
 	if now-u.timedAt <= queueHolds {
-		u.estimate = u.ceiling.lower(now, u.delay.last, u.estimate, u.received.Rate())
+		u.estimate = u.ceiling.lower(now, u.backlog(), u.estimate, u.received.Rate())
 	}
 }
 

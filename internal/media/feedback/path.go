@@ -75,6 +75,8 @@ type Path struct {
 	Overflows bool
 	// Ordered says that the path is a TCP connection. It loses nothing, and reports that are late are only waiting their turn.
 	Ordered bool
+	// Spread says that several of them take turns. A packet that is overtaken has been lost once, and TCP may repeat it too late.
+	Spread bool
 	// FirstNumber is the transport-wide number of the first send.
 	FirstNumber uint16
 	sends       window.Window[Send] // by transport-wide number

@@ -64,7 +64,9 @@ func (p *Path) noteMissed(s *Send) {
 
 // noteOvertaken takes back the loss of a missed packet that has arrived, unless that may have been its repeat.
 func (p *Path) noteOvertaken(s *Send) {
-	s.Flags &^= missed
+	if s.Flags &^= missed; p.Spread {
+		return
+	}
 	if s.Kind != Repeated {
 		p.reordering.overtaken++
 	}

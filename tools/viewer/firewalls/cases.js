@@ -24,6 +24,7 @@ const noUDP = { both: [`${UDP} drop`] };
 const notSTUN = `${UDP} @th,96,32 != 0x2112a442 drop`;
 const only443 = { up: ["tcp dport 443 accept", "drop"] };
 const policed = (/** @type {number} */ kbps) => `${UDP} limit rate over ${kbps / 8} kbytes/second drop`;
+const lost = (/** @type {number} */ percent) => `numgen random mod 100 < ${percent} drop`;
 const blocked = { transports: "turn", joinS: 1.5, gapS: 1 };
 
 /** @type {Record<string, Case>} */
@@ -50,7 +51,9 @@ export const CASES = {
   "stun-then-open": { rules: { both: [notSTUN] }, then: [[5, {}]], transports: "turn udp", gapS: 1.5, seconds: 20 },
   outages: { then: [[3, { both: ["drop"] }], [5, {}], [9, { both: ["drop"] }], [12, {}], [16, { both: ["drop"] }], [24, {}]], transports: "udp", seconds: 35 },
   "only-sound": { tutorUnseen: true, transports: "udp", gapS: 1, seconds: 20 },
-  lossy: { rules: { both: ["numgen random mod 100 < 15 drop"] }, transports: "udp", seconds: 30 },
+  lossy: { rules: { both: [lost(15)] }, transports: "udp", seconds: 30 },
+  "lossy-on-turn": { rules: { both: [...noUDP.both, lost(8)] }, transports: "turn", gapS: 1, seconds: 30 },
+  "relay-dies-on-lossy-turn": { rules: { both: [...noUDP.both, lost(8)] }, then: [[12, "kill"]], transports: "turn", gapS: 3, seconds: 30 },
   "turn-is-reset": { rules: only443, then: [[3, { up: ["meta l4proto tcp meta length > 900 reject with tcp reset", ...only443.up] }], [3.3, only443]], transports: "turn", gapS: 3, seconds: 12 },
   "outage-on-turn": { rules: only443, then: [[3, { both: ["drop"] }], [6, only443]], transports: "turn", gapS: 6, seconds: 20 },
   "relay-dies-on-turn": { rules: only443, then: [[3, "kill"]], transports: "turn", gapS: 3, seconds: 15 },

@@ -1,5 +1,6 @@
 import { PageTimes } from "../rendering/buffer.js";
 import { timeArrivals } from "../rendering/cover.js";
+import { Bond } from "./bond.js";
 import { EPOCH_CYCLE } from "./failover.js";
 import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
@@ -70,7 +71,9 @@ export class Connection {
     this.viaTurn = viaTurn;
     this.id = id;
     this.#report = (...event) => void (this.#closed || report(...event));
-    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers, iceTransportPolicy: "relay" }) });
+    this.bond = viaTurn ? Bond.offered(iceServers) : undefined;
+    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? iceServers, iceTransportPolicy: "relay" }) });
+    this.bond?.open(this.#peer);
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
       if (this.#peer.connectionState === "connected") {
@@ -179,6 +182,7 @@ export class Connection {
     this.beating ||= heard;
     if (heard) this.heardAt = performance.now();
     this.silentMs = this.up ? performance.now() - this.heardAt : 0;
+    this.bond?.observe(stats, performance.now(), this.heardAt);
     this.#report(heard ? "heard" : "quiet");
   }
 
@@ -197,6 +201,7 @@ export class Connection {
   close() {
     this.#closed = true;
     for (const { receiver } of this.#peer.getTransceivers()) announceEnd(trackOf(receiver));
+    this.bond?.close();
     this.#peer.close();
     this.#publisher.close();
     for (const resolve of this.#waiting) resolve(undefined);
@@ -204,7 +209,7 @@ export class Connection {
 
   /** @param {Description} offer */
   async #negotiate(offer) {
-    await this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
+    await this.#peer.setRemoteDescription({ type: "offer", sdp: this.bond?.adapt(offer.sdp ?? "") ?? offer.sdp });
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));

@@ -1,0 +1,28 @@
+package tunnel
+
+// repeatMemory is in segments: about a second of thin video with its audio.
+const repeatMemory = 100
+
+// whole is a share of one, in fixed point.
+const whole = 1 << 20
+
+// NoteSegments takes how many segments one of the leg's connections has sent since it last said, and how many of them were repeats.
+func (l *Leg) NoteSegments(sent, repeats uint32) {
+	// Two connections that say so at once may lose one's sample, which a mean can bear.
+	l.repeated.Store((l.repeated.Load()*repeatMemory + uint64(min(repeats, sent))*whole) / (repeatMemory + uint64(sent)))
+}
+
+// Repeated is the recent share of the leg's segments that TCP sent again.
+func (l *Leg) Repeated() float64 { return float64(l.repeated.Load()) / whole }
+
+// SetSpread says whether the leg's packets are now spread over several connections, and so overtake each other.
+func (l *Leg) SetSpread(spread bool) { l.spread.Store(spread) }
+
+// Spread is what SetSpread last said.
+func (l *Leg) Spread() bool { return l.spread.Load() }
+
+// NoteStall says that the media has met one. Beyond a proxy, that is the only sign of a loss.
+func (l *Leg) NoteStall() { l.stalled.Store(true) }
+
+// TakeStall reports whether there has been one since the last call.
+func (l *Leg) TakeStall() bool { return l.stalled.Swap(false) }

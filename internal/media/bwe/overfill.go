@@ -1,0 +1,45 @@
+package bwe
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// journal/bonded-turn.md has the measurements behind these.
+const (
+	// Loss of over overfillLoss is a full buffer's if every packet of an overfillSpan waits overfillWait. On a radio, some do not.
+	overfillLoss, overfillWait, overfillSpan = 0.02, 7 * ms, 150 * ms
+	// collapseLoss is more than a radio's, with the needless repeats that its lost acknowledgements cause.
+	collapseLoss = 0.35
+	// The cap falls by overfillCut times the loss each second.
+	overfillCut = 2.5
+	// It rises by overfillEven a second, and by a share of itself that reaches overfillGrowth after overfillRamp.
+	overfillEven, overfillGrowth, overfillRamp = 10 * unit.Kbps, 0.3, 20 * time.Second
+)
+
+// overfill caps a sender on TCP whose link's buffer overflows. TCP repeats all that is dropped, so
+// the overload feeds itself. Delay does not show it if the buffer is shallow, or was full from the start.
+type overfill struct {
+	cap   unit.Rate // zero while there is none
+	cutAt time.Duration
+}
+
+// observe takes the least recent wait and the share of packets lost. It returns the cap, and whether the estimate is above it.
+func (o *overfill) observe(now, elapsed, least time.Duration, loss float64, estimate unit.Rate) (unit.Rate, bool) {
+	switch {
+	case loss > collapseLoss || loss > overfillLoss && least > overfillWait:
+		cut := overfillCut * min(loss, collapseLoss) * elapsed.Seconds()
+		o.cap, o.cutAt = max(min(cmp.Or(o.cap, estimate), estimate).Times(1-cut), leastOverload), now
+	case o.cap > 2*estimate:
+		o.cap = 0
+	case o.cap > 0:
+		ripe := min(1, float64(now-o.cutAt)/float64(overfillRamp))
+		o.cap += (o.cap.Times(overfillGrowth*ripe*ripe) + overfillEven).Times(elapsed.Seconds())
+	}
+	return o.cap, o.cap > 0 && estimate > o.cap
+}
+
+// SetRepeated gives the recent share of segments that TCP has sent again.
+func (e *Estimator) SetRepeated(share float64) { e.repeated = share }
