@@ -58,11 +58,10 @@ Only a proof that begins that late is slower, at 840 ms against 280. Slowing the
 
 ## Rehearsals of `peak`
 
-Neither has a verdict.
-
-- **A fourteenth, on 40 relays and 32 cores,** as `peak-faults` with 5,288 people. The one load generator ran out of file descriptors, and fell 280 ms behind. No join failed, four promises held, and rooms moved 1,183 times.
+- **A fourteenth, on 40 relays and 32 cores,** as `peak-faults` with 5,288 people, had no verdict. The one load generator ran out of file descriptors, and fell 280 ms behind. No join failed, four promises held, and rooms moved 1,183 times.
   But joins took 25 s at p99, and 279 of 19,528 checks of resume failed, at up to 8 s. Those listed were at the pause and the cut of the store's leader. Missing sockets would explain that, and it is not proved. This size needs two generators.
-- **`tools/rig/rehearse-peak`,** with eight relays and 1/500 on two cores. All eight faults came on time, and the parts merged. The generators fell 1.6 s behind, and resumes took up to 8 s.
+- **`tools/rig/rehearse-peak`,** with eight relays and 1/500, passed its one run on four cores: all eight faults, and a worst resume of 985 ms.
+  A run on two cores had no verdict, since the generators fell 1.6 s behind. Resumes there took up to 8 s.
 
 ## The question for many machines
 
