@@ -39,10 +39,10 @@ function clapperboard() {
     tone.start();
     const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
     const paint = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    const stalls = Object.assign(window, { stalls: /** @type {number[]} */ ([]) }).stalls;
+    const stalls = Object.assign(window, { stalls: /** @type {Span[]} */ ([]) }).stalls;
     let [last, onSince] = [Date.now(), 0];
     setInterval(() => {
-      if (Date.now() - last > 2.5 * 33) stalls.push(Date.now());
+      if (Date.now() - last > 2.5 * 33) stalls.push({ from_ms: last, until_ms: Date.now() });
       last = Date.now();
       const on = Date.now() % 1000 < 300;
       onSince = on ? onSince || last : 0;
@@ -151,7 +151,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   await sleep(PHASE_MS);
   process.kill(cluster.info.recorder_pid, "SIGKILL");
   await api.putRoom(id, { record: false });
-  /** @type {number[][]} */
+  /** @type {Span[][]} */
   const stalls = await Promise.all(tabs.map((tab) => tab.page.evaluate(() => Reflect.get(window, "stalls"))));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
   assert.equal(ready.location, `${archive}/rooms/${id}/recordings/`);
@@ -181,7 +181,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const people = TONES.map((tone, i) => {
     const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id);
     // A page that has stalled skips frames and samples, so it does not itself flash and beep together.
-    const stalled = stalls[i].map((at) => ({ from_ms: at - Date.parse(began), until_ms: at - Date.parse(began) + 200 }));
+    const stalled = stalls[i].map((stall) => ({ from_ms: stall.from_ms - Date.parse(began), until_ms: stall.until_ms - Date.parse(began) + 200 }));
     const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps, ...stalled].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
     const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
     const flashes = flashesIn(levels);
@@ -197,7 +197,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       wouldNotice: frozen(flashesIn([...levels].fill(levels[from], from, from + 2 * FPS))).length > 0,
     };
   });
-  t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter((at) => at > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
+  t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter(({ until_ms }) => until_ms > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
 
   for (const [cause, each] of Object.entries(lost)) {
     assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
