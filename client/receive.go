@@ -37,6 +37,10 @@ type Frame struct {
 	// publisher's says. A member's tracks are in step, and all late by the least delay on the way here.
 	// It never goes back while frames follow each other.
 	Captured time.Time
+	// EarlyBy, unless zero, is how much too early this camera's frames were dated from EarlySince
+	// until this one. A browser's timestamps may leap after a stall, which takes seconds to tell from a queue.
+	EarlyBy    time.Duration
+	EarlySince time.Time
 	// Timestamp is the publisher's, at 90 kHz for video and 48 kHz for audio. It starts anywhere.
 	Timestamp uint32
 }
@@ -75,6 +79,9 @@ func (c *connection) assemble(t offeredTrack) {
 		frame = Frame{
 			Member: t.member, Stream: f.Stream, Codec: f.Codec, Data: f.Data, Keyframe: f.Keyframe, Follows: f.Follows,
 			Captured: origin.Add(f.Captured), Timestamp: f.Timestamp,
+		}
+		if f.Correction.By > 0 {
+			frame.EarlyBy, frame.EarlySince = f.Correction.By, origin.Add(f.Correction.Since)
 		}
 		onFrame(&frame)
 	})

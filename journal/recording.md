@@ -87,6 +87,12 @@ The single flash showed a fault of the test. An encoder skips frames under loss,
 A flash within half a second of a stall that its page saw is left out, which was one to eight stalls a page in a run. So the last row cannot say what the change to the product gains by itself,
 and sound and picture may be further apart for that half second.
 
+Through the real commands on a busier machine, 3 of 20 runs had one camera 87 to 153 ms early for two flashes. A trace of one showed why: in a stall, the camera's timestamps fell
+100 ms behind for good, and the quickest arrival is remembered for 2 to 4 s. A shorter memory is no cure, since the same traces had a dozen queues of that size that lasted over 0.7 s.
+So the client reports such a leap once it is sure, the recorder notes it, and the export moves the frames that were already stored.
+
+A later run failed by one flash at −92 ms, in a stall that two pages shared. The test had dated each stall by its end alone, so its margin began too late. It now takes the stall's start too.
+
 On two cores, with the relays and three pages, the range was −410 to 942 in two runs. The pages skip frames and stall their own sound there, so the test judges this only on four.
 
 ## Cost

@@ -18,6 +18,8 @@ const (
 	plausibleLag = time.Second
 	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
 	encodingLag = 30 * time.Millisecond
+	// leastLeap is more than the quickest frames differ by.
+	leastLeap = 40 * time.Millisecond
 )
 
 // captureClock dates one stream's frames on the Endpoint's clock.
@@ -32,14 +34,25 @@ type captureClock struct {
 	timestamp uint32        // of the newest packet
 	elapsed   time.Duration // from the first packet's timestamp to that one
 	ticks     int64
-	transit   least // arrival less elapsed
-	lately    least // the same, over slipMemory
+	transit   least         // arrival less elapsed
+	lately    least         // the same, over slipMemory
+	quick     time.Duration // elapsed, at the last packet that was nearly the quickest
+	leap      leap          // the last
 
 	report wire.SenderReport
 	offset least // arrival less the report's time
 
 	last time.Duration
 }
+
+// leap is a lasting rise of a stream's transit. For seconds it cannot be told from a queue.
+type leap struct {
+	by, noticed time.Duration
+	after       time.Duration // elapsed
+}
+
+// Correction says that a camera's frames after Since, and before this one, were dated too early By so much.
+type Correction struct{ Since, By time.Duration }
 
 func (c *captureClock) since(timestamp, earlier uint32) time.Duration {
 	return time.Duration(int32(timestamp-earlier)) * time.Second / time.Duration(c.rate)
@@ -51,8 +64,15 @@ func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64)
 	}
 	c.rate, c.timestamp = rate, timestamp
 	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
+	before := c.transit
 	c.transit.add(now, now-c.elapsed, arrivalMemory)
 	c.lately.add(now, now-c.elapsed, slipMemory)
+	if by := c.transit.value() - before.value(); before.known && by > leastLeap {
+		c.leap = leap{by, now, c.quick}
+	}
+	if now-c.elapsed < c.transit.value()+leastLeap {
+		c.quick = c.elapsed
+	}
 }
 
 // rise is how much later the last few packets are than the quickest of the last seconds.
@@ -84,6 +104,29 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	}
 	c.last = max(c.last, c.arrival(timestamp)-lag)
 	return c.last
+}
+
+// correction reports a camera's leap once, less what its sound has shared of it.
+func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
+	c := &s.frames.clock
+	leap := c.leap
+	if leap.by == 0 || s.name.Track != track.Camera {
+		return Correction{}
+	}
+	c.leap.by = 0
+	by := leap.by
+	for _, other := range e.streams {
+		if !other.video && sharesClock(s, other) {
+			sound := &other.frames.clock
+			if by -= sound.rise(); leap.noticed-sound.leap.noticed < arrivalMemory {
+				by -= sound.leap.by
+			}
+		}
+	}
+	if by <= leastLeap {
+		return Correction{}
+	}
+	return Correction{Since: c.last - leap.by - (c.elapsed + c.since(timestamp, c.timestamp) - leap.after), By: by}
 }
 
 // arrival is when a frame would have come, had it been as quick as the quickest of late.

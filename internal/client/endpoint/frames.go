@@ -25,7 +25,8 @@ type Frame struct {
 	// Follows says that no frame is missing between the stream's last one and this.
 	Follows bool
 	// Captured is on the Endpoint's clock: see captureClock.
-	Captured time.Duration
+	Captured   time.Duration
+	Correction Correction
 }
 
 // framer makes frames of one stream's packets.
@@ -127,6 +128,7 @@ func (e *Endpoint) deliverFrame(s *incoming) {
 		timestamp -= uint32(codec.OpusSamples(f.next.Data))
 	}
 	f.next.Stream, f.next.SSRC, f.next.Captured = s.name, s.ssrc, e.captured(s, timestamp)
+	f.next.Correction = e.correction(s, timestamp)
 	f.deliver(&f.next)
 	f.next.Follows = true
 }

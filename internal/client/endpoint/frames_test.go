@@ -227,6 +227,35 @@ func TestACameraFollowsSoundThatSlipsWithinHalfASecond(t *testing.T) {
 	}
 }
 
+func TestACameraWhoseTimestampsLeapIsCorrectedAfterwards(t *testing.T) {
+	const leapAt, leap = 310, 120 * ms
+	for _, slowerPath := range []bool{false, true} { // which delays the sound too, and needs no correction
+		r, got := assembling(t)
+		var pictures, sounds []time.Duration
+		for n := range 700 {
+			*got = nil
+			r.wait(20 * ms)
+			sound, picture := r.now, r.now-min(leap, time.Duration(max(0, n-leapAt))*19*ms)
+			if slowerPath {
+				sound = picture
+			}
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: wire.Ticks(sound, 48_000)}), opusFrame(n)...))
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(picture, 90_000), Marker: true}), keyStart...))
+			for i, at := range pictures {
+				if correction := (*got)[1].Correction; at > correction.Since {
+					pictures[i] += correction.By
+				}
+			}
+			sounds, pictures = append(sounds, (*got)[0].Captured+20*ms), append(pictures, (*got)[1].Captured)
+		}
+		for n := range pictures {
+			if apart := pictures[n] - sounds[n]; apart.Abs() > 2*ms && (n < leapAt || n > leapAt+7) {
+				t.Fatalf("with a slower path %t, at step %d they are %v apart", slowerPath, n, apart)
+			}
+		}
+	}
+}
+
 // One publisher's nonsense must not end a program that is in many lessons.
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte("\x06\xe2\x01\x00\x18\x32\x01\x05\x3f\x01\x00\x6f\xf8"))

@@ -118,7 +118,7 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 			return err
 		}
 		var err error
-		if t.decoder, err = c.decode(ctx, t.pieces[0], t.area.Size()); err != nil {
+		if t.decoder, err = c.decode(ctx, t.pieces[0], t.Corrections, t.area.Size()); err != nil {
 			return err
 		}
 		t.pieces = t.pieces[1:]
@@ -168,7 +168,7 @@ type decoder struct {
 	fed      chan error // of reading the archive
 }
 
-func (c *canvas) decode(ctx context.Context, piece []Segment, size image.Point) (*decoder, error) {
+func (c *canvas) decode(ctx context.Context, piece []Segment, corrections []Correction, size image.Point) (*decoder, error) {
 	d := &decoder{next: pictureAt(piece[0].From), fed: make(chan error, 1)}
 	ctx, d.cancel = context.WithCancel(ctx)
 	// Its clock begins a picture early, since WebM has no time below zero.
@@ -194,6 +194,9 @@ func (c *canvas) decode(ctx context.Context, piece []Segment, size image.Point) 
 				_ = header{s.Format, private}.write(w, 0) // the flush tells
 			}
 			for i := range frames {
+				for _, correction := range corrections {
+					frames[i].at = correction.apply(frames[i].at)
+				}
 				frames[i].at = max(0, frames[i].at-origin)
 			}
 			if writeFrames(w, frames) != nil || w.Flush() != nil {

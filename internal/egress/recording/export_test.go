@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -51,6 +53,23 @@ func wantPicture(t *testing.T, file string, x, y int, want ...any) {
 func exporter(t *testing.T, a archive.Archive) *Exporter {
 	archivetest.Need(t, "ffmpeg")
 	return &Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { t.Error(err) }}
+}
+
+func TestAnExportAppliesACorrectionThatCameAfterItsFramesWereStored(t *testing.T) {
+	a := newArchive(t)
+	e, s := exporter(t, a), newScript(t, a, 0, sending("ann", track.Camera))
+	frames := encodeVideo(t, track.VP8, flashing("160x90", 3))
+	s.send("ann", track.Camera, track.VP8, 0, 40, false, frames[:74])
+	s.steps = append(s.steps, step{3080, func() {
+		s.add(&client.Frame{
+			Member: "ann", Stream: client.Stream{Track: track.Camera}, Codec: track.VP8, Data: frames[74].data, Follows: true,
+			Captured: at(3080), EarlySince: at(200), EarlyBy: 120 * time.Millisecond,
+		})
+	}})
+	s.finish(3100)
+	file := filepath.Join(t.TempDir(), "lesson.mp4")
+	check(t, e.Export(t.Context(), recordings(a)[0], file))
+	wantPicture(t, file, 600, 300, "dim", 0, "bright", 600)
 }
 
 func TestAnExportKeepsItsTimesThroughChangesOfCodecAndSizeALossAMuteAndAStillScreen(t *testing.T) {

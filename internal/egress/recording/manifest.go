@@ -43,8 +43,9 @@ type Track struct {
 	Name   string       `json:"name"`
 	Source track.Source `json:"source"`
 	// Segments can all be decoded in this order. Where two recorders ran at once, they may overlap.
-	Segments []Segment `json:"segments"`
-	Gaps     []Gap     `json:"gaps"`
+	Segments    []Segment    `json:"segments"`
+	Gaps        []Gap        `json:"gaps"`
+	Corrections []Correction `json:"corrections,omitempty"`
 }
 
 // LostMS adds up the gaps in which there may have been something to record.
@@ -60,8 +61,9 @@ func (t Track) LostMS() (total int64) {
 // stored is one session as the archive has it.
 type stored struct {
 	Span
-	states   []state
-	segments map[trackID][]Segment // by number
+	states      []state
+	segments    map[trackID][]Segment // by number
+	corrections []trackCorrection
 }
 
 // ReadManifest lists no Recordings for a room that has none.
@@ -115,6 +117,7 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 		return nil, err
 	}
 	for _, each := range all {
+		s.corrections = append(s.corrections, each.Corrections...)
 		for _, state := range each.States {
 			s.states = append(s.states, state)
 			s.extend(Span{state.At, state.At})
@@ -176,9 +179,21 @@ func newRecording(whole Span, sessions []*stored) Recording {
 		for i := range t.Gaps {
 			t.Gaps[i].shift(-whole.From)
 		}
+		t.Corrections = correctionsOf(id, sessions, whole.From)
 		r.Tracks = append(r.Tracks, t)
 	}
 	return r
+}
+
+func correctionsOf(id trackID, sessions []*stored, start int64) (all []Correction) {
+	for _, s := range sessions {
+		for _, c := range s.corrections {
+			if c.shift(-start); id == (trackID{c.Member, c.Source}) {
+				all = append(all, c.Correction)
+			}
+		}
+	}
+	return all
 }
 
 func (s *Span) shift(by int64) { s.From, s.Until = s.From+by, s.Until+by }

@@ -92,8 +92,28 @@ const notesVersion = 1
 
 // notes is a numbered JSON file in a session's folder.
 type notes struct {
-	Version int     `json:"version"`
-	States  []state `json:"states"`
+	Version     int               `json:"version"`
+	States      []state           `json:"states"`
+	Corrections []trackCorrection `json:"corrections,omitempty"`
+}
+
+// Correction says that the frames within a Span belong later than they are stored, though not past its end.
+type Correction struct {
+	Span
+	LaterMS int64 `json:"later_ms"`
+}
+
+func (c Correction) apply(at int64) int64 {
+	if c.From < at && at < c.Until {
+		return min(at+c.LaterMS, c.Until)
+	}
+	return at
+}
+
+type trackCorrection struct {
+	Member string       `json:"member"`
+	Source track.Source `json:"source"`
+	Correction
 }
 
 // state is what the recorder knew from one moment on. A session's last one marks its end.

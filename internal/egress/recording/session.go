@@ -34,13 +34,14 @@ type session struct {
 	store          func(file)
 	askForKeyframe func(trackID)
 
-	state    state
-	told     map[string]int64 // since when, by member
-	unsaved  []state
-	notes    int // files so far
-	cutters  map[trackID]*cutter
-	notTold  uint64 // frames of those who may not be recorded
-	unusable uint64 // video frames with no keyframe before them in the archive
+	state       state
+	told        map[string]int64 // since when, by member
+	unsaved     []state
+	corrections []trackCorrection // unsaved too
+	notes       int               // files so far
+	cutters     map[trackID]*cutter
+	notTold     uint64 // frames of those who may not be recorded
+	unusable    uint64 // video frames with no keyframe before them in the archive
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
@@ -104,6 +105,9 @@ func (s *session) add(f *client.Frame) {
 		s.notTold++
 		c.broken = true
 		return
+	}
+	if f.EarlyBy > 0 {
+		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, Correction{Span{s.millis(f.EarlySince), at}, f.EarlyBy.Milliseconds()}})
 	}
 	c.broken = c.broken || !f.Follows
 	header, length := opusHeader, int64(pictureMS)
@@ -183,13 +187,15 @@ func (s *session) flush(now time.Time) {
 	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
-	if states := s.unsaved; len(states) > 0 {
-		s.unsaved = nil
+	if states, corrections := s.unsaved, s.corrections; len(states)+len(corrections) > 0 {
+		s.unsaved, s.corrections = nil, nil
 		s.notes++
 		s.store(file{
 			name:   fmt.Sprintf("%s%06d.json", s.folder, s.notes),
-			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states}) },
-			lost:   func() { s.unsaved = slices.Concat(states, s.unsaved) },
+			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states, corrections}) },
+			lost: func() {
+				s.unsaved, s.corrections = slices.Concat(states, s.unsaved), slices.Concat(corrections, s.corrections)
+			},
 		})
 	}
 }
