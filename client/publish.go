@@ -69,7 +69,8 @@ func (c *Client) writeFrame(stream Stream, timestamp uint32, frame []byte) {
 }
 
 // WriteAudio publishes one Opus packet. Its timestamp counts at 48 kHz, and its
-// level is in -dBov: 0 is the loudest, and 127 is silence.
+// level is in -dBov: 0 is the loudest, and 127 is silence. If the encoder has DTX on,
+// write its packets of one or two bytes too: only one of those in 400 ms is sent.
 func (c *Client) WriteAudio(timestamp uint32, level uint8, packet []byte) error {
 	return c.write(queued{stream: Stream{Track: Microphone}, timestamp: timestamp, level: level}, packet)
 }

@@ -63,7 +63,9 @@ func (s *stream) tail(now time.Duration) repair.Requests {
 
 // speaking reports whether audio was coming when the publisher was last heard. Without it, quiet between two frames is no sign of loss.
 func (u *uplink) speaking() bool {
-	return slices.ContainsFunc(u.streams, func(s *stream) bool { return !s.video && u.heardAt-s.packets.AdvancedAt() < unit.Upkeep })
+	return slices.ContainsFunc(u.streams, func(s *stream) bool {
+		return !s.video && !s.voice.paused && u.heardAt-s.packets.AdvancedAt() < unit.Upkeep
+	})
 }
 
 func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, requests repair.Requests) []byte {

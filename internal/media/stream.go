@@ -48,6 +48,7 @@ type stream struct {
 	source        allocate.Source
 	run           openRun
 	keyframes     keyframe.Recent
+	voice         voice
 	midFrame      bool          // its newest packet ends no frame
 	partialSince  time.Duration // from when some frame has been incomplete, or zero
 
@@ -237,6 +238,7 @@ func (s *stream) broke(now time.Duration, seq int64) {
 
 func (s *stream) upkeep(now time.Duration) {
 	s.source.Upkeep(now - s.packets.AdvancedAt())
+	s.keepRoomForSpeech()
 	known := s.up.peer.room.budget.MaxAge
 	if s.costly() {
 		known = max(known, screenQueued)

@@ -112,6 +112,9 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	}
 	advance := s.packets.End() - end
 	u.peer.room.noteAdvance(advance, keep)
+	if !s.video && advance > 0 {
+		s.voice.follow(h, h.Payload(bytes), advance)
+	}
 	// A plain resend may repeat its first send time.
 	if extensions.HasAbsSendTime && (s.video || wrapped || advance > 0) {
 		u.estimator.OnPacket(now, extensions.AbsSendTime, size)

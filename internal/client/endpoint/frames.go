@@ -198,7 +198,7 @@ func (e *Endpoint) releaseAudio(now time.Duration, s *incoming) {
 			next.n = q.next
 		}
 		// Where copies have filled the time up to it, only the count of numbers is behind.
-		if head.n > q.next && next.timestamp != q.end {
+		if head.n > q.next && next.timestamp != q.end && !q.copiesFill(head) {
 			if now-head.since < audioWait && len(q.waiting) < Window {
 				return
 			}
@@ -212,6 +212,12 @@ func (e *Endpoint) releaseAudio(now time.Duration, s *incoming) {
 		e.deliverAudio(s, next)
 	}
 	q.copies = q.copies[:0]
+}
+
+// copiesFill reports whether there is a copy for each number that is missing before a packet. Any time left over was a pause in speech.
+func (q *audioQueue) copiesFill(head heldAudio) bool {
+	last := head.n - q.next - 1
+	return last < int64(len(q.copies)) && int32(head.timestamp-q.copies[last].timestamp) > 0
 }
 
 func (e *Endpoint) deliverAudio(s *incoming, h heldAudio) {

@@ -101,8 +101,10 @@ func TestNoPictureComesBetweenALossAndTheNextKeyframe(t *testing.T) {
 func opusFrame(n int) []byte { return []byte{0xf8, byte(n), byte(n >> 8)} }
 
 // sound forwards the nth 20 ms, with copies from so many frames before.
-func (r *rig) sound(n int, distances ...int) {
-	h := wire.RTP{PayloadType: codec.Opus.REDPayloadType, SSRC: other.Audio, Seq: uint16(n), Timestamp: uint32(n * 960)}
+func (r *rig) sound(n int, distances ...int) { r.soundAs(n, n, distances...) }
+
+func (r *rig) soundAs(seq, n int, distances ...int) {
+	h := wire.RTP{PayloadType: codec.Opus.REDPayloadType, SSRC: other.Audio, Seq: uint16(seq), Timestamp: uint32(n * 960)}
 	packet := wire.AppendRTPHeader(nil, h)
 	for _, d := range distances {
 		packet = binary.BigEndian.AppendUint32(packet, uint32((0x80|111)<<24|d*960<<10|3))
@@ -112,6 +114,15 @@ func (r *rig) sound(n int, distances ...int) {
 		packet = append(packet, opusFrame(n-d)...)
 	}
 	r.forward(append(packet, opusFrame(n)...))
+}
+
+func TestAWordsLostStartIsFilledFromItsCopyAtOnce(t *testing.T) {
+	r, got := assembling(t)
+	r.sound(10)
+	r.soundAs(12, 31, 1) // number 11 began the word, after a pause
+	if len(*got) != 3 || !bytes.Equal((*got)[1].Data, opusFrame(30)) || !(*got)[1].Follows {
+		t.Errorf("%+v", *got)
+	}
 }
 
 func TestSoundIsFilledFromCopiesAndResendsAndEachLossIsTold(t *testing.T) {

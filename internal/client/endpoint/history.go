@@ -24,6 +24,8 @@ type outgoing struct {
 	lastTimestamp   uint32
 	lastWritten     time.Duration
 	reportDue       time.Duration
+
+	silentUntil time.Duration // in a pause in speech, when its next packet may go
 }
 
 type sentPacket struct {

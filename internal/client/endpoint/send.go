@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -20,6 +21,9 @@ const (
 	historyPackets, historyGrace = 600, 3
 	historyTime                  = time.Second
 	historyRoundTrips            = 3
+
+	// silenceEvery is how often a pause in speech is sent, as in browsers, so that the stream is not taken for off.
+	silenceEvery = 400 * time.Millisecond
 
 	// resendMargin is added to the round trip that must pass between two resends.
 	resendMargin = 5 * time.Millisecond
@@ -55,10 +59,18 @@ func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32
 }
 
 // WriteAudio sends one Opus packet at once. Its level is in -dBov, 127 for silence.
+// Of the empty packets that an encoder with DTX gives in a pause, most are left out.
 func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, payload []byte) {
 	o := e.outgoingOf(Stream{Track: track.Microphone})
+	silence := codec.OpusIsSilence(payload)
+	if silence && o != nil && now < o.silentUntil {
+		return
+	}
 	if p := e.store(now, o, timestamp, payload); p != nil {
-		p.level = level
+		p.level, p.marker = level, o.silentUntil != 0 && !silence // the start of a talkspurt (RFC 3551)
+		if o.silentUntil = 0; silence {
+			o.silentUntil = now + silenceEvery
+		}
 		e.sendNext(now, o)
 	}
 }

@@ -19,6 +19,21 @@ func (r *rig) nack(ssrc uint32, seq uint16) {
 	r.Tick(r.now)
 }
 
+func TestAPauseInSpeechTakesFewPacketsAndTheNextWordLeavesAtOnce(t *testing.T) {
+	r := newRig(t, endpoint.Config{})
+	for n := range uint32(90) {
+		r.WriteAudio(r.now, 960*n, 127, []byte{0xf8})
+		r.wait(20 * ms)
+	}
+	r.WriteAudio(r.now, 960*90, 30, opusFrame(90))
+	if len(r.rtp) != 6 {
+		t.Fatalf("%d packets", len(r.rtp))
+	}
+	if word := r.rtp[5].packet; !word.Marker || word.SequenceNumber-r.rtp[0].packet.SequenceNumber != 5 || word.Timestamp != 960*90 {
+		t.Errorf("the word began with %v", word)
+	}
+}
+
 func TestVideoIsPacedAtTwoAndAHalfTimesItsRateAndAudioIsNot(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
 	start := r.now

@@ -47,12 +47,8 @@ func (h history) gaps(whole Span, segments []Segment) []Gap {
 	gaps, covered := []Gap{}, whole.From
 	for _, segment := range segments {
 		between := Span{covered, segment.From}
-		switch {
-		case segment.Follows && h.id.source.Video(): // a still picture needs no frames
-			gaps = append(gaps, slices.DeleteFunc(h.explain(between), func(g Gap) bool { return g.Cause.Lost() })...)
-		case !segment.Follows || between.Until-between.From > pauseMS:
-			gaps = append(gaps, h.explain(between)...)
-		}
+		// With no packet missing, nothing was lost: a still picture needs no frames, and a pause no sound.
+		gaps = append(gaps, slices.DeleteFunc(h.explain(between), func(g Gap) bool { return segment.Follows && g.Cause.Lost() })...)
 		covered = max(covered, segment.Until)
 	}
 	if whole.Until-covered > pauseMS {

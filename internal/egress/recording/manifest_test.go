@@ -57,6 +57,19 @@ func TestTheManifestListsEveryGapWithItsCause(t *testing.T) {
 	}
 }
 
+func TestAPauseInSpeechIsNoGapAndMakesNoMoreFiles(t *testing.T) {
+	a := newArchive(t)
+	s := newScript(t, a, 0, sending("ann", track.Microphone))
+	s.sound("ann", 0, 1000, false)
+	s.send("ann", track.Microphone, track.Opus, 1400, 420, true, slices.Repeat([]frame{{key: true, data: silence}}, 20))
+	s.sound("ann", 12_000, 13_000, true) // some encoders send nothing at all
+	s.finish(13_400)
+	sound := recordings(a)[0].Tracks[0]
+	if wantGaps(t, sound, ""); len(sound.Segments) > 7 {
+		t.Errorf("%d segments", len(sound.Segments))
+	}
+}
+
 func TestAFailoverThatTakesTheRecorderNoTimeIsStillTheCause(t *testing.T) {
 	a := newArchive(t)
 	s := newScript(t, a, 0, ann)

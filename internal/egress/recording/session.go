@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// pauseMS is the longest silence inside a segment of sound, or between two with no gap listed.
-	pauseMS = 100
+	// pauseMS is the longest silence inside a segment of sound, or after the last with no gap listed. Opus DTX sends every 420 ms.
+	pauseMS = 450
 	// pictureMS is how long a segment's last picture counts for.
 	pictureMS = 33
 	// A missing segment spoils its video until the next keyframe. Browsers send one only when asked, and every viewer pays for it.

@@ -45,7 +45,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	for _, p := range plan.People {
 		l.Standins = append(l.Standins, l.Room.Add(standin.Config{
 			Media: media, Tutor: p.Tutor, Seed: l.Seed(), RecordDelivery: p.Via != "",
-			CameraOff: p.CameraOff, MicrophoneOff: p.MicrophoneOff,
+			CameraOff: p.CameraOff, MicrophoneOff: p.MicrophoneOff, InTurn: p.InTurn,
 			Screen: p.Screen != "", Canvas: p.Screen == scenario.Canvas, SpeakerTiles: p.Tiles == scenario.Speaker,
 		}))
 	}

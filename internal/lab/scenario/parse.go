@@ -216,7 +216,7 @@ func (s *Scenario) readRooms(v value, rooms Rooms) {
 
 func (s *Scenario) readSeats(v value) []Seat {
 	seat, count := Seat{Link: "clean", Behaviour: Normal}, 1
-	camera, microphone := true, true
+	camera, microphone, speaks := true, true, "always"
 	v.read(fields{
 		"count":      integer(&count, 1, maxPeople),
 		"link":       linkName(&seat.Link, s.Links, "link"),
@@ -224,11 +224,12 @@ func (s *Scenario) readSeats(v value) []Seat {
 		"behaviour":  oneOf(&seat.Behaviour, Normal, Slow, Greedy, Mute, KeyframeSpam, Liar),
 		"camera":     boolean(&camera),
 		"microphone": boolean(&microphone),
+		"speaks":     oneOf(&speaks, "always", "in_turn"),
 		"screen":     orZero(&seat.Screen, "false", Slides, Canvas),
 		"tiles":      orZero(&seat.Tiles, "all", Speaker),
 		"start":      s.moment(&seat.Start),
 	})
-	seat.CameraOff, seat.MicrophoneOff = !camera, !microphone
+	seat.CameraOff, seat.MicrophoneOff, seat.InTurn = !camera, !microphone, speaks == "in_turn"
 	return slices.Repeat([]Seat{seat}, count)
 }
 

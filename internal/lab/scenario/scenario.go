@@ -45,6 +45,7 @@ type Seat struct {
 	Behaviour Behaviour
 	// What the person joins with turned off.
 	CameraOff, MicrophoneOff bool
+	InTurn                   bool // speaks in turn, and sends no silence
 	Screen                   Screen
 	Tiles                    Tiles
 	// Start, unless zero, is how far into the measured time the person joins a lesson that is under way.

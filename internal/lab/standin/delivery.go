@@ -72,7 +72,7 @@ func (p *Person) nominalBytes(in Span) (bytes float64) {
 				bytes += screenMeanBps / 8 * span.overlap(span).Seconds()
 			}
 			bytes += float64(cameraBps) / 8 * from.camera.off.on(span).Seconds()
-			bytes += float64(from.camera.media.AudioBps) / 8 * from.microphone.off.on(span).Seconds()
+			bytes += float64(from.camera.media.AudioBps) / 8 * from.microphone.quiet.on(span).Seconds()
 		}
 	}
 	return bytes

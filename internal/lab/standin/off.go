@@ -34,4 +34,5 @@ func (p *Person) Mute(now, lasts time.Duration) {
 	}
 	p.camera.off.add(off)
 	p.microphone.off.add(off)
+	p.microphone.quiet.add(off)
 }

@@ -53,6 +53,8 @@ type Config struct {
 	Seed  uint64
 	// What is off for the whole lesson.
 	CameraOff, MicrophoneOff bool
+	// InTurn speaks in turn with the others who do, and sends no silence. Otherwise the person never pauses.
+	InTurn bool
 	// Screen adds slides beside the camera or, with Canvas, a picture that is drawn once.
 	Screen, Canvas bool
 	// SpeakerTiles shows only a screen large, or else the tutor.
@@ -69,6 +71,7 @@ func (r *Room) Add(config Config) *Person {
 	}
 	p.camera.init(config.Media, config.Screen)
 	p.microphone.init(config.Media)
+	p.microphone.inTurn = config.InTurn
 	if config.Screen {
 		p.screen = newScreen(config.Canvas)
 	}
@@ -77,6 +80,7 @@ func (r *Room) Add(config Config) *Person {
 	}
 	if config.MicrophoneOff {
 		p.microphone.off.add(Span{0, Never})
+		p.microphone.quiet.add(Span{0, Never})
 	}
 	for _, other := range r.people {
 		other.views = append(other.views, newView(other, p))

@@ -269,6 +269,9 @@ type microphone struct {
 	frameBytes    int
 	sound         uint8
 	off           offTimes
+	quiet         offTimes // off, or with nothing to say
+	inTurn        bool
+	silentFrames  int // in a row
 }
 
 func (m *microphone) init(media Media) {
@@ -282,7 +285,7 @@ func (p *Person) sendAudio(now time.Duration) {
 	m := &p.microphone
 	timestamp := wire.Ticks(m.due, codec.Opus.ClockRate)
 	m.due += m.interval
-	if m.off.contains(now) {
+	if m.off.contains(now) || p.sendSilence(now, timestamp) {
 		return
 	}
 	number := m.log.add(sentFrame{at: now, sound: m.sound})

@@ -56,7 +56,7 @@ func newView(viewer, publisher *Person) *view {
 		countFrom: Never, firstAudioFrame: Never,
 		picture: playback{freeze: freeze, off: &publisher.camera.off},
 		screen:  playback{freeze: freeze, off: &publisher.camera.off},
-		sound:   playback{freeze: tightDeadline, off: &publisher.microphone.off},
+		sound:   playback{freeze: tightDeadline, off: &publisher.microphone.quiet},
 	}
 	for _, e := range publisher.camera.encoders[1:] {
 		v.small = newDecoder(&e.log)
