@@ -1,7 +1,7 @@
 import script from "./worker/script.js";
 
-/** Only Chromium has this, and only there have the copies and the cover been tried. */
-export const IS_CHROMIUM = "MediaStreamTrackGenerator" in globalThis;
+/** Only Chromium has this, and only there have the copies and the cover been tried. A page's polyfill is no kind of track. */
+export const IS_CHROMIUM = "getSettings" in (Reflect.get(globalThis, "MediaStreamTrackGenerator")?.prototype ?? {});
 export const IS_FIREFOX = Boolean(globalThis.navigator?.userAgent.includes("Firefox/"));
 /** Firefox does not. */
 export const PLAYS_RED = Boolean(globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red"));

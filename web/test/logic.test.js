@@ -105,3 +105,10 @@ test("the wait of a join's first keyframe is no full link, but one that lasts is
   assert.deepEqual(causes({ pacer_delay_ms: 201 }, {}), []);
   assert.deepEqual(causes(...Array(3).fill({ pacer_delay_ms: 201 })), ["queue"]);
 });
+
+test("a page's polyfill does not make its browser pass for Chromium", async (t) => {
+  Object.assign(globalThis, { MediaStreamTrackGenerator: class {} });
+  t.after(() => Reflect.deleteProperty(globalThis, "MediaStreamTrackGenerator"));
+  const afresh = "../sdk/worker.js?polyfilled";
+  assert.equal((await import(afresh)).IS_CHROMIUM, false);
+});

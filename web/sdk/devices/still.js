@@ -2,6 +2,8 @@
 // keyframe. So a board that nobody draws on would stay blank for a latecomer, and for everyone after a failover.
 // Firefox repeats a still track by itself, as Chromium does a screen that it captures.
 
+import { IS_CHROMIUM } from "../worker.js";
+
 /** @import { Devices } from "./publisher.js" */
 
 /** Each try at a keyframe waits this long at most, and a resume has time for several. */
@@ -60,7 +62,7 @@ export class StillTracks {
  * @param {"camera" | "screen"} source
  */
 function mayStandStill(track, source) {
-  if (!MediaStreamTrackGenerator || track.readyState === "ended") return false;
+  if (!IS_CHROMIUM || track.readyState === "ended") return false;
   const { displaySurface, groupId } = track.getSettings();
   return source === "screen" ? !displaySurface && !groupId : track instanceof CanvasCaptureMediaStreamTrack;
 }
