@@ -3,6 +3,7 @@ package endpoint
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -12,8 +13,8 @@ const (
 	reportMemory = 20 * time.Second
 	// arrivalMemory outlasts a keyframe's queue, and is soon over if a publisher's timestamps leap.
 	arrivalMemory = 2 * time.Second
-	// slipMemory is ten packets of sound, so that one has met no loss.
-	slipMemory = 200 * time.Millisecond
+	// slipMemory is slipPackets of sound, so that one has met no loss. In a pause, sound is judged by as many.
+	slipMemory, slipPackets = 200 * time.Millisecond, 10
 	// A report that puts a frame further than plausibleLag before its arrival is of another clock.
 	plausibleLag = time.Second
 	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
@@ -38,6 +39,7 @@ type captureClock struct {
 	lately    least         // the same, over slipMemory
 	quick     time.Duration // elapsed, at the last packet that was nearly the quickest
 	leap      leap          // the last
+	spoken    time.Duration // a clock that runs by the packets of sound
 
 	report wire.SenderReport
 	offset least // arrival less the report's time
@@ -66,13 +68,18 @@ func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64)
 	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
 	before := c.transit
 	c.transit.add(now, now-c.elapsed, arrivalMemory)
-	c.lately.add(now, now-c.elapsed, slipMemory)
 	if by := c.transit.value() - before.value(); before.known && by > leastLeap {
 		c.leap = leap{by, now, c.quick}
 	}
 	if now-c.elapsed < c.transit.value()+leastLeap {
 		c.quick = c.elapsed
 	}
+	at := now
+	if rate == codec.Opus.ClockRate {
+		c.spoken += slipMemory / slipPackets
+		at = c.spoken
+	}
+	c.lately.add(at, now-c.elapsed, slipMemory)
 }
 
 // rise is how much later the last few packets are than the quickest of the last seconds.

@@ -290,3 +290,21 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestALatePacketInAPauseOfSpeechDoesNotMoveTheCamera(t *testing.T) {
+	r, got := assembling(t)
+	for n := range 500 {
+		if r.wait(20 * ms); n%21 == 0 {
+			sent := r.now
+			if n == 315 {
+				sent -= 150 * ms // and resent
+			}
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n / 21), Timestamp: wire.Ticks(sent, 48_000)}), opusFrame(n)...))
+		}
+		*got = nil
+		r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(r.now, 90_000), Marker: true}), keyStart...))
+		if early := r.now - (*got)[0].Captured; early.Abs() > ms {
+			t.Fatalf("at step %d the picture is dated %v early", n, early)
+		}
+	}
+}
