@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [The browser SDK](browser-sdk.md)
 - [Distant copies of the sound](audio-copies.md)
+- [Sending no silence](dtx.md)
 - [The small encoding as a cover](cover.md)
 - [What the relay does for a viewer who has a cover](cover-rules.md)
 - [One rule for the order of a camera's frames](frame-order.md)

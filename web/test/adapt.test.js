@@ -37,6 +37,14 @@ test("a packet of sound has the frames from the chosen distances, in place of th
   assert.deepEqual(send(60, [40, 160]), [111, 60], "after a pause there is nothing to copy");
 });
 
+test("the start of a pause is repeated twice where there are copies, with a copy of itself", () => {
+  for (const { distancesMs } of Object.values(SOUNDS)) {
+    const withCopies = copier();
+    const [first, ...repeats] = Array.from({ length: 20 }, (_, n) => [...withCopies(n ? Uint8Array.of() : Uint8Array.of(111, 0xf8), 960 * n, distancesMs)]).filter(({ length }) => length);
+    assert.deepEqual([first, repeats.map((packet) => packet.slice(-2))], [[111, 0xf8], Array(distancesMs.length && 2).fill([0xf8, 0xf8])]);
+  }
+});
+
 test("a path is lossy after two bad reports and for longer the longer it lasts, and a full link gets no more bytes", () => {
   const paths = new Paths();
   /** @type {(down: number, limit_bps?: number) => unknown} */

@@ -119,7 +119,7 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   await until("a word", heard, (words) => words.length > 0);
   await members[2].setLink({ name: "mobile15" });
   const words = await until("words with copies", heard, (words) => words.filter(({ copies }) => copies).length >= 2);
-  assert.ok(!words[0].copies && words.every(({ hissMs, pausePackets }) => hissMs >= SPEECH.hissMs - FRAME_MS && pausePackets <= 12), JSON.stringify(words));
+  assert.ok(!words[0].copies && words.every(({ copies, hissMs, pausePackets }) => hissMs >= SPEECH.hissMs - FRAME_MS && pausePackets <= (copies ? 22 : 12)), JSON.stringify(words));
   assert.deepEqual([await call(tabs[0], "states"), await call(listener, "states")], [[], []]);
   await closeWithoutErrors(tabs);
 });
