@@ -163,6 +163,13 @@ test("while TURN stalls, such a firewall is tried again, ever more rarely", asyn
   assert.equal(school.transports, "udp turn udp turn udp turn udp turn");
 });
 
+test("UDP that trickled before it fell silent is not trusted for passing a path test", async (t) => {
+  const school = await new School(t, { quality: { loss: 0.9 } }).run(3);
+  await school.run(3, { udp: "blocked" }); // the lesson fills the policer
+  await school.run(120, { udp: "open" });
+  assert.equal(school.transports, "udp turn");
+});
+
 test("UDP that comes and goes is trusted ever less", async (t) => {
   const school = new School(t);
   for (let i = 0; i < 30; i++) {

@@ -44,6 +44,7 @@ export const CASES = {
   policed: { rules: { both: [policed(160)] }, transports: "udp turn", seconds: 35 },
   "policed-down": { rules: { down: [policed(400)] }, transports: "udp turn", seconds: 35 },
   "policed-up": { rules: { up: [policed(400)] }, transports: "udp turn", seconds: 35 },
+  "few-packets": { rules: { both: [`${UDP} limit rate over 25/second drop`] }, transports: "udp turn", seconds: 45 },
   "short-flows": { rules: { both: [`${UDP} ct packets > 1000 drop`] }, transports: "udp turn", gapS: 5, seconds: 35, moves: 2 },
   "cut-and-restored": { then: [[5, noUDP], [15, {}]], transports: "udp turn udp", gapS: 3.5, seconds: 30 },
   "cut-up": { then: [[5, { up: [`${UDP} drop`] }]], transports: "udp turn", gapS: 6, seconds: 20 },

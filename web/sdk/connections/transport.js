@@ -21,6 +21,8 @@ const SETUP_DOUBT_MS = 100;
 const [SILENCE_DOUBT_MS, SILENCE_PROOF_MS] = [1000, 2500];
 /** A silence is the connection's own once it has lasted the first, and has outlasted a new flow's success by the second. */
 const [DEAD_FLOW_MS, OUTLASTS_MS] = [3500, 1000];
+/** A policer that drops so much can silence a connection and fail its path test, which passes once the lesson has left. */
+const CHOKED_LOSS = 0.5;
 /** One dead flow may be a NAT's restart, and one slow handshake a busy relay. */
 const MISSES_TO_LEAVE = 2;
 /** UDP that has served this long is forgiven its past. */
@@ -49,6 +51,8 @@ export class Transport {
   #departures = 0;
   #leftAt = 0;
   #misses = 0;
+  /** By the last report on UDP. */
+  #choked = false;
   #turnStalls = 0;
   /** TURN found no path, so UDP is not left before then if it delivers anything. */
   #turnHeldUntil = 0;
@@ -110,6 +114,7 @@ export class Transport {
     if (owner !== this.#watched || this.#forced) return;
     const sending = this.#starvation.measure(owner.bytes, report);
     this.#unheard = { ms: sending ? (report.unheard_ms ?? 0) : 0, at: performance.now() };
+    this.#choked = !owner.viaTurn && Math.max(report.loss ?? 0, report.uplink_loss ?? 0) >= CHOKED_LOSS;
     if (owner.viaTurn || owner.iceServers.length === 0 || performance.now() < this.#turnHeldUntil) return;
     if (report.narrow_path) this.#leaveUDP("narrow", owner);
     else if (this.#starvation.tcpIsBetter(socket, report)) this.#leaveUDP("starved", owner);
@@ -132,6 +137,7 @@ export class Transport {
 
   /** What was learnt of one network says nothing of the next. */
   forget() {
+    this.#choked = false;
     this.fault = undefined;
     this.#departures = this.#misses = this.#turnHeldUntil = 0;
   }
@@ -188,7 +194,7 @@ export class Transport {
     if (owner.iceServers.length === 0) return;
     // A try that never came up, as between two at TURN, has cost the lesson nothing.
     if (owner.beating || fault !== "blocked") this.#departures++;
-    [this.fault, this.#leftAt] = [fault, performance.now()];
+    [this.fault, this.#leftAt] = [this.#choked ? "starved" : fault, performance.now()];
   }
 
   #abandonTurn() {
