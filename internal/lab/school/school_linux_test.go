@@ -53,6 +53,7 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv(insideVariable) == "" {
+				t.Parallel()
 				runIsolated(t)
 			} else {
 				fill(t, full)

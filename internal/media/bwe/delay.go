@@ -51,7 +51,7 @@ type delayMeter struct {
 	stalled  bool // since TakeStall
 	median   median
 	lasting  minimum
-	standing time.Duration // the least wait of an overfillSpan
+	standing bool // every packet of an orderedSpan has met standingWait
 
 	base, recent    minimum
 	jitter, samples time.Duration
@@ -87,8 +87,10 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
 	if m.ordered || m.spread {
+		if m.standing = m.lasting.add(sent, m.last, orderedSpan) > standingWait; !m.standing {
+			m.queue = min(m.queue, standingWait)
+		}
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
-		m.standing = m.lasting.add(sent, m.last, overfillSpan)
 	}
 	m.watchDetour(sent, waited)
 	m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows)

@@ -11,8 +11,10 @@ import (
 const (
 	// orderedSpan takes the place of queueSpan, and outlasts the repair of a loss.
 	orderedSpan = 300 * ms
-	// spreadSpan does so where several connections take turns. In that time, one of them is not stalled.
+	// spreadSpan measures a standing queue sooner, where several connections take turns.
 	spreadSpan = 100 * ms
+	// On a radio with no queue, some packet of each orderedSpan waits less than standingWait.
+	standingWait = 7 * ms
 	// A full link with a shallow buffer makes stall after stall, with a moment between them. So what most packets
 	// wait beyond usualMedian is a queue too. That median moves by one part in medianSlope of the time.
 	usualMedian, medianSlope = 30 * ms, 10
@@ -40,13 +42,14 @@ func (e *Estimator) SetOrdered(ordered bool) { e.delay.ordered = ordered }
 func (u *Uplink) SetOrdered(ordered bool) { u.ceiling = ceiling{applies: ordered} }
 
 // SetSpread says whether several TCP connections take turns. Some packets are then late whatever the rate.
-func (e *Estimator) SetSpread(spread bool) { e.delay.spread = spread }
+func (c *controller) SetSpread(spread bool) { c.delay.spread = spread }
 
-// SetSpread is the Estimator's. No keyframe holds up every packet of a spreadSpan, so less of a queue is tolerated.
-func (u *Uplink) SetSpread(spread bool) {
-	if u.delay.spread, u.tolerated = spread, uplinkQueue; spread {
-		u.tolerated = uplinkQueue / 2
+// tolerance is the queue that is no congestion. One that stands is no keyframe's.
+func (u *Uplink) tolerance() time.Duration {
+	if u.delay.spread && u.delay.standing {
+		return uplinkQueue / 2
 	}
+	return uplinkQueue
 }
 
 // lateness is what is known of an uplink on which several connections take turns.

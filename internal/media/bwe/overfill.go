@@ -9,8 +9,8 @@ import (
 
 // journal/bonded-turn.md has the measurements behind these.
 const (
-	// Loss of over overfillLoss is a full buffer's if every packet of an overfillSpan waits overfillWait. On a radio, some do not.
-	overfillLoss, overfillWait, overfillSpan = 0.02, 7 * ms, 150 * ms
+	// Loss of over overfillLoss is a full buffer's if there is a standing queue.
+	overfillLoss = 0.02
 	// collapseLoss is more than a radio's, with the needless repeats that its lost acknowledgements cause.
 	collapseLoss = 0.35
 	// The cap falls by overfillCut times the loss each second.
@@ -26,10 +26,10 @@ type overfill struct {
 	cutAt time.Duration
 }
 
-// observe takes the least recent wait and the share of packets lost. It returns the cap, and whether the estimate is above it.
-func (o *overfill) observe(now, elapsed, least time.Duration, loss float64, estimate unit.Rate) (unit.Rate, bool) {
+// observe takes whether a queue stands, and the share of packets lost. It returns the cap, and whether the estimate is above it.
+func (o *overfill) observe(now, elapsed time.Duration, standing bool, loss float64, estimate unit.Rate) (unit.Rate, bool) {
 	switch {
-	case loss > collapseLoss || loss > overfillLoss && least > overfillWait:
+	case loss > collapseLoss || loss > overfillLoss && standing:
 		cut := overfillCut * min(loss, collapseLoss) * elapsed.Seconds()
 		o.cap, o.cutAt = max(min(cmp.Or(o.cap, estimate), estimate).Times(1-cut), leastOverload), now
 	case o.cap > 2*estimate:

@@ -172,9 +172,8 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
-	if u.link = u.trains.rate(now); u.delay.spread { // Its trains are TCP's.
-		u.link = 0
-	}
+	u.link = u.trains.rate(now)
+	u.tolerated = u.tolerance()
 	switch elapsed := u.observe(now); {
 	case u.congested:
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
