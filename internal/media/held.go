@@ -19,12 +19,17 @@ func (p *Peer) ReceiveHeldRTP(arrival, held time.Duration, packet []byte) {
 	}
 }
 
+// SetBackdating says how long before they were read the next packets are said to have arrived. That errs on the early
+// side, for the age limit. The estimator would take it for the link's least delay, and all later packets for queued.
+func (p *Peer) SetBackdating(by time.Duration) { p.up.backdating = by }
+
 // SetOrdered says whether the peer is reached over TCP, which repairs its own losses and stalls meanwhile.
 func (p *Peer) SetOrdered(ordered bool) {
 	p.down.path.Ordered = ordered
 	p.down.estimator.SetOrdered(ordered)
 	p.up.estimator.SetOrdered(ordered)
 	p.SetTCPState(false, 0)
+	p.SetBackdating(0)
 }
 
 // SetTCPState says whether several connections take turns, and what share of the relay's segments TCP has lately repeated.

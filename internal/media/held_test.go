@@ -27,3 +27,20 @@ func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {
 		}
 	}
 }
+
+func TestABackdatedArrivalIsNotTakenForTheLinksLeastDelay(t *testing.T) {
+	const onTheWay, pause = 100 * ms, 90 * ms
+	p := newPair(t, DefaultBudget)
+	for i := range 100 {
+		var backdating time.Duration
+		if p.now += 10 * ms; i == 80 {
+			backdating = pause
+		}
+		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: p.seq + uint16(i), SSRC: videoSSRC})
+		p.publisher.SetBackdating(backdating)
+		p.publisher.ReceiveRTP(p.now+onTheWay-backdating, append(wire.AppendAbsSendTime(header, p.now), 0x10, 1)[:payloadSize])
+	}
+	if wait := p.publisher.up.estimator.LastWait(); wait > ms {
+		t.Errorf("packets seem to wait %v", wait)
+	}
+}

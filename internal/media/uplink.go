@@ -32,6 +32,7 @@ type uplink struct {
 	offset    toldOffset
 
 	advancedAt time.Duration // when the newest packet of any stream came
+	backdating time.Duration // see SetBackdating
 }
 
 func (u *uplink) init(p *Peer) {
@@ -117,7 +118,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	}
 	// A plain resend may repeat its first send time.
 	if extensions.HasAbsSendTime && (s.video || wrapped || advance > 0) {
-		u.estimator.OnPacket(now, extensions.AbsSendTime, size)
+		u.estimator.OnPacket(now+u.backdating, extensions.AbsSendTime, size)
 	} else if !s.video && advance > 0 { // Resent audio is left out of the link's rate, which keeps that room for it.
 		u.estimator.OnUntimed(now, size)
 	}

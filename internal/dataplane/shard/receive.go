@@ -221,6 +221,9 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		s.shard.count(DroppedOversized)
 		s.noteDropped(p.Arrival)
 	case kind == transport.RTP:
+		if s.leg != nil {
+			s.peer.SetBackdating(p.Arrival - entered.At)
+		}
 		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)

@@ -33,6 +33,8 @@ const (
 	leastUnderLoss = 350 * unit.Kbps
 	// The ceiling rises by ceilingGrowth a second, and is lifted after ceilingLasts without a backlog.
 	ceilingGrowth, ceilingLasts = 25 * unit.Kbps, 30 * time.Second
+	// On several connections a backlog is mostly a few of them stalled, and soon over.
+	spreadCeilingGrowth = 150 * unit.Kbps
 )
 
 // SetOrdered says whether the link is a TCP connection. Only a wait that outlasts a stall is then a queue.
@@ -79,12 +81,12 @@ func (u *Uplink) capOverfill(now time.Duration) {
 	}
 }
 
-// backlog is what the publisher's packets wait in its own kernel.
-func (u *Uplink) backlog() time.Duration {
+// underCeiling goes by what the publisher's packets wait in its own kernel.
+func (u *Uplink) underCeiling(now time.Duration) unit.Rate {
 	if u.delay.spread {
-		return u.lateness.mean
+		return u.ceiling.lower(now, u.lateness.mean, u.estimate, u.received.Rate(), spreadCeilingGrowth)
 	}
-	return u.delay.last
+	return u.ceiling.lower(now, u.delay.last, u.estimate, u.received.Rate(), ceilingGrowth)
 }
 
 // TakeStall reports whether there has been one since the last call.
@@ -112,10 +114,10 @@ type ceiling struct {
 }
 
 // lower returns the estimate under the ceiling. wait is the newest packet's, and received the recent rate.
-func (c *ceiling) lower(now, wait time.Duration, estimate, received unit.Rate) unit.Rate {
+func (c *ceiling) lower(now, wait time.Duration, estimate, received, growth unit.Rate) unit.Rate {
 	since := now - c.cutAt
 	if c.cutTo > 0 && since < ceilingLasts {
-		estimate = min(estimate, c.cutTo+ceilingGrowth.Times(since.Seconds()))
+		estimate = min(estimate, c.cutTo+growth.Times(since.Seconds()))
 	}
 	if !c.applies || wait <= longBacklog || now-c.seenAt < backlogCutEvery {
 		return estimate

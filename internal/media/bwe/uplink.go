@@ -190,7 +190,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	}
 	u.trains.fallen = u.fall.down()
 	if now-u.timedAt <= queueHolds {
-		u.estimate = u.ceiling.lower(now, u.backlog(), u.estimate, u.received.Rate())
+		u.estimate = u.underCeiling(now)
 	}
 }
 
