@@ -56,7 +56,7 @@ TURN's own layer, which dates arrivals and watches what the kernel holds, must l
 
 It saw no false move to TURN in 40 joins at 15% loss, or in 20 beside busy loops. These are open:
 
-- With UDP policed to 25 packets a second, Chromium left a working TURN a second after reaching it, and had no picture for 9 s (2 of 2 runs; Firefox 0 of 1). Apparently one path test passed. Asking for several in a row is untried.
+- With UDP policed to 25 packets a second, Chromium left a working TURN a second after reaching it, and had no picture for 9 s (2 of 2 runs; Firefox 0 of 1). Apparently the lesson filled the policer, so UDP was left as blocked, and the first test after that passed. UDP that had been losing half is now left as starved, which a path test does not undo. That is shown in virtual time only: one browser run before the change did not meet the fault.
 - One student's firewall that cuts flow by flow moved the room once or twice (3 of 3). It does so in 9cdb8be too.
 - Where TURN is offered and unreachable, and UDP is poor, trying TURN cost 2.5 to 2.8 s of silence (3 of 3).
 

@@ -79,6 +79,8 @@ The links lose packets beyond the end of TCP there, so TCP itself is not lossy. 
 
 ## Several connections: a design, not built
 
+[A simpler one was built](bonded-turn.md). That entry also corrects the figures for a full link above, whose test was too kind.
+
 On bare TCP at 8% loss, 19% of a voice is late over one CUBIC connection, and 0.06% over eight with copies. At 15% it is 82% and 7%. One connection is at its limit there.
 
 **Down.** Stock Chromium takes media on any of its allocations. A trial that dealt all packets over eight froze 9 to 14%, with 22 keyframes a minute, because reordered video reads as loss. So video should stay on one connection, and only sound be spread:
