@@ -1,7 +1,7 @@
-# A dense core: the plan
+# A dense core: the plan, and what was built instead
 
-**Nothing here is built.** Figures are measured unless marked. The aim is 1.4 times the streams a core on sockets and 2.1 times on the fast path, both over
-9cdb8be on sockets. The steps below add up to 1.39 and 2.04 (computed), with no slack. Gains have never added up in this relay, so **expect about 1.3 and 1.85.**
+The aim was 1.4 times the streams a core on sockets and 2.1 times on the fast path, both over 9cdb8be on sockets. Figures are measured unless marked.
+The plan comes first, as it was written. It expected about 1.3 and 1.85. [What was built](#what-was-built) follows, and left the plan at its third step.
 
 ## Where the time goes
 
@@ -131,3 +131,79 @@ Step 3 is the test of the whole idea, and comes early for that reason. [Moving o
 If step 3 gives under 65 µs, stop after step 4.
 
 Decrypting into history is not counted: alone it measured 0.98 to 1.04 of the core's time. Nor are huge pages, profile-guided compilation or io_uring, which gave nothing.
+
+## What was built
+
+### The hash and the boundary
+
+Steps 0 and 2 are as planned. `tools/rig/same-sends` compared twelve scenarios after each change to the core. It caught one mistake at once: a scan that ended early, and did not know of a lost packet.
+The orders are in `media/orders.go`, and gave equal hashes at the first try, so the commit that checks them in each tick was not needed.
+
+**Arrivals are not batched for `bwe.Uplink`.** Each packet asks it whether the uplink has just been full, before its gap counts as loss. So a batch would be flushed for every packet, or change what is sent.
+
+### Pages, not lines
+
+The plan priced a turn by its cache lines. The profile disagreed: prefetching one or two lines at the end of a ring took 140 ns, and a person's 112 listed lines took 560.
+A test program then prefetched 180 people's objects every 2.5 ms, with 2 MB of copying in between:
+
+| A person's state | Small pages, ns | Huge pages |
+| --- | --- | --- |
+| 16 objects of 7 lines, spread over 16 MB, as today | 419 | 196 |
+| One block of 112 lines | 276 | 150 |
+| 16 objects of 2 lines | 193 | 75 |
+| One block of 32 lines, as step 3 would give | 138 | |
+| 8 single lines, as the rings' ends | 86 | 47 |
+
+So half of the cost is walks of the page tables. [Huge pages](huge-pages.md#why-they-came-back) give four fifths of step 3's gain with no change to the core, and also reach the rings, history and keys, which no block would hold.
+In the relay they cut prefetching from 126 to 69 µs, and the core from 303 to 269. **That left steps 3, 5 and 6 less than half of their figures to win, so the arrays were not built.** Two trials bore that out.
+
+### Prefetches, on huge pages
+
+The relay drew each option at random for each tick, on the fast path. Figures are the change in the shard's time for a packet, in %, each good to 0.35. The code is in the commit "Try eleven prefetches and batch sizes".
+
+| Option | 192 streams | 492 streams | Kept |
+| --- | --- | --- | --- |
+| Policy's state only for a report or an upkeep, and only the used part of each key: a fifth fewer lines | −1.0 | −0.8 | Yes |
+| A packet's bytes before it is sent, if it came in an earlier turn | −0.8 | −0.7 | Yes |
+| The next arrival's bytes | −0.5 | −0.4 | Yes |
+| Repair records before history is freed | −0.4 | −0.2 | Yes |
+| A batch's sessions and rooms, before it is sorted | −0.3 | −0.2 | No |
+| The end of each log; of each ring of repair records | −0.3; −0.4 | +0.5; +0.3 | No |
+| The next place in history | −0.1 | 0.0 | No |
+| Each arrival's header | +0.2 | +0.1 | No |
+| The next place in the outbox | +0.5 | +0.6 | No |
+| Batches of 24; of 192, in place of 64 | +1.2 | +0.1 | No |
+
+By the first row, the plan's 26 lines would gain about 3% more of a shard (computed).
+
+### Trouble, without records
+
+A track remembers its newest troubled packet, and a scan ends at the first quiet one after that. That is a dozen lines in place of step 4, with equal hashes.
+
+### Resting rooms
+
+Ticks of 10 ms for everyone harm every lossy link, and not only the worst. These are late frames and frozen time in %, on six seeds of `lossy` in `sim`:
+
+| Both legs | 5 ms | 10 ms |
+| --- | --- | --- |
+| `wifi2` | 0; 0.46 | 0; 0.54 |
+| `wifi8` | 0.034; 8.45 | 0.060; 9.48 |
+| `mobile15` | 4.43; 29.9 | 4.96; 30.9 |
+
+So the shard still ticks every 5 ms, and a room sits out a tick only if no link of it loses 4%, is limited, silent, new or on TCP, and no uplink has a gap. `sim --filling` does the same. On four seeds:
+
+| | Late frames, % | Frozen, % | Median delay, ms |
+| --- | --- | --- | --- |
+| Pairs on `clean` | 0 → 0 | 0 → 0 | 41 → 46 |
+| Pairs on `wifi2` | 0 → 0 | 0.43 → 0.43 | 56 → 60 |
+| Fours on `wifi2` | 0 → 0 | 0.35 → 0.34 | 55 → 58 |
+| `clean` with `wifi8` | 0.040 → 0.040 | 3.72 → 3.76 | 57 → 57 |
+| `clean` with `mobile15` | 1.09 → 1.09 | 18.30 → 18.30 | 91 → 91 |
+
+**The price is 3 to 5 ms of delay,** so it starts only when a shard is a quarter busy. It was not measured in a browser, whose buffer [once doubled](gathering.md#pairs-again-and-why-their-runs-are-still-not-held) such a delay.
+Only 58% of the mix's people are in rooms that can rest. Half of those rest in each tick, since alternate long and short ticks would be uneven for the lossy rooms.
+Admission sees the saving without any change, because the shard's own period stays the same.
+
+### The thresholds
+
+`capacity/fill.go` now derives them from the target of 75% and four reserves. Each kept its value: a higher fill needs runs through a zone's loss, which were not made.

@@ -1,4 +1,4 @@
-# Huge pages for the heap: landed, and taken out
+# Huge pages for the heap: taken out, and brought back
 
 ## Problem
 
@@ -28,3 +28,18 @@ A move is not free for others. A test program that touched a stretch while it wa
 Touching a huge page just before, in the hope that the host would then have backed the next one, changed nothing.
 
 A machine whose `transparent_hugepage` is `always` gets huge pages without any move. That was not run.
+
+## Why they came back
+
+[The dense core's profile](dense-core.md#pages-not-lines) pointed at the page tables again. One relay on a Zen 5 core, with 330 streams on the fast path, was profiled before and after its heap was moved from outside:
+
+| µs a stream-second | Before | After |
+| --- | --- | --- |
+| Prefetching | 151 | 62 |
+| The media core | 354 | 263 |
+| `sendmmsg`, which shows the host's drift | 352 | 319 |
+
+The doubt had gone meanwhile. Violations beside drops at the pair [are the rig's](fast-path.md#keeping-it-right), and the deadline filter now covers any stall.
+
+The drops are real. These kernels are not preemptible, and a move clears 2 MB that the host may have yet to back, so the rig's polling thread waits and its ring of 256 overflows.
+So moves are now fewer. None is made under 100 streams, while the streams grow by a tenth a second, or while nobody comes or goes.
