@@ -119,7 +119,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Cache misses: three attacks, none kept](cache-misses.md)
 - [Room order and prefetching: 4% more streams a core](room-order.md)
 - [Freeing packets once they are confirmed](early-release.md)
-- [Huge pages for the heap: taken out, and brought back](huge-pages.md)
+- [Huge pages for the heap: twice landed, and taken out](huge-pages.md)
 - [Looking for a way around the kernel](kernel-cost.md)
 - [A path past the kernel's IP stack](fast-path.md)
 - [Shards and Go's runtime](shards-and-the-runtime.md)

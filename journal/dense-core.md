@@ -134,6 +134,23 @@ Decrypting into history is not counted: alone it measured 0.98 to 1.04 of the co
 
 ## What was built
 
+**The aim was missed: 1.04 times on sockets, and 1.39 on the fast path,** which already gave 1.26. These are medians and ranges of six runs on a quiet Zen 3 virtual machine, with 330 streams on one core.
+Eight rigs ran side by side, and the builds changed cores in each round. Each row adds to the one before.
+
+| Streams a core | Sockets | Fast path |
+| --- | --- | --- |
+| 9cdb8be | 491 (430 to 543) | 620 (599 to 683) |
+| Before this work, with the orders | 479 (416 to 541) | 618 (595 to 637) |
+| Huge pages, since removed | 479 (426 to 540) | 616 (598 to 668) |
+| Shorter repair scans | 473 (424 to 504) | 643 (583 to 704) |
+| The prefetches below | 479 (431 to 523) | 620 (603 to 660) |
+| Step 1 in part: processor times once a second, and half as many questions to a shard | 488 (444 to 513) | 648 (610 to 686) |
+| **Resting rooms** | **510 (449 to 555)** | **652 (637 to 759)** |
+| No UDP checksum over SRTP, not kept | 506 (448 to 557) | 663 (619 to 698) |
+
+Steps under 3% are within this table's noise. In a profile, the checksum's 13 µs only moved to the copy out of the ring. Median late frames were 0.01 to 0.04% in every row.
+On `fifth.yaml` with three cores, 9cdb8be made 479 (445 to 495), and the bold row's build 499 (457 to 551) on sockets and 667 (629 to 733) on the fast path. Late frames were 0.049, 0.049 and 0.040%.
+
 ### The hash and the boundary
 
 Steps 0 and 2 are as planned. `tools/rig/same-sends` compared twelve scenarios after each change to the core. It caught one mistake at once: a scan that ended early, and did not know of a lost packet.
@@ -154,8 +171,11 @@ A test program then prefetched 180 people's objects every 2.5 ms, with 2 MB of c
 | One block of 32 lines, as step 3 would give | 138 | |
 | 8 single lines, as the rings' ends | 86 | 47 |
 
-So half of the cost is walks of the page tables. [Huge pages](huge-pages.md#why-they-came-back) give four fifths of step 3's gain with no change to the core, and also reach the rings, history and keys, which no block would hold.
-In the relay they cut prefetching from 126 to 69 µs, and the core from 303 to 269. **That left steps 3, 5 and 6 less than half of their figures to win, so the arrays were not built.** Two trials bore that out.
+So on that crowded Zen 5 host, half of the cost is walks of the page tables. [Huge pages](huge-pages.md#the-second-try) cut the relay's prefetching from 126 to 69 µs and its core from 303 to 269, with no change to the code.
+That left steps 3, 5 and 6 less than half of their figures to win, so **the arrays were not built.**
+
+**That was a wrong turn.** On a quiet Zen 3 host huge pages gained nothing, and violations came with them, so they are gone. The arrays are thus untried, and not disproved.
+The profile behind the plan is a crowded host's. Take one on a quiet host before building them.
 
 ### Prefetches, on huge pages
 
@@ -203,6 +223,7 @@ So the shard still ticks every 5 ms, and a room sits out a tick only if no link 
 **The price is 3 to 5 ms of delay,** so it starts only when a shard is a quarter busy. It was not measured in a browser, whose buffer [once doubled](gathering.md#pairs-again-and-why-their-runs-are-still-not-held) such a delay.
 Only 58% of the mix's people are in rooms that can rest. Half of those rest in each tick, since alternate long and short ticks would be uneven for the lossy rooms.
 Admission sees the saving without any change, because the shard's own period stays the same.
+With 1,058 streams on three relays of one core, a kill gave each survivor half as much again. In three alternate runs the worst resume was 0.9 to 1.1 s against 9cdb8be's 0.9 to 1.0, and late frames 1.0 to 1.1% against 0.9 to 1.3%.
 
 ### The thresholds
 

@@ -1,4 +1,4 @@
-# Huge pages for the heap: taken out, and brought back
+# Huge pages for the heap: twice landed, and taken out
 
 ## Problem
 
@@ -29,7 +29,7 @@ Touching a huge page just before, in the hope that the host would then have back
 
 A machine whose `transparent_hugepage` is `always` gets huge pages without any move. That was not run.
 
-## Why they came back
+## The second try
 
 [The dense core's profile](dense-core.md#pages-not-lines) pointed at the page tables again. One relay on a Zen 5 core, with 330 streams on the fast path, was profiled before and after its heap was moved from outside:
 
@@ -39,7 +39,11 @@ A machine whose `transparent_hugepage` is `always` gets huge pages without any m
 | The media core | 354 | 263 |
 | `sendmmsg`, which shows the host's drift | 352 | 319 |
 
-The doubt had gone meanwhile. Violations beside drops at the pair [are the rig's](fast-path.md#keeping-it-right), and the deadline filter now covers any stall.
+That is a tenth of the relay. We took the old violation for [the rig's own](fast-path.md#keeping-it-right), and landed the moves again, with none under 100 streams or during a crowd.
 
-The drops are real. These kernels are not preemptible, and a move clears 2 MB that the host may have yet to back, so the rig's polling thread waits and its ring of 256 overflows.
-So moves are now fewer. None is made under 100 streams, while the streams grow by a tenth a second, or while nobody comes or goes.
+**That repeated the first mistake.** A quiet Zen 3 host again showed no gain: 479 streams a core with and without on sockets, and 616 against 618 on the fast path, as medians of six runs.
+And in that machine's first round, all six builds with huge pages counted violations, from 3 to 22, five of them with no drop at the pair. The two builds without had none, and nor had any of the 106 later runs.
+The script again did not record the promise. Our guess is the age limit as the taps see it: on a fresh machine the host has yet to back the 2 MB that a move clears, and
+this kernel cannot be preempted meanwhile, so arrivals wait unstamped in the pair. They were taken out again.
+
+Do not move memory while media flows. Huge pages that are taken before the first lesson were not tried.

@@ -67,7 +67,6 @@ func Start(config Config) (*Engine, error) {
 	}
 	if tuned {
 		go e.paceCollector()
-		go e.keepHugePages()
 	}
 	return e, nil
 }

@@ -7,7 +7,6 @@ import (
 	"runtime"
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
-	"github.com/brightbay/brightrelay/internal/platform/hugepage"
 )
 
 var (
@@ -40,24 +39,4 @@ func (e *Engine) raisePriority() {
 				"err", err, "fix", "LimitNICE=-10 for systemd, or --ulimit nice=30 for Docker")
 		})
 	}
-}
-
-// keepHugePages spares a nearly empty relay the memory, and a crowd or a takeover the waits.
-// While nobody comes or goes, the heap grows only by garbage, which is not worth a move.
-func (e *Engine) keepHugePages() {
-	const leastStreams, mostGrowth = 100, 1.1
-	var before, atLastMove int64
-	hugepage.Keep(func() bool {
-		var streams int64
-		for _, s := range e.shards {
-			streams += s.shared.streams.Load()
-		}
-		steady := float64(streams) < mostGrowth*float64(before)
-		before = streams
-		if !steady || streams < leastStreams || streams == atLastMove {
-			return false
-		}
-		atLastMove = streams
-		return true
-	})
 }
