@@ -15,7 +15,7 @@ Among pairs that nobody has nominated, Chromium's controlled agent takes the one
 All media stays SRTP in one PeerConnection. If a later Chromium stops following, its way up is one connection again. Firefox and Safari were not tried, and get no bond.
 
 The allocations share one socket to the shard. So the shard sees one address and one leg, and removal, the budget's accounts and the age limits needed no change.
-The first run, with the media core treating the bond as UDP, gave the tutor 1.8% frozen, 41.3 dB and 295 ms.
+The first run, with the media core treating the bond as UDP, gave the tutor 1.8% frozen, 41.3 dB and 295 ms. [Performance](../docs/performance.md#behind-a-schools-firewall) has six new seeds of the final rules.
 
 ## The turns
 
