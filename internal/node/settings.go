@@ -33,7 +33,7 @@ type Settings struct {
 	MediaAdvertise []string `env:"MEDIA_ADVERTISE" group:"Media" placeholder:"IP" help:"Where clients send media: IP, or IP:PORT if a NAT changes the first port. Default: the addresses of --url."`
 	MediaPort      uint16   `env:"MEDIA_PORT" group:"Media" default:"7450" help:"The first of one UDP port for each shard. 0 takes free ones."`
 	Shards         int      `env:"SHARDS" group:"Media" help:"Forwarding threads. Default: one for each core."`
-	// FastPath carries 1.1 to 1.4 times the streams on a core. It is off because it needs privileges, and its media passes
+	// FastPath carries a third more streams on a core. It is off because it needs privileges, and its media passes
 	// the host's firewall unseen. Set it where processors are the limit and the firewall is elsewhere: journal/fast-path.md.
 	FastPath []string `env:"FAST_PATH" group:"Media" placeholder:"DEVICE" help:"Carry media past the kernel's IP stack and firewall on these network devices. Needs privileges."`
 
