@@ -153,6 +153,17 @@ A shared track also shrinks for both senders when one gives up lines, so each is
 A frame of the other encoding whose order is unknown now waits. If no offset has come after 2 s of a still picture, it is shown: that assumes that no frame is 2 s on its way while the offset is missing too.
 A cover that shows nothing through 3 s of frames is given up for 30 s, and the element changes tracks by the same rule.
 
+In `swing8` the offset is now known 33 to 85 ms after the second encoding's first frame. Five runs, twelve minutes in all, had no step back in either view.
+
+| `swing8` in AV1, frozen % of the student and the tutor | Two witnesses | One |
+| --- | --- | --- |
+| Seed 801, at different times and lengths | 2.8; 1.8 | 3.5; 2.1 |
+| Seed 803, side by side for 4 minutes | 2.6; 2.1 | 3.4; 3.3 |
+| Four traced views of the old rule, and their frames replayed through the new one, as a mean | 1.87 | 1.94 |
+
+So the live runs froze 0.4 to 1.2 points more, and the replay hardly more. Replaying the new rule's own traces gave their live figures to 0.02, so the replay is fair to it.
+Two seeds cannot tell whether the live difference is chance. With a shared track forced, one run each of AV1 and VP8 lost 0 to 0.8 dB and froze no more than 0.1 point longer.
+
 The tests that fed the merger offsets of up to 400 ms out went with the second witness. In their place, the browser test measures that twins' stamps agree to 4 ms, with the relay's offset hidden from Chromium.
 
 ## What is left
