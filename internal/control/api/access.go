@@ -84,6 +84,9 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if byMember(r) && permissions.Waiting != nil && *permissions.Waiting {
+		return nil, &Error{Code: CodeForbidden, Message: "a tutor can admit a member, but only the API key can make one wait"}
+	}
 	var m room.Member
 	_, err = s.update(r, func(record *room.Room) error {
 		var exists bool

@@ -165,7 +165,7 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 	}
 	r = dated(r)
 	socketOf(r).dropWhenCut(r)
-	if r.Context().Value(claimsKey{}) == nil { // a member has a limit of their own, and must not use up the backend's
+	if !byMember(r) { // a member has a limit of their own, and must not use up the backend's
 		select {
 		case s.calls <- struct{}{}:
 			defer func() { <-s.calls }()

@@ -24,6 +24,8 @@ var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this,
 
 type claimsKey struct{}
 
+func byMember(r *http.Request) bool { return r.Context().Value(claimsKey{}) != nil }
+
 // asMember returns the request with the claims of its join token, if it bears a valid one.
 func (s *server) asMember(r *http.Request, route string) (_ *http.Request, isMember bool, _ error) {
 	if s.Tokens == nil {
