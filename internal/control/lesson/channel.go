@@ -128,7 +128,7 @@ func (l *Lesson) attach(s *Session, c *Channel) {
 		s.dialledOwner = l.now
 	}
 	s.reported.welcome = l.now
-	l.send(s, l.routeMessage())
+	l.sendRoute(s)
 	l.send(s, protocol.Message{
 		Type: protocol.TypeWelcome, Relay: l.config.Relay, Room: l.config.Room, Member: s.member(),
 		Connection: s.id, ICEServers: l.config.Credentials.ICEServers(s.id),
@@ -160,8 +160,8 @@ func (l *Lesson) send(s *Session, m protocol.Message) {
 	}
 }
 
-func (l *Lesson) broadcast(m protocol.Message) {
+func (l *Lesson) broadcastRoute() {
 	for _, s := range l.sessions {
-		l.send(s, m)
+		l.sendRoute(s)
 	}
 }

@@ -156,6 +156,9 @@ func (l *Lesson) enter(c *Channel) {
 		l.refuse(c, refusal)
 		return
 	}
+	if l.owned() && !slices.Contains(l.record.Clients, s.client) {
+		s.unlisted, s.revision = true, c.Join.Seen.Revision
+	}
 	if c.dial.challenge.passed {
 		l.confirm(s)
 	}

@@ -44,6 +44,17 @@ func (l *Lesson) readmits(c *Channel) bool {
 	return (held.open || isBack) && !seen.After(l.route) && Admissible(l.record, c.Claims, c.Client(), seen) == nil
 }
 
+// noteListed gives a readmitted client its place among its member's devices, once the store has it.
+// Until then this relay's revision may be stale, and would make it seem earlier than a device that it came after.
+func (l *Lesson) noteListed(s *Session) {
+	if s.unlisted && slices.Contains(l.record.Clients, s.client) {
+		s.unlisted, s.revision = false, l.record.Revision
+		if l.route.Owner.ID != "" {
+			l.sendRoute(s)
+		}
+	}
+}
+
 // Vacate takes a "leave" that names an epoch. Its client has seen none higher, and tells no other node.
 // It reports whether the member's place is kept. Otherwise the leave must be taken as any other.
 func (l *Lesson) Vacate(member, client string, epoch uint64) bool {

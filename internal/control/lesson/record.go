@@ -32,12 +32,13 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 		l.forgetTenure()
 	}
 	for _, s := range slices.Clone(l.sessions) {
+		l.noteListed(s)
 		l.enforce(s, old)
 	}
 	l.forgetSince(old)
 	l.forgetDepartures()
 	if route.Owner.ID != "" && rerouted {
-		l.broadcast(l.routeMessage())
+		l.broadcastRoute()
 	}
 	switch serves := record.Serves(l.config.Relay); {
 	case wasOwned && !serves:
@@ -162,7 +163,7 @@ func (l *Lesson) repeatNotice(epoch uint64, began time.Time, waiting []*Session)
 	l.after(pause, func() {
 		waiting = slices.DeleteFunc(waiting, func(s *Session) bool { return s.stage == ended || s.switched >= epoch })
 		for _, s := range waiting {
-			l.send(s, l.routeMessage())
+			l.sendRoute(s)
 		}
 		if len(waiting) > 0 && l.since(began) < noticeFor {
 			l.repeatNotice(epoch, began, waiting)
@@ -222,6 +223,10 @@ func sameRelays(a, b protocol.Route) bool {
 	return a.Epoch == b.Epoch && a.Owner == b.Owner && slices.Equal(a.Standbys, b.Standbys)
 }
 
-func (l *Lesson) routeMessage() protocol.Message {
-	return protocol.Message{Type: protocol.TypeRoute, Route: new(l.route)}
+func (l *Lesson) sendRoute(s *Session) {
+	route := l.route
+	if s.unlisted { // as in a hint
+		route.Revision = min(route.Revision, s.revision)
+	}
+	l.send(s, protocol.Message{Type: protocol.TypeRoute, Route: &route})
 }

@@ -56,6 +56,7 @@ type Session struct {
 	began    time.Time // when the client first dialled, by its age
 	identity string    // of its room
 	revision int64     // of the record that let it in
+	unlisted bool      // it came on another client's reservation, so revision is only what it has seen
 	mode     mode
 	layout   track.Layout
 	features protocol.Features

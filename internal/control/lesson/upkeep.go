@@ -43,7 +43,7 @@ func (l *Lesson) upkeep() {
 	l.enforceHours()
 	if l.since(l.keepaliveAt) > keepaliveEvery {
 		l.keepaliveAt = l.now
-		l.broadcast(l.routeMessage())
+		l.broadcastRoute()
 	}
 	l.forgetLapsed()
 	l.after(upkeepEvery, l.upkeep)

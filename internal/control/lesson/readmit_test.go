@@ -1,0 +1,52 @@
+package lesson
+
+import (
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// reloadIsolated has Ann reload on an owner that has lost the store.
+func (p *pair) reloadIsolated() *Channel {
+	first := p.connect()
+	p.a.Isolated()
+	p.a.Vacate("ann", first.Client(), p.stored.Epoch)
+	reloaded := p.channel("reloaded", 0)
+	if p.a.Join(reloaded); p.a.verdict(reloaded) != "accepted" {
+		p.t.Fatalf("the reload is %q", p.a.verdict(reloaded))
+	}
+	return reloaded
+}
+
+func (r *rig) lastRevision(c *Channel) int64 {
+	routes := r.sent(c, protocol.TypeRoute)
+	return routes[len(routes)-1].Route.Revision
+}
+
+func TestAReloadOnAFormerOwnerIsNotReplacedByThePageBeforeIt(t *testing.T) {
+	p := newPair(t)
+	reloaded := p.reloadIsolated()
+	p.stored.Revision++
+	p.write(func(r *room.Room) { // what the former owner had missed
+		r.Promote("b", 2)
+		r.SetDevices(map[string]room.Device{"ann": r.Devices["ann"].Confirm("ann/between", r.Revision).Leave("ann/between")})
+	})
+	for _, m := range p.a.sent(reloaded, protocol.TypeRoute) {
+		if p.stored.IsReplaced(reloaded.Client(), m.Route.Revision) {
+			t.Errorf("with revision %d, the other nodes take it for an earlier device", m.Route.Revision)
+		}
+	}
+	if p.a.verdict(reloaded) == protocol.CodeReplaced {
+		t.Error("the former owner ends it as replaced")
+	}
+}
+
+func TestAReloadWithoutTheStoreGetsItsRevisionOnceItIsListed(t *testing.T) {
+	p := newPair(t)
+	reloaded := p.reloadIsolated()
+	p.write(func(r *room.Room) { r.AddClients([]string{reloaded.Client()}) })
+	if got := p.a.lastRevision(reloaded); got != p.stored.Revision || p.a.verdict(reloaded) != "accepted" {
+		t.Errorf("it is %q, with revision %d of %d", p.a.verdict(reloaded), got, p.stored.Revision)
+	}
+}
