@@ -35,6 +35,7 @@ Our first guess was that reloads could not be made safe at all. What changed tha
 ## The cost
 
 A `leave` that only the owner has is lost if the owner dies during the outage. That room's changes are then pending until the relay is back or forgotten, as after any client that vanishes.
+The same holds for an owner that is only cut off, even once every member is at the new one. A model-run test on three nodes had the change pending until the cut ended, and acknowledged within 0.4 s of that.
 
 A member still waits for the quorum if their page crashed, if they open a second device without leaving, or if they left before `isolated` reached them.
 
