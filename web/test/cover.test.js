@@ -249,6 +249,7 @@ const plays = (tab, codec) => until(`a picture in ${codec}`, async () => {
  * @param {number[]} [ssrcs] only these streams'
  */
 async function growth(tab, type, kind, ssrcs) {
+  await sleep(60); // Chromium answers from a cache for 50 ms, which the SDK's own readings fill
   const before = await tab.stats(type, kind);
   await sleep(1000);
   const after = await tab.stats(type, kind);
