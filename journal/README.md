@@ -64,6 +64,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [TURN](turn.md)
 - [Choosing between UDP and TURN](choosing-a-transport.md)
 - [TCP as a way for media](tcp-media.md)
+- [Several TCP connections as one path](bonded-turn.md)
 
 ## Failover
 
@@ -87,6 +88,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [What the promise assumes, and why no design can do without it](assumptions.md)
 - [No room expires by default](room-expiry.md)
 - [Whose clock a starting node believes](clocks.md)
+- [Returning to a lesson while the store is down](return-without-the-store.md)
 
 ## The store
 
@@ -110,6 +112,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Regions](regions.md)
 - [Relays that come and go](cluster-url.md)
 - [One cluster version](cluster-version.md)
+- [Running a lesson near its lossiest member](near-the-lossiest.md)
 
 ## What a stream costs
 
@@ -134,6 +137,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Recording](recording.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)
+- [Permissions, the waiting room, observers and hours](permissions.md)
 
 ## Testing and measuring
 

@@ -35,15 +35,15 @@ type node struct {
 	metrics *metrics.Metrics
 	clock   *wallclock.Clock
 
-	ports   map[string]*connlimit.Listener
+	ports map[string]*connlimit.Listener
 
 	turnConnections int // that each of TURN's ports may hold
-	engine  *shard.Engine
-	turn    *turn.Server // may be nil
-	store   *store.Store
-	hub     *signal.Hub
-	cluster *cluster.Cluster
-	events  *events.Dispatcher // may be nil
+	engine          *shard.Engine
+	turn            *turn.Server // may be nil
+	store           *store.Store
+	hub             *signal.Hub
+	cluster         *cluster.Cluster
+	events          *events.Dispatcher // may be nil
 
 	failed   chan error
 	cleanups []func() // run last to first
