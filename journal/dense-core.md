@@ -151,6 +151,16 @@ Eight rigs ran side by side, and the builds changed cores in each round. Each ro
 Steps under 3% are within this table's noise. In a profile, the checksum's 13 µs only moved to the copy out of the ring. Median late frames were 0.01 to 0.04% in every row.
 On `fifth.yaml` with three cores, 9cdb8be made 479 (445 to 495), and the bold row's build 499 (457 to 551) on sockets and 667 (629 to 733) on the fast path. Late frames were 0.049, 0.049 and 0.040%.
 
+The final build, without huge pages, ran only on the crowded Zen 5 host, in turn with 9cdb8be on one core. **There it showed no gain on sockets:** 447, 465 and 465 against 494, 490 and 447.
+The fast path made 560, 740 and 612. One run of 9cdb8be was inconclusive, beside drops at the pair. The last round's profiles, in µs a stream-second:
+
+| | 9cdb8be | Sockets | Fast path |
+| --- | --- | --- | --- |
+| Receiving and sending | 1,146 | 1,136 | 609 |
+| SRTP | 244 | 196 | 189 |
+| The core and the shard, with prefetching | 668 | 666 | 613 |
+| Other threads, and waking | 273 | 245 | 283 |
+
 ### The hash and the boundary
 
 Steps 0 and 2 are as planned. `tools/rig/same-sends` compared twelve scenarios after each change to the core. It caught one mistake at once: a scan that ended early, and did not know of a lost packet.
