@@ -38,7 +38,7 @@ func (s *server) addEarlierStays(ctx context.Context, rooms []room.Room, revisio
 	for i, record := range rooms {
 		reads.Go(func() error {
 			earlier, err := s.Store.EarlierStays(ctx, record, revision)
-			if rooms[i] = record.WithEarlierStays(earlier); errors.Is(err, store.ErrUnreadable) {
+			if rooms[i] = record.ForBackup(earlier, s.Clock.Now()); errors.Is(err, store.ErrUnreadable) {
 				unreadable[i], err = layout.Attendance+record.ID, nil
 			}
 			return err

@@ -1,13 +1,21 @@
 package room
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // MaxRestoredStays fit one transaction. A room with more gets back its latest.
 const MaxRestoredStays = 8000
 
-// WithEarlierStays returns the room as a backup holds it, with all of its attendance in the record.
-func (r Room) WithEarlierStays(earlier []Stay) Room {
+// ForBackup returns the room with all of its attendance in the record. Open stays are seldom stored, so it extends them to the backup's time.
+func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 	r.Attendance.Stays, r.Attendance.Pages = slices.Concat(earlier, r.Attendance.Stays), 0
+	for i, s := range r.Attendance.Stays {
+		if s.Open() {
+			r.Attendance.Stays[i].Until = r.estimate(s, millis(at))
+		}
+	}
 	return r
 }
 
@@ -21,7 +29,7 @@ func FitStays(rooms []Room, most int) []Room {
 	return rooms
 }
 
-// toRestore ends the stays that were open at the backup when they were last stored.
+// toRestore ends the stays that were open at the backup.
 func (a Attendance) toRestore() (stays []Stay) {
 	for _, s := range a.Stays[max(0, len(a.Stays)-MaxRestoredStays):] {
 		stays = append(stays, Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), Final: true})

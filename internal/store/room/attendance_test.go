@@ -233,3 +233,15 @@ func TestNoChangeWaitsForARecorderThatDiedWithItsRelay(t *testing.T) {
 		t.Error(r.Former)
 	}
 }
+
+func TestEveryStayThatBeganBeforeAttendanceWasKeptIsEstimated(t *testing.T) {
+	c := newClass()
+	c.clients = []string{"ann/1", "bob/1"}
+	c.room.Clients = slices.Clone(c.clients)
+	c.pass(10)
+	c.clients = nil
+	c.pass(20)
+	if got := c.events(); !strings.HasSuffix(got, "ended 10 [ann 0-10~] [bob 0-10~]") {
+		t.Error(got)
+	}
+}

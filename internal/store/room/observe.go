@@ -76,8 +76,8 @@ func (r *Room) missing(heard Heard, p Presence, now Millis) (Stay, bool) {
 			known = max(known, s.Until)
 		}
 	}
-	// Without stays, the lesson may have begun on another relay, before the cluster kept attendance.
-	stay := Stay{Member: heard.Member, From: first, Until: last, Opened: last, Estimated: len(a.Stays) == 0}
+	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
+	stay := Stay{Member: heard.Member, From: first, Until: last, Opened: last, Estimated: known == 0}
 	if first > known && heard.Last < p.Owned && r.counts(heard.Member, first.Time()) {
 		return stay, true
 	}
