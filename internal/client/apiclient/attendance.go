@@ -26,7 +26,7 @@ type Stay struct {
 	Until time.Time `json:"until"`
 	// Ongoing says that the member has not left yet, so that Until may still rise.
 	Ongoing bool `json:"ongoing,omitempty"`
-	// Estimated says that the relay that knew some part of it was lost.
+	// Estimated says that no relay could confirm all of it.
 	Estimated bool `json:"estimated,omitempty"`
 }
 

@@ -415,7 +415,7 @@ components:
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         ongoing: {type: boolean, description: "The member has not left yet, so `until` may still rise."}
-        estimated: {type: boolean, description: The relay that knew some part of it was lost.}
+        estimated: {type: boolean, description: No relay could confirm all of it.}
     Event:
       description: The body of a webhook, which goes to the setting `webhook-url`.
       type: object
