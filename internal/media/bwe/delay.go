@@ -20,6 +20,8 @@ const (
 	// A rate is measured over at least minBusy of queueing, and about busyMemory at most.
 	minBusy    = 40 * ms
 	busyMemory = 190 * ms
+	// A wait that leaps by heldFor from one packet to the next, with no queue before it, is a radio's pause. It says nothing of the rate.
+	heldFor = 60 * ms
 	// Jitter is how far packets wait beyond the least of their neighbours, averaged
 	// over jitterMemory of them. The bursts of frames make usualJitter on any link. A
 	// link that has more gets jitterGain times the excess as slack.
@@ -81,6 +83,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	}
 	least := m.recent.add(sent, waited, span)
 	m.stalled = m.stalled || waited > m.last+stallJump
+	held := !m.ordered && !m.spread && m.last < heldFor && waited > m.last+heldFor
 	m.least, m.last = least, waited
 	m.samples = min(m.samples+1, jitterMemory)
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
@@ -95,7 +98,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.watchDetour(sent, waited)
 	m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows)
 	switch gap := arrived - m.lastArrival; {
-	case waited < busyAbove:
+	case waited < busyAbove || held:
 		m.busy = stretch{}
 	case follows && gap >= 0:
 		if m.busy.arriving > busyMemory {
