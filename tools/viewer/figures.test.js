@@ -33,6 +33,7 @@ test("a picture that never comes, or never returns, is frozen", () => {
 
 test("an older frame is a step back", () => {
   assert.equal(figuresOf((n) => (n === 50 ? 45 : n)).back, 1);
+  assert.equal(figuresOf((n) => (n === 105 ? 2 : n)).back, 1, "by most of the clip");
 });
 
 test("a frame whose capture was missed is not taken for the one from the clip's last loop", () => {
