@@ -157,6 +157,25 @@ Where only the uplink falls, the warning costs the student 0.03 points.
 
 Four seeds each, with both builds running at the same time, before the second pass. `eslide` froze 9.8% against 9.6 in 9cdb8be, and `vslide` 3.9% (one run did not finish) against 4.1. Single runs of one build differ by a point, so the point above was noise.
 
+## Steady links, after the second pass
+
+A model tester played 9cdb8be and the present build through one harness, with DTX and [the rule for stalls](bugs/stall-taken-for-a-fall.md). Eight lessons shared 32 cores, which were 80% busy. Every camera was encoded at full rate, and no picture stepped back.
+Entries are frozen %; concealed %; PSNR; mouth to ear in ms, as means of three seeds and of both views where there are two.
+
+| Cell | 9cdb8be | Now |
+| --- | --- | --- |
+| `a` | 0.5; 0.25; 41.5; 294 | 0.1; 0.20; 41.5; 303 |
+| `b` | 1.1; 0.37; 39.9; 369 | 0.8; 0.34; 40.4; 381 |
+| `c` | 0.2; 0.17; 42.2; 278 | 0; 0.12; 42.3; 271 |
+| `e` | 0; 0; 40.7; 182 | 0; 0; 40.7; 185 |
+| `f` | 0; 0; 42.8; 111 | 0; 0; 42.8; 106 |
+| `g` | 0.8; 0.13; 40.6; 371 | 0.8; 0.15; 40.5; 378 |
+| `bslide` | 2.2; 0.57; 44.8; 363 | 4.4; 0.46; 44.7; 362 |
+
+`bslide` froze 1.5, 2.2 and 9.4%, against 2.7, 2.6 and 1.4. One run each of `gslide`, `vslide` and `eslide` froze 5.0, 4.5 and 10.7%, against 9.4, 4.5 and 10.0.
+
+The cover's insurance through a fall is not dead code. Without it `swing-av1` froze 1.6% for 1.4, and a fall to 300 kbit/s 5.0% for 4.2, but `swing` 1.0% for 1.1.
+
 ## Still missed
 
 - The student hears the tutor after 280 ms in the last row, but after 310 in the one before. There the sound's target was 225 to 240 ms where the SDK asks for about 190, probably since Chromium keeps it in step with a picture that waits in the relay.

@@ -1170,6 +1170,12 @@
   with: "overflowing := 0 * e.overflowRate(now)"
   package: internal/media/bwe
   test: TestTheLossOfAFallStartsNoTrial
+- name: pause-has-no-rate
+  file: bwe/delay.go
+  text: "busyAbove || held:"
+  with: "busyAbove || held && false:"
+  package: scenarios
+  test: TestUntunedLinks/^lossy-stalls$
 - name: fall-burst
   file: bwe/overflow.go
   text: "if arriving > m.longest.arriving"
