@@ -76,6 +76,24 @@ func TestOnePortServesHTTPSAndTURN(t *testing.T) {
 	}
 }
 
+func TestBondsAreOfferedUnlessTurnedOff(t *testing.T) {
+	t.Parallel()
+	for args, want := range map[string]bool{"": true, "--turn-bonds off": false} {
+		n := newSite(t).start("first", strings.Fields(args)...)
+		join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+		eventually(t, "join", func(context.Context) error {
+			welcome := dialWith(t, http.DefaultClient, n.url, join).next(protocol.TypeWelcome)
+			if welcome.Error != nil {
+				return welcome.Error
+			}
+			if got := welcome.ICEServers[0].Bond != nil; got != want {
+				t.Errorf("with %q, a bond is offered: %v", args, got)
+			}
+			return nil
+		})
+	}
+}
+
 func body(response *http.Response, err error) string {
 	defer must(response, err).Body.Close()
 	return string(must(io.ReadAll(response.Body)))
