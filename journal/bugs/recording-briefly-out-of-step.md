@@ -1,0 +1,8 @@
+# A recording's sound and picture are briefly out of step
+
+**State:** open, and not traced. It may lie in the test's page rather than in the recorder.
+
+**Found by:** a model tester, in one of six runs of `web/test/recording.test.js` on four cores of a busy machine.
+
+**How it showed:** for one of three people, two flashes in a row had their beeps 108 and 151 ms late, against a bound of 80. Their other 18 were within 36 ms.
+The test already left out the manifest's gaps and the page's stalls, of which that page had four. It sees only stalls of the page's main thread, and none of its audio thread, so look there first.
