@@ -172,7 +172,8 @@ Entries are frozen %; concealed %; PSNR; mouth to ear in ms, as means of three s
 | `g` | 0.8; 0.13; 40.6; 371 | 0.8; 0.15; 40.5; 378 |
 | `bslide` | 2.2; 0.57; 44.8; 363 | 4.4; 0.46; 44.7; 362 |
 
-`bslide` froze 1.5, 2.2 and 9.4%, against 2.7, 2.6 and 1.4. One run each of `gslide`, `vslide` and `eslide` froze 5.0, 4.5 and 10.7%, against 9.4, 4.5 and 10.0.
+`bslide` froze 1.5, 2.2 and 9.4%, against 2.7, 2.6 and 1.4. Played again, that last seed gave 3.2 against 8.2. Seven runs in all gave 3.2 against 2.8.
+Two runs of `aslide` and one of `fslide` froze in neither build. One run each of `gslide`, `vslide` and `eslide` froze 5.0, 4.5 and 10.7%, against 9.4, 4.5 and 10.0.
 
 The cover's insurance through a fall is not dead code. Without it `swing-av1` froze 1.6% for 1.4, and a fall to 300 kbit/s 5.0% for 4.2, but `swing` 1.0% for 1.1.
 
