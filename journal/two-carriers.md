@@ -27,6 +27,14 @@ changed, and the models did not. A relay remembers an ended dial for a minute. O
 
 Each of these ran once. With TCP stalled, the Go client survived three restarts in a row, and five moves among five relays. Without the patch both tests are tolerated as a known bug.
 
+Joins in Chromium, with both people on `mobile15` in network namespaces, which no gate rewrites. Each row is one run of 100 on a shared machine, and the second build has other changes too.
+The first offer and answer still need TCP.
+
+| ms: median, p90, worst | First picture | Seen by the other | Pictures over 3 s |
+| --- | --- | --- | --- |
+| Before | 1405, 3397, 5973 | 1646, 4334, 7278 | 17 |
+| With the patch | 1567, 3554, 8302 | 1643, 3704, 8913 | 17 |
+
 ## What failed
 
 1. **`lab/gate` rewrites only the WebSocket's copy.** The channel's copy has the real URLs, candidates and TURN servers, so a browser connects around its emulated link: with the link cut, one had three new connections.
