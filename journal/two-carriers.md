@@ -18,7 +18,7 @@ Only the last was built. The others were ruled out by reasoning.
 A dial travels on both too, under one number, and the relay serves it once. The lesson sees one channel and the failover machines one socket, so no rule of admission or takeover
 changed, and the models did not. A relay remembers an ended dial for a minute. Otherwise its late carrier would begin a second stream under the same numbers.
 
-- **The pacer.** A shard polls channels after its tick, so behind the sound. A channel takes at most half of the pace, and is charged to the pacer so that video yields. Its effect on sound on a thin link has not been measured.
+- **The pacer.** A shard polls channels after its tick, so behind the sound. A channel takes at most half of the pace, and is charged to the pacer so that video yields. That proved too little to protect the sound: see below.
 - **A dead proxy still moves the room,** since newcomers need a WebSocket. So only WebSockets count as evidence of signalling.
 - **A dead WebSocket would go unnoticed,** since the channel brings all messages. So a client dials again when it has been behind for 6 s.
 - **Kept connections.** A browser's byte count includes the channel and SCTP's heartbeats, which would pass for a former owner that goes on sending. Bytes now count only in two readings in a row with the channel idle. RTP counts at once.
@@ -43,8 +43,11 @@ The first offer and answer still need TCP.
    With the WebSocket stalled, a member who was let in heard sound after 2.9 s in Chromium and 9.9 s in Firefox. The limit of half the pace is the likely cause, but that was not traced. So build `lines` with this and not after it, and compress what is left.
 3. **A browser on TURN with stalled WebSockets still misses the third move.** Not traced.
 4. `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` waits in vain for its move. That is probably right, since the members can now try the closed standby first. Keep it for `Conduct.NoChannel`, and add one that expects no move.
+5. **It damages sound on thin links, which is the worst of these.** The tester had five people join and leave in 15 s. A listener lost 30% of the audio at 150 kbit/s, against 2% without the channel. At 200 kbit/s it was 13% against 0.5%, and at 300, 3% against none.
+   The likely cause is the uncompressed copies of offers. We had wrongly taken those for cheap.
+6. The SDK closes its connections before it says `leave`, so that still needs TCP. With the WebSocket stalled, a member lingered for 9 to 11 s.
 
-The SDK's `leave` also still needs TCP, and the shard's and the hub's new code has no tests of its own. No run has mixed it with the last release.
+The shard's and the hub's new code has no tests of its own. The tester found no fault in the order of messages, removal, failovers at 15% loss, mixed releases or a rolling upgrade.
 
 ## Not built: offers that the client writes
 
