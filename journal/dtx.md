@@ -47,3 +47,5 @@ Our reading is that a listener who misses the one-byte frame takes the pause for
 
 Chromium passes the unsent frames through the sender's transform as empty ones. On a lossy path the worker fills two of them with that byte and its copy. The beeps then had 0.0% concealed, in three runs, and `turns` had 1.5%.
 It costs about five more tiny packets a second, which the stand-ins do not send. Firefox and the Go client send no copies, and so no repeats.
+
+An outside check that counts 45 of 50 audio packets a second now fails on any path, at 29 to 41, since Chromium's fake microphone is mostly silent. Such a check needs a source that never pauses.
