@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by:** CI, which refused a hand-in for "in AV1, a lossy path gets copies of the sound and a cover".
+**Found by:** CI, which failed "in AV1, a lossy path gets copies of the sound and a cover".
 
 **How it showed:** With three copies on five cores, it failed in 5 of 36 runs, each time with "steps back in time".
 
