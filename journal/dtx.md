@@ -49,3 +49,6 @@ Chromium passes the unsent frames through the sender's transform as empty ones. 
 It costs about five more tiny packets a second, which the stand-ins do not send. Firefox and the Go client send no copies, and so no repeats.
 
 An outside check that counts 45 of 50 audio packets a second now fails on any path, at 29 to 41, since Chromium's fake microphone is mostly silent. Such a check needs a source that never pauses.
+
+`silence.test.js` once heard no word, though the sound played. Its tap saw nothing in 51 of 77 lessons whose pages joined at once, mostly when the speaker got in first. Waiting for the tap's worker did not help, which was our first guess.
+With the speaker joining last it saw all 61. We did not find why Chromium passes by that transform.

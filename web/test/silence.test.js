@@ -109,11 +109,9 @@ function wordsIn(packets) {
 test("a pause takes few packets and clips no word, with copies or without, and nobody takes it for a fault", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { members } = await cluster.room({}, {}, { link: { name: "clean" } });
-  const tabs = await Promise.all(members.map(async ({ urls, token }, i) => {
-    const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin
-    await tab.page.evaluate(join, { urls, token, speech: i === 0 ? SPEECH : undefined });
-    return tab;
-  }));
+  const tabs = await Promise.all(members.map(() => Tab.open(browser, `${cluster.info.api}/operator`))); // it only lends its origin
+  // The speaker comes last, since the tap sees nothing of a voice that is there when its page joins.
+  for (const i of [1, 2, 0]) await tabs[i].page.evaluate(join, { urls: members[i].urls, token: members[i].token, speech: i === 0 ? SPEECH : undefined });
   const listener = tabs[1];
   const heard = () => packetsAt(listener).then(wordsIn);
   await until("a word", heard, (words) => words.length > 0);
