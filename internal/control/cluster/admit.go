@@ -67,12 +67,24 @@ func (c *Cluster) guessRoute(ctx context.Context, claims token.Claims, client st
 	var r room.Room
 	var held bool
 	if c.with(func(p *plan.Planner, _ time.Duration) { r, held = p.Room(claims.Room) }); !held {
-		r, _ = c.config.Store.Peek(ctx, claims.Room) // the client's next dial tries again
+		r = c.peek(ctx, claims.Room)
 	}
 	if r.Owner != c.name && len(r.Clients) > 0 && lesson.Admissible(r, claims, client, protocol.Seen{}) == nil {
 		c.with(func(p *plan.Planner, _ time.Duration) { route = p.Route(r) })
 	}
 	return route
+}
+
+// peek reads an empty room only once in an outage, since no lesson can begin then and a crowd may be waiting.
+func (c *Cluster) peek(ctx context.Context, id string) room.Room {
+	if _, empty := c.emptyInOutage.Load(id); empty {
+		return room.Room{}
+	}
+	r, err := c.config.Store.Peek(ctx, id) // if it fails, the client's next dial tries again
+	if err == nil && len(r.Clients) == 0 {
+		c.emptyInOutage.Store(id, nil)
+	}
+	return r
 }
 
 // join makes sure that a room has an owner, and stores the members' clients if that is this relay.

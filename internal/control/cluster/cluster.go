@@ -77,6 +77,8 @@ type Cluster struct {
 	questions sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
+	// emptyInOutage holds the IDs of rooms: see peek.
+	emptyInOutage sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
 	rebuildTellers sync.Map
 	// inCompanyUntil is how long a peer of the same store shows that this node is no leftover.

@@ -49,5 +49,7 @@ func (c *Cluster) probeStore(ctx context.Context) {
 func (c *Cluster) warnIfIsolated(context.Context) {
 	if ask(c, (*plan.Planner).Isolated) {
 		c.config.Hub.TellIsolated()
+	} else {
+		c.emptyInOutage.Clear()
 	}
 }
