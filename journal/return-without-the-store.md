@@ -48,4 +48,5 @@ The outside test then had sound back 0.17 s after a link's return at the median,
 But one reload of 45 still waited 54 s. Its token did not name the owner, and a member with no leader refused every call, even a read of its own copy. Most tokens do name the owner, which hid that.
 With that mended, all 23 reloads of one more run took 0.04 s or less.
 
-That read then came with every dial of those who wait for a lesson to begin, and 1,000 of them cost 3.1 cores. A node now reads an empty room once in an outage, which gave 1.8. Each is one run, on different machines.
+That read then came with every dial of those who wait for a lesson to begin, and 1,000 of them cost 3.1 cores. Reading an empty room only once gave 1.8. Each is one run, on different machines.
+A model reviewer saw that one stale answer would then last for the whole outage, so it now lasts 10 s. That was not timed.

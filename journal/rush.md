@@ -62,6 +62,8 @@ Only a proof that begins that late is slower, at 840 ms against 280. Slowing the
   But joins took 25 s at p99, and 279 of 19,528 checks of resume failed, at up to 8 s. Those listed were at the pause and the cut of the store's leader. Missing sockets would explain that, and it is not proved. This size needs two generators.
 - **`tools/rig/rehearse-peak`,** with eight relays and 1/500, passed its one run on four cores: all eight faults, and a worst resume of 985 ms.
   A run on two cores had no verdict, since the generators fell 1.6 s behind. Resumes there took up to 8 s.
+- **`rehearse-peak` on 40 relays** passed once at 1/56, with 1,335 people and a worst resume of 1.3 s. At 1/14 its one run collapsed before the first fault: the generators fell 10 s behind, and 3,954 of 5,296 joins failed.
+  The host withheld much CPU. But the relays also sent 180 packets a second to each person, against 29 in the smaller run, so they may add to an overload.
 
 ## The question for many machines
 

@@ -75,14 +75,15 @@ func (c *Cluster) guessRoute(ctx context.Context, claims token.Claims, client st
 	return route
 }
 
-// peek reads an empty room only once in an outage, since no lesson can begin then and a crowd may be waiting.
+// peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.
 func (c *Cluster) peek(ctx context.Context, id string) room.Room {
-	if _, empty := c.emptyInOutage.Load(id); empty {
+	const emptyFor = 10 * time.Second // the member that said so may be behind
+	if at, empty := c.emptyInOutage.Load(id); empty && c.now()-at.(time.Duration) < emptyFor {
 		return room.Room{}
 	}
 	r, err := c.config.Store.Peek(ctx, id) // if it fails, the client's next dial tries again
 	if err == nil && len(r.Clients) == 0 {
-		c.emptyInOutage.Store(id, nil)
+		c.emptyInOutage.Store(id, c.now())
 	}
 	return r
 }

@@ -77,7 +77,7 @@ type Cluster struct {
 	questions sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
-	// emptyInOutage holds the IDs of rooms: see peek.
+	// emptyInOutage holds when each room was last read as empty: see peek.
 	emptyInOutage sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
 	rebuildTellers sync.Map
