@@ -52,3 +52,18 @@ takes over a second however often it is repeated. One new connection in ten need
 WebRTC starts, which is why the standby session is kept warm.
 
 Models 1 and 2 are in history, at 516c5ee and be0a4f0.
+
+## A browser behind a link, with a control channel
+
+The gate used to rewrite the addresses in each WebSocket message on its way. A control channel is encrypted, so its copy of a message
+had the real addresses, and a browser connected around its link: with the link cut, one had three new connections.
+
+| Option | Against |
+| --- | --- |
+| Network namespaces, as the viewer has | `dev --link` would need root, and would have to start the user's browser. |
+| Hooks in the page | A user's own page has none. |
+| No channel behind a gate | Tests and `dev --link` would show a slower product than the real one. |
+| A gate that ends DTLS itself | It would be a second relay. |
+| **The node brings each message to the gate first** | Ten lines and a hidden setting in the product. |
+
+Only the last was built. A gate leaves its URL in a file that is named after its member, so nodes need no restart and members without a link are untouched.

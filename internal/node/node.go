@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
 	"github.com/brightbay/brightrelay/internal/egress/events"
+	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
@@ -164,6 +165,7 @@ func (n *node) start() (err error) {
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
 		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },
 		Version:        n.store.Version,
+		Rewrite:        gate.Rewriter(n.LinkGates, n.URL),
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
 	})
 	n.startCluster(sockets)

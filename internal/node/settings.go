@@ -77,6 +77,9 @@ type Settings struct {
 	LogLevel  slog.Level `env:"LOG_LEVEL" group:"Logs" default:"info" help:"debug, info, warn or error."`
 	LogFormat string     `env:"LOG_FORMAT" group:"Logs" default:"json" enum:"json,text" help:"json or text."`
 
+	// LinkGates puts real browsers behind emulated links. It costs each message a file's lookup, so it is for dev and tests: journal/link-emulator.md.
+	LinkGates string `hidden:""`
+
 	// staysListed lets a test's node, which cannot be killed, end as if it were.
 	staysListed bool
 }

@@ -62,6 +62,19 @@ func newConn(h *Hub, carrier Carrier, join protocol.Join) *conn {
 
 func connOf(channel *lesson.Channel) *conn { return channel.Carrier.(*conn) }
 
+// Send queues a message for the client.
+func (c *conn) Send(m protocol.Message) {
+	if rewrite := c.hub.config.Rewrite; rewrite != nil {
+		var err error
+		if m, err = rewrite(c.channel.Claims.Room, c.channel.Claims.Member, m); err != nil {
+			c.hub.config.Log.Warn("an emulated link has failed", "error", err)
+			c.Close(0)
+			return
+		}
+	}
+	c.Carrier.Send(m)
+}
+
 // decide takes the runner that has accepted the channel, or else the reason for its refusal.
 func (c *conn) decide(r *runner, refusal *protocol.Error) {
 	defer close(c.decided)

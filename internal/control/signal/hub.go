@@ -43,6 +43,8 @@ type Config struct {
 	// ICEServers, unless nil, returns the TURN servers for one session. RevokeTURN is then called at its end, and must not wait.
 	ICEServers func(session string) []protocol.ICEServer
 	RevokeTURN func(session string)
+	// Rewrite, unless nil, points the addresses in a message at its member's emulated link.
+	Rewrite func(room, member string, m protocol.Message) (protocol.Message, error)
 	// ObserveLink takes each periodic sample of a link.
 	ObserveLink    func(media.PeerStats)
 	MaxConnections int

@@ -1,9 +1,8 @@
-// Package gate puts a real browser behind an emulated link, without help from
-// the browser or the relays.
+// Package gate puts a real browser behind an emulated link, without help from the browser.
 //
-// The browser signals through the gate, which replaces each relay URL and ICE
-// candidate in what the relays say with a proxy of its own. All of them listen
-// on loopback, and share the one link.
+// The gate replaces each relay URL and ICE candidate in what the relays say with a proxy of its own.
+// All of them listen on loopback, and share the one link. A control channel cannot be read on
+// its way, so the nodes bring each message to the gate before they send it.
 package gate
 
 import (
@@ -15,7 +14,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +22,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/link"
@@ -36,13 +34,12 @@ const (
 	handshakeTimeout = time.Minute
 )
 
-var candidate = regexp.MustCompile(`(?m)^(a=candidate:\S+ \d+ udp \d+) (\S+) (\d+)`)
-
 // Gate is one person's link. It is safe for concurrent use.
 type Gate struct {
 	// Cut, if set before first use, says which directions to the node at a URL are silently cut.
 	Cut func(node string) (up, down bool)
 
+	member Member
 	access *link.Access
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -59,11 +56,14 @@ type Gate struct {
 
 // New returns a gate whose losses follow from the seed. A link's multiples refer
 // to the default media of however many others are in the lesson at the time.
-func New(l scenario.Link, seed uint64) *Gate {
-	g := &Gate{access: link.NewAccess(link.Config{}, link.Config{}, seed, 0), fronts: map[string]string{}, nodes: map[string]string{}}
+func New(member Member, l scenario.Link, seed uint64) (*Gate, error) {
+	g := &Gate{member: member, access: link.NewAccess(link.Config{}, link.Config{}, seed, 0), fronts: map[string]string{}, nodes: map[string]string{}}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.SetLink(l)
-	return g
+	if err := g.announce(); err != nil {
+		return nil, errors.Join(err, g.Close())
+	}
+	return g, nil
 }
 
 // SetLink changes the link from the next packet on.
@@ -122,7 +122,7 @@ func (g *Gate) Close() error {
 	g.cancel()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var err error
+	err := os.RemoveAll(g.member.file())
 	for _, closer := range g.closers {
 		err = errors.Join(err, closer.Close())
 	}
@@ -139,23 +139,29 @@ func (g *Gate) front(target string, listen func(string) (string, error)) (string
 	return g.fronts[target], err
 }
 
-// listenSignalling gives each node an address of its own, as real ones have: Firefox queues its
-// handshakes to one IP address and Chromium those to one port, so a paused node would hold up the others.
-func (g *Gate) listenSignalling(node string) (string, error) {
+// serve serves HTTP on loopback until Close.
+func (g *Gate) serve(handler http.HandlerFunc) (address string, err error) {
 	listener, err := net.Listen("tcp", anyLoopbackPort)
 	if err != nil {
 		return "", err
 	}
-	server := &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.signal(w, r, node) }),
-		ReadHeaderTimeout: handshakeTimeout,
-	}
-	go func() { _ = server.Serve(listener) }() // until Close
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: handshakeTimeout}
+	go func() { _ = server.Serve(listener) }()
 	g.closers = append(g.closers, server)
+	return listener.Addr().String(), nil
+}
+
+// listenSignalling gives each node an address of its own, as real ones have: Firefox queues its
+// handshakes to one IP address and Chromium those to one port, so a paused node would hold up the others.
+func (g *Gate) listenSignalling(node string) (string, error) {
+	address, err := g.serve(func(w http.ResponseWriter, r *http.Request) { g.signal(w, r, node) })
+	if err != nil {
+		return "", err
+	}
 	g.lastHost++
-	proxy, err := link.ListenTCP(fmt.Sprintf("127.0.0.%d:0", g.lastHost), listener.Addr().String(), g.path(node))
+	proxy, err := link.ListenTCP(fmt.Sprintf("127.0.0.%d:0", g.lastHost), address, g.path(node))
 	if err != nil { // macOS has only one loopback address
-		proxy, err = link.ListenTCP(anyLoopbackPort, listener.Addr().String(), g.path(node))
+		proxy, err = link.ListenTCP(anyLoopbackPort, address, g.path(node))
 	}
 	if err != nil {
 		return "", err
@@ -211,65 +217,18 @@ func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
 	}
 	defer func() { _ = browser.CloseNow() }()
 	go func() {
-		g.pump(node, browser, relay, func(*protocol.Message) error { return nil })
+		g.pump(node, browser, relay)
 		_ = relay.CloseNow()
 	}()
-	g.pump(node, relay, browser, func(message *protocol.Message) error { return g.rewrite(node, message) })
+	g.pump(node, relay, browser)
 }
 
-func (g *Gate) pump(node string, from, to *websocket.Conn, change func(*protocol.Message) error) {
+func (g *Gate) pump(node string, from, to *websocket.Conn) {
 	from.SetReadLimit(protocol.MaxMessageBytes)
 	for {
-		var message protocol.Message
-		if wsjson.Read(g.ctx, from, &message) != nil {
-			return
-		}
-		if !g.stalls(node) && (change(&message) != nil || wsjson.Write(g.ctx, to, message) != nil) {
+		kind, message, err := from.Read(g.ctx)
+		if err != nil || !g.stalls(node) && to.Write(g.ctx, kind, message) != nil {
 			return
 		}
 	}
-}
-
-// rewrite points a node's message at the gate's proxies.
-func (g *Gate) rewrite(node string, message *protocol.Message) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	var failed error
-	front := func(target string, listen func(string) (string, error)) string {
-		address, err := g.front(target, listen)
-		failed = errors.Join(failed, err)
-		return address
-	}
-	frontRelay := func(relay *protocol.Relay) {
-		g.nodes[relay.ID] = relay.URL
-		relay.URL = front(relay.URL, g.listenSignalling)
-	}
-	frontMedia := func(node, sdp string) string {
-		return candidate.ReplaceAllStringFunc(sdp, func(line string) string {
-			parts := candidate.FindStringSubmatch(line)
-			address := net.JoinHostPort(parts[2], parts[3])
-			// Another node may take the port of one that has died.
-			return parts[1] + " " + front(node+" "+address, func(string) (string, error) { return g.listenMedia(node, address) })
-		})
-	}
-	message.ICEServers = nil // TURN would go around the link
-	if route := message.Route; route != nil {
-		frontRelay(&route.Owner)
-		if route.Standby != nil {
-			frontRelay(route.Standby)
-		}
-		for i := range route.Standbys {
-			frontRelay(&route.Standbys[i])
-		}
-	}
-	if message.Type == protocol.TypeRoster {
-		g.streams = len(message.People) - 1
-		g.resolve()
-	}
-	message.SDP = frontMedia(node, message.SDP)
-	for i := range message.Standbys {
-		standby := &message.Standbys[i]
-		standby.SDP, standby.ICEServers = frontMedia(g.nodes[standby.Relay], standby.SDP), nil
-	}
-	return failed
 }

@@ -29,20 +29,23 @@ func TestSignallingAndMediaCrossTheLink(t *testing.T) {
 	media, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	check(err)
 	defer media.Close()
+	member := Member{t.TempDir(), "room", "member"}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, err := websocket.Accept(w, r, nil)
 		if err != nil {
 			return
 		}
-		_ = wsjson.Write(ctx, conn, protocol.Message{
+		offer, _ := Rewriter(member.Directory, "http://"+r.Host)(member.Room, member.ID, protocol.Message{
 			Type:  protocol.TypeOffer,
 			Route: &protocol.Route{Owner: protocol.Relay{URL: "http://" + r.Host}},
 			SDP:   fmt.Sprintf("v=0\r\na=candidate:1 1 udp 9 127.0.0.1 %d typ host\r\n", media.LocalAddr().(*net.UDPAddr).Port),
 		})
+		_ = wsjson.Write(ctx, conn, offer)
 		<-conn.CloseRead(ctx).Done()
 	}))
 	defer node.Close()
-	g := New(scenario.Link{Delay: delay}, 1)
+	g, err := New(member, scenario.Link{Delay: delay}, 1)
+	check(err)
 	defer g.Close()
 	urls, err := g.URLs([]string{node.URL})
 	check(err)

@@ -55,6 +55,7 @@ type Info struct {
 	Room        string `json:"room"`
 	Dir         string `json:"dir"`
 	Archive     string `json:"archive"`
+	LinkGates   string `json:"link_gates"`
 	RecorderPID int    `json:"recorder_pid"`
 	Nodes       []Node `json:"nodes"`
 }
@@ -91,7 +92,11 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	} else if _, err := archive.Open(config.Archive); err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	cluster, err := startCluster(ctx, config)
+	if links.directory, err = os.MkdirTemp("", "brightrelay-gates-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(links.directory)
+	cluster, err := startCluster(ctx, config, links.directory)
 	if err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harne
 	}
 }
 
-func startCluster(ctx context.Context, config Config) (*harness.Cluster, error) {
+func startCluster(ctx context.Context, config Config, gates string) (*harness.Cluster, error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -150,13 +155,14 @@ func startCluster(ctx context.Context, config Config) (*harness.Cluster, error) 
 	defer cancel()
 	return harness.Start(ctx, harness.Config{Binary: binary, Nodes: nodes, Args: []string{
 		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text", "--webhook-url=" + config.WebhookURL, "--archive=" + config.Archive,
+		"--link-gates", gates,
 	}})
 }
 
 func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
 	info := Info{
 		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
-		WebhookKey: cluster.Keys.WebhookKeys[0], Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir),
+		WebhookKey: cluster.Keys.WebhookKeys[0], Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir), LinkGates: lobby.links.directory,
 	}
 	if lobby.links.link != nil {
 		info.Link += "&overlay"

@@ -15,7 +15,8 @@ import (
 
 // links puts each member who gets a token behind an emulated link of their own.
 type links struct {
-	link *scenario.Link // nil for none
+	link      *scenario.Link // nil for none
+	directory string         // in which the nodes find the gates
 
 	mu    sync.Mutex
 	made  uint64
@@ -32,7 +33,11 @@ func (l *links) urls(room, member string, nodes []string) ([]string, error) {
 	key := room + "/" + member
 	if l.gates[key] == nil {
 		l.made++
-		l.gates[key] = gate.New(*l.link, l.made)
+		g, err := gate.New(gate.Member{Directory: l.directory, Room: room, ID: member}, *l.link, l.made)
+		if err != nil {
+			return nil, err
+		}
+		l.gates[key] = g
 	}
 	return l.gates[key].URLs(nodes)
 }

@@ -45,7 +45,7 @@ export class Cluster {
     this.#seed = seed;
     /**
      * @type {{link: string, api: string, api_key: string, read_only_key: string, webhook_key: string, archive: string, recorder_pid: number,
-     *   nodes: {id: string, pid: number, url: string}[]}}
+     *   link_gates: string, nodes: {id: string, pid: number, url: string}[]}}
      */
     this.info = dev.announced;
   }
@@ -92,7 +92,8 @@ export class Cluster {
     for (const [i, { link }] of people.entries()) {
       const { token, urls } = await this.api("POST", `rooms/${id}/members/m${i}/token`, {});
       const seed = this.#seed++;
-      const setLink = (/** @type {Link} */ link) => this.rig("/link", { seed, urls, link });
+      const member = { directory: this.info.link_gates, room: id, id: `m${i}` };
+      const setLink = (/** @type {Link} */ link) => this.rig("/link", { seed, member, urls, link });
       members.push({
         id: `m${i}`, token, urls: link ? await setLink(link) : urls, setLink,
         rebind: () => this.rig("/rebind", { seed }),

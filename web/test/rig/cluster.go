@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,14 +25,19 @@ type cluster struct {
 func (c *cluster) start(request struct{ Binary, Directory string }) (_ any, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), readyWithin)
 	defer cancel()
-	if c.Cluster, err = harness.Start(ctx, harness.Config{Binary: request.Binary, Dir: request.Directory, Nodes: 3}); err != nil {
+	gates := filepath.Join(request.Directory, "gates")
+	if err := os.MkdirAll(gates, 0o700); err != nil {
+		return nil, err
+	}
+	config := harness.Config{Binary: request.Binary, Dir: request.Directory, Nodes: 3, Args: []string{"--link-gates", gates}}
+	if c.Cluster, err = harness.Start(ctx, config); err != nil {
 		return nil, err
 	}
 	var nodes []any
 	for _, n := range c.Nodes {
 		nodes = append(nodes, map[string]any{"id": n.Name, "url": n.URL, "pid": n.PID()})
 	}
-	return map[string]any{"api": c.Nodes[0].URL, "api_key": c.Keys.APIKeys[0], "nodes": nodes}, nil
+	return map[string]any{"api": c.Nodes[0].URL, "api_key": c.Keys.APIKeys[0], "link_gates": gates, "nodes": nodes}, nil
 }
 
 // fault returns when it began, in the milliseconds of Date.now.

@@ -26,9 +26,10 @@ type rig struct {
 
 // linkRequest makes or changes the link of the person with this seed.
 type linkRequest struct {
-	Seed uint64
-	URLs []string
-	Link struct {
+	Seed   uint64
+	Member gate.Member
+	URLs   []string
+	Link   struct {
 		Name           string
 		DownBps, UpBps float64 // zero: the named link's own
 		SparePublished bool
@@ -52,9 +53,12 @@ func (r *rig) setLink(request linkRequest) (any, error) {
 	}
 	l.LossyPublish = !request.Link.SparePublished
 	if r.gates[request.Seed] == nil {
-		r.gates[request.Seed] = gate.New(l, request.Seed)
-		if r.cluster.Cluster != nil {
-			r.gates[request.Seed].Cut = r.cluster.cutFromClients
+		g, err := gate.New(request.Member, l, request.Seed)
+		if err != nil {
+			return nil, err
+		}
+		if r.gates[request.Seed] = g; r.cluster.Cluster != nil {
+			g.Cut = r.cluster.cutFromClients
 		}
 	}
 	r.gates[request.Seed].SetLink(l)
