@@ -20,16 +20,16 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
-// gate stands before a media port, as a firewall that is open to the other nodes alone. It knows
+// firewall stands before a media port, as a firewall that is open to the other nodes alone. It knows
 // their checks by the user name of the first, so it must have passed one before a client comes.
-type gate struct {
+type firewall struct {
 	net.PacketConn
 	passed    chan struct{} // closed at that one
 	openToAll atomic.Bool
 }
 
-func newGate(t *testing.T, media string) *gate {
-	g := &gate{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), passed: make(chan struct{})}
+func newFirewall(t *testing.T, media string) *firewall {
+	g := &firewall{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), passed: make(chan struct{})}
 	t.Cleanup(func() { _ = g.Close() })
 	go func() {
 		nodes, flows := "", map[string]net.Conn{}
@@ -58,7 +58,7 @@ func newGate(t *testing.T, media string) *gate {
 	return g
 }
 
-func (g *gate) passBack(flow net.Conn, to net.Addr) {
+func (g *firewall) passBack(flow net.Conn, to net.Addr) {
 	for reply := make([]byte, 1500); ; {
 		n, err := flow.Read(reply)
 		if err != nil {
@@ -132,12 +132,12 @@ func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) 
 	t.Parallel()
 	for name, before := range map[string]func(*testing.T) []string{
 		"a port closed to clients": func(*testing.T) []string { return nil },
-		"a wrong public address":   swallowedMedia, // and the gate is its private one
+		"a wrong public address":   swallowedMedia, // and the firewall is its private one
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, media := newSite(t), netip.MustParseAddrPort(freeAddress(t))
-			g := newGate(t, media.String())
+			g := newFirewall(t, media.String())
 			sound := s.start("first")
 			s.start("second")
 			faulty := s.start("faulty", append(before(t), "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))...)
@@ -156,7 +156,7 @@ func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) 
 func TestADrainWaitsUntilTheClientsReachTheOtherRelay(t *testing.T) {
 	t.Parallel()
 	s, media := newSite(t), netip.MustParseAddrPort(freeAddress(t))
-	g, owner := newGate(t, media.String()), s.start("first")
+	g, owner := newFirewall(t, media.String()), s.start("first")
 	joinWithMedia(t, []string{owner.url}, makeRoom(t, owner.api, "maths", "ann")["ann"])
 	s.start("closed", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
 	before := awaitRoom(t, owner.api, "maths", "get a standby", func(r api.Room) bool { return r.Standby == "closed" })

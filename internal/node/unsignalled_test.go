@@ -202,7 +202,7 @@ func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
 // startClosed starts a node whose media port is closed to clients, and whose URL they know.
 func (l *proxiedLesson) startClosed(url string) *local {
 	media := netip.MustParseAddrPort(freeAddress(l.t))
-	g := newGate(l.t, media.String())
+	g := newFirewall(l.t, media.String())
 	closed := l.site.start("closed", "--url", url, "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
 	select {
 	case <-g.passed:
