@@ -167,6 +167,7 @@ func (m *member) deliver(d delivery) {
 }
 
 func (m *member) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	m.written()
 	for {
 		select {
 		case d := <-m.deliveries:

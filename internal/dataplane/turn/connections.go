@@ -1,6 +1,7 @@
 package turn
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (
@@ -34,8 +36,8 @@ type connections struct {
 	grace       time.Duration
 	refused     atomic.Uint64 // cut for passing a limit
 	stalled     atomic.Uint64 // and so cut
-	pulse       pulse
-	opened      chan struct{} // wakes the pulse
+	sweep       *sweep
+	opened      chan struct{} // wakes the sweep
 
 	mu   sync.Mutex
 	open map[route]*connection
@@ -46,6 +48,7 @@ type route struct{ from, to string }
 type connection struct {
 	net.Conn
 	raw    syscall.RawConn
+	fd     int32 // only as a name
 	owner  *connections
 	closer *time.Timer
 
@@ -62,29 +65,31 @@ type connection struct {
 	blockedSince time.Duration
 	drained      drain
 
-	writing atomic.Int64 // the GoneBy of the packet that pion has been given
-	flight  flight
+	// The limits of the packet that pion has been given. Only a resend expires.
+	goneBy, expires atomic.Int64
+	flight          flight
 	// readInOrder is the kernel's count of segments out of order, when the reader last found none of them waiting.
 	readInOrder atomic.Uint32
 }
 
-func newConnections(grace time.Duration, maxChannels int) *connections {
-	return &connections{maxChannels: maxChannels, grace: grace, opened: make(chan struct{}, 1), open: map[route]*connection{}}
+func newConnections(grace time.Duration, maxChannels int) (*connections, error) {
+	sweep, err := newSweep()
+	return &connections{maxChannels: maxChannels, grace: grace, sweep: sweep, opened: make(chan struct{}, 1), open: map[route]*connection{}}, err
 }
 
-// admit returns nil for what is no socket.
+// admit returns nil for what is no socket, or cannot be watched.
 func (c *connections) admit(accepted net.Conn) *connection {
 	var raw syscall.RawConn
 	if socket, ok := accepted.(syscall.Conn); ok {
 		raw, _ = socket.SyscallConn()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if raw == nil {
+	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	if raw == nil || c.sweep.add(conn) != nil {
 		c.refused.Add(1)
 		return nil
 	}
-	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	conn.order.keptAt = conn.emptyAt
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
@@ -96,13 +101,16 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	return conn
 }
 
-// beat keeps the pulse going while there are connections, so that an idle node sleeps.
-func (c *connections) beat(stop <-chan struct{}) {
+// runSweep rests while there are no connections, so that an idle node sleeps.
+func (c *connections) runSweep(ctx context.Context) {
+	defer c.sweep.close()
 	for {
 		select {
 		case <-c.opened:
-			c.pulse.run(stop, c.anyOpen)
-		case <-stop:
+			for c.anyOpen() && wait.Sleep(ctx, sweepEvery) {
+				c.sweep.look()
+			}
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package turn
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -14,8 +15,8 @@ import (
 // Nothing can be taken back from a TCP stream. So a packet waits outside the kernel, where it can be dropped, until
 // the kernel has sent all before it. And a connection is cut before the kernel would repeat a packet too late.
 const (
-	// toKernel covers pion's framing and TLS, which come after the last look at the clock.
-	toKernel = 5 * time.Millisecond
+	// toKernel covers pion's framing and TLS, after which a packet cannot be dropped, and a wait for a processor meanwhile.
+	toKernel = 20 * time.Millisecond
 	// Checks, handshakes and RTCP have no stamp. They wait for so long, and are repeated by their senders.
 	unstampedWait = 500 * time.Millisecond
 	// ackWithin is the least time that a packet is given to be acknowledged. With less left, it is dropped,
@@ -39,7 +40,7 @@ func (c *connection) clear(p tunnel.Parcel) bool {
 		return false
 	}
 	c.blockedSince = 0
-	if p.Resend && !c.sendsAtOnce(len(p.Packet)) {
+	if p.Resend && !c.sendsBy(len(p.Packet), sendBy) {
 		return false
 	}
 	return p.SendBy == 0 || udp.Now() < sendBy
@@ -70,14 +71,29 @@ func (c *connection) serve(leg *tunnel.Leg) {
 	c.flight.leg = leg
 }
 
+// expect gives Write the limits of the next packet.
+func (c *connection) expect(limits tunnel.Limits) {
+	if !limits.Resend {
+		limits.SendBy = 0
+	}
+	c.goneBy.Store(int64(limits.GoneBy))
+	c.expires.Store(int64(limits.SendBy))
+}
+
 // Write notes how long the kernel may hold the packet that pion is writing.
 func (c *connection) Write(b []byte) (int, error) {
+	if expires := time.Duration(c.expires.Load()); expires != 0 && udp.Now()+udp.ExpiryMargin > expires {
+		// TLS cannot leave out a record, so a resend that has expired since clear takes the connection with it.
+		c.owner.stalled.Add(1)
+		c.cut()
+		return 0, os.ErrDeadlineExceeded
+	}
 	n, err := c.Conn.Write(b)
 	f := &c.flight
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.written += uint64(n)
-	if goneBy := time.Duration(c.writing.Load()); goneBy != 0 {
+	if goneBy := time.Duration(c.goneBy.Load()); goneBy != 0 {
 		f.open = min(cmp.Or(f.open, goneBy), goneBy)
 		if f.check == nil {
 			f.check = time.AfterFunc(checkEvery, c.checkFlight)

@@ -194,14 +194,14 @@ func TestBytesThatComeDuringAPauseAreDatedFromItsStart(t *testing.T) {
 		const pause = 300 * time.Millisecond
 		s.link.out.Unlock()
 		for range 2 {
-			s.conns.pulse.mu.Lock() // which stops the pulse and the reader, as a pause would
+			s.conns.sweep.mu.Lock() // which stops the sweep and the reader, as a pause would
 			time.Sleep(pause)
 			sentAt := udp.Now()
 			for range 3 {
 				must(s.relay.WriteTo([]byte("in the pause"), s.advertised.LocalAddr()))
 			}
 			time.Sleep(pause)
-			s.conns.pulse.mu.Unlock()
+			s.conns.sweep.mu.Unlock()
 			for range 3 {
 				if at := s.arrival(t); at > sentAt {
 					t.Errorf("a packet is dated %v after it was sent", at-sentAt)
@@ -210,12 +210,74 @@ func TestBytesThatComeDuringAPauseAreDatedFromItsStart(t *testing.T) {
 		}
 		// An idle connection's packets are not older for that.
 		await(t, "a true date", func() bool {
-			time.Sleep(2 * stallEcho)
+			time.Sleep(pause)
 			sentAt := udp.Now()
 			must(s.relay.WriteTo([]byte("afterwards"), s.advertised.LocalAddr()))
-			return s.arrival(t) >= sentAt
+			return s.arrival(t) >= sentAt-sweepEvery
 		})
 	})
+}
+
+// However briefly the reader waits for a processor, that time must count.
+func TestNoPacketIsDatedAfterItCame(t *testing.T) {
+	eachTransport(t, func(t *testing.T, s *stalled) {
+		s.link.out.Unlock()
+		for range 20 {
+			s.conns.sweep.mu.Lock()
+			must(s.relay.WriteTo([]byte("media"), s.advertised.LocalAddr()))
+			await(t, "its arrival", func() bool {
+				return (&connection{raw: must(s.link.Conn.(*net.TCPConn).SyscallConn())}).info().Notsent_bytes == 0
+			})
+			cameBy := udp.Now()
+			time.Sleep(sweepEvery)
+			s.conns.sweep.mu.Unlock()
+			if at := s.arrival(t); at > cameBy {
+				t.Fatalf("a packet is dated %v after it came", at-cameBy)
+			}
+		}
+	})
+}
+
+// acceptOne returns both ends of a connection that nobody reads.
+func acceptOne(t *testing.T) (client net.Conn, conn *connection) {
+	tcp := listenTCP(t)
+	client = closeAtEnd(t, must(net.Dial("tcp", tcp.Addr().String())))
+	return client, closeAtEnd(t, must(must(newConnections(patience, 0)).watch(tcp).Accept())).(*connection)
+}
+
+func TestBytesAgeWhileOnlyTheirReaderIsHeldUp(t *testing.T) {
+	client, conn := acceptOne(t)
+	must(client.Write([]byte("media")))
+	conn.awaitBytes()
+	cameBy := udp.Now()
+	for range 3 {
+		time.Sleep(sweepEvery)
+		conn.owner.sweep.look()
+	}
+	if must(conn.Read(make([]byte, 10))); conn.arrival.At > cameBy {
+		t.Errorf("they are dated %v after they came", conn.arrival.At-cameBy)
+	}
+}
+
+func TestAResendThatExpiresOnItsWayThroughTLSIsNotWritten(t *testing.T) {
+	client, conn := acceptOne(t)
+	conn.serve(&tunnel.Leg{})
+	conn.expect(tunnel.Limits{SendBy: udp.Now(), GoneBy: udp.Now() + time.Minute, Resend: true})
+	_, _ = conn.Write([]byte("late"))
+	if n, err := client.Read(make([]byte, 10)); n > 0 || err == nil {
+		t.Errorf("the client read %d bytes, and %v", n, err)
+	}
+}
+
+func TestAResendThatPacingWouldHoldTooLongIsDropped(t *testing.T) {
+	_, conn := acceptOne(t)
+	if !conn.sendsBy(floodSize, udp.Now()+patience) {
+		t.Fatal("an idle connection takes no resend")
+	}
+	conn.control(func(fd int) { must(0, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, floodSize)) })
+	if conn.sendsBy(floodSize, udp.Now()+time.Second/2) {
+		t.Error("at one packet a second, the next is said to leave within half a second")
+	}
 }
 
 func TestConnectionsUseBBRWhereTheKernelAllowsIt(t *testing.T) {
@@ -228,7 +290,7 @@ func TestConnectionsUseBBRWhereTheKernelAllowsIt(t *testing.T) {
 		must(0, unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
 	})
 	closeAtEnd(t, must(net.Dial("tcp", tcp.Addr().String())))
-	conn := closeAtEnd(t, must(newConnections(patience, 0).watch(tcp).Accept())).(*connection)
+	conn := closeAtEnd(t, must(must(newConnections(patience, 0)).watch(tcp).Accept())).(*connection)
 	conn.control(func(fd int) {
 		if name := must(unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
 			t.Errorf("it uses %s", name)

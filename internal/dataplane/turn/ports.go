@@ -178,6 +178,7 @@ func (r *relaySocket) WriteTo(packet []byte, to net.Addr) (int, error) {
 
 // ReadFrom returns the next packet that may leave the node now. pion writes it to the client at once.
 func (r *relaySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	r.written()
 	for {
 		d, err := r.receive(buffer)
 		if err != nil {
@@ -196,14 +197,20 @@ func (r *relaySocket) release(parcel tunnel.Parcel) bool {
 		r.all.refused.Add(1)
 		return false
 	}
-	client.writing.Store(0)
 	if !client.clear(parcel) || r.leg.Void(parcel) {
 		r.all.late.Add(1)
 		return false
 	}
 	r.leg.Sent(parcel)
-	client.writing.Store(int64(parcel.GoneBy))
+	client.expect(parcel.Limits)
 	return true
+}
+
+// written ends the last packet's limits. pion asks for another only once it has written that one.
+func (r *relaySocket) written() {
+	if client := r.client.Load(); client != nil {
+		client.expect(tunnel.Limits{})
+	}
 }
 
 func (r *relaySocket) cut() {

@@ -61,8 +61,9 @@ func ready(fd uintptr, events int16) bool {
 // readDated keeps `arrival` at the earliest that is possible for the bytes that it returns.
 func (c *connection) readDated(b []byte) (int, error) {
 	if began := udp.Now(); c.awaitBytes() {
-		c.emptyAt = max(began, c.owner.pulse.awakeUntil())
+		c.emptyAt = began
 	}
+	c.emptyAt = max(c.emptyAt, c.owner.sweep.emptyAt(c))
 	c.arrival.At = c.emptyAt
 	began := udp.Now()
 	n, err := c.Conn.Read(b)
@@ -125,10 +126,11 @@ func (c *connection) awaitAllSent(within time.Duration) (sent bool) {
 	})
 }
 
-// sendsAtOnce reports whether both of TCP's windows have room for a packet.
-func (c *connection) sendsAtOnce(size int) bool {
+// sendsBy reports whether a packet would leave by then: both of TCP's windows have room, and the pause that pacing makes after the last one ends in time.
+func (c *connection) sendsBy(size int, by time.Duration) bool {
 	held, info := c.unacknowledged(), c.info()
-	return info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd && held+uint64(size+framing) <= uint64(info.Snd_wnd)
+	pause := time.Duration((udp.MaxDatagram + framing) * uint64(time.Second) / max(info.Pacing_rate, 1))
+	return info.Unacked-info.Sacked-info.Lost+info.Retrans < info.Snd_cwnd && held+uint64(size+framing) <= uint64(info.Snd_wnd) && udp.Now()+pause < by
 }
 
 func (c *connection) inspect() (_ condition, losses uint32) {

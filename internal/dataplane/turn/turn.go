@@ -84,7 +84,11 @@ func Start(config Config) (*Server, error) {
 	if config.TLS != nil && config.TLSConfig == nil {
 		return nil, errors.New("turn: the TLS listener needs a certificate")
 	}
-	s := &Server{passes: newPasses(), conns: newConnections(allocateWithin, len(config.Media)+spareChannels)}
+	conns, err := newConnections(allocateWithin, len(config.Media)+spareChannels)
+	if err != nil {
+		return nil, fmt.Errorf("turn: %w", err)
+	}
+	s := &Server{passes: newPasses(), conns: conns}
 	s.ports = &mediaPorts{tunnels: config.Tunnels, passes: s.passes, bonds: map[bondKey]*bond{}, maxSpares: int64(config.SpareConnections)}
 	s.SetMedia(config.Media)
 	var listeners []pion.ListenerConfig
@@ -107,7 +111,6 @@ func Start(config Config) (*Server, error) {
 
 	// pion's messages carry user names, and strangers could flood them.
 	silent := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
-	var err error
 	s.pion, err = pion.NewServer(pion.ServerConfig{
 		Realm:           realm,
 		ListenerConfigs: listeners,
@@ -120,11 +123,12 @@ func Start(config Config) (*Server, error) {
 		EventHandler:        s.events(),
 	})
 	if err != nil {
+		conns.sweep.close()
 		return nil, fmt.Errorf("turn: %w", err)
 	}
 	running, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	go s.conns.beat(running.Done())
+	go conns.runSweep(running)
 	return s, nil
 }
 

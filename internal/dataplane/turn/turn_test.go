@@ -240,7 +240,7 @@ func TestOneUsersQuotaLeavesOthersAlone(t *testing.T) {
 }
 
 func TestClosesConnectionsThatAreIdle(t *testing.T) {
-	listener := newConnections(time.Millisecond, 0).watch(listenTCP(t))
+	listener := must(newConnections(time.Millisecond, 0)).watch(listenTCP(t))
 	go func() { _, _ = listener.Accept() }()
 	conn := closeAtEnd(t, must(net.Dial("tcp4", listener.Addr().String())))
 	_ = conn.SetDeadline(time.Now().Add(patience))

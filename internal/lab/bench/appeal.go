@@ -164,21 +164,30 @@ func (r *run) hearAppeals(ctx context.Context, began time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 	defer cancel()
 	_ = inParallel(slices.Collect(maps.Keys(byRelay)), func(relay netip.Addr) error {
-		address := netip.AddrPortFrom(relay, r.options.Attach.WitnessPort).String()
-		if err := hear(ctx, address, byRelay[relay], began); err != nil {
-			r.log.trouble(fmt.Errorf("the witness at %s cannot testify: %w", address, err))
+		if err := r.hear(ctx, relay, byRelay[relay], began); err != nil {
+			r.log.trouble(fmt.Errorf("the witness at %s cannot testify: %w", relay, err))
 		}
 		return nil
 	})
 }
 
-func hear(ctx context.Context, address string, pleas []plea, began time.Duration) error {
+// witnessed reports whether there is a witness to appeal to.
+func (r *run) witnessed() bool { return r.witness != nil || r.options.Attach.witnessed() }
+
+func (r *run) askWitness(ctx context.Context, relay netip.Addr, marks []witness.Mark) (witness.Testimony, error) {
+	if r.witness != nil {
+		return r.witness.Testify(ctx, marks)
+	}
+	return witness.Ask(ctx, netip.AddrPortFrom(relay, r.options.Attach.WitnessPort).String(), marks)
+}
+
+func (r *run) hear(ctx context.Context, relay netip.Addr, pleas []plea, began time.Duration) error {
 	var marks []witness.Mark
 	for _, p := range pleas {
 		_, asked := p.question()
 		marks = append(marks, asked...)
 	}
-	testimony, err := witness.Ask(ctx, address, marks)
+	testimony, err := r.askWitness(ctx, relay, marks)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/plot"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/lab/witness"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
@@ -61,6 +62,7 @@ type run struct {
 	network  *link.Network
 	relays   *relays
 	timeline *plot.Timeline // nil unless it is asked for
+	witness  *witness.Log   // nil unless it watches its own cluster's TURN
 
 	workers []*worker
 	lessons []*lesson
@@ -91,6 +93,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	}
 	defer r.relays.close()
 	defer r.stopWorkers()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	r.watchGateways(watching)
 	if err := r.cast(); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -164,6 +165,9 @@ events:
   - {at: 0s, remove_member: trios, share: 0.1}
   - {at: 200ms, kill: busiest}
 `), Options{TURN: true})
+	if i := slices.IndexFunc(result.Part.Notes, func(note string) bool { return strings.HasPrefix(note, noWitness) }); i >= 0 {
+		t.Skip(result.Part.Notes[i])
+	}
 	wantRightAnswers(t, result)
 	if p := result.Report.Promises; p.Resume.Checked == 0 || p.Durable.Checked == 0 || p.Budget.Checked == 0 {
 		t.Error("a promise went unchecked")

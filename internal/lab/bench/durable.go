@@ -101,9 +101,9 @@ type removal struct {
 func (p *person) judgeMembership(promise *report.Promise) {
 	if at := p.removal.acknowledged; at != 0 {
 		promise.Checked++
-		attach := p.lesson.worker.run.options.Attach
-		late := p.lastMedia - at - attach.transit()
-		if attach.witnessed() {
+		r := p.lesson.worker.run
+		late := p.lastMedia - at - r.options.Attach.transit()
+		if r.witnessed() {
 			late = p.removal.lastLeft() - at
 		}
 		if late > 0 {

@@ -1,20 +1,40 @@
 package bench
 
 import (
+	"context"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/lab/witness"
 )
 
 // gateway stands in for a media port, and carries one leg's datagrams to the real one through TURN.
-// The link loses packets beyond the end of TCP, so resends cross TURN too. The tap sees them a little later than they left the node.
+// The link loses packets beyond the end of TCP, so resends cross TURN too. Its goroutines lie between the node and the tap.
 type gateway struct {
 	conn *net.UDPConn
 	path *turnclient.Path
+}
+
+const noWitness = "No witness watched TURN, so ages and removals include the load generator's own delays: "
+
+// watchGateways has the kernel time what passes between the gateways and the run's own nodes.
+func (r *run) watchGateways(ctx context.Context) {
+	if !r.options.TURN || r.relays.own == nil {
+		return
+	}
+	var ports []uint16
+	for _, node := range r.relays.own.Nodes {
+		ports = append(ports, netip.MustParseAddrPort(strings.TrimPrefix(node.URL, "http://")).Port())
+	}
+	var err error
+	if r.witness, err = witness.WatchTURN(ctx, "lo", ports); err != nil {
+		r.log.note(noWitness+"%v.", err)
+	}
 }
 
 func openGateway(relay netip.AddrPort, servers []protocol.ICEServer, attach *Attach) (*gateway, error) {

@@ -53,7 +53,7 @@ func newLesson(w *worker, plan *cast.Lesson) *lesson {
 // created starts the checker on the budget that the API says is in force.
 func (l *lesson) created(budget media.Budget) {
 	l.checker = check.NewRoom(l.Name, check.Budget(budget))
-	if l.worker.run.options.Attach.witnessed() {
+	if l.worker.run.witnessed() {
 		l.checker.OnLate = l.appeals.lodge
 	}
 	for _, p := range l.people {

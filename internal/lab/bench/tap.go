@@ -79,8 +79,8 @@ func (t *tap) toRelay(at time.Duration, datagram []byte, holds published) {
 		return
 	}
 	l := t.person.lesson
-	if attach := l.worker.run.options.Attach; !attach.witnessed() {
-		t.person.checked.DigestArrived(at+attach.transit(), holds.Digest)
+	if r := l.worker.run; !r.witnessed() {
+		t.person.checked.DigestArrived(at+r.options.Attach.transit(), holds.Digest)
 	} else if number, ok := t.person.checked.DigestArrived(at, holds.Digest); ok {
 		l.appeals.arrived(at, number, datagram, holds.startsKeyframe)
 	}
@@ -127,7 +127,7 @@ func (t *tap) inspect(at time.Duration, datagram []byte) []byte {
 	kind := p.checked.Sent(at, plain, len(datagram))
 	if kind != check.Probe {
 		p.lastMedia = max(p.lastMedia, at)
-		if p.lesson.worker.run.options.Attach.witnessed() {
+		if p.lesson.worker.run.witnessed() {
 			p.removal.sent(t.relay, at, datagram)
 		}
 	}
@@ -147,7 +147,7 @@ func (t *tap) noteStart(plain []byte) {
 	if i < t.pastStarts {
 		i, t.starts = len(t.starts), append(t.starts, streamStart{ssrc: h.SSRC})
 	}
-	if l := t.person.lesson; t.starts[i].add(h.Seq, h.Payload(plain)) && l.worker.run.options.Attach.witnessed() {
+	if l := t.person.lesson; t.starts[i].add(h.Seq, h.Payload(plain)) && l.worker.run.witnessed() {
 		t.starts[i].appeal = l.appeals.lodgeStart(check.Number{SSRC: h.SSRC, Seq: h.Seq})
 	}
 }

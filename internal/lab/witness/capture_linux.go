@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -34,6 +35,19 @@ const (
 // Watch logs the SRTP packets that cross a network interface over IPv4, from or to
 // a range of ports, until ctx ends. It needs CAP_NET_RAW.
 func Watch(ctx context.Context, device string, firstPort, lastPort uint16) (*Log, error) {
+	return watch(ctx, device, portFilter(unix.IPPROTO_UDP, [][2]uint16{{firstPort, lastPort}}))
+}
+
+// WatchTURN is Watch for the packets in TURN over plain TCP, on connections to these ports that open from now on.
+func WatchTURN(ctx context.Context, device string, ports []uint16) (*Log, error) {
+	var ranges [][2]uint16
+	for _, port := range ports {
+		ranges = append(ranges, [2]uint16{port, port})
+	}
+	return watch(ctx, device, portFilter(unix.IPPROTO_TCP, ranges))
+}
+
+func watch(ctx context.Context, device string, filter []bpf.Instruction) (*Log, error) {
 	link, err := net.InterfaceByName(device)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", device, err)
@@ -42,11 +56,11 @@ func Watch(ctx context.Context, device string, firstPort, lastPort uint16) (*Log
 	if err != nil {
 		return nil, fmt.Errorf("open a packet socket, which needs CAP_NET_RAW: %w", err)
 	}
-	ring, err := capture(socket, link.Index, portFilter(firstPort, lastPort))
+	ring, err := capture(socket, link.Index, filter)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("capture on %s: %w", device, err), unix.Close(socket))
 	}
-	l := &Log{began: time.Now()}
+	l := &Log{began: time.Now(), flows: map[flow]*turnStream{}}
 	go func() {
 		defer unix.Close(socket)
 		defer unix.Munmap(ring) //nolint:errcheck // it is this mapping
@@ -83,24 +97,27 @@ func capture(socket, device int, filter []bpf.Instruction) (ring []byte, err err
 	return unix.Mmap(socket, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// portFilter passes IPv4 UDP with either port in a range.
-func portFilter(first, last uint16) []bpf.Instruction {
+// portFilter passes one protocol of IPv4, with either port in one of the ranges.
+func portFilter(protocol uint32, ranges [][2]uint16) []bpf.Instruction {
 	const ip, protocolAt = 1<<32 - 0x100000, 9 // SKF_NET_OFF: the network header, whatever the link's is
-	return []bpf.Instruction{
+	filter := []bpf.Instruction{
 		bpf.LoadExtension{Num: bpf.ExtProto},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP, SkipTrue: 10},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP, SkipTrue: 2},
 		bpf.LoadAbsolute{Off: ip + protocolAt, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.IPPROTO_UDP, SkipTrue: 8},
-		bpf.LoadMemShift{Off: ip},
-		bpf.LoadIndirect{Off: ip, Size: 2},
-		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(first), SkipTrue: 1},
-		bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: uint32(last), SkipTrue: 3},
-		bpf.LoadIndirect{Off: ip + 2, Size: 2},
-		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(first), SkipTrue: 2},
-		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(last), SkipTrue: 1},
-		bpf.RetConstant{Val: blockSize},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: protocol, SkipTrue: 1},
 		bpf.RetConstant{Val: 0},
+		bpf.LoadMemShift{Off: ip},
 	}
+	for _, portAt := range []uint32{0, 2} {
+		filter = append(filter, bpf.LoadIndirect{Off: ip + portAt, Size: 2})
+		for _, r := range ranges {
+			filter = append(filter,
+				bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(r[0]), SkipTrue: 2},
+				bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(r[1]), SkipTrue: 1},
+				bpf.RetConstant{Val: blockSize})
+		}
+	}
+	return append(filter, bpf.RetConstant{Val: 0})
 }
 
 // take logs a block's packets and hands it back, unless the kernel still has it.
@@ -133,21 +150,38 @@ func (l *Log) take(socket int, block []byte) bool {
 	return true
 }
 
-// addPacket takes an IPv4 packet with one UDP datagram, or with a run of them of a size.
+// addPacket takes an IPv4 packet with a segment of TCP, with one UDP datagram, or with a run of them of a size.
 func (l *Log) addPacket(packet []byte, segment int, at time.Duration) {
-	const ipHeader, addressAt, portAt, rtpHeader = 20, 16, 2, 12
-	udp := max(ipHeader, 4*int(packet[0]&0x0f))
-	if len(packet) < udp+udpHeader {
+	const ipHeader, protocolAt, fromAt, toAt, rtpHeader = 20, 9, 12, 16, 12
+	inner := packet[min(len(packet), max(ipHeader, 4*int(packet[0]&0x0f))):]
+	if len(inner) < udpHeader {
 		return
 	}
-	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[addressAt:])), binary.BigEndian.Uint16(packet[udp+portAt:]))
-	payload := packet[udp+udpHeader:]
-	if segment == 0 {
-		segment = len(packet)
-	}
-	for datagram := range slices.Chunk(payload, segment) {
+	from := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[fromAt:])), binary.BigEndian.Uint16(inner))
+	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[toAt:])), binary.BigEndian.Uint16(inner[2:]))
+	found := func(datagram []byte) {
 		if len(datagram) >= rtpHeader && transport.Classify(datagram) == transport.RTP {
 			l.add(datagram, to, at)
 		}
+	}
+	if packet[protocolAt] == unix.IPPROTO_TCP {
+		l.addSegment(flow{from, to}, inner, found)
+		return
+	}
+	for datagram := range slices.Chunk(inner[udpHeader:], cmp.Or(segment, len(packet))) {
+		found(datagram)
+	}
+}
+
+func (l *Log) addSegment(f flow, segment []byte, found func(datagram []byte)) {
+	const tcpHeader, seqAt, sizeAt, flagsAt, syn = 20, 4, 12, 13, 0x02
+	if len(segment) < tcpHeader {
+		return
+	}
+	seq := binary.BigEndian.Uint32(segment[seqAt:])
+	if segment[flagsAt]&syn != 0 {
+		l.flows[f] = &turnStream{next: seq + 1}
+	} else if stream := l.flows[f]; stream != nil {
+		stream.add(seq, segment[min(len(segment), 4*int(segment[sizeAt]>>4)):], found)
 	}
 }

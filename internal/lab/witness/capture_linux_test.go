@@ -84,7 +84,7 @@ func TestAStreamsStartIsKeptForEachAddress(t *testing.T) {
 	for seq := range uint16(40_000) {
 		pass(1, 1+seq, 7)
 	}
-	testimony, err := log.testify(t.Context(), marks[:4])
+	testimony, err := log.Testify(t.Context(), marks[:4])
 	for i, want := range []uint16{65535, 65535, 3, 9} {
 		if got := testimony.Seen[marks[i]].Lowest; err != nil || got != want {
 			t.Errorf("packet %d: its stream began at %d, want %d: %v", i, got, want, err)

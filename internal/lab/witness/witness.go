@@ -90,6 +90,7 @@ type Log struct {
 	began  time.Time
 	pages  [][]entry
 	starts map[stream]*Start
+	flows  map[flow]*turnStream
 	// through is the time of day, since 1970, up to which the log has every packet.
 	through time.Duration
 	// blind says why a packet may be missing or mistimed. Such a log proves nothing.
@@ -152,7 +153,8 @@ func (l *Log) upToNow(ctx context.Context) ([][]entry, error) {
 	return nil, ctx.Err()
 }
 
-func (l *Log) testify(ctx context.Context, marks []Mark) (Testimony, error) {
+// Testify says when it saw these packets.
+func (l *Log) Testify(ctx context.Context, marks []Mark) (Testimony, error) {
 	pages, err := l.upToNow(ctx)
 	if err != nil {
 		return Testimony{}, err
@@ -186,7 +188,7 @@ func (l *Log) Handler() http.Handler {
 		var marks []Mark
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxQuestion)).Decode(&marks); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		} else if testimony, err := l.testify(r.Context(), marks); err != nil {
+		} else if testimony, err := l.Testify(r.Context(), marks); err != nil {
 			http.Error(w, err.Error(), http.StatusGone)
 		} else {
 			_ = json.NewEncoder(w).Encode(testimony) // the caller sees a broken answer

@@ -77,7 +77,7 @@ func TestFastPathIsWatchedAndStillReachesTheRelay(t *testing.T) {
 	before := timeOfDay()
 	deliver(1)
 	after := timeOfDay()
-	testimony, err := log.testify(ctx, []Mark{MarkOf(packet(1))})
+	testimony, err := log.Testify(ctx, []Mark{MarkOf(packet(1))})
 	// The tap's own reading of two clocks may have been held up, which makes a packet older.
 	if at := testimony.Seen[MarkOf(packet(1))].First; err != nil || at < before-time.Minute || at > after+time.Second {
 		t.Errorf("it came between %v and %v, and was seen at %v: %v", before, after, at, err)
