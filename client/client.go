@@ -70,6 +70,7 @@ type Client struct {
 	views        []protocol.View // all that are not Large; a sent message may share them
 	said         said
 	made         uint64 // endpoints so far
+	dials        uint32
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine
@@ -166,7 +167,7 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	}
 	next = c.ticked + tickEvery
 	for _, media := range c.connections {
-		next = min(next, media.tick(now))
+		next = min(next, media.tick(now), media.pollChannel(now))
 	}
 	if c.outgoing.drain(now, c.sink()) {
 		next = min(next, c.live.tick(now))

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
@@ -55,7 +56,8 @@ type connection struct {
 	handshake *transport.Handshake
 	sender    *srtp.Sender
 	receiver  *srtp.Receiver
-	early     []heldDatagram // that came before the keys
+	early     []heldDatagram   // that came before the keys
+	channel   *channel.Channel // nil unless the relay offers one
 
 	offered []offeredTrack
 	// A standby's connection has none of the following until media arrives.
@@ -131,7 +133,7 @@ func (c *connection) connect(offer *transport.Offer) error {
 	}
 	mail := &c.client.mail
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
-		Identity: id, Peer: offer.Fingerprint, Workers: handshakeWorkers,
+		Identity: id, Peer: offer.Fingerprint, Workers: handshakeWorkers, Channel: offer.Channel,
 		Send: func(datagram []byte) { mail.Post(func() { c.send(datagram) }) },
 		Done: func(keys transport.Keys, err error) { mail.Post(func() { c.secure(keys, err) }) },
 	})
@@ -148,6 +150,10 @@ func (c *connection) secure(keys transport.Keys, err error) {
 		if flow.inspector != nil {
 			flow.inspector.Secured(keys, flow.receiveOpened)
 		}
+	}
+	if keys.Traffic != nil {
+		c.channel = channel.New(*keys.Traffic, false)
+		c.channel.SetOverTCP(c.client.config.ForceTURN)
 	}
 	c.lastHeard = c.client.now
 	c.report(failover.Up)

@@ -55,6 +55,10 @@ func (f *Flow) Receive(arrival time.Duration, datagram []byte) {
 		if c.handshake != nil {
 			c.handshake.Receive(datagram)
 		}
+		if c.channel != nil {
+			c.client.now = max(c.client.now, arrival)
+			c.channel.Receive(datagram, c.receiveValue)
+		}
 	case transport.RTP, transport.RTCP:
 		c.receive(arrival, datagram)
 	case transport.Unknown:

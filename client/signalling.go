@@ -20,6 +20,9 @@ func (c *Client) dial(dial failover.Action) {
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
 	}
+	if c.dials++; !c.conduct.NoChannel {
+		join.Socket = c.dials
+	}
 	c.running.Go(func() {
 		err := s.run(c.network, c.config.TLS, join, func(m protocol.Message) {
 			c.mail.Post(func() { c.receive(s, m) })

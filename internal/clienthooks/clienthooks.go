@@ -27,6 +27,8 @@ type Conduct struct {
 	RawStarts bool
 	// NoStandby keeps no connections with standbys, so that every failover is cold.
 	NoStandby bool
+	// NoChannel signals by WebSocket alone, as a client without DTLS 1.3 does.
+	NoChannel bool
 	// Lies makes the client keep telling the standby that a healthy owner cannot be reached.
 	Lies bool
 	// Wake, if set, is called from any goroutine when work becomes Pending. It must not block.

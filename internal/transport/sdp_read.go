@@ -20,7 +20,7 @@ func ParseOffer(text string) (*Offer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("SDP offer: %w", err)
 	}
-	offer := &Offer{Version: int(d.Origin.SessionVersion), ICE: d.ice, Fingerprint: d.fingerprint}
+	offer := &Offer{Version: int(d.Origin.SessionVersion), ICE: d.ice, Fingerprint: d.fingerprint, Channel: d.channel}
 	for _, candidate := range values(d.MediaDescriptions[0], "candidate") {
 		if fields := strings.Fields(candidate); len(fields) >= 6 {
 			ip, badIP := netip.ParseAddr(fields[4])
@@ -100,6 +100,7 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 		return nil, err
 	}
 	answer := &Answer{ICE: d.ice, Fingerprint: d.fingerprint, Sent: make([]track.Encoding, len(offer.Publish))}
+	answer.Channel = offer.Channel && d.channel
 	answer.CompoundRTCP = !slices.ContainsFunc(d.MediaDescriptions, func(m *sdp.MediaDescription) bool { return has(m, "rtcp-rsize") })
 	for i, name := range offer.Publish {
 		if answer.Sent[i], err = d.encoding(d.MediaDescriptions[i], codec.Named(name)); err != nil {
@@ -168,12 +169,17 @@ type description struct {
 	sdp.SessionDescription
 	ice         Credentials
 	fingerprint Fingerprint
+	channel     bool // its m-line is left out of MediaDescriptions
 }
 
 func parseDescription(text string) (d *description, err error) {
 	d = new(description)
 	if err := d.UnmarshalString(strings.TrimSpace(text) + "\r\n"); err != nil {
 		return nil, fmt.Errorf("%.100s", err.Error())
+	}
+	if at := slices.IndexFunc(d.MediaDescriptions, isChannel); at > 0 {
+		d.channel = !rejected(d.MediaDescriptions[at])
+		d.MediaDescriptions = slices.Delete(d.MediaDescriptions, at, at+1)
 	}
 	if len(d.MediaDescriptions) == 0 {
 		return nil, errors.New("need an m-line")
@@ -214,6 +220,10 @@ func (d *description) flows(section *sdp.MediaDescription, direction string) boo
 		}
 	}
 	return !rejected(section)
+}
+
+func isChannel(section *sdp.MediaDescription) bool {
+	return section.MediaName.Media == "application" && slices.Contains(values(section, "mid"), channelMid)
 }
 
 func rejected(section *sdp.MediaDescription) bool {

@@ -23,6 +23,7 @@ type Offer struct {
 	Publish        []track.Codec // the first m-lines, on which the client sends
 	Slots          []Slot        // the others
 	ReportRequests bool          // the slots' videos have the one that asks for a report
+	Channel        bool          // the control channel has an m-line, which follows mid 0
 	Uses
 	AV1Mids []int // the m-lines on which AV1 may be Sent
 }
@@ -73,6 +74,8 @@ type Answer struct {
 	Sent []track.Encoding
 	// Declined lists the SSRCs of the offer's Slots that the client does not receive.
 	Declined []uint32
+	// Channel says that the control channel was offered and accepted. Marshal always accepts it.
+	Channel bool
 
 	// The rest says what else the client accepted or declined. Marshal writes only the first two.
 	ReportsOnRequest bool // accepted
@@ -164,6 +167,7 @@ type sdpWriter struct {
 	setup          string
 	candidates     []netip.AddrPort
 	reportRequests bool
+	channel        bool
 	av1Mids        []int
 	mid            int
 }
@@ -179,10 +183,16 @@ func (w *sdpWriter) session(offer *Offer) {
 	for i := range mids {
 		mids[i] = strconv.Itoa(i)
 	}
+	if w.channel = offer.Channel; w.channel {
+		mids = slices.Insert(mids, 1, channelMid)
+	}
 	w.line("a=group:BUNDLE %s", strings.Join(mids, " "))
 	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=ice-options:ice2", w.ice.Ufrag, w.ice.Password)
 	w.line("a=fingerprint:%s\r\na=setup:%s", w.fingerprint, w.setup)
 }
+
+// channelMid is no number, so the encodings have the same mids with a channel as without.
+const channelMid = "c"
 
 func kind(c *codec.Codec) string {
 	if c.Video {
@@ -233,6 +243,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 		w.line("a=rtpmap:%[1]d red/%[2]d/2\r\na=fmtp:%[1]d %[3]d/%[3]d", c.REDPayloadType, c.ClockRate, c.PayloadType)
 	}
 	w.sources(slot)
+	if w.channel && w.mid == 1 {
+		w.line("m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\nc=IN IP4 0.0.0.0\r\na=mid:%s\r\na=sctp-port:5000", channelMid)
+	}
 }
 
 func (w *sdpWriter) format(l leg, c *codec.Codec) {

@@ -145,6 +145,7 @@ func (l *Lesson) enter(c *Channel) {
 		claims: c.Claims, client: c.Client(), began: c.began(), layout: c.Join.Tracks, features: c.Join.Features,
 		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c,
 	}
+	s.features.Channel = c.Join.Socket != 0
 	refusal := errMoving // the record may have changed since it was read
 	if l.admits(l.record, c) && (!l.owned() || slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)

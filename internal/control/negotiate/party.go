@@ -44,7 +44,7 @@ type Party struct {
 // Join adds a connection. The member's old one must have left.
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
-	p.last.ReportRequests = config.Features.Reports
+	p.last.ReportRequests, p.last.Channel = config.Features.Reports, config.Features.Channel
 	for mid, source := range config.Layout.Sources() {
 		if config.Features.SendsAV1(source) {
 			p.last.AV1Mids = append(p.last.AV1Mids, mid)

@@ -26,6 +26,8 @@ type Features struct {
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
 	AV1Camera bool `json:"av1_camera,omitempty"`
+	// Channel says that it wants a control channel. It has no name in a dial, but follows from Join.Socket, for a plain client too.
+	Channel bool `json:"channel,omitempty"`
 }
 
 // SendsAV1 reports whether the client sends a source in that codec, if asked.

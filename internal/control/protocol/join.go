@@ -53,6 +53,8 @@ type Join struct {
 	Keeps bool
 	// Connection names the client's connection with this relay, for the socket to attach to.
 	Connection string
+	// Socket, with Standbys, numbers the dials of a stay from 1, and asks for a control channel on each connection: see Carriers.
+	Socket uint32
 	// Unreached names an owner that the client has tried in vain.
 	Unreached string
 	// Seen is the highest route that a relay has sent during this stay, if any.
@@ -79,6 +81,23 @@ func parseSeen(text string) (Seen, error) {
 
 // URL returns the address to dial at the node with the given http or https base URL.
 func (j Join) URL(base string) string {
+	if rest, ok := strings.CutPrefix(base, "http"); ok {
+		base = "ws" + rest
+	}
+	return strings.TrimSuffix(base, "/") + Path + "?" + j.query()
+}
+
+// Opening is the dial as a control channel carries it.
+func (j Join) Opening() []byte { return []byte(j.Token + " " + j.query()) }
+
+// ParseOpening undoes Opening.
+func ParseOpening(body []byte) (Join, *Error) {
+	token, text, _ := strings.Cut(string(body), " ")
+	query, _ := url.ParseQuery(text) // as in a URL, a pair that cannot be read is left out
+	return parseJoin(token, query)
+}
+
+func (j Join) query() string {
 	query := url.Values{
 		"client": {j.Client},
 		"age":    {strconv.FormatInt(j.Age.Milliseconds(), 10)},
@@ -109,10 +128,10 @@ func (j Join) URL(base string) string {
 	if j.Seen != (Seen{}) {
 		query.Set("seen", fmt.Sprintf("%d.%d", j.Seen.Epoch, j.Seen.Revision))
 	}
-	if rest, ok := strings.CutPrefix(base, "http"); ok {
-		base = "ws" + rest
+	if j.Socket != 0 {
+		query.Set("socket", strconv.FormatUint(uint64(j.Socket), 10))
 	}
-	return strings.TrimSuffix(base, "/") + Path + "?" + query.Encode()
+	return query.Encode()
 }
 
 // Subprotocols returns the list to offer when dialling.
@@ -125,16 +144,20 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	if !slices.Contains(offered, Subprotocol) {
 		return Join{}, NewError(CodeBadVersion, "offer the subprotocol "+Subprotocol)
 	}
-	query := r.URL.Query()
+	var token string
+	for _, name := range offered {
+		if rest, ok := strings.CutPrefix(name, tokenPrefix); ok {
+			token = rest
+		}
+	}
+	return parseJoin(token, r.URL.Query())
+}
+
+func parseJoin(token string, query url.Values) (Join, *Error) {
 	join := Join{
-		Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
+		Token: token, Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
 		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
 		Features: parseFeatures(query.Get("features")), Keeps: query.Get("keeps") == "1",
-	}
-	for _, name := range offered {
-		if token, ok := strings.CutPrefix(name, tokenPrefix); ok {
-			join.Token = token
-		}
 	}
 	if join.Token == "" {
 		return Join{}, NewError(CodeBadToken, "offer the token as the subprotocol "+tokenPrefix+"TOKEN")
@@ -161,6 +184,10 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 	join.Age = time.Duration(age) * time.Millisecond
 	if join.Seen, err = parseSeen(query.Get("seen")); err != nil {
 		return Join{}, NewError(CodeBadMessage, "seen must be a route's epoch and revision, such as 3.120")
+	}
+	socket, err := strconv.ParseUint(cmp.Or(query.Get("socket"), "0"), 10, 32)
+	if join.Socket = uint32(socket); err != nil || socket != 0 && !join.Standbys {
+		return Join{}, NewError(CodeBadMessage, "socket must be a whole number, and needs standbys=1")
 	}
 	return join, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -47,6 +48,8 @@ type SessionConfig struct {
 	// OnEvent is called in order, off the packet path, on a goroutine that the
 	// shard's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)
+	// OnValue takes what the client sends on the control channel. It is called as OnEvent is, and may keep the value.
+	OnValue func(channel.Lane, []byte)
 }
 
 // EventKind says what happened to a Session.

@@ -57,6 +57,7 @@ func (s *Session) startHandshake() {
 		Identity: s.shard.engine.identity,
 		Peer:     s.answer.Fingerprint,
 		Relay:    true,
+		Channel:  s.answer.Channel,
 		Workers:  s.shard.engine.workers,
 		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram) }) },
 		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
@@ -79,6 +80,7 @@ func (s *Session) handshakeDone(keys transport.Keys, err error) {
 		if s.leg == nil {
 			s.shard.connectedAt.Store(int64(udp.Now()))
 		}
+		s.openChannel()
 		s.emit(Event{Kind: Connected})
 		s.join()
 	}

@@ -184,7 +184,9 @@ func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) 
 func (s *Session) handleDTLS(p *udp.Packet) {
 	s.room.deliver()
 	s.path.Confirm()
-	if s.handshake == nil || !s.handshake.Receive(p.Data) {
+	if taken := s.handshake != nil && s.handshake.Receive(p.Data); s.channel != nil {
+		s.receiveOnChannel(p, taken)
+	} else if !taken {
 		s.shard.count(DroppedDTLS)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
@@ -37,6 +39,7 @@ type rig struct {
 	clients  []*client
 	offers   map[*Room]*negotiate.Room
 	lastSSRC uint32
+	channels bool // its clients ask for a control channel
 }
 
 func newRig(t *testing.T, shards int) *rig {
@@ -108,6 +111,11 @@ type client struct {
 	sender    *srtp.Sender
 	receiver  *srtp.Receiver
 
+	channel      *channel.Channel
+	values       [][]byte // that it has brought
+	relayGot     chan []byte
+	channelBytes int
+
 	audioIndex    uint64
 	audioReceived int
 	replies       int
@@ -119,9 +127,10 @@ type client struct {
 func (r *rig) open(room *Room, id string) *client {
 	c := &client{
 		rig: r, conn: r.socket(), identity: must(transport.NewIdentity()),
-		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1),
+		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1), relayGot: make(chan []byte, 100),
 	}
-	c.session = must(room.OpenSession(SessionConfig{ID: id, OnEvent: func(e Event) {
+	onValue := func(_ channel.Lane, value []byte) { c.relayGot <- value }
+	c.session = must(room.OpenSession(SessionConfig{ID: id, OnValue: onValue, OnEvent: func(e Event) {
 		if e.Kind != NeedsChanged { // It comes at any time, and these clients send everything.
 			c.events <- e
 		}
@@ -129,7 +138,7 @@ func (r *rig) open(room *Room, id string) *client {
 	if r.offers[room] == nil {
 		r.offers[room] = &negotiate.Room{}
 	}
-	c.party = r.offers[room].Join(negotiate.Config{Member: id, Transport: c.session.Transport()})
+	c.party = r.offers[room].Join(negotiate.Config{Member: id, Features: protocol.Features{Channel: r.channels}, Transport: c.session.Transport()})
 	r.lastSSRC += 3
 	c.answer = transport.Answer{
 		ICE: transport.NewCredentials(), Fingerprint: c.identity.Fingerprint,
@@ -172,7 +181,7 @@ func (c *client) check() []byte {
 func (c *client) attempt() Event {
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Workers:  transport.NewWorkers(1),
-		Identity: c.identity, Peer: c.offer.Fingerprint,
+		Identity: c.identity, Peer: c.offer.Fingerprint, Channel: c.offer.Channel,
 		Send: func(datagram []byte) { c.flights <- datagram },
 		Done: func(keys transport.Keys, _ error) { c.keys <- keys },
 	})
@@ -193,6 +202,9 @@ func (c *client) connect() {
 	c.rig.until("keys", func() bool { return len(c.keys) > 0 })
 	keys := <-c.keys
 	c.sender, c.receiver = srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)
+	if keys.Traffic != nil {
+		c.channel = channel.New(*keys.Traffic, false)
+	}
 	for _, slot := range c.offer.Slots {
 		c.receiver.Expect(slot.SSRC)
 		c.receiver.Expect(slot.RTX)
@@ -224,6 +236,7 @@ func (c *client) audio(payload []byte) []byte {
 func (c *client) speak() { c.send(c.audio(speech)) }
 
 func (c *client) poll() {
+	c.pollChannel()
 	for len(c.flights) > 0 {
 		c.send(<-c.flights)
 	}
@@ -237,6 +250,7 @@ func (c *client) poll() {
 			}
 		case transport.DTLS:
 			c.handshake.Receive(p.Data)
+			c.receiveOnChannel(p.Data)
 		case transport.RTP:
 			c.receiveRTP(p.Data)
 		default:

@@ -36,6 +36,8 @@ type Session struct {
 
 	legs               []*tunnel.Leg // all that it has had
 	handshake          *transport.Handshake
+	channel            *controlChannel // nil unless it is connected, and has asked for one
+	earlyValues        []earlyValue
 	phase              phase
 	role               transport.Role
 	keys               transport.Keys
@@ -59,6 +61,7 @@ type Session struct {
 	replies                        atomic.Uint64 // to probes
 	roundTripMS                    atomic.Uint32
 	ended, tunnelled, provenWide   atomic.Bool
+	hasChannel                     atomic.Bool
 
 	config   SessionConfig
 	ice      transport.Credentials
@@ -256,7 +259,7 @@ func (s *Session) close() {
 	s.room.open = remove(s.room.open, s)
 	s.shard.shared.sessions.Add(-1)
 	s.peer, s.sender, s.receiver, s.views = nil, nil, nil, nil
-	s.path, s.keys = transport.Path{}, transport.Keys{}
+	s.path, s.keys, s.channel = transport.Path{}, transport.Keys{}, nil
 }
 
 func (s *Session) emit(event Event) {

@@ -62,6 +62,8 @@ type shard struct {
 
 	handshakes      int // running, and not yet done
 	awaitsHandshake []*Session
+	busyChannels    []*Session // those whose control channel has something to send or repeat
+	channelsDue     time.Duration
 
 	nextTick, lastSweep time.Duration
 	restsUntil          time.Duration // puts the next tick off, which counts as lateness
@@ -145,7 +147,7 @@ func (s *shard) run() {
 func (s *shard) sleep() {
 	until, wakeOn := max(s.nextTick, s.restsUntil), (*udp.Conn)(nil)
 	if len(s.active) == 0 {
-		until, wakeOn = min(s.lastSweep+sweepInterval, udp.Now()+longestSleep), s.conn
+		until, wakeOn = min(s.lastSweep+sweepInterval, udp.Now()+longestSleep, s.channelsDue), s.conn
 	}
 	s.shared.due.Store(int64(until))
 	start := udp.Now()
@@ -183,6 +185,7 @@ func (s *shard) step() {
 		s.meter.ticks++
 		s.tick()
 	}
+	s.pollChannels(now)
 	s.flush()
 	if now-s.meter.from >= capacity.Window {
 		s.endWindow(udp.Now())

@@ -33,6 +33,7 @@ const (
 	DroppedAddressInUse    // a check from another session's address
 	DroppedInactive        // media before the keys, or to a standby
 	DroppedDTLS            // outside a handshake, or more than it can queue
+	DroppedChannel         // over a control channel's limit, or after its end
 
 	ResendsExpired      // dropped at the last reading of the clock
 	ResendsInGap        // expired during the system call, so perhaps sent late
@@ -41,7 +42,10 @@ const (
 	SendsFailed         // refused by the kernel
 	SendsWithoutConsent // dropped for lack of a proved address
 	SendsWhileCutOff    // signs of life withheld, so that a client looks for another relay
+	SendsChannelRefused // values that a control channel was too full for, or that were too large
 
+	ChannelsOpened
+	ChannelsBroken // by a peer that broke the rules, or by spent keys
 	HandshakesCompleted
 	HandshakesFailed
 	ConnectTimeouts
@@ -72,6 +76,10 @@ var counterNames = [NumCounters]string{
 	DroppedAddressInUse:    "dropped_address_in_use",
 	DroppedInactive:        "dropped_inactive",
 	DroppedDTLS:            "dropped_dtls",
+	DroppedChannel:         "dropped_channel",
+	SendsChannelRefused:    "sends_channel_refused",
+	ChannelsOpened:         "channels_opened",
+	ChannelsBroken:         "channels_broken",
 	ResendsExpired:         "resends_expired",
 	ResendsInGap:           "resends_in_gap",
 	SendsStale:             "sends_stale",

@@ -6,6 +6,8 @@ import { Lane, LANE_BITS } from "./lane.js";
 export const [CONTROL, MESSAGES] = [0, 1];
 
 export class ControlChannel {
+  /** When a frame last came or left. */
+  usedAt = -Infinity;
   #lanes = [new Lane(CONTROL), new Lane(MESSAGES)];
   #channel;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -21,6 +23,7 @@ export class ControlChannel {
     this.#channel.binaryType = "arraybuffer";
     this.#channel.onopen = () => this.#flush();
     this.#channel.onmessage = ({ data }) => {
+      this.usedAt = performance.now();
       const frame = new Uint8Array(data);
       const id = frame[0] & LANE_BITS;
       // A listener that throws must not cost the next value, which is already confirmed.
@@ -53,6 +56,7 @@ export class ControlChannel {
     for (const lane of this.#lanes) {
       for (let frame; (frame = lane.poll(now)); ) frames.push(frame);
     }
+    if (frames.length > 0) this.usedAt = now;
     const due = Math.min(...this.#lanes.map((lane) => lane.due));
     if (due < Infinity) this.#timer = setTimeout(() => this.#flush(), Math.ceil(due - now));
     for (const frame of frames) this.#channel.send(frame); // last, so that one which throws is only a loss

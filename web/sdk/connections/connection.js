@@ -1,6 +1,7 @@
 import { PageTimes } from "../rendering/buffer.js";
 import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
+import { ControlChannel } from "./channel.js";
 import { EPOCH_CYCLE } from "./failover.js";
 import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
@@ -17,6 +18,8 @@ import { redStripper } from "../worker.js";
 
 /** A relay announces its epoch as a jitter of so many milliseconds, plus the epoch. See docs/protocol.md. */
 const FIRST_ANNOUNCEMENT_MS = 100_000;
+/** SCTP's receipts, which a page does not see, follow the channel's frames for up to this long. */
+const RECEIPTS_WITHIN_MS = 500;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -44,8 +47,13 @@ export class Connection {
   silentMs = 0;
   /** As of the last reading. These count RTCP too, but not ICE checks. */
   bytes = { received: 0, sent: 0 };
+  /** @type {(lane: number, value: Uint8Array) => void} takes what the control channel brings */
+  onValue = () => {};
 
   #peer;
+  /** @type {ControlChannel | undefined} */
+  #channel;
+  #packets = 0;
   /** @type {Report} */
   #report;
   #publisher = new Publisher();
@@ -91,6 +99,24 @@ export class Connection {
 
   get up() {
     return this.#peer.connectionState === "connected";
+  }
+
+  get hasChannel() {
+    return this.up && this.#channel !== undefined;
+  }
+
+  /**
+   * Queues a value on the control channel, if there is one. It throws a RangeError past that one's limits.
+   * @param {number} lane
+   * @param {Uint8Array} value
+   */
+  sendValue(lane, value) {
+    this.#channel?.send(lane, value);
+  }
+
+  #openChannel() {
+    this.#channel = new ControlChannel(this.#peer, (lane, value) => this.#closed || this.onValue(lane, value));
+    this.#channel.setOverTcp(this.viaTurn);
   }
 
   /** Whether ICE has begun and has had no answer. */
@@ -166,7 +192,7 @@ export class Connection {
     const epoch = announcedEpoch(stats);
     if (epoch !== undefined) this.#report("announced", undefined, epoch);
     if (this.#kept) {
-      if ((this.straying = this.#hasGrown(stats))) this.#report("media");
+      if (this.#strays(stats)) this.#report("media");
       return this.rest();
     }
     if (!this.#output) {
@@ -184,6 +210,17 @@ export class Connection {
     this.silentMs = this.up ? performance.now() - this.heardAt : 0;
     this.bond?.observe(stats, performance.now(), this.heardAt);
     this.#report(heard ? "heard" : "quiet");
+  }
+
+  /**
+   * Whether a kept connection has brought SRTP or SRTCP since the last reading. The bytes count the channel's too, and a lone heartbeat's.
+   * @param {Record<string, any>[]} stats
+   */
+  #strays(stats) {
+    const [packets, strayed] = [this.#packets, this.straying];
+    this.#packets = stats.reduce((sum, one) => sum + (one.type === "inbound-rtp" ? (one.packetsReceived ?? 0) : 0), 0);
+    this.straying = this.#hasGrown(stats);
+    return this.straying && (!this.#channel || this.#packets > packets || (strayed && performance.now() - this.#channel.usedAt > RECEIPTS_WITHIN_MS));
   }
 
   /**
@@ -210,6 +247,7 @@ export class Connection {
   /** @param {Description} offer */
   async #negotiate(offer) {
     await this.#peer.setRemoteDescription({ type: "offer", sdp: this.bond?.adapt(offer.sdp ?? "") ?? offer.sdp });
+    if (!this.#channel && offer.sdp?.includes("\nm=application ")) this.#openChannel();
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));

@@ -63,6 +63,7 @@ export class Relays {
   #setup = { ms: 0, since: Infinity };
   #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
   #age = new Age();
+  #dials = 0;
   #flowing = false;
   /** @type {Set<string>} standbys whose connections were given up with the owner's, and who do not know that */
   #givenUp = new Set();
@@ -270,13 +271,13 @@ export class Relays {
 
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
-    const [age, keeps] = [String(this.#age.ms), this.#keeps ? "1" : ""];
+    const [age, keeps, id] = [String(this.#age.ms), this.#keeps ? "1" : "", String(++this.#dials)];
     const { seen } = this.#machine;
     // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
     if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, connection, unreached, seen });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, socket: id, connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {

@@ -1,0 +1,26 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// SentBeside charges the pacer for a datagram that is no media, so that video makes room for it.
+func (p *Peer) SentBeside(udpBytes int) { p.down.pacer.Charge(udpBytes + wire.IPOverhead) }
+
+// RateBesideAudio is what the downlink carries beyond its audio, if it has shown a limit lately.
+func (p *Peer) RateBesideAudio(now time.Duration) (rate unit.Rate, limited bool) {
+	d := &p.down
+	if !d.estimator.LimitedLately(now) {
+		return 0, false
+	}
+	rate = d.estimator.Pace()
+	for _, sub := range d.subscriptions {
+		if !sub.stream.video {
+			rate -= sub.stream.source.Demand()
+		}
+	}
+	return max(rate, 0), true
+}
