@@ -1,0 +1,161 @@
+package message
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Uplink takes a client's values to one relay. Two are equal if they are the same connection.
+type Uplink interface {
+	// Send keeps the value. It reports false, and takes nothing, while too much waits.
+	Send(value []byte) bool
+}
+
+// Endpoint is a client's part. Call Flush after each other method, and every 100 ms or so.
+type Endpoint struct {
+	// OnMessage gets each message once.
+	OnMessage func(from string, content Content)
+
+	pending      []pending // by seq
+	pendingBytes int
+	seq          uint64
+	uplink       Uplink
+	posted       uint64 // the last seq that the uplink has taken
+
+	epoch    uint64            // the highest heard of
+	received map[stream]uint64 // the last seq
+	receipt  []byte            // that is due
+	sentBy   Uplink            // to which it is due
+}
+
+type pending struct {
+	seq     uint64
+	body    []byte
+	size    int
+	expires time.Duration
+	done    func(*Error)
+}
+
+// stream is one client of one member. Each numbers its own messages.
+type stream struct {
+	member string
+	client uint64
+}
+
+// Send queues a message for the members in to, or for the room if that is nil. It calls done once: with nil if all have it.
+func (e *Endpoint) Send(now time.Duration, to []string, content Content, done func(*Error)) {
+	switch err := content.Check(to); {
+	case err != nil:
+		done(err)
+	case to != nil && len(to) == 0:
+		done(nil)
+	case len(e.pending) >= MaxPending || e.pendingBytes+len(content.Data) > MaxPendingBytes:
+		done(&Error{Code: CodeBacklog})
+	default:
+		e.seq++
+		e.pending = append(e.pending, pending{e.seq, writer{}.list(to).content(content), len(content.Data), now + Lifetime, done})
+		e.pendingBytes += len(content.Data)
+	}
+}
+
+// Flush sends what is due. The owner is the uplink to the relay that carries the lesson, or nil.
+func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
+	e.expire(now)
+	if e.receipt != nil && e.sentBy.Send(e.receipt) {
+		e.receipt, e.sentBy = nil, nil
+	}
+	if owner != e.uplink {
+		e.uplink, e.posted = owner, 0
+	}
+	for i, _ := e.find(e.posted + 1); owner != nil && i < len(e.pending); i++ {
+		var after uint64
+		if i > 0 {
+			after = e.pending[i-1].seq
+		}
+		if !owner.Send(append(writer{kindPost}.number(e.pending[i].seq).number(after), e.pending[i].body...)) {
+			return
+		}
+		e.posted = e.pending[i].seq
+	}
+}
+
+// Receive takes a value from any relay, and may keep it. The epoch is the highest in any route that the client has read.
+func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value []byte) {
+	r := reader{rest: value}
+	var sender stream
+	kind := r.number()
+	if kind == kindDelivery {
+		sender.member = r.text()
+	}
+	sentAt, number := r.number(), r.number()
+	var take func()
+	switch kind {
+	case kindDelivery:
+		sender.client = r.number()
+		seq, content := r.number(), r.content()
+		take = func() { e.deliver(sender, seq, content) }
+	case kindOutcome:
+		seq, failure := r.number(), &Error{Code(r.text()), r.list()}
+		if failure.Code == "" {
+			failure = nil
+		}
+		take = func() { e.settle(seq, failure) }
+	case kindRepost:
+		take = func() { e.posted = 0 }
+	}
+	// A former owner may not have heard of a removal.
+	if take == nil || r.short || sentAt < max(epoch, e.epoch) {
+		return
+	}
+	if e.epoch = sentAt; number != 0 {
+		e.receipt, e.sentBy = writer{kindReceipt}.number(sentAt).number(number), from
+	}
+	e.expire(now)
+	take()
+}
+
+// Close fails all that has had no outcome.
+func (e *Endpoint) Close() {
+	for len(e.pending) > 0 {
+		e.settle(e.pending[0].seq, &Error{Code: CodeEnded})
+	}
+}
+
+func (e *Endpoint) deliver(sender stream, seq uint64, content Content) {
+	if seq <= e.received[sender] {
+		return
+	}
+	if e.received == nil {
+		e.received = map[stream]uint64{}
+	}
+	e.received[sender] = seq
+	e.OnMessage(sender.member, content)
+}
+
+func (e *Endpoint) expire(now time.Duration) {
+	for len(e.pending) > 0 && e.pending[0].expires <= now {
+		e.settle(e.pending[0].seq, &Error{Code: CodeTimeout})
+	}
+}
+
+func (e *Endpoint) settle(seq uint64, failure *Error) {
+	i, found := e.find(seq)
+	if !found {
+		return
+	}
+	p := e.pending[i]
+	e.pending, e.pendingBytes = deleteEarly(e.pending, i), e.pendingBytes-p.size
+	p.done(failure)
+}
+
+func (e *Endpoint) find(seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(e.pending, seq, func(p pending, seq uint64) int { return cmp.Compare(p.seq, seq) })
+}
+
+// deleteEarly is slices.Delete for an element near the front of a long queue.
+func deleteEarly[T any](queue []T, i int) []T {
+	copy(queue[1:], queue[:i])
+	clear(queue[:1])
+	return queue[1:]
+}

@@ -1,0 +1,221 @@
+package message
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+)
+
+// Downlink takes a relay's values to one client. Two are equal if they are the same connection.
+type Downlink interface {
+	Send(value []byte)
+	// Cancel sends no more of the values that begin with the prefix. The client may get them cut short. It binds on return.
+	Cancel(prefix []byte)
+}
+
+// Party is a member who is in the lesson, or was and has not said "leave".
+type Party struct {
+	Member, Client string
+	// Link is nil while they are not connected. Their messages wait.
+	Link Downlink
+	// Gone says that they have been away for too long to be waited for.
+	Gone bool
+}
+
+// Rules says who may send what now. Call Update after any change.
+type Rules interface {
+	// Refusal is empty if the member may send messages.
+	Refusal(member string) Code
+	MayReach(from, to string) bool
+}
+
+// Exchange is a relay's part, for one room at one epoch.
+type Exchange struct {
+	Epoch uint64
+	Rules Rules
+	// Count gets each message's outcome. The code is empty if it was delivered.
+	Count func(Code)
+
+	now       time.Time
+	mailboxes []*mailbox
+	numbered  uint64 // values so far, over all mailboxes, so that no receipt can be taken for another's
+}
+
+// post is a message that has had no outcome yet, or else is settled and empty.
+type post struct {
+	Content
+	from    *mailbox
+	seq     uint64
+	expires time.Time
+	named   bool // its sender chose the recipients
+	awaited int  // recipients
+	failure *Error
+	settled bool
+}
+
+// Update takes the parties as they are now. On return nothing more is sent that the Rules forbid. Call it every second too.
+func (x *Exchange) Update(now time.Time, parties []Party) {
+	x.now = now
+	before := x.mailboxes
+	x.mailboxes = nil
+	for _, party := range parties {
+		box := &mailbox{client: uint64(crc32.ChecksumIEEE([]byte(party.Client)))}
+		if i := slices.IndexFunc(before, func(b *mailbox) bool { return b.Client == party.Client }); i >= 0 {
+			box, before = before[i], slices.Delete(slices.Clone(before), i, i+1)
+		}
+		box.follow(party)
+		x.mailboxes = append(x.mailboxes, box)
+	}
+	for _, left := range before {
+		left.doubts = nil
+		left.drop(func(*post) bool { return true }, func(p *post) { x.pass(p, left.Member, p.named) })
+	}
+	for _, box := range x.mailboxes {
+		x.review(box)
+	}
+	x.flush()
+}
+
+// review gives up what a mailbox may no longer get, or has waited too long for.
+func (x *Exchange) review(box *mailbox) {
+	box.drop(func(p *post) bool { return p.settled || !x.now.Before(p.expires) }, x.abandon)
+	box.expireOutcomes(x.now)
+	for _, from := range box.senders() {
+		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
+		if refusal == "" && reaches && !box.Gone {
+			continue
+		}
+		box.cancel(from, x.now)
+		box.drop(func(p *post) bool { return p.from.Member == from }, func(p *post) {
+			if refusal != "" {
+				p.failure = &Error{Code: refusal}
+			}
+			x.pass(p, box.Member, refusal == "" && (p.named || reaches))
+		})
+	}
+}
+
+// Close sends no more.
+func (x *Exchange) Close() {
+	for _, box := range x.mailboxes {
+		if len(box.flight) > 0 {
+			box.Link.Cancel(writer{kindDelivery})
+		}
+	}
+}
+
+// Receive takes a value from a member's present link, and may keep it. An error says that the client has broken the protocol.
+func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
+	x.now = now
+	box, r := x.mailboxOf(member), reader{rest: value}
+	if box == nil {
+		return nil
+	}
+	switch r.number() {
+	case kindPost:
+		seq, after, to, content := r.number(), r.number(), r.list(), r.content()
+		if r.short || len(r.rest) > 0 {
+			return errMalformed
+		}
+		if err := content.Check(to); err != nil {
+			return err
+		}
+		// The outcome of a repeat is on its way. After a gap, a Repost is.
+		if seq > box.accepted && after <= box.accepted {
+			x.accept(&post{Content: content, from: box, seq: seq, expires: now.Add(Lifetime), named: to != nil}, to)
+		}
+	case kindReceipt:
+		if epoch, number := r.number(), r.number(); epoch == x.Epoch {
+			box.confirm(number, func(p *post) { x.pass(p, member, false) })
+		}
+	}
+	x.flush()
+	return nil
+}
+
+func (x *Exchange) accept(p *post, to []string) {
+	from := p.from
+	from.accepted, from.posts, from.postBytes = p.seq, append(from.posts, p), from.postBytes+len(p.Data)
+	// A sender that keeps to the limits has given these up.
+	for len(from.posts) > MaxPending || from.postBytes > MaxPendingBytes {
+		x.abandon(from.posts[0])
+	}
+	p.awaited = 1 // until all recipients are known
+	defer x.pass(p, "", false)
+	if refusal := x.Rules.Refusal(from.Member); refusal != "" {
+		p.failure = &Error{Code: refusal}
+		return
+	}
+	slices.Sort(to)
+	to = slices.Compact(to)
+	for _, box := range x.mailboxes {
+		i, isNamed := slices.BinarySearch(to, box.Member)
+		if box != from {
+			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) {
+				continue
+			}
+			p.awaited++
+			box.add(from.Member, &item{post: p})
+		}
+		if isNamed {
+			to = slices.Delete(to, i, i+1)
+		}
+	}
+	if len(to) > 0 {
+		p.failure = &Error{CodeUndelivered, to}
+	}
+}
+
+// pass ends the wait for one recipient. Missed says that the sender must be told that they may not have the message.
+func (x *Exchange) pass(p *post, recipient string, missed bool) {
+	if p.settled {
+		return
+	}
+	if missed {
+		if p.failure == nil {
+			p.failure = &Error{Code: CodeUndelivered}
+		}
+		p.failure.Members = append(p.failure.Members, recipient)
+	}
+	if p.awaited--; p.awaited > 0 {
+		return
+	}
+	var outcome Error
+	if p.failure != nil {
+		outcome = *p.failure
+	}
+	p.from.tell(p.seq, outcome, x.now)
+	x.settle(p, outcome.Code)
+}
+
+// abandon sends no outcome, since the sender's own time for the message has run out before.
+func (x *Exchange) abandon(p *post) {
+	if !p.settled {
+		x.settle(p, CodeTimeout)
+	}
+}
+
+func (x *Exchange) settle(p *post, code Code) {
+	p.from.posts = deleteEarly(p.from.posts, slices.Index(p.from.posts, p))
+	p.from.postBytes -= len(p.Data)
+	p.settled, p.Content = true, Content{}
+	x.Count(code)
+}
+
+func (x *Exchange) flush() {
+	for _, box := range x.mailboxes {
+		for it := box.next(); it != nil; it = box.next() {
+			x.numbered++
+			box.send(it, x.Epoch, x.numbered)
+		}
+	}
+}
+
+func (x *Exchange) mailboxOf(member string) *mailbox {
+	for _, box := range x.mailboxes {
+		if box.Member == member {
+			return box
+		}
+	}
+	return nil
+}

@@ -1,0 +1,212 @@
+package message
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// window bounds what a link has that its client has not confirmed. The rest waits here, where senders take fair turns.
+	window = 32 << 10
+	// valueCost is about what a value costs a link beyond its bytes.
+	valueCost = 64
+	// outcomes names their queue, and everyone stands for all recipients. No member has that ID.
+	outcomes, everyone = "", ""
+)
+
+// mailbox is what an Exchange keeps for one client. It outlasts the client's connections.
+type mailbox struct {
+	Party
+	client uint64 // stands for Party.Client, which the others must not learn
+
+	// As a sender.
+	accepted  uint64 // the last seq
+	posts     []*post
+	postBytes int
+	// doubts has, by recipient, the last outcome that says that they missed a message. They get no later one until the sender has
+	// that outcome. Otherwise the sender might post the message again to the next relay, and they would confirm it as a repeat.
+	doubts map[string]*item
+
+	// As a recipient.
+	queues     []*queue
+	served     int // that of the queue which last had its turn
+	flight     []*item
+	flightCost int
+}
+
+// queue is what waits from one sender.
+type queue struct {
+	from   string
+	items  []*item
+	served int // the cost of its turns so far
+}
+
+// item is a delivery, or an outcome. One that is dropped in flight is neither, and only takes up the window.
+type item struct {
+	post    *post
+	outcome []byte
+	expires time.Time // of an outcome
+	number  uint64
+	cost    int
+}
+
+func (it *item) sender() string {
+	if it.post == nil {
+		return outcomes
+	}
+	return it.post.from.Member
+}
+
+func (it *item) live() bool { return it.outcome != nil || it.post != nil && !it.post.settled }
+
+// follow puts back in line what an earlier link may have lost.
+func (b *mailbox) follow(party Party) {
+	if party.Link != b.Link {
+		for _, q := range b.queues {
+			unconfirmed := slices.DeleteFunc(slices.Clone(b.flight), func(it *item) bool { return it.sender() != q.from })
+			q.items = append(unconfirmed, q.items...) //nolint:gocritic // it is a copy
+		}
+		b.flight, b.flightCost = nil, 0
+	}
+	b.Party = party
+}
+
+func (b *mailbox) add(from string, it *item) {
+	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.from == from })
+	if i < 0 {
+		i, b.queues = len(b.queues), append(b.queues, &queue{from: from})
+	}
+	q := b.queues[i]
+	q.items, q.served = append(q.items, it), max(q.served, b.served)
+}
+
+// tell queues the outcome of one of the client's own messages.
+func (b *mailbox) tell(seq uint64, outcome Error, now time.Time) {
+	it := &item{outcome: writer{}.number(seq).text(string(outcome.Code)).list(outcome.Members), expires: now.Add(Lifetime)}
+	b.add(outcomes, it)
+	if outcome.Code == "" {
+		return
+	}
+	if b.doubts == nil {
+		b.doubts = map[string]*item{}
+	}
+	if outcome.Members == nil {
+		b.doubts[everyone] = it
+	}
+	for _, member := range outcome.Members {
+		b.doubts[member] = it
+	}
+}
+
+func (b *mailbox) holdsBackFrom(recipient string) bool {
+	unconfirmed := func(it *item) bool { return it != nil && it.live() }
+	return unconfirmed(b.doubts[recipient]) || unconfirmed(b.doubts[everyone])
+}
+
+// next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.
+func (b *mailbox) next() *item {
+	if b.Link == nil || b.flightCost >= window {
+		return nil
+	}
+	var best *queue
+	for _, q := range b.queues {
+		for len(q.items) > 0 && !q.items[0].live() {
+			q.items = deleteEarly(q.items, 0)
+		}
+		if len(q.items) == 0 || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
+			continue
+		}
+		if best == nil || q.served < best.served {
+			best = q
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	it := best.items[0]
+	if it.cost = valueCost + len(it.outcome); it.post != nil {
+		it.cost += len(best.from) + len(it.post.Topic) + len(it.post.Data)
+	}
+	b.served = max(b.served, best.served)
+	best.items, best.served = deleteEarly(best.items, 0), best.served+it.cost
+	return it
+}
+
+func (b *mailbox) send(it *item, epoch, number uint64) {
+	it.number, b.flight, b.flightCost = number, append(b.flight, it), b.flightCost+it.cost
+	if p := it.post; p != nil {
+		b.Link.Send(deliveryFrom(p.from.Member, it.cost).number(epoch).number(number).number(p.from.client).number(p.seq).content(p.Content))
+	} else {
+		b.Link.Send(append(writer{kindOutcome}.number(epoch).number(number), it.outcome...))
+	}
+}
+
+func deliveryFrom(member string, capacity int) writer {
+	return append(make(writer, 0, capacity), kindDelivery).text(member)
+}
+
+// confirm takes a receipt for all values up to a number.
+func (b *mailbox) confirm(number uint64, delivered func(*post)) {
+	for len(b.flight) > 0 && b.flight[0].number <= number {
+		it := b.flight[0]
+		b.flight, b.flightCost, it.outcome = deleteEarly(b.flight, 0), b.flightCost-it.cost, nil
+		if it.post != nil {
+			delivered(it.post)
+		}
+	}
+}
+
+func (b *mailbox) senders() (members []string) {
+	for _, q := range b.queues {
+		if q.from != outcomes {
+			members = append(members, q.from)
+		}
+	}
+	return members
+}
+
+// cancel takes one sender's messages back from the link.
+func (b *mailbox) cancel(from string, now time.Time) {
+	if slices.ContainsFunc(b.flight, func(it *item) bool { return it.sender() == from }) {
+		b.Link.Cancel(deliveryFrom(from, 0))
+		b.tell(0, Error{}, now) // draws the receipt that frees their part of the window
+	}
+}
+
+func (b *mailbox) each(do func(*item)) {
+	for _, it := range b.flight {
+		do(it)
+	}
+	for _, q := range b.queues {
+		for _, it := range q.items {
+			do(it)
+		}
+	}
+}
+
+// drop gives up the deliveries that match.
+func (b *mailbox) drop(matches func(*post) bool, dropped func(*post)) {
+	b.each(func(it *item) {
+		if p := it.post; p != nil && matches(p) {
+			it.post = nil
+			dropped(p)
+		}
+	})
+}
+
+// expireOutcomes also frees what has been dropped.
+func (b *mailbox) expireOutcomes(now time.Time) {
+	b.each(func(it *item) {
+		if !now.Before(it.expires) {
+			it.outcome = nil
+		}
+	})
+	for _, q := range b.queues {
+		q.items = slices.DeleteFunc(q.items, func(it *item) bool { return !it.live() })
+	}
+	for member, it := range b.doubts {
+		if !it.live() {
+			delete(b.doubts, member)
+		}
+	}
+}

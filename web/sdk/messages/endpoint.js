@@ -1,0 +1,206 @@
+// The page's part in lessons' messages. internal/control/message explains the protocol, and has this file's twin.
+
+import { LessonError } from "../errors.js";
+import { DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, toBytes, write } from "./wire.js";
+
+/** @typedef {{from: string, topic: string, data: string | Uint8Array<ArrayBuffer>}} LessonMessage `from` is a member's id */
+/** @typedef {string | ArrayBuffer | ArrayBufferView} MessageData */
+/** @typedef {{to?: string | readonly string[], topic?: string}} SendOptions */
+/** @typedef {{send: (value: Uint8Array) => boolean}} Uplink takes values to one relay, but none while too much waits */
+/**
+ * @typedef {object} Pending
+ * @property {number} seq
+ * @property {import("./wire.js").Field[]} body
+ * @property {number} size
+ * @property {number} expires
+ * @property {(failure?: LessonError) => void} done
+ */
+
+const MAX_DATA = 32 * 1024;
+const MAX_NAME = 128;
+const MAX_RECIPIENTS = 12;
+const MAX_PENDING = 8192;
+const MAX_PENDING_BYTES = 2 * 1024 * 1024;
+const LIFETIME_MS = 30_000;
+
+/** @type {Record<string, string>} */
+const REASONS = {
+  forbidden: "an observer, or a member who waits, sends no messages",
+  unsupported: "messages need cluster version 2: upgrade every node, and then run `brightrelay relays raise-version 2`",
+  too_large: "a message has at most 32 KiB",
+  backlog: "8,192 messages or 2 MiB are not yet confirmed",
+  timeout: "the message was not confirmed within 30 s",
+  ended: "the lesson ended before the message was confirmed",
+};
+
+/** Call `flush` after each other method, and every 100 ms or so. */
+export class Endpoint {
+  /** @type {Pending[]} by seq */
+  #pending = [];
+  #pendingBytes = 0;
+  #seq = 0;
+  /** @type {Uplink | undefined} */
+  #uplink;
+  /** The last seq that the uplink has taken. */
+  #posted = 0;
+  /** The highest heard of. */
+  #epoch = 0;
+  /** @type {Map<string, number>} the last seq of each client of each member */
+  #received = new Map();
+  /** @type {{value: Uint8Array, to: Uplink} | undefined} */
+  #receipt;
+  #deliver;
+  #clock;
+
+  /**
+   * @param {(message: LessonMessage) => void} deliver
+   * @param {() => number} clock in milliseconds
+   */
+  constructor(deliver, clock) {
+    this.#deliver = deliver;
+    this.#clock = clock;
+  }
+
+  /**
+   * @param {MessageData} data
+   * @param {SendOptions} [options]
+   * @returns {Promise<void>}
+   */
+  async send(data, options = {}) {
+    const [bytes, { to, topic }] = [copyOf(data), checked(options)];
+    if (to?.length === 0) return;
+    if (this.#pending.length >= MAX_PENDING || this.#pendingBytes + bytes.length > MAX_PENDING_BYTES) throw failure("backlog");
+    this.#pendingBytes += bytes.length;
+    return new Promise((resolve, reject) => {
+      this.#pending.push({
+        seq: ++this.#seq, body: [to ?? [], topic, Number(typeof data === "string"), bytes], size: bytes.length,
+        expires: this.#clock() + LIFETIME_MS, done: (error) => (error ? reject(error) : resolve()),
+      });
+    });
+  }
+
+  /** @param {Uplink} [owner] to the relay that carries the lesson */
+  flush(owner) {
+    this.#expire();
+    if (this.#receipt?.to.send(this.#receipt.value)) this.#receipt = undefined;
+    if (owner !== this.#uplink) [this.#uplink, this.#posted] = [owner, 0];
+    for (let i = this.#pending.findLastIndex(({ seq }) => seq <= this.#posted) + 1; owner && i < this.#pending.length; i++) {
+      const { seq, body } = this.#pending[i];
+      if (!owner.send(write(POST, seq, this.#pending[i - 1]?.seq ?? 0, ...body))) return;
+      this.#posted = seq;
+    }
+  }
+
+  /**
+   * @param {Uplink} from any relay's
+   * @param {number} epoch the highest in any route that the page has read
+   * @param {Uint8Array} value
+   */
+  receive(from, epoch, value) {
+    const reader = new Reader(value);
+    const kind = reader.number();
+    const member = kind === DELIVERY ? reader.text() : "";
+    const [sentAt, number] = [reader.number(), reader.number()];
+    const take = this.#read(kind, member, reader);
+    // A former owner may not have heard of a removal.
+    if (!take || reader.short || sentAt < Math.max(epoch, this.#epoch)) return;
+    this.#epoch = sentAt;
+    if (number) this.#receipt = { value: write(RECEIPT, sentAt, number), to: from };
+    this.#expire();
+    take();
+  }
+
+  /** Rejects all that has had no outcome. */
+  close() {
+    for (const { done } of this.#pending.splice(0)) done(failure("ended"));
+  }
+
+  /**
+   * @param {number} kind
+   * @param {string} from
+   * @param {Reader} reader
+   * @returns {(() => void) | undefined} what the value asks for
+   */
+  #read(kind, from, reader) {
+    switch (kind) {
+      case DELIVERY: {
+        const [stream, seq, topic] = [`${from}/${reader.number()}`, reader.number(), reader.text()];
+        const data = reader.number() ? reader.text() : reader.bytes();
+        return () => {
+          if (seq <= (this.#received.get(stream) ?? 0)) return;
+          this.#received.set(stream, seq);
+          this.#deliver({ from, topic, data });
+        };
+      }
+      case OUTCOME: {
+        const [seq, code, members] = [reader.number(), reader.text(), reader.list()];
+        return () => this.#settle(seq, code ? failure(code, members) : undefined);
+      }
+      case REPOST:
+        return () => (this.#posted = 0);
+    }
+  }
+
+  #expire() {
+    while (this.#pending[0]?.expires <= this.#clock()) this.#settle(this.#pending[0].seq, failure("timeout"));
+  }
+
+  /**
+   * @param {number} seq
+   * @param {LessonError} [error]
+   */
+  #settle(seq, error) {
+    const index = this.#pending.findIndex((pending) => pending.seq === seq);
+    if (index < 0) return;
+    const [{ size, done }] = this.#pending.splice(index, 1);
+    this.#pendingBytes -= size;
+    done(error);
+  }
+}
+
+/**
+ * @param {string} code
+ * @param {string[]} [members]
+ */
+function failure(code, members) {
+  if (code === "undelivered") return new LessonError(code, `the message may not have reached ${members?.join(", ")}`, { members });
+  return new LessonError(code, REASONS[code] ?? "the relay refused the message");
+}
+
+/**
+ * The page may use its buffer again at once.
+ * @param {MessageData} data
+ */
+function copyOf(data) {
+  let bytes;
+  if (isText(data)) bytes = toBytes(data.slice(0, MAX_DATA + 1));
+  else if (ArrayBuffer.isView(data)) bytes = new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
+  else if (data instanceof ArrayBuffer) bytes = new Uint8Array(data);
+  else throw new LessonError("invalid", "a message is well-formed text, an ArrayBuffer or a view of one: use JSON.stringify for anything else");
+  if (bytes.length > MAX_DATA) throw failure("too_large");
+  return bytes.slice();
+}
+
+/**
+ * A misspelt or misplaced `to` must not send a private message to the whole room.
+ * @param {SendOptions} options
+ */
+function checked(options) {
+  const isName = (/** @type {unknown} */ name) => isText(name) && toBytes(name).length <= MAX_NAME;
+  if (Object.prototype.toString.call(options) !== "[object Object]" || Object.keys(options).some((key) => key !== "to" && key !== "topic")) {
+    throw new LessonError("invalid", "a message's options are {to, topic}");
+  }
+  const [to, topic] = [options.to === undefined ? undefined : [options.to].flat(), options.topic ?? ""];
+  if (!isName(topic)) throw new LessonError("invalid", `a topic is text of at most ${MAX_NAME} bytes`);
+  if (to && (to.length > MAX_RECIPIENTS || !to.every(isName))) throw new LessonError("invalid", `\`to\` lists the ids of at most ${MAX_RECIPIENTS} members`);
+  return { to, topic };
+}
+
+/**
+ * Half a surrogate pair has no UTF-8, and would arrive changed.
+ * @param {unknown} value
+ * @returns {value is string}
+ */
+function isText(value) {
+  return typeof value === "string" && !/\p{Surrogate}/u.test(value);
+}
