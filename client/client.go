@@ -69,6 +69,7 @@ type Client struct {
 	paused       []pausedVideo
 	views        []protocol.View // all that are not Large; a sent message may share them
 	said         said
+	messages     *messenger
 	made         uint64 // endpoints so far
 	dials        uint32
 
@@ -145,7 +146,7 @@ func New(config Config, network Network) (*Client, error) {
 	return &Client{
 		config: config, network: network, conduct: conduct, published: published,
 		id: rand.Text(), began: Now(), token: config.Token,
-		machine: machine, sockets: map[string]*socket{},
+		machine: machine, messages: newMessenger(config.OnMessage), sockets: map[string]*socket{},
 		mail: mailbox.Mailbox{Wake: wake}, work: work,
 		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
@@ -165,6 +166,7 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	if now >= c.ticked+tickEvery {
 		c.tick()
 	}
+	c.flushMessages()
 	next = c.ticked + tickEvery
 	for _, media := range c.connections {
 		next = min(next, media.tick(now), media.pollChannel(now))
@@ -267,6 +269,7 @@ func (c *Client) end(err error) {
 	c.sockets, c.connections, c.used, c.live = nil, nil, nil, nil
 	c.outgoing.setOpen(false)
 	c.keepPauses(nil)
+	c.messages.Close()
 	c.err = err
 	c.setStatus(Closed)
 	close(c.done)

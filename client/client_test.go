@@ -63,6 +63,7 @@ type guest struct {
 	frames   int // that equal keyframe, through the present relay
 	audio    int
 	statuses []client.Status
+	messages []client.Message
 	// cutFromOwner silences each path on which it has published by then.
 	cutFromOwner atomic.Bool
 }
@@ -103,10 +104,11 @@ func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes boo
 	must(t, func(ctx context.Context) (err error) {
 		g.Client, err = client.JoinAs(ctx, client.Config{
 			URLs: cluster.URLs(), Token: token.Token, Audio: publishes, Video: publishes,
-			OnPeople: func(people []client.Person) { locked(func() { g.people = people }) },
-			OnStatus: func(status client.Status) { locked(func() { g.statuses = append(g.statuses, status) }) },
-			OnRelay:  func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
-			OnPacket: func(p *client.Packet) { locked(func() { g.take(p) }) },
+			OnPeople:  func(people []client.Person) { locked(func() { g.people = people }) },
+			OnStatus:  func(status client.Status) { locked(func() { g.statuses = append(g.statuses, status) }) },
+			OnRelay:   func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
+			OnPacket:  func(p *client.Packet) { locked(func() { g.take(p) }) },
+			OnMessage: func(m client.Message) { locked(func() { g.messages = append(g.messages, m) }) },
 		}, conduct, func(path client.Path) client.Path { return &cuttable{Path: path, cut: &g.cutFromOwner} })
 		return err
 	})

@@ -59,6 +59,8 @@ type Config struct {
 	OnTrackBitrate func(video Source, bps int)
 	// OnPeople gets everyone who is connected, this client included, on each change. Only a tutor is shown others who wait.
 	OnPeople func([]Person)
+	// OnMessage gets each message that another member has sent to this one, or to the room. It may keep it.
+	OnMessage func(Message)
 	// OnLesson gets each change of whether the lesson is recorded, whether it awaits a tutor, and when it ends.
 	OnLesson func(LessonState)
 	// OnVideoPaused says that a member's video stopped, or started again, for

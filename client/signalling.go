@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ func (c *Client) dial(dial failover.Action) {
 	join := protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
 		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Connection: dial.Connection, Unreached: dial.Unreached, Seen: c.machine.Seen(),
-		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, AV1: c.config.playsAV1()},
+		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Messages: true, AV1: c.config.playsAV1()},
 	}
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
@@ -104,7 +105,13 @@ func (c *Client) take(s *socket, m protocol.Message) {
 		if fromOwner {
 			c.setPaused(c.pausedVideo(m), m.Type == protocol.TypePaused)
 		}
+	case protocol.TypeValue:
+		if fromOwner {
+			c.messages.socket = s
+			c.receiveMessageValue(socketUplink{c, s}, m.Value)
+		}
 	case protocol.TypeQuality:
+		c.messages.uplinkBps = cmp.Or(m.Quality.UplinkEstimateBps, c.messages.uplinkBps)
 		if fromOwner && c.config.OnQuality != nil {
 			c.config.OnQuality(*m.Quality)
 		}

@@ -5,6 +5,8 @@ export { Lesson } from "./lesson.js";
 /** @typedef {import("./lesson.js").LessonEvents} LessonEvents */
 /** @typedef {import("./lesson.js").LessonState} LessonState */
 /** @typedef {import("./lesson.js").Quality} Quality */
+/** @typedef {import("./messages/endpoint.js").LessonMessage} LessonMessage */
+/** @typedef {import("./messages/endpoint.js").SendOptions} SendOptions */
 /** @typedef {import("./devices/devices.js").Source} Source */
 /** @typedef {import("./rendering/seat.js").Person} Person */
 /** @typedef {import("./protocol.js").Size} Size */

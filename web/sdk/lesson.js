@@ -11,6 +11,7 @@ import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
 
 /** @import { Source } from "./devices/devices.js" */
+/** @import { LessonMessage, MessageData, SendOptions } from "./messages/endpoint.js" */
 /** @import { PeopleEvents } from "./rendering/people.js" */
 /** @import { LinkReport, RosterLesson, TrackSource } from "./protocol.js" */
 
@@ -42,6 +43,7 @@ import { startWorker } from "./worker.js";
  * @property {LessonState} state
  * @property {Quality} quality every 2 s
  * @property {string} token a renewed one, with which to join again
+ * @property {LessonMessage} message another member's
  * @property {boolean} recording
  * @property {boolean} awaitstutor
  * @property {Date | undefined} closes
@@ -150,6 +152,7 @@ export class Lesson extends Emitter {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
       token: (renewed) => this.emit("token", renewed),
+      message: (message) => this.emit("message", message),
       refused: ({ code, message, reason, at }) => this.#end(new LessonError(code, message, { reason, at })),
     });
     this.#relays = relays;
@@ -208,6 +211,18 @@ export class Lesson extends Emitter {
     }
     this.#cameraBps = Math.floor(bitsPerSecond);
     this.#publish();
+  }
+
+  /**
+   * Sends text or bytes to the room, or to the members in `to`. Those who stay in the lesson get it once, and in the order of
+   * the calls. It resolves once they all have it, and otherwise rejects with a LessonError within 30 s.
+   * @param {MessageData} data at most 32 KiB
+   * @param {SendOptions} [options]
+   */
+  async send(data, options) {
+    this.#requireNotEnded();
+    if (!this.#relays) throw new LessonError("not_joined", "call join before you send a message");
+    await this.#relays.messages.send(data, options);
   }
 
   /**
@@ -315,6 +330,7 @@ export class Lesson extends Emitter {
     this.#tellOfLesson();
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
     relays?.view(this.#people.views);
+    relays?.messages.follow(relays.owner);
     if (this.#joining && relays?.flowing) {
       this.#joining.resolve();
       this.#joining = undefined;

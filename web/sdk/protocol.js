@@ -37,6 +37,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   | {type: "quality", quality: LinkReport}
  *   | {type: "needs", needs?: Need[]}
  *   | {type: "isolated" | "pong"}
+ *   | {type: "value", value: string}
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message
  */

@@ -28,6 +28,7 @@ func (l *Lesson) enforceAccess() {
 	for _, s := range l.sessions {
 		l.limit(s)
 	}
+	l.updateMessages()
 }
 
 func (l *Lesson) limit(s *Session) {

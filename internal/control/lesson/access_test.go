@@ -36,6 +36,7 @@ func (c *class) enter(id string) {
 	ch := c.channel("laptop", time.Minute)
 	ch.Claims.Member, ch.Claims.Incarnation, ch.Join.Tracks = id, member.Incarnation, track.Plain
 	ch.Join.Features.RED, ch.Join.Features.AV1 = member.TakesPart(), member.TakesPart()
+	ch.Join.Features.Messages = true
 	c.channels[id] = ch
 	c.a.Join(ch)
 	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })

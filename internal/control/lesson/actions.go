@@ -81,15 +81,17 @@ type (
 
 // The counters.
 const (
-	countStalled          Count = "sockets_stalled"
-	countReadmitted       Count = "joins_without_store"
-	countGuestFailed      Count = "guests_failed"
-	countOwnerUnsignalled Count = "owner_unsignalled"
-	countUnsignalledStays Count = "unsignalled_stays"
+	countStalled           Count = "sockets_stalled"
+	countReadmitted        Count = "joins_without_store"
+	countGuestFailed       Count = "guests_failed"
+	countOwnerUnsignalled  Count = "owner_unsignalled"
+	countUnsignalledStays  Count = "unsignalled_stays"
+	countMessagesDelivered Count = "messages_delivered"
+	countMessagesFailed    Count = "messages_failed"
 )
 
 // Counts lists them.
-var Counts = []Count{countStalled, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays}
+var Counts = []Count{countStalled, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays, countMessagesDelivered, countMessagesFailed}
 
 func (Accept) action()         {}
 func (Refuse) action()         {}

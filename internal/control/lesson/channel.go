@@ -67,6 +67,8 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		l.takeState(s, *m.State)
 	case protocol.TypeView:
 		l.takeViews(s, m.Views)
+	case protocol.TypeValue:
+		l.ReceiveMessageValue(s, m.Value)
 	case protocol.TypePing:
 		c.pingedAt = l.now
 		l.send(s, protocol.Message{Type: protocol.TypePong, ID: m.ID})

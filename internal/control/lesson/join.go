@@ -189,6 +189,7 @@ func (l *Lesson) reattach(s *Session, c *Channel) {
 	s.claims = c.Claims
 	l.attach(s, c)
 	l.send(s, l.rosterFor(s))
+	l.updateMessages()
 	l.sendNeeds(s)
 	for _, video := range s.paused {
 		l.send(s, video.message(protocol.TypePaused))

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
@@ -75,6 +76,8 @@ type Lesson struct {
 	misfits      misfits
 	reservations map[string]reservation
 	tutors       supervision
+
+	exchange *message.Exchange // nil until a member sends a message
 
 	mirroring              mirroring // on the owner
 	hearing                hearing   // likewise

@@ -42,6 +42,8 @@ type Peer interface {
 	SetLinks(uplinkBps int, downlink media.Downlink)
 	Announce(epoch uint64)
 	Probe()
+	SendMessageValue([]byte)
+	CancelMessageValues(prefix []byte)
 	Close()
 
 	Contact() (contact reach.Contact, carriedMedia bool)
@@ -49,6 +51,7 @@ type Peer interface {
 	SinceMedia() time.Duration
 	Unreached(age time.Duration) bool
 	Narrow() bool
+	HasChannel() bool
 	Stats() (media.PeerStats, bool)
 	Downlink() (media.Downlink, bool)
 }
@@ -64,6 +67,7 @@ func (l *Lesson) Connected(s *Session) {
 	delete(l.pathless, s.member())
 	l.settleJoin(s)
 	l.reviewTutors()
+	l.updateMessages()
 }
 
 // Failed says that the packet path has closed a session. On a standby that is never final, since the owner's connection may work.

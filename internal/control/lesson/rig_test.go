@@ -134,6 +134,8 @@ type fakePeer struct {
 	silence   time.Duration
 	downlink  media.Downlink
 	stats     media.PeerStats
+	noChannel bool
+	values    [][]byte // of messages, on their way
 }
 
 func (*fakePeer) Transport() transport.Offer {
@@ -155,6 +157,7 @@ func (*fakePeer) Probe()                                                {}
 func (*fakePeer) Contact() (reach.Contact, bool)                        { return reach.Contact{}, false }
 func (p *fakePeer) Silence() time.Duration                              { return p.silence }
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
+func (p *fakePeer) HasChannel() bool                                    { return !p.noChannel }
 func (*fakePeer) Narrow() bool                                          { return false }
 func (*fakePeer) SinceMedia() time.Duration                             { return 0 }
 func (p *fakePeer) Stats() (media.PeerStats, bool)                      { return p.stats, true }

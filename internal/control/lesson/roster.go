@@ -37,6 +37,7 @@ func (l *Lesson) sendRoster() {
 		}
 		l.send(s, roster)
 	}
+	l.updateMessages()
 }
 
 // rosterFor shows those who wait only to tutors, and shows them nobody else. A track that does not reach the viewer is shown as off.

@@ -77,6 +77,7 @@ type Session struct {
 	paused      []pause
 	needs       *track.Needs // nil until the packet path has said
 	smallOffset *uint32
+	messaging   messaging
 
 	switched  uint64 // the client has left the epochs below
 	stepDowns int    // how often it has outlasted a move away from this relay

@@ -41,6 +41,7 @@ func (l *Lesson) upkeep() {
 	l.measureLinks()
 	l.reviewTutors()
 	l.enforceHours()
+	l.updateMessages()
 	if l.since(l.keepaliveAt) > keepaliveEvery {
 		l.keepaliveAt = l.now
 		l.broadcastRoute()

@@ -14,7 +14,7 @@ type Uplink interface {
 
 // Endpoint is a client's part. Call Flush after each other method, and every 100 ms or so.
 type Endpoint struct {
-	// OnMessage gets each message once.
+	// OnMessage gets each message once. Its Data is part of the value that Receive was given.
 	OnMessage func(from string, content Content)
 
 	pending      []pending // by seq
@@ -80,7 +80,7 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	}
 }
 
-// Receive takes a value from any relay, and may keep it. The epoch is the highest in any route that the client has read.
+// Receive takes a value from any relay. The epoch is the highest in any route that the client has read.
 func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value []byte) {
 	r := reader{rest: value}
 	var sender stream

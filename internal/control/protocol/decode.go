@@ -22,6 +22,8 @@ func (m *Message) fields(fromClient bool) map[string]any {
 		return map[string]any{"epoch": &m.Epoch}
 	case TypePing:
 		return map[string]any{"id": &m.ID}
+	case TypeValue:
+		return map[string]any{"value": &m.Value}
 	case TypeReopen:
 		return map[string]any{"relay": &m.Relay}
 	default:

@@ -47,6 +47,9 @@ const (
 	TypeLeave     Type = "leave"  // Epoch, if only its isolated owner is told
 )
 
+// TypeValue goes either way. Its Value is one of the lane of messages, for a connection without a control channel.
+const TypeValue Type = "value"
+
 // Message is one WebSocket text message, in either direction. decode.go lists the fields that each type is read for.
 type Message struct {
 	Type       Type          `json:"type"`
@@ -73,6 +76,7 @@ type Message struct {
 	Quality    *Quality      `json:"quality,omitempty"`
 	Needs      []Need        `json:"needs,omitempty"`
 	Token      string        `json:"token,omitempty"`
+	Value      []byte        `json:"value,omitempty"`
 	Error      *Error        `json:"error,omitempty"`
 }
 

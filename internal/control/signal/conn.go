@@ -20,6 +20,8 @@ const (
 	byteBurst      = 2 << 20
 	// leastAnswerBytes holds a client to eight answers a second. One that leaves a standby out brings the next offer at once.
 	leastAnswerBytes = bytesPerSecond / 8
+	// leastValueBytes holds lessons' messages, which wait for the same allowance, to 1,024 values a second.
+	leastValueBytes = 128
 	// lastMessagesWithin is how long an ended session is still read, for its "leave".
 	lastMessagesWithin = 2 * time.Second
 	// waitingMessagesWithin is enough to read what has arrived already.
@@ -152,6 +154,8 @@ func (c *conn) receive(data []byte, limits limits) (attached bool) {
 	m, err := protocol.DecodeFromClient(data)
 	var breach string
 	switch {
+	case m.Type == protocol.TypeValue:
+		_ = limits.answers.WaitN(context.Background(), max(len(data), leastValueBytes))
 	case !limits.messages.Allow() || m.Type != protocol.TypeAnswer && !limits.bytes.AllowN(time.Now(), len(data)):
 		breach = "too many messages"
 	case err != nil:

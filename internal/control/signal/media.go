@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/media"
 )
@@ -31,6 +32,10 @@ func (r *runner) openMedia(config lesson.MediaConfig) lesson.Media {
 func (m mediaRoom) OpenPeer(s *lesson.Session, member string, tutor bool) (lesson.Peer, error) {
 	session, err := m.OpenSession(shard.SessionConfig{ID: member, Tutor: tutor, OnEvent: func(event shard.Event) {
 		m.runner.step(func(l *lesson.Lesson) { passEvent(l, s, event) })
+	}, OnValue: func(lane channel.Lane, value []byte) {
+		if lane == channel.Messages {
+			m.runner.step(func(l *lesson.Lesson) { l.ReceiveMessageValue(s, value) })
+		}
 	}})
 	return &peer{Session: session, runner: m.runner}, err
 }

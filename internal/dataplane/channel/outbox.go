@@ -30,8 +30,9 @@ type piece struct {
 type fragment struct {
 	piece
 	key       string
-	size      int // as it was queued, since the peer may hold that copy
-	offset    int // the outbox's, when it last left
+	value     []byte // the whole of it
+	size      int    // as it was queued, since the peer may hold that copy
+	offset    int    // the outbox's, when it last left
 	sends     int
 	begins    bool
 	confirmed bool
@@ -65,8 +66,9 @@ func (o *outbox) add(key string, value []byte) error {
 	o.withdraw(key)
 	// A value takes the place of the one that it replaces. At the end of the line, a busy key might never leave.
 	o.queue, o.backlog = slices.Delete(o.queue, from, to), backlog
+	whole := value
 	for i := range count {
-		f := fragment{key: key, begins: i == 0, size: min(len(value), maxFragment)}
+		f := fragment{key: key, value: whole, begins: i == 0, size: min(len(value), maxFragment)}
 		if f.data, value = value[:f.size], value[f.size:]; i < count-1 {
 			f.flags = continues
 		}

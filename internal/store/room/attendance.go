@@ -64,6 +64,9 @@ type Attendance struct {
 // AnyoneThere reports whether a stay is open.
 func (a Attendance) AnyoneThere() bool { return slices.ContainsFunc(a.Stays, Stay.Open) }
 
+// Includes reports whether a member is there, or has not been away for long enough to have left.
+func (a Attendance) Includes(member string) bool { return a.current(member) != nil }
+
 // NeedsRecorder reports whether a lesson is to be recorded, and is not over.
 func (r Room) NeedsRecorder(at time.Time) bool {
 	return r.Record && !r.Closed && !r.ClosedBy(at) && slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return !s.Final && !r.hasLeft(s, at) })

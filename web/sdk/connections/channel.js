@@ -2,6 +2,8 @@
 
 import { Lane, LANE_BITS } from "./lane.js";
 
+/** @import { Pace } from "../messages/messages.js" */
+
 /** Signalling, and the application's messages. A loss or a backlog in one does not delay the other. */
 export const [CONTROL, MESSAGES] = [0, 1];
 
@@ -10,14 +12,17 @@ export class ControlChannel {
   usedAt = -Infinity;
   #lanes = [new Lane(CONTROL), new Lane(MESSAGES)];
   #channel;
+  #pace;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
   /**
    * @param {RTCPeerConnection} peer
    * @param {(lane: number, value: Uint8Array) => void} deliver
+   * @param {Pace} [pace] of the application's messages
    */
-  constructor(peer, deliver) {
+  constructor(peer, deliver, pace) {
+    this.#pace = pace;
     // The lanes repair losses, so the browser's SCTP and its slow timers need not.
     this.#channel = peer.createDataChannel("", { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
     this.#channel.binaryType = "arraybuffer";
@@ -48,16 +53,22 @@ export class ControlChannel {
     queueMicrotask(() => this.#flush()); // so that the values of one task share a frame
   }
 
+  /** @param {number} lane */
+  backlog(lane) {
+    return this.#lanes[lane].backlog;
+  }
+
   #flush() {
     clearTimeout(this.#timer);
     if (this.#channel.readyState !== "open") return;
     const now = performance.now();
     const frames = [];
-    for (const lane of this.#lanes) {
-      for (let frame; (frame = lane.poll(now)); ) frames.push(frame);
-    }
+    const [control, messages] = this.#lanes;
+    const paceDue = () => this.#pace?.due ?? 0;
+    for (let frame; (frame = control.poll(now)); ) frames.push(frame);
+    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.charge(now, frame.length)) frames.push(frame);
     if (frames.length > 0) this.usedAt = now;
-    const due = Math.min(...this.#lanes.map((lane) => lane.due));
+    const due = Math.min(control.due, Math.max(messages.due, paceDue()));
     if (due < Infinity) this.#timer = setTimeout(() => this.#flush(), Math.ceil(due - now));
     for (const frame of frames) this.#channel.send(frame); // last, so that one which throws is only a loss
   }

@@ -49,6 +49,8 @@ export class Connection {
   bytes = { received: 0, sent: 0 };
   /** @type {(lane: number, value: Uint8Array) => void} takes what the control channel brings */
   onValue = () => {};
+  /** @type {import("../messages/messages.js").Pace | undefined} of the application's messages on it */
+  pace;
 
   #peer;
   /** @type {ControlChannel | undefined} */
@@ -114,8 +116,16 @@ export class Connection {
     this.#channel?.send(lane, value);
   }
 
+  /**
+   * About how many bytes of a lane are unconfirmed. With no channel there is no room at all.
+   * @param {number} lane
+   */
+  backlog(lane) {
+    return this.#channel?.backlog(lane) ?? Infinity;
+  }
+
   #openChannel() {
-    this.#channel = new ControlChannel(this.#peer, (lane, value) => this.#closed || this.onValue(lane, value));
+    this.#channel = new ControlChannel(this.#peer, (lane, value) => this.#closed || this.onValue(lane, value), this.pace);
     this.#channel.setOverTcp(this.viaTurn);
   }
 

@@ -52,7 +52,7 @@ class Outbox {
   #first = 0;
   #turn = 0;
   #sentBytes = 0;
-  #backlog = 0;
+  backlog = 0;
 
   /**
    * @param {string} key
@@ -64,9 +64,9 @@ class Outbox {
     const count = Math.max(1, Math.ceil(value.length / MAX_FRAGMENT));
     const [from, to] = this.#unsent(key);
     const freed = this.queue.slice(from, to).reduce((sum, { size }) => sum + size + FRAGMENT_COST, 0);
-    const backlog = this.#backlog + value.length + count * FRAGMENT_COST - freed;
+    const backlog = this.backlog + value.length + count * FRAGMENT_COST - freed;
     if (backlog > MAX_BACKLOG) throw new RangeError("256 KiB wait on the control channel");
-    this.#backlog = backlog;
+    this.backlog = backlog;
     for (const earlier of this.queue.slice(0, this.sent)) {
       if (key && earlier.key === key && earlier.begins && !earlier.flags) Object.assign(earlier, { flags: WITHDRAWN, data: new Uint8Array() });
     }
@@ -138,7 +138,7 @@ class Outbox {
     if (seen <= this.flight) this.#echoed += seen;
     for (const { size } of this.queue.splice(0, done)) {
       this.#sentBytes -= size;
-      this.#backlog -= size + FRAGMENT_COST;
+      this.backlog -= size + FRAGMENT_COST;
     }
     [this.#first, this.sent, this.#turn] = [next, this.sent - done, Math.max(0, this.#turn - done)];
     for (let bit = 0; bit < Math.min(8 * bitmap.length, this.sent - 1); bit++) {
@@ -207,6 +207,11 @@ export class Lane {
    */
   send(value, key = "") {
     this.#out.add(key, value);
+  }
+
+  /** About how many bytes are unconfirmed. */
+  get backlog() {
+    return this.#out.backlog;
   }
 
   /** Whether fragments may leave. Otherwise a repeat is only a probe. */

@@ -1,9 +1,11 @@
 import { Age } from "./age.js";
+import { MESSAGES } from "./channel.js";
 import { Connection } from "./connection.js";
 import { Demand } from "../devices/demand.js";
 import { Diagnosis } from "./diagnosis.js";
 import { Dialler } from "./dialler.js";
 import { Failover } from "./failover.js";
+import { Messages } from "../messages/messages.js";
 import { Network } from "./network.js";
 import { Paths } from "./paths.js";
 import { baseURL, SOURCES } from "../protocol.js";
@@ -31,6 +33,7 @@ export const JOIN_TIMEOUT_MS = 20_000;
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
  * @property {(token: string) => void} token
+ * @property {(message: import("../messages/endpoint.js").LessonMessage) => void} message
  * @property {(failure: Omit<Failure, "at"> & {reason?: string, at?: string | Date}) => void} refused the stay is over
  */
 /** @typedef {{error?: Failure, ice_servers?: RTCIceServer[]}} InHand the message, or the part of one, that caused an event */
@@ -43,6 +46,7 @@ export class Relays {
   member;
   #room = "";
   paths = new Paths();
+  messages = new Messages((message) => this.#hooks.message(message), () => parseInt(this.#machine.seen) || 0);
 
   /** @type {Map<string, Socket>} by URL */
   #sockets = new Map();
@@ -151,6 +155,7 @@ export class Relays {
     this.#stopTicker?.();
     this.#network.close();
     this.#transport.close();
+    this.messages.close();
     for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
     // An owner that has no store lets us back in after a reload, but only if no other node knows that we left.
     const { isolatedEpoch: epoch, ownerURL } = this.#machine;
@@ -306,6 +311,8 @@ export class Relays {
       this.#transport.forget();
       this.#startOver();
     });
+    connection.pace = this.messages.pace;
+    connection.onValue = (lane, value) => lane === MESSAGES && this.messages.receive(value, connection);
     this.#connections.set(relay, connection);
   }
 
@@ -404,10 +411,14 @@ export class Relays {
         if (connection !== this.owner) break;
         this.#dialler.learn(this.#routed); // not before, so that it slows no join
         this.paths.update(message.quality);
+        this.messages.pace.follow(message.quality);
         this.#demand.settle();
         connection.publish(this.#output);
         this.#hooks.quality(message.quality);
         this.#transport.report(connection, socket, message.quality);
+        break;
+      case "value":
+        this.messages.receive(message.value, connection, socket);
         break;
       case "needs":
         if (connection !== this.owner) break;
@@ -454,7 +465,7 @@ function features() {
   // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
   const isComputer = () => !/Android/.test(navigator.userAgent) && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
   const able = {
-    adaptive: true, says_all: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
+    adaptive: true, says_all: true, messages: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
     av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: sendsAV1, av1_camera: sendsAV1 && isComputer(),
   };
   return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();

@@ -62,7 +62,8 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
   });
 }
 
-export function firefox() {
+/** @param {Record<string, unknown>} [preferences] */
+export function firefox(preferences) {
   return puppeteer.launch({
     browser: "firefox",
     executablePath: locate("FIREFOX", ["firefox-esr", "firefox"]),
@@ -73,6 +74,7 @@ export function firefox() {
       "permissions.default.camera": 1, // loopback candidates also need a granted permission
       "permissions.default.microphone": 1,
       "media.autoplay.default": 0,
+      ...preferences,
     },
   });
 }

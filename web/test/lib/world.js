@@ -48,7 +48,7 @@ export class World {
     this.relays = new Relays({ urls: [relay("a").url], token: "token", forceTurn: false }, {
       changed() {},
       quality() {},
-      token() {},
+      token() {}, message() {},
       refused: ({ code }) => this.refusals.push(code),
     });
     this.relays.start();

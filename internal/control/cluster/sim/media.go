@@ -163,6 +163,9 @@ func (*peer) Transport() transport.Offer         { return relayOffer }
 func (*peer) Downlink() (media.Downlink, bool)   { return media.Downlink{}, false }
 func (*peer) Narrow() bool                       { return false }
 func (*peer) SinceMedia() time.Duration          { return 0 }
+func (*peer) SendMessageValue([]byte)            {}
+func (*peer) CancelMessageValues([]byte)         {}
+func (*peer) HasChannel() bool                   { return false }
 func (*peer) SetAccess(media.Access)             {}
 func (*peer) SetTutor(bool)                      {}
 func (*peer) SetOff([]track.Source)              {}

@@ -1,0 +1,146 @@
+package lesson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/message"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// An older relay that took the room over would drop them.
+var messagesFeature = compat.Feature{Name: "messages", Since: 2}
+
+// awaitAtMost bounds the wait for a member while nobody else is heard either, so that the outage may be the relay's.
+const awaitAtMost = time.Minute
+
+// messaging is a session's part in the application's messages.
+type messaging struct {
+	repostDue bool     // its client may have posted some that this relay has dropped
+	socket    *Channel // that carries them, if the connection has no control channel
+}
+
+// ReceiveMessageValue takes a value from the lane of messages, and keeps it.
+func (l *Lesson) ReceiveMessageValue(s *Session, value []byte) {
+	if s.stage == ended || !l.owned() {
+		s.messaging.repostDue = true
+		return
+	}
+	if l.exchange == nil {
+		l.exchange = &message.Exchange{Epoch: l.record.Epoch, Rules: messageRules{l}, Count: l.countMessage}
+		l.updateMessages()
+	}
+	if err := l.exchange.Receive(l.now, s.member(), value); err != nil {
+		l.end(s, protocol.NewError(protocol.CodeBadMessage, err.Error()))
+	}
+}
+
+func (l *Lesson) countMessage(failure message.Code) {
+	if failure == "" {
+		l.emit(countMessagesDelivered)
+	} else {
+		l.emit(countMessagesFailed)
+	}
+}
+
+// updateMessages must follow a change of the record, of mayReach, or of who is connected. On return it binds.
+func (l *Lesson) updateMessages() {
+	moved := l.exchange != nil && (!l.owned() || l.exchange.Epoch != l.record.Epoch)
+	if moved {
+		l.exchange.Close()
+		l.exchange = nil
+	}
+	for _, s := range l.sessions {
+		m := &s.messaging
+		if s.features.Messages && s.stage == connected && !s.media.HasChannel() && m.socket != s.channel {
+			m.socket, m.repostDue = s.channel, true
+		}
+		if m.repostDue = m.repostDue || moved; m.repostDue && l.owned() && l.downlink(s) != nil {
+			m.repostDue = false
+			l.downlink(s).Send(message.Repost(l.record.Epoch))
+		}
+	}
+	if l.exchange != nil {
+		l.exchange.Update(l.now, l.parties())
+	}
+}
+
+func (l *Lesson) parties() (parties []message.Party) {
+	for _, s := range l.sessions {
+		l.hear(s)
+	}
+	for _, member := range l.record.Members {
+		s, client := l.sessionOf(member.ID), l.device(member.ID).Client
+		switch {
+		case s != nil && s.features.Messages:
+			parties = append(parties, message.Party{Member: member.ID, Client: s.client, Link: l.downlink(s), Gone: s.stage == connected && l.isGone(member.ID)})
+		case s == nil && client != "":
+			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID)})
+		}
+	}
+	return parties
+}
+
+// isGone reports whether others have been heard without a member for so long that it counts as a leave.
+func (l *Lesson) isGone(member string) bool {
+	var heard time.Time
+	if l.record.Attendance.Includes(member) {
+		heard = l.hearing.since // they may be on their way from the last owner
+	}
+	for _, s := range l.hearing.spans {
+		if s.member == member && s.until.After(heard) {
+			heard = s.until
+		}
+	}
+	return l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.spans, func(other span) bool {
+		return min(other.until.Sub(other.from), other.until.Sub(heard)) > room.LeaveAfter
+	})
+}
+
+type messageRules struct{ *Lesson }
+
+func (r messageRules) Refusal(id string) message.Code {
+	switch member, exists := r.record.Member(id); {
+	case !exists || !member.TakesPart():
+		return message.CodeForbidden
+	case messagesFeature.Check(r.config.Version()) != nil:
+		return message.CodeUnsupported
+	}
+	return ""
+}
+
+func (r messageRules) MayReach(from, to string) bool {
+	sender, _ := r.record.Member(from)
+	recipient, _ := r.record.Member(to)
+	return r.mayReach(sender, recipient)
+}
+
+func (l *Lesson) downlink(s *Session) message.Downlink {
+	switch {
+	case s.stage == connected && s.media.HasChannel():
+		return channelLink{s}
+	case s.messaging.socket != nil:
+		return socketLink{l, s.messaging.socket}
+	}
+	return nil
+}
+
+type channelLink struct{ session *Session }
+
+func (c channelLink) Send(value []byte)    { c.session.media.SendMessageValue(value) }
+func (c channelLink) Cancel(prefix []byte) { c.session.media.CancelMessageValues(prefix) }
+
+// socketLink is for a client that has no control channel, such as a browser without DTLS 1.3.
+type socketLink struct {
+	lesson *Lesson
+	socket *Channel
+}
+
+func (s socketLink) Send(value []byte) {
+	s.lesson.emit(Send{s.socket, protocol.Message{Type: protocol.TypeValue, Value: value}})
+}
+
+// Cancel has nothing to do, since a value has left once it is written to TCP.
+func (socketLink) Cancel([]byte) {}

@@ -1,0 +1,134 @@
+package lesson
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/message"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func (p *fakePeer) SendMessageValue(value []byte) { p.values = append(p.values, value) }
+
+func (p *fakePeer) CancelMessageValues(prefix []byte) {
+	p.values = slices.DeleteFunc(p.values, func(value []byte) bool { return bytes.HasPrefix(value, prefix) })
+}
+
+type uplink struct {
+	relay   *rig
+	session *Session
+}
+
+func (u uplink) Send(value []byte) bool { u.relay.ReceiveMessageValue(u.session, value); return true }
+
+// chat is a class in which one message is sent.
+type chat struct {
+	*class
+	used      *rig
+	endpoints map[string]*message.Endpoint
+	got       []string
+	outcome   string
+}
+
+func (c *chat) send(from string, to ...string) {
+	c.outcome = "pending"
+	c.endpoints[from].Send(c.used.since(dawn), to, message.Content{}, func(err *message.Error) {
+		if c.outcome = "ok"; err != nil {
+			c.outcome = strings.Join(append([]string{string(err.Code)}, err.Members...), " ")
+		}
+	})
+	c.endpoints[from].Flush(c.used.since(dawn), uplink{c.used, c.used.sessionOf(from)})
+}
+
+func (c *chat) run(d time.Duration) {
+	for range d / (100 * time.Millisecond) {
+		for _, s := range c.used.sessions {
+			peer, end, link := s.media.(*fakePeer), c.endpoints[s.member()], uplink{c.used, s}
+			for ; len(peer.values) > 0; peer.values = peer.values[1:] {
+				end.Receive(c.used.since(dawn), link, 0, peer.values[0])
+			}
+			end.Flush(c.used.since(dawn), link)
+		}
+		c.used.Presence()
+		c.a.wait(100 * time.Millisecond)
+		c.b.wait(100 * time.Millisecond)
+	}
+}
+
+func (c *chat) cutOff(ids ...string) {
+	for _, id := range ids {
+		c.used.end(c.used.sessionOf(id), nil)
+	}
+}
+
+func (c *chat) useStandby() {
+	c.used = c.b
+	for _, s := range c.b.sessions {
+		c.b.Connected(s)
+	}
+}
+
+func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
+	wait := func(m *room.Member) { m.Waiting = true }
+	promote := func(r *room.Room) { r.Promote("b", 2) }
+	for _, test := range []struct {
+		name, want string
+		do         func(*chat)
+	}{
+		{"to the room", "[bob mum tom] ok", func(c *chat) { c.send("ann") }},
+		{"to some", "[tom] ok", func(c *chat) { c.send("ann", "tom", "ann", "tom") }},
+		{"to a stranger too", "[tom] undelivered zoe", func(c *chat) { c.send("ann", "zoe", "tom") }},
+		{"from an observer", "[] forbidden", func(c *chat) { c.send("mum") }},
+		{"from one who waits", "[] forbidden", func(c *chat) { c.change("ann", wait); c.send("ann") }},
+		{"past one who waits", "[mum tom] ok", func(c *chat) { c.change("bob", wait); c.send("ann") }},
+		{"to one who is then sent to wait", "[] undelivered bob", func(c *chat) { c.send("ann", "bob"); c.change("bob", wait) }},
+		{"from one who is then sent to wait", "[] forbidden", func(c *chat) { c.send("ann"); c.change("ann", wait) }},
+		{"from one who is then removed", "[] pending", func(c *chat) { c.send("ann"); c.write(func(r *room.Room) { r.RemoveMember("ann") }) }},
+		{"from one who then leaves", "[bob mum tom] pending", func(c *chat) { c.send("ann"); c.a.Leave("ann", "ann/laptop") }},
+		{"to one who then leaves", "[mum tom] ok", func(c *chat) { c.send("ann"); c.a.Leave("bob", "bob/laptop") }},
+		{"without the tutor", "[mum] ok", func(c *chat) { c.a.Leave("tom", "tom/laptop"); c.send("ann") }},
+		{"in a cluster that is being upgraded", "[] unsupported", func(c *chat) { c.a.version = compat.Oldest; c.send("ann") }},
+		{"into a short outage", "[bob mum tom] ok", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(14 * time.Second); c.enter("bob") }},
+		{"into a long one", "[mum tom] undelivered bob", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(18 * time.Second) }},
+		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(18 * time.Second); c.send("ann") }},
+		{"after everybody's", "[bob mum tom] ok", func(c *chat) {
+			c.cutOff("ann", "bob", "mum", "tom")
+			c.run(20 * time.Second)
+			c.enter("tom")
+			c.enter("ann")
+			c.send("ann")
+			c.run(3 * time.Second)
+			c.enter("bob")
+			c.enter("mum")
+		}},
+		{"across a takeover", "[bob mum tom] ok", func(c *chat) { c.send("ann"); c.run(100 * time.Millisecond); c.useStandby(); c.write(promote) }},
+		{"to a standby just before it", "[bob mum tom] ok", func(c *chat) { c.useStandby(); c.send("ann"); c.write(promote) }},
+		{"to one who has not found the new owner", "[mum tom] pending", func(c *chat) {
+			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "bob", Opened: 1}} })
+			c.useStandby()
+			c.cutOff("bob")
+			c.write(promote)
+			c.send("ann")
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := &chat{endpoints: map[string]*message.Endpoint{"ann": {}, "bob": {}, "mum": {}, "tom": {}}}
+			c.class = newClass(t, room.Rules{NeedsTutor: true}, slices.Sorted(maps.Keys(c.endpoints))...)
+			for id, end := range c.endpoints {
+				end.OnMessage = func(string, message.Content) { c.got = append(c.got, id) }
+			}
+			c.used = c.a
+			test.do(c)
+			c.run(time.Second)
+			if slices.Sort(c.got); fmt.Sprint(c.got, " ", c.outcome) != test.want {
+				t.Errorf("got %v %s, want %s", c.got, c.outcome, test.want)
+			}
+		})
+	}
+}

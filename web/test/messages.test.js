@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Endpoint } from "../sdk/messages/endpoint.js";
+import { DELIVERY, OUTCOME, POST, REPOST, write } from "../sdk/messages/wire.js";
+import { chromium, firefox } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { Messenger } from "./lib/messenger.js";
+
+const DTLS_1_2 = { "media.peerconnection.dtls.version.max": 771 };
+
+function newEndpoint() {
+  const state = { now: 0, got: /** @type {unknown[]} */ ([]), sent: /** @type {Uint8Array[]} */ ([]) };
+  const uplink = { send: (/** @type {Uint8Array} */ value) => state.sent.push(value) > 0 };
+  return { state, uplink, endpoint: new Endpoint(({ data }) => state.got.push(data), () => state.now) };
+}
+
+test("a message that breaks a rule is refused at once, and is not sent", async () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  /** @type {any[][]} */
+  const invalid = [[{}], [7], ["\ud83d"], ["x", ["bob"]], ["x", "bob"], ["x", { too: ["bob"] }], ["x", { to: null }], ["x", { to: [{}] }], ["x", { topic: "é".repeat(65) }]];
+  for (const [data, options] of invalid) await assert.rejects(endpoint.send(data, options), { code: "invalid" });
+  await assert.rejects(endpoint.send("é".repeat(16 * 1024 + 1)), { code: "too_large" });
+  await endpoint.send("for nobody", { to: [] });
+  endpoint.flush(uplink);
+  assert.deepEqual(state.sent, []);
+
+  const pending = Array.from({ length: 64 }, () => assert.rejects(endpoint.send(new ArrayBuffer(32 * 1024)), { code: "timeout" }));
+  await assert.rejects(endpoint.send("x"), { code: "backlog" });
+  state.now = 30_000;
+  endpoint.flush();
+  pending.push(assert.rejects(endpoint.send("x"), { code: "ended" }));
+  endpoint.close();
+  await Promise.all(pending);
+});
+
+test("a page drops repeats, cancelled values and a former owner's, and posts again when it is asked", async () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  const delivery = (/** @type {number[]} */ [epoch, client, seq], /** @type {string} */ text) => write(DELIVERY, "ann", epoch, 1, client, seq, "", 1, text);
+  for (const value of [
+    delivery([2 ** 40, 7, 1], "first"), delivery([2 ** 40, 7, 1], "repeat"), delivery([2 ** 40, 7, 2], "cancelled").subarray(0, -1),
+    delivery([2, 7, 3], "former"), delivery([2 ** 40, 8, 1], "after a reload"), new Uint8Array(1),
+  ]) endpoint.receive(uplink, 1, value);
+  assert.deepEqual(state.got, ["first", "after a reload"]);
+
+  const sent = endpoint.send("x");
+  endpoint.flush(uplink);
+  endpoint.receive(uplink, 1, write(REPOST, 2 ** 40, 0));
+  endpoint.flush(uplink);
+  endpoint.flush(uplink);
+  assert.equal(state.sent.filter(([kind]) => kind === POST).length, 2);
+  endpoint.receive(uplink, 1, write(OUTCOME, 2 ** 40, 2, 1, "", []));
+  await sent;
+});
+
+test("messages between browsers, of which one has no control channel", async (t) => {
+  const [cluster, modern, older] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox(DTLS_1_2))]);
+  const link = { name: "mobile15" };
+  const { id, members } = await cluster.room({ link }, {}, {});
+  const all = await Promise.all([modern, modern, older].map((browser, i) => Messenger.join(browser, cluster, members[i])));
+  const [tutor, student] = all;
+
+  await t.test("text and bytes arrive unchanged, and only where they are sent", async () => {
+    const inboxes = await Promise.all(all.map(({ inPage }) => inPage.evaluateHandle(({ lesson }) => {
+      const inbox = /** @type {unknown[]} */ ([]);
+      lesson.on("message", ({ from, topic, data }) => inbox.push([from, topic, typeof data === "string" ? encodeURI(data) : [data.buffer.byteLength, data.at(-1)]]));
+      return inbox;
+    })));
+    const failure = await student.inPage.evaluate(async ({ lesson }) => {
+      const bytes = new Uint8Array(32 * 1024 + 1).fill(255).subarray(1);
+      const sent = [lesson.send("\ufeff<😀\0", { topic: "größe" }), lesson.send(bytes, { to: ["m2"] })];
+      bytes.fill(0);
+      await Promise.all(sent);
+      return lesson.send("", { to: ["m0", "nobody"] }).catch(({ code, members }) => [code, members]);
+    });
+    const text = ["m1", "größe", encodeURI("\ufeff<😀\0")];
+    assert.deepEqual(failure, ["undelivered", ["nobody"]]);
+    assert.deepEqual(await Promise.all(inboxes.map((inbox) => inbox.jsonValue())), [[text, ["m1", "", ""]], [], [text, ["m1", "", [32 * 1024, 255]]]]);
+  });
+
+  await t.test("none is lost or repeated when the relay dies during one member's outage", async () => {
+    const { pid } = await cluster.node(id, "owner");
+    const sendAll = (/** @type {number} */ count) => Promise.all(all.map((one) => one.send({ count, perSecond: 60 })));
+    await sendAll(30);
+    await members[0].setLink({ ...link, cut: true });
+    const sending = sendAll(180);
+    await student.inPage.evaluate(({ lesson }) => new Promise((resolve) => lesson.on("message", () => resolve(0))));
+    process.kill(pid, "SIGKILL");
+    await student.inPage.evaluate(({ lesson }) => lesson.send("the room has moved", { to: "m2" }));
+    await members[0].setLink(link);
+    await sending;
+    for (const one of all) for (const other of all) if (other !== one) await one.hasAllOf(other);
+    assert.equal(tutor.sent, 210);
+  });
+  await closeWithoutErrors(all.map(({ tab }) => tab));
+});
