@@ -64,7 +64,7 @@ func (b *mailbox) follow(party Party) {
 	if party.Link != b.Link {
 		for _, q := range b.queues {
 			unconfirmed := slices.DeleteFunc(slices.Clone(b.flight), func(it *item) bool { return it.sender() != q.from })
-			q.items = append(unconfirmed, q.items...) //nolint:gocritic // it is a copy
+			q.items = append(unconfirmed, q.items...)
 		}
 		b.flight, b.flightCost = nil, 0
 	}
