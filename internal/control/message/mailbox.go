@@ -8,8 +8,8 @@ import (
 const (
 	// window bounds what a link has that its client has not confirmed. The rest waits here, where senders take fair turns.
 	window = 32 << 10
-	// valueCost is about what a value costs a link beyond its bytes.
-	valueCost = 64
+	// valueCost is about what a value costs a link beyond its bytes. It also keeps a window within what a WebSocket may queue.
+	valueCost = 128
 	// outcomes names their queue, and everyone stands for all recipients. No member has that ID.
 	outcomes, everyone = "", ""
 )
