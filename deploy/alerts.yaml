@@ -159,6 +159,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} gave up on events. Its log has each in full."
+      - alert: ReportsNotKept
+        expr: increase(brightrelay_report_writes_failed_total[30m]) > 2 or increase(brightrelay_report_parts_dropped_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write lessons' reports, or has dropped some early. Its log says why."
       - alert: LessonNotRecorded
         expr: avg_over_time(brightrelay_lessons_unrecorded[1m]) > 0.5 or min_over_time(brightrelay_people_unrecorded[1m]) > 0
         for: 1m

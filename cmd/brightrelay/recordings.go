@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,8 +14,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
+	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -21,11 +25,11 @@ type recordingsCommand struct {
 	List     listRecordings   `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
 	Manifest showManifest     `cmd:"" help:"Print a room's segments and gaps, as JSON."`
 	Export   exportRecording  `cmd:"" help:"Make one playable file of a recording, through ffmpeg."`
-	Erase    eraseRecordings  `cmd:"" help:"Remove all that the archive holds of a room, for good."`
+	Erase    eraseRecordings  `cmd:"" help:"Remove a room's recordings and reports, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 }
 
-// inArchive holds the flag of every command that reads the archive. None of them calls the cluster.
+// inArchive holds the flag of the commands that need only the archive.
 type inArchive struct {
 	Archive string `env:"BRIGHTRELAY_ARCHIVE" required:"" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX with its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 }
@@ -169,21 +173,51 @@ func (c *exportRecording) Run() error {
 }
 
 type eraseRecordings struct {
-	inArchive
-	Room string `arg:""`
+	Admin   admin  `embed:""`
+	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
+	Room    string `arg:""`
 }
 
+// Run erases all that it can reach, whatever else fails.
 func (c *eraseRecordings) Run() error {
-	a, err := c.openRoom(c.Room)
+	if c.Admin.Keys == "" && c.Admin.APIKey == "" {
+		if c.Archive == "" {
+			return errors.New("give --archive, or the cluster's --url and --keys, or both")
+		}
+		fmt.Fprintln(os.Stderr, "Reports on the relays' own disks are erased only with --url and --keys.")
+		return c.eraseArchive()
+	}
+	_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
+		cluster, err := api.ClaimLessons(ctx, 0)
+		if c.Archive = cmp.Or(c.Archive, cluster.Archive); err == nil {
+			err = api.EraseReport(ctx, c.Room)
+		}
+		return cluster, err
+	})
+	if err == nil {
+		fmt.Printf("The cluster has erased its reports of the room %s.\n", c.Room)
+	}
+	if c.Archive != "" {
+		return errors.Join(err, c.eraseArchive())
+	} else if err == nil {
+		fmt.Println("It names no archive. If a recorder has its own, give that as --archive.")
+	}
+	return err
+}
+
+func (c *eraseRecordings) eraseArchive() error {
+	a, err := (&inArchive{c.Archive}).openRoom(c.Room)
 	if err != nil {
 		return err
 	}
 	files, err := archive.Erase(untilSignal(), a, c.Room)
+	reports, failed := report.Erase(untilSignal(), a, c.Room, time.Now())
+	files, err = files+reports, errors.Join(err, failed)
 	if err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
 	}
 	if files == 0 {
-		fmt.Printf("Nothing was erased: %s has no files of the room %s.\n", c.Archive, c.Room)
+		fmt.Printf("Nothing was erased here: %s has no files of the room %s.\n", c.Archive, c.Room)
 		return nil
 	}
 	fmt.Printf("Erased %d files of the room %s.\n", files, c.Room)

@@ -22,6 +22,7 @@ type roomsCommand struct {
 	Stats  roomsStats  `cmd:"" help:"Show how each person's link is doing."`
 
 	Attendance roomsAttendance `cmd:"" help:"Show who has been in a room, and when."`
+	Report     roomsReport     `cmd:"" help:"Explain each member's quality in a lesson, also of a room that has been deleted."`
 }
 
 type roomArg struct {

@@ -107,6 +107,6 @@ func TestABillOutlastsTheRelayTheRoomAndTheReceiver(t *testing.T) {
 	must(0, backend.DeleteRoom(t.Context(), "maths"))
 	time.Sleep(time.Second)
 	app.key.Store(&c.Keys.WebhookKeys[0])
-	events := app.await(t, "lesson.started", "member.joined ann", "member.joined bob", "member.left ann", "member.left bob", "lesson.ended")
+	events := app.await(t, "lesson.started", "member.joined ann", "member.joined bob", "member.left ann", "member.left bob", "lesson.ended", "report.ready")
 	check("lesson.ended", *events["lesson.ended"].Data.Attendance)
 }

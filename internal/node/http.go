@@ -39,7 +39,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
-		Store: n.store, Cluster: n.cluster, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
+		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)

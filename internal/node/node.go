@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
 	"github.com/brightbay/brightrelay/internal/egress/events"
+	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
@@ -45,6 +46,7 @@ type node struct {
 	hub             *signal.Hub
 	cluster         *cluster.Cluster
 	events          *events.Dispatcher // may be nil
+	reports         *report.Keeper
 
 	failed   chan error
 	cleanups []func() // run last to first
@@ -128,7 +130,7 @@ func (n *node) start() (err error) {
 	if n.keys, err = pki.Load(n.Keys); err != nil {
 		return wrong("keys", "%w", err)
 	}
-	if err := n.prepareEvents(); err != nil {
+	if err := errors.Join(n.prepareEvents(), n.prepareReports()); err != nil {
 		return err
 	}
 	// The store starts only once nothing else can refuse to, since a member that
@@ -166,9 +168,10 @@ func (n *node) start() (err error) {
 		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },
 		Version:        n.store.Version,
 		Rewrite:        gate.Rewriter(n.LinkGates, n.URL),
-		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Log: n.log,
+		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Report: n.reports.Add, Log: n.log,
 	})
 	n.startCluster(sockets)
+	n.untilEnd(n.reports.Run)
 	n.atEnd(func() {
 		n.hub.Close()
 		time.Sleep(lastMessagesWithin)
@@ -218,13 +221,13 @@ func (n *node) startCluster(sockets *sockets) {
 			PeerAddr: n.peerAddress(sockets.calls),
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
-		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Log: n.log,
+		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
 	}
 	if n.events != nil {
 		config.OfferEvents = n.events.Offer
 	}
 	n.cluster = cluster.New(config)
-	n.hub.Directory = n.cluster
+	n.hub.Directory, n.reports.Cluster = n.cluster, n.cluster
 	n.untilEnd(func(ctx context.Context) {
 		if err := n.cluster.Run(ctx); err != nil {
 			n.fail(err)

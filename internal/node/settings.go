@@ -13,7 +13,7 @@ type Settings struct {
 	// ClusterURL keeps tokens valid while relays are replaced. Only the operator can make such a name: journal/cluster-url.md.
 	ClusterURL string `env:"CLUSTER_URL" help:"One name for all nodes, behind a balancer or proxy. Every token carries it."`
 	Keys       string `env:"KEYS" required:"" placeholder:"DIR" help:"The cluster's secrets, made by 'brightrelay keys'."`
-	DataDir    string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data."`
+	DataDir    string `env:"DATA_DIR" placeholder:"DIR" help:"Where a member of the store keeps its data, and any node its reports."`
 	// Zone lets a lesson outlive a whole rack or site. Only the operator knows it: set it where nodes share such a risk.
 	Zone string `env:"ZONE" help:"Names the relays that may fail together. Standbys go to other zones, and admission keeps slack for the largest."`
 	// Region keeps lessons near their people, which is worth 4 dB across an ocean. Set it where nodes are tens of milliseconds apart: journal/regions.md.
@@ -63,7 +63,10 @@ type Settings struct {
 
 	// WebhookURL tells the application who attends, for about one more write a lesson. Only the operator knows it: journal/attendance.md.
 	WebhookURL string `env:"WEBHOOK_URL" group:"Events and recordings" help:"Post events here, signed with webhook.key. The same on every node."`
-	Archive    string `env:"ARCHIVE" group:"Events and recordings" placeholder:"PLACE" help:"A directory or s3://BUCKET/PREFIX, for each 'brightrelay record' that names none."`
+	Archive    string `env:"ARCHIVE" group:"Events and recordings" placeholder:"PLACE" help:"A directory or s3://BUCKET/PREFIX, for reports, and for each 'brightrelay record' that names none."`
+
+	ReportDays   uint16 `env:"REPORT_DAYS" group:"Events and recordings" default:"30" help:"How long lessons' reports are kept. The same on every node."`
+	ReportDiskMB uint32 `name:"report-disk-mb" env:"REPORT_DISK_MB" group:"Events and recordings" default:"10000" help:"The most that reports take of --data-dir. Past it the oldest days go."`
 
 	StoreMembers []string `env:"STORE_MEMBERS" group:"Store" placeholder:"NAME=HOST:PORT" help:"The 1, 3 or 5 nodes that embed the store; the same on every node. Default: this node alone."`
 	StoreListen  string   `env:"STORE_LISTEN" group:"Store" placeholder:"HOST:PORT" help:"Default: the port of this node's entry above, or 127.0.0.1:7442 when alone."`

@@ -25,6 +25,7 @@ var seconds = map[string]int{
 	"make cross":                      90,
 	"go tools/audit":                  80,
 	"node web/test/failover.test.js":  70,
+	"node web/test/report.test.js":    40,
 	"node web/test/recording.test.js": 70,
 	"go internal/lab/control":         60,
 	"go internal/lab/school":          100,

@@ -1,8 +1,8 @@
-import { timeOf } from "./diagnosis.js";
 import { element } from "./dom.js";
 
-/** @import { Incident, Sample } from "./diagnosis.js" */
-/** @typedef {Exclude<keyof Sample, "time" | "sends_video">} Field */
+/** @import { Sample } from "../sdk/server/api.js" */
+/** @import { Incident } from "../sdk/server/report.js" */
+/** @typedef {Exclude<keyof Sample, "time" | "sends_video" | "relay" | "transport">} Field */
 /**
  * @typedef {object} Chart
  * @property {string} title
@@ -13,21 +13,45 @@ import { element } from "./dom.js";
  */
 /** @typedef {{from: number, to: number}} Span */
 
+/** More than goes unsampled between two samples of one connection. */
+const GAP_MS = 1500;
+
 /** @param {number} time */
-export const clock = (time) => new Date(time).toLocaleTimeString(undefined, { hour12: false });
+export const clock = (time, seconds = true) => new Date(time).toLocaleTimeString(undefined, { hourCycle: "h23", timeStyle: seconds ? "medium" : "short" });
+
+/** @param {Sample} sample */
+export const timeOf = (sample) => Date.parse(sample.time);
+
+/** @param {Sample} sample */
+export const startOf = (sample) => timeOf(sample) - sample.duration_ms;
+
+/**
+ * Groups samples into unbroken stretches on one relay and one transport.
+ * @param {Sample[]} samples
+ */
+export function runsOf(samples) {
+  /** @type {Sample[][]} */
+  const runs = [];
+  samples.forEach((sample, i) => {
+    const last = samples[i - 1];
+    if (!last || last.relay !== sample.relay || last.transport !== sample.transport || startOf(sample) - timeOf(last) > GAP_MS) runs.push([]);
+    runs[runs.length - 1].push(sample);
+  });
+  return runs;
+}
 
 /**
  * @param {string} tag
  * @param {Record<string, string | number>} attributes
  */
-function shape(tag, attributes) {
+export function shape(tag, attributes) {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, String(value));
   return made;
 }
 
 /**
- * Lines over time, with the incidents shaded and the latest values in the legend.
+ * Lines over time, with the incidents shaded and the means in the legend.
  * @param {Chart} chart
  * @param {Sample[]} samples at least one
  * @param {Incident[]} incidents
@@ -41,18 +65,23 @@ export function drawChart({ title, least, perSecond, format, lines }, samples, i
   const x = (/** @type {number} */ time) => (100 * (time - span.from)) / Math.max(1, span.to - span.from);
 
   const plot = shape("svg", { viewBox: "0 -3 100 106", preserveAspectRatio: "none", role: "img", "aria-label": title });
-  for (const { from, to } of incidents) {
-    plot.append(shape("rect", { x: x(from), width: Math.max(1, x(to) - x(from)), y: -3, height: 106 }));
+  for (const incident of incidents) {
+    const [from, to] = [Date.parse(incident.from), Date.parse(incident.until)];
+    plot.append(shape("rect", { x: x(from), width: Math.max(0.5, x(to) - x(from)), y: -3, height: 106 }));
   }
+  const sum = (/** @type {(sample: Sample) => number} */ of) => samples.reduce((total, sample) => total + of(sample), 0);
   const legend = fields.map((field, i) => {
-    const points = samples.map((sample) => `${x(timeOf(sample))},${100 - (100 * value(sample, field)) / top}`);
-    plot.append(shape("polyline", { class: `line${i}`, points: points.join(" ") }));
-    return element("span", { className: `line${i}` }, `${lines[field]} ${format(value(samples[samples.length - 1], field))}`);
+    const point = (/** @type {Sample} */ sample, time = timeOf(sample)) => `${x(time)},${100 - (100 * value(sample, field)) / top}`;
+    for (const run of runsOf(samples)) {
+      plot.append(shape("polyline", { class: `line${i}`, points: [point(run[0], startOf(run[0])), ...run.map((sample) => point(sample))].join(" ") }));
+    }
+    const mean = sum((sample) => value(sample, field) * sample.duration_ms) / Math.max(1, sum((sample) => sample.duration_ms));
+    return element("span", { className: `line${i}` }, `${lines[field]} ${format(mean)}`);
   });
   return element("figure", {},
     element("figcaption", {}, element("b", {}, title), element("span", {}, `0 to ${format(top)}`)),
     plot,
     element("div", { className: "axis" }, element("span", {}, clock(span.from)), element("span", {}, clock(span.to))),
-    element("div", { className: "legend" }, ...legend),
+    element("div", { className: "legend" }, "mean", ...legend),
   );
 }

@@ -1,12 +1,12 @@
-// The operator's page. The API key stays in memory, and the fragment names the lesson on show.
+// The operator's page. The API key stays in memory, and the fragment names the room and the period on show.
 
-import { SOURCES } from "../sdk/protocol.js";
-import { clock, drawChart } from "./chart.js";
-import { diagnose, presence, startOf, timeOf } from "./diagnosis.js";
-import { element, find, percent, rate, setText } from "./dom.js";
+import { clock } from "./chart.js";
+import { element, find, setText } from "./dom.js";
+import { memberSection } from "./report.js";
+import { drawTimeline } from "./timeline.js";
 
-/** @import { Chart, Span } from "./chart.js" */
-/** @import { Incident, PersonStats } from "./diagnosis.js" */
+/** @import { LessonStats } from "../sdk/server/api.js" */
+/** @import { Period, Report } from "../sdk/server/report.js" */
 /**
  * @typedef {{name: string, zone: string, region?: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
  *   standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, unfit?: string}} Relay
@@ -18,42 +18,30 @@ const REFRESH_MS = 2000;
 /** Figures that are older than this, and a refresh, are not on show. */
 const ANSWER_WITHIN_MS = 4000;
 const ROOMS_PER_PAGE = 25;
-const INCIDENTS_SHOWN = 6;
+/** A report waits for relays and an archive that do not answer. */
+const REPORT_WITHIN_MS = 12_000;
+/** A moment is shown with this much before and after it. */
+const ZOOM_MS = 90_000;
 /** As in the example alert. */
 const NEARLY_FULL = 0.85;
-
-/** @type {Chart[]} */
-const CHARTS = [
-  { title: "Loss", least: 0.05, format: percent, lines: { loss: "to them", uplink_loss: "from them" } },
-  {
-    title: "Repair, a second", least: 5, perSecond: true, format: (count) => count.toFixed(1),
-    lines: { resends: "resent", refusals: "refused", keyframe_requests: "keyframes" },
-  },
-  {
-    title: "Estimate", least: 2e6, format: rate,
-    lines: { estimate_bps: "to them", uplink_estimate_bps: "from them", media_bps: "media sent" },
-  },
-  {
-    title: "Delay", least: 100, format: (ms) => `${ms} ms`,
-    lines: { rtt_ms: "round trip", queue_delay_ms: "link queue", pacer_delay_ms: "pacer" },
-  },
-];
 
 let key = "";
 let after = "";
 let next = "";
 let latestRefresh = 0;
+/** @type {Period | undefined} the whole of the lesson on show */
+let lesson;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 
 class Unanswered extends Error {}
 
 /** @param {string} path */
-async function get(path) {
+async function get(path, withinMs = ANSWER_WITHIN_MS) {
   const unanswered = () => Promise.reject(new Unanswered("This node does not answer. Try another node's page."));
   // No key has a character that a header cannot carry.
   const response = /^[ -~]+$/.test(key)
-    && (await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` }, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) }).catch(unanswered));
+    && (await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${key}` }, signal: AbortSignal.timeout(withinMs) }).catch(unanswered));
   if (!response || response.status === 401) {
     key = "";
     throw new Error("That API key was not accepted.");
@@ -120,13 +108,6 @@ function rulesOf({ opens, closes, needs_tutor, record }) {
   return [opens && `opens ${time(opens)}`, closes && `closes ${time(closes)}`, needs_tutor && "needs a tutor", record && "recorded"].filter(Boolean).join("; ");
 }
 
-/** @param {PersonStats} person */
-function standingOf(person) {
-  const { role, waiting, may_publish: allowed = SOURCES } = person;
-  const limited = role !== "observer" && allowed.length < SOURCES.length;
-  return [role, presence(person), waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
-}
-
 /** @param {Room} room */
 function roomRow(room) {
   const link = element("a", { href: `#${new URLSearchParams({ room: room.id })}` }, room.id);
@@ -152,83 +133,84 @@ async function showCluster() {
   for (const result of results) if (result.status === "rejected") throw result.reason;
 }
 
-/** @param {Incident} incident */
-function incidentItem({ from, to, text }) {
-  return element("li", {}, element("time", {}, `${clock(from)}–${clock(to)}`), text);
-}
-
-/**
- * @param {string} member
- * @param {Incident[]} incidents
- */
-function earlierIncidents(member, incidents) {
-  const id = `earlier-${member}`;
-  return element("details", { id, open: document.getElementById(id)?.hasAttribute("open") },
-    element("summary", {}, `…and ${incidents.length} earlier.`), element("ul", {}, ...incidents.map(incidentItem)));
-}
-
-/**
- * @param {PersonStats} person
- * @param {Incident[]} incidents
- * @param {Span} span
- */
-function personSection(person, incidents, span) {
-  const samples = person.samples ?? [];
-  const section = element("article", {},
-    element("h2", {}, element("bdi", {}, person.name || person.id), element("small", {}, standingOf(person))),
-  );
-  if (samples.length === 0) return section;
-  const items = incidents.slice(0, INCIDENTS_SHOWN).map(incidentItem);
-  if (incidents.length > INCIDENTS_SHOWN) items.push(element("li", {}, earlierIncidents(person.id, incidents.slice(INCIDENTS_SHOWN))));
-  const period = `From ${clock(startOf(samples[0]))} to ${clock(timeOf(samples[samples.length - 1]))}`;
-  const nothing = element("p", { className: "up" }, `${period}, this relay saw nothing that would freeze this person's picture.`);
-  section.append(
-    items.length > 0 ? element("ul", {}, ...items) : nothing,
-    element("div", { className: "charts" }, ...CHARTS.map((chart) => drawChart(chart, samples, incidents, span))),
-  );
-  return section;
-}
-
-/** @param {string} id */
-async function showLesson(id) {
-  const path = `rooms/${encodeURIComponent(id)}`;
-  /** @type {[Room, {people: PersonStats[] | null}]} */
-  const [room, stats] = await Promise.all([get(path), get(`${path}/stats`)]);
-  if (id !== roomOnShow()) return;
+/** @param {Room} room */
+function factsOf(room) {
   const { ratio, burst_bytes, max_age_ms } = room.budget;
-  setText(find("#lesson-facts", HTMLElement),
-    (room.owner ? `On ${room.owner} (epoch ${room.epoch}), standby ${room.standby || "none"}. ` : "Not on any relay. ") +
+  return (room.owner ? `On ${room.owner} (epoch ${room.epoch}), standby ${room.standby || "none"}. ` : "Not on any relay. ") +
     (rulesOf(room) && `Rules: ${rulesOf(room)}. `) +
-    `Repair budget: ratio ${ratio}, burst ${Math.round(burst_bytes / 1024)} KiB, age limit ${max_age_ms} ms. ` +
-    "A lesson's history starts again when it moves to another relay.");
+    `Repair budget: ratio ${ratio}, burst ${Math.round(burst_bytes / 1024)} KiB, age limit ${max_age_ms} ms.`;
+}
+
+/** @param {Report} report */
+function offerLessons({ lessons, from = "", until = "" }) {
+  const middle = (Date.parse(from) + Date.parse(until)) / 2;
+  lesson = lessons.findLast((one) => Date.parse(one.from) - ZOOM_MS <= middle) ?? lessons[0];
+  const options = lessons.toReversed().map((one) => {
+    const [start, end] = [Date.parse(one.from), Date.parse(one.until)];
+    const label = `${new Date(start).toLocaleDateString([], { dateStyle: "medium" })}, ${clock(start, false)}–${clock(end, false)}`;
+    return element("option", { value: one === lessons.at(-1) && !periodOnShow() ? "" : String(new URLSearchParams(one)), defaultSelected: one === lesson }, label);
+  });
+  const [list, fresh] = [find("#lessons", HTMLSelectElement), element("select", { id: "lessons" }, ...options)];
+  if (!fresh.isEqualNode(list)) list.replaceChildren(...options); // or a refresh would close it
+  find("#period", HTMLElement).hidden = !lesson;
+  find("#whole", HTMLElement).hidden = !periodOnShow() || (Date.parse(from) === Date.parse(lesson?.from) && Date.parse(until) === Date.parse(lesson?.until));
+  find("#latest", HTMLElement).hidden = !periodOnShow();
+}
+
+/** The report outlives the room and needs no store, so it is shown without them too. */
+async function showLesson() {
+  const [shown, path] = [location.hash, `rooms/${encodeURIComponent(roomOnShow())}`];
+  /** @type {[Report, string, LessonStats | undefined]} */
+  const [report, facts, stats] = await Promise.all([
+    get(`${path}/report?${periodOnShow()}`, REPORT_WITHIN_MS),
+    get(path).then(factsOf, (error) => (error instanceof Unanswered ? "" : `Only the report is shown: ${error.message}.`)),
+    get(`${path}/stats`).catch(() => undefined),
+  ]);
+  if (shown !== location.hash) return;
+  const missing = report.missing ? ` No answer from ${report.missing.join(", ")}, so something may be missing.` : "";
+  setText(find("#lesson-facts", HTMLElement), `${facts} Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.${missing}`);
+  offerLessons(report);
   // A refresh would take away the text that the operator is about to copy.
   const selection = getSelection();
   const held = Boolean(selection && !selection.isCollapsed && find("#people", HTMLElement).contains(selection.anchorNode));
   find("#held", HTMLElement).hidden = !held;
   if (held) return;
-  const people = stats.people ?? [];
-  const times = people.flatMap((person) => (person.samples ?? []).map(timeOf));
-  const span = { from: Math.min(...times), to: Math.max(...times) };
+  const [people, span] = [stats?.people ?? [], { from: Date.parse(report.from ?? ""), to: Date.parse(report.until ?? "") }];
+  const absent = people.filter(({ id }) => !report.members.some((member) => member.id === id)).map(({ id }) => ({ id }));
+  find("#timeline", HTMLElement).replaceChildren(...(report.members.length > 0 ? drawTimeline(report.members, span, zoomTo) : []));
   find("#people", HTMLElement).replaceChildren(
-    ...people.map((person) => personSection(person, diagnose(person, people, max_age_ms), span)),
+    ...[...report.members, ...absent].map((member) => memberSection(member, people.find(({ id }) => id === member.id), span)),
   );
 }
 
-const roomOnShow = () => new URLSearchParams(location.hash.slice(1)).get("room") ?? "";
+const fragment = () => new URLSearchParams(location.hash.slice(1));
+const roomOnShow = () => fragment().get("room") ?? "";
+const periodOnShow = () => String(new URLSearchParams([...fragment()].filter(([name]) => name === "from" || name === "until")));
+
+/** @param {Period | string} period empty for the latest lesson */
+function showPeriod(period) {
+  location.hash = String(new URLSearchParams([["room", roomOnShow()], ...new URLSearchParams(period)]));
+}
+
+/** @param {number} time */
+function zoomTo(time) {
+  showPeriod({ from: new Date(time - ZOOM_MS).toISOString(), until: new Date(time + ZOOM_MS).toISOString() });
+}
 
 async function refresh() {
   clearTimeout(timer);
   const mine = ++latestRefresh;
-  const room = roomOnShow();
+  const [room, began] = [roomOnShow(), performance.now()];
   find("#cluster", HTMLElement).hidden = Boolean(room);
   find("#lesson", HTMLElement).hidden = !room;
   find("#lesson-title", HTMLElement).textContent = room;
-  const problem = await (room ? showLesson(room).catch(clearing("#lesson-facts", "#people")) : showCluster()).then(() => "", (error) => error.message);
+  const problem = await (room ? showLesson().catch(clearing("#lesson-facts", "#timeline", "#people")) : showCluster()).then(() => "", (error) => error.message);
   if (mine !== latestRefresh) return;
   Object.assign(find("#problem", HTMLElement), { hidden: !problem, textContent: problem });
   find("#sign-in", HTMLElement).hidden = Boolean(key);
   find("main", HTMLElement).hidden = !key;
-  if (key) timer = setTimeout(refresh, REFRESH_MS);
+  // A long report takes the node a while, which must not be most of its time.
+  if (key) timer = setTimeout(refresh, Math.max(REFRESH_MS, room && !problem ? 5 * (performance.now() - began) : 0));
 }
 
 find("#sign-in", HTMLFormElement).addEventListener("submit", (event) => {
@@ -240,11 +222,21 @@ find("#find", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = String(new URLSearchParams({ room: find("#room", HTMLInputElement).value.trim() }));
 });
+find("#lessons", HTMLSelectElement).addEventListener("change", () => showPeriod(find("#lessons", HTMLSelectElement).value));
+find("#whole", HTMLElement).addEventListener("click", () => showPeriod(lesson ?? ""));
+find("#latest", HTMLElement).addEventListener("click", () => showPeriod(""));
+find("#period", HTMLFormElement).addEventListener("submit", (event) => {
+  event.preventDefault();
+  const [hours, minutes] = find("#moment", HTMLInputElement).value.split(":").map(Number);
+  // A lesson may pass midnight.
+  const [first, last] = [lesson?.from, lesson?.until].map((day) => new Date(day ?? 0).setHours(hours, minutes, 30, 0));
+  zoomTo(first < Date.parse(lesson?.from ?? "") - ZOOM_MS ? last : first);
+});
 find("#more", HTMLElement).addEventListener("click", () => {
   after = next;
   refresh();
 });
 addEventListener("hashchange", () => {
-  for (const selector of ["#lesson-facts", "#people", "#relays", "#rooms"]) find(selector, HTMLElement).replaceChildren();
+  for (const selector of ["#lesson-facts", "#lessons", "#timeline", "#people", "#relays", "#rooms"]) find(selector, HTMLElement).replaceChildren();
   if (key) refresh();
 });

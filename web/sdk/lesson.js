@@ -2,6 +2,7 @@ import { Device } from "./devices/devices.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./rendering/people.js";
+import { Playback } from "./rendering/playback.js";
 import { SMALL } from "./devices/publisher.js";
 import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
@@ -64,6 +65,7 @@ export class Lesson extends Emitter {
   /** @type {{resolve: () => void, reject: (error: LessonError) => void} | undefined} */
   #joining;
   #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)), () => this.#refreshSoon());
+  #playback = new Playback();
   #refreshing = false;
   #cameraBps = Infinity;
   /** Started early, since a join must say what the worker lets us do. */
@@ -151,6 +153,7 @@ export class Lesson extends Emitter {
     const relays = new Relays({ urls, token, forceTurn }, {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
+      playback: (microphones) => this.#playback.take(microphones),
       token: (renewed) => this.emit("token", renewed),
       message: (message) => this.emit("message", message),
       refused: ({ code, message, reason, at }) => this.#end(new LessonError(code, message, { reason, at })),
@@ -331,6 +334,7 @@ export class Lesson extends Emitter {
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
     relays?.view(this.#people.views);
     relays?.messages.follow(relays.owner);
+    this.#playback.watch(this.people);
     if (this.#joining && relays?.flowing) {
       this.#joining.resolve();
       this.#joining = undefined;

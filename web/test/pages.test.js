@@ -88,7 +88,7 @@ test("what the pages say", async (t) => {
     await signIn(operator, `“${api_key}”`);
     await operator.shows("not accepted");
     await signIn(operator, read_only_key); // all that follows needs no more
-    await operator.shows(/From [\d:]+ to [\d:]+, this relay saw nothing/);
+    await operator.shows(/Connected for [\d.]+ s over UDP, with 0.0% loss to them/);
   });
 
   await t.test("a share is enlarged, whichever tile was tapped before", async () => {
@@ -161,7 +161,7 @@ test("what the pages say", async (t) => {
     await operator.shows(/Tess[^]*Nothing came from Sam[^]*Sam[^]*Nothing came from them/);
     await until("the tutor's label to go", () => text(tutor), (seen) => !seen.includes("No new picture"));
     await operator.shows("student, connected");
-    assert.doesNotMatch(await text(operator), /link was full|saw nothing/);
+    assert.doesNotMatch(await text(operator), /link was full|Nothing went wrong/);
   });
 
   await t.test("a reload gets in after the link's own token has expired", async () => {
@@ -176,7 +176,7 @@ test("what the pages say", async (t) => {
 
   await t.test("the operator's page drops figures that it cannot renew", async () => {
     await cluster.api("DELETE", `rooms/${id}`);
-    await until("the people to go", () => text(operator), (seen) => !seen.includes("connected"));
+    await until("all but the report to go", () => text(operator), (seen) => !/(tutor|student), |Repair budget/.test(seen));
     await operator.click("#lesson a");
     await operator.shows(nodes[0].id);
     const [{ pid }] = nodes;
@@ -218,7 +218,7 @@ test("the operator's page names a relay's death to those who met it, and claims 
   const [student, operator] = [await Tab.join(browser, api, members[1]), await Tab.open(browser, `${api}/operator#room=${id}`)];
   await signIn(operator, api_key);
   const section = (/** @type {number} */ n) => operator.page.$$eval("#people article", (all, n) => all[n]?.textContent ?? "", n);
-  await until("the death", () => section(0), (seen) => seen.includes(`moved here from ${owner.id}, which had stopped answering`));
+  await until("the death", () => section(0), (seen) => seen.includes(`from ${owner.id}, which had stopped answering`));
   assert.doesNotMatch(await until("the latecomer's figures", () => section(1), (seen) => seen.includes("Loss")), /moved/);
   await closeWithoutErrors([tutor, student, operator]);
 });

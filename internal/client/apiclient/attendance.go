@@ -36,11 +36,11 @@ type EventData struct {
 	Member string `json:"member,omitempty"`
 	// Stay is the one that a member.left ends.
 	Stay *Stay `json:"stay,omitempty"`
-	// Started is when the lesson of a lesson.ended began, or the recording of a recording.ready.
+	// Started is when the lesson of a lesson.ended or a report.ready began, or the recording of a recording.ready.
 	Started time.Time `json:"started,omitzero"`
 	// Attendance is that of the lesson that has ended.
 	Attendance *Attendance `json:"attendance,omitempty"`
-	// Location is the folder of a recording's files.
+	// Location is the folder of a recording's files, or a report's path in the API.
 	Location string `json:"location,omitempty"`
 }
 

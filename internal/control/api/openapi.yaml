@@ -131,6 +131,26 @@ paths:
           description: The stays of all of the room's lessons.
           content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/report:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: report
+      summary: Read each member's quality over a lesson, also of a room that has been deleted
+      description: Give both `from` and `until`, at most 12 hours apart, or neither for the latest lesson.
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The report. It has no members if nobody came.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: eraseReport
+      summary: Erase all of a room's reports for good
+      responses:
+        "204": {description: No listed relay and no archive has any.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/recordings:
     post:
       operationId: claimLessons
@@ -421,7 +441,7 @@ components:
       type: object
       required: [type, timestamp, data]
       properties:
-        type: {type: string, description: "`lesson.started`, `lesson.ended`, `member.joined`, `member.left` or `recording.ready`. More may be added."}
+        type: {type: string, description: "`lesson.started`, `lesson.ended`, `member.joined`, `member.left`, `report.ready` or `recording.ready`. More may be added."}
         timestamp: {type: string, format: date-time, description: When it happened.}
         data:
           type: object
@@ -489,6 +509,75 @@ components:
         paused_streams: {type: integer}
         silent_ms: {type: integer, description: "The time in which nothing came from them, though something should have."}
         sends_video: {type: boolean}
+        transport: {type: string, enum: [udp, turn]}
+        relay: {type: string, description: Only in a report.}
+        freezes: {type: integer, description: "Pauses of a camera's picture that their own browser counted, over all whom it showed."}
+        frozen_ms: {type: integer}
+        concealed_ms: {type: integer, description: Sound that their browser had to make up.}
+    Report:
+      type: object
+      additionalProperties: false
+      required: [room, members, lessons]
+      properties:
+        room: {$ref: "#/components/schemas/ID"}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        members: {type: array, items: {$ref: "#/components/schemas/MemberReport"}}
+        lessons:
+          type: array
+          description: All that is kept of the room, the oldest first.
+          items: {type: object, required: [from, until], properties: {from: {type: string, format: date-time}, until: {type: string, format: date-time}}}
+        missing: {type: array, items: {type: string}, description: "The relays, archive or files that could not be read. The report may lack what they hold."}
+    MemberReport:
+      type: object
+      additionalProperties: false
+      required: [id, diagnosis, incidents, events, samples]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        name: {type: string}
+        role: {type: string}
+        diagnosis: {type: string, description: The period in plain words.}
+        totals:
+          type: object
+          additionalProperties: false
+          properties:
+            seconds: {type: integer}
+            loss: {type: number}
+            uplink_loss: {type: number}
+            resends: {type: integer}
+            freezes: {type: integer}
+            frozen_ms: {type: integer}
+            concealed_ms: {type: integer}
+        incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+        events: {type: array, items: {$ref: "#/components/schemas/ReportEvent"}}
+        samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+    Incident:
+      type: object
+      additionalProperties: false
+      required: [from, until, cause, text]
+      properties:
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        cause:
+          type: string
+          description: >-
+            `loss`, `budget`, `far`, `queue`, `paused`, `uplink`, `silent`, `other_loss`, `other_silent`,
+            `device`, `away`, `moved`, `refused` or `failed`. More may be added.
+        member: {type: string, description: The other member whose link was the cause.}
+        text: {type: string}
+        freezes: {type: integer}
+        frozen_ms: {type: integer}
+        concealed_ms: {type: integer}
+    ReportEvent:
+      type: object
+      additionalProperties: false
+      required: [time, type, relay]
+      properties:
+        time: {type: string, format: date-time}
+        type: {type: string, description: "`joined`, `left`, `refused`, `failed` or `moved`. More may be added."}
+        relay: {type: string}
+        from: {type: string, description: The relay that a move left.}
+        reason: {type: string, description: "A move's cause, or else an error code of the protocol."}
     BackupPage:
       type: object
       additionalProperties: false

@@ -110,7 +110,7 @@ func newRig(t *testing.T) *rig {
 	r.handler = NewHandler(Config{
 		SignToken: func(_ context.Context, claims token.Claims) (string, error) { return keys.Tokens.Sign(claims) },
 		Store:     r.stores.Stores[0], Cluster: r.cluster, APIKeys: append(keys.APIKeys, "the next key"), ReadOnlyKeys: keys.ReadOnlyKeys,
-		Tokens: keys.Tokens,
+		Tokens: keys.Tokens, Reports: fakeReports{},
 	})
 	var err error
 	r.router, err = legacy.NewRouter(description(t))

@@ -30,6 +30,7 @@ var openAPI []byte
 type Config struct {
 	Store     *store.Store
 	Cluster   Cluster
+	Reports   Reports
 	SignToken func(context.Context, token.Claims) (string, error)
 	Clock     *wallclock.Clock
 	APIKeys   []string
@@ -73,6 +74,8 @@ func (s *server) routes() map[string]handler {
 		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
+		"GET /v1/rooms/{room}/report":                  s.report,
+		"DELETE /v1/rooms/{room}/report":               s.eraseReport,
 		"POST /v1/recordings":                          s.claimLessons,
 		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
 		"GET /v1/relays":                               s.listRelays,
@@ -89,7 +92,7 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
-	"GET /v1/rooms/{room}/attendance",
+	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report",
 }
 
 // NewHandler returns the handler for every path under /v1/.

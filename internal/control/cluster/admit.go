@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
@@ -42,7 +43,10 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
 	if err == nil && j.refusal == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
-		r, err = c.join(ctx, []*joiner{j}, r)
+		orphan := r
+		if r, err = c.join(ctx, []*joiner{j}, orphan); err == nil && slices.Contains(orphan.Clients, client) { // or its lesson may be long over
+			c.reportMove(r.ID, r.Owner, plan.Arrival{From: orphan.Owner, Cause: plan.Dead, Clients: orphan.Clients})
+		}
 	}
 	switch {
 	case j.refusal != nil:

@@ -24,6 +24,7 @@ const (
 	knockPath    = "/peer/v1/knock"
 	reachPath    = "/peer/v1/reach"
 	signPath     = "/peer/v1/sign"
+	keeperPath   = "/peer/v1/reports"
 	staysPath    = "/peer/v1/stays"
 )
 
@@ -60,6 +61,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, reachPath, c.onReach)
 	handle(c, mux, signPath, c.onSigning)
 	handle(c, mux, staysPath, c.onStays)
+	handle(c, mux, keeperPath, c.onKeeper)
 	server := &http.Server{
 		Handler: mux, TLSConfig: c.config.Keys.ServerTLS(), ReadHeaderTimeout: 5 * time.Second, ConnContext: connlimit.KeepMembers,
 		// Each of a relay's rooms may have a call under way at once.

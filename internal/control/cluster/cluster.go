@@ -22,6 +22,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/signal"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -52,6 +53,8 @@ type Config struct {
 	Calls      net.Listener
 	// OfferEvents, unless nil, gets each record of this relay's own rooms. It must not wait.
 	OfferEvents func(room.Room)
+	// Reports is told of each move, and answers other nodes' keepers.
+	Reports *report.Keeper
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger

@@ -97,11 +97,14 @@ func (c *Cluster) apply(r room.Room) (room.Room, protocol.Route) {
 	if r.Owner == c.name && c.config.OfferEvents != nil {
 		c.config.OfferEvents(r)
 	}
+	var move plan.Arrival
 	c.with(func(p *plan.Planner, now time.Duration) {
 		if why := p.Put(now, r); why != "" {
 			c.counters[takeoverCounter(why)]++
+			move, _ = p.Arrival(r.ID)
 		}
 	})
+	c.reportMove(r.ID, c.name, move)
 	return r, route
 }
 

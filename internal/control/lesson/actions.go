@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -73,6 +74,8 @@ type (
 	}
 	// Sampled is a periodic sample of a link.
 	Sampled struct{ media.PeerStats }
+	// Reported is a sample or an event for the lesson's report. The caller sets its time and its relay.
+	Reported struct{ quality.Entry }
 	// Count adds one to the counter of that name.
 	Count string
 	// Forget says that the lesson has been idle for so long that a later event may go to a new one. Its timers must still run.
@@ -107,5 +110,6 @@ func (Searched) action()       {}
 func (StoreDeparture) action() {}
 func (RoleChanged) action()    {}
 func (Sampled) action()        {}
+func (Reported) action()       {}
 func (Count) action()          {}
 func (Forget) action()         {}

@@ -69,6 +69,8 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		l.takeViews(s, m.Views)
 	case protocol.TypeValue:
 		l.ReceiveMessageValue(s, m.Value)
+	case protocol.TypePlayback:
+		s.playback = s.playback.Plus(m.Playback.Bounded()).Bounded()
 	case protocol.TypePing:
 		c.pingedAt = l.now
 		l.send(s, protocol.Message{Type: protocol.TypePong, ID: m.ID})

@@ -62,6 +62,7 @@ func (l *Lesson) Connected(s *Session) {
 		return
 	}
 	l.confirm(s)
+	l.reportJoin(s)
 	s.stage = connected
 	delete(l.misfits, s.member())
 	delete(l.pathless, s.member())

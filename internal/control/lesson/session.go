@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -88,6 +89,7 @@ type Session struct {
 
 	sampled   media.PeerStats
 	sampledAt time.Time
+	playback  quality.Playback // since then
 	recent    protocol.RecentLoss
 }
 
@@ -181,6 +183,7 @@ func (l *Lesson) EndAll(reason *protocol.Error) {
 func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.notePathless(s, reason)
 	l.hear(s)
+	l.reportEnd(s, reason)
 	s.stage, l.busyAt = ended, l.now
 	l.settleJoin(s)
 	s.media.Close()

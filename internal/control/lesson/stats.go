@@ -55,7 +55,7 @@ func (l *Lesson) sample(s *Session) {
 	if l.histories[member] == nil {
 		l.histories[member] = &quality.History{}
 	}
-	l.histories[member].Add(quality.Sample{
+	sample := quality.Sample{
 		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
@@ -70,8 +70,15 @@ func (l *Lesson) sample(s *Session) {
 		PausedStreams:    stats.PausedStreams,
 		SilentMS:         int((stats.Silent - last.Silent).Milliseconds()),
 		SendsVideo:       stats.SendsVideo,
-	})
-	s.sampled, s.sampledAt = stats, now
+		Transport:        "udp",
+		Playback:         s.playback,
+	}
+	if s.tunnelled() {
+		sample.Transport = "turn"
+	}
+	l.histories[member].Add(sample)
+	l.report(s, quality.Entry{Sample: &sample, MaxAgeMS: int(l.record.Budget.MaxAge.Milliseconds())})
+	s.sampled, s.sampledAt, s.playback = stats, now, quality.Playback{}
 }
 
 // sendQuality tells a client of its link's last sample, and of the others'.

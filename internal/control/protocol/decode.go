@@ -24,6 +24,8 @@ func (m *Message) fields(fromClient bool) map[string]any {
 		return map[string]any{"id": &m.ID}
 	case TypeValue:
 		return map[string]any{"value": &m.Value}
+	case TypePlayback:
+		return map[string]any{"playback": &m.Playback}
 	case TypeReopen:
 		return map[string]any{"relay": &m.Relay}
 	default:

@@ -5,6 +5,7 @@ package protocol
 import (
 	"github.com/coder/websocket"
 
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -42,6 +43,7 @@ const (
 	TypeSwitched  Type = "switched" // Epoch
 	TypePing      Type = "ping"     // ID
 	TypeComplain  Type = "complain" // Epoch, ID
+	TypePlayback  Type = "playback" // Playback
 	TypeSearching Type = "searching"
 	TypeReopen    Type = "reopen" // Relay
 	TypeLeave     Type = "leave"  // Epoch, if only its isolated owner is told
@@ -78,6 +80,8 @@ type Message struct {
 	Token      string        `json:"token,omitempty"`
 	Value      []byte        `json:"value,omitempty"`
 	Error      *Error        `json:"error,omitempty"`
+
+	Playback quality.Playback `json:"playback,omitzero"`
 }
 
 // Route says which relays serve a room.

@@ -1,4 +1,4 @@
-// Package quality keeps the history of a person's link. It is pure.
+// Package quality keeps the history of a person's link, and explains it. It is pure.
 package quality
 
 import (
@@ -9,7 +9,7 @@ import (
 // SampleEvery is the time between two samples.
 const SampleEvery = 2 * time.Second
 
-// maxSamples costs about 12 KB for each person.
+// maxSamples costs about 18 KB for each person.
 const maxSamples = 90
 
 // Sample is the state of one person's link. Rates and counts cover DurationMS: the
@@ -35,7 +35,37 @@ type Sample struct {
 	// SilentMS is the time in which nothing came from them, though something should have.
 	SilentMS   int  `json:"silent_ms"`
 	SendsVideo bool `json:"sends_video"`
+	// Transport is "udp" or "turn".
+	Transport string `json:"transport,omitempty"`
+	// Relay is set in a report.
+	Relay string `json:"relay,omitempty"`
+	Playback
 }
+
+// Playback is what a person's own browser counted, summed over all whom it played.
+type Playback struct {
+	Freezes     int `json:"freezes"`
+	FrozenMS    int `json:"frozen_ms"`
+	ConcealedMS int `json:"concealed_ms"`
+}
+
+// Plus adds two counts.
+func (p Playback) Plus(other Playback) Playback {
+	return Playback{p.Freezes + other.Freezes, p.FrozenMS + other.FrozenMS, p.ConcealedMS + other.ConcealedMS}
+}
+
+// Bounded keeps a client's claim from being negative, or overflowing a sum.
+func (p Playback) Bounded() Playback {
+	const mostFreezes, mostMS = 1000, 600_000
+	return Playback{min(max(p.Freezes, 0), mostFreezes), min(max(p.FrozenMS, 0), mostMS), min(max(p.ConcealedMS, 0), mostMS)}
+}
+
+func (s Sample) duration() time.Duration { return time.Duration(s.DurationMS) * time.Millisecond }
+
+// Start is when the time that the sample covers began.
+func (s Sample) Start() time.Time { return s.Time.Add(-s.duration()) }
+
+func (s Sample) period() Period { return Period{s.Start(), s.Time} }
 
 // History holds a whole lesson in bounded memory: the last minute sample by
 // sample, and what came before in ever longer steps.
@@ -92,5 +122,8 @@ func merge(a, b Sample) Sample {
 		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
 		SilentMS:          a.SilentMS + b.SilentMS,
 		SendsVideo:        a.SendsVideo || b.SendsVideo,
+		Transport:         b.Transport,
+		Relay:             b.Relay,
+		Playback:          a.Plus(b.Playback),
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 )
 
 const (
@@ -90,6 +91,11 @@ func (c *conn) decide(r *runner, refusal *protocol.Error) {
 	c.endTurn()
 	c.hub.connections.Add(-1)
 	c.hub.count("refused_" + string(refusal.Code))
+	if claims := c.channel.Claims; refusal.Code != protocol.CodeElsewhere && refusal.Code != protocol.CodeReconnect { // those only redirect
+		c.hub.config.Report(quality.Entry{
+			Room: claims.Room, Person: quality.Person{ID: claims.Member}, Event: &quality.Event{Type: quality.Refused, Reason: string(refusal.Code)},
+		})
+	}
 	c.SetReadLimit(lastMessageBytes)
 	// A client that will not dial again may still say "leave", since changes to its room may be waiting for a former owner on its account.
 	switch {

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
@@ -45,6 +46,8 @@ type Config struct {
 	RevokeTURN func(session string)
 	// Rewrite, unless nil, points the addresses in a message at its member's emulated link.
 	Rewrite func(room, member string, m protocol.Message) (protocol.Message, error)
+	// Report takes each sample and event for the lessons' reports. It must not wait.
+	Report func(quality.Entry)
 	// ObserveLink takes each periodic sample of a link.
 	ObserveLink    func(media.PeerStats)
 	MaxConnections int

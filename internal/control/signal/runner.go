@@ -98,6 +98,8 @@ func (r *runner) do(action lesson.Action) {
 		}
 	case lesson.Sampled:
 		h.config.ObserveLink(a.PeerStats)
+	case lesson.Reported:
+		h.config.Report(a.Entry)
 	case lesson.Count:
 		h.count(string(a))
 	case lesson.Forget:

@@ -1,5 +1,5 @@
 // Package archive keeps what outlives a lesson, in a directory or an S3 bucket. A file can be made
-// and removed, and never replaced. All of a room's files are under its RoomFolder.
+// and removed, and never replaced. A room's recordings are under its RoomFolder.
 package archive
 
 import (
@@ -76,18 +76,26 @@ func RoomOf(name string) string {
 
 // Erase removes all of a room's files, and counts them. It leaves a note, by which each Spool drops those that it still holds.
 func Erase(ctx context.Context, a Archive, room string) (int, error) {
-	note := erasures + Escape(room) + "/" + strconv.FormatInt(time.Now().UnixMilli()+1, 10)
-	if err := a.Create(ctx, note, nil); err != nil && !errors.Is(err, fs.ErrExist) {
-		// A full archive must still be erasable, and that may make space for the note.
-		count, failed := a.Remove(ctx, RoomFolder(room))
-		return count, errors.Join(failed, a.Create(ctx, note, nil))
-	}
-	return a.Remove(ctx, RoomFolder(room))
+	return WithNote(ctx, a, erasures+Escape(room)+"/", time.Now(), func() (int, error) { return a.Remove(ctx, RoomFolder(room)) })
 }
 
-// erasedAt is when a room was last erased, or zero.
-func erasedAt(ctx context.Context, a Archive, room string) (last time.Time, err error) {
-	folder := erasures + Escape(room) + "/"
+func erasedAt(ctx context.Context, a Archive, room string) (time.Time, error) {
+	return LastNote(ctx, a, erasures+Escape(room)+"/")
+}
+
+// WithNote leaves a note of a time in a folder, and then erases.
+func WithNote(ctx context.Context, a Archive, folder string, at time.Time, erase func() (files int, err error)) (int, error) {
+	note := folder + strconv.FormatInt(at.UnixMilli()+1, 10)
+	if err := a.Create(ctx, note, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		// A full archive must still be erasable, and that may make space for the note.
+		count, failed := erase()
+		return count, errors.Join(failed, a.Create(ctx, note, nil))
+	}
+	return erase()
+}
+
+// LastNote is the latest time that is noted in a folder, or zero.
+func LastNote(ctx context.Context, a Archive, folder string) (last time.Time, err error) {
 	notes, err := a.Files(ctx, folder)
 	for _, note := range notes {
 		if ms, err := strconv.ParseInt(strings.TrimPrefix(note.Name, folder), 10, 64); err == nil && time.UnixMilli(ms).After(last) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/webhook"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -158,6 +159,8 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 	}
 	if e.Type == room.LessonEnded {
 		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
+	} else if e.Type == room.ReportReady {
+		data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time()))
 	} else if len(e.Stays) > 0 {
 		data.Stay = new(apiclient.StayOf(e.Stays[0]))
 	}

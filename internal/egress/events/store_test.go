@@ -80,7 +80,7 @@ func TestAWeeklyRoomKeepsItsSizeItsAttendanceAndItsEvents(t *testing.T) {
 			ids[render(b.Room, b.Outbox, e).ID()] = true
 		}
 	}
-	if len(ids) != 4*(weeks+1) {
+	if len(ids) != 5*(weeks+1) {
 		t.Errorf("the backlog has %d events", len(ids))
 	}
 }

@@ -173,6 +173,7 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 
 func (r *Room) endLesson(at Millis) {
 	r.Outbox.add(Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: r.Attendance.finished()})
+	r.Outbox.add(Event{Type: ReportReady, At: at, Started: r.Attendance.Started}) // the API also reads what relays have yet to write
 	r.Attendance.Started = 0
 }
 

@@ -80,7 +80,13 @@ func (c *class) pass(seconds int) {
 func (c *class) events() string {
 	second := func(m Millis) int { return int(m.Time().Sub(c.start).Seconds()) }
 	var all []string
-	for _, e := range c.room.Outbox.Events {
+	for events := c.room.Outbox.Events; len(events) > 0; events = events[1:] {
+		e := events[0]
+		if e.Type == LessonEnded { // each is followed by its report
+			if events = events[1:]; len(events) == 0 || events[0].Type != ReportReady || events[0].Started != e.Started || events[0].At != e.At {
+				return "a lesson has no report.ready"
+			}
+		}
 		_, verb, _ := strings.Cut(string(e.Type), ".")
 		text := strings.TrimSpace(fmt.Sprint(e.Member, " ", verb, " ", second(e.At)))
 		for _, s := range e.Stays {

@@ -11,6 +11,7 @@ const (
 	LessonEnded    EventType = "lesson.ended"
 	MemberJoined   EventType = "member.joined"
 	MemberLeft     EventType = "member.left"
+	ReportReady    EventType = "report.ready"
 	RecordingReady EventType = "recording.ready"
 )
 

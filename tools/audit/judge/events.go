@@ -47,6 +47,8 @@ func Events(r *record.Record) *Check {
 					name(m.ID, stay.From)
 				}
 			}
+		case "report.ready":
+			name("", e.Data.Started)
 		default:
 			name(e.Data.Member, e.Timestamp)
 		}
@@ -54,7 +56,7 @@ func Events(r *record.Record) *Check {
 	for what, got := range types {
 		want := []string{"lesson.ended", "member.joined", "member.left"}
 		if what.member == "" {
-			want = []string{"lesson.ended", "lesson.started"}
+			want = []string{"lesson.ended", "lesson.started", "report.ready"}
 		}
 		if slices.Sort(got); what.from > r.Rebuilt {
 			if c.Checked++; !slices.Equal(got, want) {

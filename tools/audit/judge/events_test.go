@@ -18,6 +18,7 @@ func TestEachLostOrChangedEventFails(t *testing.T) {
 		`"member.joined","timestamp":FROM,"data":{"room":"r","member":"bob"}`,
 		`"member.left","data":{"room":"r","member":"bob","stay":{"from":FROM,"until":"2030-01-01T00:01:00Z"}}`,
 		`"lesson.ended","data":{"room":"r","started":FROM,"attendance":{"members":[{"id":"bob","stays":[{"from":FROM}]}]}}`,
+		`"report.ready","data":{"room":"r","started":FROM}`,
 	} {
 		e := record.Event{ID: fmt.Sprint(i), Body: `{"type":` + strings.ReplaceAll(body, "FROM", `"2030-01-01T00:00:01Z"`) + "}"}
 		if err := json.Unmarshal([]byte(e.Body), &e); err != nil {

@@ -32,6 +32,7 @@ export const JOIN_TIMEOUT_MS = 20_000;
  * @typedef {object} RelayHooks
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
+ * @property {(microphones: RTCRtpReceiver[]) => Promise<object | undefined>} [playback] what the page has counted since the last call
  * @property {(token: string) => void} token
  * @property {(message: import("../messages/endpoint.js").LessonMessage) => void} message
  * @property {(failure: Omit<Failure, "at"> & {reason?: string, at?: string | Date}) => void} refused the stay is over
@@ -415,6 +416,8 @@ export class Relays {
         this.#demand.settle();
         connection.publish(this.#output);
         this.#hooks.quality(message.quality);
+        this.#hooks.playback?.([...connection.receivers.values()].flatMap(({ microphone }) => microphone ?? []))
+          .then((playback) => playback && socket.send({ type: "playback", playback }));
         this.#transport.report(connection, socket, message.quality);
         break;
       case "value":

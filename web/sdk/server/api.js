@@ -29,7 +29,8 @@ import { Caller, memberPath, roomPath, segment } from "../caller.js";
 /**
  * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number, resent_bps: number,
  *   loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number, pacer_delay_ms: number, token_bytes: number, resends: number,
- *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean}} Sample
+ *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean,
+ *   transport?: "udp" | "turn", relay?: string, freezes: number, frozen_ms: number, concealed_ms: number}} Sample
  */
 /** @typedef {{from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
 /** @typedef {{members: {id: string, seconds: number, stays: Stay[]}[]}} Attendance */
@@ -159,6 +160,26 @@ export class API {
    */
   async attendance(room) {
     return this.#call("GET", `${roomPath(room)}/attendance`);
+  }
+
+  /**
+   * Each member's quality over a room's latest lesson, or over a period of up to 12 hours. The room may have been deleted.
+   * @param {string} room
+   * @param {{from: Date | string, until: Date | string}} [period]
+   * @returns {Promise<import("./report.js").Report>}
+   */
+  async report(room, period) {
+    const text = (/** @type {Date | string} */ time) => (time instanceof Date ? time.toJSON() : time);
+    const query = period ? `?${new URLSearchParams({ from: text(period.from), until: text(period.until) })}` : "";
+    return this.#call("GET", `${roomPath(room)}/report${query}`);
+  }
+
+  /**
+   * Removes all of a room's reports for good.
+   * @param {string} room
+   */
+  async eraseReport(room) {
+    await this.#call("DELETE", `${roomPath(room)}/report`);
   }
 
   /** @returns {Promise<Relay[]>} */

@@ -11,6 +11,7 @@ export { verifyWebhook } from "./webhooks.js";
 /** @typedef {import("./api.js").Member} Member */
 /** @typedef {import("./api.js").Permissions} Permissions */
 /** @typedef {import("./api.js").Relay} Relay */
+/** @typedef {import("./report.js").Report} Report */
 /** @typedef {import("./api.js").Room} Room */
 /** @typedef {import("./api.js").RoomChange} RoomChange */
 /** @typedef {import("./api.js").Token} Token */

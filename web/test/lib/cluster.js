@@ -119,7 +119,7 @@ export class Cluster {
    * The relay's samples of one member's link, the oldest first.
    * @param {string} room
    * @param {Member} member
-   * @returns {Promise<import("../../pages/diagnosis.js").Sample[]>}
+   * @returns {Promise<import("../../sdk/server/api.js").Sample[]>}
    */
   async samples(room, member) {
     const { people } = await this.api("GET", `rooms/${room}/stats`);

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+// reportWithin lets a relay and the archive each fail in both rounds of a read.
+const reportWithin = 10 * time.Second
+
+// Reports is the cluster's reports. report.Keeper documents its methods.
+type Reports interface {
+	Report(ctx context.Context, room string, period quality.Period) (quality.Report, error)
+	Erase(ctx context.Context, room string) error
+}
+
+// report asks the store only about a room of which nothing is kept.
+func (s *server) report(r *http.Request) (any, error) {
+	period, err := periodOf(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
+	defer cancel()
+	report, err := s.Reports.Report(ctx, r.PathValue("room"), period)
+	if err != nil || len(report.Lessons) > 0 {
+		return report, err
+	}
+	if _, err = s.openRoom(r); err != nil && asError(err).Code == CodeNotFound {
+		message := "there is no such room, and no report of one"
+		if len(report.Missing) > 0 {
+			message += ", unless it is with these, which did not answer: " + strings.Join(report.Missing, ", ")
+		}
+		err = &Error{Code: CodeNotFound, Message: message}
+	}
+	return report, err
+}
+
+func periodOf(r *http.Request) (period quality.Period, err error) {
+	query := r.URL.Query()
+	if !query.Has("from") && !query.Has("until") {
+		return period, nil
+	}
+	var ends [2]time.Time
+	for i, field := range []string{"from", "until"} {
+		// A "+" that was not escaped arrives as a space.
+		if ends[i], err = time.Parse(time.RFC3339, strings.ReplaceAll(query.Get(field), " ", "+")); err != nil || ends[i].Unix() < 0 {
+			return period, invalid(field, `must be an RFC 3339 time with its zone, such as "2027-03-01T16:00:00Z"; give both from and until, or neither`)
+		}
+	}
+	if length := ends[1].Sub(ends[0]); length < 0 || length > quality.MaxPeriod {
+		return period, invalid("until", "must be after from, by at most %.0f hours", quality.MaxPeriod.Hours())
+	}
+	return quality.Period{From: ends[0].UTC(), Until: ends[1].UTC()}, nil
+}
+
+func (s *server) eraseReport(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
+	defer cancel()
+	return nil, s.Reports.Erase(ctx, r.PathValue("room"))
+}

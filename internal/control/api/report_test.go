@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+// fakeReports has a report of the room "gone" alone.
+type fakeReports struct{}
+
+func (fakeReports) Erase(context.Context, string) error { return nil }
+
+func (fakeReports) Report(_ context.Context, room string, period quality.Period) (quality.Report, error) {
+	report := quality.Report{Room: room, From: period.From, Until: period.Until, Members: []quality.Member{}, Lessons: []quality.Period{}}
+	if now := time.Now(); room == "gone" {
+		report.Lessons = []quality.Period{{From: now, Until: now}}
+		report.Members = []quality.Member{{
+			Person: quality.Person{ID: "ann", Name: "Ann"}, Events: []quality.Event{{Time: now, Type: quality.Moved, Relay: "b", From: "a", Reason: "dead"}},
+			Samples: []quality.Sample{{Time: now, DurationMS: 2000, Transport: "turn", Relay: "b"}},
+		}}
+		quality.Diagnose(report.Members, 400)
+	}
+	return report, nil
+}
+
+func TestAReportNeedsARoomOrALessonAndAValidPeriod(t *testing.T) {
+	r := newRig(t)
+	r.lesson("unused")
+	for path, want := range map[string]int{
+		"gone/report": http.StatusOK, "unused/report": http.StatusOK, "never/report": http.StatusNotFound,
+		"gone/report?from=2027-03-01T16:00:00+01:00&until=2027-03-01T16:00:00Z": http.StatusOK,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T15:00:00Z":      http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":      http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z":                                 http.StatusBadRequest,
+		"gone/report?from=16:00&until=17:00":                                    http.StatusBadRequest,
+	} {
+		if status, body := r.raw("GET /v1/rooms/"+path, ""); status != want {
+			t.Errorf("%s: %d %s", path, status, body)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/report"
+	"github.com/brightbay/brightrelay/internal/store"
+)
+
+type keeperRequest struct {
+	addressee
+	report.Request
+}
+
+// AskKeeper implements report.Cluster.
+func (c *Cluster) AskKeeper(ctx context.Context, relay string, r report.Request) (report.Reply, error) {
+	return call[report.Reply](ctx, c, keeperPath, keeperRequest{addressee{relay}, r})
+}
+
+func (c *Cluster) onKeeper(r keeperRequest) (report.Reply, error) {
+	return c.config.Reports.Answer(context.Background(), r.Request)
+}
+
+// Living implements report.Cluster.
+func (c *Cluster) Living(ctx context.Context) (alive, dead []string, err error) {
+	relays, err := c.Relays(ctx)
+	for _, relay := range relays {
+		if !relay.Alive {
+			dead = append(dead, relay.Name)
+		} else if relay.Name != c.name {
+			alive = append(alive, relay.Name)
+		}
+	}
+	return alive, dead, err
+}
+
+// Partners implements report.Cluster.
+func (c *Cluster) Partners() []string {
+	return partners(c.config.Self, ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) }))
+}
+
+// partners begins at the relay's own place in the next zone, so that each is the first choice of about one other.
+func partners(self store.Relay, relays []store.Relay) []string {
+	slices.SortFunc(relays, func(a, b store.Relay) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })
+	start := max(0, slices.IndexFunc(relays, func(r store.Relay) bool { return r.Name == self.Name }))
+	for _, r := range relays {
+		if r.Zone == self.Zone {
+			start++
+		}
+	}
+	var elsewhere, beside []string
+	for i := range relays {
+		if r := relays[(start+i)%len(relays)]; r.Zone != self.Zone {
+			elsewhere = append(elsewhere, r.Name)
+		} else if r.Name != self.Name {
+			beside = append(beside, r.Name)
+		}
+	}
+	return append(elsewhere, beside...)
+}
+
+// reportMove notes a move for each member who was in the room.
+func (c *Cluster) reportMove(roomID, to string, move plan.Arrival) {
+	var members []string
+	for _, client := range move.Clients {
+		if member, _, _ := strings.Cut(client, "/"); c.config.Reports != nil && !slices.Contains(members, member) {
+			members = append(members, member)
+			c.config.Reports.Add(quality.Entry{
+				Room: roomID, Person: quality.Person{ID: member},
+				Event: &quality.Event{Type: quality.Moved, Relay: to, From: move.From, Reason: string(move.Cause)},
+			})
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package quality
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// moveCauses says why a room left its relay.
+var moveCauses = map[string]string{
+	"dead": "had stopped answering", "deaf": "could not be reached by most of its clients", "complaint": "could not be reached by a member",
+	"storeless": "was cut off from the store", "starved": "was overloaded", "drain": "was being drained",
+	"uneven": "had more than its share of the load", "far": "was far from a member with a lossy link",
+}
+
+var errorCodes = map[string]string{
+	"bad_token": "their token had expired", "removed": "they had been removed from the room", "no_room": "the room had been deleted",
+	"replaced": "they had joined on another device", "full": "the cluster was full", "not_open": "the room was not open yet",
+	"closed": "the room had closed", "unavailable": "the relay could not take them just then",
+}
+
+// explain returns nil for an event that is no trouble.
+func (e Event) explain() []Incident {
+	switch e.Type {
+	case Moved:
+		return finding("moved", "The lesson moved to %s from %s, which %s.", e.Relay, e.From, cmp.Or(moveCauses[e.Reason], "gave it up"))
+	case Refused:
+		return finding("refused", "A join was refused: %s.", cmp.Or(errorCodes[e.Reason], e.Reason))
+	case Failed:
+		return finding("failed", "They reached the relay, but their media did not connect. They gave up early, or their network blocks it.")
+	default:
+		return nil
+	}
+}
+
+func total(samples []Sample) (t Totals) {
+	ms := 0
+	for _, s := range samples {
+		ms, t.Resends, t.Playback = ms+s.DurationMS, t.Resends+s.Resends, t.Plus(s.Playback)
+		t.Loss, t.UplinkLoss = t.Loss+s.Loss*float64(s.DurationMS), t.UplinkLoss+s.UplinkLoss*float64(s.DurationMS)
+	}
+	t.Seconds, t.Loss, t.UplinkLoss = (ms+500)/1000, Round(t.Loss/float64(max(ms, 1))), Round(t.UplinkLoss/float64(max(ms, 1)))
+	return t
+}
+
+func (m *Member) summary() string {
+	if len(m.Samples) == 0 && len(m.Incidents) == 0 {
+		return "They were not connected for long enough to measure."
+	} else if len(m.Samples) == 0 {
+		return m.Incidents[len(m.Incidents)-1].Text
+	}
+	var ways []string
+	for _, s := range m.Samples {
+		if way := strings.ToUpper(s.Transport); !slices.Contains(ways, way) {
+			ways = append(ways, way)
+		}
+	}
+	t := m.Totals
+	text := fmt.Sprintf("Connected for %s over %s, with %s loss to them and %s from them.",
+		length(1000*t.Seconds), strings.Join(ways, " and "), percent(t.Loss), percent(t.UplinkLoss))
+	if t.Freezes == 1 {
+		text += fmt.Sprintf(" A picture froze once, for %s.", length(t.FrozenMS))
+	} else if t.Freezes > 1 {
+		text += fmt.Sprintf(" Pictures froze %d times, for %s in all.", t.Freezes, length(t.FrozenMS))
+	}
+	if t.ConcealedMS >= audibleMS {
+		text += fmt.Sprintf(" Their browser had to fill in %s of sound.", length(t.ConcealedMS))
+	}
+	if len(m.Incidents) == 0 {
+		return text + " Nothing went wrong."
+	}
+	return text + " The main trouble: " + worst(m.Incidents).Text
+}
+
+// worst returns the gravest incident of the cause that did most harm. What the browser counted outweighs mere duration.
+func worst(incidents []Incident) Incident {
+	harm := func(i Incident) int64 {
+		return int64(10*(i.FrozenMS+i.ConcealedMS)) + i.Until.Sub(i.From).Milliseconds()
+	}
+	byCause := map[string]int64{}
+	for _, i := range incidents {
+		byCause[i.Cause] += harm(i)
+	}
+	return slices.MaxFunc(incidents, func(a, b Incident) int {
+		return cmp.Or(cmp.Compare(byCause[a.Cause], byCause[b.Cause]), cmp.Compare(harm(a), harm(b)))
+	})
+}
+
+// Round drops the digits of a share that would only make reports larger.
+func Round(share float64) float64 { return math.Round(share*1e4) / 1e4 }
+
+func percent(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }
+
+func rate(bps int) string {
+	if bps < 1e6 {
+		return fmt.Sprintf("%d kbit/s", (bps+500)/1000)
+	}
+	return fmt.Sprintf("%.1f Mbit/s", float64(bps)/1e6)
+}
+
+func length(ms int) string {
+	switch d := time.Duration(ms) * time.Millisecond; {
+	case d < 10*time.Second:
+		return fmt.Sprintf("%.1f s", d.Seconds())
+	case d < 2*time.Minute:
+		return fmt.Sprintf("%.0f s", d.Seconds())
+	default:
+		return fmt.Sprintf("%.0f minutes", d.Minutes())
+	}
+}

@@ -1,0 +1,124 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+const (
+	// lessonGap without an entry parts two lessons.
+	lessonGap = 10 * time.Minute
+	// maxSamples for each member keep half an hour whole, and a full class's report under 5 MB.
+	maxSamples = 900
+)
+
+// choose groups parts into lessons by their names, and completes the period that was asked for.
+func choose(names []string, asked quality.Period) (lessons []quality.Period, chosen quality.Period) {
+	type span struct {
+		quality.Period
+		samples int
+	}
+	spans := make([]span, len(names))
+	for i, name := range names {
+		spans[i].Period, spans[i].samples, _ = parseName(name)
+	}
+	slices.SortFunc(spans, func(a, b span) int { return a.From.Compare(b.From) })
+	lessons = []quality.Period{}
+	latest := -1 // that anyone got into: a refusal on the next day must not hide it
+	for _, s := range spans {
+		if n := len(lessons); n == 0 || s.From.Sub(lessons[n-1].Until) > lessonGap || s.Until.Sub(lessons[n-1].From) > quality.MaxPeriod {
+			lessons = append(lessons, s.Period)
+		} else if s.Until.After(lessons[n-1].Until) {
+			lessons[n-1].Until = s.Until
+		}
+		if s.samples > 0 {
+			latest = len(lessons) - 1
+		}
+	}
+	switch {
+	case len(lessons) == 0 || !asked.From.IsZero():
+		return lessons, asked
+	case latest < 0:
+		return lessons, lessons[len(lessons)-1]
+	}
+	return lessons, lessons[latest]
+}
+
+// assemble merges parts, which may overlap, and names those that it cannot read.
+func assemble(files map[string][]byte, period quality.Period) (members []quality.Member, unreadable []string) {
+	var parts []*part
+	for name, data := range files {
+		if p, err := decode(data); err != nil {
+			unreadable = append(unreadable, name)
+		} else {
+			parts = append(parts, p)
+		}
+	}
+	slices.SortFunc(parts, func(a, b *part) int { return a.From.Compare(b.From) })
+	members = []quality.Member{}
+	maxAgeMS := 0
+	for _, p := range parts {
+		p.keepOnly(period)
+		maxAgeMS = cmp.Or(p.MaxAgeMS, maxAgeMS)
+		for _, some := range p.Members {
+			m := memberIn(&members, some.Person)
+			m.Samples, m.Events = append(m.Samples, some.Samples...), append(m.Events, some.Events...)
+		}
+	}
+	for i, m := range members {
+		m.Events = distinctEvents(m.Events)
+		dropOutdated(&m)
+		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events
+	}
+	quality.Diagnose(members, maxAgeMS)
+	for i, m := range members {
+		members[i].Samples = quality.Thin(m.Samples, maxSamples)
+	}
+	return members, unreadable
+}
+
+// dropOutdated drops what a relay saw after the member had gone to another. One that is cut off takes that for silence, and then for a leave.
+func dropOutdated(m *quality.Member) {
+	arrivals := slices.DeleteFunc(slices.Clone(m.Events), func(e quality.Event) bool { return e.Type != quality.Joined && e.Type != quality.Moved })
+	elsewhere := func(relay string, at time.Time) bool {
+		next, _ := slices.BinarySearchFunc(arrivals, at.Add(time.Millisecond), func(e quality.Event, at time.Time) int { return e.Time.Compare(at) })
+		return next > 0 && arrivals[next-1].Relay != relay
+	}
+	m.Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool {
+		return elsewhere(s.Relay, s.Time) && (s.SilentMS > 0 || s.MediaBps == 0 || !elsewhere(s.Relay, s.Start())) // or else an arrival was lost
+	})
+	m.Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return e.Type == quality.Left && elsewhere(e.Relay, e.Time) })
+}
+
+// distinctSamples leaves one sample for any time. A relay and its partner may have merged calm ones in different ways.
+func distinctSamples(all []quality.Sample) []quality.Sample {
+	slices.SortFunc(all, func(a, b quality.Sample) int { return cmp.Or(a.Time.Compare(b.Time), b.DurationMS-a.DurationMS) })
+	kept := []quality.Sample{}
+	for _, s := range all {
+		if n := len(kept); n > 0 {
+			fresh := int(s.Time.Sub(kept[n-1].Time).Milliseconds())
+			if fresh == 0 {
+				continue
+			}
+			if overlap := s.DurationMS - fresh; overlap > int(quality.SampleEvery.Milliseconds())/4 {
+				s.Resends, s.ConcealedMS, s.DurationMS = s.Resends*fresh/s.DurationMS, s.ConcealedMS*fresh/s.DurationMS, fresh
+			}
+		}
+		kept = append(kept, s)
+	}
+	return kept
+}
+
+func distinctEvents(all []quality.Event) []quality.Event {
+	slices.SortStableFunc(all, func(a, b quality.Event) int { return a.Time.Compare(b.Time) })
+	kept, seen := []quality.Event{}, map[quality.Event]bool{}
+	for _, e := range all {
+		if !seen[e] {
+			kept, seen[e] = append(kept, e), true
+		}
+	}
+	return kept
+}

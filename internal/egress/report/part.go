@@ -1,0 +1,126 @@
+package report
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+const (
+	formatVersion = 1
+	// maxPartBytes is many times the largest part, decompressed.
+	maxPartBytes = 16 << 20
+	// repeatsWithin is how long a client that keeps dialling counts as refused once.
+	repeatsWithin = time.Minute
+)
+
+// part is what one relay saw of one room, for some minutes. Its file is its JSON, in gzip.
+type part struct {
+	Version int    `json:"version"`
+	Room    string `json:"room"`
+	Relay   string `json:"relay"`
+	// Period runs from its first entry to its last.
+	quality.Period
+	MaxAgeMS int              `json:"max_age_ms"`
+	Members  []quality.Member `json:"members"`
+}
+
+func (p *part) add(e quality.Entry) {
+	m := memberIn(&p.Members, e.Person)
+	var at time.Time
+	if e.Sample != nil {
+		at, m.Samples, p.MaxAgeMS = e.Sample.Time, quality.Append(m.Samples, *e.Sample), e.MaxAgeMS
+	} else if at = e.Event.Time; !repeats(m.Events, *e.Event) {
+		m.Events = append(m.Events, *e.Event)
+	}
+	if p.From.IsZero() || at.Before(p.From) {
+		p.From = at
+	}
+	if at.After(p.Until) {
+		p.Until = at
+	}
+}
+
+func repeats(events []quality.Event, e quality.Event) bool {
+	if len(events) == 0 || e.Type != quality.Refused {
+		return false
+	}
+	last := events[len(events)-1]
+	return last.Type == e.Type && last.Reason == e.Reason && e.Time.Sub(last.Time) < repeatsWithin
+}
+
+// memberIn finds or adds a member, and takes their latest name and role.
+func memberIn(members *[]quality.Member, person quality.Person) *quality.Member {
+	i := slices.IndexFunc(*members, func(m quality.Member) bool { return m.ID == person.ID })
+	if i < 0 {
+		i, *members = len(*members), append(*members, quality.Member{Person: person})
+	}
+	m := &(*members)[i]
+	m.Name, m.Role = cmp.Or(person.Name, m.Name), cmp.Or(person.Role, m.Role)
+	return m
+}
+
+func (p *part) size() (entries int) {
+	for _, m := range p.Members {
+		entries += len(m.Samples) + len(m.Events)
+	}
+	return entries
+}
+
+// keepOnly drops the entries outside a period.
+func (p *part) keepOnly(period quality.Period) {
+	outside := func(at time.Time) bool { return at.Before(period.From) || at.After(period.Until) }
+	for i, m := range p.Members {
+		p.Members[i].Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool { return s.Time.Before(period.From) || s.Start().After(period.Until) })
+		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return outside(e.Time) })
+	}
+	p.Members = slices.DeleteFunc(p.Members, func(m quality.Member) bool { return len(m.Samples)+len(m.Events) == 0 })
+	if p.From.Before(period.From) {
+		p.From = period.From
+	}
+}
+
+func (p *part) clone() *part {
+	c := *p
+	c.Members = slices.Clone(p.Members)
+	for i, m := range c.Members {
+		c.Members[i].Samples, c.Members[i].Events = slices.Clone(m.Samples), slices.Clone(m.Events)
+	}
+	return &c
+}
+
+// compressors are kept, since each takes a megabyte.
+var compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
+func (p *part) encode() []byte {
+	var data bytes.Buffer
+	zip := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(zip)
+	zip.Reset(&data)
+	_ = json.NewEncoder(zip).Encode(p) // it has only plain fields
+	_ = zip.Close()
+	return data.Bytes()
+}
+
+func decode(data []byte) (*part, error) {
+	zip, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	if data, err = io.ReadAll(io.LimitReader(zip, maxPartBytes)); err != nil {
+		return nil, err
+	}
+	var p part
+	if err = json.Unmarshal(data, &p); err == nil && p.Version != formatVersion {
+		err = fmt.Errorf("its version is %d", p.Version)
+	}
+	return &p, err
+}

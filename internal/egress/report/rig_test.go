@@ -1,0 +1,136 @@
+package report
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var errDown = errors.New("down")
+
+// flaky takes no files while it is down.
+type flaky struct {
+	archive.Archive
+	down *atomic.Bool
+}
+
+func (f flaky) Create(ctx context.Context, name string, data []byte) error {
+	if f.down.Load() {
+		return errDown
+	}
+	return f.Archive.Create(ctx, name, data)
+}
+
+// relay is one of a test's keepers, and its view of the others.
+type relay struct {
+	*Keeper
+	others []*relay
+	dead   atomic.Bool
+	stop   func()
+}
+
+// startRelays runs a, b and c, each of which copies to the next.
+func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a, b, c *relay) {
+	a, b, c = &relay{}, &relay{}, &relay{}
+	a.others, b.others, c.others = []*relay{b, c}, []*relay{c, a}, []*relay{a, b}
+	for name, r := range map[string]*relay{"a": a, "b": b, "c": c} {
+		config := Config{Relay: name, Disk: flaky{directory(t), &r.dead}, DiskBytes: 1e9, Keep: 2 * day, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
+		if shared != nil {
+			config.Archive = flaky{shared, &r.dead}
+		}
+		if change != nil {
+			change(&config)
+		}
+		r.Keeper = NewKeeper(config)
+		r.Cluster = r
+	}
+	for _, r := range []*relay{a, b, c} {
+		ctx, cancel := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() { r.Run(ctx) })
+		r.stop = func() { cancel(); running.Wait() }
+		t.Cleanup(r.stop)
+	}
+	return a, b, c
+}
+
+func directory(t testing.TB) archive.Archive {
+	dir := t.TempDir()
+	must(0, os.Chmod(dir, 0o700))
+	return must(archive.Open(dir))
+}
+
+func (r *relay) kill() { r.dead.Store(true); r.stop() }
+
+func (r *relay) Partners() []string {
+	return []string{r.others[0].config.Relay, r.others[1].config.Relay}
+}
+
+func (r *relay) Living(context.Context) (alive, dead []string, err error) {
+	for _, other := range r.others {
+		if other.dead.Load() {
+			dead = append(dead, other.config.Relay)
+		} else {
+			alive = append(alive, other.config.Relay)
+		}
+	}
+	return alive, dead, nil
+}
+
+func (r *relay) AskKeeper(ctx context.Context, name string, request Request) (Reply, error) {
+	other := r.others[slices.Index(r.Partners(), name)]
+	if r.dead.Load() || other.dead.Load() {
+		return Reply{}, errDown
+	}
+	reply, err := other.Answer(ctx, overTheWire(request))
+	return overTheWire(reply), err
+}
+
+func overTheWire[T any](sent T) (got T) {
+	must(0, json.Unmarshal(must(json.Marshal(sent)), &got))
+	return got
+}
+
+func (r *relay) Sweeps(context.Context) bool { return r.config.Relay == "c" }
+
+var ann = quality.Person{ID: "ann", Name: "<b>Ann", Role: "student"}
+
+func (r *relay) note(e quality.Event) { r.Add(quality.Entry{Room: "maths", Person: ann, Event: &e}) }
+
+// teach adds Ann's samples, each with one resend. Every seventh has a freeze.
+func (r *relay) teach(length time.Duration) {
+	for i := range int(length / quality.SampleEvery) {
+		time.Sleep(quality.SampleEvery)
+		s := quality.Sample{DurationMS: 2000, MediaBps: 1e6, Resends: 1, Transport: "udp"}
+		if i%7 == 6 {
+			s.Loss, s.Freezes, s.FrozenMS = 0.2, 1, 300
+		}
+		r.Add(quality.Entry{Room: "maths", Person: ann, Sample: &s, MaxAgeMS: 400})
+	}
+}
+
+func (r *relay) latest() quality.Report {
+	return must(r.Report(context.Background(), "maths", quality.Period{}))
+}
+
+func countParts(a archive.Archive) int {
+	files := must(a.Files(context.Background(), root))
+	return len(slices.DeleteFunc(files, func(f archive.File) bool { _, _, ok := parseName(f.Name); return !ok }))
+}

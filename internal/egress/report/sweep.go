@@ -1,0 +1,133 @@
+package report
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+)
+
+const (
+	sweepEvery = 10 * time.Minute
+	day        = 24 * time.Hour
+	// blockBytes is the least that a file or a folder takes of a disk.
+	blockBytes = 4096
+)
+
+func (k *Keeper) sweep(ctx context.Context) {
+	var err error
+	if k.config.Disk != nil {
+		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx))
+	}
+	if k.config.Archive != nil && k.Cluster.Sweeps(ctx) {
+		err = errors.Join(err, k.expire(ctx, k.config.Archive))
+	}
+	if err != nil && ctx.Err() == nil {
+		k.config.Log.Warn("reports will be expired or archived later", "error", err)
+	}
+}
+
+// eachShard visits the folders within some days, and stops at an error.
+func eachShard(ctx context.Context, a archive.Archive, days []string, visit func(folder string) error) error {
+	for _, day := range days {
+		shards, err := a.Folders(ctx, day)
+		for _, shard := range shards {
+			if err == nil {
+				err = errors.Join(ctx.Err(), visit(shard))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func removeDays(ctx context.Context, a archive.Archive, days []string) (files int, err error) {
+	err = eachShard(ctx, a, days, func(shard string) error {
+		count, err := a.Remove(ctx, shard)
+		files += count
+		return err
+	})
+	return files, err
+}
+
+func (k *Keeper) endedAgo(folder string) time.Duration {
+	began, _ := dayOf(folder)
+	return k.config.Now().Sub(began.Add(day))
+}
+
+func (k *Keeper) expire(ctx context.Context, a archive.Archive) error {
+	folders, err := days(ctx, a)
+	if err == nil {
+		_, err = removeDays(ctx, a, slices.DeleteFunc(folders, func(folder string) bool { return k.endedAgo(folder) <= k.config.Keep }))
+	}
+	return err
+}
+
+// upload moves to the archive what was written to the disk while that was down, or before there was one.
+func (k *Keeper) upload(ctx context.Context) error {
+	disk := k.config.Disk
+	folders, err := days(ctx, disk)
+	if err != nil || k.config.Archive == nil {
+		return err
+	}
+	clear(k.daySizes)
+	return eachShard(ctx, disk, folders, func(shard string) error {
+		files, err := disk.Files(ctx, shard)
+		for _, file := range files {
+			var data []byte
+			if err == nil {
+				data, err = disk.Read(ctx, file.Name)
+			}
+			if err == nil {
+				err = write(ctx, k.config.Archive, file.Name, data)
+			}
+			if err == nil {
+				_, err = disk.Remove(ctx, file.Name)
+			}
+		}
+		return err
+	})
+}
+
+// trimDisk removes the oldest days that do not fit the limit, since the store may share the disk.
+func (k *Keeper) trimDisk(ctx context.Context) error {
+	folders, err := days(ctx, k.config.Disk)
+	var used int64
+	for i, folder := range slices.Backward(folders) {
+		size, err := k.sizeOf(ctx, folder)
+		if err != nil {
+			return err
+		}
+		if used += size; used > k.config.DiskBytes {
+			files, err := removeDays(ctx, k.config.Disk, folders[:i+1])
+			k.dropped.Add(uint64(files))
+			k.config.Log.Warn("removed reports before their time: raise --report-disk-mb, or set --archive", "up_to", path.Base(folder))
+			return err
+		}
+	}
+	return err
+}
+
+func (k *Keeper) sizeOf(ctx context.Context, folder string) (size int64, err error) {
+	if size, known := k.daySizes[folder]; known {
+		return size, nil
+	}
+	err = eachShard(ctx, k.config.Disk, []string{folder}, func(shard string) error {
+		files, err := k.config.Disk.Files(ctx, shard)
+		for i, file := range files {
+			if size += (file.Size + blockBytes - 1) / blockBytes * blockBytes; i == 0 || path.Dir(file.Name) != path.Dir(files[i-1].Name) {
+				size += blockBytes
+			}
+		}
+		return err
+	})
+	if err == nil && k.endedAgo(folder) > time.Hour {
+		k.daySizes[folder] = size
+	}
+	return size, err
+}

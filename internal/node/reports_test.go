@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+)
+
+func TestAReportOutlastsTheRelayAndTheRoomWithNoArchive(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 3, "--shards", "1")
+	backend := must(client.NewAPI(client.APIConfig{URLs: c.URLs(), Key: c.Keys.APIKeys[0]}))
+	support := must(client.NewAPI(client.APIConfig{URLs: c.URLs(), Key: c.Keys.ReadOnlyKeys[0]}))
+	tokens := makeRoom(t, c.Nodes[0].API(), "maths", "ann", "bob")
+	for _, token := range tokens {
+		t.Cleanup(must(client.Join(t.Context(), client.Config{URLs: c.URLs(), Token: token, Audio: true})).Close)
+	}
+	awaitBoth := func(what string, test func(client.MemberReport) bool) {
+		t.Helper()
+		eventually(t, what, func(ctx context.Context) error {
+			report, err := support.Report(ctx, "maths")
+			if m := report.Members; err == nil && (len(m) != 2 || !test(m[0]) || !test(m[1])) {
+				time.Sleep(200 * time.Millisecond)
+				return fmt.Errorf("the report is %+v", report)
+			}
+			return err
+		})
+	}
+	awaitBoth("get samples", func(m client.MemberReport) bool { return m.Totals.Seconds >= 6 })
+	owner := awaitRoom(t, c.Nodes[0].API(), "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" }).Owner
+	c.Named(owner).Kill()
+	spansTheMove := func(m client.MemberReport) bool {
+		return m.Name == "<b>"+m.ID && m.Totals.Seconds >= 6 && m.Samples[len(m.Samples)-1].Relay != owner && m.Events[0].Type == quality.Joined &&
+			slices.ContainsFunc(m.Events, func(e client.ReportEvent) bool { return e.From == owner && e.Time.After(m.Samples[0].Time) })
+	}
+	awaitBoth("span the move", spansTheMove)
+	eventually(t, "delete the room", func(ctx context.Context) error { return backend.DeleteRoom(ctx, "maths") })
+	awaitBoth("outlive the room", func(m client.MemberReport) bool {
+		return spansTheMove(m) && slices.ContainsFunc(m.Events, func(e client.ReportEvent) bool { return e.Type == quality.Left })
+	})
+
+	_, tooLong := support.ReportBetween(t.Context(), "maths", time.Now().Add(-13*time.Hour), time.Now())
+	survivor := c.Nodes[0].API()
+	if c.Nodes[0].Name == owner {
+		survivor = c.Nodes[1].API()
+	}
+	for want, err := range map[api.Code]error{
+		api.CodeInvalid: tooLong, api.CodeForbidden: support.EraseReport(t.Context(), "maths"), api.CodeUnavailable: survivor.EraseReport(t.Context(), "maths"),
+	} {
+		if api.CodeOf(err) != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	eventually(t, "erase what the survivors hold", func(ctx context.Context) error {
+		_ = survivor.EraseReport(ctx, "maths")
+		if report, err := survivor.Report(ctx, "maths", quality.Period{}); api.CodeOf(err) != api.CodeNotFound {
+			return fmt.Errorf("got %+v, %w", report, err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,81 @@
+// One member's section of the operator's page.
+
+import { SOURCES } from "../sdk/protocol.js";
+import { clock, drawChart } from "./chart.js";
+import { element, percent, rate } from "./dom.js";
+
+/** @import { Chart, Span } from "./chart.js" */
+/** @import { LessonStats } from "../sdk/server/api.js" */
+/** @import { Incident, MemberReport, ReportEvent } from "../sdk/server/report.js" */
+
+const LINES_SHOWN = 8;
+
+/** @type {Chart[]} */
+const CHARTS = [
+  {
+    title: "Their playback", least: 100, perSecond: true, format: (ms) => percent(ms / 1000),
+    lines: { frozen_ms: "picture frozen", concealed_ms: "sound filled in" },
+  },
+  { title: "Loss", least: 0.05, format: percent, lines: { loss: "to them", uplink_loss: "from them" } },
+  {
+    title: "Repair, a second", least: 5, perSecond: true, format: (count) => count.toFixed(1),
+    lines: { resends: "resent", refusals: "refused", keyframe_requests: "keyframes" },
+  },
+  {
+    title: "Estimate", least: 2e6, format: rate,
+    lines: { estimate_bps: "to them", uplink_estimate_bps: "from them", media_bps: "media sent" },
+  },
+  {
+    title: "Delay", least: 100, format: (ms) => `${Math.round(ms)} ms`,
+    lines: { rtt_ms: "round trip", queue_delay_ms: "link queue", pacer_delay_ms: "pacer" },
+  },
+];
+
+/** @param {LessonStats["people"][number]} person */
+function standingOf({ role, waiting, may_publish: allowed = [...SOURCES], connected, samples }) {
+  const last = samples?.at(-1);
+  // A connection outlasts its client by many seconds.
+  const presence = !connected ? "not connected" : last && last.silent_ms > 0.9 * last.duration_ms ? "not heard" : "connected";
+  const limited = role !== "observer" && allowed.length < SOURCES.length;
+  return [role, presence, waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
+}
+
+const seconds = (/** @type {number} */ ms) => `${(ms / 1000).toFixed(1)} s`;
+
+/** @param {Incident} incident */
+function incidentLine({ from, until, text, frozen_ms, concealed_ms }) {
+  const [start, end] = [from, until].map((time) => clock(Date.parse(time)));
+  const harm = [frozen_ms > 0 && `frozen ${seconds(frozen_ms)}`, concealed_ms >= 50 && `sound filled in ${seconds(concealed_ms)}`].filter(Boolean).join(", ");
+  return {
+    at: Date.parse(from),
+    item: element("li", { className: "incident" }, element("time", {}, start === end ? start : `${start}–${end}`), text, " ", element("b", {}, harm)),
+  };
+}
+
+/** @param {ReportEvent} event */
+function eventLine({ time, type, relay, reason }) {
+  const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left (${reason}).` : "Left.";
+  return { at: Date.parse(time), item: element("li", {}, element("time", {}, clock(Date.parse(time))), text) };
+}
+
+/**
+ * @param {MemberReport} member
+ * @param {LessonStats["people"][number] | undefined} live as they are now, if the room still has them
+ * @param {Span} span
+ */
+export function memberSection(member, live, span) {
+  const { samples = [], incidents = [], events = [] } = member;
+  const lines = [...incidents.map(incidentLine), ...events.filter(({ type }) => type === "joined" || type === "left").map(eventLine)];
+  const items = lines.sort((a, b) => b.at - a.at).map(({ item }) => item);
+  const [id, earlier] = [`earlier-${member.id}`, items.splice(LINES_SHOWN)];
+  if (earlier.length > 0) {
+    items.push(element("li", {}, element("details", { id, open: document.getElementById(id)?.hasAttribute("open") },
+      element("summary", {}, `…and ${earlier.length} earlier.`), element("ul", {}, ...earlier))));
+  }
+  return element("article", {},
+    element("h2", {}, element("bdi", {}, member.name || live?.name || member.id), element("small", {}, live ? standingOf(live) : member.role ?? "")),
+    element("p", {}, member.diagnosis ?? "They were not there."),
+    element("ul", {}, ...items),
+    element("div", { className: "charts" }, ...(samples.length > 0 ? CHARTS : []).map((chart) => drawChart(chart, samples, incidents, span))),
+  );
+}

@@ -1,0 +1,65 @@
+// A lesson's report: what the page counts for it, and how the operator's page shows it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Freezes } from "../sdk/rendering/playback.js";
+import { chromium } from "./lib/browser.js";
+import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
+import { until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+test("only a pause of a picture that should move is a freeze", () => {
+  /** @type {(steps: (number | [number, number] | "muted" | "looks")[]) => number[]} a number is the pause before a frame, and a pair also has the frames in it */
+  const count = (steps) => {
+    /** @type {(at: number, metadata: {presentedFrames: number}) => void} */
+    let present = () => {};
+    let [now, presentedFrames] = [0, 0];
+    const counts = { freezes: 0, frozen_ms: 0, concealed_ms: 0 };
+    const video = { requestVideoFrameCallback: (/** @type {typeof present} */ callback) => (present = callback) };
+    const freezes = new Freezes(/** @type {HTMLVideoElement} */ (/** @type {unknown} */ (video)), counts);
+    for (const step of [0, ...steps]) {
+      freezes.watch(true, now);
+      if (typeof step === "string") freezes.watch(step === "looks", (now += 2000));
+      else present((now += [step].flat()[0]), { presentedFrames: (presentedFrames += [step].flat()[1] ?? 1) });
+    }
+    return [counts.freezes, counts.frozen_ms];
+  };
+  assert.deepEqual(count([33, 200, 33, 600, 33]), [1, 600]);
+  assert.deepEqual(count([33, "muted", 900, 33]), [0, 0]);
+  assert.deepEqual(count([33, [990, 30], 33]), [0, 0], "the page was busy");
+  assert.deepEqual(count([...Array(30).fill(200), 400]), [0, 0], "a slow camera");
+  assert.deepEqual(count([33, "looks", "looks"]), [1, 4000], "it has not ended");
+  assert.deepEqual(count([33, "looks", 500, 33]), [1, 2500]);
+});
+
+test("the operator's page explains a deleted room's outage, from before its relay's death", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const link = { name: "clean" };
+  const { id, members } = await cluster.room({ name: "Tess" }, { name: "<i>Sam", link });
+  const tabs = await classOf(browser, cluster, members);
+  /** @type {() => Promise<import("../sdk/server/report.js").MemberReport | undefined>} */
+  const tutor = async () => (await cluster.api("GET", `rooms/${id}/report`)).members.find((/** @type {{id: string}} */ member) => member.id === members[0].id);
+  await until("some samples", tutor, (report) => Number(report?.totals?.seconds) >= 4);
+  await members[1].setLink({ ...link, cut: true });
+  await tabs[0].shows(/No new picture for \d+ s/);
+  const outage = await until("the tutor's browser to count the freeze", async () => (await tutor())?.incidents?.find(({ cause, frozen_ms }) => cause === "other_silent" && frozen_ms > 0), Boolean);
+  await members[1].setLink(link);
+  await Promise.all(tabs.map((tab) => tab.plays(1)));
+  await failOver({ cluster, id, tabs }, "SIGKILL");
+  await cluster.api("DELETE", `rooms/${id}`);
+  await closeWithoutErrors(tabs);
+
+  const operator = await Tab.open(browser, `${cluster.info.api}/operator`);
+  for (const [form, value] of [["#sign-in", cluster.info.read_only_key], ["#find", id]]) {
+    await operator.page.locator(`${form} input`).fill(value);
+    await operator.click(`${form} button`);
+  }
+  const explains = /Only the report is shown[^]*froze[^]*The lesson moved to[^]*Nothing came from <i>Sam[^\n]*frozen \d/;
+  await operator.shows(explains);
+  await operator.page.$eval("#moment", (input, at) => void Object.assign(input, { value: new Date(at).toTimeString().slice(0, 5) }), outage?.from ?? "");
+  await operator.click("#period button");
+  await operator.page.waitForSelector("#whole:not([hidden])");
+  await operator.shows("Nothing came from <i>Sam");
+  for (const mark of ["connected", "trouble", "frozen"]) await operator.page.waitForSelector(`#timeline rect.${mark}`);
+  await closeWithoutErrors([operator]);
+});
