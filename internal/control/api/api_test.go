@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -29,6 +30,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
 		errOf(r.ClaimLessons(ctx, 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
 		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 2), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
+		errOf(r.Report(ctx, "gone", quality.Period{})), r.EraseReport(ctx, "gone"),
 	} {
 		must(t, err)
 	}

@@ -32,11 +32,11 @@ func TestAReportNeedsARoomOrALessonAndAValidPeriod(t *testing.T) {
 	r.lesson("unused")
 	for path, want := range map[string]int{
 		"gone/report": http.StatusOK, "unused/report": http.StatusOK, "never/report": http.StatusNotFound,
-		"gone/report?from=2027-03-01T16:00:00+01:00&until=2027-03-01T16:00:00Z": http.StatusOK,
-		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T15:00:00Z":      http.StatusBadRequest,
-		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":      http.StatusBadRequest,
-		"gone/report?from=2027-03-01T16:00:00Z":                                 http.StatusBadRequest,
-		"gone/report?from=16:00&until=17:00":                                    http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00%2B01:00&until=2027-03-01T16:00:00Z": http.StatusOK,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T15:00:00Z":        http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":        http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z":                                   http.StatusBadRequest,
+		"gone/report?from=16:00&until=17:00":                                      http.StatusBadRequest,
 	} {
 		if status, body := r.raw("GET /v1/rooms/"+path, ""); status != want {
 			t.Errorf("%s: %d %s", path, status, body)

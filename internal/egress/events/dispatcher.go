@@ -157,11 +157,12 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 	if e.Started != 0 {
 		data.Started = e.Started.Time()
 	}
-	if e.Type == room.LessonEnded {
+	switch {
+	case e.Type == room.LessonEnded:
 		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
-	} else if e.Type == room.ReportReady {
+	case e.Type == room.ReportReady:
 		data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time()))
-	} else if len(e.Stays) > 0 {
+	case len(e.Stays) > 0:
 		data.Stay = new(apiclient.StayOf(e.Stays[0]))
 	}
 	encoded, _ := json.Marshal(data) // it has only plain fields

@@ -75,7 +75,7 @@ func (k *Keeper) copy(ctx context.Context) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	entries := append(unsent.Entries, k.unsent.Entries...)
+	entries := slices.Concat(unsent.Entries, k.unsent.Entries)
 	k.unsent.Entries = entries[max(0, len(entries)-maxUnsent/2):] // for the next partner
 }
 
