@@ -73,6 +73,8 @@ func assemble(files map[string][]byte, period quality.Period) (members []quality
 		dropOutdated(&m)
 		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events
 	}
+	// Tutors come first, then students, then observers.
+	slices.SortFunc(members, func(a, b quality.Member) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.ID, b.ID)) })
 	quality.Diagnose(members, maxAgeMS)
 	for i, m := range members {
 		members[i].Samples = quality.Thin(m.Samples, maxSamples)
