@@ -50,10 +50,12 @@ type openCheck struct {
 type member struct {
 	*relaySocket
 	bond *bond
-	// The bond hands over a delivery, and waits until it is taken. So one goroutine at a time uses the leg.
+	// The bond hands over a delivery, and waits until it is written or dropped. So one goroutine at a time uses the leg,
+	// and no resend overtakes the first sends that paid for it.
 	deliveries chan delivery
 	taken      chan struct{}
 	closed     chan struct{}
+	writing    bool // pion has a delivery
 }
 
 // joinBond adds an allocation to its user's bond, which the first one founds.
@@ -160,21 +162,27 @@ func (b *bond) routeSTUN(now time.Duration, packet []byte) *member {
 func (m *member) deliver(d delivery) {
 	select {
 	case m.deliveries <- d:
-		<-m.taken
+		select {
+		case <-m.taken:
+		case <-m.closed:
+		}
 	case <-m.closed:
 		m.all.late.Add(1)
 	}
 }
 
 func (m *member) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	m.written()
+	if m.written(); m.writing {
+		m.taken <- struct{}{}
+	}
+	m.writing = false
 	for {
 		select {
 		case d := <-m.deliveries:
-			n, leaves := copy(buffer, d.Packet), m.release(d.Parcel)
-			if m.taken <- struct{}{}; leaves {
-				return n, net.UDPAddrFromAddrPort(d.from), nil
+			if m.writing = m.release(d.Parcel); m.writing {
+				return copy(buffer, d.Packet), net.UDPAddrFromAddrPort(d.from), nil
 			}
+			m.taken <- struct{}{}
 		case <-m.closed:
 			return 0, nil, net.ErrClosed
 		}

@@ -67,6 +67,8 @@ func (a *appeals) arrived(at time.Duration, number check.Number, datagram []byte
 	a.uplink = append(a.uplink, uplinked{number, at, witness.MarkOf(datagram), keyframe})
 }
 
+func (a *appeals) mark() uint64 { return uint64(witness.MarkOf(a.inspecting.datagram)) }
+
 func (a *appeals) lodge(late check.LateResend) {
 	lodged := &appeal{LateResend: late, relay: a.inspecting.relay, resend: witness.MarkOf(a.inspecting.datagram)}
 	for _, u := range a.uplink {

@@ -141,6 +141,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	defer cancel()
 	r.awaitChanges(settling)
 	r.auditRecords(playing)
+	r.retimeBudgets(playing)
 	r.hearAppeals(playing, began)
 	stop()
 	r.background.Wait()

@@ -2,10 +2,12 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
@@ -20,7 +22,7 @@ type gateway struct {
 	path *turnclient.Path
 }
 
-const noWitness = "No witness watched TURN, so ages and removals include the load generator's own delays: "
+const noWitness = "No witness watched TURN, so the checks include the load generator's own delays: "
 
 // watchGateways has the kernel time what passes between the gateways and the run's own nodes.
 func (r *run) watchGateways(ctx context.Context) {
@@ -35,6 +37,25 @@ func (r *run) watchGateways(ctx context.Context) {
 	if r.witness, err = witness.WatchTURN(ctx, "lo", ports); err != nil {
 		r.log.note(noWitness+"%v.", err)
 	}
+}
+
+// retimeBudgets undoes the gateways' delays, which can carry a packet past a change of budget, or past those of another connection.
+func (r *run) retimeBudgets(ctx context.Context) {
+	if r.witness == nil {
+		return
+	}
+	times, err := r.witness.Times(ctx)
+	if err != nil {
+		r.log.trouble(fmt.Errorf("the witness of TURN cannot testify: %w", err))
+		return
+	}
+	r.eachWorker(func(w *worker) {
+		for _, l := range w.lessons {
+			if l.checker != nil {
+				l.checker.Retime(func(mark uint64) []time.Duration { return times[witness.Mark(mark)] })
+			}
+		}
+	})
 }
 
 func openGateway(relay netip.AddrPort, servers []protocol.ICEServer, attach *Attach) (*gateway, error) {

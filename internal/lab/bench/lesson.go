@@ -56,6 +56,9 @@ func (l *lesson) created(budget media.Budget) {
 	if l.worker.run.witnessed() {
 		l.checker.OnLate = l.appeals.lodge
 	}
+	if l.worker.run.witness != nil {
+		l.checker.Mark = l.appeals.mark
+	}
 	for _, p := range l.people {
 		p.checked = l.checker.Member(p.member)
 	}

@@ -19,6 +19,8 @@ const maxMembers = 64
 type Room struct {
 	// OnLate, if set, gets each resend that is over the age limit, and counts the violation itself.
 	OnLate func(LateResend)
+	// Mark, if set, names the datagram that Sent has been given. The Room then keeps a list of them, for Retime.
+	Mark func() uint64
 
 	name     string
 	members  []*Member
@@ -69,6 +71,7 @@ type Member struct {
 	id      string
 	bit     uint64
 	account account
+	ledger  []entry
 	bytes   Bytes
 }
 
@@ -190,6 +193,9 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 	if kind != FirstSend {
 		return kind
 	}
+	if m.room.Mark != nil {
+		m.ledger = append(m.ledger, entry{at, m.room.Mark(), packetID{p.ssrc, rec.number}, size})
+	}
 	budget := m.account.advance(at, m.room.budgets.periods)
 	if rec.sentTo&m.bit == 0 {
 		rec.sentTo |= m.bit
@@ -200,10 +206,7 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 	m.bytes.Resent += uint64(size)
 
 	promises := &m.room.promises
-	count(&promises.Budget)
-	if excess := m.account.spend(float64(size)); excess > 0 {
-		m.violate(&promises.Budget, at, p, "a resend went %.0f bytes over ratio %g and burst %d", excess, budget.Ratio, budget.BurstBytes)
-	}
+	m.spend(&m.account, at, p, size, budget)
 	count(&promises.Age)
 	if age := at - rec.origin; age > budget.MaxAge {
 		description := m.describe(at, p, "resent at the age of %v, over %v", age, budget.MaxAge)
@@ -214,6 +217,14 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 		}
 	}
 	return Resend
+}
+
+func (m *Member) spend(a *account, at time.Duration, p packet, size int, budget Budget) {
+	promise := &m.room.promises.Budget
+	count(promise)
+	if excess := a.spend(float64(size)); excess > 0 {
+		m.violate(promise, at, p, "a resend went %.0f bytes over ratio %g and burst %d", excess, budget.Ratio, budget.BurstBytes)
+	}
 }
 
 // identify checks a packet against what was published. It gives FirstSend for

@@ -181,6 +181,21 @@ func (l *Log) Testify(ctx context.Context, marks []Mark) (Testimony, error) {
 	return testimony, nil
 }
 
+// Times lists when each copy of every packet passed.
+func (l *Log) Times(ctx context.Context) (map[Mark][]time.Duration, error) {
+	pages, err := l.upToNow(ctx)
+	if err != nil {
+		return nil, err
+	}
+	times := map[Mark][]time.Duration{}
+	for _, page := range pages {
+		for _, e := range page {
+			times[e.mark] = append(times[e.mark], e.at)
+		}
+	}
+	return times, nil
+}
+
 // Handler answers Ask.
 func (l *Log) Handler() http.Handler {
 	mux := http.NewServeMux()
