@@ -5,18 +5,9 @@ import "time"
 // ReceiveHeldRTP is ReceiveRTP for a packet that the relay's kernel may have held for so long before its arrival,
 // as TCP does behind a lost segment. That time counts towards the age limit of resends, and towards nothing else.
 func (p *Peer) ReceiveHeldRTP(arrival, held time.Duration, packet []byte) {
-	if held <= 0 {
-		p.ReceiveRTP(arrival, packet)
-		return
-	}
-	ends := make([]int64, 0, 8) // a publisher's streams stay on the stack
-	for _, s := range p.up.streams {
-		ends = append(ends, s.packets.End())
-	}
+	p.up.held = held
 	p.ReceiveRTP(arrival, packet)
-	for i, s := range p.up.streams {
-		s.packets.Backdate(ends[i], held)
-	}
+	p.up.held = 0
 }
 
 // SetBackdating says how long before they were read the next packets are said to have arrived. That errs on the early

@@ -9,6 +9,24 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/counter"
 )
 
+func TestAPacketThatIsReadAfterALaterOneAgesFromItsOwnArrival(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	receive := func(arrival time.Duration, seq uint16) {
+		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, SSRC: videoSSRC})
+		p.publisher.ReceiveHeldRTP(arrival, 0, append(header, 0x10, 1)[:payloadSize])
+	}
+	seq, arrival := p.seq, p.now-50*ms
+	receive(p.now, seq+1)
+	receive(arrival, seq)
+	p.seq += 2
+	p.play(200 * ms)
+	p.nack(seq)
+	if p.play(10 * ms); p.viewed.resends != 1 || p.viewed.latestExpiry > arrival+DefaultBudget.MaxAge {
+		t.Errorf("%d resends that expire %v after the arrival", p.viewed.resends, p.viewed.latestExpiry-arrival)
+	}
+}
+
 func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {
 	for held, resends := range map[time.Duration]int{100 * ms: 1, 300 * ms: 0, time.Hour: 0} {
 		p := newPair(t, DefaultBudget)

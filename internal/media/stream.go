@@ -96,11 +96,13 @@ func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, rese
 		return
 	case s.packets.At(seq).State() == history.Held:
 		core.count(counter.DroppedDuplicate)
+		s.packets.Backdate(seq, now-s.up.held)
 		return
 	case keep:
 		s.fill(now, seq)
 	}
-	if !keep {
+	// On bonded TURN, a later packet may have been read first.
+	if s.packets.Backdate(seq, now-s.up.held); !keep {
 		core.count(counter.DroppedOverRate)
 		s.skipped++ // Its viewers see a gap all the same.
 		s.abandon(now, seq)

@@ -33,6 +33,7 @@ type uplink struct {
 
 	advancedAt time.Duration // when the newest packet of any stream came
 	backdating time.Duration // see SetBackdating
+	held       time.Duration // during ReceiveHeldRTP
 }
 
 func (u *uplink) init(p *Peer) {

@@ -103,10 +103,11 @@ func (l *Log) Advance(now time.Duration, seq int64, skipped State, droppedUntil 
 	l.advancedAt = now
 }
 
-// Backdate says that the kernel may have held back the numbers from one on.
-func (l *Log) Backdate(from int64, held time.Duration) {
-	for seq := max(from, l.First()); seq < l.End(); seq++ {
-		l.At(seq).heldMillis = uint16(min(held.Milliseconds()+1, math.MaxUint16))
+// Backdate says that a known number may have been in the node since then. No lower one is younger than that.
+func (l *Log) Backdate(seq int64, since time.Duration) {
+	for ; l.Has(seq) && l.At(seq).AgedFrom() > since; seq-- {
+		p := l.At(seq)
+		p.heldMillis = uint16(min((p.born-since).Milliseconds()+1, math.MaxUint16))
 	}
 }
 
