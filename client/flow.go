@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/clienthooks"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
@@ -122,6 +123,15 @@ func (c *connection) openPath(relay netip.AddrPort, flow *Flow) (Path, error) {
 			})
 		},
 	})
+}
+
+// growBond takes the servers of an offer, which has them only to ask for more connections to TURN.
+func (c *connection) growBond(servers []protocol.ICEServer) {
+	for _, f := range c.flows {
+		if bond, ok := f.path.(interface{ Grow([]protocol.ICEServer) }); ok && len(servers) > 0 {
+			bond.Grow(servers)
+		}
+	}
 }
 
 // post hands a datagram that has just arrived to the goroutine that calls Poll.

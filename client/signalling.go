@@ -134,6 +134,7 @@ func (c *Client) answer(s *socket, offer protocol.Message) {
 		if answer.SDP = c.negotiate(media, own); answer.SDP == "" {
 			return
 		}
+		media.growBond(offer.ICEServers)
 	}
 	for _, standby := range offer.Standbys {
 		c.step(failover.Event{Kind: failover.Offered, Relay: standby.Relay, Connection: standby.Connection})

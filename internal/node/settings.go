@@ -45,9 +45,6 @@ type Settings struct {
 	TURNTLSListen    string `name:"turn-tls-listen" env:"TURN_TLS_LISTEN" group:"TURN" placeholder:"HOST:PORT" help:"Serve TURN over TLS on a port of its own, with the certificate of --tls-cert."`
 	TURNTLSAdvertise string `name:"turn-tls-advertise" env:"TURN_TLS_ADVERTISE" group:"TURN" placeholder:"HOST:PORT" help:"Default: the host of --url, and the port above."`
 
-	// TURNBonds is for turning off where a school's proxy limits connections: journal/bugs/bonds-fill-a-proxy.md.
-	TURNBonds string `env:"TURN_BONDS" group:"TURN" default:"on" enum:"on,off" help:"Let a client on TURN use twelve connections, which is better on a lossy link."`
-
 	PeerListen    string `env:"PEER_LISTEN" group:"Cluster" placeholder:"HOST:PORT" help:"UDP and TCP, for other nodes. Default: port 7441."`
 	PeerAdvertise string `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or its port on the network of --store-members."`
 	// Capacity can only lower what the relay measures of its processors. Set it to keep a relay smaller than its machine: journal/capacity.md.

@@ -76,22 +76,20 @@ func TestOnePortServesHTTPSAndTURN(t *testing.T) {
 	}
 }
 
-func TestBondsAreOfferedUnlessTurnedOff(t *testing.T) {
+func TestBondsAreOffered(t *testing.T) {
 	t.Parallel()
-	for args, want := range map[string]bool{"": true, "--turn-bonds off": false} {
-		n := newSite(t).start("first", strings.Fields(args)...)
-		join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
-		eventually(t, "join", func(context.Context) error {
-			welcome := dialWith(t, http.DefaultClient, n.url, join).next(protocol.TypeWelcome)
-			if welcome.Error != nil {
-				return welcome.Error
-			}
-			if got := welcome.ICEServers[0].Bond != nil; got != want {
-				t.Errorf("with %q, a bond is offered: %v", args, got)
-			}
-			return nil
-		})
-	}
+	n := newSite(t).start("first")
+	join := joinAs(makeRoom(t, n.api, "maths", "ann")["ann"])
+	eventually(t, "join", func(context.Context) error {
+		welcome := dialWith(t, http.DefaultClient, n.url, join).next(protocol.TypeWelcome)
+		if welcome.Error != nil {
+			return welcome.Error
+		}
+		if welcome.ICEServers[0].Bond == nil {
+			t.Error("no bond is offered")
+		}
+		return nil
+	})
 }
 
 func body(response *http.Response, err error) string {

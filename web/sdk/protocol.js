@@ -17,8 +17,8 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
-/** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[]}} Description */
-/** @typedef {Description & {relay: string, connection: string, ice_servers?: RTCIceServer[]}} StandbyOffer */
+/** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], ice_servers?: RTCIceServer[]}} Description */
+/** @typedef {Description & {relay: string, connection: string}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean, at?: string}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
 /** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, no_copies?: boolean}} OtherLink */

@@ -52,6 +52,8 @@ type Peer interface {
 	Unreached(age time.Duration) bool
 	Narrow() bool
 	HasChannel() bool
+	TakeBondRequest() bool
+	SetClientICE(transport.Credentials)
 	Stats() (media.PeerStats, bool)
 	Downlink() (media.Downlink, bool)
 }

@@ -92,7 +92,9 @@ func (l *Lesson) nextOffer(s *Session) (offer protocol.Message, due bool) {
 	if !s.party.OfferDue(members) {
 		return offer, false
 	}
-	offer = s.party.Offer(members)
+	if offer = s.party.Offer(members); s.party.AllowsICERestart() {
+		offer.ICEServers = l.config.Credentials.ICEServers(s.id)
+	}
 	s.applyViews()
 	return offer, true
 }
@@ -120,13 +122,15 @@ func (l *Lesson) answer(s *Session, m protocol.Message) *protocol.Error {
 
 func (l *Lesson) takeAnswer(s *Session, sdp string) *protocol.Error {
 	_, expected := s.party.Describe(s.state)
-	sent := s.party.Sends()
+	sent, restarts := s.party.Sends(), s.party.AllowsICERestart()
 	first, err := s.party.Answer(sdp)
 	switch {
 	case errors.Is(err, negotiate.ErrSSRCConflict):
 		return protocol.NewError(protocol.CodeSSRCConflict, err.Error())
 	case err != nil:
 		return protocol.NewError(protocol.CodeBadMessage, "answer: "+err.Error())
+	case restarts:
+		s.media.SetClientICE(s.party.ICE())
 	case first != nil:
 		published, offered := s.party.Tracks()
 		if err := s.media.Connect(first, published, offered); err != nil {

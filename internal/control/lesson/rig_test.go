@@ -159,5 +159,7 @@ func (p *fakePeer) Silence() time.Duration                              { return
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
 func (p *fakePeer) HasChannel() bool                                    { return !p.noChannel }
 func (*fakePeer) Narrow() bool                                          { return false }
+func (*fakePeer) TakeBondRequest() bool                                 { return false }
+func (*fakePeer) SetClientICE(transport.Credentials)                    {}
 func (*fakePeer) SinceMedia() time.Duration                             { return 0 }
 func (p *fakePeer) Stats() (media.PeerStats, bool)                      { return p.stats, true }

@@ -44,6 +44,7 @@ func (l *Lesson) sample(s *Session) {
 		return
 	}
 	l.emit(Sampled{stats})
+	l.growBond(s)
 	l.mirrorUplink(s, stats.UplinkEstimateBps)
 	if link, known := s.media.Downlink(); known {
 		l.mirrorDownlink(s, link)

@@ -23,8 +23,10 @@ type Config struct {
 
 // Party is one connection's side of offer and answer.
 type Party struct {
-	room   *Room
-	config Config
+	room    *Room
+	config  Config
+	ice     transport.Credentials // the client's
+	restart restart
 
 	// As a publisher. The tracks are set by the first answer.
 	first     *transport.Answer
@@ -69,7 +71,7 @@ func (p *Party) Leave(carriedMedia bool) {
 
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (p *Party) OfferDue(members []string) bool {
-	return p.last.Version == 0 || p.waiting || p.last.Uses != p.wantedUses() ||
+	return p.last.Version == 0 || p.waiting || p.restart == restartDue || p.last.Uses != p.wantedUses() ||
 		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
 }
 
@@ -79,6 +81,9 @@ func (p *Party) Offer(members []string) protocol.Message {
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
 	p.last.Uses = p.wantedUses()
+	if p.restart == restartDue {
+		p.restart = restartOffered
+	}
 	p.sends = Formats{RED: p.sends.RED || p.asked().RED, AV1: p.sends.AV1 || p.asked().AV1}
 	for _, s := range p.seats {
 		for _, l := range s.used() {
@@ -117,8 +122,11 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 		}
 		answer.LacksRED = !p.config.Features.TakesRED()
 		p.first, first = answer, answer
-	case !continues(p.first, answer):
+	case !continues(p.first, answer), answer.ICE != p.ice && p.restart != restartOffered:
 		return nil, ErrAnswerChanged
+	}
+	if p.ice = answer.ICE; p.restart == restartOffered {
+		p.restart = noRestart
 	}
 	p.waiting, p.sends = false, p.asked()
 	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
@@ -131,7 +139,7 @@ func (p *Party) Answered() bool { return p.first != nil }
 // continues reports whether a later answer is of the same connection. It may
 // leave a track out, as a muted client does.
 func continues(first, later *transport.Answer) bool {
-	return first.ICE == later.ICE && first.Fingerprint == later.Fingerprint &&
+	return first.Fingerprint == later.Fingerprint &&
 		slices.EqualFunc(first.Sent, later.Sent, func(a, b track.Encoding) bool { return b.SSRC == 0 || b.SSRC == a.SSRC })
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // For a client on TURN, a shard's socket is not the node's edge. These carry its limits the rest of the way.
@@ -69,6 +70,24 @@ func (s *Session) exchangeWithLeg() {
 	if s.peer.SetTCPState(s.leg.Spread(), s.leg.Repeated()); s.peer.TakeStall() {
 		s.leg.NoteStall()
 	}
+}
+
+// TakeBondRequest reports whether TURN has asked for more of the client's connections since the last call.
+func (s *Session) TakeBondRequest() (asked bool) {
+	if s.tunnelled.Load() {
+		s.shard.call(func() { asked = s.leg != nil && s.leg.TakeBondRequest() })
+	}
+	return asked
+}
+
+// SetClientICE takes the credentials that a client has after an ICE restart, for the probes.
+func (s *Session) SetClientICE(ice transport.Credentials) {
+	s.shard.commands.Post(func() {
+		if s.answer != nil {
+			answer := *s.answer // others read the first
+			answer.ICE, s.answer = ice, &answer
+		}
+	})
 }
 
 // dropClosedLeg withdraws the address of an allocation that has ended, since its port may go to anybody.

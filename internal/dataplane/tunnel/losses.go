@@ -26,3 +26,9 @@ func (l *Leg) NoteStall() { l.stalled.Store(true) }
 
 // TakeStall reports whether there has been one since the last call.
 func (l *Leg) TakeStall() bool { return l.stalled.Swap(false) }
+
+// RequestBond says that the client should be asked for more connections.
+func (l *Leg) RequestBond() { l.wantsBond.Store(true) }
+
+// TakeBondRequest reports whether there has been one since the last call.
+func (l *Leg) TakeBondRequest() bool { return l.wantsBond.Swap(false) }

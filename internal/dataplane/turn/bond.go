@@ -1,6 +1,7 @@
 package turn
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -35,6 +36,8 @@ type bond struct {
 	rotation rotation[*member]
 	checks   []openCheck
 	newest   newest
+	growth   growth
+	intake   *intake // the latest
 }
 
 type bondKey struct{ user, network string }
@@ -91,6 +94,34 @@ func (m *mediaPorts) joinBond(key bondKey) (*member, error) {
 	return joined, nil
 }
 
+// askForMore needs b.mu.
+func (b *bond) askForMore() {
+	// A member that the client never checked is of no use, and takes a place.
+	for _, m := range b.members {
+		if b.rotation.find(m) < 0 {
+			m.cut()
+		}
+	}
+	if places := min(bondSize-len(b.rotation.seats), int(b.all.maxSpares-b.all.spares.Load())); places > 0 {
+		b.intake = newIntake(places)
+		b.leg.RequestBond()
+	}
+}
+
+// awaitPlace reports whether a connection may found its user's bond, or join it.
+func (m *mediaPorts) awaitPlace(user string, from net.Addr) bool {
+	m.bondsMu.Lock()
+	b := cmp.Or(m.bonds[bondKey{user, "udp4"}], m.bonds[bondKey{user, "udp6"}])
+	m.bondsMu.Unlock()
+	if b == nil {
+		return true
+	}
+	b.mu.Lock()
+	in := b.intake
+	b.mu.Unlock()
+	return in != nil && b.takesFamilyOf(from) && in.admits()
+}
+
 func (b *bond) cut() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -111,6 +142,9 @@ func (b *bond) run() {
 		now := udp.Now()
 		if b.leg.TakeStall() {
 			b.rotation.noteLoss(now)
+			if b.growth.stalled(now, len(b.rotation.seats)) {
+				b.askForMore()
+			}
 		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):

@@ -32,13 +32,67 @@ func (f *fixture) check(t *testing.T, allocation net.PacketConn) netip.AddrPort 
 	return addrPort(from)
 }
 
+// grow asks for more connections as a stall would, and opens so many. It returns those that the bond keeps.
+func (f *fixture) grow(t *testing.T, session string, opened int) (kept []net.PacketConn) {
+	f.ports.bondsMu.Lock()
+	b := f.ports.bonds[bondKey{f.passes.user(session), "udp4"}]
+	f.ports.bondsMu.Unlock()
+	b.mu.Lock()
+	b.askForMore()
+	b.mu.Unlock()
+	if !b.leg.TakeBondRequest() {
+		t.Fatal("the shard is not told")
+	}
+	allocations := make(chan net.PacketConn)
+	for i := range opened {
+		client := f.client(t, bonded(f.Credentials(session)), i%2 == 0)
+		go func() {
+			allocation, _ := client.Allocate()
+			allocations <- allocation
+		}()
+	}
+	for range opened {
+		if allocation := <-allocations; allocation != nil {
+			kept = append(kept, allocation)
+		}
+	}
+	return kept
+}
+
+func (f *fixture) found(t *testing.T, session string) net.PacketConn {
+	first := must(f.client(t, bonded(f.Credentials(session)), false).Allocate())
+	f.check(t, first)
+	return first
+}
+
+func TestABondLeavesRoomInAProxyThatLimitsConnections(t *testing.T) {
+	t.Parallel()
+	for passed, want := range map[int]int{headroom: 0, headroom + 4: 4, askedFor: bondSize - 1} {
+		f := startWith(t, listenTCP(t), tunnel.NewHub())
+		f.found(t, "ada")
+		if f.asker(t, bonded(f.Credentials("ada"))).granted(stun.MethodAllocate, overUDP) {
+			t.Error("a connection that nobody asked for is kept")
+		}
+		if kept := len(f.grow(t, "ada", passed)); kept != want {
+			t.Errorf("of %d connections it keeps %d, want %d", passed, kept, want)
+		}
+		if f.asker(t, bonded(f.Credentials("ada"))).granted(stun.MethodAllocate, overUDP) {
+			t.Error("a connection that waited in the proxy's line is kept")
+		}
+		await(t, "the end of the others", func() bool {
+			f.conns.mu.Lock()
+			defer f.conns.mu.Unlock()
+			return len(f.conns.open) == 1+want
+		})
+	}
+}
+
 func TestABondIsOneAddressWhoseCheckedConnectionsTakeTurns(t *testing.T) {
 	const checked = 4
 	f := startWith(t, listenTCP(t), tunnel.NewHub())
-	credentials, addresses, cameBy := bonded(f.Credentials("ada")), map[netip.AddrPort]bool{}, make(chan int, 1)
+	addresses, cameBy := map[netip.AddrPort]bool{}, make(chan int, 1)
 	var address netip.AddrPort
-	for i := range checked + 1 {
-		allocation := must(f.client(t, credentials, i%2 == 0).Allocate())
+	for i, allocation := range append([]net.PacketConn{f.found(t, "ada")}, f.grow(t, "ada", askedFor)[:checked]...) {
 		if i < checked {
 			address = f.check(t, allocation)
 		} else {
@@ -89,18 +143,17 @@ func TestSessionsDoNotShareABond(t *testing.T) {
 }
 
 func TestBondsKeepNobodyOutAndEndWithTheirSession(t *testing.T) {
-	f := start(t)
-	ada, bob := bonded(f.Credentials("ada")), bonded(f.Credentials("bob"))
-	for i := range maxAllocationsPerUser {
-		if got := f.asker(t, ada).granted(stun.MethodAllocate, overUDP); got != (i <= f.config.SpareConnections) {
-			t.Fatalf("allocation %d: granted is %v", i, got)
-		}
+	f := startWith(t, listenTCP(t), tunnel.NewHub())
+	ada := bonded(f.Credentials("ada"))
+	f.found(t, "ada")
+	f.found(t, "bob")
+	if spares := len(f.grow(t, "ada", askedFor)) + len(f.grow(t, "bob", askedFor)); spares != f.config.SpareConnections {
+		t.Fatalf("bonds hold %d spare connections, want %d", spares, f.config.SpareConnections)
 	}
-	if !f.asker(t, bob).granted(stun.MethodAllocate, overUDP) || f.Credentials("eve").Bond != nil {
-		t.Error("with no spare connections left, a first one is refused, or a bond is offered")
-	}
+	f.found(t, "eve")
 	f.Revoke("ada")
-	await(t, "the bond's end", func() bool { return f.Stats().Allocations == 1 && f.Credentials("eve").Bond != nil })
+	f.Revoke("bob")
+	await(t, "the bonds' end", func() bool { return f.Stats().Allocations == 1 && f.ports.spares.Load() == 0 })
 	if f.asker(t, ada).granted(stun.MethodAllocate, overUDP) {
 		t.Error("a session that has ended can open a bond")
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// acceptRetry is the pause after a failed accept, as when descriptors run out.
 	acceptRetry = 100 * time.Millisecond
+	// refusalTime lets pion write its refusal before the connection is closed.
+	refusalTime = 250 * time.Millisecond
 	// A browser makes a few signed requests for an allocation, and then one every few minutes.
 	requestsPerSecond, requestBurst = 20, 200
 	// maxUnallocatedBytes is several times a TLS handshake and the requests for an allocation.
@@ -39,8 +41,9 @@ type connections struct {
 	sweep       *sweep
 	opened      chan struct{} // wakes the sweep
 
-	mu   sync.Mutex
-	open map[route]*connection
+	mu     sync.Mutex
+	open   map[route]*connection
+	locals map[string]bool // the few addresses that routes lead to
 }
 
 type route struct{ from, to string }
@@ -74,7 +77,7 @@ type connection struct {
 
 func newConnections(grace time.Duration, maxChannels int) (*connections, error) {
 	sweep, err := newSweep()
-	return &connections{maxChannels: maxChannels, grace: grace, sweep: sweep, opened: make(chan struct{}, 1), open: map[route]*connection{}}, err
+	return &connections{maxChannels: maxChannels, grace: grace, sweep: sweep, opened: make(chan struct{}, 1), open: map[route]*connection{}, locals: map[string]bool{}}, err
 }
 
 // admit returns nil for what is no socket, or cannot be watched.
@@ -93,7 +96,7 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	conn.order.keptAt = conn.emptyAt
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
-	c.open[conn.route()] = conn
+	c.open[conn.route()], c.locals[conn.route().to] = conn, true
 	select {
 	case c.opened <- struct{}{}:
 	default:
@@ -183,6 +186,17 @@ func (c *connections) find(from, to net.Addr) *connection {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.open[route{from.String(), to.String()}]
+}
+
+// dismiss closes a client's connection that has no allocation. A browser would keep it open, and with it a place in a proxy.
+func (c *connections) dismiss(from net.Addr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for to := range c.locals {
+		if conn := c.open[route{from.String(), to}]; conn != nil && !conn.allocated.Load() {
+			conn.closer.Reset(refusalTime)
+		}
+	}
 }
 
 func (c *connections) closeAll() {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/pion/logging"
@@ -53,7 +54,7 @@ type Config struct {
 	Media []MediaPort
 	// Tunnels is shared with the shards behind those ports.
 	Tunnels *tunnel.Hub
-	// SpareConnections bounds those that bonds hold beyond one each, so that they keep nobody out. With none left, no bond is offered.
+	// SpareConnections bounds those that bonds hold beyond one each, so that they keep nobody out. With none left, no bond grows.
 	SpareConnections int
 }
 
@@ -116,7 +117,7 @@ func Start(config Config) (*Server, error) {
 		ListenerConfigs: listeners,
 		LoggerFactory:   silent,
 		AuthHandler:     s.passes.authenticate,
-		QuotaHandler:    func(user, _ string, _ net.Addr) bool { return s.passes.hasPlace(user) },
+		QuotaHandler:    s.hasPlace,
 		// Browsers name no family, and pion would go by how they came. A client that
 		// came over IPv6 could then not reach media ports that have only IPv4.
 		StrictAddressFamily: len(s.ports.family(true)) > 0,
@@ -141,6 +142,15 @@ func (s *Server) Serve(accepted net.Conn, resume func(wrapped net.Conn) net.Conn
 	}
 }
 
+// hasPlace is asked before each allocation, by the goroutine that reads its connection.
+func (s *Server) hasPlace(user, _ string, from net.Addr) bool {
+	if name, bonded := strings.CutSuffix(user, bondSuffix); bonded && !s.ports.awaitPlace(name, from) {
+		s.conns.dismiss(from)
+		return false
+	}
+	return s.passes.hasPlace(user)
+}
+
 func (s *Server) events() pion.EventHandler {
 	return pion.EventHandler{
 		OnAuth: func(from, to net.Addr, _, _, _, _ string, _ bool) { s.conns.countRequest(from, to) },
@@ -161,9 +171,7 @@ func (s *Server) Credentials(session string) protocol.ICEServer {
 func (s *Server) credentialsUntil(session string, expiry time.Time) protocol.ICEServer {
 	username, password := s.passes.issue(session, expiry)
 	server := protocol.ICEServer{URLs: s.urls, Username: username, Credential: password}
-	if s.ports.spares.Load()+bondSize <= s.ports.maxSpares {
-		server.Bond = &protocol.Bond{Connections: bondSize, Username: username + bondSuffix, Credential: s.passes.sign(username + bondSuffix)}
-	}
+	server.Bond = &protocol.Bond{Connections: askedFor, Username: username + bondSuffix, Credential: s.passes.sign(username + bondSuffix)}
 	return server
 }
 

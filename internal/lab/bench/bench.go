@@ -71,6 +71,7 @@ type run struct {
 	measuredFrom atomic.Int64 // a time.Duration; zero until it is known
 	joined       atomic.Int64 // people who have had media at least once, or were turned away
 	packets      atomic.Int64 // from the relays
+	bonds        atomic.Int64 // that they asked for
 
 	background sync.WaitGroup // the events, and what watches the relays
 	changes    sync.WaitGroup // API calls that await their acknowledgement
@@ -143,6 +144,9 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	r.auditRecords(playing)
 	r.retimeBudgets(playing)
 	r.hearAppeals(playing, began)
+	if bonds := r.bonds.Load(); bonds > 0 {
+		r.log.note("The relays asked for %d bonds of TURN connections.", bonds)
+	}
 	stop()
 	r.background.Wait()
 	return r.result(start, cost), ctx.Err()

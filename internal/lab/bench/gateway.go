@@ -94,5 +94,11 @@ func (g *gateway) close() {
 	_ = g.conn.Close()
 }
 
+// Grow is called only on a leg through TURN, when its relay asks for a bond.
+func (l *leg) Grow(servers []protocol.ICEServer) {
+	l.person.lesson.worker.run.bonds.Add(1)
+	l.gateway.path.Grow(servers)
+}
+
 // OfferedTURN makes the person a clienthooks.Tunneller.
 func (p *person) OfferedTURN(servers []protocol.ICEServer) { p.turnServers = servers }

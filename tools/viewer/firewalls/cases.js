@@ -16,6 +16,8 @@
  * @property {boolean} [tutorUnseen] the tutor has no camera
  * @property {boolean} [ipv6Only]
  * @property {boolean} [proxied]
+ * @property {number} [proxyLimit] on its connections
+ * @property {[number, number]} [connections] the least and the most that the student has at the end, by TCP
  * @property {"address" | "name"} [publicPage] the page is a public site's, is denied the local network, and knows the relay by this
  */
 
@@ -25,6 +27,8 @@ const notSTUN = `${UDP} @th,96,32 != 0x2112a442 drop`;
 const only443 = { up: ["tcp dport 443 accept", "drop"] };
 const policed = (/** @type {number} */ kbps) => `${UDP} limit rate over ${kbps / 8} kbytes/second drop`;
 const lost = (/** @type {number} */ percent) => `numgen random mod 100 < ${percent} drop`;
+const proxyOnly = ["tcp dport 3128 accept", "drop"];
+const lossyProxy = { proxied: true, rules: { both: [lost(8)], up: proxyOnly }, transports: "turn" };
 const blocked = { transports: "turn", joinS: 1.5, gapS: 1 };
 
 /** @type {Record<string, Case>} */
@@ -36,7 +40,11 @@ export const CASES = {
   "only-443": { ...blocked, rules: only443 },
   "only-stun": { ...blocked, rules: { both: [notSTUN] } },
   "only-stun-up": { ...blocked, rules: { up: [notSTUN] } },
-  proxy: { ...blocked, proxied: true, rules: { up: ["tcp dport 3128 accept", "drop"] } },
+  proxy: { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 8] },
+  "lossy-proxy": { ...lossyProxy, connections: [10, 19], seconds: 30 },
+  "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 40 },
+  "relay-dies-behind-small-proxy": { proxied: true, proxyLimit: 12, rules: { up: proxyOnly }, then: [[5, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
+  "relay-dies-behind-lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, then: [[12, "kill"]], gapS: 3, seconds: 30 },
   "ipv6-only": { ...blocked, ipv6Only: true },
   "tiny-packets": { rules: { both: ["udp length > 300 drop"] }, transports: "turn", joinS: 8, gapS: 1 },
   "small-packets": { rules: { both: ["udp length > 1100 drop"] }, transports: "udp turn", gapS: 1.5, seconds: 30 },
@@ -53,7 +61,7 @@ export const CASES = {
   outages: { then: [[3, { both: ["drop"] }], [5, {}], [9, { both: ["drop"] }], [12, {}], [16, { both: ["drop"] }], [24, {}]], transports: "udp", seconds: 35 },
   "only-sound": { tutorUnseen: true, transports: "udp", gapS: 1, seconds: 20 },
   lossy: { rules: { both: [lost(15)] }, transports: "udp", seconds: 30 },
-  "lossy-on-turn": { rules: { both: [...noUDP.both, lost(8)] }, transports: "turn", gapS: 1, seconds: 30 },
+  "lossy-on-turn": { rules: { both: [...noUDP.both, lost(8)] }, transports: "turn", gapS: 1, seconds: 30, connections: [10, 19] },
   "relay-dies-on-lossy-turn": { rules: { both: [...noUDP.both, lost(8)] }, then: [[12, "kill"]], transports: "turn", gapS: 3, seconds: 30 },
   "turn-is-reset": { rules: only443, then: [[3, { up: ["meta l4proto tcp meta length > 900 reject with tcp reset", ...only443.up] }], [3.3, only443]], transports: "turn", gapS: 3, seconds: 12 },
   "outage-on-turn": { rules: only443, then: [[3, { both: ["drop"] }], [6, only443]], transports: "turn", gapS: 6, seconds: 20 },

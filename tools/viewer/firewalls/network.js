@@ -88,6 +88,12 @@ export class Network {
     await sleep(REGISTER_MS);
   }
 
+  /** How many TCP connections the student has with the relays, directly or by the proxy. */
+  connections() {
+    const lists = ["student", "proxy"].map((host) => this.#run(this.#namespaces.get(host) ?? "", ["ss", "-Htn", "state", "established", "dport", ":443"]));
+    return lists.join("").split("\n").length - 1;
+  }
+
   /** @param {string} relay */
   kill(relay) {
     this.#relays.get(relay)?.kill();

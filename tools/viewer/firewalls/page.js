@@ -22,7 +22,7 @@ export function trace() {
     constructor(...given) {
       super(...given);
       log(`dials ${new URL(given[0]).host}`);
-      this.addEventListener("message", ({ data }) => /"(quality|error|pong)"/.test(data) && log(data));
+      this.addEventListener("message", ({ data }) => /"(quality|error|pong|offer)"/.test(data) && log(data.slice(0, 400)));
     }
   };
 }

@@ -63,7 +63,7 @@ function summary(samples) {
  */
 async function run(stage, wanted, path) {
   const network = new Network(stage, wanted);
-  if (wanted.proxied) await network.start("proxy", [process.execPath, join(import.meta.dirname, "proxy.js"), String(PROXY_PORT)]).ask();
+  if (wanted.proxied) await network.start("proxy", [process.execPath, join(import.meta.dirname, "proxy.js"), String(PROXY_PORT), String(wanted.proxyLimit ?? Infinity)]).ask();
   const [tutor, student] = await Promise.all([
     open(stage, network, "tutor", {}),
     open(stage, network, "student", { firefox: values.firefox, proxy: wanted.proxied && [ipv4("proxy"), PROXY_PORT], publicPage: wanted.publicPage }),
@@ -91,15 +91,18 @@ async function run(stage, wanted, path) {
     else network.firewall(step);
   }
   await until(wanted.seconds ?? USUAL_SECONDS);
+  const connections = network.connections();
+  const [least, most] = wanted.connections ?? [0, Infinity];
   const samples = await Promise.all([student, tutor].map(({ call }) => call(() => Reflect.get(globalThis, "samples"))));
   const [down, up] = samples.map(summary);
   writeFileSync(`${path}.json`, JSON.stringify({ began, samples }));
   const moves = network.api("GET", "").epoch - epoch;
   return {
-    figures: `joins in ${joined.ms} ms, by ${down.transports}; gaps of ${down.gapS} and ${up.gapS} s; then ${down.frames} and ${up.frames} frames a second`,
+    figures: `joins in ${joined.ms} ms, by ${down.transports}; gaps of ${down.gapS} and ${up.gapS} s; then ${down.frames} and ${up.frames} frames a second, on ${connections} connections`,
     wrong: [
       joined.ms > 1000 * (wanted.joinS ?? Infinity) && "a slow join",
       down.transports !== wanted.transports && `not by ${wanted.transports}`,
+      (connections < least || connections > most) && `not ${least} to ${most} connections`,
       up.transports !== "udp" && "the tutor left UDP",
       Math.max(down.gapS, up.gapS) > (wanted.gapS ?? Infinity) && "a long gap",
       Math.min(down.sound, up.sound) < LEAST_SOUND && `${down.sound} and ${up.sound} packets of sound a second`,

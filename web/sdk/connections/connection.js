@@ -83,7 +83,6 @@ export class Connection {
     this.#report = (...event) => void (this.#closed || report(...event));
     this.bond = viaTurn ? Bond.offered(iceServers) : undefined;
     this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? iceServers, iceTransportPolicy: "relay" }) });
-    this.bond?.open(this.#peer);
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
       if (this.#peer.connectionState === "connected") {
@@ -218,7 +217,6 @@ export class Connection {
     this.beating ||= heard;
     if (heard) this.heardAt = performance.now();
     this.silentMs = this.up ? performance.now() - this.heardAt : 0;
-    this.bond?.observe(stats, performance.now(), this.heardAt);
     this.#report(heard ? "heard" : "quiet");
   }
 
@@ -248,7 +246,6 @@ export class Connection {
   close() {
     this.#closed = true;
     for (const { receiver } of this.#peer.getTransceivers()) announceEnd(trackOf(receiver));
-    this.bond?.close();
     this.#peer.close();
     this.#publisher.close();
     for (const resolve of this.#waiting) resolve(undefined);
@@ -256,7 +253,7 @@ export class Connection {
 
   /** @param {Description} offer */
   async #negotiate(offer) {
-    await this.#peer.setRemoteDescription({ type: "offer", sdp: this.bond?.adapt(offer.sdp ?? "") ?? offer.sdp });
+    await (this.bond?.offer(this.#peer, offer) ?? this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp }));
     if (!this.#channel && offer.sdp?.includes("\nm=application ")) this.#openChannel();
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);

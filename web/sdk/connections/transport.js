@@ -97,7 +97,6 @@ export class Transport {
    */
   tick(owner, socket, all) {
     if (owner !== this.#watched) this.#watch(owner);
-    if (owner?.bond?.worn) return this.#reconnect();
     if (owner?.viaTurn) this.#replaceIfReset(owner, socket);
     if (!owner || this.#forced) return;
     if (owner.viaTurn) this.#judgeTurn(owner);

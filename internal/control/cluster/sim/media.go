@@ -162,6 +162,8 @@ func (p *peer) Unreached(age time.Duration) bool { return p.answered && !p.up &&
 func (*peer) Transport() transport.Offer         { return relayOffer }
 func (*peer) Downlink() (media.Downlink, bool)   { return media.Downlink{}, false }
 func (*peer) Narrow() bool                       { return false }
+func (*peer) TakeBondRequest() bool              { return false }
+func (*peer) SetClientICE(transport.Credentials) {}
 func (*peer) SinceMedia() time.Duration          { return 0 }
 func (*peer) SendMessageValue([]byte)            {}
 func (*peer) CancelMessageValues([]byte)         {}

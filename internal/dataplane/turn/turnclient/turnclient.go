@@ -29,8 +29,8 @@ const (
 	queued = 256
 	// repeatAfter is long, since TCP loses no request.
 	repeatAfter = 2 * time.Second
-	// maxConnections is the allocations that a relay gives one session.
-	maxConnections = 16
+	// maxConnections bounds what a relay can ask for at once.
+	maxConnections = 32
 )
 
 // ErrNotOffered is for a relay that serves no TURN.
@@ -48,40 +48,61 @@ type Config struct {
 	Failed  func(error)
 }
 
-// Path is one allocation, or a bond of them if the relay offers that. What is sent before one is made waits for it.
+// Path is one allocation, or a bond of them once the relay has asked for that. What is sent before one is made waits for it.
 type Path struct {
-	stop context.CancelFunc
+	config Config
+	ctx    context.Context //nolint:containedctx // it is the life of connections that Grow opens
+	stop   context.CancelFunc
 
 	mu sync.Mutex
 	// outboxes has one for each connection that has not failed. The first is that by which the relay last sent data.
 	outboxes []chan []byte
+	check    []byte // the last, with which a new connection begins
 }
 
 // Open returns at once, and connects in the background.
 func Open(config Config) (*Path, error) {
-	if len(config.Servers) == 0 || len(config.Servers[0].URLs) == 0 {
-		return nil, ErrNotOffered
+	p := &Path{config: config}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	if err := p.connect(config.Servers, false); err != nil {
+		p.stop()
+		return nil, err
 	}
-	url := config.Servers[0].URLs[0]
+	return p, nil
+}
+
+// Grow opens the further connections that an offer has asked for.
+func (p *Path) Grow(servers []protocol.ICEServer) {
+	_ = p.connect(servers, true) // those that it has go on
+}
+
+func (p *Path) connect(servers []protocol.ICEServer, more bool) error {
+	if len(servers) == 0 || len(servers[0].URLs) == 0 {
+		return ErrNotOffered
+	}
+	server, url := servers[0], servers[0].URLs[0]
 	uri, err := stun.ParseURI(url)
 	if err != nil {
-		return nil, fmt.Errorf("TURN at %s: %w", url, err)
+		return fmt.Errorf("TURN at %s: %w", url, err)
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	p := &Path{stop: stop}
-	server := config.Servers[0]
-	bond := cmp.Or(server.Bond, &protocol.Bond{Username: server.Username, Credential: server.Credential})
-	for range min(max(bond.Connections, 1), maxConnections) {
-		p.outboxes = append(p.outboxes, make(chan []byte, queued))
+	bond, count := cmp.Or(server.Bond, &protocol.Bond{Username: server.Username, Credential: server.Credential}), 1
+	if more {
+		count = min(bond.Connections, maxConnections)
 	}
-	for _, outbox := range slices.Clone(p.outboxes) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for range count {
+		outbox := make(chan []byte, queued)
+		if p.outboxes = append(p.outboxes, outbox); p.check != nil {
+			outbox <- p.check
+		}
 		go func() {
-			if err := p.run(ctx, uri, config, bond, outbox); p.drop(outbox) == 0 && ctx.Err() == nil {
-				config.Failed(fmt.Errorf("TURN at %s: %w", url, err))
+			if err := p.run(p.ctx, uri, p.config, bond, outbox); p.drop(outbox) == 0 && p.ctx.Err() == nil {
+				p.config.Failed(fmt.Errorf("TURN at %s: %w", url, err))
 			}
 		}()
 	}
-	return p, nil
+	return nil
 }
 
 // Send never waits. A connectivity check goes by every connection, since the relay uses only those that have had one.
@@ -89,6 +110,9 @@ func (p *Path) Send(datagram []byte) {
 	_, _, isCheck := transport.ReadCheck(datagram)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if isCheck {
+		p.check = bytes.Clone(datagram)
+	}
 	for _, outbox := range p.outboxes {
 		select {
 		case outbox <- bytes.Clone(datagram):

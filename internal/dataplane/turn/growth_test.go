@@ -1,0 +1,32 @@
+package turn
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestMoreConnectionsAreAskedForWhileStallsRecurAndEverLessOften(t *testing.T) {
+	for name, c := range map[string]struct {
+		every, until time.Duration
+		size         int
+		want         []float64
+	}{
+		"one bad second":          {10 * time.Millisecond, 2500 * time.Millisecond, 1, nil},
+		"a stall now and then":    {5 * time.Second, time.Hour, 1, nil},
+		"a whole bond":            {time.Second, time.Hour, bondSize, nil},
+		"a bond that is worn":     {time.Second, 5 * time.Second, bondSize / 2, []float64{3}},
+		"a bond that cannot grow": {time.Second, 10 * time.Minute, 1, []float64{3, 18, 63, 198}},
+	} {
+		var g growth
+		var asked []float64
+		for now := time.Second; now < c.until; now += c.every {
+			if g.stalled(now, c.size) {
+				asked = append(asked, now.Seconds())
+			}
+		}
+		if !slices.Equal(asked, c.want) {
+			t.Errorf("%s: asked at %v s, want %v", name, asked, c.want)
+		}
+	}
+}
