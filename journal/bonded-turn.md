@@ -57,5 +57,5 @@ A shallow buffer still swings between idle and overflowing. The test's bound of 
 - **The shorter span took a radio's stalls for a queue.** The student got 89 kbit/s at 15%. A queue now counts only once it has stood for 300 ms.
 - **The ceiling rose by 25 kbit/s a second,** so one backlog of a few connections cost the tutor several decibels for half a minute: 34 to 39 dB in five runs. On a bond it rises by 150.
 - **One run showed a level queue of 87 ms on an idle link.** TURN dates a packet early after a pause of the process, the more so the longer its connection has rested, and that would pass for the least delay (reasoned, not traced). The estimator now gets the time of reading. This and the last change were measured only together.
-- **A bond wears out.** The relay must reset a connection whose kernel holds a packet for 2 s, and a browser opens no other. At 15% that took one connection in about 40 s, and at 8% none in 56 Go lessons of 48 s, and two in 24 browser runs. Letting the kernel hold packets longer would weaken the wait after a takeover, so the SDK reconnects when a third is left. An ICE restart could refill it with no gap, and is untried.
+- **A bond wears out.** The relay must reset a connection whose kernel holds a packet for 2 s, and a browser opens no other. At 15% that took one connection in about 40 s, and at 8% none in 56 Go lessons of 48 s, and two in 24 browser runs. Letting the kernel hold packets longer would weaken the wait after a takeover, so the SDK reconnects when a third is left. An ICE restart could refill it with no gap, and is untried. [It was built later](growing-a-bond.md).
 - **Beyond a proxy, the relay's kernel sees no loss.** A jump in the media's delay starts the turns too, but they are then blind downwards. One run of `school8`, with the loss before a proxy: 1.9% frozen, 38.6 dB and 405 ms down, and 3.4%, 39.6 dB and 330 ms up.

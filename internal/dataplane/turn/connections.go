@@ -21,8 +21,6 @@ import (
 const (
 	// acceptRetry is the pause after a failed accept, as when descriptors run out.
 	acceptRetry = 100 * time.Millisecond
-	// refusalTime lets pion write its refusal before the connection is closed.
-	refusalTime = 250 * time.Millisecond
 	// A browser makes a few signed requests for an allocation, and then one every few minutes.
 	requestsPerSecond, requestBurst = 20, 200
 	// maxUnallocatedBytes is several times a TLS handshake and the requests for an allocation.
@@ -55,9 +53,9 @@ type connection struct {
 	owner  *connections
 	closer *time.Timer
 
-	allocated, overLimit atomic.Bool
-	channels             atomic.Int64
-	requests             *rate.Limiter
+	allocated, overLimit, dismissed atomic.Bool
+	channels                        atomic.Int64
+	requests                        *rate.Limiter
 
 	// These belong to the goroutine that reads the connection.
 	arrival          tunnel.Arrival
@@ -172,6 +170,10 @@ func (c *connection) refuse() {
 }
 
 func (c *connection) Read(b []byte) (int, error) {
+	if c.dismissed.Load() {
+		_ = c.Close() // its refusal has been written
+		return 0, net.ErrClosed
+	}
 	n, err := c.readDated(b)
 	if !c.allocated.Load() {
 		if c.unallocatedBytes += n; c.unallocatedBytes > maxUnallocatedBytes {
@@ -194,7 +196,7 @@ func (c *connections) dismiss(from net.Addr) {
 	defer c.mu.Unlock()
 	for to := range c.locals {
 		if conn := c.open[route{from.String(), to}]; conn != nil && !conn.allocated.Load() {
-			conn.closer.Reset(refusalTime)
+			conn.dismissed.Store(true)
 		}
 	}
 }

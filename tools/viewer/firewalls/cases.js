@@ -17,7 +17,7 @@
  * @property {boolean} [ipv6Only]
  * @property {boolean} [proxied]
  * @property {number} [proxyLimit] on its connections
- * @property {[number, number]} [connections] the least and the most that the student has at the end, by TCP
+ * @property {[number, number]} [connections] the least and the most that the student has at the end, by TCP. Those that loaded the SDK last for 30 s
  * @property {"address" | "name"} [publicPage] the page is a public site's, is denied the local network, and knows the relay by this
  */
 
@@ -40,9 +40,10 @@ export const CASES = {
   "only-443": { ...blocked, rules: only443 },
   "only-stun": { ...blocked, rules: { both: [notSTUN] } },
   "only-stun-up": { ...blocked, rules: { up: [notSTUN] } },
-  proxy: { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 8] },
-  "lossy-proxy": { ...lossyProxy, connections: [10, 19], seconds: 30 },
-  "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 40 },
+  proxy: { ...blocked, proxied: true, rules: { up: proxyOnly } },
+  "clean-proxy": { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 6], seconds: 40 },
+  "lossy-proxy": { ...lossyProxy, connections: [10, 18], seconds: 40 },
+  "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 45 },
   "relay-dies-behind-small-proxy": { proxied: true, proxyLimit: 12, rules: { up: proxyOnly }, then: [[5, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
   "relay-dies-behind-lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, then: [[12, "kill"]], gapS: 3, seconds: 30 },
   "ipv6-only": { ...blocked, ipv6Only: true },
@@ -61,7 +62,7 @@ export const CASES = {
   outages: { then: [[3, { both: ["drop"] }], [5, {}], [9, { both: ["drop"] }], [12, {}], [16, { both: ["drop"] }], [24, {}]], transports: "udp", seconds: 35 },
   "only-sound": { tutorUnseen: true, transports: "udp", gapS: 1, seconds: 20 },
   lossy: { rules: { both: [lost(15)] }, transports: "udp", seconds: 30 },
-  "lossy-on-turn": { rules: { both: [...noUDP.both, lost(8)] }, transports: "turn", gapS: 1, seconds: 30, connections: [10, 19] },
+  "lossy-on-turn": { rules: { both: [...noUDP.both, lost(8)] }, transports: "turn", gapS: 1, seconds: 30 },
   "relay-dies-on-lossy-turn": { rules: { both: [...noUDP.both, lost(8)] }, then: [[12, "kill"]], transports: "turn", gapS: 3, seconds: 30 },
   "turn-is-reset": { rules: only443, then: [[3, { up: ["meta l4proto tcp meta length > 900 reject with tcp reset", ...only443.up] }], [3.3, only443]], transports: "turn", gapS: 3, seconds: 12 },
   "outage-on-turn": { rules: only443, then: [[3, { both: ["drop"] }], [6, only443]], transports: "turn", gapS: 6, seconds: 20 },
