@@ -65,6 +65,8 @@ Each entry records one design decision: the problem, every option that was tried
 - [Choosing between UDP and TURN](choosing-a-transport.md)
 - [TCP as a way for media](tcp-media.md)
 - [Several TCP connections as one path](bonded-turn.md)
+- [Growing a bond](growing-a-bond.md)
+- [Ages on TURN](ages-on-turn.md)
 - [Signalling on two carriers](two-carriers.md)
 
 ## Failover

@@ -28,4 +28,4 @@ Answering them together also replaced the SDK's trick of withholding candidates,
 
 - A page cannot withdraw connections that wait in a full proxy's line. Later ones wait behind them, until each has been let through and closed.
 - A bond does not shrink when its link recovers.
-- A node serves the SDK by HTTP/1.1, so Chromium holds six more connections for 30 s. HTTP/2 would make that one.
+- A node serves the SDK by HTTP/1.1, so Chromium holds six more connections for minutes. HTTP/2 would make that one.

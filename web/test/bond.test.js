@@ -9,14 +9,18 @@ const sdp = FULL.replace("a=", "a=ice-lite\r\na=");
 const urls = ["turn:relay.test:3478?transport=tcp", "turns:relay.test:443?transport=tcp"];
 const server = { urls, bond: { connections: 17, username: "u", credential: "c" } };
 
-/** What the browser is given for an offer. */
+/**
+ * What the browser is given for an offer.
+ * @param {object} offer
+ */
 async function callsFor(offer) {
+  /** @type {unknown[]} */
   const calls = [];
   await new Bond(server).offer({
     getStats: async () => new Map([["a", { type: "local-candidate", url: "turns:192.0.2.1:443?transport=tcp" }]]),
     getConfiguration: () => ({ iceTransportPolicy: "relay" }),
     setConfiguration: (configuration) => calls.push(configuration),
-    setRemoteDescription: async (description) => calls.push(description.sdp),
+    setRemoteDescription: async (description) => void calls.push(description.sdp),
   }, offer);
   return calls;
 }

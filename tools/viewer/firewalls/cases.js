@@ -17,7 +17,7 @@
  * @property {boolean} [ipv6Only]
  * @property {boolean} [proxied]
  * @property {number} [proxyLimit] on its connections
- * @property {[number, number]} [connections] the least and the most that the student has at the end, by TCP. Those that loaded the SDK last for 30 s
+ * @property {[number, number]} [connections] the least and the most that the student uses at the end, by TCP
  * @property {"address" | "name"} [publicPage] the page is a public site's, is denied the local network, and knows the relay by this
  */
 
@@ -41,8 +41,8 @@ export const CASES = {
   "only-stun": { ...blocked, rules: { both: [notSTUN] } },
   "only-stun-up": { ...blocked, rules: { up: [notSTUN] } },
   proxy: { ...blocked, proxied: true, rules: { up: proxyOnly } },
-  "clean-proxy": { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 6], seconds: 40 },
-  "lossy-proxy": { ...lossyProxy, connections: [10, 18], seconds: 40 },
+  "clean-proxy": { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 6], seconds: 20 },
+  "lossy-proxy": { ...lossyProxy, connections: [10, 18], seconds: 30 },
   "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 45 },
   "relay-dies-behind-small-proxy": { proxied: true, proxyLimit: 12, rules: { up: proxyOnly }, then: [[5, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
   "relay-dies-behind-lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, then: [[12, "kill"]], gapS: 3, seconds: 30 },

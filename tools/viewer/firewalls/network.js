@@ -12,6 +12,8 @@ const RELAYS = ["relay1", "relay2", "relay3"];
 const HOSTS = [...RELAYS, "tutor", "student", "proxy"];
 /** Until the nodes of a cluster have all registered, a room would get no standby. */
 const REGISTER_MS = 4000;
+/** A browser keeps the connections that loaded the SDK for minutes. */
+const IDLE_MS = 15_000;
 
 /** @type {(host: string, last?: number) => string} */
 export const ipv4 = (host, last = 2) => `10.88.${HOSTS.indexOf(host) + 1}.${last}`;
@@ -88,10 +90,10 @@ export class Network {
     await sleep(REGISTER_MS);
   }
 
-  /** How many TCP connections the student has with the relays, directly or by the proxy. */
+  /** How many TCP connections the student uses with the relays, directly or by the proxy. */
   connections() {
-    const lists = ["student", "proxy"].map((host) => this.#run(this.#namespaces.get(host) ?? "", ["ss", "-Htn", "state", "established", "dport", ":443"]));
-    return lists.join("").split("\n").length - 1;
+    const lists = ["student", "proxy"].map((host) => this.#run(this.#namespaces.get(host) ?? "", ["ss", "-HtniO", "state", "established", "dport", ":443"]));
+    return lists.join("").split("\n").filter((line) => line && Number(/lastrcv:(\d+)/.exec(line)?.[1] ?? 0) < IDLE_MS).length;
   }
 
   /** @param {string} relay */
