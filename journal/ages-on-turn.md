@@ -11,7 +11,9 @@
 | Before | 29 of 44 | 10,637 | 351 | **1, at 408.7** |
 | Before, with seven copies and three loops | 13 of 19 | 1,218 | 279 | **1, at 403.7** |
 | With 1, 2, 3 and 6 below, and 5 and 7 for the last 37 runs | 6 of 132 | 27,423 | 1,247 | **1, at 404.2** |
+| With all, and one connection at the start | **0 of 128** | not counted | | 0 |
 
+In 25 of the last 128, the cores were too slow to judge resumes. Ages and budgets were judged in all.
 So the guess was right for nearly all of them, and would have hidden a real fault.
 
 ## The relay's faults

@@ -16,12 +16,12 @@ const server = { urls, bond: { connections: 17, username: "u", credential: "c" }
 async function callsFor(offer) {
   /** @type {unknown[]} */
   const calls = [];
-  await new Bond(server).offer({
+  await new Bond(server).offer(/** @type {RTCPeerConnection} */ (/** @type {Partial<RTCPeerConnection>} */ ({
     getStats: async () => new Map([["a", { type: "local-candidate", url: "turns:192.0.2.1:443?transport=tcp" }]]),
     getConfiguration: () => ({ iceTransportPolicy: "relay" }),
     setConfiguration: (configuration) => calls.push(configuration),
     setRemoteDescription: async (description) => void calls.push(description.sdp),
-  }, offer);
+  })), offer);
   return calls;
 }
 
