@@ -26,6 +26,7 @@ func (c Copies) count() int { return bits.OnesCount8(uint8(c)) }
 
 // delivery is what became of one packet for one subscriber.
 type delivery struct {
+	seq    int64
 	sentAt time.Duration // of the last copy
 	// transportSeq is the first copy's, which audio repeats.
 	transportSeq uint16
@@ -39,6 +40,11 @@ type delivery struct {
 	overtaken bool
 	// asked says that a NACK for it has been neither answered nor counted as refused.
 	asked bool
+}
+
+// untroubled reports a packet that was sent once and in order, and that no word speaks against.
+func (d *delivery) untroubled() bool {
+	return d.last == FirstCopy && d.flying&^d.suspected != 0 && !d.overtaken
 }
 
 // nextCopy is the bit that the next send takes.

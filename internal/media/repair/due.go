@@ -78,25 +78,29 @@ func Sort(due []Due) {
 // AppendDue looks over the unsettled packets, gives up those that are hopeless, and
 // appends those that are due, as far as the list has capacity. They stay due until they are sent.
 func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
-	from := max(t.settled, t.deliveries.First(), t.stream.Packets.First())
+	d := &t.deliveries
+	from := max(t.settled, d.first, t.stream.Packets.First())
 	t.settled, t.dueAt = t.Next(), unit.Never
 	var owed debt
-	for seq := from; seq < t.Next(); seq++ {
-		due, rank := now, time.Duration(0)
-		switch record := t.deliveries.At(seq); record.state {
-		case delivered, skipped, awaited:
-			continue
-		case queued, lost:
-			if rank = t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
-				continue
+	for seq := from; seq < d.end; seq++ {
+		record := d.nextOpen(seq)
+		if record == nil {
+			if seq = max(seq, d.plainFrom); seq == d.end || t.quietFrom(now, seq) {
+				break
 			}
-		case sent:
+			plain := d.plainAt(seq).record(seq)
+			record = &plain
+		}
+		due, rank := now, time.Duration(0)
+		if seq = record.seq; record.state == sent {
 			if due, rank = t.insurance(now, seq, record); due == unit.Never {
 				continue
 			}
+		} else if rank = t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
+			continue
 		}
 		t.lookAgain(due, seq)
-		if seq > t.troubled && now < t.quietUntil(t.deliveries.At(seq)) {
+		if seq > t.troubled && now < t.quietUntil(record.sentAt, record.untroubled()) {
 			break // Those after it were sent later, and are just as quiet.
 		}
 		if due <= now && len(list) < cap(list) {
@@ -104,6 +108,20 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 		}
 	}
 	return list
+}
+
+// quietFrom reports whether the plain packets from one on need no insurance yet, and then sets the time to look again.
+func (t *Track) quietFrom(now time.Duration, seq int64) bool {
+	oldest := t.deliveries.plainAt(seq)
+	until := t.quietUntil(oldest.at, true)
+	if until == unit.Never {
+		return true
+	}
+	if now >= until || now > t.link.PlayDeadline(oldest.born()) {
+		return false
+	}
+	t.lookAgain(until, seq)
+	return true
 }
 
 // insurance returns when a packet that may have arrived is due again, and its rank then.

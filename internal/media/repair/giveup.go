@@ -44,7 +44,7 @@ func (t *Track) hedge(now time.Duration, seq int64, risk float64) {
 }
 
 func (t *Track) giveUp(now time.Duration, seq int64, why counter.Counter) {
-	t.settle(t.deliveries.At(seq), skipped, why)
+	t.settle(t.deliveries.record(seq), skipped, why)
 	t.link.refusals++
 	if t.stream.Video {
 		t.spoiledFor = why
@@ -81,7 +81,7 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 	left, tokens := l.budget.Deadline(p.AgedFrom())-now, l.bucket.Bytes()
 	var why counter.Counter
 	switch {
-	case t.deliveries.At(seq).state == queued:
+	case t.deliveries.record(seq).state == queued:
 		if t.stream.Packets.Holds(p) {
 			return false
 		}
@@ -100,7 +100,7 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 		}
 		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
 	}
-	t.deliveries.At(seq).asked = true // A loss that only a report has shown is counted too.
+	t.deliveries.record(seq).asked = true // A loss that only a report has shown is counted too.
 	if video && why == counter.RefusedBudget {
 		if t.starved = max(t.starved, StarvedChain); t.stream.Keyframes.Has(seq) {
 			t.starved = StarvedKeyframe

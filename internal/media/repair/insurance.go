@@ -128,7 +128,7 @@ func (t *Track) accepted() float64 {
 }
 
 // quietUntil is the time before which a packet needs no insurance, whatever its age, or zero.
-func (t *Track) quietUntil(record *delivery) time.Duration {
+func (t *Track) quietUntil(sentAt time.Duration, untroubled bool) time.Duration {
 	l, video := t.link, t.stream.Video
 	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
 	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
@@ -136,10 +136,8 @@ func (t *Track) quietUntil(record *delivery) time.Duration {
 	}
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would
 	// double the stream, which only audio and a small encoding are small enough for.
-	untroubled := record.last == FirstCopy && record.flying&^record.suspected != 0 && !record.overtaken &&
-		(video || l.odds.copyLoss <= t.accepted()) && (!t.stream.Small || !l.odds.far)
-	if untroubled {
-		return record.sentAt + l.path.Patience()
+	if untroubled && (video || l.odds.copyLoss <= t.accepted()) && (!t.stream.Small || !l.odds.far) {
+		return sentAt + l.path.Patience()
 	}
 	return 0
 }
@@ -148,7 +146,7 @@ func (t *Track) quietUntil(record *delivery) time.Duration {
 // again, and its risk then. Waiting for word is cheapest, so a copy is due only
 // when the time left could no longer bring the risk down to what is accepted.
 func (t *Track) insure(now time.Duration, seq int64, record *delivery) (due time.Duration, risk float64) {
-	if until := t.quietUntil(record); now < until {
+	if until := t.quietUntil(record.sentAt, record.untroubled()); now < until {
 		return until, 0
 	}
 	l, video, born := t.link, t.stream.Video, t.born(seq)

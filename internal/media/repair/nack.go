@@ -44,9 +44,12 @@ func (t *Track) OnNACK(now time.Duration, seq int64) (reason counter.Counter, re
 	if seq < t.stream.Packets.First() {
 		return counter.RefusedLate, true
 	}
-	record := t.delivery(seq)
-	if record == nil {
+	if !t.knows(seq) {
 		return counter.RefusedUnsent, true
+	}
+	record := t.deliveries.record(seq)
+	if record == nil {
+		record = &delivery{state: delivered, last: FirstCopy}
 	}
 	late := now > t.link.budget.Deadline(t.born(seq))
 	switch record.state {

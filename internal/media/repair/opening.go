@@ -99,9 +99,12 @@ func (t *Track) HasWholeKeyframe() bool {
 
 func (t *Track) hasWhole(span keyframe.Span) bool {
 	for seq := span.First; seq < span.End; seq++ {
-		record := t.delivery(seq)
-		if record == nil {
+		if !t.knows(seq) || seq >= t.deliveries.plainFrom {
 			return false
+		}
+		record := t.deliveries.record(seq)
+		if record == nil {
+			continue
 		}
 		// Its report was lost, but a NACK would have come.
 		unmissed := record.state == sent && record.flying == 0 && t.link.trustsNACKs(record)

@@ -8,7 +8,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/keyframe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/media/window"
 )
 
 // Flow is the forwarding that a Track repairs.
@@ -33,20 +32,21 @@ type Stream struct {
 
 // Track records what became of each packet of one stream for one subscriber.
 type Track struct {
-	dueAt time.Duration
-	// deliveries ends at the next packet to be forwarded.
-	deliveries window.Window[delivery]
-	settled    int64 // no delivery before this needs repair
-	done       int64 // nor can come to need it
+	dueAt   time.Duration
+	settled int64 // no delivery before this needs repair
+	done    int64 // nor can come to need it
+	link    *Link
+	stream  Stream
 
 	troubled   int64 // every packet after this was sent once, in order, and no word speaks against it
-	link       *Link
-	stream     Stream
 	flow       Flow
-	spoiledFor counter.Counter // why Spoil refuses the NACKs that wait
 	disputed   int64           // see Disputed
+	spoiledFor counter.Counter // why Spoil refuses the NACKs that wait
 	starved    Starvation      // since TakeStarved
 	opening    bool            // a newcomer's video, until a keyframe has arrived whole
+
+	// deliveries ends at the next packet to be forwarded.
+	deliveries deliveries
 }
 
 // NewTrack returns one that has forwarded nothing.
@@ -55,10 +55,10 @@ func (l *Link) NewTrack(stream Stream, flow Flow) Track {
 }
 
 // Upkeep forgets what the stream has.
-func (t *Track) Upkeep() { t.deliveries.ForgetBefore(t.stream.Packets.First()) }
+func (t *Track) Upkeep() { t.deliveries.forgetBefore(t.stream.Packets.First()) }
 
 // Next is the number of the next packet to forward.
-func (t *Track) Next() int64 { return t.deliveries.End() }
+func (t *Track) Next() int64 { return t.deliveries.end }
 
 // Extend places the number of a packet that was forwarded.
 func (t *Track) Extend(seq uint16) int64 { return wire.Extend(t.Next()-1, seq) }
@@ -69,42 +69,47 @@ func (t *Track) DueAt() time.Duration { return t.dueAt }
 // AddOwed adds the packets before Next that may yet be sent. One whose arrival
 // a report has confirmed is never resent, whatever the subscriber says afterwards.
 func (t *Track) AddOwed(needed *history.Needed) {
-	packets := t.stream.Packets
-	from := max(t.done, t.deliveries.First(), packets.First())
-	t.done = t.Next()
-	for seq := from; seq < t.Next(); seq++ {
-		record := t.deliveries.At(seq)
+	d, packets := &t.deliveries, t.stream.Packets
+	from := max(t.done, d.first, packets.First())
+	plain := min(max(from, d.plainFrom), d.end)
+	t.done = plain
+	for _, record := range d.records[d.search(from):] {
 		if record.state == delivered || record.state == skipped {
 			continue
 		}
-		t.done = min(t.done, seq)
+		t.done = min(t.done, record.seq)
 		if record.flying&FirstCopy != 0 && !record.overtaken { // No report has come this far.
-			needed.AddFrom(t.born(seq))
+			needed.AddFrom(t.born(record.seq))
 			return
 		}
 		if record.state != awaited {
-			needed.Add(packets.At(seq))
+			needed.Add(packets.At(record.seq))
 		}
+	}
+	if plain < d.end {
+		needed.AddFrom(d.plainAt(plain).born())
 	}
 }
 
 // Await passes over the next packet, which the uplink lacks.
-func (t *Track) Await() { t.deliveries.Push(delivery{state: awaited}) }
+func (t *Track) Await() { t.deliveries.addUnsent(awaited) }
 
 // SkipTo makes seq the next packet, if it is later. Those passed over are never sent.
 func (t *Track) SkipTo(seq int64) {
-	if seq-t.Next() > window.MinSize {
-		t.deliveries.Restart(seq)
+	const mostRecorded = 64
+	if seq-t.Next() > mostRecorded {
+		t.deliveries.restart(seq)
 	}
 	for t.Next() < seq {
-		t.deliveries.Push(delivery{state: skipped})
+		t.deliveries.addUnsent(skipped)
 	}
 }
 
 // Spoil spends nothing more on the packets from first up to end.
 func (t *Track) Spoil(first, end int64) {
-	for seq := max(first, t.deliveries.First()); seq < min(end, t.Next()); seq++ {
-		t.settle(t.deliveries.At(seq), skipped, t.spoiledFor)
+	records := t.deliveries.recordAll(first, end)
+	for i := range records {
+		t.settle(&records[i], skipped, t.spoiledFor)
 	}
 }
 
@@ -119,35 +124,39 @@ func (t *Track) OnLateArrival(now time.Duration, seq int64) {
 // OnSentFirst takes the first copy of the next packet, or of one that was queued.
 func (t *Track) OnSentFirst(now time.Duration, seq int64, transportSeq uint16) {
 	if seq < t.Next() {
-		t.deliveries.At(seq).transportSeq = transportSeq
+		t.deliveries.record(seq).transportSeq = transportSeq
 		t.OnSent(now, seq)
 		return
 	}
-	record := delivery{transportSeq: transportSeq}
-	t.onSent(now, seq, &record)
-	t.deliveries.Push(record)
+	t.deliveries.addSent(now, t.born(seq), transportSeq)
+	due := t.quietUntil(now, true)
+	if now >= due {
+		record := t.deliveries.plainAt(seq).record(seq)
+		due, _ = t.insure(now, seq, &record)
+	}
+	t.lookAgain(due, seq)
 }
 
 // OnSent takes a further copy.
 func (t *Track) OnSent(now time.Duration, seq int64) {
 	t.troubled = max(t.troubled, seq)
-	t.onSent(now, seq, t.deliveries.At(seq))
-}
-
-func (t *Track) onSent(now time.Duration, seq int64, record *delivery) {
+	record := t.deliveries.record(seq)
 	record.onSent(now)
 	due, _ := t.insure(now, seq, record)
 	t.lookAgain(due, seq)
 }
 
 // NextCopy is the copy that a due packet's next send will be.
-func (t *Track) NextCopy(seq int64) Copies { return t.deliveries.At(seq).nextCopy() }
+func (t *Track) NextCopy(seq int64) Copies { return t.deliveries.record(seq).nextCopy() }
 
 // TransportSeq is that of a due packet's first copy.
-func (t *Track) TransportSeq(seq int64) uint16 { return t.deliveries.At(seq).transportSeq }
+func (t *Track) TransportSeq(seq int64) uint16 { return t.deliveries.record(seq).transportSeq }
 
 // OnArrived takes word that some copy did.
 func (t *Track) OnArrived(seq int64) {
+	if t.deliveries.confirmOldest(seq) {
+		return
+	}
 	if record := t.delivery(seq); record != nil && record.last != 0 {
 		t.settle(record, delivered, counter.RefusedDelivered)
 	}
@@ -179,12 +188,15 @@ func (t *Track) OnSuspected(now time.Duration, seq int64, which Copies) bool {
 	return record != nil
 }
 
-// delivery returns the record of a packet, or nil if it is unknown or forgotten.
+// knows reports whether a packet has had its turn, and is not forgotten.
+func (t *Track) knows(seq int64) bool { return t.deliveries.has(seq) && t.stream.Packets.Has(seq) }
+
+// delivery returns the record of a packet, or nil if it is not known or its only copy has arrived.
 func (t *Track) delivery(seq int64) *delivery {
-	if !t.deliveries.Has(seq) || !t.stream.Packets.Has(seq) {
+	if !t.knows(seq) {
 		return nil
 	}
-	return t.deliveries.At(seq)
+	return t.deliveries.record(seq)
 }
 
 // flying returns the packet's record if this copy's fate is still open.
@@ -214,6 +226,7 @@ func (t *Track) lookAgain(at time.Duration, seq int64) {
 // Warm prepares the cache for the packets that may need repair.
 func (t *Track) Warm() {
 	const usualUnreported = 32 // a report interval and a round trip of video, and as much again under repair
-	t.deliveries.Warm(max(t.done, t.Next()-usualUnreported))
-	t.stream.Packets.Warm(max(t.settled, t.Next()-usualUnreported))
+	if t.deliveries.warm(t.done); t.settled < t.deliveries.recordsEnd {
+		t.stream.Packets.Warm(max(t.settled, t.Next()-usualUnreported))
+	}
 }

@@ -109,9 +109,9 @@
   package: scenarios
   test: TestUntunedLinks/^loss-far$
 - name: overtaken-insured
-  file: repair/insurance.go
-  text: " && !record.overtaken &&"
-  with: " &&"
+  file: repair/delivery.go
+  text: " && !d.overtaken"
+  with: ""
   package: scenarios
   test: TestUntunedLinks/^loss-far$
 - name: audio-lead
@@ -650,7 +650,7 @@
   test: TestPacketIsKeptForTheOneViewerWhoHasNotConfirmedIt
 - name: release-single
   file: repair/track.go
-  text: "needed.Add(packets.At(seq))"
+  text: "needed.Add(packets.At(record.seq))"
   with: ""
   package: internal/lab/edgecases
   test: TestPacketWhoseReportWasLostIsKeptAndHoldsNoOthers
