@@ -22,11 +22,12 @@ const (
 
 // downlink is the send loop of one subscriber, and joins the parts that it goes by.
 type downlink struct {
-	dueAt         time.Duration // nothing can be sent sooner
-	sentAt        time.Duration // the last packet of any kind
-	peer          *Peer
-	core          *Core
-	subscriptions []*subscription // those in the send loop
+	dueAt            time.Duration // nothing can be sent sooner
+	sentAt           time.Duration // the last packet of any kind
+	peer             *Peer
+	core             *Core
+	subscriptions    []*subscription  // those in the send loop
+	fewSubscriptions [6]*subscription // their memory, in a small room
 
 	orders  orders
 	pacer   pacer.Pacer
@@ -49,7 +50,7 @@ type downlink struct {
 }
 
 func (d *downlink) init(p *Peer) {
-	d.peer, d.core = p, p.room.core
+	d.peer, d.core, d.subscriptions = p, p.room.core, d.fewSubscriptions[:0]
 	d.bucket.Configure(p.room.budget)
 	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random)
 	d.path.FirstNumber = p.config.Numbering.transport

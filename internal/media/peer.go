@@ -142,6 +142,14 @@ func (p *Peer) Leave() {
 	p.room = nil
 }
 
+// Buffer returns memory for the next call of ReceiveRTP, in which a packet of up to that size needs no copy. It may be nil.
+func (p *Peer) Buffer(size int) []byte {
+	if p.room == nil {
+		return nil
+	}
+	return p.room.history.Next(size)
+}
+
 // ReceiveRTP takes a decrypted packet, with the time that it reached the kernel.
 // The packet is copied, and may be overwritten.
 func (p *Peer) ReceiveRTP(arrival time.Duration, packet []byte) {

@@ -19,10 +19,10 @@ const (
 
 // Room is one lesson.
 type Room struct {
-	core    *Core
-	budget  Budget
-	history history.History
-	peers   []*Peer // in the order of joining
+	core     *Core
+	budget   Budget
+	peers    []*Peer  // in the order of joining
+	fewPeers [8]*Peer // their memory, up to a full class
 
 	videoLimit VideoLimit
 
@@ -31,11 +31,15 @@ type Room struct {
 
 	advanced int64 // numbers, over all streams, since its viewers were last kept in step
 	stepDue  bool
+
+	history history.History
 }
 
 // NewRoom returns an empty room.
 func (c *Core) NewRoom(b Budget) *Room {
-	return &Room{core: c, budget: b, history: c.pages.NewHistory()}
+	r := &Room{core: c, budget: b, history: c.pages.NewHistory()}
+	r.peers = r.fewPeers[:0]
+	return r
 }
 
 // SetBudget binds at once, banked tokens and queued resends included.

@@ -36,21 +36,22 @@ const (
 
 // stream is one encoding of a published track. Its sequence numbers are extended to 64 bits.
 type stream struct {
-	up            *uplink
-	video         bool
-	small         bool // its track has a larger encoding
-	off           bool // its publisher has switched it off
-	usesRequestID bool // for an element of its own, which a subscriber could take for the relay's
-	ssrc          uint32
-	codec         *codec.Codec
-	packets       history.Log
-	subscriptions []*subscription
-	source        allocate.Source
-	run           openRun
-	keyframes     keyframe.Recent
-	voice         voice
-	midFrame      bool          // its newest packet ends no frame
-	partialSince  time.Duration // from when some frame has been incomplete, or zero
+	up               *uplink
+	video            bool
+	small            bool // its track has a larger encoding
+	off              bool // its publisher has switched it off
+	usesRequestID    bool // for an element of its own, which a subscriber could take for the relay's
+	ssrc             uint32
+	codec            *codec.Codec
+	packets          history.Log
+	subscriptions    []*subscription
+	fewSubscriptions [7]*subscription // their memory, up to a full class
+	source           allocate.Source
+	run              openRun
+	keyframes        keyframe.Recent
+	voice            voice
+	midFrame         bool          // its newest packet ends no frame
+	partialSince     time.Duration // from when some frame has been incomplete, or zero
 
 	id track.Source
 	// The SSRCs of its resends, from the publisher and to the subscribers.
@@ -121,7 +122,7 @@ func (s *stream) dropStale(resent bool) {
 // hold keeps a packet, and offers it to the subscriptions.
 func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	s.up.core.count(counter.PacketsReceived)
-	s.packets.Hold(now, seq, bytes, h.HeaderSize)
+	bytes = s.packets.Hold(now, seq, bytes, h.HeaderSize)
 	if s.off {
 		s.up.core.count(counter.DroppedSwitchedOff)
 	} else if s.source.Add(wire.LinkSize(len(bytes))) {

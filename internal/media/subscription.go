@@ -21,14 +21,12 @@ const (
 // subscription is one stream as one subscriber gets it. It decides where the stream
 // starts and stops. Its exported methods are what repair and feedback call back.
 type subscription struct {
-	// Each tick reads the first 64 bytes, which are one cache line.
 	stream *stream
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
 	role    role
 	listed  bool // in the send loop
 	onPath  feedback.StreamID
-	repair  repair.Track
 	down    *downlink
 	index   indexes
 
@@ -43,6 +41,8 @@ type subscription struct {
 	// decoded is about the last number that the subscriber's decoder has had, or zero.
 	decoded, refreshFrom int64
 	behindAt             time.Duration // when a costly frame was last late
+
+	repair repair.Track
 }
 
 func (c *claim) newSubscription(s *stream) *subscription {

@@ -17,19 +17,20 @@ import (
 
 // uplink takes in one publisher's media and repairs it.
 type uplink struct {
-	dueAt     time.Duration // of the next NACK or keyframe request
-	heardAt   time.Duration
-	peer      *Peer
-	core      *Core
-	streams   []*stream
-	videos    []*stream // those of the streams
-	name      wire.Name
-	estimator bwe.Uplink
-	link      *meter.Link
-	rateLimit meter.Allowance
-	needs     track.Needs
-	needsTold bool
-	offset    toldOffset
+	dueAt      time.Duration // of the next NACK or keyframe request
+	heardAt    time.Duration
+	peer       *Peer
+	core       *Core
+	streams    []*stream
+	fewStreams [4]*stream // their memory, for most publishers
+	videos     []*stream  // those of the streams
+	name       wire.Name
+	estimator  bwe.Uplink
+	link       *meter.Link
+	rateLimit  meter.Allowance
+	needs      track.Needs
+	needsTold  bool
+	offset     toldOffset
 
 	advancedAt time.Duration // when the newest packet of any stream came
 	backdating time.Duration // see SetBackdating
@@ -38,7 +39,7 @@ type uplink struct {
 
 func (u *uplink) init(p *Peer) {
 	u.peer, u.core, u.link = p, p.room.core, &p.down.path.Link
-	u.estimator = bwe.NewUplink()
+	u.estimator, u.streams = bwe.NewUplink(), u.fewStreams[:0]
 	u.name = wire.NameOf(p.config.Offered)
 	for _, t := range p.config.Tracks {
 		offered, _ := track.Find(p.config.Offered, t.Source)
@@ -48,6 +49,7 @@ func (u *uplink) init(p *Peer) {
 				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX, resumesAt: p.config.Numbering.published[e.SSRC],
 				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, i > 0, p.config.Tutor),
 			}
+			s.subscriptions = s.fewSubscriptions[:0]
 			if u.streams = append(u.streams, s); s.video {
 				u.videos = append(u.videos, s)
 			}

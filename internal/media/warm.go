@@ -8,21 +8,20 @@ import (
 
 func (p *Peer) listState(l *prefetch.List) {
 	prefetch.AddBefore(l, p, &p.down.estimator)
-	prefetch.AddSlice(l, p.up.streams)
-	prefetch.AddSlice(l, p.down.subscriptions)
+	if cap(p.down.subscriptions) > len(p.down.fewSubscriptions) {
+		prefetch.AddSlice(l, p.down.subscriptions)
+	}
 	for _, s := range p.up.streams {
-		prefetch.Add(l, s)
-		prefetch.AddSlice(l, s.subscriptions)
+		prefetch.AddBefore(l, s, &s.requests)
 	}
 	for _, sub := range p.down.subscriptions {
-		prefetch.Add(l, sub)
+		prefetch.AddBefore(l, sub, sub.repair.Rare())
 	}
 }
 
 // ListState lists the memory that packets and ticks read, and that stays in place until a peer or a view changes.
 func (r *Room) ListState(l *prefetch.List) {
 	prefetch.Add(l, r)
-	prefetch.AddSlice(l, r.peers)
 	for _, p := range r.peers {
 		p.listState(l)
 	}
@@ -31,9 +30,7 @@ func (r *Room) ListState(l *prefetch.List) {
 // WarmRings prepares the cache for the records of packets that a tick at about that time will read. It reads
 // only what ListState lists.
 func (r *Room) WarmRings(now time.Duration) {
-	r.history.Warm()
 	for _, p := range r.peers {
-		p.down.path.Warm()
 		if now >= p.upkeepAt {
 			p.warmUpkeep()
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
@@ -16,41 +17,91 @@ import (
 // maxInboxes hold what a full shard receives in one tick.
 const maxInboxes = 16
 
+// inbox is one batch of datagrams, with a place in line for each.
+type inbox struct {
+	*udp.Inbox
+	arrivals [udp.InboxSize]arrival
+}
+
 // arrival is a media packet that is still encrypted.
 type arrival struct {
 	session *Session
 	packet  *udp.Packet
 	kind    transport.Kind
 	entered tunnel.Arrival
+	next    *arrival // for the same room
+}
+
+// turn is all that a tick needs of an active room. Turns lie side by side, so that packets
+// are sorted and rooms are passed by without a look at any room or session.
+type turn struct {
+	*Room
+	media       *media.Room
+	first, last *arrival      // of those that wait
+	state       prefetch.List // as of the last sweep
+	restsIn     int           // the tick that passes it by
+}
+
+// holder is whose an address is.
+type holder struct {
+	session *Session
+	room    *Room
+	turn    int // as last found; rooms move up when one before them ends
+}
+
+// turnOf returns that of an address's room, or nil if it gets none.
+func (s *shard) turnOf(addr netip.AddrPort, h holder) *turn {
+	if h.turn >= len(s.active) || s.active[h.turn].Room != h.room {
+		if h.room.peers == 0 {
+			return nil
+		}
+		h.turn = h.room.turn
+		s.byAddr[addr] = h
+	}
+	return &s.active[h.turn]
+}
+
+func (t *turn) add(a *arrival) {
+	if t.first == nil {
+		t.first = a
+	} else {
+		t.last.next = a
+	}
+	t.last = a
+}
+
+func (t *turn) deliver() {
+	for t.first != nil {
+		a := *t.first
+		if *t.first, t.first = (arrival{}), a.next; a.next != nil {
+			prefetch.Slice(a.next.packet.Data)
+		}
+		a.session.handleMedia(a.packet, a.kind, a.entered)
+	}
 }
 
 // deliver gives a room the media that waits for it, in the order of arrival. Anything else
 // that comes for one of its sessions must call it first, so as not to overtake.
 func (r *Room) deliver() {
-	for i, a := range r.arrivals {
-		if i+1 < len(r.arrivals) {
-			prefetch.Slice(r.arrivals[i+1].packet.Data)
-		}
-		a.session.handleMedia(a.packet, a.kind, a.entered)
+	if r.peers > 0 {
+		r.shard.active[r.turn].deliver()
 	}
-	clear(r.arrivals)
-	r.arrivals = r.arrivals[:0]
 }
 
 func (s *shard) deliverAll() {
-	for _, room := range s.active {
-		room.deliver()
+	for i := range s.active {
+		s.active[i].deliver()
 	}
 }
 
 // freeInbox returns an inbox in which no media waits.
-func (s *shard) freeInbox() *udp.Inbox {
+func (s *shard) freeInbox() *inbox {
 	if s.inboxesUsed == maxInboxes {
 		s.deliverAll()
 		s.inboxesUsed = 0
 	}
 	if s.inboxesUsed == len(s.inboxes) {
-		s.inboxes = append(s.inboxes, udp.NewInbox())
+		s.inboxes = append(s.inboxes, &inbox{Inbox: udp.NewInbox()})
 	}
 	s.inboxesUsed++
 	return s.inboxes[s.inboxesUsed-1]
@@ -65,4 +116,4 @@ func (s *shard) countTick(now time.Duration) {
 }
 
 // rests reports whether this tick passes the room by. The next one never does.
-func (s *shard) rests(r *Room) bool { return r.restsIn == s.ticks }
+func (s *shard) rests(t *turn) bool { return t.restsIn == s.ticks }

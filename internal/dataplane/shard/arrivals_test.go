@@ -53,8 +53,7 @@ func TestMediaKeepsItsOrderWhenATickRunsOutOfInboxes(t *testing.T) {
 
 func TestARestingRoomsMediaWaitsForOneTickAndStaysWhole(t *testing.T) {
 	r := newRig(t, 1)
-	room := r.room(false)
-	a, b := r.pair(room)
+	a, b := r.pair(r.room(false))
 	r.hears(b, a)
 	s := r.engine.shards[0]
 	s.call(func() {
@@ -62,14 +61,14 @@ func TestARestingRoomsMediaWaitsForOneTickAndStaysWhole(t *testing.T) {
 		s.tick()
 		for range 3 {
 			before := s.core.Counters[counter.PacketsReceived]
-			room.restsIn, s.tickedAt = s.ticks+1, udp.Now()+time.Hour // on time, however slow the machine
+			s.active[0].restsIn, s.tickedAt = s.ticks+1, udp.Now()+time.Hour // on time, however slow the machine
 			a.speak()
 			s.tick()
 			resting := s.core.Counters[counter.PacketsReceived] - before
 			a.speak()
 			s.tick()
 			after := s.core.Counters[counter.PacketsReceived] - before
-			room.restsIn, s.tickedAt = s.ticks+1, udp.Now()-2*media.TickInterval
+			s.active[0].restsIn, s.tickedAt = s.ticks+1, udp.Now()-2*media.TickInterval
 			a.speak()
 			s.tick()
 			if late := s.core.Counters[counter.PacketsReceived] - before; resting != 0 || after != 2 || late != 3 {
@@ -114,19 +113,18 @@ func (s stalling) SendRTCP([]byte) {
 
 func TestALongTickReadsTheSocketAgainAndLeavesNothingInItsInboxes(t *testing.T) {
 	r := newRig(t, 1)
-	early := r.room(false)
-	a, b := r.pair(early)
+	a, b := r.pair(r.room(false))
 	r.hears(b, a)
 	s := r.engine.shards[0]
 	s.call(func() {
-		slow, last := &Room{media: s.core.NewRoom(media.DefaultBudget)}, &Room{media: s.core.NewRoom(media.DefaultBudget)}
+		slow, last := turn{media: s.core.NewRoom(media.DefaultBudget)}, turn{media: s.core.NewRoom(media.DefaultBudget)}
 		slow.media.Join(udp.Now(), media.PeerConfig{Output: stalling{meanwhile: a.speak}})
 		s.tick()
 		before := s.core.Counters[counter.PacketsReceived]
 		s.active = append(s.active, slow, last)
 		s.tick()
-		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || len(early.arrivals) > 0 {
-			t.Errorf("%d packets wait for the next tick, or all are unread", len(early.arrivals))
+		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || s.active[0].first != nil {
+			t.Error("packets wait for the next tick, or all are unread")
 		}
 	})
 }

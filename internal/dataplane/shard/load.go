@@ -127,7 +127,7 @@ func (s *shard) endWindow(now time.Duration) {
 	m.rooms = m.rooms[:0]
 	for _, r := range s.active {
 		seen := capacity.Room{Loads: r.media.Loads(now), Limit: r.media.VideoLimit(), Watchers: r.media.Watchers()}
-		seen.Place = m.lender.Follow(m.places[r], len(r.open), elapsed, affords > 0)
+		seen.Place = m.lender.Follow(m.places[r.Room], len(r.open), elapsed, affords > 0)
 		m.rooms = append(m.rooms, seen)
 		measured.Add(&seen, r.peers)
 	}
@@ -171,7 +171,7 @@ func (s *shard) keepPlaces() {
 		m.places = map[*Room]capacity.Place{}
 	}
 	for i, r := range s.active {
-		m.places[r] = m.rooms[i].Place
+		m.places[r.Room] = m.rooms[i].Place
 	}
 }
 

@@ -31,7 +31,8 @@ const (
 // receive empties the socket, but stops after maxReceive.
 func (s *shard) receive() {
 	for start := udp.Now(); ; {
-		batch := s.conn.Receive(s.freeInbox())
+		in := s.freeInbox()
+		batch := s.conn.Receive(in.Inbox)
 		if s.receivedAt = udp.Now(); udp.Drained(batch) {
 			s.core.ReadUntil(s.receivedAt)
 		} else {
@@ -46,7 +47,7 @@ func (s *shard) receive() {
 			s.core.Overflowed(now)
 		}
 		for i := range batch {
-			s.handle(&batch[i], now)
+			s.handle(&batch[i], &in.arrivals[i], now)
 		}
 		if udp.Drained(batch) || now-start > maxReceive {
 			return
@@ -54,7 +55,8 @@ func (s *shard) receive() {
 	}
 }
 
-func (s *shard) handle(p *udp.Packet, now time.Duration) {
+// handle puts media in line for its room's turn, in the given place, and deals with all else at once.
+func (s *shard) handle(p *udp.Packet, place *arrival, now time.Duration) {
 	s.count(PacketsIn)
 	entered, viaTURN := s.unstamp(p)
 	s.stats.Counters[BytesIn] += uint64(len(p.Data))
@@ -64,7 +66,7 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 		s.core.Overflowed(p.Arrival)
 	case now-entered.At > maxWait: // it waited in its sender's own connection to TURN
 		s.count(DroppedStale)
-		if session := s.byAddr[p.From]; session != nil {
+		if session := s.byAddr[p.From].session; session != nil {
 			session.noteDropped(p.Arrival)
 		}
 	case len(p.Data) > udp.MaxDatagram:
@@ -80,18 +82,21 @@ func (s *shard) handle(p *udp.Packet, now time.Duration) {
 	case kind == transport.STUN:
 		s.handleCheck(p, p.From)
 	default:
-		session := s.byAddr[p.From]
-		switch {
+		from := s.byAddr[p.From]
+		switch session := from.session; {
 		case session == nil && kind == transport.DTLS && s.endPathTest(p):
 		case session == nil:
 			s.count(DroppedUnknownSender)
 			s.followStray(p, kind)
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
-		case session.peer == nil: // its room may get no turn
-			session.handleMedia(p, kind, entered)
 		default:
-			session.room.arrivals = append(session.room.arrivals, arrival{session, p, kind, entered})
+			if t := s.turnOf(p.From, from); t != nil {
+				*place = arrival{session: session, packet: p, kind: kind, entered: entered}
+				t.add(place)
+			} else {
+				session.handleMedia(p, kind, entered)
+			}
 		}
 	}
 }
@@ -163,10 +168,10 @@ func (s *shard) prove(session *Session, p *udp.Packet, nominated bool) bool {
 
 // claim gives an address to a session, unless another is still using it.
 func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) bool {
-	if holder := s.byAddr[addr]; holder != nil {
+	if holder := s.byAddr[addr].session; holder != nil {
 		holder.dropClosedLeg()
 	}
-	if holder := s.byAddr[addr]; holder != nil && holder != session {
+	if holder := s.byAddr[addr].session; holder != nil && holder != session {
 		holder.room.deliver()
 		hold := addrHold
 		if holder.peer == nil {
@@ -177,7 +182,7 @@ func (s *shard) claim(addr netip.AddrPort, session *Session, now time.Duration) 
 		}
 		holder.path.Forget(addr)
 	}
-	s.byAddr[addr] = session
+	s.byAddr[addr] = holder{session: session, room: session.room}
 	return true
 }
 
@@ -253,11 +258,18 @@ func (s *Session) noteDropped(until time.Duration) {
 	}
 }
 
+// unprotect decrypts RTP straight into its room's history, if it can.
 func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) {
-	if kind == transport.RTP {
-		return s.receiver.OpenRTP(s.shard.plain[:], p.Data)
+	buffer := s.shard.plain[:]
+	if kind != transport.RTP {
+		return s.receiver.OpenRTCP(buffer, p.Data)
 	}
-	return s.receiver.OpenRTCP(s.shard.plain[:], p.Data)
+	if s.peer != nil {
+		if kept := s.peer.Buffer(len(p.Data)); kept != nil {
+			buffer = kept
+		}
+	}
+	return s.receiver.OpenRTP(buffer, p.Data)
 }
 
 func dropReason(err error) Counter {

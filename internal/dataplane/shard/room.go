@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -27,14 +26,12 @@ type Room struct {
 	weight   weight // as last added to the shard's
 
 	// The rest belongs to the shard's thread.
-	budget   media.Budget
-	media    *media.Room // nil on standby
-	open     []*Session
-	peers    int
-	streams  int           // as last added to the shard's
-	state    prefetch.List // as of the last sweep
-	arrivals []arrival     // until its next turn
-	restsIn  int           // the tick that passes it by
+	budget  media.Budget
+	media   *media.Room // nil on standby
+	open    []*Session
+	peers   int
+	streams int // as last added to the shard's
+	turn    int // its place among the active rooms, while it has peers
 }
 
 func newRoom(s *shard, config RoomConfig) *Room {
@@ -167,9 +164,12 @@ func (r *Room) addPeers(n int) {
 	r.peers += n
 	r.countStreams()
 	if before == 0 {
-		s.active = append(s.active, r)
+		r.turn, s.active = len(s.active), append(s.active, turn{Room: r, media: r.media})
 	} else if r.peers == 0 {
-		s.active, r.arrivals = remove(s.active, r), nil
+		s.active = slices.Delete(s.active, r.turn, r.turn+1)
+		for i := r.turn; i < len(s.active); i++ {
+			s.active[i].turn = i
+		}
 	}
 }
 

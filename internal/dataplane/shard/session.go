@@ -23,19 +23,20 @@ const (
 // Session is one member's connection.
 type Session struct {
 	// These belong to the shard's thread. They come first, as every packet needs them.
-	shard    *shard
-	room     *Room       // any goroutine may read it
-	peer     *media.Peer // nil until connected in an active room
-	sender   *srtp.Sender
-	receiver *srtp.Receiver
-	path     transport.Path
-	local    netip.Addr  // the relay's end of the path; see udp.Packet
-	leg      *tunnel.Leg // nil unless the path is through TURN
-	legAt    netip.AddrPort
-	mediaAt  atomic.Int64 // its last authentic SRTP or SRTCP
+	shard          *shard
+	room           *Room       // any goroutine may read it
+	peer           *media.Peer // nil until connected in an active room
+	sender         *srtp.Sender
+	receiver       *srtp.Receiver
+	path           transport.Path
+	local          netip.Addr  // the relay's end of the path; see udp.Packet
+	leg            *tunnel.Leg // nil unless the path is through TURN
+	legAt          netip.AddrPort
+	mediaAt        atomic.Int64 // its last authentic SRTP or SRTCP
+	heard, fedBack atomic.Int64 // times
+	handshake      *transport.Handshake
 
-	legs               []*tunnel.Leg // all that it has had
-	handshake          *transport.Handshake
+	legs               []*tunnel.Leg   // all that it has had
 	channel            *controlChannel // nil unless it is connected, and has asked for one
 	earlyValues        []earlyValue
 	phase              phase
@@ -57,11 +58,11 @@ type Session struct {
 	published, offered []track.Track
 	ssrcs              []uint32 // of published, and then any others of its RTCP
 
-	heard, fedBack, replied, moved atomic.Int64  // times
-	replies                        atomic.Uint64 // to probes
-	roundTripMS                    atomic.Uint32
-	ended, tunnelled, provenWide   atomic.Bool
-	hasChannel                     atomic.Bool
+	replied, moved               atomic.Int64  // times
+	replies                      atomic.Uint64 // to probes
+	roundTripMS                  atomic.Uint32
+	ended, tunnelled, provenWide atomic.Bool
+	hasChannel                   atomic.Bool
 
 	config   SessionConfig
 	ice      transport.Credentials
@@ -258,8 +259,8 @@ func (s *Session) close() {
 	delete(s.shard.byProbe, s.probeKey)
 	s.room.open = remove(s.room.open, s)
 	s.shard.shared.sessions.Add(-1)
-	s.peer, s.sender, s.receiver, s.views = nil, nil, nil, nil
-	s.path, s.keys, s.channel = transport.Path{}, transport.Keys{}, nil
+	s.peer, s.sender, s.receiver, s.views, s.channel = nil, nil, nil, nil, nil
+	s.path, s.keys = transport.Path{}, transport.Keys{}
 }
 
 func (s *Session) emit(event Event) {

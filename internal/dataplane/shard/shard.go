@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
@@ -44,18 +45,19 @@ type shard struct {
 	waiter    *udp.Waiter
 	outbox    *udp.Outbox
 	core      *media.Core
-	active    []*Room
+	active    []turn
+	state     prefetch.List // of all active rooms
 	byUfrag   map[string]*Session
 	byProbe   map[probeKey]*Session
-	byAddr    map[netip.AddrPort]*Session
+	byAddr    map[netip.AddrPort]holder
 	bySSRC    map[uint32]*Session // of connected sessions; rooms may clash, and the earlier keeps it
 	responder transport.Responder
 	testers   pathTesters
 	plain     [udp.MaxDatagram]byte // the packet just decrypted
 
-	inboxes     []*udp.Inbox // as many as the busiest tick has needed
-	lastInboxes []*udp.Inbox // of the tick before, where the media of resting rooms waits
-	inboxesUsed int          // in this tick
+	inboxes     []*inbox // as many as the busiest tick has needed
+	lastInboxes []*inbox // of the tick before, where the media of resting rooms waits
+	inboxesUsed int      // in this tick
 	receivedAt  time.Duration
 	ticks       int // see countTick
 	tickedAt    time.Duration
@@ -95,12 +97,12 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		core:      media.NewCore(rand.Uint64()),
 		byUfrag:   map[string]*Session{},
 		byProbe:   map[probeKey]*Session{},
-		byAddr:    map[netip.AddrPort]*Session{},
+		byAddr:    map[netip.AddrPort]holder{},
 		bySSRC:    map[uint32]*Session{},
 		lastSweep: udp.Now(),
 	}
 	s.shared.due.Store(int64(s.lastSweep))
-	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].unsent(size) }
+	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].session.unsent(size) }
 	s.commands.Wake = waiter.Wake
 	s.events.Wake = mailbox.Ring(s.newEvents)
 	return s, nil
@@ -199,12 +201,13 @@ func (s *shard) step() {
 func (s *shard) tick() {
 	s.countTick(udp.Now())
 	s.receive()
-	for turn := -len(warmSteps); turn < 0; turn++ {
-		s.warmAfter(turn)
+	for i := -warmAhead; i < 0; i++ {
+		s.warmAfter(i)
 	}
 	firstReceivedAt := s.receivedAt
-	for turn, room := range s.active {
-		if s.warmAfter(turn); s.rests(room) {
+	for i := 0; i < len(s.active); i++ {
+		room := &s.active[i]
+		if s.warmAfter(i); s.rests(room) {
 			continue
 		}
 		room.deliver()
@@ -218,7 +221,7 @@ func (s *shard) tick() {
 			s.flush()
 			s.outbox.Deadline = now + maxHold
 		}
-		if room.media.Tick(now); s.meter.cadence.Filling() && (s.ticks+turn)%2 == 0 && room.media.MayRest() {
+		if room.media.Tick(now); s.meter.cadence.Filling() && (s.ticks+i)%2 == 0 && room.media.MayRest() {
 			room.restsIn = s.ticks + 1 // half of them in each tick, so that ticks stay even for the rest
 		}
 	}
@@ -241,9 +244,7 @@ func (s *shard) sweep(now time.Duration) {
 	for _, session := range s.byUfrag {
 		session.checkTimeouts(now)
 	}
-	for _, room := range s.active {
-		room.listState()
-	}
+	s.listState()
 	s.shared.busy.Store(1 - float64(s.slept)/float64(now-s.lastSweep))
 	s.lastSweep, s.slept = now, 0
 	s.core.SetTimeOfDay(udp.Now(), time.Now())

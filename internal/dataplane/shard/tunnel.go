@@ -95,7 +95,7 @@ func (s *Session) dropClosedLeg() {
 	if s.leg == nil || !s.leg.Closed() {
 		return
 	}
-	if s.shard.byAddr[s.legAt] == s {
+	if s.shard.byAddr[s.legAt].session == s {
 		delete(s.shard.byAddr, s.legAt)
 	}
 	s.path.Forget(s.legAt)

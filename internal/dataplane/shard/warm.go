@@ -5,35 +5,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
-// warmSteps are taken for a room during the turns of those before it. Each reads only what the one before asked for.
-var warmSteps = [...]func(*Room){
-	prefetch.Value[Room],
-	func(r *Room) {
-		if r.busy() {
-			prefetch.Slice(r.state)
-			prefetch.Slice(r.arrivals)
-		}
-	},
-	func(r *Room) {
-		if r.busy() {
-			r.state.Warm()
-			for _, a := range r.arrivals {
-				prefetch.Value(a.packet)
-			}
-		}
-	},
-	func(r *Room) {
-		if r.busy() {
-			prefetch.Slice(r.arrivals[0].packet.Data)
-			r.media.WarmRings(r.shard.receivedAt)
-			for _, a := range r.arrivals {
-				if a.kind == transport.RTCP {
-					a.session.warmRTCP()
-				}
-			}
-		}
-	},
-}
+// warmAhead is how many turns before its own a room's state is first asked for.
+const warmAhead = 2
 
 // warmRTCP asks for the state that only RTCP reads.
 func (s *Session) warmRTCP() {
@@ -44,27 +17,43 @@ func (s *Session) warmRTCP() {
 	}
 }
 
-// busy guesses whether the room's turn will read enough of its state to repay warming it.
-func (r *Room) busy() bool { return len(r.arrivals) > 0 && !r.shard.rests(r) }
+// busy returns a turn if it will read enough of its room's state to repay warming it.
+func (s *shard) busy(i int) *turn {
+	if i < 0 || i >= len(s.active) || s.active[i].first == nil || s.rests(&s.active[i]) {
+		return nil
+	}
+	return &s.active[i]
+}
 
-// warmAfter takes one step for each of the rooms that follow a turn, which may lie before the first.
-func (s *shard) warmAfter(turn int) {
-	for i, step := range warmSteps {
-		if at := turn + len(warmSteps) - i; at >= 0 && at < len(s.active) {
-			step(s.active[at])
+// warmAfter prepares the turns that follow one, which may lie before the first. The second step reads only what the first asked for.
+func (s *shard) warmAfter(i int) {
+	if t := s.busy(i + warmAhead); t != nil {
+		t.state.Warm()
+	}
+	if t := s.busy(i + 1); t != nil {
+		prefetch.Slice(t.first.packet.Data)
+		t.media.WarmRings(s.receivedAt)
+		for a := t.first; a != nil; a = a.next {
+			if a.kind == transport.RTCP {
+				a.session.warmRTCP()
+			}
 		}
 	}
 }
 
-// listState finds the memory that the room's turn reads.
-func (r *Room) listState() {
-	r.state = r.state[:0]
-	r.media.ListState(&r.state)
-	for _, s := range r.open {
-		if s.peer != nil {
-			prefetch.Add(&r.state, s)
-			s.sender.ListState(&r.state)
-			s.receiver.ListState(&r.state)
+// listState finds the memory that each turn reads.
+func (s *shard) listState() {
+	s.state = s.state[:0]
+	for i := range s.active {
+		t, start := &s.active[i], len(s.state)
+		t.media.ListState(&s.state)
+		for _, session := range t.open {
+			if session.peer != nil {
+				prefetch.AddBefore(&s.state, session, &session.legs)
+				session.sender.ListState(&s.state)
+				session.receiver.ListState(&s.state)
+			}
 		}
+		t.state = s.state[start:]
 	}
 }

@@ -284,7 +284,7 @@ func TestFullRingCountsItsDrops(t *testing.T) {
 func TestRingAndSocketAreReadInTheOrderOfArrival(t *testing.T) {
 	isolated(t, func(n *network) {
 		c, turn, out := n.call(families[0], "::"), listen(t, "127.0.0.1"), NewOutbox()
-		const each = inboxSize + 10
+		const each = InboxSize + 10
 		for _, sender := range []*Conn{c.clientConn, turn, c.clientConn} {
 			for i := range each {
 				out.Add(bytes.Repeat([]byte{byte(i)}, 30), c.relayAddr, 0)

@@ -18,7 +18,7 @@ const maxCorrupt = 4096
 func (c *Conn) receiveBoth(in *Inbox) []Packet {
 	f, batch, socketEmpty := c.fast, in.packets[:0], false
 	defer f.ring.Release()
-	for giveUp := c.Received.Corrupt + maxCorrupt; len(batch) < inboxSize && c.Received.Corrupt < giveUp; {
+	for giveUp := c.Received.Corrupt + maxCorrupt; len(batch) < InboxSize && c.Received.Corrupt < giveUp; {
 		if len(f.held) == 0 && !socketEmpty {
 			f.held = c.receiveSocket(f.inbox)
 			socketEmpty = Drained(f.held)

@@ -90,7 +90,7 @@ func (c *Conn) Close() error {
 
 // Receive returns the next batch of waiting datagrams, which may be empty.
 func (c *Conn) Receive(in *Inbox) []Packet {
-	batch := in.packets[:min(len(c.queue), inboxSize)]
+	batch := in.packets[:min(len(c.queue), InboxSize)]
 	for i := range batch {
 		batch[i] = <-c.queue
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 type inboxSystem struct {
-	messages [inboxSize]message
-	vectors  [inboxSize]unix.Iovec
-	addrs    [inboxSize]socketAddr
-	controls [inboxSize]receiveControl
+	messages [InboxSize]message
+	vectors  [InboxSize]unix.Iovec
+	addrs    [InboxSize]socketAddr
+	controls [InboxSize]receiveControl
 }
 
 // receiveControl holds a datagram's control messages, in the kernel's order.
@@ -22,7 +22,7 @@ type receiveControl struct {
 }
 
 func (in *Inbox) prepare() {
-	for i := range inboxSize {
+	for i := range InboxSize {
 		in.system.messages[i].point(&in.system.vectors[i], in.buffers[i][:MaxDatagram+1], &in.system.addrs[i])
 		in.system.messages[i].Control = (*byte)(unsafe.Pointer(&in.system.controls[i]))
 		in.rearm(i)
@@ -57,7 +57,7 @@ func (c *Conn) receiveSocket(in *Inbox) []Packet {
 		}
 		in.rearm(i)
 	}
-	if n < inboxSize {
+	if n < InboxSize {
 		clocks.now = before // the thread may have been held up since the socket was empty
 		c.clock = newArrivalClock(clocks)
 	}

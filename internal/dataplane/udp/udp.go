@@ -35,13 +35,13 @@ type ReceiveStats struct {
 // inboxBuffer is whole cache lines. It holds MaxDatagram and a byte, or a packet of the fast path with its headers.
 const inboxBuffer = 1536
 
-// inboxSize is the most datagrams that one Receive returns.
-const inboxSize = 64
+// InboxSize is the most datagrams that one Receive returns.
+const InboxSize = 64
 
 // Inbox is the memory for one batch of received datagrams.
 type Inbox struct {
-	buffers [inboxSize][inboxBuffer]byte
-	packets [inboxSize]Packet
+	buffers [InboxSize][inboxBuffer]byte
+	packets [InboxSize]Packet
 	system  inboxSystem
 }
 
@@ -53,7 +53,7 @@ func NewInbox() *Inbox {
 }
 
 // Drained reports whether a batch from Receive left the socket empty.
-func Drained(batch []Packet) bool { return len(batch) < inboxSize }
+func Drained(batch []Packet) bool { return len(batch) < InboxSize }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())

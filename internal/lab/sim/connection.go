@@ -134,7 +134,7 @@ func (c *connection) relayReceives(arrival time.Duration, d datagram) {
 	}
 	p.member.Arrived(arrival, d.data)
 	if c.atRelay.decrypts(d) {
-		c.peer.ReceiveRTP(arrival+p.lesson.lead, d.data)
+		c.peer.ReceiveRTP(arrival+p.lesson.lead, append(c.peer.Buffer(len(d.data))[:0], d.data...)) // in place, as in a shard
 	} else {
 		p.lesson.counts[undecryptable]++
 	}

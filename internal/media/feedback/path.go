@@ -175,9 +175,6 @@ func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	p.reportedAt = now
 }
 
-// Warm prepares the cache for the newest send and the next.
-func (p *Path) Warm() { p.sends.Warm(p.sends.End() - 1) }
-
 // WarmUnreported prepares it for Read.
 func (p *Path) WarmUnreported() {
 	const mostWarmed = 128 // a report of a full class

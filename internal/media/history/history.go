@@ -50,11 +50,11 @@ func (p *Pool) put(freed page) {
 // History holds the bytes of a room's recent packets, once each and in the order
 // of arrival, so that its memory follows the room's bitrate and age limit.
 type History struct {
-	pool  *Pool
-	pages window.Window[historyPage]
-	used  int // bytes of the last page
+	pool *Pool
+	used int // bytes of the last page
 	// keptUntil is no later than the oldest page's newest packet, and spares most ticks a look at that page.
 	keptUntil time.Duration
+	pages     window.Window[historyPage]
 }
 
 type historyPage struct {
@@ -86,8 +86,14 @@ func (h *History) read(at position, size int) []byte {
 	return h.pages.At(int64(at / pageSize)).bytes[at%pageSize:][:size]
 }
 
-// Warm prepares the cache for the records of the newest pages.
-func (h *History) Warm() { h.pages.Warm(h.pages.End() - 2) }
+// Next returns the memory where a packet of that size would be kept, or nil if that is not known yet.
+// One that is put there needs no copy.
+func (h *History) Next(size int) []byte {
+	if h.pages.Empty() || h.used+size > pageSize {
+		return nil
+	}
+	return h.pages.At(h.pages.End() - 1).bytes[h.used : h.used+size]
+}
 
 // ForgetBefore frees the pages whose packets all came earlier.
 func (h *History) ForgetBefore(t time.Duration) {

@@ -52,9 +52,9 @@ func (p *Packet) State() State { return p.state }
 // Log is the recent sequence numbers of one stream, extended to 64 bits. It knows a
 // number for longer than its History holds the bytes.
 type Log struct {
-	packets    window.Window[Packet]
 	history    *History
 	advancedAt time.Duration
+	packets    window.Window[Packet]
 }
 
 // NewLog returns the log of a stream that has sent nothing. Its End is zero.
@@ -111,11 +111,12 @@ func (l *Log) Backdate(seq int64, since time.Duration) {
 	}
 }
 
-// Hold copies in the packet of a known number that is not yet Held.
-func (l *Log) Hold(now time.Duration, seq int64, packet []byte, headerSize int) {
+// Hold copies in the packet of a known number that is not yet Held. Read only the copy afterwards: it may have overwritten the packet.
+func (l *Log) Hold(now time.Duration, seq int64, packet []byte, headerSize int) (kept []byte) {
 	p := l.At(seq)
 	p.state, p.size, p.headerSize = Held, uint16(len(packet)), uint16(headerSize)
 	p.position = l.history.add(now, packet)
+	return l.history.read(p.position, len(packet))
 }
 
 // Abandon takes a known number that is not Held.

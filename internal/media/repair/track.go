@@ -223,6 +223,9 @@ func (t *Track) lookAgain(at time.Duration, seq int64) {
 	t.settled, t.dueAt = min(t.settled, seq), min(t.dueAt, at)
 }
 
+// Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
+func (t *Track) Rare() *time.Duration { return &t.deliveries.plain[0].at }
+
 // Warm prepares the cache for the packets that may need repair.
 func (t *Track) Warm() {
 	const usualUnreported = 32 // a report interval and a round trip of video, and as much again under repair
