@@ -96,8 +96,9 @@ func (s *shard) deliverAll() {
 
 // freeInbox returns an inbox in which no media waits.
 func (s *shard) freeInbox() *inbox {
-	if s.inboxesUsed == maxInboxes {
+	if s.inboxesUsed == maxInboxes || s.conn.Overdrawn() {
 		s.deliverAll()
+		s.conn.Return(s.conn.Loan())
 		s.inboxesUsed = 0
 	}
 	if s.inboxesUsed == len(s.inboxes) {

@@ -114,6 +114,9 @@ func (e *Engine) openFastPath(devices []string) (err error) {
 		return nil
 	}
 	e.fastPath, err = udp.OpenFastPath(devices, e.conns(), socketBuffer, e.log)
+	for _, conn := range e.conns() {
+		conn.Lend()
+	}
 	return err
 }
 

@@ -33,7 +33,9 @@ func (s *Session) send(datagram []byte) {
 
 func (s *Session) sendOnPath(datagram []byte, expires time.Duration) {
 	if to := s.path.Current(); to.IsValid() {
-		s.shard.send(datagram, s.local, to, expires)
+		if s.shard.outbox.AddOn(&s.route, datagram, s.local, to, expires); s.shard.outbox.Full() {
+			s.shard.flush()
+		}
 		return
 	}
 	s.shard.count(SendsWithoutConsent)

@@ -31,11 +31,13 @@ type Session struct {
 	path           transport.Path
 	local          netip.Addr  // the relay's end of the path; see udp.Packet
 	leg            *tunnel.Leg // nil unless the path is through TURN
+	route          udp.Route
 	legAt          netip.AddrPort
 	mediaAt        atomic.Int64 // its last authentic SRTP or SRTCP
 	heard, fedBack atomic.Int64 // times
 	handshake      *transport.Handshake
 
+	srtp               srtpState       // the memory of sender and receiver
 	legs               []*tunnel.Leg   // all that it has had
 	channel            *controlChannel // nil unless it is connected, and has asked for one
 	earlyValues        []earlyValue
@@ -69,6 +71,11 @@ type Session struct {
 	probeKey probeKey
 	opened   time.Duration
 	watcher  bool // under the room's mu
+}
+
+type srtpState struct {
+	sender   srtp.Sender
+	receiver srtp.Receiver
 }
 
 type phase uint8
@@ -176,7 +183,7 @@ func advance(shared *atomic.Int64, to time.Duration) {
 
 // listen lets a session's packets be authenticated, which on a standby only serves to follow its address.
 func (s *Session) listen() {
-	s.receiver = srtp.NewReceiver(s.keys.Receive)
+	s.receiver = s.srtp.receiver.Init(s.keys.Receive)
 	s.receiver.TryNextRollover, s.receiver.NoticeRestarts = true, true
 	for _, ssrc := range s.ssrcs {
 		s.receiver.Expect(ssrc)
@@ -200,7 +207,7 @@ func (s *Session) join() {
 	peer.SetOff(udp.Now(), s.off)
 	peer.SetAccess(udp.Now(), s.access)
 	if s.peer = peer; s.sender == nil {
-		s.sender = srtp.NewSender(s.keys.Send) // once for the key, whatever the epochs
+		s.sender = s.srtp.sender.Init(s.keys.Send) // once for the key, whatever the epochs
 	}
 	s.room.addPeers(1)
 	for _, other := range s.room.open {
@@ -260,7 +267,7 @@ func (s *Session) close() {
 	s.room.open = remove(s.room.open, s)
 	s.shard.shared.sessions.Add(-1)
 	s.peer, s.sender, s.receiver, s.views, s.channel = nil, nil, nil, nil, nil
-	s.path, s.keys = transport.Path{}, transport.Keys{}
+	s.path, s.keys, s.srtp = transport.Path{}, transport.Keys{}, srtpState{}
 }
 
 func (s *Session) emit(event Event) {

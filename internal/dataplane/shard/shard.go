@@ -200,6 +200,7 @@ func (s *shard) step() {
 
 func (s *shard) tick() {
 	s.countTick(udp.Now())
+	earlier, rested := s.conn.Loan(), false
 	s.receive()
 	for i := -warmAhead; i < 0; i++ {
 		s.warmAfter(i)
@@ -208,6 +209,7 @@ func (s *shard) tick() {
 	for i := 0; i < len(s.active); i++ {
 		room := &s.active[i]
 		if s.warmAfter(i); s.rests(room) {
+			rested = true
 			continue
 		}
 		room.deliver()
@@ -227,6 +229,9 @@ func (s *shard) tick() {
 	}
 	if s.receivedAt != firstReceivedAt {
 		s.deliverAll()
+	}
+	if s.conn.Return(earlier); !rested {
+		s.conn.Return(s.conn.Loan())
 	}
 	s.inboxes, s.lastInboxes, s.inboxesUsed = s.lastInboxes, s.inboxes, 0
 }

@@ -49,7 +49,7 @@ func (s *shard) listState() {
 		t.media.ListState(&s.state)
 		for _, session := range t.open {
 			if session.peer != nil {
-				prefetch.AddBefore(&s.state, session, &session.legs)
+				prefetch.AddBefore(&s.state, session, &session.srtp)
 				session.sender.ListState(&s.state)
 				session.receiver.ListState(&s.state)
 			}

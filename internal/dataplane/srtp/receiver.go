@@ -35,14 +35,18 @@ type Receiver struct {
 	// NoticeRestarts turns on ErrRestarted. It costs 2 KB for each stream that sends.
 	NoticeRestarts bool
 
-	rtp, rtcp   sessionKey
+	newest      bool
+	rtp         sessionKey
 	streams     []source
+	rtcp        sessionKey
 	dormant     []source // streams that are not expected now
 	rtcpSources []source
 	forgotten   map[uint32]uint64 // the highest index of each sender that has lost its place there
 	rtcpClock   uint64
-	newest      bool
 	associated  rtcpAssociated
+
+	fewStreams [3]source // the memory of streams, for one video and one sound
+	rtpCipher  cipherMemory
 }
 
 type source struct {
@@ -55,8 +59,13 @@ type source struct {
 }
 
 // NewReceiver returns a Receiver that expects no RTP stream yet.
-func NewReceiver(key MasterKey) *Receiver {
-	return &Receiver{rtp: key.derive(labelRTP), rtcp: key.derive(labelRTCP)}
+func NewReceiver(key MasterKey) *Receiver { return new(Receiver).Init(key) }
+
+// Init is NewReceiver in place. The Receiver must not be copied afterwards.
+func (r *Receiver) Init(key MasterKey) *Receiver {
+	*r = Receiver{rtcp: key.derive(labelRTCP)}
+	r.rtp, r.streams = key.derive(labelRTP).keptIn(&r.rtpCipher), r.fewStreams[:0]
+	return r
 }
 
 // Expect admits RTP packets with this SSRC. Repeating it does nothing.

@@ -89,11 +89,17 @@ type Sender struct {
 	rtp, rtcp  sessionKey
 	rtcpIndex  uint32 // shared by all SSRCs: a receiver takes the gaps for loss
 	associated rtcpAssociated
+	rtpCipher  cipherMemory
 }
 
 // NewSender returns a Sender. Make only one for a key, or indexes would repeat.
-func NewSender(key MasterKey) *Sender {
-	return &Sender{rtp: key.derive(labelRTP), rtcp: key.derive(labelRTCP)}
+func NewSender(key MasterKey) *Sender { return new(Sender).Init(key) }
+
+// Init is NewSender in place. The Sender must not be copied afterwards.
+func (s *Sender) Init(key MasterKey) *Sender {
+	*s = Sender{rtcp: key.derive(labelRTCP)}
+	s.rtp = key.derive(labelRTP).keptIn(&s.rtpCipher)
+	return s
 }
 
 // SealRTP appends the protected packet to dst. The header includes extensions,

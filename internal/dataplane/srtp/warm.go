@@ -31,7 +31,7 @@ func (s *Sender) ListState(l *prefetch.List) {
 
 // ListState lists the memory that OpenRTP reads.
 func (r *Receiver) ListState(l *prefetch.List) {
-	prefetch.Add(l, r)
+	prefetch.AddBefore(l, r, &r.fewStreams)
 	r.rtp.listState(l)
 	prefetch.AddSlice(l, r.streams)
 }

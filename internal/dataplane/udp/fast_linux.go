@@ -32,12 +32,16 @@ type FastPath struct {
 type fastConn struct {
 	ring       *divert.Ring
 	kernelLead time.Duration // of the ring's clock on Now
-	inbox      *Inbox        // for the socket
-	held       []Packet      // from the socket, and later than the ring's oldest
+	lends      bool
+	inbox      *Inbox   // for the socket
+	held       []Packet // from the socket, and later than the ring's oldest
 
 	sender int // a packet socket
 	hops   *nexthop.Cache
 }
+
+// Route speeds up the sends of one flow on a FastPath. The zero Route is ready for use.
+type Route = nexthop.Route
 
 // OpenFastPath puts Conns that are not yet in use on the fast path of the named devices. Each gets buffers
 // of the given size, which must be a power of two. It fails unless all of that works.

@@ -17,7 +17,9 @@ const maxCorrupt = 4096
 // fragmented packets keep their place among its others, and a flood on one path cannot starve the other.
 func (c *Conn) receiveBoth(in *Inbox) []Packet {
 	f, batch, socketEmpty := c.fast, in.packets[:0], false
-	defer f.ring.Release()
+	if !f.lends {
+		defer func() { c.Return(c.Loan()) }()
+	}
 	for giveUp := c.Received.Corrupt + maxCorrupt; len(batch) < InboxSize && c.Received.Corrupt < giveUp; {
 		if len(f.held) == 0 && !socketEmpty {
 			f.held = c.receiveSocket(f.inbox)
@@ -32,7 +34,10 @@ func (c *Conn) receiveBoth(in *Inbox) []Packet {
 			batch, f.held = append(batch, f.held[0]), f.held[1:]
 		case packet != nil:
 			f.ring.Skip()
-			data, from, local, ok := frame.Read(buffer[:copy(buffer, packet)])
+			data, from, local, ok := frame.Parse(packet)
+			if !ok || !f.lends || !isSRTP(data) {
+				data, from, local, ok = frame.Read(buffer[:copy(buffer, packet)])
+			}
 			if !ok {
 				c.Received.Corrupt++
 				continue
@@ -40,7 +45,9 @@ func (c *Conn) receiveBoth(in *Inbox) []Packet {
 			if !c.addr.Addr().IsUnspecified() {
 				local = netip.Addr{}
 			}
-			batch = append(batch, Packet{Data: data, From: from, Local: local, Arrival: arrival})
+			batch = batch[:len(batch)+1]
+			p := &batch[len(batch)-1]
+			p.Data, p.From, p.Local, p.Arrival = data, from, local, arrival
 			c.Received.Fast++
 		default:
 			return batch
@@ -61,7 +68,7 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 	s := &o.system
 	for start := 0; start < len(packets); count++ {
 		first := &packets[start]
-		hop, ok := c.fast.hops.Hop(c.source(first.local), first.to)
+		hop, ok := c.fast.hops.HopOn(first.route, c.source(first.local), first.to)
 		to := unmap(first.to)
 		if !ok || frame.Overhead(to.Addr())+first.size > hop.MTU {
 			break

@@ -51,6 +51,7 @@ type Outbox struct {
 type outgoing struct {
 	to          netip.AddrPort
 	local       netip.Addr
+	route       *Route // or nil
 	start, size int
 	expires     time.Duration
 }
@@ -80,6 +81,11 @@ func (o *Outbox) Add(packet []byte, to netip.AddrPort, expires time.Duration) {
 // AddFrom is Add with a Packet's Local address as the source. On a host with
 // several, the kernel might choose one that the receiver does not know.
 func (o *Outbox) AddFrom(packet []byte, local netip.Addr, to netip.AddrPort, expires time.Duration) {
+	o.AddOn(nil, packet, local, to, expires)
+}
+
+// AddOn is AddFrom for a busy flow, whose sender keeps a Route for it.
+func (o *Outbox) AddOn(route *Route, packet []byte, local netip.Addr, to netip.AddrPort, expires time.Duration) {
 	if len(packet) == 0 || len(packet) > MaxDatagram {
 		o.Stats.Failed++
 		return
@@ -89,7 +95,9 @@ func (o *Outbox) AddFrom(packet []byte, local netip.Addr, to netip.AddrPort, exp
 	if &o.data[start] != &packet[0] {
 		copy(o.data[start:], packet)
 	}
-	o.packets = append(o.packets, outgoing{to: to, local: local, start: start, size: len(packet), expires: expires})
+	o.packets = o.packets[:len(o.packets)+1]
+	p := &o.packets[len(o.packets)-1]
+	p.to, p.local, p.route, p.start, p.size, p.expires = to, local, route, start, len(packet), expires
 }
 
 func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }

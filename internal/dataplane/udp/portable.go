@@ -119,6 +119,21 @@ func (c *Conn) Send(o *Outbox) {
 // FastPath does not exist on this system.
 type FastPath struct{}
 
+// Route is of use only on a FastPath.
+type Route struct{}
+
+// Lend does nothing without a FastPath.
+func (c *Conn) Lend() {}
+
+// Loan is always zero.
+func (c *Conn) Loan() Loan { return 0 }
+
+// Overdrawn is always false.
+func (c *Conn) Overdrawn() bool { return false }
+
+// Return does nothing.
+func (c *Conn) Return(Loan) {}
+
 // OpenFastPath fails on this system.
 func OpenFastPath([]string, []*Conn, int, *slog.Logger) (*FastPath, error) {
 	return nil, errors.New("it needs Linux")

@@ -26,6 +26,9 @@ type Packet struct {
 	Arrival time.Duration // when it reached the kernel
 }
 
+// Loan stands for all the datagrams that a Conn had lent by some time.
+type Loan uint64
+
 // ReceiveStats counts what a Conn has read from a FastPath.
 type ReceiveStats struct {
 	Fast    uint64 // datagrams

@@ -36,7 +36,7 @@ type Ring struct {
 	data []byte
 	mask uint64
 
-	read, next, written uint64 // next follows the packet that Peek returned
+	released, read, next, written uint64 // next follows the packet that Peek returned
 }
 
 // FD is readable while the Ring has packets. A wait for that must be announced with Awaited.
@@ -81,5 +81,16 @@ func (r *Ring) Peek() (packet []byte, arrival time.Duration) {
 // Skip moves past the packet that Peek returned.
 func (r *Ring) Skip() { r.read = r.next }
 
-// Release gives the kernel back the space of the packets that were skipped.
-func (r *Ring) Release() { r.consumer.Store(r.read) }
+// Position follows the packets that were skipped.
+func (r *Ring) Position() uint64 { return r.read }
+
+// Release gives the kernel back the space before a Position.
+func (r *Ring) Release(position uint64) {
+	if position > r.released {
+		r.released = position
+		r.consumer.Store(position)
+	}
+}
+
+// Crowded reports that packets which were skipped, but not released, take a third of the Ring.
+func (r *Ring) Crowded() bool { return r.read-r.released > r.mask/3 }

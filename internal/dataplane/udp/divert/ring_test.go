@@ -40,7 +40,7 @@ func TestRingIsReadAsTheKernelWritesIt(t *testing.T) {
 		if packet, _ := r.Peek(); packet != nil || r.consumer.Load() != released {
 			t.Fatal("read past the end, or gave space back early")
 		}
-		if r.Release(); r.consumer.Load() != r.producer.Load() {
+		if r.Release(r.Position()); r.consumer.Load() != r.producer.Load() {
 			t.Fatal("kept space")
 		}
 	}

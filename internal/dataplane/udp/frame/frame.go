@@ -96,6 +96,15 @@ func (h *Head) Write(fromMAC, toMAC MAC, from, to netip.AddrPort, size, segment 
 // Read takes apart an IP packet that holds one UDP datagram and has no options. Bytes may follow it.
 // It reports whether the lengths and checksums are right.
 func Read(packet []byte) (payload []byte, from netip.AddrPort, to netip.Addr, ok bool) {
+	return read(packet, true)
+}
+
+// Parse is Read without a look at the UDP checksum.
+func Parse(packet []byte) (payload []byte, from netip.AddrPort, to netip.Addr, ok bool) {
+	return read(packet, false)
+}
+
+func read(packet []byte, check bool) (payload []byte, from netip.AddrPort, to netip.Addr, ok bool) {
 	var source netip.Addr
 	var addresses []byte
 	var start, end int
@@ -115,7 +124,7 @@ func Read(packet []byte) (payload []byte, from netip.AddrPort, to netip.Addr, ok
 	if size < UDPSize || size > len(udp) {
 		return nil, from, to, false
 	}
-	return udp[UDPSize:size], netip.AddrPortFrom(source, be.Uint16(udp)), to, intact(udp[:size], addresses, to.Is4())
+	return udp[UDPSize:size], netip.AddrPortFrom(source, be.Uint16(udp)), to, !check || intact(udp[:size], addresses, to.Is4())
 }
 
 func intact(udp, addresses []byte, ipv4 bool) bool {

@@ -44,11 +44,12 @@ type Cache struct {
 	answers mailbox.Mailbox
 	flows   map[flow]entry
 	swept   time.Duration
+	version uint64 // of flows; a Route of another is void
 }
 
 // NewCache returns an empty Cache for the socket with the given port.
 func (t *Table) NewCache(port uint16) *Cache {
-	return &Cache{table: t, port: port, flows: map[flow]entry{}}
+	return &Cache{table: t, port: port, flows: map[flow]entry{}, version: 1}
 }
 
 // Hop returns the way for a message, or false if the socket must send it. from is not valid if the kernel chooses.
@@ -63,6 +64,26 @@ func (c *Cache) Hop(from netip.Addr, to netip.AddrPort) (Hop, bool) {
 		c.flows[f] = e
 	}
 	return e.hop.Value(), true
+}
+
+// Route remembers a flow's Hop. Its sender keeps it, and so spares the Cache a look at cold memory for each message.
+type Route struct {
+	version uint64
+	from    netip.Addr
+	to      netip.AddrPort
+	hop     unique.Handle[Hop]
+}
+
+// HopOn is Hop, by way of a Route if that is not nil.
+func (c *Cache) HopOn(r *Route, from netip.Addr, to netip.AddrPort) (Hop, bool) {
+	if r != nil && r.version == c.version && r.to == to && r.from == from {
+		return r.hop.Value(), true
+	}
+	hop, ok := c.Hop(from, to)
+	if ok && r != nil {
+		*r = Route{c.version, from, to, c.flows[newFlow(from, to)].hop}
+	}
+	return hop, ok
 }
 
 // Missed records that the socket sent a message.
@@ -83,6 +104,7 @@ func (c *Cache) Heard(local netip.Addr, from netip.AddrPort) {
 	f := newFlow(local, from)
 	if e, sentTo := c.flows[f]; sentTo && e.barred < barredSweeps {
 		e.barred = barredSweeps
+		c.version++
 		c.flows[f] = e
 	}
 }
@@ -94,6 +116,7 @@ func (c *Cache) Update(now time.Duration) {
 		return
 	}
 	c.swept = now
+	c.version++
 	for f, e := range c.flows {
 		if e.used && e.misses == busyFlow {
 			e.used, e.barred = false, max(e.barred, 1)-1
@@ -116,6 +139,7 @@ func (c *Cache) tell(f flow, hop Hop) {
 		if e := c.flows[f]; e.misses == busyFlow {
 			// The kernel checks on a neighbour only when it sends there itself.
 			e.hop, e.detour = shared, hop.unconfirmed
+			c.version++
 			c.flows[f] = e
 		}
 	})
