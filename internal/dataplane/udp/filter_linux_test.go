@@ -36,6 +36,7 @@ func (n *network) filter(conns ...*Conn) *Filter {
 func (n *network) socketCall(f family) *call {
 	c := &call{network: n, family: f, relayConn: listen(n.T, "::"), clientConn: n.listenFar(f.client), out: NewOutbox()}
 	c.relayAddr = netip.AddrPortFrom(netip.MustParseAddr(f.relay), c.relayConn.Addr().Port())
+	c.await("the client is reached", 100, false) // a device that has just come up drops what it is given
 	return c
 }
 
