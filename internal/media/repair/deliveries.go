@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +20,7 @@ type deliveries struct {
 	end, plainFrom, first int64
 	recordsEnd            int64      // no packet from this on has a record
 	records               []delivery // by number
+	found                 int        // by the last search
 	plain                 [maxPlain]plainSend
 }
 
@@ -54,15 +54,15 @@ func (d *deliveries) addSent(now, born time.Duration, transportSeq uint16) {
 // addUnsent passes over the next packet.
 func (d *deliveries) addUnsent(state deliveryState) {
 	d.recordBefore(d.end)
-	d.records = append(d.records, delivery{seq: d.end, state: state})
+	d.append(delivery{seq: d.end, state: state})
 	d.end++
-	d.plainFrom, d.recordsEnd = d.end, d.end
+	d.plainFrom = d.end
 }
 
 // recordBefore gives the plain packets of lower numbers records.
 func (d *deliveries) recordBefore(end int64) {
 	for ; d.plainFrom < end; d.plainFrom++ {
-		d.records, d.recordsEnd = append(d.records, d.plainAt(d.plainFrom).record(d.plainFrom)), end
+		d.append(d.plainAt(d.plainFrom).record(d.plainFrom))
 	}
 }
 
@@ -75,17 +75,20 @@ func (d *deliveries) confirmOldest(seq int64) bool {
 	return true
 }
 
-// search returns the index of the first record from a number on.
+// search returns the index of the first record from a number on. Most searches are for the same as the last, or the next.
 func (d *deliveries) search(seq int64) int {
 	if seq >= d.recordsEnd {
 		return len(d.records)
 	}
-	least := max(0, len(d.records)-int(d.recordsEnd-seq)) // right if all later packets have records
-	if least == len(d.records) || d.records[least].seq >= seq {
-		return least
+	i := max(min(d.found, len(d.records)), len(d.records)-int(d.recordsEnd-seq))
+	for i > 0 && d.records[i-1].seq >= seq {
+		i--
 	}
-	i, _ := slices.BinarySearchFunc(d.records[least:], seq, func(r delivery, seq int64) int { return cmp.Compare(r.seq, seq) })
-	return least + i
+	for i < len(d.records) && d.records[i].seq < seq {
+		i++
+	}
+	d.found = i
+	return i
 }
 
 // record returns that of a known packet, or nil if its only copy has arrived. It is valid until another is made.
@@ -113,6 +116,7 @@ func (d *deliveries) recordAll(first, end int64) []delivery {
 		return nil
 	}
 	d.recordBefore(end)
+	d.records = slices.Delete(d.records, 0, d.search(d.first))
 	from, to, count := d.search(first), d.search(end), int(end-first)
 	if to-from < count {
 		d.records = slices.Grow(d.records, count)[:len(d.records)+count-(to-from)]
@@ -139,7 +143,19 @@ func (d *deliveries) restart(seq int64) {
 func (d *deliveries) forgetBefore(seq int64) {
 	d.first = min(max(d.first, seq), d.end)
 	d.plainFrom = max(d.plainFrom, d.first)
-	d.records = d.records[:copy(d.records, d.records[d.search(d.first):])]
+	if d.first >= d.recordsEnd {
+		d.records = d.records[:0]
+	}
+}
+
+// append adds the newest record. Forgotten ones are cleared away only when their room is needed.
+func (d *deliveries) append(record delivery) {
+	if len(d.records) == cap(d.records) {
+		d.found = 0
+		d.records = slices.Delete(d.records, 0, d.search(d.first))
+		d.records, d.found = slices.Grow(d.records, len(d.records)/2+1), len(d.records)
+	}
+	d.records, d.recordsEnd = append(d.records, record), record.seq+1
 }
 
 // warm prepares the cache for the records from a number on, and for the oldest plain packet.

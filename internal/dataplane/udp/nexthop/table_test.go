@@ -26,9 +26,10 @@ var (
 // world is a kernel, and a Table and Cache that run when it says so.
 type world struct {
 	*testing.T
-	table *Table
-	cache *Cache
-	now   time.Duration
+	routes map[netip.AddrPort]*Route
+	table  *Table
+	cache  *Cache
+	now    time.Duration
 
 	way      route
 	near     map[onLink]neighbour
@@ -53,7 +54,7 @@ func (w *world) route(_, to netip.AddrPort) route {
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{T: t, way: route{next: gateway, source: relay}, near: map[onLink]neighbour{gateway: {mac: usual.To}}}
+	w := &world{T: t, routes: map[netip.AddrPort]*Route{}, way: route{next: gateway, source: relay}, near: map[onLink]neighbour{gateway: {mac: usual.To}}}
 	w.table = newTable(w, []string{"eth0"}, func(Host, error) {})
 	w.table.refresh(0)
 	w.cache = w.table.NewCache(7450)
@@ -70,7 +71,10 @@ func (w *world) expect(what string, to netip.AddrPort, want Hop) {
 	w.Helper()
 	w.table.work.Run()
 	w.cache.Update(w.now)
-	got, ok := w.cache.Hop(relay, to)
+	if w.routes[to] == nil {
+		w.routes[to] = new(Route)
+	}
+	got, ok := w.cache.HopOn(w.routes[to], relay, to)
 	if !ok {
 		w.cache.Missed(relay, to)
 	}
