@@ -71,7 +71,7 @@ func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
 		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
 	}
 	if turn.Spread {
-		time.AfterFunc(rand.N(reach.ProbeSpread), p.Probe)
+		p.ProbeAfter(rand.N(reach.ProbeSpread))
 	} else if turn.Probe {
 		p.Probe()
 	}

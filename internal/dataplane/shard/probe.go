@@ -59,7 +59,7 @@ func (s *Session) Unreached(age time.Duration) (unreached bool) {
 
 // Delivery calls take on the shard's thread, if the session carries media. It does not wait.
 func (s *Session) Delivery(take func(media.Delivery)) {
-	s.shard.commands.Post(func() {
+	s.shard.chores.after(0, func() {
 		if s.peer != nil {
 			take(s.peer.Delivery())
 		}
@@ -67,12 +67,15 @@ func (s *Session) Delivery(take func(media.Delivery)) {
 }
 
 // Probe sends a connected client an ICE check, without waiting.
-func (s *Session) Probe() {
-	s.shard.commands.Post(func() {
-		if s.phase == connected {
-			s.send(s.role.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
-		}
-	})
+func (s *Session) Probe() { s.shard.commands.Post(s.probe) }
+
+// ProbeAfter is Probe in the first tick after a delay.
+func (s *Session) ProbeAfter(delay time.Duration) { s.shard.chores.after(delay, s.probe) }
+
+func (s *Session) probe() {
+	if s.phase == connected {
+		s.send(s.role.NewProbe(s.ice, s.answer.ICE, s.probeID(contactProbe)))
+	}
 }
 
 // probeKind takes the place of the time's last bits, so that a reply says what it answers.

@@ -23,19 +23,24 @@ const (
 // Session is one member's connection.
 type Session struct {
 	// These belong to the shard's thread. They come first, as every packet needs them.
-	shard          *shard
-	room           *Room       // any goroutine may read it
-	peer           *media.Peer // nil until connected in an active room
-	sender         *srtp.Sender
-	receiver       *srtp.Receiver
-	path           transport.Path
-	local          netip.Addr  // the relay's end of the path; see udp.Packet
-	leg            *tunnel.Leg // nil unless the path is through TURN
-	route          udp.Route
-	legAt          netip.AddrPort
-	mediaAt        atomic.Int64 // its last authentic SRTP or SRTCP
-	heard, fedBack atomic.Int64 // times
-	handshake      *transport.Handshake
+	shard     *shard
+	room      *Room       // any goroutine may read it
+	peer      *media.Peer // nil until connected in an active room
+	sender    *srtp.Sender
+	receiver  *srtp.Receiver
+	path      transport.Path
+	local     netip.Addr  // the relay's end of the path; see udp.Packet
+	leg       *tunnel.Leg // nil unless the path is through TURN
+	route     udp.Route
+	legAt     netip.AddrPort
+	mediaAt   atomic.Int64 // its last authentic SRTP or SRTCP
+	handshake *transport.Handshake
+
+	heard, fedBack, replied, moved atomic.Int64  // times
+	replies                        atomic.Uint64 // to probes
+	roundTripMS                    atomic.Uint32
+	ended, tunnelled, provenWide   atomic.Bool
+	hasChannel                     atomic.Bool
 
 	srtp               srtpState       // the memory of sender and receiver
 	legs               []*tunnel.Leg   // all that it has had
@@ -59,12 +64,6 @@ type Session struct {
 	answer             *transport.Answer // nil until Connect
 	published, offered []track.Track
 	ssrcs              []uint32 // of published, and then any others of its RTCP
-
-	replied, moved               atomic.Int64  // times
-	replies                      atomic.Uint64 // to probes
-	roundTripMS                  atomic.Uint32
-	ended, tunnelled, provenWide atomic.Bool
-	hasChannel                   atomic.Bool
 
 	config   SessionConfig
 	ice      transport.Credentials

@@ -37,6 +37,7 @@ type shard struct {
 	connectedAt atomic.Int64    // see Port
 	commands    mailbox.Mailbox // to the thread
 	events      mailbox.Mailbox // from it
+	chores      chores
 	newEvents   chan struct{}
 	stopped     chan struct{}
 	shared      shared
@@ -134,6 +135,7 @@ func (s *shard) run() {
 		s.sleep()
 		s.step()
 	}
+	s.chores.posted.Close()
 	s.commands.Close()
 	s.commands.Run()
 	for _, session := range s.byUfrag {
@@ -173,6 +175,7 @@ func (s *shard) step() {
 	s.outbox.Deadline = udp.Now() + maxHold
 	s.commands.Run()
 	now := udp.Now()
+	s.chores.run(now)
 	if idle {
 		s.nextTick, s.restsUntil = now, now
 		s.shared.behind.Store(0)
@@ -206,7 +209,7 @@ func (s *shard) tick() {
 		s.warmAfter(i)
 	}
 	firstReceivedAt := s.receivedAt
-	for i := 0; i < len(s.active); i++ {
+	for i := range s.active {
 		room := &s.active[i]
 		if s.warmAfter(i); s.rests(room) {
 			rested = true

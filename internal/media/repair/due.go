@@ -91,12 +91,12 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 			plain := d.plainAt(seq).record(seq)
 			record = &plain
 		}
-		due, rank := now, time.Duration(0)
+		var due, rank time.Duration
 		if seq = record.seq; record.state == sent {
 			if due, rank = t.insurance(now, seq, record); due == unit.Never {
 				continue
 			}
-		} else if rank = t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
+		} else if due, rank = now, t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
 			continue
 		}
 		t.lookAgain(due, seq)
