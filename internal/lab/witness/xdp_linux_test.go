@@ -55,7 +55,7 @@ func TestFastPathIsWatchedAndStillReachesTheRelay(t *testing.T) {
 			for ring := diverter.Rings[0]; ; ring.Skip() {
 				got, _ := ring.Peek()
 				if got == nil {
-					ring.Release()
+					ring.Release(ring.Position())
 					break
 				}
 				if payload, _, _, ok := frame.Read(got); ok && MarkOf(payload) == MarkOf(packet(n)) {
