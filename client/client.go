@@ -256,15 +256,16 @@ func (c *Client) end(err error) {
 	if c.Status() == Closed {
 		return
 	}
-	for _, media := range c.connections {
-		media.close()
-	}
 	epoch := c.machine.IsolatedEpoch()
 	for _, s := range c.sockets {
 		if epoch == 0 || s.relay == c.machine.Route().Owner.ID {
 			s.send(protocol.Message{Type: protocol.TypeLeave, Epoch: epoch})
 		}
 		s.close()
+	}
+	for _, media := range c.connections {
+		media.pollChannel(c.now) // no media follows, as "leave" promises
+		media.close()
 	}
 	c.sockets, c.connections, c.used, c.live = nil, nil, nil, nil
 	c.outgoing.setOpen(false)

@@ -58,7 +58,10 @@ type connection struct {
 	receiver  *srtp.Receiver
 	early     []heldDatagram   // that came before the keys
 	channel   *channel.Channel // nil unless the relay offers one
+	socket    *socket          // the last that it was asked to carry
 
+	version int // of the last offer
+	lines   []protocol.Line
 	offered []offeredTrack
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
@@ -90,14 +93,7 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 			return "", err
 		}
 	}
-	offered := offeredTracks(message)
-	for _, t := range c.offered {
-		if !slices.ContainsFunc(offered, t.equal) {
-			c.unsubscribe(t.Track)
-		}
-	}
-	c.offered = offered
-	c.subscribe()
+	c.setLines(offer.Version, linesOf(message))
 	return c.local.Marshal(offer), nil
 }
 
@@ -154,6 +150,7 @@ func (c *connection) secure(keys transport.Keys, err error) {
 	if keys.Traffic != nil {
 		c.channel = channel.New(*keys.Traffic, false)
 		c.channel.SetOverTCP(c.client.config.ForceTURN)
+		c.sayApplied()
 	}
 	c.lastHeard = c.client.now
 	c.report(failover.Up)

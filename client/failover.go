@@ -39,6 +39,7 @@ func (c *Client) step(event failover.Event) (ends bool) {
 	if len(actions) > 0 {
 		c.showPeople()
 	}
+	c.bondSockets()
 	c.goLive()
 	if c.live != nil && c.flowing {
 		c.setStatus(Connected)
@@ -149,6 +150,7 @@ func (c *Client) tick() {
 	c.ticked = c.now
 	c.sayWishes()
 	c.dropStalledSockets()
+	c.settleSockets()
 	if media := c.live; media != nil {
 		reading := failover.Event{Kind: failover.Quiet, Relay: media.relay}
 		if media.lastHeard > media.lastRead {

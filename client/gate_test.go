@@ -30,7 +30,7 @@ func newViewer() *viewer {
 	v := &viewer{connection: newConnection(&Client{now: Now()}, "owner", "1")}
 	v.client.config.OnPacket = func(p *Packet) { v.got = append(v.got, p.Seq) }
 	v.sender, v.receiver = srtp.NewSender(srtp.MasterKey{}), srtp.NewReceiver(srtp.MasterKey{})
-	v.offered = offeredTracks(protocol.StandbySDP{Streams: []protocol.Stream{{Member: "ann", SSRCs: protocol.SSRCs{Audio: 10, Video: viewedSSRC, VideoRTX: 21}}}})
+	v.setLines(1, linesOf(protocol.StandbySDP{Streams: []protocol.Stream{{Member: "ann", SSRCs: protocol.SSRCs{Audio: 10, Video: viewedSSRC, VideoRTX: 21}}}}))
 	v.startMedia()
 	return v
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -100,15 +99,14 @@ func TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls(t *testing
 			must(t, node.AwaitReady)
 		}
 	}
-	b.survives(t, 2, restart)
-	knownbug.Tolerate(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 1, restart) })
+	b.survives(t, 3, restart)
 }
 
 // With five relays, a former owner is seldom the next standby.
 func TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls(t *testing.T) {
 	cluster, b := stallAfterJoining(t, 5)
 	pause := func(relay string) func() { return cluster.Named(relay).Pause() }
-	knownbug.Tolerate(t, "moves-in-a-row", func(t testing.TB) { b.survives(t, 5, pause) })
+	b.survives(t, 5, pause)
 }
 
 // counted is a path that counts the RTP which its client sends, and notes its own end.

@@ -24,16 +24,12 @@ func (c *Client) dial(dial failover.Action) {
 	if c.dials++; !c.conduct.NoChannel {
 		join.Socket = c.dials
 	}
+	s.join, s.bond.Socket, s.dialledAt, s.keptUpAt = join, join.Socket, c.now, c.now
 	c.running.Go(func() {
-		err := s.run(c.network, c.config.TLS, join, func(m protocol.Message) {
-			c.mail.Post(func() { c.receive(s, m) })
+		err := s.run(c.network, c.config.TLS, join, func() { c.mail.Post(s.useWebSocket) }, func(m protocol.Message) {
+			c.mail.Post(func() { c.receiveByWebSocket(s, m) })
 		})
-		c.mail.Post(func() {
-			if c.holds(s) {
-				c.noteFailure(s.url, err)
-				c.step(failover.Event{Kind: failover.Disconnected, URL: s.url})
-			}
-		})
+		c.mail.Post(func() { c.loseWebSocket(s, err) })
 	})
 }
 

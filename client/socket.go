@@ -22,7 +22,7 @@ const (
 	maxRivals, rivalEvery = 4, 250 * time.Millisecond
 )
 
-// socket is one WebSocket. None of its methods blocks.
+// socket is one WebSocket, and the control channel beside it. None of its methods blocks.
 type socket struct {
 	url    string
 	ctx    context.Context
@@ -36,6 +36,14 @@ type socket struct {
 	people []Person
 	lesson LessonState
 	ping   ping
+
+	join            protocol.Join
+	dialledAt       time.Duration
+	bond            protocol.Carriers
+	via             *connection // whose channel has been asked to carry it
+	webSocketFailed bool
+	byWebSocket     uint32        // the messages that it has brought
+	keptUpAt        time.Duration // when it last brought one, or lacked none
 }
 
 func newSocket(url string) *socket {
@@ -45,7 +53,7 @@ func newSocket(url string) *socket {
 }
 
 // run dials a node and hands over its messages until the connection ends.
-func (s *socket) run(network Network, security *tls.Config, join protocol.Join, receive func(protocol.Message)) error {
+func (s *socket) run(network Network, security *tls.Config, join protocol.Join, opened func(), receive func(protocol.Message)) error {
 	defer s.cancel()
 	client := &http.Client{Transport: &http.Transport{
 		TLSClientConfig: security, DisableKeepAlives: true,
@@ -64,6 +72,7 @@ func (s *socket) run(network Network, security *tls.Config, join protocol.Join, 
 	defer conn.CloseNow() //nolint:errcheck // it has already failed, or been closed
 	conn.SetReadLimit(protocol.MaxMessageBytes)
 	s.out.Store(protocol.NewOutbox(conn, maxUnsent))
+	opened()
 	for {
 		_, data, err := conn.Read(s.ctx)
 		if err != nil {
@@ -115,16 +124,24 @@ func dialEagerly(ctx context.Context, network Network, kind, address string) (ne
 	}
 }
 
-// send queues a message. The relay speaks first, so there is nothing to say
-// before the connection is open.
+// send queues a message.
 func (s *socket) send(message protocol.Message) {
-	if out := s.out.Load(); out != nil {
-		out.Send(message)
+	s.useWebSocket()
+	s.bond.Send(message)
+}
+
+// useWebSocket adds that carrier, once it is open. One that is too late ends the socket.
+func (s *socket) useWebSocket() {
+	if out := s.out.Load(); out != nil && !s.bond.HasWebSocket() && !s.bond.AddWebSocket(out.Send) {
+		s.cancel()
 	}
 }
 
 // close ends the connection once what is queued has left.
 func (s *socket) close() {
+	if s.via != nil {
+		s.via.sendValue(s.bond.Closing())
+	}
 	out := s.out.Load()
 	if out == nil {
 		s.cancel()

@@ -102,26 +102,6 @@ func (t offeredTrack) equal(o offeredTrack) bool {
 	return t.member == o.member && t.Source == o.Source && slices.Equal(t.Encodings, o.Encodings)
 }
 
-// offeredTracks reads either form of an offer.
-func offeredTracks(offer protocol.StandbySDP) (offered []offeredTrack) {
-	for _, s := range offer.Streams {
-		encodings := []track.Encoding{{SSRC: s.Audio}, {SSRC: s.Video, RTX: s.VideoRTX}}
-		for _, t := range track.Plain.Tracks(encodings, []track.Codec{track.Opus, track.VP8}) {
-			offered = append(offered, offeredTrack{s.Member, t})
-		}
-	}
-	for _, t := range offer.Tracks {
-		each := offeredTrack{t.Member, track.Track{Source: t.ID, Codec: t.Codec}}
-		for _, e := range t.Encodings {
-			each.Encodings = append(each.Encodings, track.Encoding{SSRC: e.SSRC, RTX: e.RTX})
-		}
-		if checkSource(t.ID) == nil { // any other is a newer relay's
-			offered = append(offered, each)
-		}
-	}
-	return offered
-}
-
 // SetView says how large a member's track is shown, or turns it Off. It holds
 // through failovers, and may come before the member does.
 func (c *Client) SetView(member string, source Source, size Size) error {

@@ -38,6 +38,7 @@ func listenTo(t *testing.T, s *socket) (said func() []protocol.Message) {
 	}
 	out := protocol.NewOutbox(conn, 1<<20)
 	s.out.Store(out)
+	s.bond = protocol.Carriers{} // or it would repeat what was said before
 	return func() []protocol.Message { out.Close(0); return <-heard }
 }
 

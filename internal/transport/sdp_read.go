@@ -109,7 +109,7 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	}
 	sections := d.MediaDescriptions[len(offer.Publish):]
 	for i, slot := range offer.Slots {
-		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], slot.format())) {
+		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], slot.Format())) {
 			answer.Declined = append(answer.Declined, slot.SSRC)
 		}
 	}

@@ -56,8 +56,8 @@ type Slot struct {
 	track.Encoding
 }
 
-// format is the slot's codec as its m-line names it.
-func (s Slot) format() *codec.Codec {
+// Format is the slot's codec as its m-line names it.
+func (s Slot) Format() *codec.Codec {
 	if !s.REDAsOpus {
 		return codec.Named(s.Codec)
 	}
@@ -203,7 +203,7 @@ func kind(c *codec.Codec) string {
 
 // media writes an m-line. A payload type's parameters must be the same on all that are bundled.
 func (w *sdpWriter) media(l leg, direction string, slot Slot) {
-	c := slot.format()
+	c := slot.Format()
 	codecs := []*codec.Codec{c}
 	if c.Video && l == uplink && w.AV1 == Sent && slices.Contains(w.av1Mids, w.mid) {
 		codecs = []*codec.Codec{codec.AV1, c}

@@ -9,7 +9,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -83,7 +82,7 @@ async function joinThroughTurn({ urls, token }) {
   Object.assign(window, { lesson, stall: () => (stalled = true) });
 }
 
-test("a member on TURN follows three moves, though no signalling gets through", knownBug("moves-in-a-row"), async (t) => {
+test("a member on TURN follows three moves, though no signalling gets through", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { id, members: [partner, { urls, token }] } = await cluster.room({}, {});
   const [other, tab] = [await Tab.join(browser, cluster.info.api, partner), await Tab.open(browser, `${cluster.info.api}/operator`)];

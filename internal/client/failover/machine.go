@@ -74,6 +74,9 @@ func (m *Machine) IsolatedEpoch() uint64 {
 	return 0
 }
 
+// RelayAt is the relay that the route in force has at a URL, or "".
+func (m *Machine) RelayAt(url string) string { return m.relayAt(url) }
+
 // Assumes reports whether that route is a guess, which no relay has confirmed yet.
 func (m *Machine) Assumes() bool { return m.assumed }
 

@@ -85,6 +85,8 @@ type (
 // The counters.
 const (
 	countStalled           Count = "sockets_stalled"
+	countLines             Count = "lines_sent"
+	countLinesLate         Count = "lines_late"
 	countReadmitted        Count = "joins_without_store"
 	countGuestFailed       Count = "guests_failed"
 	countOwnerUnsignalled  Count = "owner_unsignalled"
@@ -94,7 +96,10 @@ const (
 )
 
 // Counts lists them.
-var Counts = []Count{countStalled, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays, countMessagesDelivered, countMessagesFailed}
+var Counts = []Count{
+	countStalled, countLines, countLinesLate, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays,
+	countMessagesDelivered, countMessagesFailed,
+}
 
 func (Accept) action()         {}
 func (Refuse) action()         {}

@@ -50,7 +50,9 @@ func (c *Channel) attached() bool { return c.session != nil && c.session.channel
 // One that is not can only say that its client has departed.
 func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 	s := c.session
-	s.heardAt = l.now
+	if c.Join.Socket == 0 { // or it may have come beside the media, which does not show that a newcomer could signal
+		s.heardAt = l.now
+	}
 	if c.attached() {
 		l.confirm(s)
 	} else if m.Type != protocol.TypeLeave && m.Type != protocol.TypeSwitched {

@@ -43,7 +43,7 @@ func (l *Lesson) sendOffers() {
 	for _, s := range l.sessions {
 		switch {
 		case s.mirrored():
-			due = due || !l.owned() && s.party.OfferDue(l.publishersFor(s))
+			due = l.needsOffer(s) && !l.owned() || due
 		case s.negotiation.awaits == nothing:
 			if offer, due := l.nextOffer(s); due {
 				l.offer(s, offer)
@@ -88,11 +88,10 @@ func (l *Lesson) awaitAnswer(s *Session, within time.Duration, latest time.Time)
 
 // nextOffer returns the session's next offer, and whether one is due.
 func (l *Lesson) nextOffer(s *Session) (offer protocol.Message, due bool) {
-	members := l.publishersFor(s)
-	if !s.party.OfferDue(members) {
+	if !l.needsOffer(s) {
 		return offer, false
 	}
-	if offer = s.party.Offer(members); s.party.AllowsICERestart() {
+	if offer = s.party.Offer(l.publishersFor(s)); s.party.AllowsICERestart() {
 		offer.ICEServers = l.config.Credentials.ICEServers(s.id)
 	}
 	s.applyViews()

@@ -80,6 +80,9 @@ type Session struct {
 	smallOffset *uint32
 	messaging   messaging
 
+	lines        linesState
+	linesVersion int // of the last that were sent
+
 	switched  uint64 // the client has left the epochs below
 	stepDowns int    // how often it has outlasted a move away from this relay
 	onOwner   ownersSession

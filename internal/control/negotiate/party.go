@@ -38,6 +38,7 @@ type Party struct {
 	// As a viewer.
 	last     transport.Offer
 	waiting  bool // for its answer
+	asLines  bool // the client was sent only what has changed
 	seats    []seat
 	seen     map[uint32]bool // the SSRCs of any offer so far
 	accepted []uint32        // of the last offer
@@ -77,6 +78,12 @@ func (p *Party) OfferDue(members []string) bool {
 
 // Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
 func (p *Party) Offer(members []string) protocol.Message {
+	p.advance(members)
+	p.asLines = false
+	return p.message()
+}
+
+func (p *Party) advance(members []string) {
 	p.room.keepPresetsOf(members)
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
@@ -94,7 +101,6 @@ func (p *Party) Offer(members []string) protocol.Message {
 	// An unused preset may come back before the answer, when the client no longer expects it.
 	named := p.named()
 	p.accepted = slices.DeleteFunc(p.accepted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
-	return p.message()
 }
 
 // named lists the SSRCs of the last offer's encodings.
@@ -128,8 +134,7 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	if p.ice = answer.ICE; p.restart == restartOffered {
 		p.restart = noRestart
 	}
-	p.waiting, p.sends = false, p.asked()
-	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(answer.Declined, ssrc) })
+	p.accept(answer.Declined)
 	return first, nil
 }
 

@@ -14,7 +14,7 @@ type Dial struct {
 	Join protocol.Join
 	// Refusal is nil unless the request alone is reason for one.
 	Refusal *protocol.Error
-	// Unusable says that Open will fail, so that the dial does not show that clients reach this relay.
+	// Unusable says that the dial does not show that newcomers reach this relay: Open will fail, or it came on a control channel.
 	Unusable bool
 	// Verified, unless nil, is called if the dial will wait with a valid token.
 	Verified func()
@@ -41,6 +41,46 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	}
 	if !h.door.pass(ctx, roomID, h.find(roomID) != nil, func() { accepted = h.accept(dial) }) {
 		h.count("gave_up_waiting")
+	}
+	return accepted
+}
+
+// serveWebSocket is Serve for a dial that the control channel may bring too.
+func (h *Hub) serveWebSocket(ctx context.Context, dial Dial) (accepted bool) {
+	if dial.Join.Socket == 0 || dial.Unusable {
+		return h.Serve(ctx, dial)
+	}
+	claims, err := h.config.Tokens.Verify(dial.Join.Token, h.config.Clock.Now())
+	if err != nil {
+		return h.Serve(ctx, dial)
+	}
+	b, isNew := h.bondOf(dial.Join, true)
+	open := dial.Open
+	if !isNew {
+		h.noteDial(claims.Room)
+		webSocket, err := open()
+		return err == nil && b.addWebSocket(webSocket)
+	}
+	dial.Open = func() (Carrier, error) {
+		webSocket, err := open()
+		if err == nil {
+			b.addWebSocket(webSocket)
+		}
+		return b, err
+	}
+	return h.serveBond(ctx, b, dial)
+}
+
+// serveBond ends the bond if its dial is never opened.
+func (h *Hub) serveBond(ctx context.Context, b *bond, dial Dial) (accepted bool) {
+	open, opened := dial.Open, false
+	dial.Open = func() (Carrier, error) {
+		carrier, err := open()
+		opened = err == nil
+		return carrier, err
+	}
+	if accepted = h.Serve(ctx, dial); !opened {
+		b.end()
 	}
 	return accepted
 }

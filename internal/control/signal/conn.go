@@ -141,7 +141,9 @@ func (c *conn) serve() {
 		answers:  rate.NewLimiter(bytesPerSecond, byteBurst),
 	}
 	for ; err == nil; data, err = c.Read() {
-		c.hub.signalled.mark()
+		if _, bonded := c.Carrier.(*bond); !bonded { // a bond counts only what its WebSocket brings
+			c.hub.signalled.mark()
+		}
 		// A short message can inflate to the full limit, and ending the session does not stop them.
 		if attached := c.receive(data, limits); !attached {
 			_ = limits.bytes.WaitN(context.Background(), len(data))

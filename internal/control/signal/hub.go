@@ -89,14 +89,18 @@ type Hub struct {
 	mu       sync.Mutex
 	runners  map[string]*runner // by room
 	active   map[*peer]struct{} // those that carry media
-	standbys int                // sessions
+	bonds    map[bondKey]*bond
+	standbys int // sessions
 	counters map[string]uint64
 }
 
 // NewHub returns a Hub without lessons.
 func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
-	counters := map[string]uint64{"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0}
+	counters := map[string]uint64{
+		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0,
+		"dials_by_channel": 0, "channel_values_dropped": 0,
+	}
 	for _, name := range lesson.Counts {
 		counters[string(name)] = 0
 	}
@@ -106,7 +110,7 @@ func NewHub(config Config) *Hub {
 	h := &Hub{
 		config: config, turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
 		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
-		runners: map[string]*runner{}, active: map[*peer]struct{}{}, counters: counters,
+		runners: map[string]*runner{}, active: map[*peer]struct{}{}, bonds: map[bondKey]*bond{}, counters: counters,
 	}
 	h.signalled.mark()
 	return h

@@ -30,13 +30,12 @@ func (r *runner) openMedia(config lesson.MediaConfig) lesson.Media {
 }
 
 func (m mediaRoom) OpenPeer(s *lesson.Session, member string, tutor bool) (lesson.Peer, error) {
-	session, err := m.OpenSession(shard.SessionConfig{ID: member, Tutor: tutor, OnEvent: func(event shard.Event) {
+	var opened atomic.Pointer[shard.Session]
+	control := newControlChannel(m.runner, s, member, func(value []byte) { opened.Load().SendValue(channel.Control, value) })
+	session, err := m.OpenSession(shard.SessionConfig{ID: member, Tutor: tutor, OnValue: control.receive, OnEvent: func(event shard.Event) {
 		m.runner.step(func(l *lesson.Lesson) { passEvent(l, s, event) })
-	}, OnValue: func(lane channel.Lane, value []byte) {
-		if lane == channel.Messages {
-			m.runner.step(func(l *lesson.Lesson) { l.ReceiveMessageValue(s, value) })
-		}
 	}})
+	opened.Store(session)
 	return &peer{Session: session, runner: m.runner}, err
 }
 

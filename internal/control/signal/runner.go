@@ -65,6 +65,8 @@ func (r *runner) do(action lesson.Action) {
 	switch a := action.(type) {
 	case lesson.Send:
 		connOf(a.Channel).Send(a.Message)
+	case lesson.SendLines:
+		sendLines(a)
 	case lesson.Accept:
 		connOf(a.Channel).decide(r, nil)
 	case lesson.Refuse:
@@ -117,8 +119,11 @@ func (r *runner) ping(a lesson.Ping) {
 		ctx, cancel = context.WithTimeout(ctx, a.Within)
 		defer cancel()
 	}
-	answered := connOf(a.Channel).Ping(ctx) == nil
-	if answered {
+	var answered bool
+	c := connOf(a.Channel)
+	if b, bonded := c.Carrier.(*bond); bonded && a.Within > 0 { // it weighs a member's devices
+		answered = b.pingAny(ctx)
+	} else if answered = c.Ping(ctx) == nil; answered {
 		r.hub.signalled.mark()
 	}
 	r.step(func(l *lesson.Lesson) { l.Pong(a.Channel, a.ID, answered) })

@@ -24,7 +24,7 @@ func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Verified: func() { connlimit.Keep(conn) },
 		Open:     func() (Carrier, error) { return acceptWebSocket(w, r) },
 	}
-	if h.Serve(r.Context(), dial) {
+	if h.serveWebSocket(r.Context(), dial) {
 		connlimit.Keep(conn) // its token may have been judged by a clock that has since settled
 	} else {
 		connlimit.Release(conn)

@@ -26,14 +26,14 @@ export class ControlChannel {
     // The lanes repair losses, so the browser's SCTP and its slow timers need not.
     this.#channel = peer.createDataChannel("", { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
     this.#channel.binaryType = "arraybuffer";
-    this.#channel.onopen = () => this.#flush();
+    this.#channel.onopen = () => this.flush();
     this.#channel.onmessage = ({ data }) => {
       this.usedAt = performance.now();
       const frame = new Uint8Array(data);
       const id = frame[0] & LANE_BITS;
       // A listener that throws must not cost the next value, which is already confirmed.
       for (const value of this.#lanes[id]?.receive(frame) ?? []) queueMicrotask(() => deliver(id, value));
-      queueMicrotask(() => this.#flush());
+      queueMicrotask(() => this.flush());
     };
   }
 
@@ -50,7 +50,7 @@ export class ControlChannel {
    */
   send(lane, value, key) {
     this.#lanes[lane].send(value, key);
-    queueMicrotask(() => this.#flush()); // so that the values of one task share a frame
+    queueMicrotask(() => this.flush()); // so that the values of one task share a frame
   }
 
   /** @param {number} lane */
@@ -58,7 +58,8 @@ export class ControlChannel {
     return this.#lanes[lane].backlog;
   }
 
-  #flush() {
+  /** Sends what is due. */
+  flush() {
     clearTimeout(this.#timer);
     if (this.#channel.readyState !== "open") return;
     const now = performance.now();
@@ -69,7 +70,7 @@ export class ControlChannel {
     for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.charge(now, frame.length)) frames.push(frame);
     if (frames.length > 0) this.usedAt = now;
     const due = Math.min(control.due, Math.max(messages.due, paceDue()));
-    if (due < Infinity) this.#timer = setTimeout(() => this.#flush(), Math.ceil(due - now));
+    if (due < Infinity) this.#timer = setTimeout(() => this.flush(), Math.ceil(due - now));
     for (const frame of frames) this.#channel.send(frame); // last, so that one which throws is only a loss
   }
 }

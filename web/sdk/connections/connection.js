@@ -1,8 +1,10 @@
 import { PageTimes } from "../rendering/buffer.js";
 import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
-import { ControlChannel } from "./channel.js";
+import { CONTROL, ControlChannel } from "./channel.js";
+import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover.js";
+import { nextOffer, versionOf } from "./lines.js";
 import { Publisher } from "../devices/publisher.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
@@ -10,6 +12,7 @@ import { announceEnd } from "../devices/still.js";
 import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
 import { redStripper } from "../worker.js";
 
+/** @import { Envelope } from "./envelopes.js" */
 /** @import { ConnectionEvent } from "./failover.js" */
 /** @import { Description, RosterEntry, TrackSource } from "../protocol.js" */
 /** @import { Devices, Output } from "../devices/publisher.js" */
@@ -47,14 +50,23 @@ export class Connection {
   silentMs = 0;
   /** As of the last reading. These count RTCP too, but not ICE checks. */
   bytes = { received: 0, sent: 0 };
-  /** @type {(lane: number, value: Uint8Array) => void} takes what the control channel brings */
+  /** @type {(lane: number, value: Uint8Array) => void} takes what the control channel brings on any lane but CONTROL */
   onValue = () => {};
   /** @type {import("../messages/messages.js").Pace | undefined} of the application's messages on it */
   pace;
+  /** @type {(envelope: Envelope) => void} takes what it brings for a socket */
+  onEnvelope = () => {};
+  /** Called when `receivers` has changed with no call of `answer`. */
+  onReceivers = () => {};
 
   #peer;
   /** @type {ControlChannel | undefined} */
   #channel;
+  #envelopes = new Envelopes((value) => this.#sendControl(value), (envelope) => this.#receive(envelope));
+  /** @type {Description} the last that was answered */
+  #offer = {};
+  /** @type {Promise<unknown>} whole offers and lines come by different ways, and take turns */
+  #negotiating = Promise.resolve();
   #packets = 0;
   /** @type {Report} */
   #report;
@@ -69,6 +81,7 @@ export class Connection {
   /** @type {number | undefined} */
   #bytes;
   #reading = false;
+  #quiet = false;
 
   /**
    * @param {{relay: string, id: string}} name
@@ -123,9 +136,49 @@ export class Connection {
     return this.#channel?.backlog(lane) ?? Infinity;
   }
 
+  /** @param {Envelope} envelope queued for the control channel, from the first offer on */
+  send(envelope) {
+    this.#envelopes.send(envelope);
+  }
+
+  /** @param {Uint8Array} value dropped if the channel has no room for it. The relay sees the gap. */
+  #sendControl(value) {
+    try {
+      this.sendValue(CONTROL, value);
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+    }
+  }
+
+  /** @param {Envelope} envelope */
+  #receive(envelope) {
+    if (this.#closed) return;
+    if (envelope.kind !== LINES) return this.onEnvelope(envelope);
+    this.#inTurn(async () => {
+      if (envelope.number === versionOf(this.#offer.sdp) + 1) await this.#negotiate(nextOffer(this.#offer, JSON.parse(envelope.body)));
+      this.#sayApplied();
+      this.onReceivers();
+    });
+  }
+
+  #sayApplied() {
+    const declined = (this.#offer.tracks ?? []).flatMap(({ encodings }) => encodings)
+      .filter(({ mid }) => this.#transceiver(mid)?.currentDirection !== "recvonly").map(({ ssrc }) => ssrc);
+    this.send({ kind: APPLIED, socket: 0, number: versionOf(this.#offer.sdp), body: declined.length ? JSON.stringify(declined) : "" });
+  }
+
+  /** @param {() => Promise<unknown>} negotiation */
+  #inTurn(negotiation) {
+    return (this.#negotiating = this.#negotiating.then(negotiation).catch((error) => this.#report("failed", error)));
+  }
+
   #openChannel() {
-    this.#channel = new ControlChannel(this.#peer, (lane, value) => this.#closed || this.onValue(lane, value), this.pace);
+    this.#channel = new ControlChannel(this.#peer, (lane, value) => {
+      if (lane === CONTROL) this.#envelopes.receive(value);
+      else if (!this.#closed) this.onValue(lane, value);
+    }, this.pace);
     this.#channel.setOverTcp(this.viaTurn);
+    this.#inTurn(async () => this.#sayApplied());
   }
 
   /** Whether ICE has begun and has had no answer. */
@@ -146,7 +199,7 @@ export class Connection {
     return new Promise((resolve) => {
       if (this.#closed || !offer.sdp) return resolve(undefined);
       this.#waiting.add(resolve);
-      this.#negotiate(offer).then(resolve, (error) => this.#report("failed", error)).finally(() => this.#waiting.delete(resolve));
+      this.#inTurn(() => this.#negotiate(offer).then(resolve)).finally(() => this.#waiting.delete(resolve));
     });
   }
 
@@ -200,8 +253,11 @@ export class Connection {
     this.#reading = false;
     const epoch = announcedEpoch(stats);
     if (epoch !== undefined) this.#report("announced", undefined, epoch);
+    const packets = this.#packets;
+    this.#packets = stats.reduce((sum, one) => sum + (one.type === "inbound-rtp" ? (one.packetsReceived ?? 0) : 0), 0);
+    const rtp = this.#packets > packets;
     if (this.#kept) {
-      if (this.#strays(stats)) this.#report("media");
+      if (this.#strays(stats, rtp)) this.#report("media");
       return this.rest();
     }
     if (!this.#output) {
@@ -213,7 +269,9 @@ export class Connection {
     this.pageTimes.observe(videos("inbound-rtp"));
     this.#publisher.observe(videos("outbound-rtp"));
     this.publish(this.#output);
-    const heard = this.#hasGrown(stats);
+    // An owner that has gone quiet may still answer on the channel, and that must not pass for the return of its media.
+    const heard = this.#hasGrown(stats) && (rtp || !this.beating || !this.#quiet || this.#channelIdle);
+    this.#quiet = !heard;
     this.beating ||= heard;
     if (heard) this.heardAt = performance.now();
     this.silentMs = this.up ? performance.now() - this.heardAt : 0;
@@ -223,12 +281,16 @@ export class Connection {
   /**
    * Whether a kept connection has brought SRTP or SRTCP since the last reading. The bytes count the channel's too, and a lone heartbeat's.
    * @param {Record<string, any>[]} stats
+   * @param {boolean} rtp whether any has come
    */
-  #strays(stats) {
-    const [packets, strayed] = [this.#packets, this.straying];
-    this.#packets = stats.reduce((sum, one) => sum + (one.type === "inbound-rtp" ? (one.packetsReceived ?? 0) : 0), 0);
+  #strays(stats, rtp) {
+    const strayed = this.straying;
     this.straying = this.#hasGrown(stats);
-    return this.straying && (!this.#channel || this.#packets > packets || (strayed && performance.now() - this.#channel.usedAt > RECEIPTS_WITHIN_MS));
+    return this.straying && (!this.#channel || rtp || (strayed && this.#channelIdle));
+  }
+
+  get #channelIdle() {
+    return performance.now() - (this.#channel?.usedAt ?? -Infinity) > RECEIPTS_WITHIN_MS;
   }
 
   /**
@@ -243,8 +305,15 @@ export class Connection {
     return last !== undefined && this.#bytes !== last;
   }
 
+  /** Ends all media at once, and leaves the control channel open until `close`. */
+  stopMedia() {
+    for (const { receiver } of this.#peer.getTransceivers()) announceEnd(trackOf(receiver));
+    for (const transceiver of this.#peer.signalingState === "closed" ? [] : this.#peer.getTransceivers()) transceiver.stop();
+  }
+
   close() {
     this.#closed = true;
+    this.#channel?.flush();
     for (const { receiver } of this.#peer.getTransceivers()) announceEnd(trackOf(receiver));
     this.#peer.close();
     this.#publisher.close();
@@ -260,7 +329,7 @@ export class Connection {
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
     await this.#publisher.answered();
-    this.#negotiated = true;
+    [this.#negotiated, this.#offer] = [true, offer];
     this.answeredAt = Math.min(this.answeredAt, performance.now());
     this.candidates = [...new Set(offer.sdp?.match(/^a=candidate:.*/gm))];
     if (this.#output) this.publish(this.#output);

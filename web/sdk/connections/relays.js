@@ -72,7 +72,7 @@ export class Relays {
   #flowing = false;
   /** @type {Set<string>} standbys whose connections were given up with the owner's, and who do not know that */
   #givenUp = new Set();
-  /** @type {string[]} the URLs in the latest route to arrive */
+  /** @type {Relay[]} those of the latest route to arrive */
   #routed = [];
   #standbysDue = 0;
   #machine;
@@ -104,7 +104,7 @@ export class Relays {
 
   /** For calls of the HTTP API, once a relay has welcomed us. */
   get standing() {
-    return this.#room ? { urls: this.#routed.map((url) => url.replace(/^ws/, "http")), token: this.#token, room: this.#room } : undefined;
+    return this.#room ? { urls: this.#routed.map(({ url }) => url.replace(/^ws/, "http")), token: this.#token, room: this.#room } : undefined;
   }
 
   /** Why the join has not succeeded. */
@@ -157,13 +157,13 @@ export class Relays {
     this.#network.close();
     this.#transport.close();
     this.messages.close();
-    for (const connection of this.#connections.values()) connection.close(); // `leave` promises that we have stopped publishing
+    for (const connection of this.#connections.values()) connection.stopMedia(); // `leave` promises that we have stopped publishing
     // An owner that has no store lets us back in after a reload, but only if no other node knows that we left.
     const { isolatedEpoch: epoch, ownerURL } = this.#machine;
     // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
     if (![...this.#sockets.values()].some(({ open }) => open)) {
       // A browser whose user has turned beacons off has no such method.
-      for (const url of epoch ? [ownerURL] : this.#routed) {
+      for (const url of epoch ? [ownerURL] : this.#routed.map(({ url }) => url)) {
         navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
       }
     }
@@ -172,6 +172,7 @@ export class Relays {
       else if (socket.relay && socket.relay === this.owner?.relay) socket.send({ type: "leave", epoch });
       socket.close();
     }
+    for (const connection of this.#connections.values()) connection.close();
     this.#connections.clear();
     this.#sockets.clear();
     this.owner = undefined;
@@ -224,6 +225,15 @@ export class Relays {
       this.#connections.get(action.relay)?.publish(this.#output);
     }
     for (const action of actions) this.#do(action, inHand);
+    this.#bondSockets();
+  }
+
+  /** Offers each socket the channel of its relay's connection. */
+  #bondSockets() {
+    for (const socket of this.#sockets.values()) {
+      const connection = this.#connections.get(socket.relay ?? this.#routed.find(({ url }) => url === socket.url)?.id ?? "");
+      if (connection?.hasChannel && (socket.relay || socket.connection === connection.id)) socket.useChannel((envelope) => connection.send(envelope));
+    }
   }
 
   /**
@@ -314,6 +324,8 @@ export class Relays {
     });
     connection.pace = this.messages.pace;
     connection.onValue = (lane, value) => lane === MESSAGES && this.messages.receive(value, connection);
+    connection.onEnvelope = (envelope) => [...this.#sockets.values()].find(({ id }) => id === envelope.socket)?.deliver(envelope);
+    connection.onReceivers = () => this.#hooks.changed();
     this.#connections.set(relay, connection);
   }
 
@@ -367,7 +379,7 @@ export class Relays {
     this.#diagnosis.socketSpoke();
     if (message.type === "error") this.#lastFailure = message.error.message;
     const event = eventOf(socket.url, message);
-    if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys].map(({ url }) => url);
+    if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys];
     this.#step(event, /** @type {InHand} */ (message));
     if (this.#sockets.get(socket.url) === socket) this.#take(socket, message);
     if (message.type === "pong") this.#chooseTransport(); // a join on a blocked network waits for two
@@ -410,7 +422,7 @@ export class Relays {
         break;
       case "quality":
         if (connection !== this.owner) break;
-        this.#dialler.learn(this.#routed); // not before, so that it slows no join
+        this.#dialler.learn(this.#routed.map(({ url }) => url)); // not before, so that it slows no join
         this.paths.update(message.quality);
         this.messages.pace.follow(message.quality);
         this.#demand.settle();

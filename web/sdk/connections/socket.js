@@ -1,19 +1,24 @@
+import { BOND_WITHIN_MS, Carriers } from "./carriers.js";
+import { CLOSE, MESSAGE, OPEN, PING } from "./envelopes.js";
 import { PROTOCOL } from "../protocol.js";
 
+/** @import { Envelope } from "./envelopes.js" */
 /** @import { Message } from "../protocol.js" */
 
 /** Spans a lost segment or two. Past this, TCP is backing off or the socket is dead, and a new one is quicker. */
 const PONG_WITHIN_MS = 1000;
 /** A third of what a relay waits for an answer. */
 const BUSY_PING_EVERY_MS = 1000;
+/** How long a dial whose WebSocket has failed waits for the channel to answer. */
+const ANSWER_BY_CHANNEL_WITHIN_MS = 400;
 
-/** The WebSocket to one node. It reports nothing once it is closed. */
+/** The WebSocket to one node, and the control channel beside it. It reports nothing once it is closed. */
 export class Socket {
   /** @type {string | undefined} known once the relay has said welcome */
   relay;
   /** While an offer is being answered, when it came or the relay was last pinged. */
   busySince = Infinity;
-  /** When the relay last answered a ping. */
+  /** When the relay last answered a ping by TCP. */
   pongAt = -Infinity;
   #credentials;
   #hooks;
@@ -29,6 +34,15 @@ export class Socket {
   /** @type {((answered: boolean) => void)[]} */
   #echoes = [];
   #closing = new AbortController();
+  #carriers = new Carriers();
+  /** @type {((kind: number, number: number, body: string) => void) | undefined} once a channel has been asked to carry it */
+  #toChannel;
+  #dialledAt = performance.now();
+  #webSocketFailed = false;
+  /** The numbered messages that it has brought. */
+  #byWebSocket = 0;
+  /** Since when the WebSocket has brought nothing, though the channel is ahead of it. */
+  #behindSince = Infinity;
 
   /**
    * @param {string} url
@@ -37,6 +51,10 @@ export class Socket {
    */
   constructor(url, credentials, hooks) {
     this.url = url;
+    const query = new URLSearchParams(credentials.query);
+    this.id = Number(query.get("socket"));
+    /** The connection that its dial names. */
+    this.connection = query.get("connection");
     this.#credentials = credentials;
     this.#hooks = hooks;
   }
@@ -46,28 +64,67 @@ export class Socket {
    * @param {(opened: boolean) => void} settled told whether that succeeded, unless it is called off
    */
   connect(settled) {
-    const [{ token, query }, { message, lost }] = [this.#credentials, this.#hooks];
-    this.#socket = new WebSocket(`${this.url}/v1/signal?${query}`, [PROTOCOL, `token.${token}`]);
+    const { token, query } = this.#credentials;
+    const webSocket = (this.#socket = new WebSocket(`${this.url}/v1/signal?${query}`, [PROTOCOL, `token.${token}`]));
     const { signal } = (this.#listening = new AbortController());
     let opened = false;
-    this.#socket.addEventListener("open", () => settled((opened = true)), { signal });
-    this.#socket.addEventListener("close", () => {
+    webSocket.addEventListener("open", () => {
+      settled((opened = true));
+      this.#useWebSocket();
+    }, { signal });
+    webSocket.addEventListener("close", () => {
       if (!opened) settled(false);
       this.fail();
     }, { signal });
-    this.#socket.addEventListener("message", ({ data }) => {
-      try {
-        const parsed = JSON.parse(data);
-        if (parsed.type === "pong") {
-          this.pongAt = performance.now();
-          this.#awaitedSince = (parsed.id ?? 0) < this.#pings ? this.pongAt : Infinity;
-          for (const resolve of this.#echoes.splice(0)) resolve(true);
-        }
-        message(parsed);
-      } catch (error) {
-        if (!signal.aborted) lost(error);
+    webSocket.addEventListener("message", ({ data }) => this.#receive(data), { signal });
+  }
+
+  #useWebSocket() {
+    if (!this.open || this.#carriers.webSocket) return;
+    if (!this.#carriers.addWebSocket((text) => this.open && this.#socket?.send(text))) this.#behindSince = -Infinity; // it is too late
+  }
+
+  /**
+   * Asks a control channel to carry the socket too, unless one has been asked. The relay takes the dial from whichever brings it first.
+   * @param {(envelope: Envelope) => void} send
+   */
+  useChannel(send) {
+    if (this.#toChannel) return;
+    this.#toChannel = (kind, number, body) => send({ kind, socket: this.id, number, body });
+    this.#toChannel(OPEN, this.#carriers.received, `${this.#credentials.token} ${this.#credentials.query}`);
+  }
+
+  /** @param {Envelope} envelope one of this socket's, from the channel */
+  deliver({ kind, number, body }) {
+    const { received, webSocket } = this.#carriers;
+    const gap = !webSocket && number > received + (kind === MESSAGE ? 1 : 0); // which nothing will fill
+    if (kind === OPEN) this.#carriers.addChannel((number, text) => this.#toChannel?.(MESSAGE, number, text), number);
+    else if (kind === PING) this.#toChannel?.(PING, number, "");
+    else if (kind === MESSAGE && !gap) this.#receive(body, number);
+    else if (kind === MESSAGE || (kind === CLOSE && (gap || number === received))) this.#hooks.lost(`no connection to ${this.url}`);
+  }
+
+  /**
+   * @param {string} text
+   * @param {number} [number] unless it came by the WebSocket
+   */
+  #receive(text, number) {
+    try {
+      const [message, byTcp] = [JSON.parse(text), number === undefined];
+      number ??= message.type === "quality" ? 0 : ++this.#byWebSocket;
+      if (message.type === "pong" && byTcp) {
+        this.pongAt = performance.now();
+        for (const resolve of this.#echoes.splice(0)) resolve(true);
       }
-    }, { signal });
+      const isNext = this.#carriers.take(number);
+      if (byTcp) this.#behindSince = this.#byWebSocket < this.#carriers.received ? performance.now() : Infinity;
+      else if (isNext && this.#socket) this.#behindSince = Math.min(this.#behindSince, performance.now());
+      if (!isNext) return;
+      if (message.type === "pong") this.#awaitedSince = (message.id ?? 0) < this.#pings ? performance.now() : Infinity;
+      this.#hooks.message(message);
+    } catch (error) {
+      if (!this.closed.aborted) this.#hooks.lost(error);
+    }
   }
 
   /** Closes the WebSocket without a report, so that another may be opened. */
@@ -76,8 +133,11 @@ export class Socket {
     this.#socket?.close();
   }
 
+  /** Ends the socket with its WebSocket. If that never opened, the channel may carry the socket for a while. */
   fail() {
-    this.#hooks.lost(`no connection to ${this.url}`);
+    this.#webSocketFailed = true;
+    this.#behindSince = Math.min(this.#behindSince, performance.now());
+    if (this.#carriers.webSocket || !this.#toChannel) this.#hooks.lost(`no connection to ${this.url}`);
   }
 
   get connecting() {
@@ -94,7 +154,10 @@ export class Socket {
 
   /** @param {object} message */
   send(message) {
-    if (this.open) this.#socket?.send(JSON.stringify(message));
+    if (this.closed.aborted) return;
+    this.#useWebSocket();
+    if (performance.now() - this.#dialledAt >= BOND_WITHIN_MS) this.#carriers.forget();
+    this.#carriers.send(JSON.stringify(message));
   }
 
   /**
@@ -137,13 +200,16 @@ export class Socket {
     return this.open && new Promise((resolve) => this.#echoes.push(resolve));
   }
 
-  /** Whether a confirmation is overdue. */
+  /** Whether a confirmation is overdue, or it has done without a WebSocket for long enough. */
   get stalled() {
-    return performance.now() - this.#awaitedSince > PONG_WITHIN_MS;
+    const now = performance.now();
+    const unanswered = this.#webSocketFailed && !this.#carriers.channel && now - this.#dialledAt >= ANSWER_BY_CHANNEL_WITHIN_MS;
+    return now - this.#awaitedSince > PONG_WITHIN_MS || now - this.#behindSince >= BOND_WITHIN_MS || unanswered;
   }
 
   close() {
     this.#closing.abort();
+    this.#toChannel?.(CLOSE, this.#carriers.sent, "");
     for (const resolve of this.#echoes.splice(0)) resolve(false);
     this.withdraw();
   }
