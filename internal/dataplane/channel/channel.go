@@ -96,6 +96,13 @@ func (c *Channel) SetOverTCP(overTCP bool) {
 	}
 }
 
+// SetSparing says whether bytes matter more than a round trip. A value is then sent again only once a probe has shown it lost.
+func (c *Channel) SetSparing(sparing bool) {
+	for i := range c.lanes {
+		c.lanes[i].sparing = sparing
+	}
+}
+
 // Send queues a value, which the peer gets once and in order. The Channel keeps the slice, so do not change it.
 func (c *Channel) Send(lane Lane, value []byte) error { return c.Set(lane, "", value) }
 

@@ -33,6 +33,8 @@ const (
 	// After so many repeats with no answer, only probes go into the outage.
 	maxUnanswered = 12
 	probeEvery    = 250 * time.Millisecond
+	// sparingProbeEvery is over a usual round trip, so most values need no probe.
+	sparingProbeEvery = 120 * time.Millisecond
 
 	// The bytes that may be on their way. A browser whose SCTP window of 12 kB is full of lost ones waits for seconds.
 	clientFlight = 7000
@@ -47,6 +49,7 @@ type lane struct {
 	repeatEvery time.Duration
 	maxFlight   int
 	greeting    bool // it asks for an answer until it has had one
+	sparing     bool
 	owesAnswer  bool
 	peersOffset uint16
 	unanswered  int           // repeats since the peer was last heard
@@ -72,7 +75,9 @@ func (l *lane) due() time.Duration {
 func (l *lane) hurry() { l.unanswered, l.repeatAt = 0, 0 }
 
 func (l *lane) repeated(now time.Duration) {
-	l.repeatAt = now + l.repeatEvery
+	if l.repeatAt = now + l.repeatEvery; l.sparing && !l.greeting {
+		l.repeatAt = now + max(l.repeatEvery, sparingProbeEvery)
+	}
 	if l.unanswered++; l.unanswered >= maxUnanswered {
 		l.repeatAt = now + max(l.repeatEvery, probeEvery)
 	}
@@ -83,7 +88,7 @@ func (l *lane) appendFrame(now time.Duration, dst []byte) []byte {
 	dst = l.in.appendReceipt(be.AppendUint16(append(dst, byte(l.id), 0, 0), l.peersOffset))
 	repeats := l.waits() && (l.repeatAt <= now || l.hasRoom() && l.out.sent == 0 && l.out.hasNew())
 	if l.hasRoom() {
-		dst = l.out.appendFragments(dst, start+maxFrame, repeats)
+		dst = l.out.appendFragments(dst, start+maxFrame, repeats && !l.sparing)
 	}
 	if repeats {
 		l.repeated(now)

@@ -19,6 +19,8 @@ const (
 	channelShare, standbyShare = 2, 4
 	// The least rate keeps signalling alive on a link that audio fills. The most is for one that has shown no limit.
 	leastChannelRate, mostChannelRate = 16 * unit.Kbps, 1000 * unit.Kbps
+	// sparingUnder is the rate that a full datagram every 40 ms takes.
+	sparingUnder = 240 * unit.Kbps
 	// channelBurst lets a route, a welcome and a roster leave together at any rate.
 	channelBurst = 1500
 	// channelIntake is the datagrams and values that a client may send in a second. It repeats what is dropped.
@@ -136,7 +138,9 @@ func (s *shard) pollChannels(now time.Duration) {
 
 // pollChannel sends what its allowance covers, signalling before the application's messages. It returns when more is due.
 func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
-	c, rate := s.channel, s.channelRate(now)
+	c := s.channel
+	rate := s.channelRate(now)
+	c.SetSparing(s.peer == nil || rate < sparingUnder) // nothing that a standby says is urgent
 	c.SetOverTCP(s.leg != nil)
 	c.allowance.Refill(now, rate.BytesIn(time.Second), channelBurst)
 	for _, lane := range [...]channel.Lane{channel.Control, channel.Messages} {
