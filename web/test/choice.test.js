@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { breakSockets, meddleWithSockets } from "./lib/sockets.js";
+import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -63,7 +63,7 @@ const stops = (what, count) => until(`${what} to stop`, async () => -(await coun
 test("a person's choice", async (t) => {
   const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   /** @type {(browser: Browser, member: Member) => Promise<Tab>} */
-  const enter = (browser, member) => Tab.join(browser, cluster.info.api, member, [watchDevices, watchCanvases, meddleWithSockets]);
+  const enter = (browser, member) => Tab.join(browser, cluster.info.api, member, [watchDevices, watchCanvases, withoutChannel, meddleWithSockets]);
   const showsMuted = (/** @type {Tab} */ tab) => tab.page.evaluate(() => Boolean(document.querySelector(".tile:not(.self).silent")));
 
   for (const [name, browser] of Object.entries({ Chromium: chrome, Firefox: fox })) {

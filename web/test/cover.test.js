@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
+import { withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -278,7 +279,7 @@ test("loss and tiles", async (t) => {
   const epoch = Date.now();
   /** @type {(browser: Browser, member: Member, options?: Options, cores?: number) => Promise<Tab>} */
   async function enter(browser, { urls, token }, options, cores) {
-    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores); // it only lends its origin, and has made no Lesson
+    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [withoutChannel]); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
     await tab.page.evaluate(join, { urls, token, epoch, ...options });
     return tab;

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
+import { withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -113,7 +114,7 @@ test("elements in Chromium", async (t) => {
   /** @type {Tab[]} */
   const tabs = [];
   for (const [i, { urls, token }] of members.entries()) {
-    tabs.push(await Tab.open(browser, `${cluster.info.api}/operator`)); // it only lends its origin
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/operator`, undefined, [withoutChannel])); // it only lends its origin
     await tabs[i].page.evaluate(join, { urls, token, tutor: i === 0 });
   }
   const [tutor, student] = tabs;

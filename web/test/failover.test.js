@@ -8,6 +8,7 @@ import { REJOIN_GRACE_MS } from "../sdk/rendering/people.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
+import { withoutChannel } from "./lib/sockets.js";
 import { ENOUGH_CORES, PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -118,7 +119,7 @@ test("a hidden tab with no device comes back soon after its own outage", async (
 test("a page that Firefox replaces has said `leave`, so no change waits for it when its relay hangs", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, firefox())]);
   const { id, members } = await cluster.room({});
-  const tab = await Tab.join(browser, cluster.info.api, members[0]);
+  const tab = await Tab.join(browser, cluster.info.api, members[0], [withoutChannel]);
   await tab.isWarm();
   const owner = await cluster.node(id, "owner");
   const other = cluster.info.nodes.find((node) => node !== owner)?.url ?? "";

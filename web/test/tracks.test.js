@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -16,11 +17,15 @@ import { Tab } from "./lib/tab.js";
  */
 async function join({ urls, token, layout }) {
   let offers = 0;
+  const { setRemoteDescription } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.setRemoteDescription = function (/** @type {RTCSessionDescriptionInit} */ offer) {
+    offers++;
+    return Reflect.apply(setRemoteDescription, this, [offer]);
+  };
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...[url, protocols]) {
       super(String(url).replace(/&tracks=[^&]*&features=[^&]*/, (own) => (layout === undefined ? own : layout && `&tracks=${layout}`)), protocols);
-      this.addEventListener("message", ({ data }) => (offers += Number(JSON.parse(data).type === "offer")));
     }
   };
   if (layout === "") { // the SDK reads only tracks, so it is shown its offers and rosters as those
@@ -136,7 +141,7 @@ test("tracks", async (t) => {
    * @param {number} [cores]
    */
   async function enter(browser, { urls, token }, layout, cores) {
-    const tab = await Tab.open(browser, cluster.info.api, cores); // with no token, the classroom only lends its origin
+    const tab = await Tab.open(browser, cluster.info.api, cores, layout === "" ? [withoutChannel] : []); // with no token, the classroom only lends its origin
     await tab.page.evaluate(join, { urls, token, layout });
     return tab;
   }

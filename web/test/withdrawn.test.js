@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { breakSockets, meddleWithSockets } from "./lib/sockets.js";
+import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -70,7 +70,7 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
   const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   /** @type {(browser: Browser, member: Member) => Promise<Tab>} */
   async function enter(browser, { urls, token }) {
-    const tab = await Tab.open(browser, cluster.info.api, undefined, [meddleWithSockets]);
+    const tab = await Tab.open(browser, cluster.info.api, undefined, [withoutChannel, meddleWithSockets]);
     await tab.page.evaluate(join, { urls, token });
     return tab;
   }

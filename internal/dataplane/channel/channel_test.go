@@ -303,3 +303,20 @@ func BenchmarkNew(b *testing.B) {
 		New(transport.TrafficSecrets{Send: secret, Receive: secret}, true)
 	}
 }
+
+func TestASparingEndSendsAValueAgainOnlyIfItWasLost(t *testing.T) {
+	for losses := range 2 {
+		p := newPair(t, link.Config{Delay: 100 * ms}, 1)
+		p.run(2 * time.Second)
+		p.relay.SetSparing(true)
+		p.relay.datagrams, p.cut = nil, losses > 0
+		check(t, p.relay.Send(Control, numbered(1, 500)))
+		p.run(10 * ms)
+		p.cut = false
+		p.run(time.Second)
+		copies := slices.DeleteFunc(p.relay.datagrams, func(datagram []byte) bool { return len(datagram) < 500 })
+		if len(copies) != 1+losses || len(p.client.got[Control]) != 1 {
+			t.Errorf("with %d losses, it left %d times and arrived %d", losses, len(copies), len(p.client.got[Control]))
+		}
+	}
+}

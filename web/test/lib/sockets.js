@@ -1,6 +1,16 @@
 /** @import { Tab } from "./tab.js" */
 /** @typedef {"deaf" | "dumb" | "lying"} Fault it receives nothing; it sends nothing; each `state` says that all is off */
 
+/** Runs in a page, before it joins. It then asks for no control channel, which would bring true copies of the messages that a test alters. */
+export function withoutChannel() {
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...[url, protocols]) {
+      super(String(url).replace(/&socket=\d+/, ""), protocols);
+    }
+  };
+}
+
 /** Runs in a page, before it joins. Its WebSockets can then be given a fault, while its media flows. */
 export function meddleWithSockets() {
   /** @type {Map<WebSocket, Fault | undefined>} */
