@@ -27,8 +27,9 @@ import (
 // proxied is a node whose clients signal through a proxy, while their media goes past it.
 type proxied struct {
 	*local
-	silent   atomic.Bool // it passes nothing on, and closes nothing
-	attached sync.Map    // the tokens of dials that named a connection
+	silent    atomic.Bool // it passes nothing on, and closes nothing
+	noChannel atomic.Bool // it takes the request for one out of each dial
+	attached  sync.Map    // the tokens of dials that named a connection
 
 	mu    sync.Mutex
 	gates map[string]func() // by token: each ends that member's sockets, and refuses later ones
@@ -43,6 +44,10 @@ func (s *site) startProxied(name string) *proxied {
 		join, _ := protocol.ParseJoin(r)
 		if join.Connection != "" {
 			p.attached.Store(join.Token, true)
+		}
+		if query := r.URL.Query(); p.noChannel.Load() {
+			query.Del("socket")
+			r.URL.RawQuery = query.Encode()
 		}
 		open, _ := p.gate(join.Token)
 		relay.ServeHTTP(w, r.WithContext(open))
@@ -250,6 +255,7 @@ func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
 	t.Parallel()
 	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
 	l.urls = append(l.urls, later)
+	l.nodes["first"].noChannel.Store(true) // or the members could try the standby beforehand
 	l.join()
 	l.nodes["first"].refuse(l.tokens...)
 	closed := l.startClosed(later)
