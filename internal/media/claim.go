@@ -20,9 +20,10 @@ type claim struct {
 	from *Peer
 	id   track.Source
 	// subscriptions outlive every change of view, because they hold their streams' SRTP indexes on this connection.
-	subscriptions []*subscription
-	view          allocate.View // the zero View while the track is off
-	adaptive      bool          // the viewer shows whichever encoding has the newest frame
+	subscriptions    []*subscription
+	fewSubscriptions [2]*subscription // their memory
+	view             allocate.View    // the zero View while the track is off
+	adaptive         bool             // the viewer shows whichever encoding has the newest frame
 }
 
 // role is why a subscription is sent its stream.

@@ -29,15 +29,15 @@ type downlink struct {
 	subscriptions    []*subscription  // those in the send loop
 	fewSubscriptions [6]*subscription // their memory, in a small room
 
-	orders  orders
-	pacer   pacer.Pacer
-	gather  gathering
-	rush    bwe.Rush
-	bucket  budget.Bucket
-	repair  repair.Link
-	path    feedback.Path
-	backlog time.Duration // longestWait, as of the last upkeep
-	totals  PeerStats
+	orders     orders
+	pacer      pacer.Pacer
+	gather     gathering
+	rush       bwe.Rush
+	bucket     budget.Bucket
+	repair     repair.Link
+	backlog    time.Duration // longestWait, as of the last upkeep
+	mediaBytes uint64        // of all first sends
+	path       feedback.Path
 
 	// The rest is policy, which only reports and upkeep read.
 	estimator bwe.Estimator
@@ -47,6 +47,7 @@ type downlink struct {
 	overdue    time.Duration // the backlog, less what a screen may wait
 	opening    bool          // a picture has yet to appear
 	claims     []*claim
+	totals     PeerStats // but for MediaBytes
 }
 
 func (d *downlink) init(p *Peer) {

@@ -34,6 +34,7 @@ type PeerStats struct {
 func (p *Peer) Stats() PeerStats {
 	d := &p.down
 	stats := d.totals
+	stats.MediaBytes = d.mediaBytes
 	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.Estimate()), int(p.up.estimator.Estimate())
 	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()
 	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited

@@ -43,7 +43,6 @@ type stream struct {
 	usesRequestID    bool // for an element of its own, which a subscriber could take for the relay's
 	ssrc             uint32
 	codec            *codec.Codec
-	packets          history.Log
 	subscriptions    []*subscription
 	fewSubscriptions [7]*subscription // their memory, up to a full class
 	source           allocate.Source
@@ -69,8 +68,11 @@ type stream struct {
 	gaps      repair.Gaps
 	reception reception
 	clock     clockReading
-	requests  keyframe.Policy
-	pages     pages
+	packets   history.Log
+
+	// Most packets need none of the rest.
+	requests keyframe.Policy
+	pages    pages
 }
 
 // receive keeps the first copy of each number. A packet that is not to be kept

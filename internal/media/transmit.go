@@ -31,7 +31,7 @@ func (d *downlink) sendFirstAs(now time.Duration, sub *subscription, seq int64, 
 	}
 	size := udpSize(header, payload)
 	d.bucket.Earn(size)
-	d.totals.MediaBytes += uint64(size)
+	d.mediaBytes += uint64(size)
 	d.core.count(counter.PacketsForwarded)
 	sub.index.onSent(seq)
 	sub.sentPackets++

@@ -14,7 +14,7 @@ const keyframeTime = 300 * ms
 func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
 	d.path.Upkeep(now)
-	d.repair.Upkeep(d.totals.MediaBytes)
+	d.repair.Upkeep(d.mediaBytes)
 	d.watchOpenings(now)
 	for _, c := range d.claims {
 		c.upkeep(now)

@@ -73,6 +73,7 @@ func (d *downlink) claimOn(s *stream) *claim {
 		}
 	}
 	c := &claim{down: d, from: s.up.peer, id: s.id}
+	c.subscriptions = c.fewSubscriptions[:0]
 	d.claims = append(d.claims, c)
 	return c
 }

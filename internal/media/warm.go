@@ -7,15 +7,15 @@ import (
 )
 
 func (p *Peer) listState(l *prefetch.List) {
-	prefetch.AddBefore(l, p, &p.down.estimator)
+	prefetch.AddBefore(l, p, p.down.path.Rare())
 	if cap(p.down.subscriptions) > len(p.down.fewSubscriptions) {
 		prefetch.AddSlice(l, p.down.subscriptions)
 	}
 	for _, s := range p.up.streams {
-		prefetch.AddBefore(l, s, &s.requests)
+		prefetch.AddBefore(l, s, s.packets.Rare())
 	}
 	for _, sub := range p.down.subscriptions {
-		prefetch.AddBefore(l, sub, sub.repair.Rare())
+		prefetch.AddBefore(l, &sub.stream, sub.repair.Rare())
 	}
 }
 
@@ -31,11 +31,15 @@ func (r *Room) ListState(l *prefetch.List) {
 // only what ListState lists.
 func (r *Room) WarmRings(now time.Duration) {
 	for _, p := range r.peers {
+		p.down.path.Warm()
+		for _, s := range p.up.streams {
+			s.packets.WarmEnd()
+		}
 		if now >= p.upkeepAt {
 			p.warmUpkeep()
 		}
 		for _, sub := range p.down.subscriptions {
-			if now >= min(sub.repair.DueAt(), r.releaseAt) {
+			if sub.repair.WarmEnds(); now >= min(sub.repair.DueAt(), r.releaseAt) {
 				sub.repair.Warm()
 			}
 		}
@@ -43,13 +47,17 @@ func (r *Room) WarmRings(now time.Duration) {
 }
 
 // warmPolicy asks for the part of a Peer that listState leaves out.
-func (p *Peer) warmPolicy() { prefetch.From(p, &p.down.estimator) }
+func (p *Peer) warmPolicy() { prefetch.From(p, p.down.path.Rare()) }
 
 func (p *Peer) warmUpkeep() {
 	p.warmPolicy()
 	p.down.path.WarmOldest()
 	for _, s := range p.up.streams {
+		prefetch.From(s, &s.requests)
 		s.packets.WarmOldest()
+	}
+	for _, sub := range p.down.subscriptions {
+		prefetch.Value(&sub.claim)
 	}
 	for _, c := range p.down.claims {
 		prefetch.Value(c)

@@ -18,6 +18,9 @@ func (s span) warm() { prefetch(s.from, s.size) }
 // Value warms all of a value, but not what it points to.
 func Value[T any](v *T) { spanOf(v, 1).warm() }
 
+// Pair warms the first cache line of two values.
+func Pair[T any](a, b *T) { prefetchPair(spanOf(a, 1).from, spanOf(b, 1).from) }
+
 // Slice warms the items of a slice.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
@@ -25,34 +28,52 @@ func Slice[T any](s []T) {
 	}
 }
 
+// From warms a value from one of its fields on.
+func From[T, F any](v *T, field *F) {
+	whole, from := spanOf(v, 1), spanOf(field, 1).from
+	prefetch(from, whole.from+whole.size-from)
+}
+
+const lineSize, linesInMask = 64, 64
+
 // List is memory that is warmed again and again. Following pointers to find it would itself miss the cache.
-type List []span
+type List []lines
+
+// lines has a bit for each cache line from an address on.
+type lines struct {
+	from uintptr
+	mask uint64
+}
+
+func (l *List) add(s span) {
+	for at := s.from &^ (lineSize - 1); at < s.from+s.size; at += lineSize {
+		if len(*l) == 0 || at-(*l)[len(*l)-1].from >= linesInMask*lineSize {
+			*l = append(*l, lines{from: at})
+		}
+		last := &(*l)[len(*l)-1]
+		last.mask |= 1 << ((at - last.from) / lineSize)
+	}
+}
 
 // Add lists all of a value, but not what it points to.
-func Add[T any](l *List, v *T) { *l = append(*l, spanOf(v, 1)) }
+func Add[T any](l *List, v *T) { l.add(spanOf(v, 1)) }
 
 // AddSlice lists the items of a slice.
 func AddSlice[T any](l *List, s []T) {
 	if len(s) > 0 {
-		*l = append(*l, spanOf(&s[0], len(s)))
+		l.add(spanOf(&s[0], len(s)))
 	}
+}
+
+// AddBefore lists a value, or its fields from one on, up to a field.
+func AddBefore[T, F any](l *List, v *T, field *F) {
+	from := spanOf(v, 1).from
+	l.add(span{from, spanOf(field, 1).from - from})
 }
 
 // Warm warms all that is listed.
 func (l List) Warm() {
 	for _, s := range l {
-		s.warm()
+		prefetchMasked(s.from, s.mask)
 	}
-}
-
-// AddBefore lists a value up to one of its fields.
-func AddBefore[T, F any](l *List, v *T, field *F) {
-	from := spanOf(v, 1).from
-	*l = append(*l, span{from, spanOf(field, 1).from - from})
-}
-
-// From warms a value from one of its fields on.
-func From[T, F any](v *T, field *F) {
-	whole, from := spanOf(v, 1), spanOf(field, 1).from
-	prefetch(from, whole.from+whole.size-from)
 }

@@ -15,3 +15,25 @@ next:
 	CMPQ       SI, DI
 	JB         next
 	RET
+
+// func prefetchMasked(from uintptr, mask uint64)
+TEXT ·prefetchMasked(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), SI
+	MOVQ mask+8(FP), DI
+
+next:
+	TZCNTQ     DI, AX
+	SHLQ       $6, AX
+	PREFETCHT0 (SI)(AX*1)
+	LEAQ       -1(DI), AX
+	ANDQ       AX, DI
+	JNZ        next
+	RET
+
+// func prefetchPair(a, b uintptr)
+TEXT ·prefetchPair(SB), NOSPLIT, $0-16
+	MOVQ       a+0(FP), SI
+	MOVQ       b+8(FP), DI
+	PREFETCHT0 (SI)
+	PREFETCHT0 (DI)
+	RET

@@ -4,3 +4,7 @@ package prefetch
 
 // prefetch has been measured only on amd64.
 func prefetch(_, _ uintptr) {}
+
+func prefetchMasked(uintptr, uint64) {}
+
+func prefetchPair(uintptr, uintptr) {}

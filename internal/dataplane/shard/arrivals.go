@@ -26,20 +26,19 @@ type inbox struct {
 // arrival is a media packet that is still encrypted.
 type arrival struct {
 	session *Session
-	packet  *udp.Packet
+	packet  udp.Packet
 	kind    transport.Kind
 	entered tunnel.Arrival
-	next    *arrival // for the same room
 }
 
 // turn is all that a tick needs of an active room. Turns lie side by side, so that packets
 // are sorted and rooms are passed by without a look at any room or session.
 type turn struct {
 	*Room
-	media       *media.Room
-	first, last *arrival      // of those that wait
-	state       prefetch.List // as of the last sweep
-	restsIn     int           // the tick that passes it by
+	media    *media.Room
+	arrivals []*arrival
+	state    prefetch.List // as of the last sweep
+	restsIn  int           // the tick that passes it by
 }
 
 // holder is whose an address is.
@@ -61,23 +60,15 @@ func (s *shard) turnOf(addr netip.AddrPort, h holder) *turn {
 	return &s.active[h.turn]
 }
 
-func (t *turn) add(a *arrival) {
-	if t.first == nil {
-		t.first = a
-	} else {
-		t.last.next = a
-	}
-	t.last = a
-}
-
 func (t *turn) deliver() {
-	for t.first != nil {
-		a := *t.first
-		if *t.first, t.first = (arrival{}), a.next; a.next != nil {
-			prefetch.Slice(a.next.packet.Data)
+	for i, a := range t.arrivals {
+		if i+1 < len(t.arrivals) {
+			t.warmArrival(t.arrivals[i+1], len(a.packet.Data))
 		}
-		a.session.handleMedia(a.packet, a.kind, a.entered)
+		a.session.handleMedia(&a.packet, a.kind, a.entered)
+		a.session = nil
 	}
+	t.arrivals = t.arrivals[:0]
 }
 
 // deliver gives a room the media that waits for it, in the order of arrival. Anything else

@@ -123,7 +123,7 @@ func TestALongTickReadsTheSocketAgainAndLeavesNothingInItsInboxes(t *testing.T) 
 		before := s.core.Counters[counter.PacketsReceived]
 		s.active = append(s.active, slow, last)
 		s.tick()
-		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || s.active[0].first != nil {
+		if s.active = s.active[:1]; s.core.Counters[counter.PacketsReceived] == before || len(s.active[0].arrivals) > 0 {
 			t.Error("packets wait for the next tick, or all are unread")
 		}
 	})

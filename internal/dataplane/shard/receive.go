@@ -92,8 +92,8 @@ func (s *shard) handle(p *udp.Packet, place *arrival, now time.Duration) {
 			session.handleDTLS(p)
 		default:
 			if t := s.turnOf(p.From, from); t != nil {
-				*place = arrival{session: session, packet: p, kind: kind, entered: entered}
-				t.add(place)
+				place.session, place.packet, place.kind, place.entered = session, *p, kind, entered
+				t.arrivals = append(t.arrivals, place)
 			} else {
 				session.handleMedia(p, kind, entered)
 			}

@@ -48,6 +48,7 @@ type shard struct {
 	core      *media.Core
 	active    []turn
 	state     prefetch.List // of all active rooms
+	lines     []*arrival    // their arrivals
 	byUfrag   map[string]*Session
 	byProbe   map[probeKey]*Session
 	byAddr    map[netip.AddrPort]holder

@@ -19,7 +19,7 @@ func (s *Session) warmRTCP() {
 
 // busy returns a turn if it will read enough of its room's state to repay warming it.
 func (s *shard) busy(i int) *turn {
-	if i < 0 || i >= len(s.active) || s.active[i].first == nil || s.rests(&s.active[i]) {
+	if i < 0 || i >= len(s.active) || len(s.active[i].arrivals) == 0 || s.rests(&s.active[i]) {
 		return nil
 	}
 	return &s.active[i]
@@ -29,11 +29,14 @@ func (s *shard) busy(i int) *turn {
 func (s *shard) warmAfter(i int) {
 	if t := s.busy(i + warmAhead); t != nil {
 		t.state.Warm()
+		for _, a := range t.arrivals {
+			prefetch.Value(a)
+		}
 	}
 	if t := s.busy(i + 1); t != nil {
-		prefetch.Slice(t.first.packet.Data)
+		t.warmArrival(t.arrivals[0], 0)
 		t.media.WarmRings(s.receivedAt)
-		for a := t.first; a != nil; a = a.next {
+		for _, a := range t.arrivals {
 			if a.kind == transport.RTCP {
 				a.session.warmRTCP()
 			}
@@ -41,19 +44,35 @@ func (s *shard) warmAfter(i int) {
 	}
 }
 
-// listState finds the memory that each turn reads.
+// warmArrival asks for a packet, and for where it will be kept if so many bytes come first.
+func (t *turn) warmArrival(a *arrival, after int) {
+	prefetch.Slice(a.packet.Data)
+	if kept := t.media.Buffer(after + len(a.packet.Data)); kept != nil {
+		prefetch.Slice(kept[after:])
+	}
+}
+
+// listState finds the memory that each turn reads. It also puts the turns' lists side by side.
 func (s *shard) listState() {
-	s.state = s.state[:0]
+	const arrivalsEach = 8 // of a peer in a turn, with few exceptions
+	s.state, s.lines = s.state[:0], s.lines[:0]
+	s.deliverAll()
+	var state prefetch.List
 	for i := range s.active {
-		t, start := &s.active[i], len(s.state)
-		t.media.ListState(&s.state)
+		t := &s.active[i]
+		state = state[:0]
+		t.media.ListState(&state)
 		for _, session := range t.open {
 			if session.peer != nil {
-				prefetch.AddBefore(&s.state, session, &session.srtp)
-				session.sender.ListState(&s.state)
-				session.receiver.ListState(&s.state)
+				prefetch.AddBefore(&state, session, &session.srtp)
+				session.sender.ListState(&state)
+				session.receiver.ListState(&state)
 			}
 		}
-		t.state = s.state[start:]
+		s.state = append(s.state, state...)
+		t.state = s.state[len(s.state)-len(state):]
+		start := len(s.lines)
+		s.lines = append(s.lines, make([]*arrival, arrivalsEach*t.peers)...)
+		t.arrivals = s.lines[start:start:len(s.lines)]
 	}
 }

@@ -79,8 +79,7 @@ type Path struct {
 	Spread bool
 	// FirstNumber is the transport-wide number of the first send.
 	FirstNumber uint16
-	sends       window.Window[Send] // by transport-wide number
-	streams     []Stream            // by StreamID
+	streams     []Stream // by StreamID
 	// unreported is the first number after all that reports have covered.
 	unreported int64
 	probeEnd   int64         // the first number after the last probe
@@ -97,6 +96,8 @@ type Path struct {
 	farLead     time.Duration // roughly, of the subscriber's clock
 	confirmedAt time.Duration
 	lastArrived bool // the fate of the last packet reported
+
+	sends window.Window[Send] // by transport-wide number
 }
 
 // NewPath returns the path of a subscriber who has been sent nothing.
@@ -174,6 +175,12 @@ func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 	}
 	p.reportedAt = now
 }
+
+// Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
+func (p *Path) Rare() *Send { return p.sends.Tail() }
+
+// Warm prepares the cache for the next sends.
+func (p *Path) Warm() { p.sends.WarmEnd() }
 
 // WarmUnreported prepares it for Read.
 func (p *Path) WarmUnreported() {

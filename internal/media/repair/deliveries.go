@@ -158,10 +158,10 @@ func (d *deliveries) append(record delivery) {
 	d.records, d.recordsEnd = append(d.records, record), record.seq+1
 }
 
-// warm prepares the cache for the records from a number on, and for the oldest plain packet.
+// warm prepares the cache for the records from a number on.
 func (d *deliveries) warm(from int64) {
 	const mostWarmed = 16
-	if prefetch.Value(d.plainAt(d.plainFrom)); from < d.recordsEnd {
+	if from < d.recordsEnd {
 		prefetch.Slice(d.records[max(0, len(d.records)-int(min(d.recordsEnd-from, mostWarmed))):])
 	}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
@@ -226,7 +227,12 @@ func (t *Track) lookAgain(at time.Duration, seq int64) {
 // Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
 func (t *Track) Rare() *time.Duration { return &t.deliveries.plain[0].at }
 
-// Warm prepares the cache for the packets that may need repair.
+// WarmEnds prepares the cache for the next packet, and for the oldest that awaits its report.
+func (t *Track) WarmEnds() {
+	prefetch.Pair(t.deliveries.plainAt(t.Next()+1), t.deliveries.plainAt(t.deliveries.plainFrom))
+}
+
+// Warm prepares it for the packets that may need repair.
 func (t *Track) Warm() {
 	const usualUnreported = 32 // a report interval and a round trip of video, and as much again under repair
 	if t.deliveries.warm(t.done); t.settled < t.deliveries.recordsEnd {

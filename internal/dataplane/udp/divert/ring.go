@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 )
 
 // A record is the kernel's header, the time of arrival, an IP packet, and some bytes that mean nothing.
@@ -18,6 +20,9 @@ const (
 	// With the header and the stamp, it fills whole cache lines.
 	MaxPacket = 1536 - unix.BPF_RINGBUF_HDR_SZ - stampSize
 )
+
+// readAhead is how far ahead the ring is prefetched. Each header says where the next is, so their cache misses would not overlap.
+const readAhead = 4096
 
 // state is what the program and the reader share beside the ring.
 type state struct {
@@ -71,6 +76,7 @@ func (r *Ring) Peek() (packet []byte, arrival time.Duration) {
 		size := unix.BPF_RINGBUF_HDR_SZ + uint64(header&^unix.BPF_RINGBUF_DISCARD_BIT)
 		r.next = r.read + size
 		if header&unix.BPF_RINGBUF_DISCARD_BIT == 0 {
+			prefetch.Slice(record[min(readAhead, uint64(len(record))):min(readAhead+size, uint64(len(record)))])
 			record = record[unix.BPF_RINGBUF_HDR_SZ:size]
 			return record[stampSize:], time.Duration(binary.NativeEndian.Uint64(record))
 		}
