@@ -62,12 +62,12 @@ const NumCounters = counter.Len
 type Core struct {
 	Counters counter.Set
 
-	random       *rand.Rand
-	pages        history.Pool
-	overflowedAt time.Duration
-	thrifty      bool
-	readUntil    time.Duration
-	dayLead      time.Duration // of the time of day over the core's clock
+	random           *rand.Rand
+	pages            history.Pool
+	overflowedAt     time.Duration
+	thrifty, filling bool
+	readUntil        time.Duration
+	dayLead          time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
 	header   []byte

@@ -23,6 +23,8 @@ const (
 // downlink is the send loop of one subscriber, and joins the parts that it goes by.
 type downlink struct {
 	dueAt            time.Duration // nothing can be sent sooner
+	restsUntil       time.Duration // new packets wait until then; repairs do not
+	rested           bool          // some have
 	sentAt           time.Duration // the last packet of any kind
 	peer             *Peer
 	core             *Core
@@ -67,7 +69,7 @@ func (d *downlink) tick(now time.Duration) {
 	d.dueAt = unit.Never
 	d.watchSilence(now)
 	pace := d.ordersAt(now).pace
-	d.pacer.Refill(now, pace, d.peer.room.burst)
+	d.pacer.Refill(now, pace, d.burst(now))
 	d.rush.SetPace(now, pace)
 	d.beginGathering()
 
@@ -78,6 +80,7 @@ func (d *downlink) tick(now time.Duration) {
 	d.sendProbe(now)
 	d.sendAudio(now)
 	d.watchRepairs()
+	d.rest(now)
 }
 
 func (d *downlink) sendAudio(now time.Duration) {

@@ -153,6 +153,8 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		case sub.role <= idle && s.small: // A small encoding is an idle rung of most viewers.
 		case grew && sub.mayGather(sub.repair.Next()):
 			d.dueAt = min(d.dueAt, s.packets.At(seq).Born()+maxGather)
+		case d.restsUntil != 0 && s.up.hasTimeToSpare():
+			d.dueAt, d.rested = min(d.dueAt, d.restsUntil), true
 		default:
 			d.dueAt = 0
 		}

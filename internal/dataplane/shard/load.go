@@ -139,6 +139,7 @@ func (s *shard) endWindow(now time.Duration) {
 	s.shared.carriedBooked.Store(m.usage.Booked)
 
 	m.cadence.Follow(cpu / ownCores)
+	s.core.SetFilling(m.cadence.Filling())
 	if affords > 0 {
 		m.lender.Plan(affords, m.rooms)
 	}

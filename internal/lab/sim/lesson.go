@@ -57,6 +57,7 @@ func newLesson(r *run, plan scenario.Lesson) *lesson {
 		l.open.To = l.open.From + plan.Rooms.Stay
 	}
 	l.core = media.NewCore(l.Seed())
+	l.core.SetFilling(l.run.options.Filling)
 	l.setClocks()
 	if r.options.OnCore != nil {
 		r.options.OnCore(l.core)
