@@ -21,17 +21,6 @@ const (
 // subscription is one stream as one subscriber gets it. It decides where the stream
 // starts and stops. Its exported methods are what repair and feedback call back.
 type subscription struct {
-	claim          *claim
-	brokenAt       int64 // the newest packet that the subscriber will never have
-	keyframeLostAt int64 // the same, of the packets of keyframes
-	viewer         keyframe.Viewer
-	// When it last took a role, started and stopped.
-	castAt, startedAt, stoppedAt time.Duration
-	// decoded is about the last number that the subscriber's decoder has had, or zero.
-	decoded, refreshFrom int64
-	behindAt             time.Duration // when a costly frame was last late
-
-	// Each tick reads from here on.
 	stream *stream
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
@@ -44,6 +33,18 @@ type subscription struct {
 	sentPackets, sentOctets uint32
 
 	repair repair.Track
+
+	// Most ticks read none of the rest.
+	claim          *claim
+	brokenAt       int64 // the newest packet that the subscriber will never have
+	keyframeLostAt int64 // the same, of the packets of keyframes
+	viewer         keyframe.Viewer
+	// When it last took a role, started and stopped.
+	castAt, startedAt, stoppedAt time.Duration
+	// decoded is about the last number that the subscriber's decoder has had, or zero.
+	decoded, refreshFrom int64
+	behindAt             time.Duration // when a costly frame was last late
+
 }
 
 func (c *claim) newSubscription(s *stream) *subscription {

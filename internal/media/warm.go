@@ -15,7 +15,7 @@ func (p *Peer) listState(l *prefetch.List) {
 		prefetch.AddBefore(l, s, s.packets.Rare())
 	}
 	for _, sub := range p.down.subscriptions {
-		prefetch.AddBefore(l, &sub.stream, sub.repair.Rare())
+		prefetch.AddBefore(l, sub, sub.repair.Rare())
 	}
 }
 

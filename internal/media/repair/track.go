@@ -78,13 +78,17 @@ func (t *Track) AddOwed(needed *history.Needed) {
 		if record.state == delivered || record.state == skipped {
 			continue
 		}
+		p := packets.At(record.seq)
+		if record.state != awaited && !packets.Holds(p) {
+			continue
+		}
 		t.done = min(t.done, record.seq)
 		if record.flying&FirstCopy != 0 && !record.overtaken { // No report has come this far.
-			needed.AddFrom(t.born(record.seq))
+			needed.AddFrom(p.AgedFrom())
 			return
 		}
 		if record.state != awaited {
-			needed.Add(packets.At(record.seq))
+			needed.Add(p)
 		}
 	}
 	if plain < d.end {
