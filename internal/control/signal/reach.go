@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -36,7 +37,7 @@ func (h *Hub) noteDial(roomID string) {
 func (h *Hub) activePeers() []*peer {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.Collect(maps.Keys(h.active))
+	return slices.AppendSeq(make([]*peer, 0, len(h.active)), maps.Keys(h.active))
 }
 
 // Unheard probes the quiet clients whose media this relay carries, and lists by room the members with whom it has lost touch, and the
@@ -44,17 +45,32 @@ func (h *Hub) activePeers() []*peer {
 func (h *Hub) Unheard(keepsUp bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
 	unheard, lossy = map[string][]string{}, map[string]map[string]reach.Count{}
 	now := time.Now()
-	for _, p := range h.activePeers() {
-		switch turn, id := p.watch(now, keepsUp), p.runner.room; {
+	peers := h.activePeers()
+	for i, p := range peers {
+		warmAfter(peers[i:])
+		turn := p.watch(now, keepsUp)
+		if !turn.Unheard && !turn.Lossy {
+			continue
+		}
+		switch id := p.runner.room; {
 		case turn.Unheard:
 			unheard[id] = append(unheard[id], p.ID())
-		case turn.Lossy && lossy[id] == nil:
+		case lossy[id] == nil:
 			lossy[id] = map[string]reach.Count{p.ID(): turn.Count}
-		case turn.Lossy:
+		default:
 			lossy[id][p.ID()] = turn.Count
 		}
 	}
 	return unheard, lossy
+}
+
+// warmAfter prepares the cache for the peers that follow the first. Each is cold, and a relay has thousands.
+func warmAfter(peers []*peer) {
+	const ahead = 4
+	if len(peers) > 2*ahead {
+		prefetch.Value(peers[2*ahead])
+		peers[ahead].WarmContact()
+	}
 }
 
 // watch gives a peer's monitor its turn, and sends the probe that it asks for.

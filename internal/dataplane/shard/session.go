@@ -22,7 +22,14 @@ const (
 
 // Session is one member's connection.
 type Session struct {
-	// These belong to the shard's thread. They come first, as every packet needs them.
+	// Any goroutine may read these, which share one cache line.
+	heard, fedBack, replied, moved atomic.Int64  // times
+	replies                        atomic.Uint64 // to probes
+	roundTripMS                    atomic.Uint32
+	ended, tunnelled, provenWide   atomic.Bool
+	hasChannel                     atomic.Bool
+
+	// These belong to the shard's thread. Every packet needs those before srtp.
 	shard     *shard
 	room      *Room       // any goroutine may read it
 	peer      *media.Peer // nil until connected in an active room
@@ -35,12 +42,6 @@ type Session struct {
 	legAt     netip.AddrPort
 	mediaAt   atomic.Int64 // its last authentic SRTP or SRTCP
 	handshake *transport.Handshake
-
-	heard, fedBack, replied, moved atomic.Int64  // times
-	replies                        atomic.Uint64 // to probes
-	roundTripMS                    atomic.Uint32
-	ended, tunnelled, provenWide   atomic.Bool
-	hasChannel                     atomic.Bool
 
 	srtp               srtpState       // the memory of sender and receiver
 	legs               []*tunnel.Leg   // all that it has had

@@ -17,6 +17,9 @@ func (s *Session) warmRTCP() {
 	}
 }
 
+// WarmContact prepares the cache for Contact. Any goroutine may call it.
+func (s *Session) WarmContact() { prefetch.Pair(s, s) }
+
 // busy returns a turn if it will read enough of its room's state to repay warming it.
 func (s *shard) busy(i int) *turn {
 	if i < 0 || i >= len(s.active) || len(s.active[i].arrivals) == 0 || s.rests(&s.active[i]) {
