@@ -293,6 +293,21 @@ expect: {campus.recovery_ms: {max: 1000}, campus.up_queue_drops: {max: 0}}
 	}
 }
 
+func TestViewersOnGoodLinksRestInARoomThatCannot(t *testing.T) {
+	s := parse(t, `
+duration: 5s
+rooms: [{name: class, count: 2, people: [{count: 3, link: clean}, {link: mobile15}]}]
+`)
+	usual, filling := run(t, s, sim.Options{}), run(t, s, sim.Options{Filling: true})
+	mustPass(t, filling.Report)
+	if *usual.Counters["class"] == *filling.Counters["class"] {
+		t.Error("nobody rested")
+	}
+	if later := filling.Report.Rooms["class"].FrameDelayP50MS - usual.Report.Rooms["class"].FrameDelayP50MS; later > 4 {
+		t.Errorf("frames came %v ms later", later)
+	}
+}
+
 func TestOnlyRoomsOnGoodLinksRest(t *testing.T) {
 	s := parse(t, `
 duration: 5s
