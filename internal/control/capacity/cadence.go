@@ -13,7 +13,7 @@ const (
 	longestCadence = 20 * time.Millisecond
 	// fillingFrom is well below the load at which any cluster stops admitting, so that lessons are priced with that saving.
 	// The saving itself never brings a shard back to fillingDownTo.
-	fillingFrom, fillingDownTo = targetBusy / 4, targetBusy / 6
+	fillingFrom, fillingDownTo = targetBusy / 3, targetBusy / 4
 	// stretchesIn is long enough that the saving which follows a longer batch does not set the cadence swinging.
 	stretchesIn = 3 * Window
 )

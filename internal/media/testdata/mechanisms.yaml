@@ -650,7 +650,7 @@
   test: TestPacketIsKeptForTheOneViewerWhoHasNotConfirmedIt
 - name: release-single
   file: repair/track.go
-  text: "needed.Add(packets.At(record.seq))"
+  text: "needed.Add(p)"
   with: ""
   package: internal/lab/edgecases
   test: TestPacketWhoseReportWasLostIsKeptAndHoldsNoOthers
