@@ -21,6 +21,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/brightbay/brightrelay/internal/client/choice"
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -75,6 +76,7 @@ type Client struct {
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine
+	chooser     choice.Chooser
 	sockets     map[string]*socket // by URL
 	connections []*connection
 	used        *connection // the owner's

@@ -21,8 +21,8 @@ type Config struct {
 	Token string
 	// TLS is for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
-	// ForceTURN carries the media by TURN over TCP or TLS, so that it passes a network that blocks UDP.
-	// Each lost packet then holds up those behind it, so set it only there: journal/tcp-media.md.
+	// ForceTURN carries the media by TURN over TCP or TLS without trying UDP, which saves 1.5 s on a network that blocks that.
+	// Each lost packet then holds up those behind it, so set it only there, or where UDP is throttled: journal/tcp-media.md.
 	ForceTURN bool
 
 	// Audio and Video publish a microphone and a camera. With neither, the client only watches.

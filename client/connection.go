@@ -52,6 +52,8 @@ type connection struct {
 	hadChoice                      bool // of several flows
 	lastHeard, lastCheck, checkDue time.Duration
 	lastRead                       time.Duration // lastHeard, when the machine was last told
+	lastSent                       time.Duration // SRTCP
+	delivery                       delivery
 
 	handshake *transport.Handshake
 	sender    *srtp.Sender
@@ -218,7 +220,7 @@ func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 	if err != nil && !errors.Is(err, srtp.ErrReplayed) {
 		return
 	}
-	c.lastHeard = max(c.lastHeard, arrival)
+	c.lastHeard, c.delivery.heardAt = max(c.lastHeard, arrival), max(c.delivery.heardAt, arrival)
 	if c.handshake != nil {
 		c.handshake.Close() // the relay has finished too
 		c.handshake = nil
@@ -291,6 +293,7 @@ func (c *connection) SendRTCP(packet []byte) {
 	buffer := scratch.Get().(*datagramBuffer)
 	defer scratch.Put(buffer)
 	c.send(c.sender.SealRTCP(buffer[:0], packet))
+	c.lastSent = c.client.now
 }
 
 func (c *connection) close() {

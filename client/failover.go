@@ -61,7 +61,9 @@ func (c *Client) do(action failover.Action) {
 		c.connections = append(c.connections, newConnection(c, action.Relay, action.Connection))
 	case failover.Close:
 		if action.Reason == failover.Stalled {
-			c.noteFailure(action.Relay, errNoSetup)
+			if c.noteFailure(action.Relay, errNoSetup); c.connectionWith(action.Relay) == c.used {
+				c.chooser.Stalled(c.now)
+			}
 		}
 		c.disconnect(c.connectionWith(action.Relay))
 	case failover.Keep:
@@ -130,7 +132,8 @@ func (c *Client) goLive() {
 	if media == nil || c.live == media || !media.secured() {
 		return
 	}
-	c.live = media
+	c.live, media.delivery.heardAt, media.delivery.unheard = media, c.now, 0
+	c.chooser.Connected()
 	media.lastHeard = max(media.lastHeard, c.now)
 	media.startMedia()
 	c.outgoing.setOpen(true)
@@ -168,6 +171,7 @@ func (c *Client) tick() {
 		c.redialStandby()
 	}
 	c.step(failover.Event{Kind: failover.Tick})
+	c.chooseTransport()
 }
 
 // redialStandby gives a liar its next chance, since the lie is part of a dial.

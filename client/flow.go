@@ -84,6 +84,7 @@ func (f *Flow) close() {
 // openFlows starts to try each of the relay's addresses.
 func (c *connection) openFlows(candidates []netip.AddrPort) error {
 	failures := errors.New("no way to any of the relay's media addresses")
+	c.delivery = delivery{candidates: candidates, viaTURN: c.wantsTURN(), heardAt: c.client.now}
 	for _, candidate := range candidates {
 		flow := &Flow{connection: c}
 		path, err := c.openPath(candidate, flow)
@@ -109,7 +110,7 @@ func (c *connection) openPath(relay netip.AddrPort, flow *Flow) (Path, error) {
 	if tunneller, ok := client.network.(clienthooks.Tunneller); ok {
 		tunneller.OfferedTURN(c.servers)
 	}
-	if !client.config.ForceTURN {
+	if !c.delivery.viaTURN {
 		return client.network.Open(relay, flow)
 	}
 	return turnclient.Open(turnclient.Config{

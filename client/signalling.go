@@ -107,6 +107,9 @@ func (c *Client) take(s *socket, m protocol.Message) {
 			c.receiveMessageValue(socketUplink{c, s}, m.Value)
 		}
 	case protocol.TypeQuality:
+		if fromOwner {
+			c.noteQuality(m.Quality)
+		}
 		c.messages.uplinkBps = cmp.Or(m.Quality.UplinkEstimateBps, c.messages.uplinkBps)
 		if fromOwner && c.config.OnQuality != nil {
 			c.config.OnQuality(*m.Quality)

@@ -64,3 +64,13 @@ It saw no false move to TURN in 40 joins at 15% loss, or in 20 beside busy loops
 
 `clocks.test.js` failed in one full run, with a fourth connection that was closed. The tests' rig recorded every `RTCPeerConnection`, and a join that takes over 100 ms now makes one for a path test.
 With a path test forced, it failed that way in 3 of 3 runs. The rig now records only the lesson's connections, and the forced runs passed 3 of 3. Three other files count connections in the same way.
+
+## The Go client
+
+`internal/client/choice` has the same rule, with two HTTP requests as its control in place of pings. It waits a second before it doubts a setup, since no person is watching.
+It has no speed test, so it stays on policed UDP, and does not return to UDP that was cut or narrow. Cut and narrow flows are shown in virtual time only.
+
+## A check that counts packets of sound
+
+An outside check of cut flows wants 45 packets of sound a second from Chromium's beeping microphone. [With DTX](dtx.md) it gets 27, with 30 frames a second on TURN. Its control, which never tries UDP, gets 35.
+Two rules would give 45, and we built neither. Pairs could go without DTX, but a thin link needs that room in a pair too. Or the first second of each pause could be filled with empty frames, which on a clean link serves only the count.

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/choice"
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
+
+// delivery is what a connection keeps for the choice between UDP and TURN.
+type delivery struct {
+	candidates []netip.AddrPort
+	viaTURN    bool
+	heardAt    time.Duration // when its checks began, it was put to use, or SRTP or SRTCP last came
+	// By the relay's last report:
+	unheard time.Duration
+	narrow  bool
+}
+
+func (c *connection) wantsTURN() bool {
+	return c.client.config.ForceTURN || len(c.servers) > 0 && c.client.chooser.TURN()
+}
+
+func (c *Client) noteQuality(report *protocol.Quality) {
+	if owner := c.live; owner != nil {
+		owner.delivery.narrow, owner.delivery.unheard = report.NarrowPath, 0
+		if c.now-owner.lastSent < time.Second { // one who is alone and muted may send nothing
+			owner.delivery.unheard = time.Duration(report.UnheardMillis) * time.Millisecond
+		}
+	}
+}
+
+// chooseTransport leaves the choice to any Network but the system's.
+func (c *Client) chooseTransport() {
+	if _, own := c.network.(*systemNetwork); !own || c.config.ForceTURN {
+		return
+	}
+	var try, reconnect bool
+	if owner := c.used; owner != nil && len(owner.flows) > 0 && len(owner.servers) > 0 {
+		d := owner.delivery
+		try, reconnect = c.chooser.Tick(c.now, choice.Connection{Up: owner == c.live, Silent: max(c.now-d.heardAt, d.unheard), Narrow: d.narrow})
+	}
+	if try {
+		c.tryUDP()
+	}
+	for _, each := range c.connections {
+		if reconnect || len(each.flows) > 0 && each.delivery.viaTURN != each.wantsTURN() {
+			each.report(failover.Failed)
+		}
+	}
+}
+
+// tryUDP includes the standbys' ports. If only the owner is out of reach, the cluster moves the room, and needs their connections for that.
+func (c *Client) tryUDP() {
+	var ports []netip.AddrPort
+	for _, each := range c.connections {
+		ports = append(ports, each.delivery.candidates...)
+	}
+	url := c.machine.Route().Owner.URL
+	go func() {
+		verdict := choice.Try(context.Background(), url, c.config.TLS, ports) // it ends within seconds
+		c.mail.Post(func() { c.chooser.Tried(c.now, verdict) })
+	}()
+}
