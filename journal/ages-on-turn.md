@@ -37,3 +37,8 @@ The kernel's stamp on a TCP read would have needed no privilege, but segments th
 A relay that was changed to write each resend 10 ms after its expiry failed the test in 3 runs of 3.
 
 **What remains:** a thread can lose its processor for over 20 ms between the last look and the kernel's sending, where no filter sees it.
+
+## Through faults, on bonds
+
+`brightrelay bench --turn internal/lab/bench/testdata/bonded.yaml` has a kill, a pause, two cuts, removals and a change of budget. Three seeds asked for 82 bonds, and checked 446,752 packets, 10,001 resends and 343 resumes, with no violation.
+TCP itself is not lossy there. The test no longer covers bonds, since its links do not stall.

@@ -25,7 +25,7 @@ import (
 func swallowedMedia(t *testing.T) []string {
 	hole := must(net.ListenPacket("udp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = hole.Close() })
-	return []string{"--media-advertise", hole.LocalAddr().String()}
+	return []string{"--turn=off", "--media-advertise", hole.LocalAddr().String()}
 }
 
 // copyKeys returns the site's key directory after some rotations of the token key.

@@ -140,7 +140,7 @@ func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) 
 			g := newFirewall(t, media.String())
 			sound := s.start("first")
 			s.start("second")
-			faulty := s.start("faulty", append(before(t), "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))...)
+			faulty := s.start("faulty", append(before(t), "--turn=off", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))...)
 			select {
 			case <-g.passed:
 			case <-time.After(patience):
@@ -158,7 +158,7 @@ func TestADrainWaitsUntilTheClientsReachTheOtherRelay(t *testing.T) {
 	s, media := newSite(t), netip.MustParseAddrPort(freeAddress(t))
 	g, owner := newFirewall(t, media.String()), s.start("first")
 	joinWithMedia(t, []string{owner.url}, makeRoom(t, owner.api, "maths", "ann")["ann"])
-	s.start("closed", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
+	s.start("closed", "--turn=off", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
 	before := awaitRoom(t, owner.api, "maths", "get a standby", func(r api.Room) bool { return r.Standby == "closed" })
 	eventually(t, "drain", func(ctx context.Context) error { return owner.api.Drain(ctx, "first", true) })
 	time.Sleep(5 * time.Second) // a drain waits 3 s for clients of whom nothing is known

@@ -208,7 +208,7 @@ func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
 func (l *proxiedLesson) startClosed(url string) *local {
 	media := netip.MustParseAddrPort(freeAddress(l.t))
 	g := newFirewall(l.t, media.String())
-	closed := l.site.start("closed", "--url", url, "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
+	closed := l.site.start("closed", "--url", url, "--turn=off", "--media-advertise", g.LocalAddr().String(), "--media-port", fmt.Sprint(media.Port()))
 	select {
 	case <-g.passed:
 	case <-time.After(patience):
