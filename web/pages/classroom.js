@@ -3,8 +3,11 @@
 
 import { Lesson, LessonError } from "../sdk/index.js";
 import { baseURL } from "../sdk/protocol.js";
+import { setUpChat } from "./chat.js";
+import { setUpCheck } from "./check.js";
 import { setUpControls } from "./controls.js";
 import { find, setText } from "./dom.js";
+import { Hands } from "./hands.js";
 import { ending } from "./messages.js";
 import { setUpPeople } from "./people.js";
 import { load, save } from "./saved.js";
@@ -18,6 +21,7 @@ const RECONNECTING_SHOWN_MS = 1200;
 const link = new URLSearchParams(location.hash.slice(1));
 const lesson = new Lesson();
 const grid = new Grid(find("#grid", HTMLElement));
+const hands = new Hands(lesson);
 const myTile = new Tile(lesson.me);
 const sound = find("#sound", HTMLButtonElement);
 let reconnectingUntil = 0;
@@ -65,13 +69,18 @@ function showPerson(person) {
   else if (person.role === "observer" || (person.waiting && !person.self)) grid.remove(person);
   else if (grid.tiles.has(person)) grid.update(person);
   else grid.add(person.self ? myTile : new Tile(person));
+  showHands();
+}
+
+function showHands() {
+  for (const [{ id }, { root }] of grid.tiles) root.classList.toggle("raised", hands.raised.has(id));
 }
 
 /** Trades the invitation that `brightrelay dev` prints for a member of this tab's own. */
-async function acceptInvite() {
+async function acceptInvite(check = false) {
   const name = find("#name", HTMLInputElement).value.trim();
   save("name", name);
-  const body = JSON.stringify({ invite: link.get("invite"), name });
+  const body = JSON.stringify({ invite: link.get("invite"), name, check });
   const response = await fetch("dev/join", { method: "POST", body, headers: { "Content-Type": "application/json" } });
   if (response.status === 409) throw new LessonError("room_full", "the room is full");
   if (!response.ok) throw new LessonError(response.status < 500 ? "bad_token" : "unreachable", await response.text());
@@ -99,12 +108,16 @@ function linkedMember() {
   return { token, urls: urls.length > 1 ? urls : [...urls, new URL(".", location.href).href] };
 }
 
+async function member(check = false) {
+  return link.has("invite") ? acceptInvite(check) : linkedMember();
+}
+
 async function join() {
   document.body.dataset.view = "lesson";
   grid.add(myTile);
   find("#grid", HTMLElement).focus();
   try {
-    const { token, urls } = link.has("invite") ? await acceptInvite() : linkedMember();
+    const { token, urls } = await member();
     await lesson.join({ url: urls, token });
   } catch (error) {
     lesson.leave();
@@ -126,7 +139,9 @@ lesson.on("state", (state) => {
   setTimeout(showStatus, RECONNECTING_SHOWN_MS + 1);
 });
 for (const event of /** @type {const} */ (["state", "joined", "left", "changed", "quality", "awaitstutor"])) lesson.on(event, showStatus);
-setUpPeople(lesson);
+hands.addEventListener("change", showHands);
+setUpPeople(lesson, hands);
+setUpChat(lesson);
 
 find("#lobby", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
@@ -147,7 +162,9 @@ if (link.has("token") || link.has("invite")) {
   find("#name-field", HTMLElement).hidden = !link.has("invite");
   find("#name", HTMLInputElement).value = load("name", "");
   find("#preview", HTMLElement).append(myTile.root);
-  myTile.follow(setUpControls(lesson, link.has("overlay")));
+  const choices = setUpControls(lesson, link.has("overlay"));
+  myTile.follow(choices);
+  setUpCheck(lesson, choices, () => member(true));
 } else {
   showEnding("no_link");
 }

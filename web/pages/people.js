@@ -7,11 +7,12 @@ import { element, find, setText } from "./dom.js";
 import { callProblem } from "./messages.js";
 
 /** @import { Lesson, Person } from "../sdk/index.js" */
+/** @import { Hands } from "./hands.js" */
 
 const LABELS = { microphone: "Microphone", camera: "Camera", screen: "Screen" };
 const ENDS_SOON_MINUTES = 5;
 
-const nameOf = (/** @type {Person} */ person) => person.name || "Guest";
+export const nameOf = (/** @type {Person} */ person) => person.name || "Guest";
 
 /**
  * Makes a tutor's call, and says so if it fails.
@@ -33,23 +34,28 @@ class Row {
   #boxes = SOURCES.map((name) => element("input", { type: "checkbox", name }));
   #allowed = element("span", { className: "allowed" });
   #remove = element("button", { type: "button", className: "remove" }, "Remove");
+  #lower = element("button", { type: "button", className: "lower" }, "Lower hand");
   #calls = 0;
+  #hands;
   #lesson;
   #person;
 
   /**
    * @param {Lesson} lesson
    * @param {Person} person
+   * @param {Hands} hands
    */
-  constructor(lesson, person) {
+  constructor(lesson, person, hands) {
+    this.#hands = hands;
     this.#lesson = lesson;
     this.#person = person;
     for (const [i, box] of this.#boxes.entries()) this.#allowed.append(element("label", {}, box, LABELS[SOURCES[i]]));
     const admit = element("button", { className: "primary" }, "Let in");
     this.knock = element("p", {}, element("span", {}, this.#names[1], " is waiting."), admit);
-    this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#remove, this.#allowed);
+    this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#lower, this.#remove, this.#allowed);
     this.root.dataset.member = this.knock.dataset.member = person.id;
     admit.addEventListener("click", () => report(person, lesson.admit(person.id)));
+    this.#lower.addEventListener("click", () => hands.lower(person.id));
     this.#remove.addEventListener("click", () => {
       if (confirm(`Remove ${nameOf(person)}? Their link will stop working.`)) report(person, lesson.remove(person.id));
     });
@@ -69,19 +75,26 @@ class Row {
     setText(this.#note, this.#calls > 0 ? "changing…" : waiting ? "waiting" : role);
     this.knock.hidden = !waiting;
     this.#remove.hidden = !moderates;
+    this.#lower.hidden = !moderates || !this.#hands.raised.has(this.#person.id);
     this.#allowed.hidden = !moderates || role === "observer";
     if (this.#calls === 0) this.#boxes.forEach((box, i) => (box.checked = mayPublish.includes(SOURCES[i])));
   }
 }
 
-/** @param {Lesson} lesson */
-function showSigns(lesson) {
-  const observers = lesson.people.filter(({ role, waiting }) => role === "observer" && !waiting).map((person) => `\u2068${nameOf(person)}\u2069`);
+/**
+ * @param {Lesson} lesson
+ * @param {Hands} hands
+ */
+function showSigns(lesson, hands) {
+  const isolated = (/** @type {Person} */ person) => `\u2068${person.self ? "You" : nameOf(person)}\u2069`;
+  const raised = [...hands.raised.keys()].flatMap((id) => [lesson.me, ...lesson.people].filter((person) => person.id === id)).map(isolated);
+  const observers = lesson.people.filter(({ role, waiting }) => role === "observer" && !waiting).map(isolated);
   const minutes = Math.ceil(((lesson.closes?.getTime() ?? Infinity) - Date.now()) / 60_000);
   const signs = {
     recording: lesson.recording && "This lesson is being recorded",
     observers: observers.length > 0 && `Watching: ${observers.join(", ")}`,
     observing: lesson.me.role === "observer" && "You are watching. Nobody can see or hear you.",
+    hands: raised.length > 0 && `Hand raised: ${raised.join(", ")}`,
     closing: minutes <= ENDS_SOON_MINUTES && `The lesson ends at ${lesson.closes?.toLocaleTimeString([], { timeStyle: "short" })}`,
   };
   for (const [id, text] of Object.entries(signs)) {
@@ -91,12 +104,15 @@ function showSigns(lesson) {
   }
 }
 
-/** @param {Lesson} lesson */
-export function setUpPeople(lesson) {
+/**
+ * @param {Lesson} lesson
+ * @param {Hands} hands
+ */
+export function setUpPeople(lesson, hands) {
   /** @type {Map<Person, Row>} */
   const rows = new Map();
   lesson.on("joined", (person) => {
-    const row = new Row(lesson, person);
+    const row = new Row(lesson, person, hands);
     rows.set(person, row);
     find("#people ul", HTMLElement).append(row.root);
     find("#knocks", HTMLElement).append(row.knock);
@@ -106,11 +122,11 @@ export function setUpPeople(lesson) {
     rows.get(person)?.knock.remove();
     rows.delete(person);
   });
-  for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality"])) {
-    lesson.on(event, () => {
-      for (const row of rows.values()) row.update();
-      showSigns(lesson);
-    });
-  }
+  const update = () => {
+    for (const row of rows.values()) row.update();
+    showSigns(lesson, hands);
+  };
+  hands.addEventListener("change", update);
+  for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality"])) lesson.on(event, update);
   find("#open-people", HTMLElement).addEventListener("click", () => find("#people", HTMLDialogElement).showModal());
 }

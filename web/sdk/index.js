@@ -1,6 +1,8 @@
 export { LessonError } from "./errors.js";
 export { Lesson } from "./lesson.js";
 
+/** @typedef {import("./check/check.js").CheckOptions} CheckOptions */
+/** @typedef {import("./check/check.js").CheckResult} CheckResult */
 /** @typedef {import("./lesson.js").JoinOptions} JoinOptions */
 /** @typedef {import("./lesson.js").LessonEvents} LessonEvents */
 /** @typedef {import("./lesson.js").LessonState} LessonState */

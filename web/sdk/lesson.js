@@ -1,3 +1,4 @@
+import { check } from "./check/check.js";
 import { Device } from "./devices/devices.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
@@ -6,7 +7,7 @@ import { Playback } from "./rendering/playback.js";
 import { SMALL } from "./devices/publisher.js";
 import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
-import { SOURCES } from "./protocol.js";
+import { isToken, SOURCES } from "./protocol.js";
 import { TutorCalls } from "./tutor.js";
 import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
@@ -83,6 +84,14 @@ export class Lesson extends Emitter {
   #upright = new Upright(() => this.#publish());
   #onPageHide = () => this.#end(new LessonError("page_hidden", "the page was closed or put away"));
 
+  /**
+   * Tests the devices, the network and the token before a lesson. It does not enter the room, and nobody there notices it.
+   * @param {import("./check/check.js").CheckOptions} options
+   */
+  static check(options) {
+    return check(options);
+  }
+
   /** Vue wraps only plain objects in a Proxy, through which private fields cannot be reached. */
   get [Symbol.toStringTag]() {
     return "Lesson";
@@ -145,7 +154,7 @@ export class Lesson extends Emitter {
   async join({ url, token, forceTurn = false }) {
     this.#requireNotEnded();
     if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once");
-    if (typeof token !== "string" || !/^[\w.-]+$/.test(token)) {
+    if (!isToken(token)) {
       throw this.#end(new LessonError("bad_token", "the token is missing or malformed"));
     }
     const urls = [url].flat();

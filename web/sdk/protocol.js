@@ -43,6 +43,12 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  */
 
 /**
+ * Whether it could be one, and so can travel as a subprotocol.
+ * @param {unknown} token
+ */
+export const isToken = (token) => typeof token === "string" && /^[\w.-]+$/.test(token);
+
+/**
  * One spelling for each node, so that URLs can be compared.
  * @param {string} url
  */

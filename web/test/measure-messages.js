@@ -1,6 +1,6 @@
 // Times messages between two browsers that are both on one kind of link, and counts the sound that is concealed meanwhile.
 //
-//   node test/measure-messages.js [--link mobile15] [--kbps 300] [--seconds 30] [--seed 0] [--firefox] [--turn] [--width 640]
+//   node test/measure-messages.js [--link mobile15] [--up KBPS] [--down KBPS] [--loads 0x0,60x60] [--seconds 30] [--seed 0] [--firefox] [--turn] [--width 640]
 
 import { parseArgs } from "node:util";
 import { chromium, firefox } from "./lib/browser.js";
@@ -10,9 +10,13 @@ import { sleep } from "./lib/support.js";
 
 const text = (/** @type {string} */ value) => /** @type {const} */ ({ type: "string", default: value });
 const { values } = parseArgs({
-  options: { link: text("mobile15"), kbps: text("0"), seconds: text("30"), seed: text("0"), width: text("640"), firefox: { type: "boolean" }, turn: { type: "boolean" } },
+  options: {
+    link: text("mobile15"), up: text("0"), down: text("0"), loads: text("0x0,60x60,4x60,1x16384"), // messages a second, and their bytes
+    seconds: text("30"), seed: text("0"), width: text("640"), firefox: { type: "boolean" }, turn: { type: "boolean" },
+  },
 });
-const [bps, seconds] = [Number(values.kbps) * 1000, Number(values.seconds)];
+const seconds = Number(values.seconds);
+const loads = values.loads.split(",").map((load) => load.split("x").map(Number)).map(([perSecond, bytes]) => ({ perSecond, bytes }));
 
 /** @param {number[]} times */
 function summary(times) {
@@ -23,7 +27,7 @@ function summary(times) {
 const cluster = await Cluster.start({ seed: Number(values.seed) });
 const browsers = await Promise.all([chromium({ busyWidth: Number(values.width) }), ...(values.firefox ? [firefox()] : [])]);
 try {
-  const link = { name: values.link, downBps: bps, upBps: bps };
+  const link = { name: values.link, downBps: 1000 * Number(values.down), upBps: 1000 * Number(values.up) };
   const { members } = await cluster.room({ link }, { link });
   const both = await Promise.all(members.map((member, i) => Messenger.join(browsers[i] ?? browsers[0], cluster, member, { camera: true, forceTurn: values.turn })));
   const sound = async () => {
@@ -32,7 +36,7 @@ try {
   };
   await sleep(10_000);
   const rows = [];
-  for (const load of [{ perSecond: 0, bytes: 0 }, { perSecond: 60, bytes: 60 }, { perSecond: 4, bytes: 60 }, { perSecond: bps ? 0.25 : 1, bytes: 16 * 1024 }]) {
+  for (const load of loads) {
     const [before, first] = [await sound(), both[0].sent];
     const [, ...resolved] = await Promise.all([sleep(seconds * 1000), ...both.map((one) => one.send({ ...load, count: Math.ceil(load.perSecond * seconds) }))]);
     const [concealed, samples, delay, emitted] = (await sound()).map((value, i) => value - before[i]);

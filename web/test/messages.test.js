@@ -5,8 +5,11 @@ import { DELIVERY, OUTCOME, POST, REPOST, write } from "../sdk/messages/wire.js"
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { Messenger } from "./lib/messenger.js";
+import { until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
 
 const DTLS_1_2 = { "media.peerconnection.dtls.version.max": 771 };
+const MARKUP = "<img src=x>Ada";
 
 function newEndpoint() {
   const state = { now: 0, got: /** @type {unknown[]} */ ([]), sent: /** @type {Uint8Array[]} */ ([]) };
@@ -92,4 +95,33 @@ test("messages between browsers, of which one has no control channel", async (t)
     assert.equal(tutor.sent, 210);
   });
   await closeWithoutErrors(all.map(({ tab }) => tab));
+});
+
+test("the classroom's chat and raised hands", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { members } = await cluster.room({ name: "Tess" }, { name: MARKUP });
+  const join = (/** @type {number} */ i) => Tab.join(browser, cluster.info.api, members[i]);
+  const hands = (/** @type {Tab} */ tab, /** @type {number} */ count) =>
+    until(`${count} hands`, () => tab.page.$$eval(".tile.raised", (all) => all.length), (seen) => seen === count);
+  const student = await join(1);
+  await student.shows("first one here");
+  await student.shows("Hand");
+  await student.click("#hand");
+  const tutor = await join(0);
+  await tutor.shows(`Hand raised: \u2068${MARKUP}`);
+  await hands(tutor, 1);
+
+  await student.click("#open-chat");
+  await student.page.keyboard.type(`${MARKUP} &amp; 😀\n`);
+  await tutor.shows(/Chat\s+1/);
+  await tutor.click("#open-chat");
+  await tutor.shows(`${MARKUP} &amp; 😀`);
+  assert.equal(await tutor.page.$eval("#chat bdi", (name) => name.textContent), MARKUP);
+  assert.equal(await tutor.page.$("img"), null);
+  await until("its confirmation", () => student.page.$("#chat li:not(.sending, :has(small))"));
+
+  await tutor.click("#open-people");
+  await tutor.click("#people .lower");
+  await Promise.all([hands(tutor, 0), hands(student, 0)]);
+  await closeWithoutErrors([tutor, student]);
 });

@@ -59,6 +59,8 @@ func (m *Message) relaysFields() map[string]any {
 		return map[string]any{"token": &m.Token}
 	case TypePong:
 		return map[string]any{"id": &m.ID}
+	case TypeCheck:
+		return map[string]any{"check": &m.Check, "ice_servers": &m.ICEServers, "error": &m.Error}
 	case TypeError:
 		return map[string]any{"error": &m.Error}
 	default:

@@ -78,6 +78,7 @@ type Message struct {
 	Quality    *Quality      `json:"quality,omitempty"`
 	Needs      []Need        `json:"needs,omitempty"`
 	Token      string        `json:"token,omitempty"`
+	Check      *Check        `json:"check,omitempty"`
 	Value      []byte        `json:"value,omitempty"`
 	Error      *Error        `json:"error,omitempty"`
 

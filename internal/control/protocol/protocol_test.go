@@ -129,7 +129,7 @@ func TestEveryFieldIsReadForSomeType(t *testing.T) {
 	read := map[string]any{"type": nil}
 	for _, m.Type = range []Type{
 		TypeRoute, TypeWelcome, TypeOffer, TypeRoster, TypePaused, TypeQuality, TypeNeeds, TypeToken, TypeError, TypeState, TypeView, TypeSwitched, TypeValue,
-		TypePlayback,
+		TypePlayback, TypeCheck,
 	} {
 		maps.Copy(read, m.fields(false))
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Rewrite func(room, member string, m protocol.Message) (protocol.Message, error)
 	// Report takes each sample and event for the lessons' reports. It must not wait.
 	Report func(quality.Entry)
+	// ReadRoom asks the store.
+	ReadRoom func(ctx context.Context, id string) (room.Room, error)
 	// ObserveLink takes each periodic sample of a link.
 	ObserveLink    func(media.PeerStats)
 	MaxConnections int
@@ -99,7 +101,7 @@ func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	counters := map[string]uint64{
 		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0,
-		"dials_by_channel": 0, "channel_values_dropped": 0,
+		"dials_by_channel": 0, "channel_values_dropped": 0, "checks": 0,
 	}
 	for _, name := range lesson.Counts {
 		counters[string(name)] = 0

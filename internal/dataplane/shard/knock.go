@@ -14,8 +14,8 @@ import (
 // KnockCredentials sign a knock and its answer. No other process has the same.
 func (e *Engine) KnockCredentials() transport.Credentials { return e.knock }
 
-func (s *shard) answerKnock(p *udp.Packet, credentials transport.Credentials) (signed bool) {
-	reply, verdict := s.responder.Reply(credentials, p.From)
+func (s *shard) answerKnock(p *udp.Packet, credentials transport.Credentials, mapped netip.AddrPort) (signed bool) {
+	reply, verdict := s.responder.Reply(credentials, mapped)
 	if verdict != transport.Accepted && verdict != transport.Nominated {
 		s.count(DroppedUnauthenticated)
 		return false

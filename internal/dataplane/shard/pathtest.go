@@ -20,8 +20,8 @@ func (t *pathTesters) place(addr netip.AddrPort) *netip.AddrPort {
 	return &t[maphash.Comparable(testerSeed, addr)%uint64(len(t))]
 }
 
-func (s *shard) answerPathTest(p *udp.Packet) {
-	if s.answerKnock(p, transport.PathTest) {
+func (s *shard) answerPathTest(p *udp.Packet, mapped netip.AddrPort) {
+	if s.answerKnock(p, transport.PathTest, mapped) {
 		*s.testers.place(p.From) = p.From
 	}
 }
@@ -32,6 +32,9 @@ func (s *shard) endPathTest(p *udp.Packet) bool {
 		return false
 	}
 	if alert := transport.RefuseHandshake(p.Data); alert != nil {
+		if leg := s.engine.tunnels.Leg(p.From); leg != nil {
+			alert = leg.Address(alert)
+		}
 		s.send(alert, p.Local, p.From, 0)
 	}
 	return true

@@ -113,11 +113,11 @@ func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 		return
 	}
 	if string(ufrag) == s.engine.knock.Ufrag {
-		s.answerKnock(p, s.engine.knock)
+		s.answerKnock(p, s.engine.knock, mapped)
 		return
 	}
 	if string(ufrag) == transport.PathTest.Ufrag {
-		s.answerPathTest(p)
+		s.answerPathTest(p, mapped)
 		return
 	}
 	session := s.byUfrag[string(ufrag)]

@@ -111,6 +111,7 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	}
 	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", links.tokens(toLiveNode))
+	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /dev/join", lobby)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: startWithin}
 	defer server.Close()

@@ -35,7 +35,10 @@ type lobby struct {
 }
 
 func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var request struct{ Invite, Name string }
+	var request struct {
+		Invite, Name string
+		Check        bool // the token is only for a check, which must not take the tutor's seat
+	}
 	w.Header().Set("Content-Type", "application/json")
 	reply := func(status int, body any) {
 		w.WriteHeader(status)
@@ -48,7 +51,7 @@ func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), admitWithin)
 	defer cancel()
-	token, err := l.admit(ctx, request.Name)
+	token, err := l.admit(ctx, request.Name, request.Check)
 	switch code := api.CodeOf(err); {
 	case err == nil:
 		reply(http.StatusOK, token)
@@ -61,7 +64,7 @@ func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (l *lobby) admit(ctx context.Context, name string) (token api.Token, err error) {
+func (l *lobby) admit(ctx context.Context, name string, check bool) (token api.Token, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	client := liveNode(ctx, l.cluster).API()
@@ -74,7 +77,7 @@ func (l *lobby) admit(ctx context.Context, name string) (token api.Token, err er
 	if name == "" {
 		member.Name = fmt.Sprint("Guest ", l.joined)
 	}
-	if !slices.ContainsFunc(present, func(m api.Member) bool { return m.Role == room.Tutor }) {
+	if !check && !slices.ContainsFunc(present, func(m api.Member) bool { return m.Role == room.Tutor }) {
 		member.Role = room.Tutor
 	}
 	if _, err := client.PutMember(ctx, roomID, member); stored(err) != nil {

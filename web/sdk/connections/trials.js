@@ -8,11 +8,14 @@ export class PathTest {
   passed = false;
   /** When the browser had all that it needs to send the first check. */
   begunAt = Infinity;
-  #peer = new RTCPeerConnection();
+  #peer;
 
-  /** @param {string[]} candidates lines of the relays' offers */
-  constructor(candidates) {
-    const peer = this.#peer;
+  /**
+   * @param {string[]} candidates lines of the relays' offers
+   * @param {RTCConfiguration} [configuration] to test the way through TURN instead
+   */
+  constructor(candidates, configuration) {
+    const peer = (this.#peer = new RTCPeerConnection(configuration));
     let answered = false;
     peer.addEventListener("iceconnectionstatechange", () => (answered ||= ["connected", "completed"].includes(peer.iceConnectionState)));
     // The relay refuses the handshake. One that gets no reply takes over 10 s to fail, and no test is kept that long.

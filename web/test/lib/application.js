@@ -27,6 +27,7 @@ export async function installApplication(source) {
 export async function serve(t, directory) {
   const server = createServer(async (request, response) => {
     const path = new URL(request.url ?? "", "http://localhost").pathname;
+    response.setHeader("Access-Control-Allow-Origin", "*");
     response.setHeader("Content-Type", path.endsWith(".js") ? "text/javascript" : "text/html");
     response.end(await readFile(join(directory, path)).catch(() => ""));
   });

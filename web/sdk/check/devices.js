@@ -1,0 +1,54 @@
+// Opens a device as a lesson would, and looks at what it gives.
+
+import { Device } from "../devices/devices.js";
+import { holdsWithin } from "./wait.js";
+
+/** For the browser's question whether the page may use the device. */
+const ANSWER_WITHIN_MS = 30_000;
+const SIGNAL_WITHIN_MS = 5000;
+
+/**
+ * @param {"microphone" | "camera"} kind
+ * @param {import("../devices/devices.js").Source} source
+ * @returns {Promise<string[]>} the codes of its problems
+ */
+export async function checkDevice(kind, source) {
+  if (source === false || source === null) return [];
+  const device = new Device(kind, () => {});
+  let failure = "";
+  device.set(source).catch(({ code }) => (failure = code));
+  try {
+    await holdsWithin(ANSWER_WITHIN_MS, () => device.track || failure);
+    if (!device.track) return [failure || `${kind}_denied`];
+    return (await (kind === "camera" ? givesPicture : givesSound)(device.track)) ? [] : [`${kind}_blank`];
+  } finally {
+    device.release();
+  }
+}
+
+/** @param {MediaStreamTrack} track */
+async function givesPicture(track) {
+  const video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
+  video.srcObject = new MediaStream([track]);
+  video.play().catch(() => {}); // the first frame loads anyway
+  const loaded = await holdsWithin(SIGNAL_WITHIN_MS, () => video.readyState >= video.HAVE_CURRENT_DATA);
+  video.srcObject = null;
+  return loaded || document.hidden;
+}
+
+/**
+ * Even a quiet room is not all zeros, as a microphone is that its own switch or the system has muted.
+ * @param {MediaStreamTrack} track
+ */
+async function givesSound(track) {
+  const context = new AudioContext();
+  try {
+    const analyser = new AnalyserNode(context, { fftSize: 8192 });
+    const samples = new Float32Array(analyser.fftSize);
+    context.createMediaStreamSource(new MediaStream([track])).connect(analyser);
+    const heard = await holdsWithin(SIGNAL_WITHIN_MS, () => (analyser.getFloatTimeDomainData(samples), samples.some(Boolean)));
+    return heard || context.state !== "running"; // one that the browser has not let start shows nothing
+  } finally {
+    context.close();
+  }
+}
