@@ -6,7 +6,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
-	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -79,7 +78,7 @@ func (c *connection) pollChannel(now time.Duration) (next time.Duration) {
 		for c.channel.Due(lane) <= now && (lane == channel.Control || c.client.messages.maySend(now)) {
 			buffer := scratch.Get().(*datagramBuffer)
 			if datagram := c.channel.Poll(now, lane, buffer[:0]); len(datagram) > 0 {
-				c.client.messages.allowance.Charge(float64(len(datagram) + wire.IPOverhead))
+				c.client.messages.sent(now, lane, datagram)
 				c.send(datagram)
 			}
 			scratch.Put(buffer)

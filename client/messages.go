@@ -9,6 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -71,11 +72,11 @@ func (d *Delivery) Wait(ctx context.Context) error {
 	}
 }
 
-// web/sdk/messages/messages.js has the same limits.
+// web/sdk/messages/pace.js has the same limits.
 const (
 	// Messages take one part in messageShare of the uplink, so that they build no queue in front of the audio.
 	messageShare                      = 4
-	leastMessageRate, mostMessageRate = 32 * unit.Kbps, 1000 * unit.Kbps
+	leastMessageRate, mostMessageRate = 64 * unit.Kbps, 1000 * unit.Kbps
 	messageBurst                      = 1500
 	// laneBacklog bounds how long a receipt waits behind the client's own messages.
 	laneBacklog = 16 << 10
@@ -84,9 +85,10 @@ const (
 // messenger is a client's part in the lesson's messages.
 type messenger struct {
 	message.Endpoint
-	uplinkBps int // as the relay has last estimated it
-	allowance meter.Allowance
-	socket    *socket // on which a relay has sent a value, since the connection has no control channel
+	uplinkBps   int // as the relay has last estimated it
+	allowance   meter.Allowance
+	gatherUntil time.Duration
+	socket      *socket // on which a relay has sent a value, since the connection has no control channel
 }
 
 func newMessenger(onMessage func(Message)) *messenger {
@@ -101,7 +103,14 @@ func newMessenger(onMessage func(Message)) *messenger {
 func (m *messenger) maySend(now time.Duration) bool {
 	rate := min(max(unit.Rate(m.uplinkBps)/messageShare, leastMessageRate), mostMessageRate)
 	m.allowance.Refill(now, rate.BytesIn(time.Second), messageBurst)
-	return m.allowance.Open()
+	return m.allowance.Open() && now >= m.gatherUntil
+}
+
+func (m *messenger) sent(now time.Duration, lane channel.Lane, datagram []byte) {
+	if lane == channel.Messages {
+		m.allowance.Charge(float64(len(datagram) + wire.IPOverhead))
+		m.gatherUntil = now + channel.PauseAfter(datagram)
+	}
 }
 
 func (c *Client) receiveMessageValue(from message.Uplink, value []byte) {

@@ -32,10 +32,11 @@ const (
 // controlChannel is a session's channel, with its limits.
 type controlChannel struct {
 	*channel.Channel
-	busy       bool // it is among the shard's busyChannels
-	allowance  rates.Allowance
-	intake     int
-	intakeFrom time.Duration
+	busy        bool // it is among the shard's busyChannels
+	allowance   rates.Allowance
+	gatherUntil time.Duration // lessons' messages wait until then
+	intake      int
+	intakeFrom  time.Duration
 }
 
 // earlyValue waits for its session to connect.
@@ -144,14 +145,18 @@ func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	c.SetOverTCP(s.leg != nil)
 	c.allowance.Refill(now, rate.BytesIn(time.Second), channelBurst)
 	for _, lane := range [...]channel.Lane{channel.Control, channel.Messages} {
-		for c.allowance.Open() && c.Due(lane) <= now {
-			s.sendOnChannel(c.Poll(now, lane, s.shard.outbox.Buffer()))
+		for c.allowance.Open() && c.due(lane) <= now {
+			datagram := c.Poll(now, lane, s.shard.outbox.Buffer())
+			if lane == channel.Messages {
+				c.gatherUntil = now + channel.PauseAfter(datagram)
+			}
+			s.sendOnChannel(datagram)
 		}
 	}
 	if err := c.Err(); err != nil && s.hasChannel.Swap(false) && !errors.Is(err, channel.ErrClosed) {
 		s.shard.count(ChannelsBroken)
 	}
-	return max(now+media.TickInterval/2, min(c.Due(channel.Control), c.Due(channel.Messages)))
+	return max(now+media.TickInterval/2, min(c.Due(channel.Control), c.due(channel.Messages)))
 }
 
 func (s *Session) sendOnChannel(datagram []byte) {

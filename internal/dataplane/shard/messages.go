@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/brightbay/brightrelay/internal/dataplane/channel"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/channel"
+)
 
 // SendMessageValue is SendValue for the lane of lessons' messages.
 func (s *Session) SendMessageValue(value []byte) { s.SendValue(channel.Messages, value) }
@@ -12,4 +16,11 @@ func (s *Session) CancelMessageValues(prefix []byte) {
 			s.channel.Cancel(channel.Messages, prefix)
 		}
 	})
+}
+
+func (c *controlChannel) due(lane channel.Lane) time.Duration {
+	if lane == channel.Messages {
+		return max(c.Due(lane), c.gatherUntil)
+	}
+	return c.Due(lane)
 }

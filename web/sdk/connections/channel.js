@@ -2,7 +2,7 @@
 
 import { Lane, LANE_BITS } from "./lane.js";
 
-/** @import { Pace } from "../messages/messages.js" */
+/** @import { Pace } from "../messages/pace.js" */
 
 /** Signalling, and the application's messages. A loss or a backlog in one does not delay the other. */
 export const [CONTROL, MESSAGES] = [0, 1];
@@ -65,9 +65,10 @@ export class ControlChannel {
     const now = performance.now();
     const frames = [];
     const [control, messages] = this.#lanes;
+    messages.maxFlight = this.#pace?.flight ?? messages.maxFlight;
     const paceDue = () => this.#pace?.due ?? 0;
     for (let frame; (frame = control.poll(now)); ) frames.push(frame);
-    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.charge(now, frame.length)) frames.push(frame);
+    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.chargeFrame(now, frame.length)) frames.push(frame);
     if (frames.length > 0) this.usedAt = now;
     const due = Math.min(control.due, Math.max(messages.due, paceDue()));
     if (due < Infinity) this.#timer = setTimeout(() => this.flush(), Math.ceil(due - now));

@@ -52,7 +52,7 @@ export class Connection {
   bytes = { received: 0, sent: 0 };
   /** @type {(lane: number, value: Uint8Array) => void} takes what the control channel brings on any lane but CONTROL */
   onValue = () => {};
-  /** @type {import("../messages/messages.js").Pace | undefined} of the application's messages on it */
+  /** @type {import("../messages/pace.js").Pace | undefined} of the application's messages on it */
   pace;
   /** @type {(envelope: Envelope) => void} takes what it brings for a socket */
   onEnvelope = () => {};

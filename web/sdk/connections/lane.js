@@ -187,6 +187,8 @@ class Inbox {
 export class Lane {
   /** Whether the path is TURN over TCP, which repairs nearly every loss by itself. */
   overTcp = false;
+  /** The bytes that may be on their way. */
+  maxFlight = MAX_FLIGHT;
   #id;
   #out = new Outbox();
   #in = new Inbox();
@@ -216,7 +218,7 @@ export class Lane {
 
   /** Whether fragments may leave. Otherwise a repeat is only a probe. */
   get #hasRoom() {
-    return this.#unanswered < MAX_UNANSWERED && this.#out.flight < MAX_FLIGHT;
+    return this.#unanswered < MAX_UNANSWERED && this.#out.flight < this.maxFlight;
   }
 
   /** When `poll` next has a frame. It may be Infinity. */

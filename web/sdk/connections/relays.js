@@ -93,6 +93,7 @@ export class Relays {
     this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
     this.#token = token;
     this.#hooks = hooks;
+    this.messages.pace.onBusy = () => this.owner?.publish(this.#output);
     this.#transport = new Transport(forceTurn, () => this.#startOver());
     this.#diagnosis = new Diagnosis(urls.map(baseURL));
   }
@@ -180,7 +181,7 @@ export class Relays {
 
   get #output() {
     const { sound, uplinkBps, heavyLoss } = this.paths;
-    return { devices: this.#devices, cameraBps: this.#cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss };
+    return { devices: this.#devices, cameraBps: Math.min(this.#cameraBps, this.messages.pace.cameraBps(performance.now())), demand: this.#demand, sound, uplinkBps, heavyLoss };
   }
 
   /** Brings every relay that has welcomed us up to date. */
@@ -424,7 +425,7 @@ export class Relays {
         if (connection !== this.owner) break;
         this.#dialler.learn(this.#routed.map(({ url }) => url)); // not before, so that it slows no join
         this.paths.update(message.quality);
-        this.messages.pace.follow(message.quality);
+        this.messages.pace.follow(performance.now(), message.quality, connection.bytes.sent);
         this.#demand.settle();
         connection.publish(this.#output);
         this.#hooks.quality(message.quality);

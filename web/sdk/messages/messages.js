@@ -3,38 +3,14 @@
 import { Age } from "../connections/age.js";
 import { MESSAGES } from "../connections/channel.js";
 import { Endpoint } from "./endpoint.js";
+import { Pace } from "./pace.js";
 
 /** @import { Connection } from "../connections/connection.js" */
 /** @import { LessonMessage, MessageData, SendOptions, Uplink } from "./endpoint.js" */
 /** @import { Socket } from "../connections/socket.js" */
 
-/** Messages take one part in SHARE of the uplink, so that they build no queue in front of the sound. client/messages.go has the same limits. */
-const [SHARE, LEAST_BPS, MOST_BPS, BURST] = [4, 32_000, 1_000_000, 1500];
 /** Bounds how long a receipt waits behind the page's own messages. */
 const LANE_BACKLOG = 16 * 1024;
-/** What the layers below add to a frame, or to a socket's message. */
-const OVERHEAD = 100;
-
-/** A token bucket. It may be overdrawn by one send. */
-export class Pace {
-  #uplinkBps = MOST_BPS;
-  /** When it next allows a send. */
-  due = 0;
-
-  /** @param {import("../protocol.js").LinkReport} report */
-  follow(report) {
-    this.#uplinkBps = report.uplink_estimate_bps || this.#uplinkBps;
-  }
-
-  /**
-   * @param {number} now
-   * @param {number} bytes
-   */
-  charge(now, bytes) {
-    const msPerByte = 8000 / Math.min(Math.max(this.#uplinkBps / SHARE, LEAST_BPS), MOST_BPS);
-    this.due = Math.max(this.due, now - BURST * msPerByte) + (bytes + OVERHEAD) * msPerByte;
-  }
-}
 
 export class Messages {
   pace = new Pace();
