@@ -78,7 +78,7 @@ func (c *connection) pollChannel(now time.Duration) (next time.Duration) {
 		for c.channel.Due(lane) <= now && (lane == channel.Control || c.client.messages.maySend(now)) {
 			buffer := scratch.Get().(*datagramBuffer)
 			if datagram := c.channel.Poll(now, lane, buffer[:0]); len(datagram) > 0 {
-				c.client.messages.sent(now, lane, datagram)
+				c.client.messages.sent(now, c.channel, lane, datagram)
 				c.send(datagram)
 			}
 			scratch.Put(buffer)

@@ -106,10 +106,10 @@ func (m *messenger) maySend(now time.Duration) bool {
 	return m.allowance.Open() && now >= m.gatherUntil
 }
 
-func (m *messenger) sent(now time.Duration, lane channel.Lane, datagram []byte) {
+func (m *messenger) sent(now time.Duration, on *channel.Channel, lane channel.Lane, datagram []byte) {
 	if lane == channel.Messages {
 		m.allowance.Charge(float64(len(datagram) + wire.IPOverhead))
-		m.gatherUntil = now + channel.PauseAfter(datagram)
+		m.gatherUntil = now + on.GatherFor(now)
 	}
 }
 

@@ -2,11 +2,11 @@ package channel
 
 import "time"
 
-// PauseAfter is how long the lane of Messages should rest after a datagram, so that small values and receipts share the next.
-// Each datagram costs 100 bytes of headers, and as many again for SCTP's receipt.
-func PauseAfter(datagram []byte) time.Duration {
-	if len(datagram) > maxFrame/2 {
+// GatherFor is how long the lane of Messages should rest after a Poll, so that small values and receipts share its next datagram.
+// Each costs 100 bytes of headers, and as many again for SCTP's receipt.
+func (c *Channel) GatherFor(now time.Duration) time.Duration {
+	if c.Due(Messages) <= now {
 		return 0
 	}
-	return 30 * time.Millisecond
+	return repeatOverUDP / 2
 }

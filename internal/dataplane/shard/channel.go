@@ -148,7 +148,7 @@ func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 		for c.allowance.Open() && c.due(lane) <= now {
 			datagram := c.Poll(now, lane, s.shard.outbox.Buffer())
 			if lane == channel.Messages {
-				c.gatherUntil = now + channel.PauseAfter(datagram)
+				c.gatherUntil = now + c.GatherFor(now)
 			}
 			s.sendOnChannel(datagram)
 		}

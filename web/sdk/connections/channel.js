@@ -65,10 +65,10 @@ export class ControlChannel {
     const now = performance.now();
     const frames = [];
     const [control, messages] = this.#lanes;
-    messages.maxFlight = this.#pace?.flight ?? messages.maxFlight;
+    this.#pace?.echoed(now, messages);
     const paceDue = () => this.#pace?.due ?? 0;
     for (let frame; (frame = control.poll(now)); ) frames.push(frame);
-    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.chargeFrame(now, frame.length)) frames.push(frame);
+    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.chargeFrame(now, frame.length, messages)) frames.push(frame);
     if (frames.length > 0) this.usedAt = now;
     const due = Math.min(control.due, Math.max(messages.due, paceDue()));
     if (due < Infinity) this.#timer = setTimeout(() => this.flush(), Math.ceil(due - now));

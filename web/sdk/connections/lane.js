@@ -187,8 +187,6 @@ class Inbox {
 export class Lane {
   /** Whether the path is TURN over TCP, which repairs nearly every loss by itself. */
   overTcp = false;
-  /** The bytes that may be on their way. */
-  maxFlight = MAX_FLIGHT;
   #id;
   #out = new Outbox();
   #in = new Inbox();
@@ -216,9 +214,14 @@ export class Lane {
     return this.#out.backlog;
   }
 
+  /** How many bytes have left, and how many of them the peer's last answer accounts for. */
+  get progress() {
+    return { sent: this.#out.offset, echoed: this.#out.offset - this.#out.flight };
+  }
+
   /** Whether fragments may leave. Otherwise a repeat is only a probe. */
   get #hasRoom() {
-    return this.#unanswered < MAX_UNANSWERED && this.#out.flight < this.maxFlight;
+    return this.#unanswered < MAX_UNANSWERED && this.#out.flight < MAX_FLIGHT;
   }
 
   /** When `poll` next has a frame. It may be Infinity. */

@@ -1,13 +1,17 @@
 // Keeps a page's messages from building a queue in front of its sound. journal/messages.md has what each rule gains.
 
+import { Ceiling } from "./ceiling.js";
+
+/** @import { Lane } from "../connections/lane.js" */
+
 /** Messages take one part in SHARE of the uplink. client/messages.go has the same limits. */
 const [SHARE, LEAST_BPS, MOST_BPS, BURST] = [4, 64_000, 1_000_000, 1500];
+/** One part in this of what the uplink already carries beside the sound needs no Ceiling, which takes some bursts of loss for a queue. */
+const SAFE_SHARE = 2;
 /** What the layers below add to a frame, or to a socket's message. */
 const OVERHEAD = 100;
-/** After a frame of under `bytes` the next waits, so that small values and receipts share it. */
-const GATHER = { bytes: 512, ms: 30 };
-/** With no video there is no estimate. So the bytes in flight are held to `ms` of what the uplink has been seen to carry. */
-const FLIGHT = { ms: 100, least: 1900, most: 7000 };
+/** After a frame that leaves nothing due, the next waits, so that small values and receipts share it. */
+const GATHER_MS = 20;
 /** So many bytes in a second make the camera yield for `ms`. */
 const BUSY = { bytes: 1500, ms: 4000 };
 /** For the sound, and for the feedback on all that is received. */
@@ -20,17 +24,14 @@ export class Pace {
   /** Called when `cameraBps` falls. */
   onBusy = () => {};
   #uplinkBps = MOST_BPS;
+  #ceiling = new Ceiling(LEAST_BPS);
   #carriedBps = 0;
   #reading = { at: -Infinity, sent: 0 };
   #second = { from: 0, bytes: 0 };
   #busyUntil = 0;
 
-  get #bps() {
+  get #shareBps() {
     return Math.min(Math.max(this.#uplinkBps / SHARE, LEAST_BPS), MOST_BPS);
-  }
-
-  get flight() {
-    return Math.min(Math.max((this.#carriedBps * FLIGHT.ms) / 8000, FLIGHT.least), FLIGHT.most);
   }
 
   /**
@@ -38,7 +39,7 @@ export class Pace {
    * @param {number} now
    */
   cameraBps(now) {
-    return now < this.#busyUntil ? Math.max(Math.floor(this.#uplinkBps - this.#bps - BESIDE_BPS), LEAST_CAMERA_BPS) : Infinity;
+    return now < this.#busyUntil ? Math.max(Math.floor(this.#uplinkBps - this.#shareBps - BESIDE_BPS), LEAST_CAMERA_BPS) : Infinity;
   }
 
   /**
@@ -47,10 +48,16 @@ export class Pace {
    * @param {number} sent all bytes so far, on the owner's connection
    */
   follow(now, report, sent) {
-    const bps = (8000 * (sent - this.#reading.sent)) / Math.max(1000, now - this.#reading.at);
-    this.#reading = { at: now, sent };
+    if (now - this.#reading.at > 1000) [this.#carriedBps, this.#reading] = [(8000 * (sent - this.#reading.sent)) / (now - this.#reading.at), { at: now, sent }];
     this.#uplinkBps = report.uplink_estimate_bps || this.#uplinkBps;
-    this.#carriedBps = Math.min(Math.max(this.#carriedBps, bps), this.#uplinkBps);
+  }
+
+  /**
+   * @param {number} now
+   * @param {Lane} lane which may have had an answer
+   */
+  echoed(now, lane) {
+    this.#ceiling.echoed(now, lane);
   }
 
   /**
@@ -58,7 +65,7 @@ export class Pace {
    * @param {number} bytes
    */
   charge(now, bytes) {
-    const msPerByte = 8000 / this.#bps;
+    const msPerByte = 8000 / Math.min(this.#shareBps, Math.max(this.#ceiling.bps, (this.#carriedBps - BESIDE_BPS) / SAFE_SHARE));
     this.due = Math.max(this.due, now - BURST * msPerByte) + (bytes + OVERHEAD) * msPerByte;
     if (now > this.#second.from + 1000) this.#second = { from: now, bytes: 0 };
     if ((this.#second.bytes += bytes + OVERHEAD) < BUSY.bytes) return;
@@ -70,9 +77,11 @@ export class Pace {
   /**
    * @param {number} now
    * @param {number} bytes of a frame of the control channel
+   * @param {Lane} lane
    */
-  chargeFrame(now, bytes) {
+  chargeFrame(now, bytes, lane) {
+    this.#ceiling.sent(now, bytes + OVERHEAD, lane);
     this.charge(now, bytes);
-    if (bytes < GATHER.bytes) this.due = Math.max(this.due, now + GATHER.ms);
+    if (lane.due > now) this.due = Math.max(this.due, now + GATHER_MS);
   }
 }
