@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Lane } from "../sdk/connections/lane.js";
 import { Endpoint } from "../sdk/messages/endpoint.js";
+import { Pace } from "../sdk/messages/pace.js";
 import { DELIVERY, OUTCOME, POST, REPOST, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
@@ -53,6 +55,40 @@ test("a page drops repeats, cancelled values and a former owner's, and posts aga
   assert.equal(state.sent.filter(([kind]) => kind === POST).length, 2);
   endpoint.receive(uplink, 1, write(OUTCOME, 2 ** 40, 2, 1, "", []));
   await sent;
+});
+
+/**
+ * Floods an uplink that has no estimate and a round trip of 40 ms, in virtual time.
+ * @param {number} spareBps
+ */
+function flood(spareBps) {
+  const [pace, page, relay] = [new Pace(), new Lane(1), new Lane(1)];
+  /** @type {{at: number, frame: Uint8Array}[]} */
+  const underWay = [];
+  let [freeAt, queuedMs, bytes] = [0, 0, 0];
+  for (let now = 0; now < 20_000; now++) {
+    if (page.backlog < 16_000) page.send(new Uint8Array(4000));
+    for (; underWay[0]?.at <= now; underWay.shift()) bytes += 4000 * relay.receive(underWay[0].frame).length;
+    for (let frame; (frame = relay.poll(now)); ) page.receive(frame);
+    pace.echoed(now, page);
+    for (let frame; pace.due <= now && (frame = page.poll(now)); pace.chargeFrame(now, frame.length, page)) {
+      freeAt = Math.max(freeAt, now) + (8000 * (frame.length + 100)) / spareBps;
+      underWay.push({ at: freeAt + 40, frame });
+    }
+    queuedMs += Math.max(0, freeAt - now) / 20_000;
+  }
+  return { queuedMs, bps: (8 * bytes) / 20 };
+}
+
+test("a flood keeps a thin uplink's queue short, uses an ample one, and makes the camera yield", () => {
+  const [thin, ample] = [flood(150_000), flood(10_000_000)];
+  assert.ok(thin.queuedMs < 60 && thin.bps > 80_000 && ample.bps > 200_000, JSON.stringify({ thin, ample }));
+  const pace = new Pace();
+  pace.follow(0, { level: "good", uplink_estimate_bps: 280_000 }, 0);
+  pace.charge(2000, 100);
+  assert.equal(pace.cameraBps(2000), Infinity);
+  pace.charge(2000, 4000);
+  assert.deepEqual([pace.cameraBps(2000), pace.cameraBps(7000)], [80_000, Infinity]);
 });
 
 test("messages between browsers, of which one has no control channel", async (t) => {

@@ -132,3 +132,12 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		})
 	}
 }
+
+func TestAClassThatSendsNoMessagesIsSentNoValues(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "tom")
+	c.a.wait(10 * time.Second)
+	sent := func(s *Session) bool { return len(s.media.(*fakePeer).values) > 0 }
+	if c.a.exchange != nil || len(c.a.sessions) != 2 || slices.ContainsFunc(c.a.sessions, sent) {
+		t.Errorf("the relay has done %+v", c.a.actions)
+	}
+}

@@ -63,6 +63,9 @@ func (s *Session) queueValue(lane channel.Lane, value []byte) {
 	case s.phase >= connected && (s.channel == nil || s.channel.Err() != nil):
 	case s.phase < connected || s.channel.Send(lane, value) != nil:
 		s.shard.count(SendsChannelRefused)
+		if lane == channel.Messages { // they have no other carrier, and a later receipt would hide the gap
+			s.fail(channel.ErrBacklog)
+		}
 	default:
 		s.wakeChannel()
 	}
