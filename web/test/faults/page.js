@@ -14,7 +14,7 @@ const connections = [];
 
 /** @param {string} data */
 function summary(data) {
-  const { type, route, id, standbys, relay, error, epoch } = JSON.parse(data);
+  const { type, route, id, standbys, relay, error, epoch } = parse(data);
   const names = (/** @type {{id?: string, relay?: string}[]} */ all = []) => all.map((one) => one.id ?? one.relay);
   const where = route && `${route.epoch}.${route.revision} ${route.owner.id} ${names(route.standbys)}`;
   return [type, where, id, epoch, relay, names(standbys).join(), error?.code].filter(Boolean).join(" ");
@@ -35,6 +35,19 @@ window.WebSocket = class extends WebSocket {
     note(`:${new URL(this.url).port} > ${summary(data)}`);
     super.send(data);
   }
+};
+
+/** Makes every resume a cold one. */
+let hidesStandbys = false;
+
+// A message is parsed whichever carrier brings it.
+const { parse } = JSON;
+JSON.parse = (text, reviver) => {
+  const message = parse(text, reviver);
+  if (message?.type && message.type !== "quality") note(`< ${summary(text)}`);
+  if (message?.[0]?.mid) note("< lines");
+  if (hidesStandbys && message?.route) Object.assign(message.route, { standby: undefined, standbys: [] });
+  return hidesStandbys && message?.type === "offer" ? { ...message, standbys: [] } : message;
 };
 
 window.RTCPeerConnection = class extends RTCPeerConnection {
@@ -112,8 +125,9 @@ let leaves = 0;
 let resumes = [];
 
 export const student = {
-  /** @param {{sdk: string, urls: string[], token: string}} options */
-  async join({ sdk, urls, token }) {
+  /** @param {{sdk: string, urls: string[], token: string, cold: boolean}} options */
+  async join({ sdk, urls, token, cold }) {
+    hidesStandbys = cold;
     const joining = (lesson = /** @type {Lesson} */ (new (await import(sdk)).Lesson()));
     joining.on("state", (state) => note(`${state} ${joining.relay ?? ""}`));
     joining.on("track", ({ person, track }) => {

@@ -38,7 +38,7 @@ export class Students {
   }
 
   /**
-   * @param {string} role a browser's name, and then `-hidden`, `-released` or both
+   * @param {string} role a browser's name, and then any of `-hidden`, `-released` and `-cold`
    * @param {Member} member
    */
   async seat(role, member) {
@@ -85,7 +85,8 @@ export class Student {
   async join() {
     const { urls, token } = this.#member;
     await this.#page.bringToFront();
-    await this.#call("join", { sdk: this.#traits.includes("released") ? "/released/index.js" : "/sdk/index.js", urls, token });
+    const sdk = this.#traits.includes("released") ? "/released/index.js" : "/sdk/index.js";
+    await this.#call("join", { sdk, urls, token, cold: this.#traits.includes("cold") });
     if (!this.#traits.includes("hidden")) return;
     await (await this.#browser.pages())[0].bringToFront();
     await until("the tab to hide", () => this.#page.evaluate(() => document.hidden));
@@ -101,7 +102,8 @@ export class Student {
 
   /** Waits for a connection with every relay. The released SDK has only one standby. */
   isWarm() {
-    return until("warm standbys", () => this.status(), ({ connected }) => connected >= (this.#traits.includes("released") ? 2 : 3));
+    const wanted = this.#traits.includes("cold") ? 1 : this.#traits.includes("released") ? 2 : 3;
+    return until("warm standbys", () => this.status(), ({ connected }) => connected >= wanted);
   }
 
   /** @param {boolean} anew */
