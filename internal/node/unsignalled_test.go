@@ -242,6 +242,7 @@ func TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed(t *t
 	l.urls = append(l.urls, later)
 	closed := l.startClosed(later)
 	eventually(t, "drain", func(ctx context.Context) error { return l.api.Drain(ctx, "closed", true) })
+	l.nodes["first"].noChannel.Store(true) // or the members would have no cause to look for another relay
 	l.join()
 	eventually(t, "end of the drain", func(ctx context.Context) error { return l.api.Drain(ctx, "closed", false) })
 	awaitEvents(t, closed, 4, "sessions_opened") // so each has tried in vain
