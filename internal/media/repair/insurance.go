@@ -21,8 +21,6 @@ const (
 	lastCall = 10 * ms
 	// audioDeadline is the age past which audio misses its turn in a jitter buffer.
 	audioDeadline = 165 * ms
-	// longBurst is how overdue feedback gets in a burst of loss of about 100 ms.
-	longBurst = 30 * ms
 
 	// The risks of losing a packet for good that are accepted while tokens are
 	// plentiful. A video packet takes half a second of picture with it.
@@ -133,7 +131,7 @@ func (t *Track) accepted() float64 {
 func (t *Track) quietUntil(sentAt time.Duration, untroubled bool) time.Duration {
 	l, video := t.link, t.stream.Video
 	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
-	if !l.path.Reports() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
+	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
 		return unit.Never
 	}
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would
@@ -144,27 +142,11 @@ func (t *Track) quietUntil(sentAt time.Duration, untroubled bool) time.Duration 
 	return 0
 }
 
-// unnumberedUntil is quietUntil for audio that no report covers, as Firefox's. A NACK and the
-// redundant audio repair a short burst, so a first copy is insured only once the video's reports show a long one.
-func (t *Track) unnumberedUntil(now time.Duration, record *delivery) time.Duration {
-	l := t.link
-	if t.stream.Numbered || record.last != FirstCopy {
-		return 0
-	}
-	if l.path.Overdue() > longBurst {
-		l.longBurstAt = now
-	}
-	if wordAt := record.sentAt + l.path.Patience(); l.odds.copyLoss > t.accepted() && (now < wordAt || l.longBurstAt >= record.sentAt) {
-		return wordAt
-	}
-	return unit.Never
-}
-
 // insure says when to send a packet again if no word of it comes, or to look at it
 // again, and its risk then. Waiting for word is cheapest, so a copy is due only
 // when the time left could no longer bring the risk down to what is accepted.
 func (t *Track) insure(now time.Duration, seq int64, record *delivery) (due time.Duration, risk float64) {
-	if until := max(t.quietUntil(record.sentAt, record.untroubled()), t.unnumberedUntil(now, record)); now < until {
+	if until := t.quietUntil(record.sentAt, record.untroubled()); now < until {
 		return until, 0
 	}
 	l, video, born := t.link, t.stream.Video, t.born(seq)

@@ -46,7 +46,6 @@ type Link struct {
 	keepsAll      bool      // and from sound too, since no small encoding can appear in its place
 	pageTokens    int       // kept for a screen that has yet to appear
 	refusals      uint64
-	longBurstAt   time.Duration
 }
 
 // NewLink returns the link of a subscriber who has been sent nothing.
