@@ -31,15 +31,16 @@ func (u *uplink) tellNeeds(now time.Duration) {
 
 // needs reports whether the subscriber is sent the stream, or is waiting for room to resume on it.
 func (sub *subscription) needs() bool {
-	if !sub.inClass() && sub.stream.crowdsOut() {
+	if !sub.inClass() && sub.stream.crowdsOut() && !sub.onlyPicture() {
 		return false
 	}
 	return sub.role >= leaving || sub.claim.viewed() && sub.claim.Awaits(&sub.stream.source)
 }
 
 // watches reports whether the subscriber needs a small encoding for more than a cover.
+// A watcher leaves the class its cover at the lower frame rate, which is sharper.
 func (sub *subscription) watches() bool {
-	return sub.needs() && (!sub.claim.view.Covered || sub.claim.Rung() != allocate.Top)
+	return sub.needs() && (!sub.claim.view.Covered || sub.claim.Rung() != allocate.Top) && (sub.inClass() || sub.stream.viewers() == 0)
 }
 
 // rank is the encoding's place among its track's.

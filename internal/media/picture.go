@@ -86,6 +86,7 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 		})
 	}
 	need.Rationed, need.Costly = sub.rationed(now), sub.stream.costly()
+	need.Covered = need.Rationed && !need.Costly && sub.Patient()
 	switch sub.stream.need(now, need) {
 	case keyframe.Granted:
 		d.totals.KeyframeRequests++

@@ -29,6 +29,11 @@ func (sub *subscription) rationed(now time.Duration) bool {
 	return !sub.inClass() && sub.stream.viewers() > 0 && !sub.stream.up.peer.newcomer(now)
 }
 
+// onlyPicture reports a subscriber who is held to this encoding, and may be unable to play the larger.
+func (sub *subscription) onlyPicture() bool {
+	return !sub.down.peer.config.PlaysAV1 && sub.claim.view.Top == &sub.stream.source
+}
+
 // crowdsOut reports whether a small encoding, sent for a watcher, would take from the large one that the class gets.
 func (s *stream) crowdsOut() bool {
 	return s.small && ThinUplink(int(max(s.up.estimator.Link(), s.up.estimator.Estimate()))) > 0 &&

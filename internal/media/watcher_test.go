@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,36 @@ func TestAWatcherWhosePictureKeepsBreakingGetsFewKeyframes(t *testing.T) {
 		}
 		if keyframes < c.least || keyframes > c.most {
 			t.Errorf("%+v: %d keyframes in a minute", c, keyframes)
+		}
+	}
+}
+
+func TestAWatcherWithACoverCostsTheClassOneLargeKeyframeAMinute(t *testing.T) {
+	p, keyframes := newWatched(t, true, track.Camera), 0
+	p.adapt(track.Covered)
+	p.settled()
+	for end := p.now + 2*time.Minute; p.now < end; {
+		sub := p.viewer.down.subscriptionTo(largeCamera)
+		sub.Break(p.now, sub.stream.packets.End()-1)
+		asked, seen := p.play()
+		if keyframes += len(asked); !slices.Contains(seen, smallCamera) {
+			t.Fatalf("the watcher sees %v", seen)
+		}
+	}
+	if keyframes != 2 {
+		t.Errorf("%d keyframes in two minutes", keyframes)
+	}
+}
+
+func TestAWatcherOfTheSmallPictureLeavesTheClassItsSharperCover(t *testing.T) {
+	for _, watcher := range []bool{false, true} {
+		p := newPresentation(t)
+		p.adapt(track.Covered)
+		other := p.room.Join(p.now, PeerConfig{Output: &recorder{}})
+		other.SetAccess(p.now, Access{Watcher: watcher})
+		other.View(p.now, p.presenter, track.Camera, track.Small)
+		if p.settled(); (p.asked.needs&track.CoverOnly != 0) != watcher {
+			t.Errorf("watcher %v: the needs are %b", watcher, p.asked.needs)
 		}
 	}
 }

@@ -38,6 +38,8 @@ const (
 	rationBurst, keptForJoins, rationPerSecond = 5, 3, 0.1
 	// A costly one counts for more, since a screen's text then takes seconds to turn sharp again.
 	costlyRations = 3
+	// One who has the small picture meanwhile waits until the class has had no keyframe for so long.
+	coveredWait = time.Minute
 
 	// earlyRisk is the chance of a broken picture that is worth a keyframe. Every viewer
 	// pays for it, so the threshold rises by as much again for each earlyViewers.
@@ -84,6 +86,8 @@ type Need struct {
 	Shared bool
 	// Rationed says that the viewer only watches, and that others would pay. Costly says that they would pay much.
 	Rationed, Costly bool
+	// Covered says that such a viewer has the small encoding to show meanwhile.
+	Covered bool
 }
 
 // canWait reports a viewer's picture that has only just broken, or has yet to.
@@ -159,6 +163,9 @@ func (p *Policy) Weigh(now time.Duration, need Need, viewers int) Answer {
 func (p *Policy) weighRationed(now time.Duration, need Need) Answer {
 	if need.Risk < Certain {
 		return Needless
+	}
+	if need.Covered && need.Viewer != 0 && now-p.arrivedAt < coveredWait {
+		return Refused
 	}
 	if p.ration.Refill(now, rationPerSecond, rationBurst); p.ration.Left() < 1 || need.Viewer != 0 && p.ration.Left() < keptForJoins+1 {
 		return Refused
