@@ -103,7 +103,7 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	answer.Channel = offer.Channel && d.channel
 	answer.CompoundRTCP = !slices.ContainsFunc(d.MediaDescriptions, func(m *sdp.MediaDescription) bool { return has(m, "rtcp-rsize") })
 	for i, name := range offer.Publish {
-		if answer.Sent[i], err = d.encoding(d.MediaDescriptions[i], codec.Named(name)); err != nil {
+		if answer.Sent[i], err = d.encoding(d.MediaDescriptions[i], offer.publishing(name).Format()); err != nil {
 			return nil, fmt.Errorf("m-line %d: %w", i, err)
 		}
 	}

@@ -32,6 +32,8 @@ type Offer struct {
 type Uses struct {
 	RED Use // redundant audio (RFC 2198)
 	AV1 Use
+	// SendsREDAsOpus is Slot.REDAsOpus for the m-line of the client's microphone.
+	SendsREDAsOpus bool
 }
 
 // Use is what an offer says of one of them.
@@ -51,7 +53,7 @@ type Slot struct {
 	Codec    track.Codec
 	StreamID string // must be an SDP token
 	CNAME    string
-	// REDAsOpus lists Opus under RED's payload type, for a client that strips the copies itself.
+	// REDAsOpus lists Opus under RED's payload type, for a client that converts between them itself.
 	REDAsOpus bool
 	track.Encoding
 }
@@ -108,12 +110,16 @@ func (o *Offer) Marshal() string {
 	w.session(o)
 	w.line("a=ice-lite")
 	for _, name := range o.Publish {
-		w.media(uplink, "recvonly", Slot{Codec: name})
+		w.media(uplink, "recvonly", o.publishing(name))
 	}
 	for _, slot := range o.Slots {
 		w.media(downlink, direction("sendonly", slot.SSRC != 0), slot)
 	}
 	return w.String()
+}
+
+func (o *Offer) publishing(name track.Codec) Slot {
+	return Slot{Codec: name, REDAsOpus: o.SendsREDAsOpus && name == track.Opus}
 }
 
 // Marshal writes the answer to an offer as SDP.
@@ -127,7 +133,8 @@ func (a *Answer) Marshal(offer *Offer) string {
 	}
 	w.session(offer)
 	for i, name := range offer.Publish {
-		own := Slot{Codec: name, StreamID: "self", CNAME: a.ICE.Ufrag}
+		own := offer.publishing(name)
+		own.StreamID, own.CNAME = "self", a.ICE.Ufrag
 		if i < len(a.Sent) {
 			own.Encoding = a.Sent[i]
 		}

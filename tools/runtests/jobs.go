@@ -21,7 +21,7 @@ var seconds = map[string]int{
 	"go internal/lab/bench":           150,
 	"go internal/store":               130,
 	"make lint-go":                    150,
-	"node web/test/cover.test.js":     100,
+	"node web/test/cover.test.js":     135,
 	"make cross":                      90,
 	"go tools/audit":                  80,
 	"node web/test/failover.test.js":  70,

@@ -3,12 +3,13 @@
 import { writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join } from "node:path";
+import { likeSafari } from "../../web/test/lib/like-safari.js";
 import { RELAY_ADDRESS } from "./relay.js";
 
 /**
  * @callback Open
  * @param {import("./stage.js").Stage} stage
- * @param {{namespace: string, origin: string, clips: string, clip: string, height: number}} options
+ * @param {{namespace: string, origin: string, clips: string, clip: string, height: number, safari?: boolean}} options
  * @returns {Promise<(method: string, argument?: object) => Promise<any>>} calls a method of the page's `seat`
  */
 
@@ -27,7 +28,7 @@ export const FIREFOX = {
 const script = (method, argument) => `seat.${method}(${JSON.stringify(argument) ?? ""})`;
 
 /** @type {Open} */
-export async function openChromium(stage, { namespace, origin, clips, clip, height }) {
+export async function openChromium(stage, { namespace, origin, clips, clip, height, safari }) {
   const executablePath = join(stage.scratch, `chromium-${namespace}`);
   writeFileSync(executablePath, `#!/bin/sh\nexec ip netns exec ${namespace} ${process.env.CHROMIUM ?? "chromium"} "$@"\n`, { mode: 0o755 });
   const browser = await puppeteer.launch({
@@ -44,6 +45,7 @@ export async function openChromium(stage, { namespace, origin, clips, clip, heig
   page.on("pageerror", (/** @type {Error} */ error) => console.error(`${namespace}: ${error.message}`));
   await browser.defaultBrowserContext().overridePermissions(origin, ["camera", "microphone"]);
   await page.goto(origin);
+  if (safari) await page.evaluate(likeSafari); // The page has taken what it measures with by now.
   await page.setViewport({ width: WIDTH, height });
   return (method, argument) => page.evaluate(script(method, argument));
 }

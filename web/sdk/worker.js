@@ -1,29 +1,17 @@
 import script from "./worker/script.js";
 
-/** Only Chromium has this, and only there have the copies and the cover been tried. A page's polyfill is no kind of track. */
-export const IS_CHROMIUM = "getSettings" in (Reflect.get(globalThis, "MediaStreamTrackGenerator")?.prototype ?? {});
-export const IS_FIREFOX = Boolean(globalThis.navigator?.userAgent.includes("Firefox/"));
-/** Firefox does not. */
-export const PLAYS_RED = Boolean(globalThis.RTCRtpReceiver?.getCapabilities("audio")?.codecs.some(({ mimeType }) => mimeType === "audio/red"));
 /** A worker starts, or is refused, in tens of milliseconds, and in a second or two on a device that is swamped. */
 const START_WITHIN_MS = 3000;
 
 /** The page's one worker, which handles frames while the page is busy or hidden. It is undefined unless it runs. @type {Worker | undefined} */
 export let worker;
-/** The same in a browser that cannot play RED, where it only handles sound. @type {Worker | undefined} */
-export let redStripper;
 /** @type {Promise<void> | undefined} */
 let starting;
-
-/** The worker that our own sound passes through, in the browsers where that has been tried. */
-export function soundWorker() {
-  return IS_FIREFOX ? redStripper : worker;
-}
 
 /** Resolves once `worker` runs, or cannot, as when the page's policy forbids it. */
 export function startWorker() {
   return (starting ??= new Promise((resolve) => {
-    if ((!IS_CHROMIUM && PLAYS_RED) || !globalThis.RTCRtpScriptTransform) return resolve();
+    if (!globalThis.RTCRtpScriptTransform) return resolve();
     setTimeout(resolve, START_WITHIN_MS);
     /** @param {unknown} cause */
     const giveUp = (cause) => resolve(console.warn("Brightrelay's worker did not start, so lossy links will freeze more. Does the page allow `worker-src blob:`?", cause));
@@ -33,7 +21,8 @@ export function startWorker() {
       started.onerror = giveUp;
       started.onmessage = () => {
         started.onerror = null; // the browser reports later errors as the page's own
-        resolve(void (IS_CHROMIUM ? (worker = started) : (redStripper = started)));
+        worker = started;
+        resolve();
       };
     } catch (error) {
       giveUp(error);

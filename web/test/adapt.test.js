@@ -66,10 +66,13 @@ test("a path is lossy after two bad reports and for longer the longer it lasts, 
   assert.deepEqual([reportsToClean(100), reportsToClean(2)], [10, 4]);
 });
 
-test("the sound keeps its full rate for a lossy listener who cannot use copies", () => {
-  const paths = new Paths();
-  for (let i = 0; i < 3; i++) paths.update({ level: "good", others: { ann: { recent: { down: 0.2, up: 0.2 }, no_copies: true }, bob: {} } });
-  assert.deepEqual([paths.sound, paths.lossFrom("ann") > 0], [SOUNDS.plain, true]);
+test("a voice waits no longer for two lossy links than for one, and its camera does", () => {
+  const waits = (/** @type {number} */ up) => {
+    const paths = new Paths();
+    for (let i = 0; i < 3; i++) paths.update({ level: "good", recent: { down: 0.15 }, others: { ann: { recent: { up } } } });
+    return [bufferFor("microphone", paths.voiceLossFrom("ann")), bufferFor("camera", paths.lossFrom("ann"))];
+  };
+  assert.deepEqual([waits(0), waits(0.15)], [[210, 210], [210, 250]]);
 });
 
 test("the SDK answers reports of loss as its stand-in does", () => {

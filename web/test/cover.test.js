@@ -6,6 +6,7 @@ import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
 import { withoutChannel } from "./lib/sockets.js";
+import { likeSafari } from "./lib/like-safari.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -13,7 +14,7 @@ import { Tab } from "./lib/tab.js";
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
-/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string}} Options */
+/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean}} Options */
 
 /**
  * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars. AV1 now and then leaves a block
@@ -57,7 +58,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
   // A join waits only so long for the SDK's worker, and a swamped machine may take longer.
   const helper = await import(`${location.origin}/sdk/worker.js`);
-  while (!policy && !helper.worker && !helper.redStripper) await new Promise((resolve) => setTimeout(resolve, 20));
+  while (!policy && !helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
   /** @type {string | undefined} the last relay to say how the clocks of the tutor's encodings differ */
   let alignedBy;
   window.WebSocket = class extends WebSocket {
@@ -140,7 +141,8 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
   const [voice, microphone] = [new OscillatorNode(audio, { type: "sawtooth", frequency: 217 }), audio.createMediaStreamDestination()];
   voice.connect(microphone);
   voice.start();
-  await lesson.setMicrophone(microphone.stream.getTracks()[0]);
+  // Firefox's Web Audio is silent on a machine with no sound card, but its fake microphone has a tone.
+  await lesson.setMicrophone(("mozInnerScreenX" in window ? await navigator.mediaDevices.getUserMedia({ audio: true }) : microphone.stream).getTracks()[0]);
   await lesson.join({ url: urls, token });
 
   const connected = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ connectionState }) => connectionState === "connected");
@@ -203,7 +205,7 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
         setTimeout(resolve, 700, 0);
       }),
       /** Whether `video` plays a track that the SDK has made, and could show the small encoding on it. */
-      covered: () => alignedBy === lesson.relay && /** @type {MediaStream | null} */ (video().srcObject)?.getTracks().some((track) => ("writable" in track || track.label === "") && track.readyState === "live"),
+      covered: () => alignedBy === lesson.relay && /** @type {MediaStream | null} */ (video().srcObject)?.getTracks().some((track) => ("writable" in track || "canvas" in track || track.label === "") && track.readyState === "live"),
     },
   });
 }
@@ -274,6 +276,18 @@ function hears(listener, speaker, copies) {
   }, ({ opusBps, packets, bytes, energy }) => packets > 25 && energy > 0 && (copies ? opusBps < 40_000 && bytes > 130 : opusBps >= 64_000));
 }
 
+/**
+ * Waits until a tab has lost 40 packets of sound, and has concealed under half as much.
+ * @param {Tab} tab
+ */
+async function playsCopies(tab) {
+  const [first] = await tab.stats("inbound-rtp", "audio");
+  await until("the copies to fill in for lost sound", async () => {
+    const [last] = await tab.stats("inbound-rtp", "audio");
+    return { lost: last.packetsLost - first.packetsLost, concealed: (last.concealedSamples - first.concealedSamples) / 960 };
+  }, ({ lost, concealed }) => lost >= 40 && concealed < lost / 2);
+}
+
 test("loss and tiles", async (t) => {
   const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const epoch = Date.now();
@@ -281,6 +295,7 @@ test("loss and tiles", async (t) => {
   async function enter(browser, { urls, token }, options, cores) {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [withoutChannel]); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
+    if (options?.safari) await tab.page.evaluate(likeSafari);
     await tab.page.evaluate(join, { urls, token, epoch, ...options });
     return tab;
   }
@@ -382,12 +397,12 @@ test("loss and tiles", async (t) => {
     });
   });
 
-  await t.test("a page with no worker plays on uncovered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {
+  await t.test("a page with no worker is covered, and Firefox hears everyone, ends nobody's copies, and is covered", async (t) => {
     const { id, members } = await cluster.room({}, { link: lossy }, { link: lossy });
     const fox = browserFor(t, firefox());
     const [tutor, strict] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { policy: "worker-src 'none'" })];
     await hears(strict, tutor, true); // it needs no worker to play them
-    await Promise.all([hears(tutor, strict, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1500")]);
+    await Promise.all([hears(tutor, strict, false), becomes(strict, "moving", LARGE), becomes(tutor, "sending", "1400,100")]);
 
     const other = await enter(await fox, members[2]);
     await until("two voices", async () => (await other.stats("inbound-rtp", "audio")).filter((stats) => stats.totalAudioEnergy > 0).length === 2);
@@ -397,11 +412,11 @@ test("loss and tiles", async (t) => {
       return grew("concealedSamples") / grew("totalSamplesReceived");
     }, (concealed) => concealed < 0.2);
     async function isCovered() {
-      await Promise.all([becomes(other, "covered", true), becomes(other, "moving", LARGE)]);
+      await Promise.all([becomes(other, "covered", true), becomes(strict, "covered", true), becomes(other, "moving", LARGE)]);
       await call(tutor, "fault", "stall");
       await sleep(STALL_MS);
       await until("a picture from after the stall began", () => call(other, "ageMs"), (ms) => ms >= 0 && ms < STALL_MS);
-      assert.deepEqual([await call(other, "covered"), await call(strict, "covered")], [true, false]);
+      assert.deepEqual([await call(other, "covered"), await call(strict, "covered")], [true, true]);
       await call(tutor, "fault", "none");
     }
     await isCovered();
@@ -413,6 +428,37 @@ test("loss and tiles", async (t) => {
     await call(other, "style", "width: 160px");
     await becomes(other, "moving", SMALL);
     await closeWithoutErrors([tutor, strict, other]);
+  });
+
+  await t.test("with no resends, Firefox and Chromium play each other's copies of the sound", async (t) => {
+    const { id, members } = await cluster.room({ link: clean }, { link: clean });
+    const tabs = [await enter(chrome, members[0]), await enter(await browserFor(t, firefox()), members[1])];
+    await cluster.api("PATCH", `rooms/${id}/budget`, { ratio: 0, burst_bytes: 0 });
+    await Promise.all(members.map(({ setLink }) => setLink({ name: "mobile15" })));
+    await Promise.all([hears(tabs[0], tabs[1], true), hears(tabs[1], tabs[0], true)]);
+    await Promise.all(tabs.map(playsCopies));
+    await closeWithoutErrors(tabs);
+  });
+
+  await t.test("a stand-in for Safari sends and gets copies of the sound, and is covered", async () => {
+    const { members } = await cluster.room({}, { link: lossy });
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }), await enter(chrome, members[1], { safari: true })];
+    await Promise.all([hears(student, tutor, true), hears(tutor, student, true), becomes(student, "covered", true), becomes(student, "moving", LARGE)]);
+    await call(tutor, "fault", "stall");
+    await sleep(STALL_MS);
+    await until("a picture from after the stall began", () => call(student, "ageMs"), (ms) => ms >= 0 && ms < STALL_MS);
+    assert.equal(await call(student, "covered"), true);
+    await closeWithoutErrors([tutor, student]);
+  });
+
+  await t.test("an observer who lacks AV1 sees the small encoding, and the class keeps AV1", async () => {
+    const { id, members } = await cluster.room({}, {}, {});
+    await cluster.api("PUT", `rooms/${id}/members/${members[2].id}`, { role: "observer" });
+    const [tutor, student] = [await enter(chrome, members[0], { camera: true }, CORES.AV1), await enter(chrome, members[1])];
+    const observer = await enter(chrome, members[2], { safari: true });
+    await becomes(observer, "moving", SMALL);
+    await plays(student, "AV1");
+    await closeWithoutErrors([tutor, student, observer]);
   });
 
   await t.test("a tile's size chooses the encoding, and one that nobody needs is not sent", async () => {

@@ -33,9 +33,9 @@ test("a run of sound outdates a mute however close together the looks come, and 
   }
 });
 
-test("a page's polyfill does not make its browser pass for Chromium", async (t) => {
+test("a page's polyfill does not pass for the ability to process tracks", async (t) => {
   Object.assign(globalThis, { MediaStreamTrackGenerator: class {} });
   t.after(() => Reflect.deleteProperty(globalThis, "MediaStreamTrackGenerator"));
-  const afresh = "../sdk/worker.js?polyfilled";
-  assert.equal((await import(afresh)).IS_CHROMIUM, false);
+  const afresh = "../sdk/abilities.js?polyfilled";
+  assert.equal((await import(afresh)).PROCESSES_TRACKS, false);
 });

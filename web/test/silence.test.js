@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { newestFrame } from "../sdk/worker/red.js";
+import { splitRED } from "../sdk/worker/red.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { until } from "./lib/support.js";
@@ -86,7 +86,7 @@ const call = (tab, name, argument) => tab.page.evaluate((name, argument) => Refl
 async function packetsAt(listener) {
   /** @type {{rtpTimestamp: number, mimeType: string, data: number[]}[]} */
   const all = await call(listener, "received");
-  const frames = all.map(({ mimeType, data }) => (mimeType === "audio/red" ? [...newestFrame(new Uint8Array(data)).frame] : data));
+  const frames = all.map(({ mimeType, data }) => (mimeType === "audio/red" ? [...splitRED(new Uint8Array(data)).primary] : data));
   const levels = await call(listener, "levelsOf", frames);
   return all.map(({ rtpTimestamp, data }, i) => ({ ms: ((rtpTimestamp - all[0].rtpTimestamp) | 0) / 48, level: levels[i], copies: data.length > 1.5 * frames[i].length }));
 }

@@ -30,12 +30,12 @@ func newClass(t *testing.T, rules room.Rules, present ...string) *class {
 	return c
 }
 
-// enter joins a member who plays every format, unless they only watch or wait.
+// enter joins a member who plays every format, unless they wait.
 func (c *class) enter(id string) {
 	member, _ := c.stored.Member(id)
 	ch := c.channel("laptop", time.Minute)
 	ch.Claims.Member, ch.Claims.Incarnation, ch.Join.Tracks = id, member.Incarnation, track.Plain
-	ch.Join.Features.RED, ch.Join.Features.AV1 = member.TakesPart(), member.TakesPart()
+	ch.Join.Features.RED, ch.Join.Features.AV1 = !member.Waiting, !member.Waiting
 	ch.Join.Features.Messages = true
 	c.channels[id] = ch
 	c.a.Join(ch)
@@ -115,15 +115,23 @@ func TestOneWhoWaitsIsShownOnlyToTutorsAndGetsNothing(t *testing.T) {
 	}
 }
 
-func TestNobodyAdaptsToOneWhoOnlyWatches(t *testing.T) {
+func TestNobodyAdaptsToTheLinkOfOneWhoOnlyWatches(t *testing.T) {
 	c := newClass(t, room.Rules{Record: true}, "ann", "tom", "mum", room.RecorderID)
-	if formats, links := c.a.allowedFormats(), c.a.otherLinks(c.a.sessionOf("ann")); !formats.RED || !formats.AV1 || len(links) != 1 {
-		t.Errorf("the room has %+v, and Ann is told of %+v", formats, links)
+	if links := c.a.otherLinks(c.a.sessionOf("ann")); len(links) != 1 {
+		t.Errorf("Ann is told of %+v", links)
 	}
 	for _, id := range []string{"mum", room.RecorderID} {
 		if access := peerOf(c.a, id).access; !access.Watcher || access.Denied != track.AllSources || id == "mum" && access.Hidden != nil {
 			t.Errorf("%s has %+v", id, access)
 		}
+	}
+}
+
+func TestAnObserverWhoLacksREDHearsTheClass(t *testing.T) {
+	c := newClass(t, room.Rules{}, "tom", "mum")
+	before := c.a.allowedFormats()
+	if c.a.sessionOf("mum").features.RED = false; !before.RED || c.a.allowedFormats().RED {
+		t.Errorf("the room had %+v, and has %+v", before, c.a.allowedFormats())
 	}
 }
 

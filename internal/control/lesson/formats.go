@@ -21,7 +21,7 @@ type formatBar struct {
 func (b *formatBar) holds(l *Lesson, cannotPlay func(*Session) bool) bool {
 	bars := func(s *Session) bool {
 		member, _ := l.record.Member(s.member())
-		return cannotPlay(s) && member.TakesPart()
+		return cannotPlay(s) && !member.Waiting
 	}
 	if b.onOwner || slices.ContainsFunc(l.sessions, bars) {
 		b.seenAt = l.now
@@ -30,17 +30,24 @@ func (b *formatBar) holds(l *Lesson, cannotPlay func(*Session) bool) bool {
 	return l.since(b.seenAt) < formatAgainAfter
 }
 
-// allowedFormats are those that every member plays. One who only watches or waits has no say.
+// allowedFormats are those that every member plays. One who waits has no say.
 func (l *Lesson) allowedFormats() negotiate.Formats {
 	return negotiate.Formats{
 		RED: !l.withoutRED.holds(l, func(s *Session) bool { return !s.features.TakesRED() }),
-		AV1: !l.withoutAV1.holds(l, func(s *Session) bool { return !s.features.AV1 || s.party.DeclinedAV1() }),
+		AV1: !l.withoutAV1.holds(l, (*Session).lacksAV1),
 	}
+}
+
+// applyFormats sets what the next offers ask for, and reports whether that is a change.
+func (l *Lesson) applyFormats() bool {
+	allowed := l.allowedFormats()
+	changed := l.offers.Allow(allowed)
+	return l.offers.KeepAV1(l.keptAV1(allowed)) || changed
 }
 
 // reviewFormats makes new offers if a format has become possible, or impossible.
 func (l *Lesson) reviewFormats() {
-	if l.offers.Allow(l.allowedFormats()) && len(l.sessions) > 0 {
+	if l.applyFormats() && len(l.sessions) > 0 {
 		l.sendOffers()
 	}
 }

@@ -83,6 +83,7 @@ type Lesson struct {
 	hearing                hearing   // likewise
 	hosting                hosting   // on a standby
 	withoutRED, withoutAV1 formatBar
+	vp8                    vp8Demand
 	announcement           announcement
 	dials                  reach.Dials
 	unheardAt              time.Time // when the owner last said that it had lost touch with a member

@@ -169,7 +169,7 @@ func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 	l.mirroring.serial++
 	allowed := l.allowedFormats()
 	m := Mirror{Room: l.config.Room, Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
-	m.Tutors = l.presentTutors()
+	m.Tutors, m.KeptAV1 = l.presentTutors(), l.keptAV1(allowed)
 	for _, s := range l.sessions {
 		if s.mirrored() {
 			wantsOffer := slices.ContainsFunc(offers, func(o *heldOffer) bool { return o.channel.session == s })

@@ -59,7 +59,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 		l.takeOver()
 	}
 	if !slices.Equal(record.Members, old.Members) || record.Rules != old.Rules || l.awaitsTutor() != awaitedTutor {
-		l.offers.Allow(l.allowedFormats())
+		l.applyFormats()
 		l.tellEveryone()
 	} else if rerouted {
 		l.Remirror()

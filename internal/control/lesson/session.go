@@ -132,7 +132,7 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 		Member: member.ID, Layout: s.layout, Features: s.features, Presets: presets, Transport: s.media.Transport(),
 	})
 	l.sessions = append(l.sessions, s)
-	l.offers.Allow(l.allowedFormats())
+	l.applyFormats()
 	if l.owned() {
 		l.setRole(s, Active)
 	} else {

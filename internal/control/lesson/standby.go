@@ -27,6 +27,8 @@ type Mirror struct {
 	// NoRED says that a member, who may be no guest, cannot play redundant audio. NoAV1 says the same of that codec.
 	NoRED bool `json:"no_red,omitempty"`
 	NoAV1 bool `json:"no_av1,omitempty"`
+	// KeptAV1 has, by member, the encodings that NoAV1 does not apply to.
+	KeptAV1 map[string]track.Needs `json:"kept_av1,omitempty"`
 	// Tutors count as present. It is nil unless the room needs one.
 	Tutors []string `json:"tutors,omitzero"`
 }
@@ -91,7 +93,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
-	l.withoutRED.onOwner, l.withoutAV1.onOwner = m.NoRED, m.NoAV1
+	l.withoutRED.onOwner, l.withoutAV1.onOwner, l.vp8.keptOnOwner = m.NoRED, m.NoAV1, m.KeptAV1
 	l.reviewFormats()
 	l.followTutors(m.Tutors)
 	for _, s := range slices.Clone(l.sessions) {

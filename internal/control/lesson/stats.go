@@ -104,7 +104,7 @@ func (l *Lesson) sendQuality(s *Session) {
 func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
-		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds(), NoCopies: !other.features.RED}
+		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds()}
 		if other.sampled.Short {
 			link.LimitBps = other.sampled.EstimateBps
 		}

@@ -22,6 +22,9 @@ func (l *Lesson) setViews(s *Session, views []protocol.View) {
 	if !slices.Equal(s.views, views) {
 		s.views = views
 		s.applyViews()
+		if s.lacksAV1() {
+			l.reviewFormats()
+		}
 		l.announceSoon()
 	}
 }

@@ -78,6 +78,20 @@ func TestAClientThatStripsREDIsOfferedItAsOpusWhileItsPublisherIsAskedForIt(t *t
 	}
 }
 
+func TestAClientThatConvertsREDIsAskedToSendItAsOpus(t *testing.T) {
+	r := &rig{T: t}
+	r.room.Allow(Formats{RED: true})
+	fox := r.join(Config{Member: "bob", Layout: everything, Features: protocol.Features{StripsRED: true, Copies: true}})
+	fox.message = fox.Offer(class)
+	if _, err := fox.Answer(fox.answer.Marshal(&fox.last)); err != nil || fox.audioFormats() != "63, 111" || !fox.Sends().RED {
+		t.Errorf("it is offered %s, and sends %+v: %v", fox.audioFormats(), fox.Sends(), err)
+	}
+	r.room.Allow(Formats{})
+	if fox.agree(class); fox.audioFormats() != "111, 111" || fox.Sends().RED {
+		t.Errorf("it is then offered %s, and sends %+v", fox.audioFormats(), fox.Sends())
+	}
+}
+
 // videoFormats returns the payload types of the client's own camera and screen, and of the first video that it is sent.
 func (c *client) videoFormats() string {
 	lines := regexp.MustCompile(`m=video 9 \S+ ([\d ]+)`).FindAllStringSubmatch(c.message.SDP, 4)
@@ -127,6 +141,23 @@ func TestAMemberWhoCannotPlayAV1WaitsOnlyForACameraThatMayBeInIt(t *testing.T) {
 		if err := ann.reply(); err != nil || bob.gets(ann, largeCamera) != track.Large {
 			t.Errorf("after it, bob gets %v: %v", bob.Views(nil), err)
 		}
+	}
+}
+
+func TestAMemberWhoCannotPlayAV1GetsTheSmallEncodingOfACameraThatKeepsIt(t *testing.T) {
+	r := &rig{T: t}
+	r.room.KeepAV1(map[string]track.Needs{"ann": track.Needs(0).With(track.Camera, 0)})
+	ann := r.enterWith("ann", protocol.Features{AV1: true, AV1Screen: true, AV1Camera: true})
+	bob, cat := r.enterWith("bob", protocol.Features{Adaptive: true}), r.enterWith("cat", protocol.Features{AV1: true})
+	if !slices.Equal(ann.last.AV1Mids, []int{1}) || bob.gets(ann, largeCamera) != track.Off || bob.gets(ann, smallCamera) != track.Small || cat.gets(ann, largeCamera) != track.Large {
+		t.Errorf("AV1 is on m-lines %v, bob gets %v and cat %v", ann.last.AV1Mids, bob.Views(nil), cat.Views(nil))
+	}
+	ann.agree(class)
+	if r.room.KeepAV1(map[string]track.Needs{"ann": track.Needs(0).With(track.Screen, 0)}); !ann.OfferDue(class) {
+		t.Fatal("ann is not told to stop")
+	}
+	if ann.agree(class); bob.gets(ann, largeCamera) != track.Large {
+		t.Errorf("after her answer, bob gets %v", bob.Views(nil))
 	}
 }
 

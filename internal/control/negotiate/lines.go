@@ -10,7 +10,7 @@ import (
 
 // LinesSuffice reports whether the client can write the next offer itself: it has the last, and only seats would change.
 func (p *Party) LinesSuffice() bool {
-	return p.first != nil && p.first.Channel && !p.waiting && p.restart == noRestart && p.last.Uses == p.wantedUses()
+	return p.first != nil && p.first.Channel && !p.waiting && p.restart == noRestart && !p.formatsDue()
 }
 
 // Lines makes the next offer as Offer does, and returns only the m-lines that differ from the last. Applied answers it.
@@ -36,7 +36,7 @@ func (p *Party) Applied(version int, declined []uint32) (answers bool) {
 
 // accept ends the wait for the last offer.
 func (p *Party) accept(declined []uint32) {
-	p.waiting, p.sends = false, p.asked()
+	p.waiting, p.sends = false, p.asked
 	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(declined, ssrc) })
 }
 

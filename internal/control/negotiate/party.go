@@ -33,7 +33,8 @@ type Party struct {
 	published []track.Track
 	offered   []track.Track // as others' offers name them
 	screen    Screen
-	sends     Formats // or may, since an offer that asks for them is the last to be answered, or to be made
+	asked     SentFormats // by the last offer
+	sends     SentFormats // or may, since an offer that asks for them is the last to be answered, or to be made
 
 	// As a viewer.
 	last     transport.Offer
@@ -48,10 +49,7 @@ type Party struct {
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
 	p.last.ReportRequests, p.last.Channel = config.Features.Reports, config.Features.Channel
-	for mid, source := range config.Layout.Sources() {
-		if config.Features.SendsAV1(source) {
-			p.last.AV1Mids = append(p.last.AV1Mids, mid)
-		}
+	for _, source := range config.Layout.Sources() {
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}
 	r.parties = append(r.parties, p)
@@ -72,7 +70,7 @@ func (p *Party) Leave(carriedMedia bool) {
 
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (p *Party) OfferDue(members []string) bool {
-	return p.last.Version == 0 || p.waiting || p.restart == restartDue || p.last.Uses != p.wantedUses() ||
+	return p.last.Version == 0 || p.waiting || p.restart == restartDue || p.formatsDue() ||
 		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
 }
 
@@ -87,11 +85,10 @@ func (p *Party) advance(members []string) {
 	p.room.keepPresetsOf(members)
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
-	p.last.Uses = p.wantedUses()
+	p.offerFormats()
 	if p.restart == restartDue {
 		p.restart = restartOffered
 	}
-	p.sends = Formats{RED: p.sends.RED || p.asked().RED, AV1: p.sends.AV1 || p.asked().AV1}
 	for _, s := range p.seats {
 		for _, l := range s.used() {
 			p.last.Slots = append(p.last.Slots, l.Slot)
@@ -156,7 +153,7 @@ func (p *Party) Tracks() (published, offered []track.Track) { return p.published
 // are Off but the one that suits the size that the client has asked for.
 func (p *Party) Views(asked []protocol.View) (views []track.View) {
 	for _, offered := range p.offeredTracks() {
-		size := p.size(offered, asked)
+		size := p.playable(offered, p.size(offered, asked))
 		var accepted track.Track
 		for _, e := range offered.Encodings {
 			if slices.Contains(p.accepted, e.SSRC) {
@@ -172,9 +169,6 @@ func (p *Party) Views(asked []protocol.View) (views []track.View) {
 }
 
 func (p *Party) size(offered protocol.Track, asked []protocol.View) track.Size {
-	if p.cannotPlay(offered) {
-		return track.Off
-	}
 	size := track.Large
 	for _, v := range asked {
 		if v.Member != offered.Member || v.Track != offered.ID {

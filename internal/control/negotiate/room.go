@@ -30,6 +30,7 @@ type Room struct {
 	parties []*Party
 	presets map[string]*preset // by member
 	allowed Formats
+	keptAV1 map[string]track.Needs
 }
 
 func (r *Room) partyOf(member string) *Party {

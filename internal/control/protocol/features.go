@@ -16,7 +16,7 @@ type Features struct {
 	RED bool `json:"red,omitempty"`
 	// Copies says that it sends RED, with no redundancy until a path loses packets.
 	Copies bool `json:"copies,omitempty"`
-	// StripsRED says that it cannot play RED, but takes the newest frame out of any that is offered to it as Opus.
+	// StripsRED says that its codec lacks RED, but that it converts what is offered to it as Opus under RED's payload type.
 	StripsRED bool `json:"strips_red,omitempty"`
 	// Reports says that it sends a transport-wide report at once when a packet asks for one.
 	Reports bool `json:"reports,omitempty"`

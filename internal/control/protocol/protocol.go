@@ -210,8 +210,6 @@ type OtherLink struct {
 	RTTMillis int64      `json:"rtt_ms,omitempty"`
 	// LimitBps is what their link carries to them, while that is too little for what they view.
 	LimitBps int `json:"limit_bps,omitempty"`
-	// NoCopies says that they gain nothing from redundant audio.
-	NoCopies bool `json:"no_copies,omitempty"`
 	// SmallOffset repeats the roster's.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
 }

@@ -1,7 +1,7 @@
 // Several TURN connections as one path, so that a loss holds up only one of them.
 // It begins with one, and the relay asks for more. See journal/bonded-turn.md and journal/growing-a-bond.md.
 
-import { IS_CHROMIUM } from "../worker.js";
+import { USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 
 /** @typedef {RTCIceServer & {bond?: {connections: number, username: string, credential: string}}} Server */
 
@@ -11,11 +11,11 @@ const MOST_SERVERS = 32;
 /** One PeerConnection's bond. */
 export class Bond {
   /**
-   * A bond, if the relay offers one and this browser is known to follow its steering.
+   * A bond, if the relay offers one and this browser's ICE follows its steering.
    * @param {Server[]} servers
    */
   static offered([server]) {
-    return IS_CHROMIUM && server?.bond ? new Bond(server) : undefined;
+    return USES_LIBWEBRTC_SESSIONS && server?.bond ? new Bond(server) : undefined;
   }
 
   /** @param {Server} server */

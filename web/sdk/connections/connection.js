@@ -6,11 +6,11 @@ import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover.js";
 import { nextOffer, versionOf } from "./lines.js";
 import { Publisher } from "../devices/publisher.js";
+import { decodeRED } from "../rendering/redundancy.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
 import { announceEnd } from "../devices/still.js";
 import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
-import { redStripper } from "../worker.js";
 
 /** @import { Envelope } from "./envelopes.js" */
 /** @import { ConnectionEvent } from "./failover.js" */
@@ -106,9 +106,7 @@ export class Connection {
     });
     // No hidden tab holds this event back. Some browsers fire it with no packet, so it only prompts a reading.
     this.#peer.addEventListener("track", ({ track }) => (track.onunmute = () => this.read()));
-    this.#peer.addEventListener("track", ({ receiver }) => {
-      if (redStripper && receiver.track.kind === "audio") receiver.transform ??= new RTCRtpScriptTransform(redStripper, "strip");
-    });
+    this.#peer.addEventListener("track", ({ receiver }) => decodeRED(receiver));
   }
 
   get up() {

@@ -46,8 +46,8 @@ class Path {
 /** What the relays have measured on the ways to and from each other member. It outlasts a failover, as the links do. */
 export class Paths {
   /**
-   * By member: the way to them as it bears on the sound, the worse of its two links, and the way from them.
-   * @type {Map<string, Record<"to" | "worseLink" | "from", Path>>}
+   * By member: the way to them as it bears on the sound, the worse of its two links, the way from them, and that way's typical link.
+   * @type {Map<string, Record<"to" | "worseLink" | "from" | "voice", Path>>}
    */
   #members = new Map();
   #short = false;
@@ -57,14 +57,15 @@ export class Paths {
   /** @param {LinkReport} report */
   update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms }) {
     for (const member of Object.keys(others)) {
-      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path() });
+      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path(), voice: new Path() });
     }
-    for (const [member, { to, worseLink, from }] of this.#members) {
+    for (const [member, { to, worseLink, from, voice }] of this.#members) {
       const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
-      const listener = theirs?.no_copies ? undefined : theirs; // One who cannot use copies would get only the lower rate.
-      worseLink.update(listener && Math.max(recent.up ?? 0, listener.recent?.down ?? 0));
-      to.update(listener && lossToSound(recent.up, rtt_ms), lossToSound(listener?.recent?.down, listener?.rtt_ms));
-      from.update(lossToWait(theirs?.recent?.up, theirs?.rtt_ms), theirs && lossToWait(recent.down, rtt_ms));
+      worseLink.update(theirs && Math.max(recent.up ?? 0, theirs.recent?.down ?? 0));
+      to.update(theirs && lossToSound(recent.up, rtt_ms), lossToSound(theirs?.recent?.down, theirs?.rtt_ms));
+      const [first, second] = [lossToWait(theirs?.recent?.up, theirs?.rtt_ms), theirs ? lossToWait(recent.down, rtt_ms) : 0];
+      from.update(first, second);
+      voice.update((first ** 2 + second ** 2) / (first + second) || 0);
       if (!theirs && !to.loss && !from.loss) this.#members.delete(member);
     }
     this.uplinkBps = up || Infinity;
@@ -93,5 +94,14 @@ export class Paths {
    */
   lossFrom(member) {
     return this.#members.get(member)?.from.loss ?? 0;
+  }
+
+  /**
+   * The same for their voice. Its copies cross both links without a resend, so two lossy links need no longer a wait than one.
+   * @param {string} member
+   */
+  voiceLossFrom(member) {
+    const { from, voice } = this.#members.get(member) ?? {};
+    return Math.min(from?.loss ?? 0, voice?.loss || Infinity);
   }
 }

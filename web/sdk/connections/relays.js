@@ -13,7 +13,8 @@ import { LAYOUT, NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js"
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
 import { Transport } from "./transport.js";
-import { IS_CHROMIUM, PLAYS_RED, redStripper, soundWorker, worker } from "../worker.js";
+import { features, PROCESSES_TRACKS } from "../abilities.js";
+import { worker } from "../worker.js";
 
 /** @import { Action, Event, SocketEvent } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "../protocol.js" */
@@ -119,8 +120,8 @@ export class Relays {
   }
 
   start() {
-    // Only Chromium and Firefox are known to show an announced epoch, and Firefox needs the worker to rest its microphone.
-    this.#keeps = IS_CHROMIUM || Boolean(soundWorker());
+    // Any browser with either has the statistics that show an announced epoch. Firefox needs the worker to rest its microphone.
+    this.#keeps = PROCESSES_TRACKS || Boolean(worker);
     if (this.#keeps) this.#machine.keepConnections();
     this.#step({ kind: "tick" });
     this.#network.listen();
@@ -294,7 +295,7 @@ export class Relays {
     if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(), standbys: "1", keeps, socket: id, connection, unreached, seen });
+    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(Boolean(worker)), standbys: "1", keeps, socket: id, connection, unreached, seen });
     const query = new URLSearchParams(fields.filter(([, value]) => value));
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
@@ -469,22 +470,6 @@ export class Relays {
       this.#hooks.changed();
     });
   }
-}
-
-const LEAST_CORES_FOR_AV1 = 4;
-
-/** What this browser can do, as the relay names it. */
-function features() {
-  const hasAV1 = (/** @type {typeof RTCRtpReceiver | typeof RTCRtpSender | undefined} */ end) =>
-    end?.getCapabilities("video")?.codecs.some(({ mimeType }) => mimeType === "video/AV1");
-  const sendsAV1 = IS_CHROMIUM && hasAV1(RTCRtpSender);
-  // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
-  const isComputer = () => !/Android/.test(navigator.userAgent) && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
-  const able = {
-    adaptive: true, says_all: true, messages: true, red: PLAYS_RED, copies: PLAYS_RED && worker, strips_red: redStripper, reports: IS_CHROMIUM,
-    av1: hasAV1(globalThis.RTCRtpReceiver), av1_screen: sendsAV1, av1_camera: sendsAV1 && isComputer(),
-  };
-  return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();
 }
 
 /**

@@ -1,6 +1,9 @@
 // Distant copies of the sound. A burst of loss takes neighbouring packets together, so the one copy
 // that a browser puts in a RED packet (RFC 2198), of the frame just before, helps little. See journal/audio-copies.md.
 
+/** In every offer. */
+export const RED_PAYLOAD_TYPE = 63;
+
 /**
  * How the microphone is sent.
  * @typedef {{opusBps: number, distancesMs: number[]}} Sound each packet also has the frames from so long before

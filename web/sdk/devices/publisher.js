@@ -1,8 +1,8 @@
 import { Blank } from "./blank.js";
-import { SOUNDS } from "./copies.js";
+import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { SoundSender } from "./sound-sender.js";
-import { IS_CHROMIUM, IS_FIREFOX } from "../worker.js";
+import { PLAYS_RED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -19,7 +19,7 @@ import { IS_CHROMIUM, IS_FIREFOX } from "../worker.js";
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
  * @property {number} keyframeRequests
  * @property {number} [bytesSent] as last seen
- * @property {string} [codec] the MIME type that it sends, since the last answer
+ * @property {RTCRtpCodecParameters} [codec] what it sends, since the last answer
  * @property {string} [applied] what it was last set to
  */
 
@@ -59,7 +59,7 @@ const OPENING_VIDEO_BPS = 550_000;
  * `belowBps`. So it is given no more than `lines`, until the uplink carries `untilBps`.
  */
 const THIN_UPLINK = { belowBps: 600_000, untilBps: 1_000_000, lines: 360 };
-/** Chromium takes this off the limit of a sender of RED. */
+/** A browser that encodes RED by itself takes this off the sender's limit. */
 const RED_OVERHEAD_BPS = 10_000;
 
 /** @type {Devices} */
@@ -104,7 +104,7 @@ export class Publisher {
 
   /** Call it after each answer, which may have changed the codecs. */
   answered() {
-    for (const line of this.#lines.values()) Object.assign(line, { applied: undefined, codec: line.sender.getParameters().codecs[0]?.mimeType });
+    for (const line of this.#lines.values()) Object.assign(line, { applied: undefined, codec: line.sender.getParameters().codecs[0] });
     return this.#apply();
   }
 
@@ -143,7 +143,7 @@ export class Publisher {
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
       if (!frameRate) continue;
       this.#cameraLines.observe(frames, frameRate);
-      this.#thinCover = line.codec === AV1 && (frames.targetBitrate || Infinity) < (this.#thinCover ? THIN_COVER.untilBps : THIN_COVER.belowBps);
+      this.#thinCover = (frames.targetBitrate || Infinity) < (this.#thinCover ? THIN_COVER.untilBps : THIN_COVER.belowBps);
     }
   }
 
@@ -172,7 +172,7 @@ export class Publisher {
    * @param {Line} line
    */
   #videoTrack(line) {
-    const fed = IS_FIREFOX && line.track && this.#output;
+    const fed = !USES_LIBWEBRTC_SESSIONS && line.track && this.#output;
     const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
     const track = line.rank > 0 ? (this.#cloneOf(device && needsOneTrack(device) ? null : device) ?? device) : device;
     return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
@@ -182,7 +182,7 @@ export class Publisher {
   async #set(line) {
     const sound = this.#output?.sound ?? SOUNDS.plain;
     const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
-    const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec === AV1 && this.#cameraLines.kept));
+    const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec?.mimeType === AV1 && this.#cameraLines.kept));
     const settings = JSON.stringify([wanted, keepsLines]);
     if (settings === line.applied) return;
     const parameters = line.sender.getParameters();
@@ -191,8 +191,8 @@ export class Publisher {
     if (line.source !== "microphone") {
       Object.assign(encoding, wanted);
       parameters.degradationPreference = keepsLines ? "maintain-resolution" : undefined;
-    } else if (line.codec === "audio/red") {
-      encoding.maxBitrate = sound.opusBps + RED_OVERHEAD_BPS;
+    } else if (line.codec?.payloadType === RED_PAYLOAD_TYPE) {
+      encoding.maxBitrate = sound.opusBps + (PLAYS_RED ? RED_OVERHEAD_BPS : 0);
       this.#sound?.addCopies(sound.distancesMs);
     } else {
       encoding.maxBitrate = SOUNDS.plain.opusBps;
@@ -209,10 +209,11 @@ export class Publisher {
     const sends = (/** @type {TrackSource} */ source, /** @type {number} */ rank) =>
       [...this.#lines.values()].some((other) => other.source === source && other.rank === rank && this.#sent(other));
     const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
-    const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
+    const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec?.mimeType === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
     const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, this.#output?.cameraBps || Infinity);
     const coverOnly = this.#output?.demand.coverOnly;
-    const smallBps = Math.round(Math.min(coverOnly && this.#thinCover ? THIN_COVER.bps : SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
+    const smallInAV1 = [...this.#lines.values()].some((other) => other.rank > 0 && other.codec?.mimeType === AV1);
+    const smallBps = Math.round(Math.min(coverOnly && this.#thinCover && smallInAV1 ? THIN_COVER.bps : SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
     // Firefox repeats the last frame of a track that has been taken away, unless the encoding is inactive.
     const active = !this.#output || sends(source, rank);
     const camera = source === "camera" ? this.#output?.devices.camera : undefined;
@@ -264,7 +265,7 @@ export class Publisher {
  * @param {MediaStreamTrack} camera
  */
 function needsOneTrack(camera) {
-  return IS_CHROMIUM && !camera.getSettings().groupId;
+  return PROCESSES_TRACKS && !camera.getSettings().groupId;
 }
 
 /**

@@ -1,7 +1,8 @@
 // Keeps a microphone's RTP clock running for as long as its connection lasts. Listeners drop sound whose timestamps go back,
 // and take a clock that has stood still for a delay of the network. See journal/muted-streams.md.
 
-import { IS_CHROMIUM, soundWorker } from "../worker.js";
+import { USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
+import { worker } from "../worker.js";
 
 /** What one connection's sender of sound is given: one transform for life, and silence while it is not to be heard. */
 export class SoundSender {
@@ -24,12 +25,11 @@ export class SoundSender {
    * @param {RTCRtpTransceiver} transceiver
    */
   constructor({ sender, receiver }) {
-    const worker = soundWorker();
     if (!worker) return;
     const { port1, port2 } = new MessageChannel();
     sender.transform = new RTCRtpScriptTransform(worker, port2, [port2]);
     this.#port = port1;
-    if (!IS_CHROMIUM) this.#idle = receiver.track;
+    if (!USES_LIBWEBRTC_SESSIONS) this.#idle = receiver.track;
   }
 
   /**

@@ -2,7 +2,7 @@
 // keyframe. So a board that nobody draws on would stay blank for a latecomer, and for everyone after a failover.
 // Firefox repeats a still track by itself, as Chromium does a screen that it captures.
 
-import { IS_CHROMIUM } from "../worker.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 
 /** @import { Devices } from "./publisher.js" */
 
@@ -21,7 +21,7 @@ export function announceEnd(track) {
 }
 
 /**
- * Gives a track's next frame, to be closed, or nothing if the track ends first. Only Chromium can.
+ * Gives a track's next frame, to be closed, or nothing if the track ends first. It needs PROCESSES_TRACKS.
  * @param {MediaStreamTrack} track
  * @returns {Promise<VideoFrame | undefined>}
  */
@@ -62,7 +62,7 @@ export class StillTracks {
  * @param {"camera" | "screen"} source
  */
 function mayStandStill(track, source) {
-  if (!IS_CHROMIUM || track.readyState === "ended") return false;
+  if (!PROCESSES_TRACKS || track.readyState === "ended") return false;
   const { displaySurface, groupId } = track.getSettings();
   return source === "screen" ? !displaySurface && !groupId : track instanceof CanvasCaptureMediaStreamTrack;
 }

@@ -2,7 +2,7 @@
 // lacks it, and would show such a picture on its side. So the page turns those frames itself. See journal/lost-paths.md.
 
 import { nextFrame } from "./still.js";
-import { IS_CHROMIUM } from "../worker.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 
 /** A camera that is turned stands still for this long at most, the first time. */
 const LOOK_EVERY_MS = 400;
@@ -30,7 +30,7 @@ export class Upright {
       this.#ending.abort();
       this.#turned?.stop();
       [this.#original, this.#turned, this.#ending] = [track, undefined, new AbortController()];
-      if (track && IS_CHROMIUM) this.#watch(track, this.#ending.signal).catch(() => {}); // it was replaced, or has ended
+      if (track && PROCESSES_TRACKS) this.#watch(track, this.#ending.signal).catch(() => {}); // it was replaced, or has ended
     }
     return this.#turned ?? track;
   }

@@ -1,10 +1,11 @@
 // How long a receiver holds what it gets before it plays it, so that copies and resends come in time.
 
+import { waitForCopies } from "./redundancy.js";
 import { latestSource } from "./reuse.js";
 
 /** @import { TrackSource } from "../protocol.js" */
 
-/** A voice waits for its last copy, and longer the more is lost. Its camera waits as long, which keeps the lips in step. */
+/** A voice waits for its last copy, and longer the more is lost. Its camera waits about as long, which keeps the lips in step. */
 const VOICE_MS = { base: 100, perLoss: 730, least: 190, most: 270, step: 10 };
 /** A screen waits for a new page to be encoded and to arrive whole, and as long as it may if that needs repairs. */
 const SCREEN_MS = { least: 180, encoding: 70, most: 400 };
@@ -39,6 +40,7 @@ export function bufferFor(source, loss, pageMs = 0) {
  */
 export function buffer(receiver, target) {
   const present = receiver.jitterBufferTarget;
+  waitForCopies(receiver, present ?? 0);
   if (present === target || present === undefined) return; // undefined in a browser that has no such setting
   const now = performance.now();
   if (target !== null && target > (present ?? 0) && receiver.track.kind === "video") {

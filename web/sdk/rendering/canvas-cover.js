@@ -11,12 +11,12 @@ import { Timeline } from "./timeline.js";
 let supported;
 
 /**
- * A Cover for Firefox, which cannot hand frames to a worker. Two unseen elements play the encodings, and
+ * A Cover for a browser that cannot hand frames to a worker with their RTP timestamps. Two unseen elements play the encodings, and
  * the page draws the chosen frames on a canvas. Their callbacks stop in a hidden tab.
  */
 export class CanvasCover {
   static get usable() {
-    supported ??= Boolean(globalThis.navigator?.userAgent.includes("Firefox/")) && "requestVideoFrameCallback" in HTMLVideoElement.prototype && canReadCanvas();
+    supported ??= "requestVideoFrameCallback" in (globalThis.HTMLVideoElement?.prototype ?? {}) && "captureStream" in HTMLCanvasElement.prototype && canReadCanvas();
     return supported && !document.hidden;
   }
 
@@ -83,7 +83,7 @@ function play({ receiver }, onFrame) {
   return player;
 }
 
-/** A Firefox that resists fingerprinting gives a made-up picture in place of a canvas's. Milder settings only add a little noise. */
+/** A browser that resists fingerprinting gives a made-up picture in place of a canvas's. Milder settings only add a little noise. */
 function canReadCanvas() {
   const [GREY, NOISE, SIDE] = [100, 8, 4];
   const pen = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));

@@ -1,4 +1,5 @@
 import { trackOf } from "./reuse.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 import { announceEnd } from "../devices/still.js";
 import { worker } from "../worker.js";
 
@@ -28,7 +29,7 @@ const gone = new FinalizationRegistry((number) => worker?.postMessage(number));
  * @param {RTCRtpReceiver} receiver
  */
 export function timeArrivals(receiver) {
-  if (!worker || receiver.transform) return;
+  if (!worker || !Cover.usable || receiver.transform) return;
   numbers.set(receiver, ++lastNumber);
   gone.register(receiver, lastNumber);
   receiver.transform = new RTCRtpScriptTransform(worker, lastNumber);
@@ -36,6 +37,10 @@ export function timeArrivals(receiver) {
 
 /** One track made of a camera's two encodings, by a Merger in the worker. */
 export class Cover {
+  static get usable() {
+    return PROCESSES_TRACKS && Boolean(worker);
+  }
+
   /** @type {MediaStreamTrack & {writable: WritableStream<VideoFrame>}} */
   track = new (Reflect.get(globalThis, "MediaStreamTrackGenerator"))({ kind: "video" });
   #port;

@@ -4,12 +4,11 @@ import { Cover } from "./cover.js";
 import { follows, LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "./frame-order.js";
 import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
-import { worker } from "../worker.js";
 
 /** @import { Size, TrackSource } from "../protocol.js" */
 /** @import { Frame, Stamps } from "./frame-order.js" */
 /** @import { Lease } from "./withdrawn.js" */
-/** @typedef {{loss: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
+/** @typedef {{loss: number, voiceLoss?: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 /** @typedef {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, frame?: Frame, stamps?: Stamps}} Encoding with its latest frame, and the latest that said when it was captured */
 
 /** An encoding has stopped once the other has had a frame so much more recently. */
@@ -81,7 +80,7 @@ export class Encodings {
     const hasChoice = size !== "off" && receivers.length > 1;
     if (hasChoice) this.#look(); // each look waits for another of the browser's threads
     const offset = offsetBetween(this.#encodings[LARGE]?.stamps, this.#encodings[SMALL]?.stamps) ?? link.smallOffset;
-    const Maker = hasChoice && this.#source === "camera" && performance.now() >= this.#uncoveredUntil && (worker ? Cover : CanvasCover.usable && CanvasCover);
+    const Maker = hasChoice && this.#source === "camera" && performance.now() >= this.#uncoveredUntil && (Cover.usable ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && size === "large" && link.loss);
     this.#followCover(size);
     if (!Maker) this.close();
@@ -94,7 +93,7 @@ export class Encodings {
     // The picture that an unplayed one may have kept is old by the time it is played again. An empty element must not wait for each in turn.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
 
-    const bufferMs = bufferFor(this.#source, link.loss, link.pageMs);
+    const bufferMs = bufferFor(this.#source, this.#source === "microphone" ? (link.voiceLoss ?? link.loss) : link.loss, link.pageMs);
     // A cover holds the small frames itself, and can still use one that comes late. It must not fall behind an element that still plays them.
     const holdsSmall = size === "large" && (this.covered || this.#playing === this.#encodings[LARGE]);
     this.#cover?.configure({ offset, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });

@@ -4,7 +4,7 @@
 /** The encodings' ranks. */
 export const [LARGE, SMALL] = [0, 1];
 
-const TICKS_PER_MS = 90;
+export const TICKS_PER_MS = 90;
 /** Both encodings stamp one camera frame alike, to within this. */
 const SAME_MS = 8;
 /** A timestamp or an offset that is so far out is from a sender who has connected again, whose clocks start at random. */
@@ -50,4 +50,4 @@ export function offsetBetween(large, small) {
 }
 
 /** @param {number} ticks a difference of RTP timestamps, which may have wrapped */
-export const ticksToMs = (ticks) => (ticks | 0) / TICKS_PER_MS;
+const ticksToMs = (ticks) => (ticks | 0) / TICKS_PER_MS;

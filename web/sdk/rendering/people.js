@@ -69,7 +69,7 @@ export class People {
   update(owner, myID, paths) {
     const now = performance.now();
     const link = (/** @type {string} */ id) => ({
-      loss: paths.lossFrom(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
+      loss: paths.lossFrom(id), voiceLoss: paths.voiceLossFrom(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
       smallOffset: owner.roster?.find(({ member }) => member === id)?.small_offset,
     });
     /** @type {(id: string, seat: Seat, entry: RosterEntry) => void} */

@@ -1,7 +1,7 @@
 import { trackOf, unstarted } from "./reuse.js";
 import { ENDING, nextFrame, Repeater } from "../devices/still.js";
 import { latestFrame } from "./withdrawn.js";
-import { IS_CHROMIUM } from "../worker.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 
 /** @import { TrackSource } from "../protocol.js" */
 /** @import { Lease } from "./withdrawn.js" */
@@ -64,8 +64,8 @@ export class Player {
     };
     // The last picture stays until the new track has one.
     if (track?.kind !== "video" || !this.element.srcObject) attach(track);
-    else if (source === "screen" && IS_CHROMIUM) this.#coming = this.#catchFirstFrame(track, attach);
-    else if (IS_CHROMIUM && unstarted.has(track)) this.#awaitStart(track, attach);
+    else if (source === "screen" && PROCESSES_TRACKS) this.#coming = this.#catchFirstFrame(track, attach);
+    else if (PROCESSES_TRACKS && unstarted.has(track)) this.#awaitStart(track, attach);
     else if (track.muted) track.addEventListener("unmute", () => attach(track), { once: true });
     else attach(track);
   }

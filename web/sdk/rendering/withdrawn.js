@@ -2,9 +2,10 @@
 // of a share that has stopped, or of the person who had the m-line before. See journal/withdrawn-pictures.md.
 
 import { latestSource } from "./reuse.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 
-/** Chromium keeps no picture, so waiting for a frame would only lose it, and a still screen may send no other. */
-export const MAY_KEEP_PICTURES = !globalThis.navigator?.userAgent.includes("Chrome/");
+/** Where a page can read a track, that is a stream of frames with no last picture. Waiting for one would only lose it, and a still screen may send no other. */
+const MAY_KEEP_PICTURES = !PROCESSES_TRACKS;
 /** A frame is listed among the receiver's sources a little before it is on the track, and before its wait in the buffer. */
 const REACHES_TRACK_MS = 50;
 /** No event tells of a frame, and a resume should not wait for the SDK's usual looks. */

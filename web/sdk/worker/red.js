@@ -1,11 +1,15 @@
 // The payload of redundant audio (RFC 2198).
 
-const [TICKS_PER_MS, HEADER_BYTES, MORE, LONGEST_BLOCK] = [48, 4, 0x80, 1023];
+import { RED_PAYLOAD_TYPE } from "../devices/copies.js";
+import { isSilence } from "./opus.js";
+
+export const TICKS_PER_MS = 48;
+const [OPUS_PAYLOAD_TYPE, HEADER_BYTES, MORE, LONGEST_BLOCK] = [111, 4, 0x80, 1023];
 /**
- * A frame of at most `bytes` begins a pause (Opus DTX). A listener who misses it makes up sound for 400 ms, and
+ * A listener who misses the frame that begins a pause (Opus DTX) makes up sound for 400 ms, and
  * no packet would follow to bring its copy. So it is repeated at two of these distances. See journal/dtx.md.
  */
-const PAUSE = { bytes: 2, repeatsMs: [60, 80, 100, 140] };
+const PAUSE_REPEATS_MS = [60, 80, 100, 140];
 
 /** Returns a function that swaps the redundant blocks in a stream's RED payloads for older frames. */
 export function copier() {
@@ -22,10 +26,10 @@ export function copier() {
   return (payload, timestamp, distancesMs) => {
     const age = (/** @type {{timestamp: number}} */ earlier) => (timestamp - earlier.timestamp) >>> 0;
     const pausedMs = pause && payload.length === 0 ? age(pause) / TICKS_PER_MS : NaN;
-    const repeated = PAUSE.repeatsMs.includes(pausedMs) && distancesMs.includes(pausedMs) ? pause?.payload : undefined;
-    const { payloadType, frame: primary } = newestFrame(repeated ?? payload);
+    const repeated = PAUSE_REPEATS_MS.includes(pausedMs) && distancesMs.includes(pausedMs) ? pause?.payload : undefined;
+    const { payloadType, primary } = splitRED(repeated ?? payload);
     if (payloadType === undefined) return payload;
-    if (!repeated) pause = primary.length <= PAUSE.bytes ? { timestamp, payload: Uint8Array.of(payloadType, ...primary) } : undefined;
+    if (!repeated) pause = isSilence(primary) ? { timestamp, payload: Uint8Array.of(payloadType, ...primary) } : undefined;
 
     recent = recent.filter((earlier) => distancesMs.some((ms) => age(earlier) <= ms * TICKS_PER_MS));
     const copies = recent.filter((earlier) => distancesMs.includes(age(earlier) / TICKS_PER_MS));
@@ -47,11 +51,29 @@ export function copier() {
 }
 
 /**
- * The newest frame of a RED payload.
+ * A RED payload's own frame, and its copies with their ages in ticks.
  * @param {Uint8Array<ArrayBuffer>} payload
  */
-export function newestFrame(payload) {
-  let [at, redundant] = [0, 0];
-  for (; payload[at] & MORE; at += HEADER_BYTES) redundant += ((payload[at + 2] & 3) << 8) | payload[at + 3];
-  return { payloadType: payload[at], frame: payload.slice(at + 1 + redundant) };
+export function splitRED(payload) {
+  let headers = 0;
+  while (payload[headers] & MORE) headers += HEADER_BYTES;
+  const copies = [];
+  let end = headers + 1;
+  for (let at = 0; at < headers; at += HEADER_BYTES) {
+    const [age, bytes] = [(payload[at + 1] << 6) | (payload[at + 2] >> 2), ((payload[at + 2] & 3) << 8) | payload[at + 3]];
+    const block = payload.slice(end, (end += bytes));
+    if (end <= payload.length) copies.push({ age, block });
+  }
+  return { payloadType: payload[headers], primary: payload.slice(end), copies };
+}
+
+/**
+ * An encoder's frame as RED, unless it is to leave as plain Opus. A browser that lacks RED is offered Opus under RED's payload type.
+ * @param {Uint8Array<ArrayBuffer>} frame
+ * @param {number} [payloadType] which Safari before 26 does not give. No packet of mono Opus begins as RED does.
+ */
+export function asRED(frame, payloadType) {
+  if ((frame[0] & ~MORE) === OPUS_PAYLOAD_TYPE) return frame;
+  if (payloadType !== RED_PAYLOAD_TYPE) return undefined;
+  return frame.length > 0 ? Uint8Array.of(OPUS_PAYLOAD_TYPE, ...frame) : frame;
 }

@@ -1,11 +1,12 @@
 // What the worker does to encoded frames.
 
+import { RED_PAYLOAD_TYPE } from "../devices/copies.js";
 import { Arrivals } from "./arrivals.js";
-import { copier, newestFrame } from "./red.js";
+import { REDDecoder } from "./red-decoder.js";
+import { asRED, copier } from "./red.js";
 
-/** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | "strip" | number}}} Transform */
-
-const RED_PAYLOAD_TYPE = 63;
+/** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | {decode: MessagePort} | number}}} Transform */
+/** @typedef {(frame: RTCEncodedAudioFrame, pass: () => void) => "withheld" | void} Step a frame that is withheld goes on only if the step passes it */
 
 /** By the number of each video receiver. @type {Map<number | undefined, Arrivals>} */
 export const arrivals = new Map();
@@ -17,13 +18,13 @@ export function transformFrames({ transformer }) {
   const { readable, writable, options } = transformer;
   const key = typeof options === "number" ? options : transformer;
   transformers.set(key, transformer);
-  /** @type {(frame: RTCEncodedAudioFrame) => "drop" | void} */
-  const take = typeof options === "number" ? arrivalNoter(options) : options === "strip" ? stripCopies : soundSender(options);
-  let failed = false;
+  /** @type {Step} */
+  const take = typeof options === "number" ? arrivalNoter(options) : "decode" in options ? soundReceiver(options.decode) : soundSender(options);
+  let [failed, open] = [false, true];
   const frames = new TransformStream({
     transform(frame, out) {
       try {
-        if (take(frame) === "drop") return;
+        if (take(frame, () => open && out.enqueue(frame)) === "withheld") return;
       } catch (error) {
         // The frame goes on as it is, since an error in the stream would end the media for good.
         if (!failed) reportError(error);
@@ -33,7 +34,10 @@ export function transformFrames({ transformer }) {
     },
   });
   // Only the browser ends these streams, by closing or by aborting them.
-  const ended = () => forget(key);
+  function ended() {
+    open = false;
+    forget(key);
+  }
   readable.pipeThrough(frames).pipeTo(writable).then(ended, ended);
 }
 
@@ -50,21 +54,39 @@ function arrivalNoter(receiver) {
   return (/** @type {RTCEncodedAudioFrame} */ frame) => void own.note(frame.getMetadata().rtpTimestamp ?? frame.timestamp);
 }
 
-/** @param {MessagePort} port tells the distances of the copies, and whether to send at all */
+/**
+ * @param {MessagePort} port tells the distances of the copies, and whether to send at all
+ * @returns {Step}
+ */
 function soundSender(port) {
   const withCopies = copier();
   /** @type {number[]} */
   let distances = [];
   let sends = true;
   port.onmessage = ({ data }) => (typeof data === "boolean" ? (sends = data) : (distances = data));
-  return (/** @type {RTCEncodedAudioFrame} */ frame) => {
-    if (!sends) return "drop";
-    const { mimeType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
-    if (mimeType === "audio/red") frame.data = withCopies(new Uint8Array(frame.data), rtpTimestamp, distances).buffer;
+  return (frame) => {
+    if (!sends) return "withheld";
+    const { payloadType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+    const payload = asRED(new Uint8Array(frame.data), payloadType);
+    if (payload) frame.data = withCopies(payload, rtpTimestamp, distances).buffer;
   };
 }
 
-/** @param {RTCEncodedAudioFrame} frame which the browser takes for Opus, whatever its payload type */
-function stripCopies(frame) {
-  if (frame.getMetadata().payloadType === RED_PAYLOAD_TYPE) frame.data = newestFrame(new Uint8Array(frame.data)).frame.buffer;
+/**
+ * For a browser that takes every frame for Opus, whatever its payload type.
+ * @param {MessagePort} port tells how long the browser buffers the sound
+ * @returns {Step}
+ */
+function soundReceiver(port) {
+  const decoder = new REDDecoder({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
+  port.onmessage = ({ data }) => (decoder.bufferMs = data);
+  return (frame, pass) => {
+    const { payloadType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+    if (payloadType !== RED_PAYLOAD_TYPE) return;
+    decoder.take(new Uint8Array(frame.data), rtpTimestamp, (opus) => {
+      frame.data = opus.buffer;
+      pass();
+    });
+    return "withheld";
+  };
 }

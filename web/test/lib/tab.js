@@ -58,8 +58,8 @@ async function playingElements() {
   const playing = { audio: 0, video: 0 };
   await Promise.all([.../** @type {Set<HTMLMediaElement>} */ (Reflect.get(window, "elements"))].map(async (element) => {
     const [track] = /** @type {MediaStream | null} */ (element.srcObject)?.getTracks() ?? [];
-    // A cover is a generated track in Chromium, and a canvas's, which has no label, in Firefox.
-    const isCover = track && ("writable" in track || track.label === "") && track.readyState === "live";
+    // A cover is a generated track or a canvas's, which in Firefox has no label.
+    const isCover = track && ("writable" in track || "canvas" in track || track.label === "") && track.readyState === "live";
     const isClone = received.includes(Reflect.get(window, "originals").get(track)) && track.readyState === "live";
     if (!received.includes(track) && !isClone && !isCover) return;
     const isVideo = element instanceof HTMLVideoElement;

@@ -1,0 +1,25 @@
+// In a browser that cannot play redundant audio, the worker turns it into Opus.
+
+import { PLAYS_RED } from "../abilities.js";
+import { worker } from "../worker.js";
+
+/** @type {WeakMap<RTCRtpReceiver, {port: MessagePort, bufferMs: number}>} */
+const decoders = new WeakMap();
+
+/** @param {RTCRtpReceiver} receiver */
+export function decodeRED(receiver) {
+  if (PLAYS_RED || !worker || receiver.track.kind !== "audio" || receiver.transform) return;
+  const { port1, port2 } = new MessageChannel();
+  receiver.transform = new RTCRtpScriptTransform(worker, { decode: port2 }, [port2]);
+  decoders.set(receiver, { port: port1, bufferMs: 0 });
+}
+
+/**
+ * Tells a receiver's decoder, if it has one, how long it may wait for copies.
+ * @param {RTCRtpReceiver} receiver
+ * @param {number} bufferMs
+ */
+export function waitForCopies(receiver, bufferMs) {
+  const decoder = decoders.get(receiver);
+  if (decoder && decoder.bufferMs !== bufferMs) decoder.port.postMessage((decoder.bufferMs = bufferMs));
+}
