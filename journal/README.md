@@ -43,6 +43,9 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [The browser SDK](browser-sdk.md)
 - [Distant copies of the sound](audio-copies.md)
+- [Redundant audio in Firefox](copies-in-firefox.md)
+- [Going by what a browser can do](browser-abilities.md)
+- [A member who lacks a format](mixed-codecs.md)
 - [Sending no silence](dtx.md)
 - [The small encoding as a cover](cover.md)
 - [What the relay does for a viewer who has a cover](cover-rules.md)
