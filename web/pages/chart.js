@@ -7,6 +7,7 @@ import { element } from "./dom.js";
  * @typedef {object} Chart
  * @property {string} title
  * @property {number} least keeps the scale from magnifying noise
+ * @property {number} [most] what is reported late may seem higher
  * @property {boolean} [perSecond] for counts, since samples differ in length
  * @property {(value: number) => string} format
  * @property {Partial<Record<Field, string>>} lines
@@ -57,11 +58,11 @@ export function shape(tag, attributes) {
  * @param {Incident[]} incidents
  * @param {Span} span
  */
-export function drawChart({ title, least, perSecond, format, lines }, samples, incidents, span) {
+export function drawChart({ title, least, most = Infinity, perSecond, format, lines }, samples, incidents, span) {
   const fields = /** @type {Field[]} */ (Object.keys(lines));
   const value = (/** @type {Sample} */ sample, /** @type {Field} */ field) =>
     perSecond ? (1000 * sample[field]) / Math.max(1, sample.duration_ms) : sample[field];
-  const top = Math.max(least, ...samples.flatMap((sample) => fields.map((field) => value(sample, field))));
+  const top = Math.min(most, Math.max(least, ...samples.flatMap((sample) => fields.map((field) => value(sample, field)))));
   const x = (/** @type {number} */ time) => (100 * (time - span.from)) / Math.max(1, span.to - span.from);
 
   const plot = shape("svg", { viewBox: "0 -3 100 106", preserveAspectRatio: "none", role: "img", "aria-label": title });

@@ -10,10 +10,16 @@ import { element, percent, rate } from "./dom.js";
 
 const LINES_SHOWN = 8;
 
+/** @type {Record<string, string>} */
+const ENDS = {
+  no_room: "the room was deleted", closed: "the room closed", removed: "they were removed", replaced: "they joined again",
+  reconnect: "their connection had to be made again", unavailable: "the relay stopped",
+};
+
 /** @type {Chart[]} */
 const CHARTS = [
   {
-    title: "Their playback", least: 100, perSecond: true, format: (ms) => percent(ms / 1000),
+    title: "Their playback", least: 100, most: 1000, perSecond: true, format: (ms) => percent(ms / 1000),
     lines: { frozen_ms: "picture frozen", concealed_ms: "sound filled in" },
   },
   { title: "Loss", least: 0.05, format: percent, lines: { loss: "to them", uplink_loss: "from them" } },
@@ -40,7 +46,7 @@ function standingOf({ role, waiting, may_publish: allowed = [...SOURCES], connec
   return [role, presence, waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
 }
 
-const seconds = (/** @type {number} */ ms) => `${(ms / 1000).toFixed(1)} s`;
+const seconds = (/** @type {number} */ ms) => `${(ms / 1000).toFixed(1)}\u00a0s`;
 
 /** @param {Incident} incident */
 function incidentLine({ from, until, text, frozen_ms, concealed_ms }) {
@@ -54,7 +60,7 @@ function incidentLine({ from, until, text, frozen_ms, concealed_ms }) {
 
 /** @param {ReportEvent} event */
 function eventLine({ time, type, relay, reason }) {
-  const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left (${reason}).` : "Left.";
+  const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left: ${ENDS[reason] ?? reason}.` : "Left.";
   return { at: Date.parse(time), item: element("li", {}, element("time", {}, clock(Date.parse(time))), text) };
 }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Freezes } from "../sdk/rendering/playback.js";
+import { Freezes, Frozen } from "../sdk/rendering/playback.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { until } from "./lib/support.js";
@@ -14,15 +14,18 @@ test("only a pause of a picture that should move is a freeze", () => {
     /** @type {(at: number, metadata: {presentedFrames: number}) => void} */
     let present = () => {};
     let [now, presentedFrames] = [0, 0];
-    const counts = { freezes: 0, frozen_ms: 0, concealed_ms: 0 };
-    const video = { requestVideoFrameCallback: (/** @type {typeof present} */ callback) => (present = callback) };
-    const freezes = new Freezes(/** @type {HTMLVideoElement} */ (/** @type {unknown} */ (video)), counts);
+    const frozen = new Frozen();
+    const video = {
+      requestVideoFrameCallback: (/** @type {typeof present} */ callback) => (present = callback),
+      ownerDocument: { defaultView: { requestAnimationFrame: (/** @type {() => void} */ draw) => draw() } },
+    };
+    const freezes = new Freezes(/** @type {HTMLVideoElement} */ (/** @type {unknown} */ (video)), frozen);
     for (const step of [0, ...steps]) {
       freezes.watch(true, now);
       if (typeof step === "string") freezes.watch(step === "looks", (now += 2000));
       else present((now += [step].flat()[0]), { presentedFrames: (presentedFrames += [step].flat()[1] ?? 1) });
     }
-    return [counts.freezes, counts.frozen_ms];
+    return [frozen.count, frozen.ms];
   };
   assert.deepEqual(count([33, 200, 33, 600, 33]), [1, 600]);
   assert.deepEqual(count([33, "muted", 900, 33]), [0, 0]);
@@ -30,6 +33,11 @@ test("only a pause of a picture that should move is a freeze", () => {
   assert.deepEqual(count([...Array(30).fill(200), 400]), [0, 0], "a slow camera");
   assert.deepEqual(count([33, "looks", "looks"]), [1, 4000], "it has not ended");
   assert.deepEqual(count([33, "looks", 500, 33]), [1, 2500]);
+
+  const both = new Frozen();
+  both.add(100, 900);
+  both.add(120, 1000);
+  assert.deepEqual([both.count, both.ms], [1, 900], "two pictures that stop together");
 });
 
 test("the operator's page explains a deleted room's outage, from before its relay's death", async (t) => {

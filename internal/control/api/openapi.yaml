@@ -511,7 +511,7 @@ components:
         sends_video: {type: boolean}
         transport: {type: string, enum: [udp, turn]}
         relay: {type: string, description: Only in a report.}
-        freezes: {type: integer, description: "Pauses of a camera's picture that their own browser counted, over all whom it showed."}
+        freezes: {type: integer, description: "The times that any camera stood still, by their own browser's count."}
         frozen_ms: {type: integer}
         concealed_ms: {type: integer, description: Sound that their browser had to make up.}
     Report:

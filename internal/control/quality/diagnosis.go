@@ -106,7 +106,9 @@ func (d *diagnosis) findIncidents() {
 			d.note(finding("away", "Not connected."), Period{d.Samples[i-1].Time, s.Start()}, 0)
 		}
 		for ; len(events) > 0 && !events[0].Time.After(s.Time); events = events[1:] {
-			d.noteEvent(events[0])
+			if events[0].Type != Failed || i == 0 || !isSilent(d.Samples[i-1]) { // a try within an outage says nothing of firewalls
+				d.noteEvent(events[0])
+			}
 		}
 		d.note(d.causes(s), s.period(), s.Loss)
 		if s.noticeable() && s.duration() < 2*SampleEvery || s.FrozenMS > 0 { // a merged sample only adds up what nobody heard
@@ -148,14 +150,9 @@ func (d *diagnosis) note(findings []Incident, when Period, loss float64) {
 
 // notePlayback puts what the browser counted down to a recent incident, or else looks for a cause.
 func (d *diagnosis) notePlayback(s Sample) {
-	for i, recent := range slices.Backward(d.Incidents) {
-		if s.Time.Sub(recent.Until) > playbackLag {
-			break
-		}
-		if recent.Cause != "uplink" && recent.Cause != "refused" && recent.Cause != "device" {
-			d.Incidents[i].Playback = recent.Plus(s.Playback)
-			return
-		}
+	if recent := d.explaining(s); recent != nil {
+		recent.Playback = recent.Plus(s.Playback)
+		return
 	}
 	worst := s
 	for _, earlier := range slices.Backward(d.during(s.Time.Add(-playbackLag), s.Start().Add(-SampleEvery/2))) {
@@ -168,6 +165,24 @@ func (d *diagnosis) notePlayback(s Sample) {
 	d.note(found, s.period(), worst.Loss)
 	last := &d.Incidents[len(d.Incidents)-1]
 	last.Playback = last.Plus(s.Playback)
+}
+
+// explaining prefers an outage during a freeze, however long ago that began: a browser that is cut off reports only afterwards.
+func (d *diagnosis) explaining(s Sample) (found *Incident) {
+	lately := s.Time.Add(-playbackLag)
+	began := lately.Add(-time.Duration(s.FrozenMS) * time.Millisecond)
+	for i := len(d.Incidents) - 1; i >= 0 && !d.Incidents[i].Until.Before(began); i-- {
+		switch incident := &d.Incidents[i]; incident.Cause {
+		case "silent", "other_silent", "moved":
+			return incident
+		case "uplink", "refused", "failed", "device":
+		default:
+			if found == nil && !incident.Until.Before(lately) {
+				found = incident
+			}
+		}
+	}
+	return found
 }
 
 func isSilent(s Sample) bool { return s.SilentMS > 0 }

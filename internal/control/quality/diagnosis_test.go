@@ -116,6 +116,16 @@ func TestAnIncidentHasItsWorstLossAndTheFreezesThatWereReportedAfterIt(t *testin
 	}
 }
 
+func TestAnOutagesFreezeIsNotPutDownToTheTriesThatFollowIt(t *testing.T) {
+	silent, lossy := Sample{SilentMS: 2000}, Sample{Loss: 0.2, KeyframeRequests: 1}
+	m := []Member{member("sam", Sample{}, silent, silent, silent, silent, silent, lossy, lossy, Sample{Playback: Playback{Freezes: 1, FrozenMS: 11_000}})}
+	m[0].Samples = slices.Delete(m[0].Samples, 4, 6)
+	m[0].Events = append(m[0].Events, Event{Time: start.Add(10 * time.Second), Type: Failed})
+	if got := causes(m...); got != "silent, away, loss" || m[0].Incidents[0].FrozenMS != 11_000 || !strings.Contains(m[0].Diagnosis, "their link was down") {
+		t.Errorf("%s: %+v", got, m[0].Incidents)
+	}
+}
+
 func TestThinningKeepsTheTotals(t *testing.T) {
 	samples := member("sam", slices.Repeat([]Sample{{Loss: 0.3, Resends: 7, Playback: froze}, {}, {}}, 2000)...).Samples
 	for _, most := range []int{900, 3999} {

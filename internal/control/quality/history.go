@@ -42,7 +42,7 @@ type Sample struct {
 	Playback
 }
 
-// Playback is what a person's own browser counted, summed over all whom it played.
+// Playback is what a person's own browser counted: the times in which any camera stood still, and the concealed sound of the worst voice.
 type Playback struct {
 	Freezes     int `json:"freezes"`
 	FrozenMS    int `json:"frozen_ms"`

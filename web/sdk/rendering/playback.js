@@ -9,25 +9,41 @@ const FREEZE_MS = 250;
 /** A freeze this long is counted while it lasts, since it may never end. */
 const LASTING_MS = 1500;
 
+/** The time in which any picture was frozen. */
+export class Frozen {
+  count = 0;
+  ms = 0;
+  #until = -Infinity;
+
+  /**
+   * @param {number} from
+   * @param {number} until
+   */
+  add(from, until) {
+    if (from >= this.#until) this.count++;
+    this.ms += Math.max(0, until - Math.max(from, this.#until));
+    this.#until = Math.max(this.#until, until);
+  }
+}
+
 /** Watches the frames that one video element presents. */
 export class Freezes {
   /** @type {{at: number, presented: number} | undefined} */
   #last;
   #usualMs = 33;
-  /** Of the present pause. */
-  #countedMs = 0;
   #expected = false;
   #awaited = false;
+  #checking = false;
   #video;
-  #counts;
+  #frozen;
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {PlaybackCounts} counts to add to
+   * @param {Frozen} frozen to add to
    */
-  constructor(video, counts) {
+  constructor(video, frozen) {
     this.#video = video;
-    this.#counts = counts;
+    this.#frozen = frozen;
   }
 
   /**
@@ -37,7 +53,14 @@ export class Freezes {
   watch(expected, now) {
     this.#expected = expected;
     if (!expected) this.#last = undefined;
-    else if (this.#last && now - this.#last.at > LASTING_MS) this.#count(now - this.#last.at);
+    // Only a page that is being drawn can tell, and a frame's callback comes before this one.
+    if (this.#last && now - this.#last.at > LASTING_MS && !this.#checking) {
+      this.#checking = true;
+      this.#video.ownerDocument.defaultView?.requestAnimationFrame(() => {
+        this.#checking = false;
+        if (this.#last) this.#count(this.#last.at, now);
+      });
+    }
     this.#await();
   }
 
@@ -48,26 +71,25 @@ export class Freezes {
       if (this.#last) {
         // A busy page misses callbacks, while the frames are shown all the same.
         const unseen = Math.max(0, presented - this.#last.presented - 1);
-        const pause = Math.max(0, at - this.#last.at - unseen * this.#usualMs);
-        this.#count(pause);
+        this.#count(this.#last.at + 2 * unseen * this.#usualMs, at);
         this.#usualMs += (Math.min((at - this.#last.at) / (unseen + 1), 3 * this.#usualMs) - this.#usualMs) / 8;
       }
-      [this.#last, this.#countedMs, this.#awaited] = [this.#expected ? { at, presented } : undefined, 0, false];
+      [this.#last, this.#awaited] = [this.#expected ? { at, presented } : undefined, false];
       this.#await();
     });
   }
 
-  /** @param {number} pauseMs so far */
-  #count(pauseMs) {
-    if (pauseMs < Math.max(FREEZE_MS, 3 * this.#usualMs, this.#countedMs)) return;
-    if (this.#countedMs === 0) this.#counts.freezes++;
-    this.#counts.frozen_ms += pauseMs - this.#countedMs;
-    this.#countedMs = pauseMs;
+  /**
+   * @param {number} from
+   * @param {number} until
+   */
+  #count(from, until) {
+    if (until - from >= Math.max(FREEZE_MS, 3 * this.#usualMs)) this.#frozen.add(from, until);
   }
 }
 
 export class Playback {
-  #counts = { freezes: 0, frozen_ms: 0, concealed_ms: 0 };
+  #frozen = new Frozen();
   /** @type {WeakMap<Person, Freezes>} */
   #videos = new WeakMap();
   /** @type {WeakMap<RTCRtpReceiver, number>} the milliseconds that each had concealed at the last look */
@@ -80,9 +102,9 @@ export class Playback {
   watch(people) {
     for (const person of people) {
       const { video, videoMuted, videoPaused, screen } = person;
-      const freezes = this.#videos.get(person) ?? new Freezes(video, this.#counts);
+      const freezes = this.#videos.get(person) ?? new Freezes(video, this.#frozen);
       this.#videos.set(person, freezes);
-      const shown = video.isConnected && !video.ownerDocument.hidden && (video.checkVisibility?.() ?? true);
+      const shown = video.isConnected && video.ownerDocument === document && !document.hidden && (video.checkVisibility?.() ?? true);
       freezes.watch(shown && Boolean(video.srcObject) && !videoMuted && !videoPaused && !screen, performance.now());
     }
   }
@@ -93,21 +115,22 @@ export class Playback {
    * @returns {Promise<PlaybackCounts | undefined>}
    */
   async take(microphones) {
-    await Promise.allSettled(microphones.map((receiver) => this.#listen(receiver)));
-    const { freezes, frozen_ms, concealed_ms } = this.#counts;
-    Object.assign(this.#counts, { freezes: 0, frozen_ms: 0, concealed_ms: 0 });
-    return frozen_ms + concealed_ms > 0 ? { freezes, frozen_ms: Math.round(frozen_ms), concealed_ms: Math.round(concealed_ms) } : undefined;
+    const concealed = await Promise.all(microphones.map((receiver) => this.#concealedSince(receiver).catch(() => 0)));
+    const counts = { freezes: this.#frozen.count, frozen_ms: Math.round(this.#frozen.ms), concealed_ms: Math.round(Math.max(0, ...concealed)) };
+    Object.assign(this.#frozen, { count: 0, ms: 0 });
+    return counts.frozen_ms + counts.concealed_ms > 0 ? counts : undefined;
   }
 
   /** @param {RTCRtpReceiver} receiver */
-  async #listen(receiver) {
+  async #concealedSince(receiver) {
     const SAMPLES_PER_MS = 48;
-    if (!receiver.track.enabled) return void this.#concealed.delete(receiver); // a mute begins like a loss
-    for (const stats of (await receiver.getStats()).values()) {
-      if (stats.type !== "inbound-rtp") continue;
-      const ms = ((stats.concealedSamples ?? 0) - (stats.silentConcealedSamples ?? 0)) / SAMPLES_PER_MS;
-      this.#counts.concealed_ms += Math.max(0, ms - (this.#concealed.get(receiver) ?? ms));
-      this.#concealed.set(receiver, ms);
-    }
+    const before = this.#concealed.get(receiver);
+    this.#concealed.delete(receiver);
+    // A mute begins like a loss.
+    const stats = receiver.track.enabled && [...(await receiver.getStats()).values()].find(({ type }) => type === "inbound-rtp");
+    if (!stats) return 0;
+    const ms = ((stats.concealedSamples ?? 0) - (stats.silentConcealedSamples ?? 0)) / SAMPLES_PER_MS;
+    this.#concealed.set(receiver, ms);
+    return ms - (before ?? ms);
   }
 }
