@@ -52,11 +52,11 @@ func steppedPair(b *testing.B, rooms, members int, lossy float64) (one, two *rel
 
 // BenchmarkFullRelay keeps half an hour of a 40th of the peak, and as much again of a partner's, on disks.
 func BenchmarkFullRelay(b *testing.B) {
-	const rooms, seconds = 925, 1810
+	const rooms, seconds = 925, 1800
 	for _, lossy := range []float64{0, 0.3, 1} {
 		b.Run(fmt.Sprint("lossy=", lossy), func(b *testing.B) {
 			for b.Loop() {
-				one, _, step := steppedPair(b, rooms, 2, lossy)
+				one, two, step := steppedPair(b, rooms, 2, lossy)
 				var took time.Duration
 				var heap uint64
 				for second := range seconds {
@@ -68,6 +68,12 @@ func BenchmarkFullRelay(b *testing.B) {
 						runtime.ReadMemStats(&memory)
 						heap = max(heap, memory.HeapAlloc)
 					}
+				}
+				for _, r := range []*relay{one, two} {
+					began := time.Now()
+					r.seal(func(*part) bool { return true })
+					r.writeSealed(b.Context())
+					took += time.Since(began)
 				}
 				size := must(one.sizeOf(b.Context(), must(days(b.Context(), one.config.Disk))[0]))
 				b.ReportMetric(100*took.Seconds()/seconds, "%core")

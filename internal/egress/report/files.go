@@ -30,7 +30,7 @@ func folderIn(day, room string) string {
 }
 
 func (p *part) name() string {
-	samples := 0
+	samples := p.packedCount
 	for _, m := range p.Members {
 		samples += len(m.Samples)
 	}

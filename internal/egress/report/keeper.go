@@ -114,7 +114,7 @@ func (k *Keeper) log(e quality.Entry) {
 func (k *Keeper) add(relay string, e quality.Entry) {
 	p := k.open[source{e.Room, relay}]
 	if p == nil {
-		p = &part{Version: formatVersion, Room: e.Room, Relay: relay}
+		p = &part{Version: formatVersion, Room: e.Room, Relay: relay, packed: map[string]packed{}}
 		k.open[source{e.Room, relay}] = p
 	}
 	p.add(e)

@@ -22,7 +22,7 @@ func (k *Keeper) inMemory(room string) (parts []*part) {
 	defer k.mu.Unlock()
 	for _, p := range slices.AppendSeq(slices.Clone(k.sealed), maps.Values(k.open)) {
 		if p.Room == room {
-			parts = append(parts, p.clone())
+			parts = append(parts, p.unpacked())
 		}
 	}
 	return parts

@@ -31,6 +31,10 @@ type part struct {
 	quality.Period
 	MaxAgeMS int              `json:"max_age_ms"`
 	Members  []quality.Member `json:"members"`
+
+	// While it is collected, all but each member's last sample are here, by ID.
+	packed      map[string]packed
+	packedCount int
 }
 
 func (p *part) add(e quality.Entry) {
@@ -40,6 +44,12 @@ func (p *part) add(e quality.Entry) {
 		at, m.Samples, p.MaxAgeMS = e.Sample.Time, quality.Append(m.Samples, *e.Sample), e.MaxAgeMS
 	} else if at = e.Event.Time; !repeats(m.Events, *e.Event) {
 		m.Events = append(m.Events, *e.Event)
+	}
+	if older := len(m.Samples) - 1; older > 0 {
+		for _, s := range m.Samples[:older] {
+			p.packed[m.ID] = p.packed[m.ID].append(s)
+		}
+		m.Samples, p.packedCount = append(make([]quality.Sample, 0, 2), m.Samples[older]), p.packedCount+older
 	}
 	if p.From.IsZero() || at.Before(p.From) {
 		p.From = at
@@ -72,10 +82,10 @@ func (p *part) size() (entries int) {
 	for _, m := range p.Members {
 		entries += len(m.Samples) + len(m.Events)
 	}
-	return entries
+	return entries + p.packedCount
 }
 
-// keepOnly drops the entries outside a period.
+// keepOnly drops an unpacked part's entries outside a period.
 func (p *part) keepOnly(period quality.Period) {
 	outside := func(at time.Time) bool { return at.Before(period.From) || at.After(period.Until) }
 	for i, m := range p.Members {
@@ -88,11 +98,12 @@ func (p *part) keepOnly(period quality.Period) {
 	}
 }
 
-func (p *part) clone() *part {
+// unpacked returns a copy that has all its samples in Members.
+func (p *part) unpacked() *part {
 	c := *p
-	c.Members = slices.Clone(p.Members)
+	c.Members, c.packed, c.packedCount = slices.Clone(p.Members), map[string]packed{}, 0
 	for i, m := range c.Members {
-		c.Members[i].Samples, c.Members[i].Events = slices.Clone(m.Samples), slices.Clone(m.Events)
+		c.Members[i].Samples, c.Members[i].Events = append(p.packed[m.ID].unpack(p.Relay), m.Samples...), slices.Clone(m.Events)
 	}
 	return &c
 }
@@ -105,7 +116,7 @@ func (p *part) encode() []byte {
 	zip := compressors.Get().(*gzip.Writer)
 	defer compressors.Put(zip)
 	zip.Reset(&data)
-	_ = json.NewEncoder(zip).Encode(p) // it has only plain fields
+	_ = json.NewEncoder(zip).Encode(p.unpacked()) // it has only plain fields
 	_ = zip.Close()
 	return data.Bytes()
 }

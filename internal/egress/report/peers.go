@@ -122,8 +122,8 @@ func (k *Keeper) hold(data []byte) error {
 	}
 	for _, done := range c.Archived {
 		if p := k.open[source{done.Room, c.Relay}]; p != nil {
-			p.keepOnly(quality.Period{From: done.Until.Add(time.Millisecond), Until: p.Until})
-			if *p = *p.clone(); p.size() == 0 { // the clone frees the memory
+			*p = *p.unpacked()
+			if p.keepOnly(quality.Period{From: done.Until.Add(time.Millisecond), Until: p.Until}); p.size() == 0 {
 				delete(k.open, source{done.Room, c.Relay})
 			}
 		}

@@ -18,8 +18,8 @@ const (
 	copyWaits = time.Minute
 
 	writeEvery, writeWithin, stopWithin = 2 * time.Second, 5 * time.Second, 10 * time.Second
-	// maxSealed entries, about 60 MB, may wait while nothing takes them.
-	maxSealed = 300_000
+	// maxSealed entries, about 60 MB, may wait while nothing takes them. A part itself takes as much as partWeight.
+	maxSealed, partWeight = 1_000_000, 40
 )
 
 func (k *Keeper) isDue(p *part) bool {
@@ -43,7 +43,7 @@ func (k *Keeper) seal(due func(*part) bool) {
 	}
 	entries := 0
 	for i, p := range slices.Backward(k.sealed) {
-		if entries += p.size(); entries > maxSealed {
+		if entries += p.size() + partWeight; entries > maxSealed {
 			if k.sealed = slices.Delete(k.sealed, 0, i+1); len(k.places()) > 0 {
 				k.dropped.Add(uint64(i + 1))
 			}

@@ -1,0 +1,63 @@
+package report
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+// packed holds samples as varints, in a sixth of their size and with nothing for the collector to scan. It is never stored or sent.
+type packed []byte
+
+// lossScale keeps every digit that quality.Round does.
+const lossScale = 1e4
+
+func integersOf(s *quality.Sample) [17]*int {
+	return [...]*int{
+		&s.DurationMS, &s.EstimateBps, &s.UplinkEstimateBps, &s.MediaBps, &s.ResentBps, &s.RTTMS, &s.QueueDelayMS, &s.PacerDelayMS, &s.TokenBytes,
+		&s.Resends, &s.Refusals, &s.KeyframeRequests, &s.PausedStreams, &s.SilentMS, &s.Freezes, &s.FrozenMS, &s.ConcealedMS,
+	}
+}
+
+const sendsVideo, byTURN = 1, 2
+
+func (p packed) append(s quality.Sample) packed {
+	var flags int64
+	if s.SendsVideo {
+		flags |= sendsVideo
+	}
+	if s.Transport == "turn" {
+		flags |= byTURN
+	}
+	for _, value := range [...]int64{s.Time.UnixMilli(), int64(math.Round(s.Loss * lossScale)), int64(math.Round(s.UplinkLoss * lossScale)), flags} {
+		p = binary.AppendVarint(p, value)
+	}
+	for _, field := range integersOf(&s) {
+		p = binary.AppendVarint(p, int64(*field))
+	}
+	return p
+}
+
+func (p packed) unpack(relay string) (samples []quality.Sample) {
+	next := func() int64 {
+		value, size := binary.Varint(p)
+		p = p[size:]
+		return value
+	}
+	for len(p) > 0 {
+		s := quality.Sample{
+			Time: time.UnixMilli(next()).UTC(), Loss: float64(next()) / lossScale, UplinkLoss: float64(next()) / lossScale, Relay: relay, Transport: "udp",
+		}
+		flags := next()
+		if s.SendsVideo = flags&sendsVideo != 0; flags&byTURN != 0 {
+			s.Transport = "turn"
+		}
+		for _, field := range integersOf(&s) {
+			*field = int(next())
+		}
+		samples = append(samples, s)
+	}
+	return samples
+}

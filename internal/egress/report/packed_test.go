@@ -1,0 +1,26 @@
+package report
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+func TestPackingKeepsEveryField(t *testing.T) {
+	full := quality.Sample{Time: time.UnixMilli(1e12).UTC(), Loss: 0.1234, UplinkLoss: 0.0007, SendsVideo: true, Transport: "turn", Relay: "a"}
+	fields := reflect.ValueOf(&full).Elem()
+	for i, field := range reflect.VisibleFields(fields.Type()) {
+		if value := fields.FieldByIndex(field.Index); value.CanInt() {
+			value.SetInt(int64(i*i*i*1000 - 1500))
+		} else if value.IsZero() && !field.Anonymous {
+			t.Errorf("give %s a value here", field.Name)
+		}
+	}
+	plain := quality.Sample{Time: full.Time, Transport: "udp", Relay: "a"}
+	if got := (packed{}).append(full).append(plain).unpack("a"); !slices.Equal(got, []quality.Sample{full, plain}) {
+		t.Errorf("got %+v, want %+v", got, full)
+	}
+}
