@@ -41,6 +41,8 @@ type Frame struct {
 	// until this one. A browser's timestamps may leap after a stall, which takes seconds to tell from a queue.
 	EarlyBy    time.Duration
 	EarlySince time.Time
+	// ProbablyEarlyBy is the best guess in those seconds. Use the last frame's, if the stream ends before EarlyBy comes.
+	ProbablyEarlyBy time.Duration
 	// Timestamp is the publisher's, at 90 kHz for video and 48 kHz for audio. It starts anywhere.
 	Timestamp uint32
 }
@@ -80,7 +82,9 @@ func (c *connection) assemble(t offeredTrack) {
 			Member: t.member, Stream: f.Stream, Codec: f.Codec, Data: f.Data, Keyframe: f.Keyframe, Follows: f.Follows,
 			Captured: origin.Add(f.Captured), Timestamp: f.Timestamp,
 		}
-		if f.Correction.By > 0 {
+		if f.Correction.Provisional {
+			frame.ProbablyEarlyBy, frame.EarlySince = f.Correction.By, origin.Add(f.Correction.Since)
+		} else if f.Correction.By > 0 {
 			frame.EarlyBy, frame.EarlySince = f.Correction.By, origin.Add(f.Correction.Since)
 		}
 		onFrame(&frame)

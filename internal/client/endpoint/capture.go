@@ -21,6 +21,8 @@ const (
 	encodingLag = 30 * time.Millisecond
 	// leastLeap is more than the quickest frames differ by.
 	leastLeap = 40 * time.Millisecond
+	// A queue seldom holds its level for two of levelPeriod. Chromium resets a camera's clock that is off by mostLeap.
+	levelPeriod, mostLeap = 300 * time.Millisecond, 300 * time.Millisecond
 )
 
 // captureClock dates one stream's frames on the Endpoint's clock.
@@ -38,6 +40,8 @@ type captureClock struct {
 	transit   least         // arrival less elapsed
 	lately    least         // the same, over slipMemory
 	quick     time.Duration // elapsed, at the last packet that was nearly the quickest
+	level     least         // transit, over levelPeriod
+	steady    bool          // its last two whole periods agreed
 	leap      leap          // the last
 	spoken    time.Duration // a clock that runs by the packets of sound
 
@@ -54,7 +58,11 @@ type leap struct {
 }
 
 // Correction says that a camera's frames after Since, and before this one, were dated too early By so much.
-type Correction struct{ Since, By time.Duration }
+type Correction struct {
+	Since, By time.Duration
+	// Provisional says that it holds only if no frame follows.
+	Provisional bool
+}
 
 func (c *captureClock) since(timestamp, earlier uint32) time.Duration {
 	return time.Duration(int32(timestamp-earlier)) * time.Second / time.Duration(c.rate)
@@ -73,6 +81,10 @@ func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64)
 	}
 	if now-c.elapsed < c.transit.value()+leastLeap {
 		c.quick = c.elapsed
+	}
+	earlier := c.level
+	if c.level.add(now, now-c.elapsed, levelPeriod); c.level.began != earlier.began {
+		c.steady = c.level.began == earlier.began+levelPeriod && (earlier.present-earlier.previous).Abs() < leastLeap
 	}
 	at := now
 	if rate == codec.Opus.ClockRate {
@@ -113,10 +125,14 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	return c.last
 }
 
-// correction reports a camera's leap once, less what its sound has shared of it.
+// correction reports a camera's leap once it is sure, and a likely one with each frame until then. It takes off what the sound has shared of it.
 func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 	c := &s.frames.clock
-	leap := c.leap
+	leap, provisional := c.leap, c.leap.by == 0
+	dated := c.last - leap.by // as the frames before it were
+	if rise := c.level.value() - c.transit.value(); provisional && c.steady && rise > leastLeap && rise < mostLeap {
+		leap.by, leap.noticed, leap.after = rise, s.lastPacketAt, c.quick
+	}
 	if leap.by == 0 || s.name.Track != track.Camera {
 		return Correction{}
 	}
@@ -133,7 +149,7 @@ func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 	if by <= leastLeap {
 		return Correction{}
 	}
-	return Correction{Since: c.last - leap.by - (c.elapsed + c.since(timestamp, c.timestamp) - leap.after), By: by}
+	return Correction{Since: dated - (c.elapsed + c.since(timestamp, c.timestamp) - leap.after), By: by, Provisional: provisional}
 }
 
 // arrival is when a frame would have come, had it been as quick as the quickest of late.

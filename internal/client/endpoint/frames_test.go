@@ -252,9 +252,18 @@ func TestACameraWhoseTimestampsLeapIsCorrectedAfterwards(t *testing.T) {
 			}
 			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: wire.Ticks(sound, 48_000)}), opusFrame(n)...))
 			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(picture, 90_000), Marker: true}), keyStart...))
+			correction, ifLast := (*got)[1].Correction, slices.Clone(pictures)
 			for i, at := range pictures {
-				if correction := (*got)[1].Correction; at > correction.Since {
-					pictures[i] += correction.By
+				if at > correction.Since {
+					ifLast[i] += correction.By
+				}
+			}
+			if !correction.Provisional {
+				pictures = ifLast
+			}
+			for _, i := range []int{leapAt - 1, leapAt + 8, n - 1} {
+				if n > leapAt+50 && (ifLast[i]-sounds[i]).Abs() > 2*ms {
+					t.Fatalf("with a slower path %t, an end at step %d leaves step %d %v apart", slowerPath, n, i, ifLast[i]-sounds[i])
 				}
 			}
 			sounds, pictures = append(sounds, (*got)[0].Captured+20*ms), append(pictures, (*got)[1].Captured)

@@ -116,13 +116,18 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
+	var last notes
 	for _, each := range all {
+		if each.Version != 0 {
+			last = each
+		}
 		s.corrections = append(s.corrections, each.Corrections...)
 		for _, state := range each.States {
 			s.states = append(s.states, state)
 			s.extend(Span{state.At, state.At})
 		}
 	}
+	s.corrections = append(s.corrections, last.Provisional...)
 	slices.SortStableFunc(s.states, func(a, b state) int { return cmp.Compare(a.At, b.At) })
 	for _, segments := range s.segments {
 		slices.SortFunc(segments, func(a, b Segment) int { return a.number - b.number })

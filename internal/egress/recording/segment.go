@@ -95,6 +95,8 @@ type notes struct {
 	Version     int               `json:"version"`
 	States      []state           `json:"states"`
 	Corrections []trackCorrection `json:"corrections,omitempty"`
+	// Provisional corrections hold only in a session's last notes.
+	Provisional []trackCorrection `json:"provisional,omitempty"`
 }
 
 // Correction says that the frames within a Span belong later than they are stored, though not past its end.

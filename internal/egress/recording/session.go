@@ -34,14 +34,15 @@ type session struct {
 	store          func(file)
 	askForKeyframe func(trackID)
 
-	state       state
-	told        map[string]int64 // since when, by member
-	unsaved     []state
-	corrections []trackCorrection // unsaved too
-	notes       int               // files so far
-	cutters     map[trackID]*cutter
-	notTold     uint64 // frames of those who may not be recorded
-	unusable    uint64 // video frames with no keyframe before them in the archive
+	state        state
+	told         map[string]int64 // since when, by member
+	unsaved      []state
+	corrections  []trackCorrection // unsaved too
+	reconsidered bool              // a provisional correction has changed since the last notes
+	notes        int               // files so far
+	cutters      map[trackID]*cutter
+	notTold      uint64 // frames of those who may not be recorded
+	unusable     uint64 // video frames with no keyframe before them in the archive
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
@@ -61,6 +62,9 @@ type cutter struct {
 	broken  bool // a frame is missing before the next one
 	// When its last keyframe was captured, and one was last asked for.
 	keyframeAt, askedAt int64
+	// provisional holds if the stream ends here. Frames up to settledAt have had such a correction, and get no other.
+	provisional Correction
+	settledAt   int64
 }
 
 func newSession(room string, began time.Time) session {
@@ -79,6 +83,10 @@ func (s *session) note(now time.Time, change func(*state)) {
 	for id, c := range s.cutters {
 		if next.sends(id) != s.state.sends(id) {
 			s.cut(id, c) // so that even a short mute lies between segments
+		}
+		if c.provisional.LaterMS > 0 && (!next.Connected || !next.sends(id)) {
+			s.corrections = append(s.corrections, trackCorrection{id.member, id.source, c.provisional})
+			c.settledAt, c.provisional = c.provisional.Until, Correction{}
 		}
 	}
 	told := map[string]int64{}
@@ -106,9 +114,7 @@ func (s *session) add(f *client.Frame) {
 		c.broken = true
 		return
 	}
-	if f.EarlyBy > 0 {
-		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, Correction{Span{s.millis(f.EarlySince), at}, f.EarlyBy.Milliseconds()}})
-	}
+	s.correct(id, c, f)
 	c.broken = c.broken || !f.Follows
 	header, length := opusHeader, int64(pictureMS)
 	if f.Codec == track.Opus {
@@ -130,6 +136,18 @@ func (s *session) add(f *client.Frame) {
 	}
 	c.frames = append(c.frames, frame{at - c.segment.From, f.Keyframe, bytes.Clone(f.Data)})
 	c.segment.Until, c.broken = at+length, false
+}
+
+// correct notes what a frame says of the times of those before it.
+func (s *session) correct(id trackID, c *cutter, f *client.Frame) {
+	var correction Correction
+	if by := cmp.Or(f.EarlyBy, f.ProbablyEarlyBy); by > 0 {
+		correction = Correction{Span{max(s.millis(f.EarlySince), c.settledAt), s.millis(f.Captured)}, by.Milliseconds()}
+	}
+	if f.EarlyBy > 0 {
+		s.corrections, correction = append(s.corrections, trackCorrection{id.member, id.source, correction}), Correction{}
+	}
+	c.provisional, s.reconsidered = correction, s.reconsidered || correction != c.provisional
 }
 
 // admitPicture reports whether a frame could be decoded from what has been stored. It reads a keyframe's header.
@@ -181,20 +199,24 @@ func (s *session) cut(id trackID, c *cutter) {
 
 // flush stores all that it holds.
 func (s *session) flush(now time.Time) {
+	var provisional []trackCorrection
 	for id, c := range s.cutters {
-		s.cut(id, c)
+		if s.cut(id, c); c.provisional.LaterMS > 0 {
+			provisional = append(provisional, trackCorrection{id.member, id.source, c.provisional})
+		}
 	}
 	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
-	if states, corrections := s.unsaved, s.corrections; len(states)+len(corrections) > 0 {
-		s.unsaved, s.corrections = nil, nil
+	if states, corrections := s.unsaved, s.corrections; len(states)+len(corrections) > 0 || s.reconsidered {
+		s.unsaved, s.corrections, s.reconsidered = nil, nil, false
 		s.notes++
 		s.store(file{
 			name:   fmt.Sprintf("%s%06d.json", s.folder, s.notes),
-			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states, corrections}) },
+			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states, corrections, provisional}) },
 			lost: func() {
 				s.unsaved, s.corrections = slices.Concat(states, s.unsaved), slices.Concat(corrections, s.corrections)
+				s.reconsidered = true
 			},
 		})
 	}
