@@ -140,6 +140,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [API clients](api-clients.md)
 - [The sender of webhooks](webhooks.md)
 - [Attendance and events](attendance.md)
+- [Lesson reports](reports.md)
 - [Recording](recording.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)

@@ -1,8 +1,10 @@
 package node
 
 import (
-	"path/filepath"
+	"errors"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/report"
@@ -22,8 +24,10 @@ func (n *node) prepareReports() (err error) {
 		}
 	}
 	if n.DataDir != "" && n.ReportDiskMB > 0 {
-		if err = durable.MkdirPrivate(n.DataDir); err == nil {
-			config.Disk, err = archive.Open(filepath.Clean(n.DataDir))
+		var volume unix.Statfs_t
+		if err = errors.Join(durable.MkdirPrivate(n.DataDir), unix.Statfs(n.DataDir, &volume)); err == nil {
+			config.DiskBytes = min(config.DiskBytes, int64(volume.Blocks*uint64(volume.Bsize)/2)) // the store needs the rest
+			config.Disk, err = archive.Open(n.DataDir)
 		}
 		if err != nil { // a relay with a broken disk still carries lessons
 			n.log.Warn("this node keeps no reports on its disk", "error", err)

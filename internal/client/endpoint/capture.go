@@ -22,7 +22,7 @@ const (
 	// leastLeap is more than the quickest frames differ by.
 	leastLeap = 40 * time.Millisecond
 	// A queue seldom holds its level for two of levelPeriod. Chromium resets a camera's clock that is off by mostLeap.
-	levelPeriod, mostLeap = 300 * time.Millisecond, 300 * time.Millisecond
+	levelPeriod, mostLeap = 200 * time.Millisecond, 300 * time.Millisecond
 )
 
 // captureClock dates one stream's frames on the Endpoint's clock.

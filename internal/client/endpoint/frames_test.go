@@ -262,7 +262,7 @@ func TestACameraWhoseTimestampsLeapIsCorrectedAfterwards(t *testing.T) {
 				pictures = ifLast
 			}
 			for _, i := range []int{leapAt - 1, leapAt + 8, n - 1} {
-				if n > leapAt+50 && (ifLast[i]-sounds[i]).Abs() > 2*ms {
+				if n > leapAt+35 && (ifLast[i]-sounds[i]).Abs() > 2*ms {
 					t.Fatalf("with a slower path %t, an end at step %d leaves step %d %v apart", slowerPath, n, i, ifLast[i]-sounds[i])
 				}
 			}
