@@ -1,10 +1,27 @@
 # A recording's sound and picture are briefly out of step
 
-**State:** open, and not traced. It may lie in the test's page rather than in the recorder.
+**State:** narrowed from the last 2 to 4 s of a stream to its last second. That rest is open.
 
 **Found by:** a model tester, in one of six runs of `web/test/recording.test.js` on four cores of a busy machine.
 
 **How it showed:** for one of three people, two flashes in a row had their beeps 108 and 151 ms late, against a bound of 80. Their other 18 were within 36 ms.
-The test already left out the manifest's gaps and the page's stalls, of which that page had four. It sees only stalls of the page's main thread, and none of its audio thread, so look there first.
+The test already left out the manifest's gaps and the page's stalls, of which that page had four.
 
-**A likelier cause, from reading only:** two flashes in a row is how a leap of a camera's timestamps shows, which the recorder notices 2 to 4 s later. By their count, these were the last two before the recorder's death, so its correction would never have been stored.
+**Cause:** Chromium's camera timestamps sometimes fall 110 to 150 ms behind within half a second, for good. Traces of five runs on four cores had one such leap. It takes 2 to 4 s to tell from a queue,
+and if the recorder or the relay died first, or the recording ended, no correction was stored. With a leap of 140 ms put into every camera 2 to 3 s before each of those, both runs failed just so, with 25 flashes 90 to 188 ms out.
+
+**Change:** each flush stores the best guess, which holds only if no frame follows. The rule for it was chosen on the traces, by taking each 100 ms as a stream's end, and adding up the tenths of a second that would be over 60 ms out:
+
+| The guess | Five runs on four cores | Five with the browser stopped for 0.2 s in each 5 | Two on two cores |
+| --- | --- | --- | --- |
+| None | 410 | 1,813 | 1,065 |
+| The least delay of the last 200 ms | 271 | 351 | 3,441 |
+| Of the last 600 ms | 40 | 289 | 2,234 |
+| Of the last 1 s | 0 | 438 | 1,315 |
+| Of two times 300 ms, if they agree within 40 ms | 30 | 292 | 1,229 |
+| Of two times 200 ms, likewise. Chosen, as the quickest. | 42 | 316 | 1,430 |
+
+So on a starved publisher, whose encoder holds long queues, it is no gain. Stopping the browser mostly slips the sound too, and blocking a page's main thread caused no leap.
+
+With the leaps put in, three runs at 300 ms and three at 200 ms left 8 flashes over 80 ms. Six were the very last of the recording, within a second of the leap.
+Two were corrected too much (−85 and −100 ms), probably because they fell into the leap itself.
