@@ -49,6 +49,7 @@ type delayMeter struct {
 	deep bool
 	// ordered says that packets also wait behind a lost one, as on TCP.
 	ordered  bool
+	overTCP  bool // an uplink, which is not measured as ordered
 	spread   bool // over several connections
 	stalled  bool // since TakeStall
 	median   median
@@ -89,8 +90,11 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
 	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
+	if m.ordered || m.spread || m.overTCP {
+		m.standing = m.lasting.add(sent, m.last, orderedSpan) > standingWait
+	}
 	if m.ordered || m.spread {
-		if m.standing = m.lasting.add(sent, m.last, orderedSpan) > standingWait; !m.standing {
+		if !m.standing {
 			m.queue = min(m.queue, standingWait)
 		}
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)

@@ -41,17 +41,22 @@ const (
 func (e *Estimator) SetOrdered(ordered bool) { e.delay.ordered = ordered }
 
 // SetOrdered says whether the link is a TCP connection.
-func (u *Uplink) SetOrdered(ordered bool) { u.ceiling = ceiling{applies: ordered} }
+func (u *Uplink) SetOrdered(ordered bool) {
+	u.ceiling, u.delay.overTCP, u.delay.standing = ceiling{applies: ordered}, ordered, false
+}
 
 // SetSpread says whether several TCP connections take turns. Some packets are then late whatever the rate.
 func (c *controller) SetSpread(spread bool) { c.delay.spread = spread }
 
 // tolerance is the queue that is no congestion. One that stands is no keyframe's.
 func (u *Uplink) tolerance() time.Duration {
-	if u.delay.spread && u.delay.standing {
+	switch {
+	case !u.delay.standing:
+		return uplinkQueue
+	case u.delay.spread:
 		return uplinkQueue / 2
 	}
-	return uplinkQueue
+	return uplinkQueue / 4 // on one connection, no cap by loss makes a crowd drain it
 }
 
 // lateness is what is known of an uplink on which several connections take turns.
