@@ -1,5 +1,5 @@
 // Package reach decides whether a client reaches another relay better than its room's owner. It is pure: times and
-// counts go in, and probes and verdicts come out. Each file has the rule for one kind of fault.
+// counts go in, and probes and verdicts come out. Comparison is the rule, whatever the fault: see journal/one-reach-rule.md.
 package reach
 
 import "time"

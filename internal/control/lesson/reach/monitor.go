@@ -1,0 +1,99 @@
+package reach
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media"
+)
+
+const (
+	// probeAfter is longer than a browser's usual gap between reports. One that gets no media sends none, and is probed so often.
+	probeAfter = 3 * UnheardEvery
+	// unheardAfter is longer than a burst of loss.
+	unheardAfter = 250 * time.Millisecond
+	// slowAfter is when a silence has had time for several proofs. All relays then probe only once in probeAfter, since the probes may be what fills a queue.
+	slowAfter = time.Second
+
+	// The shortfall is the replies that an owner lacks of healthyShare. A run of probes begins at runsFrom, and ends when none is left.
+	healthyShare, runsFrom, mostShortfall = 0.65, 1, 6
+	// A short gap hides between two reports, and sets off no probe. So a run also begins when most of the packets of sampleTurns are unconfirmed.
+	sampleTurns, leastSample, sampledShortfall = 8, 10, 2
+	// runFor is the most of a run outside silences: time for several proofs. It is earned back in earnedIn times as long.
+	// Loss that lasts longer is no fault of the owner's, and the probes may be its cause, so they rest.
+	runFor, earnedIn, restFor = 2 * time.Second, 16, 10 * time.Second
+)
+
+// Count is all of a session's probes and replies so far.
+type Count struct {
+	Probes  int `json:"probes"`
+	Replies int `json:"replies"`
+}
+
+// Monitor is an owner's view of one client's media. It says when a comparison is worth its probes.
+type Monitor struct {
+	count            Count
+	probedAt         time.Time
+	shortfall        float64
+	running, unheard bool
+	turns            int
+	sampled          media.Delivery
+
+	earnedBy, restsUntil time.Time
+	calm                 bool // a silence has ended during this rest, so only a long one counts
+}
+
+// Turn is what an owner should do about one client now.
+type Turn struct {
+	// Probe asks for one. If Lossy, it should leave at a random time within the turn, or it could meet the same phase of a flap again and again.
+	Probe bool
+	// Unheard says to tell the standbys of a silence. Lossy says to give the first one Count.
+	Unheard, Lossy bool
+	Count          Count
+	// Sample asks for a call of Delivered.
+	Sample bool
+}
+
+// Turn must be called every UnheardEvery. A relay that does not keep up with its sockets makes short gaps itself, and so does TCP, so then only silences count.
+func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
+	rests := now.Before(m.restsUntil)
+	m.shortfall = min(max(m.shortfall-float64(int(contact.Replies)-m.count.Replies), 0), mostShortfall)
+	m.count.Replies = int(contact.Replies)
+	m.running = keepsUp && !contact.Tunnelled && !rests && (m.shortfall >= runsFrom || m.running && m.shortfall > 0)
+	m.calm = rests && (m.calm || m.unheard && contact.SinceAny < unheardAfter)
+	m.unheard = contact.SinceAny >= unheardAfter && (!m.calm || contact.SinceAny >= 3*unheardAfter)
+	m.turns++
+
+	turn := Turn{Unheard: m.unheard, Lossy: m.running && !m.unheard, Count: m.count, Sample: m.turns%sampleTurns == 0}
+	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt)
+	isQuiet := (m.unheard || !m.calm && contact.SinceAny >= probeAfter) && contact.SinceAny < 3*unheardAfter+slowAfter // it never slows before the standbys
+	if turn.Lossy && !isDue && !isQuiet {
+		m.spend(now)
+	}
+	if turn.Probe = isDue || isQuiet || turn.Lossy; turn.Probe {
+		m.probedAt = now
+		m.count.Probes++
+		m.shortfall += healthyShare
+	}
+	return turn
+}
+
+func isSlowTurn(now, last time.Time) bool { return now.Sub(last) >= probeAfter-UnheardEvery/2 }
+
+func (m *Monitor) spend(now time.Time) {
+	owed := max(0, m.earnedBy.Sub(now)) + earnedIn*UnheardEvery
+	if m.earnedBy = now.Add(owed); owed > earnedIn*runFor {
+		m.restsUntil = now.Add(restFor)
+	}
+}
+
+// Delivered takes the fate of the media that has been sent to the client so far. That is only a reason to probe:
+// a queue that is counted in bytes drops media and no probes, whichever relay sends them.
+func (m *Monitor) Delivered(d media.Delivery) {
+	reported := d.Reported - m.sampled.Reported
+	if reported >= leastSample && d.Confirmed-m.sampled.Confirmed <= reported/2 {
+		m.shortfall = max(m.shortfall, sampledShortfall)
+	}
+	if reported >= leastSample || reported < 0 { // or its media has started afresh
+		m.sampled = d
+	}
+}

@@ -1,0 +1,74 @@
+package reach
+
+import "time"
+
+const (
+	// givesUpAfter is the shortest silence in which a client closes the owner's connection, and keeps the standbys'.
+	givesUpAfter = 3 * time.Second
+	// leastRepeat is TCP's first pause, on a long path.
+	leastRepeat = 400 * time.Millisecond
+	// reportsWithin is the longest that a browser which gets no media takes to show its new address, less unheardAfter.
+	reportsWithin = 1300 * time.Millisecond
+)
+
+// Witness is a standby's side of a Monitor. It probes in step with the owner, and compares their replies.
+type Witness struct {
+	comparison Comparison
+	reportedAt time.Time
+	own        uint64 // replies so far
+	owners     int    // the same, or -1 before its first count
+
+	silentSince time.Time // the first report of the owner's silence, or zero
+	darkSince   time.Time // the last reply here, or else the first report
+	heldUntil   time.Time // the owner may have yet to hear what this standby has
+}
+
+// Report takes one of the owner's: its Count, or nil for a silence. It says whether to probe, and whether the owner is proven to fail the client.
+func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, proven bool) {
+	gap := now.Sub(w.reportedAt)
+	if gap < Media.leastTurn || owner != nil && contact.Tunnelled { // TCP loses no probe
+		return false, false
+	}
+	if w.reportedAt = now; gap > slowAfter { // an owner's reports can be late, so that one outage seems several
+		w.darkSince = now
+	}
+	if gap > Media.lapse {
+		w.comparison, w.own, w.owners, w.silentSince = Comparison{}, contact.Replies, -1, time.Time{}
+	}
+	turn := replies{witness: int(contact.Replies - w.own)}
+	switch {
+	case owner != nil:
+		if turn.asker = owner.Replies - w.owners; w.owners < 0 || turn.asker < 0 || now.Before(w.heldUntil) {
+			w.comparison, turn.asker = Comparison{}, turn.witness // its earlier replies are unknown, or it has caught up
+		}
+		w.owners, w.silentSince = owner.Replies, time.Time{}
+	case w.silentSince.IsZero():
+		w.silentSince = now
+	case now.Sub(w.silentSince) >= slowAfter && !isSlowTurn(now, w.comparison.at):
+		return false, w.proven(now)
+	}
+	w.hold(now, contact)
+	w.own = contact.Replies
+	w.comparison.add(now, slowAfter, turn)
+	return true, w.proven(now)
+}
+
+func (w *Witness) proven(now time.Time) bool { return !now.Before(w.heldUntil) && w.comparison.proven() }
+
+// hold gives the owner time where a client's own trouble ends here first.
+func (w *Witness) hold(now time.Time, contact Contact) {
+	until := now
+	if lasted := now.Sub(w.silentSince); lasted < reportsWithin && contact.SinceMove < lasted+unheardAfter {
+		until = w.silentSince.Add(reportsWithin)
+	}
+	if contact.Replies != w.own {
+		// TCP's pauses double, both to TURN and in a new dial. So the owner may hear of an outage's end later by as long as it lasted.
+		missed, isFirst := now.Sub(w.darkSince), !w.darkSince.After(w.silentSince)
+		if w.darkSince = now; missed >= givesUpAfter || contact.Tunnelled && (isFirst || missed >= unheardAfter) {
+			until = now.Add(min(missed+unheardAfter+leastRepeat, DialLasts))
+		}
+	}
+	if until.After(w.heldUntil) {
+		w.heldUntil = until
+	}
+}
