@@ -49,7 +49,7 @@ func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
 	if len(t.Faint) > 0 {
 		c.config.Hub.TellFaint(t.From, t.Faint)
 	}
-	if c.tellUnheard(t.From, t.Unheard); t.Room == nil {
+	if c.config.Hub.TellUnheard(t.From, t.Unheard); t.Room == nil {
 		return nil, nil
 	}
 	c.apply(record{*t.Room, t.Revision}.room())

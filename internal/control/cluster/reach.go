@@ -57,7 +57,7 @@ func (c *Cluster) askReach(ctx context.Context, asked reachRequest) {
 
 // missSignalling notes a room's miss, unless other clients do signal with this relay.
 func (c *Cluster) missSignalling(id string) {
-	if c.config.Hub.SinceSignalled() < reach.ProofTakes {
+	if c.config.Hub.SinceSignalled() < reach.DialLasts {
 		return
 	}
 	if ask(c, func(p *plan.Planner, now time.Duration) bool {

@@ -93,13 +93,7 @@ func (c *Cluster) onUnheard(h heartbeat) {
 		c.count("heartbeats_stale", 1)
 		return
 	}
-	go c.tellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
-}
-
-func (c *Cluster) tellUnheard(owner string, unheard map[string][]string) {
-	if len(unheard) > 0 {
-		c.config.Hub.TellUnheard(owner, unheard, c.keepsUp(owner))
-	}
+	go c.config.Hub.TellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
 }
 
 func (c *Cluster) keepsUp(relay string) bool {

@@ -8,7 +8,7 @@ import (
 )
 
 // A complaint says that a member reaches this standby, and not the owner. The planner decides whether the room moves for it.
-// This file, unreached.go and unsignalled.go feed the rules of package reach, and turn their proofs into complaints.
+// This file, unreached.go and unsignalled.go feed the rule of package reach, and turn its proofs into complaints.
 
 // complaintLasts spans several repeats of a complaint.
 const complaintLasts = 500 * time.Millisecond
@@ -20,19 +20,16 @@ type complaint struct {
 
 // evidence is what a relay knows of how well one client reaches it.
 type evidence struct {
-	againstOwner
-	pongs      reach.Pongs
-	channelDue time.Time // since when the client should have had a channel here, or zero
-	search     search
-	probing    bool // between the owner's silences
+	media                     reach.Witness
+	newConnection, signalling reach.Comparison
+	channelDue                time.Time // since when the client should have had a channel here, or zero
+	search                    search
 }
 
-// againstOwner says nothing of the next owner.
-type againstOwner struct {
-	silences     reach.Silences
-	roomSilences reach.Silences // those in which the owner hears nobody in the room
-	losses       reach.Losses
-	replies      reach.Replies
+// deafness is a standby's view of a time in which the owner hears nobody in the room.
+type deafness struct {
+	reach.Comparison
+	searched bool // a member has dialled here meanwhile
 }
 
 // search is a standby's view of a client that has lost its room.
@@ -50,106 +47,59 @@ func (l *Lesson) complain(member string, epoch uint64) {
 	}
 }
 
-func (l *Lesson) complainFor(members []string) {
-	for _, member := range members {
-		l.complain(member, l.record.Epoch)
-	}
-}
-
 func (l *Lesson) stands(c complaint) bool {
 	return c.epoch == l.record.Epoch && l.since(c.at) < complaintLasts
 }
 
-func (s *Session) probe() {
-	s.evidence.losses.Probed()
-	s.media.Probe()
-}
-
-// TellUnheard takes an owner's list of the members with whom it has lost touch, and whether it keeps up with its sockets.
-func (l *Lesson) TellUnheard(owner string, members []string, keepsUp bool) {
+// TellUnheard takes an owner's list of the members with whom it has lost touch.
+func (l *Lesson) TellUnheard(owner string, members []string) {
 	if l.record.Owner != owner {
 		return // a former owner has lost touch with everyone, which is no fault of its successor
 	}
-	if l.since(l.unheardAt) < reach.CopyWithin {
-		return // the two relays must probe in step
-	}
-	l.unheardAt = l.now
-	canReply := false
+	way, anyProven := reach.Search, false
 	for _, s := range l.sessions {
-		if s.role == Active || !slices.Contains(members, s.member()) {
-			continue
-		}
-		contact, carried := s.media.Contact()
-		if s.evidence.silences.Probes(l.now, contact) {
-			s.probe()
-		}
-		canReply = canReply || carried
-		if s.evidence.silences.AwaitsOwner(l.now, contact.SinceMove) {
-			continue
-		}
-		l.weighReplies(s, contact, members)
-		if keepsUp && !s.evidence.probing && l.record.Standby == l.config.Relay {
-			l.keepProbing(s)
+		if s.role != Active && slices.Contains(members, s.member()) {
+			if _, carried := s.media.Contact(); carried {
+				way = reach.Media
+			}
+			anyProven = l.witness(s, nil, 0) || anyProven
 		}
 	}
-	if !canReply {
-		l.weighDials(members)
+	if len(members) < len(l.record.Clients) {
+		return
 	}
-}
-
-func (l *Lesson) keepProbing(s *Session) {
-	e := &s.evidence
-	contact, _ := s.media.Contact()
-	e.roomSilences.Between(l.now, contact)
-	probe, shaky := e.silences.Between(l.now, contact)
-	if probe {
-		s.probe()
-	}
-	if e.probing = shaky && s.stage != ended; e.probing {
-		l.after(reach.UnheardEvery, func() { l.keepProbing(s) })
-	}
-}
-
-// weighReplies makes a complaint of a member's replies to this standby, once they prove that the owner fails them.
-// If the owner has heard nobody else in the room meanwhile, they speak for all: a move then harms no one,
-// and the others may have no connection here yet on which to agree.
-func (l *Lesson) weighReplies(s *Session, contact reach.Contact, unheard []string) {
-	e := &s.evidence
-	if e.silences.Proves(l.now, contact) {
-		l.complain(s.member(), l.record.Epoch)
-	}
-	if len(unheard) >= len(l.record.Clients) && e.roomSilences.Proves(l.now, contact) && !e.silences.Held(l.now) {
-		l.complainFor(unheard)
-	}
-}
-
-// weighDials is weighReplies for a room in which nobody can reply.
-func (l *Lesson) weighDials(unheard []string) {
-	if len(unheard) >= len(l.record.Clients) && l.dials.Proves(l.now) {
-		l.complainFor(unheard)
+	// One member then speaks for all: a move harms no one, and the others may have no connection here yet on which to agree.
+	d := &l.deafness
+	d.searched = d.searched && !d.Lapsed(l.now, way)
+	if d.Missed(l.now, way, way == reach.Media || d.searched) && (anyProven || way == reach.Search) {
+		for _, member := range members {
+			l.complain(member, l.record.Epoch)
+		}
 	}
 }
 
 // TellLossy takes an owner's counts for the members who answer few of its probes.
 func (l *Lesson) TellLossy(owner string, byMember map[string]reach.Count) {
 	for _, s := range l.sessions {
-		e := &s.evidence
-		count, isLossy := byMember[s.member()]
-		if l.record.Owner != owner || !isLossy || e.losses.IsCopy(l.now) {
-			continue
-		}
-		contact, _ := s.media.Contact()
-		if contact.Tunnelled {
-			continue // TCP loses no probe, and its delays are silences
-		}
-		if e.losses.Proves(l.now, contact, count) {
-			l.complain(s.member(), l.record.Epoch)
-		}
-		if !e.probing { // or more replies would count within a silence than its length warrants
-			e.losses.Probed()
-			l.after(l.jitter(reach.ProbeSpread), s.media.Probe)
+		if count, isLossy := byMember[s.member()]; isLossy && l.record.Owner == owner {
+			l.witness(s, &count, l.jitter(reach.UnheardEvery))
 		}
 	}
+}
+
+// witness takes the owner's report on a member, probes them after a delay, and makes a complaint of a proof.
+func (l *Lesson) witness(s *Session, owner *reach.Count, delay time.Duration) bool {
+	contact, _ := s.media.Contact()
+	probe, proven := s.evidence.media.Report(l.now, contact, owner)
+	if probe && delay == 0 {
+		s.media.Probe()
+	} else if probe {
+		l.after(delay, s.media.Probe)
+	}
+	if proven {
+		l.complain(s.member(), l.record.Epoch)
+	}
+	return proven
 }
 
 // noteUnreached takes a member's claim that their dials to an owner fail, unless one has just arrived
@@ -162,7 +112,7 @@ func (l *Lesson) noteUnreached(member, owner string) {
 
 // noteSearch takes a client's search for its room, which then waits on this channel. It counts as a complaint only if this relay hears no peer.
 func (l *Lesson) noteSearch(s *Session, c *Channel) {
-	l.dials.Searched(l.now) // a connection that was offered, and never came up, carries no reply
+	l.deafness.searched = true // a connection that was offered, and never came up, carries no reply
 	search := &s.evidence.search
 	noting := !search.ends.IsZero()
 	if search.channel, search.ends = c, l.now.Add(reach.DialLasts); !noting {

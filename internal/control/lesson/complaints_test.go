@@ -14,6 +14,13 @@ import (
 // provingReplies to a standby alone make a complaint.
 const provingReplies = 7
 
+// report gives the lesson its owner's report, while a member has given so many replies.
+func (l *rig) report(s *Session, replies uint64, unheard ...string) {
+	peer := s.media.(*fakePeer)
+	peer.contact, peer.carried = reach.Contact{Replies: replies, SinceMove: time.Hour}, true
+	l.TellUnheard(l.record.Owner, unheard)
+}
+
 func TestAMemberWhoseDialHasJustReachedTheOwnerCannotBlameIt(t *testing.T) {
 	l := newRig("standby", room.Room{Owner: "owner", Standby: "standby"})
 	l.put("ann", mirrored).dialledOwner = l.now
@@ -54,7 +61,7 @@ func TestOneMembersRepliesSpeakForAllOnlyIfTheOwnerHasHeardNobodyThroughout(t *t
 				unheard = c.then
 			}
 			l.wait(reach.UnheardEvery)
-			l.weighReplies(s, reach.Contact{Replies: replies}, unheard)
+			l.report(s, replies, unheard...)
 		}
 		if got := slices.Sorted(maps.Keys(l.complaints)); !slices.Equal(got, c.want) {
 			t.Errorf("%s: complaints of %v, want %v", name, got, c.want)
@@ -63,10 +70,15 @@ func TestOneMembersRepliesSpeakForAllOnlyIfTheOwnerHasHeardNobodyThroughout(t *t
 }
 
 func TestOnlyThePresentOwnersReportOnItsClientsCounts(t *testing.T) {
-	l := newRig("standby", room.Room{Owner: "successor"})
+	l := newRig("standby", room.Room{Owner: "successor", Standby: "standby", Clients: []string{"1"}})
 	for _, from := range []string{"former", "successor"} {
-		if l.TellUnheard(from, []string{"ann"}, true); l.unheardAt.IsZero() != (from == "former") {
-			t.Errorf("the report of %s: noted at %v", from, l.unheardAt)
+		for range time.Second / reach.UnheardEvery {
+			l.wait(reach.UnheardEvery)
+			l.deafness.searched = true
+			l.TellUnheard(from, []string{"ann"})
+		}
+		if (len(l.complaints) == 0) != (from == "former") {
+			t.Errorf("the reports of %s made the complaints %v", from, l.complaints)
 		}
 	}
 }
@@ -76,25 +88,17 @@ func TestRepliesThatProvedOneOwnerDeafSayNothingOfTheNext(t *testing.T) {
 	s := l.put("ann", mirrored)
 	_ = l.record.SetMember("ann", "", room.Student)
 	s.claims.Incarnation = l.record.Members[0].Incarnation
-	l.weighReplies(s, reach.Contact{}, nil)
+	l.report(s, 0, "ann")
+	for replies := range uint64(provingReplies) {
+		l.wait(reach.UnheardEvery)
+		l.report(s, replies, "ann")
+	}
 	next := l.record
 	next.Owner, next.Epoch = "next", 2
 	l.Apply(next, protocol.Route{})
-	if l.weighReplies(s, reach.Contact{Replies: provingReplies}, nil); len(emitted[Complained](l)) > 0 {
+	l.wait(reach.UnheardEvery)
+	if l.report(s, provingReplies, "ann"); len(emitted[Complained](l)) > 0 {
 		t.Error("the next owner's first report of a gap blames it")
-	}
-}
-
-func TestCopiesOfTheOwnersReportCountOnce(t *testing.T) {
-	l := newRig("standby", room.Room{Owner: "owner"})
-	for _, step := range []struct {
-		after  time.Duration
-		counts bool
-	}{{0, true}, {time.Millisecond, false}, {reach.UnheardEvery / 2, true}} {
-		l.wait(step.after)
-		if l.TellUnheard("owner", []string{"ann"}, true); l.unheardAt.Equal(l.now) != step.counts {
-			t.Errorf("%+v", step)
-		}
 	}
 }
 
@@ -113,13 +117,13 @@ func TestAClientsMessageThatItIsSearchingStandsForAWhileAndIsNoComplaint(t *test
 func TestAnOutageIsNoComplaintThoughReportsComeLateAndTheOthersGoQuietAtItsEnd(t *testing.T) {
 	l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
 	s := l.put("ann", mirrored)
-	contact, unheard := reach.Contact{SinceAny: time.Hour}, []string{"ann"}
+	replies, unheard := uint64(0), []string{"ann"}
 	for at := time.Duration(0); at < 7*time.Second; at += reach.UnheardEvery {
 		if at >= 5*time.Second {
-			contact, unheard = reach.Contact{Replies: contact.Replies + 1}, []string{"ann", "bob"}
+			replies, unheard = replies+1, []string{"ann", "bob"}
 		}
 		if l.SetTime(dawn.Add(at)); at%(2*time.Second) < 1700*time.Millisecond {
-			l.weighReplies(s, contact, unheard)
+			l.report(s, replies, unheard...)
 		}
 	}
 	if len(emitted[Complained](l)) > 0 {

@@ -130,7 +130,7 @@ func (l *Lesson) admits(record room.Room, c *Channel) bool {
 
 func (l *Lesson) redirect(c *Channel, route protocol.Route) {
 	l.noteUnreached(c.Claims.Member, c.Join.Unreached)
-	l.dials.Searched(l.now)
+	l.deafness.searched = true
 	if guest := l.sessionOf(c.Claims.Member); guest != nil && guest.client == c.Client() {
 		guest.heardAt = l.now // the offer of its connection here may wait for a channel with the owner
 	}

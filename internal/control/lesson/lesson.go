@@ -16,7 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -85,9 +84,8 @@ type Lesson struct {
 	withoutRED, withoutAV1 formatBar
 	vp8                    vp8Demand
 	announcement           announcement
-	dials                  reach.Dials
-	unheardAt              time.Time // when the owner last said that it had lost touch with a member
-	steppedDown            uint64    // the epoch for which this relay last did
+	deafness               deafness
+	steppedDown            uint64 // the epoch for which this relay last did
 	isolatedAt             time.Time
 	busyAt, keepaliveAt    time.Time
 	forgotten              bool

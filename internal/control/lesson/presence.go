@@ -86,6 +86,6 @@ func (l *Lesson) Prove() {
 
 func (l *Lesson) prove(s *Session) {
 	for turn := range provingProbes {
-		l.after(time.Duration(turn)*reach.UnheardEvery, s.probe)
+		l.after(time.Duration(turn)*reach.UnheardEvery, s.media.Probe)
 	}
 }

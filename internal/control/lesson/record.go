@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -107,9 +108,9 @@ func (l *Lesson) Drop(revision int64) {
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
 	clear(l.reservations)
-	l.hearing = hearing{since: l.now}
+	l.hearing, l.deafness = hearing{since: l.now}, deafness{}
 	for _, s := range l.sessions {
-		s.evidence.againstOwner = againstOwner{}
+		s.evidence.media, s.evidence.newConnection = reach.Witness{}, reach.Comparison{}
 	}
 }
 

@@ -128,6 +128,8 @@ func (m *fakeMedia) carries() int {
 }
 
 type fakePeer struct {
+	contact   reach.Contact
+	carried   bool
 	closed    bool
 	announced uint64
 	access    media.Access
@@ -154,7 +156,7 @@ func (*fakePeer) SetOff([]track.Source)                                 {}
 func (*fakePeer) SetViews([]track.View)                                 {}
 func (*fakePeer) SetLinks(int, media.Downlink)                          {}
 func (*fakePeer) Probe()                                                {}
-func (*fakePeer) Contact() (reach.Contact, bool)                        { return reach.Contact{}, false }
+func (p *fakePeer) Contact() (reach.Contact, bool)                      { return p.contact, p.carried }
 func (p *fakePeer) Silence() time.Duration                              { return p.silence }
 func (*fakePeer) Unreached(time.Duration) bool                          { return false }
 func (p *fakePeer) HasChannel() bool                                    { return !p.noChannel }

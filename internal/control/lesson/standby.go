@@ -172,7 +172,7 @@ func (l *Lesson) awaitReply(s *Session, began time.Time) {
 	case waited >= repliesWithin:
 		l.end(s, errNoPath)
 	default:
-		s.probe()
+		s.media.Probe()
 		l.after(reach.UnheardEvery, func() { l.awaitReply(s, began) })
 	}
 }

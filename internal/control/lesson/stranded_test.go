@@ -23,17 +23,17 @@ func TestADialStandsInForRepliesOnlyWhileTheOwnerGoesOnHearingNobody(t *testing.
 		"od" + strings.Repeat("o", 10*enough):             0,
 		"nd" + "n....." + strings.Repeat("n", 10*enough):  0, // their links came back, and the owner heard them
 		"nd" + "nooooo" + strings.Repeat("n", 10*enough):  0,
-		"nd" + "n.n.n." + strings.Repeat("n", enough-6):   len(everyone), // reports get lost
+		"nd" + "n.n.n." + strings.Repeat("n", enough-3):   len(everyone), // reports get lost
 		"nd" + "n.....nd" + strings.Repeat("n", enough-1): 0,
 	} {
 		l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
 		for _, step := range script {
 			if step == 'd' {
-				l.dials.Searched(l.now)
+				l.deafness.searched = true
 				continue
 			}
 			l.wait(reach.UnheardEvery)
-			l.weighDials(map[rune][]string{'n': everyone, 'o': everyone[:1]}[step])
+			l.TellUnheard("", map[rune][]string{'n': everyone, 'o': everyone[:1]}[step])
 		}
 		if len(l.complaints) != want {
 			t.Errorf("%s: %d complaints, want %d", script, len(l.complaints), want)
@@ -51,7 +51,7 @@ func TestTheOwnersReportAndASearchMakeAComplaintAtAStandbyWithNoConnections(t *t
 		tellForASecond := func() {
 			for range time.Second / reach.UnheardEvery {
 				l.wait(reach.UnheardEvery)
-				l.TellUnheard("owner", []string{"ann"}, true)
+				l.TellUnheard("owner", []string{"ann"})
 			}
 		}
 		if tellForASecond(); len(emitted[Complained](l)) > 0 {

@@ -79,7 +79,7 @@ func (l *Lesson) reachedBy(members []string) (proven []string) {
 		if s.stage != connected || contact.Tunnelled || !slices.Contains(members, s.member()) {
 			continue
 		}
-		if s.probe(); s.evidence.replies.Proves(l.now, contact.SinceAny) {
+		if s.media.Probe(); s.evidence.newConnection.Missed(l.now, reach.NewConnection, contact.SinceAny < reach.UnreachedEvery) {
 			proven = append(proven, s.member())
 		}
 	}

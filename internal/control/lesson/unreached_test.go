@@ -25,7 +25,7 @@ func TestOneMemberIsAWitnessOnlyAgainstARelayThatHasLongHeardNobody(t *testing.T
 		l := newRig("standby", room.Room{})
 		s := l.put("ann", mirrored)
 		var proven []string
-		for range reach.ProofTakes/reach.UnreachedEvery + 1 {
+		for range reach.DialLasts/reach.UnreachedEvery + 1 {
 			l.wait(reach.UnreachedEvery)
 			proven = l.signalledBy(Unreached{Unsignalled: []string{"ann", "bob"}, Quiet: quiet})
 			pings := emitted[Ping](l)

@@ -45,7 +45,7 @@ func (l *Lesson) unsignalled(outside Quiet) (members []string) {
 	}
 	quiet = min(quiet, waited)
 	for _, s := range l.sessions {
-		if quiet >= reach.PingQuietAfter && s == latest || quiet >= reach.PingQuietAfter+reach.PingQuietEvery {
+		if quiet >= reach.PongLasts && s == latest || quiet >= reach.PongLasts+reach.PingQuietEvery {
 			l.check(s)
 		}
 	}
@@ -61,7 +61,7 @@ func (l *Lesson) signalledBy(question Unreached) (proven []string) {
 		if !slices.Contains(question.Unsignalled, s.member()) {
 			continue
 		}
-		if l.check(s); s.evidence.pongs.Proves(l.now, l.since(s.heardAt)) {
+		if l.check(s); s.evidence.signalling.Missed(l.now, reach.Signalling, l.since(s.heardAt) <= reach.PongLasts) {
 			proven = append(proven, s.member())
 		}
 	}
@@ -76,7 +76,7 @@ func (l *Lesson) signalledBy(question Unreached) (proven []string) {
 func (l *Lesson) wouldStrand(carried []string) (strands bool) {
 	for _, member := range carried {
 		if s := l.sessionOf(member); s != nil && s.party.Answered() {
-			s.probe()
+			s.media.Probe()
 			contact, _ := s.media.Contact()
 			strands = strands || s.stage != connected || contact.SinceAny > reach.PongLasts
 		} else {

@@ -86,8 +86,8 @@ func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
 	if turn.Sample {
 		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
 	}
-	if turn.Spread {
-		p.ProbeAfter(rand.N(reach.ProbeSpread))
+	if turn.Lossy {
+		p.ProbeAfter(rand.N(reach.UnheardEvery))
 	} else if turn.Probe {
 		p.Probe()
 	}
@@ -95,9 +95,9 @@ func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
 }
 
 // TellUnheard takes an owner's first result of Unheard, for rooms that this relay stands by for.
-func (h *Hub) TellUnheard(owner string, unheard map[string][]string, keepsUp bool) {
+func (h *Hub) TellUnheard(owner string, unheard map[string][]string) {
 	for id, members := range unheard {
-		h.with(id, func(l *lesson.Lesson) { l.TellUnheard(owner, members, keepsUp) })
+		h.with(id, func(l *lesson.Lesson) { l.TellUnheard(owner, members) })
 	}
 }
 

@@ -25,8 +25,8 @@ func (p *process) reportUnheard() {
 			continue
 		}
 		turn, id := peer.monitor.Turn(now, contact, keepsUp), peer.room.host.class.id
-		if turn.Spread {
-			p.after(p.w.between(0, reach.ProbeSpread), peer.Probe)
+		if turn.Lossy {
+			p.after(p.w.between(0, reach.UnheardEvery), peer.Probe)
 		} else if turn.Probe {
 			peer.Probe()
 		}
@@ -39,9 +39,7 @@ func (p *process) reportUnheard() {
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {
 		for _, id := range sortedKeys(shares[standby]) {
-			p.tell(standby, id, func(peer *process, l *lesson.Lesson) {
-				l.TellUnheard(p.name, shares[standby][id], peer.keepsUp(p.name))
-			})
+			p.tell(standby, id, func(_ *process, l *lesson.Lesson) { l.TellUnheard(p.name, shares[standby][id]) })
 		}
 	}
 }

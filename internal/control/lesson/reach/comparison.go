@@ -7,14 +7,13 @@ import (
 )
 
 const (
-	// provingContrast is a G-test's statistic that chance gives about once in a million spans.
-	provingContrast = 24
-	// ProvingTurns is the fewest that reach it: those in which only the witness is answered.
-	ProvingTurns = 9
 	// mostShare of the witness's replies may have reached the asker. A smaller difference is not worth a move.
 	mostShare = 0.6
 	// mostTurns bounds the memory and the work.
 	mostTurns = 100
+	// A lossy client is compared often, and chance would prove something in the end. So the bar rises each time that
+	// the turns so far have doubled, by what halves the odds. mostRaise keeps a proof in time for the resume.
+	raise, mostRaise = 0.4, 2.4
 )
 
 // Comparison is the one rule. It holds the replies that a client has given two relays, which probed it once a turn each:
@@ -22,52 +21,54 @@ const (
 type Comparison struct {
 	turns []replies
 	at    time.Time // of the latest
+	ever  int       // turns so far, of all spans
 }
 
-type replies struct{ asker, witness int }
+// replies are those of one turn, which counts for weight turns.
+type replies struct{ asker, witness, weight float64 }
 
-// add takes one turn's replies. After a gap of more than lapse, the asker may have heard the client, so the comparison starts afresh.
-func (c *Comparison) add(now time.Time, lapse time.Duration, turn replies) {
-	if now.Sub(c.at) > lapse {
-		c.turns = nil
-	}
+func (c *Comparison) add(now time.Time, turn replies) {
+	c.ever++
 	c.at, c.turns = now, append(slices.Delete(c.turns, 0, max(0, len(c.turns)+1-mostTurns)), turn)
 }
 
 // proven reports whether, over some span up to the latest turn, the witness has had far more replies than chance explains.
-func (c *Comparison) proven() bool {
+// That is a G-test, scaled so that a turn in which only the witness is answered counts as one.
+func (c *Comparison) proven(way Way) bool {
+	bar := way.provingTurns + min(raise*math.Log2(max(float64(c.ever)/mostTurns, 1)), mostRaise)
 	var sum replies
-	for i, turn := range slices.Backward(c.turns) {
-		sum = replies{sum.asker + turn.asker, sum.witness + turn.witness}
-		probes := float64(len(c.turns) - i)
-		asker, witness := min(float64(sum.asker)/probes, 1), min(float64(sum.witness)/probes, 1)
-		contrast := 2 * probes * (2*entropy((asker+witness)/2) - entropy(asker) - entropy(witness))
-		if asker <= mostShare*witness && contrast >= provingContrast {
+	for _, turn := range slices.Backward(c.turns) {
+		sum = replies{sum.asker + turn.weight*turn.asker, sum.witness + turn.weight*turn.witness, sum.weight + turn.weight}
+		asker, witness := min(sum.asker/sum.weight, 1), min(sum.witness/sum.weight, 1)
+		contrast := sum.weight * (entropy((asker+witness)/2) - (entropy(asker)+entropy(witness))/2)
+		if asker <= mostShare*witness && contrast >= bar {
 			return true
 		}
 	}
 	return false
 }
 
-// entropy is that of one probe, in nats, if this share of them is answered.
+// entropy is that of one probe, in bits, if this share of them is answered.
 func entropy(share float64) float64 {
 	if share == 0 || share == 1 {
 		return 0
 	}
-	return -share*math.Log(share) - (1-share)*math.Log(1-share)
+	return -share*math.Log2(share) - (1-share)*math.Log2(1-share)
 }
 
 // Missed takes an asker's report that it has nothing from the client on a way, and whether the witness has. It reports whether that is now a proof.
 func (c *Comparison) Missed(now time.Time, way Way, answered bool) bool {
-	if now.Sub(c.at) >= way.leastTurn {
-		var turn replies
+	if c.Lapsed(now, way) {
+		c.at, c.turns = now, nil
+	} else if now.Sub(c.at) >= way.leastTurn {
+		turn := replies{weight: 1}
 		if answered {
 			turn.witness = 1
 		}
-		c.add(now, way.lapse, turn)
+		c.add(now, turn)
 	}
-	return c.proven()
+	return answered && c.proven(way)
 }
 
-// Lapsed reports whether the next report on a way would start afresh.
+// Lapsed reports whether the next report on a way starts afresh, since the asker may have heard the client meanwhile.
 func (c *Comparison) Lapsed(now time.Time, way Way) bool { return now.Sub(c.at) > way.lapse }

@@ -14,8 +14,11 @@ const (
 	// slowAfter is when a silence has had time for several proofs. All relays then probe only once in probeAfter, since the probes may be what fills a queue.
 	slowAfter = time.Second
 
-	// The shortfall is the replies that an owner lacks of healthyShare. A run of probes begins at runsFrom, and ends when none is left.
-	healthyShare, runsFrom, mostShortfall = 0.65, 1, 6
+	// The shortfall is the replies that an owner lacks of healthyShare, less leak for each turn of a run or with a fresh report.
+	healthyShare, leak, mostShortfall = 0.75, 0.15, 12
+	// A run of probes begins at a shortfall of runsFrom, and ends when none is left. The more of its
+	// budget is spent, the more of runsFromInDebt is added, so that a client's usual loss leaves some for a fault.
+	runsFrom, runsFromInDebt = 1, 7
 	// A short gap hides between two reports, and sets off no probe. So a run also begins when most of the packets of sampleTurns are unconfirmed.
 	sampleTurns, leastSample, sampledShortfall = 8, 10, 2
 	// runFor is the most of a run outside silences: time for several proofs. It is earned back in earnedIn times as long.
@@ -33,6 +36,7 @@ type Count struct {
 type Monitor struct {
 	count            Count
 	probedAt         time.Time
+	probed           uint64 // a bit for each turn, the latest lowest
 	shortfall        float64
 	running, unheard bool
 	turns            int
@@ -56,9 +60,14 @@ type Turn struct {
 // Turn must be called every UnheardEvery. A relay that does not keep up with its sockets makes short gaps itself, and so does TCP, so then only silences count.
 func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	rests := now.Before(m.restsUntil)
-	m.shortfall = min(max(m.shortfall-float64(int(contact.Replies)-m.count.Replies), 0), mostShortfall)
+	due := m.probed >> (contact.RoundTrip / UnheardEvery) & 1 // the probe whose reply should have come in this turn
+	if m.probed <<= 1; m.running || contact.SinceFeedback < probeAfter {
+		m.shortfall -= leak
+	}
+	m.shortfall = min(max(m.shortfall+healthyShare*float64(due)-float64(int(contact.Replies)-m.count.Replies), 0), mostShortfall)
+	bar := runsFrom + runsFromInDebt*max(0, m.earnedBy.Sub(now)).Seconds()/(earnedIn*runFor).Seconds()
 	m.count.Replies = int(contact.Replies)
-	m.running = keepsUp && !contact.Tunnelled && !rests && (m.shortfall >= runsFrom || m.running && m.shortfall > 0)
+	m.running = keepsUp && !contact.Tunnelled && !rests && (m.shortfall >= bar || m.running && m.shortfall > 0)
 	m.calm = rests && (m.calm || m.unheard && contact.SinceAny < unheardAfter)
 	m.unheard = contact.SinceAny >= unheardAfter && (!m.calm || contact.SinceAny >= 3*unheardAfter)
 	m.turns++
@@ -72,7 +81,7 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	if turn.Probe = isDue || isQuiet || turn.Lossy; turn.Probe {
 		m.probedAt = now
 		m.count.Probes++
-		m.shortfall += healthyShare
+		m.probed |= 1
 	}
 	return turn
 }

@@ -74,7 +74,7 @@ func (w *wire) contact(now time.Duration) Contact {
 	for ; len(w.flying) > 0 && w.flying[0] <= now; w.flying = w.flying[1:] {
 		w.heardAt, w.replies = w.flying[0], w.replies+1
 	}
-	return Contact{SinceAny: now - w.heardAt, SinceMove: time.Hour, Replies: w.replies}
+	return Contact{SinceAny: now - w.heardAt, SinceMove: time.Hour, RoundTrip: w.rtt, Replies: w.replies}
 }
 
 // trial is a client with a link to its owner, and one to the first standby.
@@ -84,6 +84,7 @@ type trial struct {
 	returnsAfter, rtt, nearer time.Duration
 	reportEvery               time.Duration // zero for a client that gets no media
 	starved                   bool
+	goesOn                    bool // after a proof
 	seed                      uint64
 }
 
@@ -109,7 +110,7 @@ func (p trial) run(lasts time.Duration) (provenAt time.Duration, sent probes) {
 	toStandby.rtt -= p.nearer
 	fedBack, reportAt := time.Duration(0), soon(0)
 	var delivery media.Delivery
-	for at := UnheardEvery; at < lasts && provenAt == 0; at += UnheardEvery {
+	for at := UnheardEvery; at < lasts && (provenAt == 0 || p.goesOn); at += UnheardEvery {
 		for ; p.reportEvery > 0 && reportAt <= at; reportAt += p.reportEvery {
 			if p.toOwner(reportAt) {
 				fedBack, delivery = reportAt, p.report(reportAt, delivery)

@@ -3,6 +3,8 @@ package reach
 import "time"
 
 const (
+	// lossyWeight is less than a silence's, in which the owner lacks the client's reports too.
+	lossyWeight = 0.8
 	// givesUpAfter is the shortest silence in which a client closes the owner's connection, and keeps the standbys'.
 	givesUpAfter = 3 * time.Second
 	// leastRepeat is TCP's first pause, on a long path.
@@ -32,14 +34,14 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 	if w.reportedAt = now; gap > slowAfter { // an owner's reports can be late, so that one outage seems several
 		w.darkSince = now
 	}
-	if gap > Media.lapse {
-		w.comparison, w.own, w.owners, w.silentSince = Comparison{}, contact.Replies, -1, time.Time{}
+	if w.hold(now, contact); gap > Media.lapse {
+		w.comparison.turns, w.own, w.owners, w.silentSince = nil, contact.Replies, -1, time.Time{}
 	}
-	turn := replies{witness: int(contact.Replies - w.own)}
+	turn := replies{witness: float64(contact.Replies - w.own), weight: 1}
 	switch {
 	case owner != nil:
-		if turn.asker = owner.Replies - w.owners; w.owners < 0 || turn.asker < 0 || now.Before(w.heldUntil) {
-			w.comparison, turn.asker = Comparison{}, turn.witness // its earlier replies are unknown, or it has caught up
+		if turn.asker, turn.weight = float64(owner.Replies-w.owners), lossyWeight; w.owners < 0 || turn.asker < 0 || now.Before(w.heldUntil) {
+			w.comparison.turns, turn.asker = nil, turn.witness // its earlier replies are unknown, or it has caught up
 		}
 		w.owners, w.silentSince = owner.Replies, time.Time{}
 	case w.silentSince.IsZero():
@@ -47,13 +49,14 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 	case now.Sub(w.silentSince) >= slowAfter && !isSlowTurn(now, w.comparison.at):
 		return false, w.proven(now)
 	}
-	w.hold(now, contact)
 	w.own = contact.Replies
-	w.comparison.add(now, slowAfter, turn)
+	w.comparison.add(now, turn)
 	return true, w.proven(now)
 }
 
-func (w *Witness) proven(now time.Time) bool { return !now.Before(w.heldUntil) && w.comparison.proven() }
+func (w *Witness) proven(now time.Time) bool {
+	return !now.Before(w.heldUntil) && w.comparison.proven(Media)
+}
 
 // hold gives the owner time where a client's own trouble ends here first.
 func (w *Witness) hold(now time.Time, contact Contact) {
