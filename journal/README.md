@@ -80,6 +80,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [A warm standby session against a cold reconnect](warm-and-cold.md)
 - [Telling clients of a takeover](takeover-notice.md)
 - [Rooms that moved with no fault](needless-moves.md)
+- [One rule for "clients reach another relay better"](one-reach-rule.md)
 - [An election as soon as the leader's node is found dead](early-election.md)
 - [One busy room in a takeover](hot-room.md)
 - [Waiting for a quorum](waiting-for-a-quorum.md)
