@@ -3,7 +3,7 @@
 **Problem.** At 15% loss one join in five takes over 3 s, and three quarters of a slow one is spent waiting for an offer on TCP, whose timer doubles.
 A trial before this work compared carriers in Chromium on `mobile15`. A message and its acknowledgement took 1,740 ms at p99 on a WebSocket, 2,776 on pion's reliable SCTP, and 444 on
 a data channel with SCTP's recovery left out. pion's DTLS and SCTP also cost 90 kB and seven goroutines a connection. That trial had no replay window, no order, no value over one datagram,
-and no proof that its nonces were its own. `internal/dataplane/channel` and the SDK's `lane.js` are the real thing. No join uses them yet.
+and no proof that its nonces were its own. `internal/dataplane/channel` and the SDK's `lane.js` are the real thing. [Signalling](two-carriers.md) and lessons' messages use them.
 
 ## Who protects the records
 
@@ -81,9 +81,8 @@ slowly after an outage is untried.
 On a Zen 5 core, a 300-byte value and its receipt cost both ends together 1.4 to 1.7 µs and no allocation, and 16 KiB cost 42 to 47 µs. Making a channel takes 10 µs. Each of the three
 fuzz targets, for datagrams, SCTP packets and frames, ran for 40 s and found nothing.
 
-## Left for its use
+## What is left
 
-- The offer needs an application m-line, and the shard must count each `Drop` and poll `Messages` under the pacer.
 - An idle channel sends nothing, so it shows no liveness. ICE's checks do that.
 - A hidden tab's timers tick once a second. Anything that the relay sends also drives the page's repeats, so it may need a beat there.
 - The page's end does not yet say when a value is confirmed, or when the channel has closed.

@@ -1,7 +1,5 @@
 # Signalling on two carriers
 
-**State.** Built for the relay, the Go client and the SDK, and not in the product: it has the faults listed below. The code is `two-carriers.patch`, beside this file.
-
 **Problem.** After media was connected, each roster, offer, answer and dial still waited for TCP. With TCP stalled, a client survived two restarts in a row and not a third,
 since a new standby's offer never reached it. [The control channel](control-channel.md) existed, and nothing used it.
 
@@ -13,19 +11,20 @@ Only the last was built. The others were ruled out by reasoning.
 | --- | --- |
 | Close the WebSocket once the channel is open | The SDK tells a firewall from an outage by pongs over TCP. A final error closes the connection that would carry it. A crashed tab shows at once only by its socket's end. |
 | A second kind of socket in the failover machine | Each rule on sockets would have two cases, in two languages. |
-| **Each message on both, and the first copy counts** | Signalling's bytes double, and are not compressed on the channel. A relay has one more goroutine for each socket. |
+| **Each message on both, and the first copy counts** | Signalling's bytes double. A relay has one more goroutine for each socket. |
 
 A dial travels on both too, under one number, and the relay serves it once. The lesson sees one channel and the failover machines one socket, so no rule of admission or takeover
 changed, and the models did not. A relay remembers an ended dial for a minute. Otherwise its late carrier would begin a second stream under the same numbers.
 
-- **The pacer.** A shard polls channels after its tick, so behind the sound. A channel takes at most half of the pace, and is charged to the pacer so that video yields. That proved too little to protect the sound: see below.
+- **The pace.** A shard polls channels after its tick, so behind the audio, and charges the pacer so that video yields. On a link that has shown a limit, a channel gets half of what the audio leaves, and 16 kbit/s at least.
+- **`quality` takes one carrier.** It comes every second, so two copies would keep each channel busy for the whole lesson.
 - **A dead proxy still moves the room,** since newcomers need a WebSocket. So only WebSockets count as evidence of signalling.
 - **A dead WebSocket would go unnoticed,** since the channel brings all messages. So a client dials again when it has been behind for 6 s.
-- **Kept connections.** A browser's byte count includes the channel and SCTP's heartbeats, which would pass for a former owner that goes on sending. Bytes now count only in two readings in a row with the channel idle. RTP counts at once.
+- **Kept connections.** A browser's byte count includes the channel and SCTP's heartbeats, which would pass for a former owner that goes on sending. Bytes now count only in two readings in a row with the channel idle. RTP counts at once. By the same rule, a quiet owner does not seem to be back because it answers on the channel.
 
-## What it showed
+## The first attempt
 
-Each of these ran once. With TCP stalled, the Go client survived three restarts in a row, and five moves among five relays. Without the patch both tests are tolerated as a known bug.
+Each of these ran once. With TCP stalled, the Go client survived three restarts in a row, and five moves among five relays. Without it both tests are tolerated as a known bug.
 
 Joins in Chromium, with both people on `mobile15` in network namespaces, which no gate rewrites. Each row is one run of 100 on a shared machine, and the second build has other changes too.
 The first offer and answer still need TCP.
@@ -33,37 +32,50 @@ The first offer and answer still need TCP.
 | ms: median, p90, worst | First picture | Seen by the other | Pictures over 3 s |
 | --- | --- | --- | --- |
 | Before | 1405, 3397, 5973 | 1646, 4334, 7278 | 17 |
-| With the patch | 1567, 3554, 8302 | 1643, 3704, 8913 | 17 |
+| With two carriers | 1567, 3554, 8302 | 1643, 3704, 8913 | 17 |
 
-## What failed
+It was held back for six faults, most of which a model tester found.
 
-1. **`lab/gate` rewrites only the WebSocket's copy.** The channel's copy has the real URLs, candidates and TURN servers, so a browser connects around its emulated link: with the link cut, one had three new connections.
-   No browser result behind a gate holds, so `npm run faults` was not run. The gate must stop rewriting messages, for example by using network namespaces as the viewer does. Dropping `socket=` there would pass the tests, and test no channel.
-2. **The channel is slow for large values.** A model tester saw an offer of 13 to 23 kB take 1.0 to 1.4 s on loopback, and the channel fall 3.5 s behind after a few joins, since copies that the WebSocket has delivered still queue.
-   With the WebSocket stalled, a member who was let in heard sound after 2.9 s in Chromium and 9.9 s in Firefox. The limit of half the pace is the likely cause, but that was not traced. So build `lines` with this and not after it, and compress what is left.
-3. **A browser on TURN with stalled WebSockets still misses the third move.** Not traced.
-4. `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` waits in vain for its move. That is probably right, since the members can now try the closed standby first. Keep it for `Conduct.NoChannel`, and add one that expects no move.
-5. **It damages sound on thin links, which is the worst of these.** The tester had five people join and leave in 15 s. A listener lost 30% of the audio at 150 kbit/s, against 2% without the channel. At 200 kbit/s it was 13% against 0.5%, and at 300, 3% against none.
-   The likely cause is the uncompressed copies of offers. We had wrongly taken those for cheap.
-6. The SDK closes its connections before it says `leave`, so that still needs TCP. With the WebSocket stalled, a member lingered for 9 to 11 s.
+| Fault | What became of it |
+| --- | --- |
+| `lab/gate` rewrote only the WebSocket's copy, so browsers connected around their emulated links. | A relay under test now rewrites a message before any carrier gets it. |
+| An offer of 13 to 23 kB took over a second on loopback, and a member who was let in waited 3 to 10 s for audio. | We had blamed the limit of half the pace, which follows the media and is low before there is any. Reading the code showed a second cause: a shard with no media sleeps for 50 ms, and sent one datagram each time it woke. It now wakes when a channel is due, and has an allowance. |
+| A browser on TURN with stalled WebSockets missed its third move. | Its test passes now. We did not find out which change did that. |
+| A test of a dead proxy waited in vain for its move. | Members who keep their socket by the channel do not look for another relay. That test and its sibling now take the channel away. |
+| A listener at 150 kbit/s lost 30% of the audio while five people came and went, against 2% without the channel. | See below. We had wrongly taken copies of offers for cheap. |
+| The SDK closed its connections before it said `leave`, so a member with a stalled WebSocket lingered for 10 s. | It stops the transceivers, says `leave` and closes, in one task. That is one datagram, which is not repeated. |
 
-The shard's and the hub's new code has no tests of its own. The tester found no fault in the order of messages, removal, failovers at 15% loss, mixed releases or a rolling upgrade.
+## Offers that the client writes
 
-## Not built: offers that the client writes
+| Option | For | Against |
+| --- | --- | --- |
+| Whole offers, compressed | No new message. | Each join costs every other member three offers and three answers, and the relays their parsing and the calls between them. |
+| The changed sections of the SDP, as text | The SDK needs no knowledge of SDP, and formats can change too. | By our estimate five times the bytes, and the relay still writes each offer. |
+| **The changed m-lines, as fields** | About 130 bytes a line before compression, and the relay handles no SDP. | The SDK repeats a little of the relay's writer, and a change of formats needs a whole offer. |
 
-- Each relay, a standby too, sends `lines {id, lines}` on its own channel, in an envelope that belongs to no socket. It lists only changed m-lines: mid, kind, member, track, encoding, SSRCs, stream, CNAME and Opus's payload type (Firefox takes RED as Opus).
-- The SDK edits its last offer. A new m-line copies the last one of its kind, and every first offer has one of each, so no template is sent and old SDKs freeze no codec. The Go client only updates its list of tracks.
-- The client applies `id` only if it is its version plus one, and always replies `applied` with the version that it has, also when the channel opens. The relay forwards a stream from then.
-- A change goes that way only if the last `lines` had a reply, no offer is unanswered, and the formats are the same. After 1.5 s with no reply the relay makes a whole offer. A late reply must not replace that offer, or a slow device would never catch up.
-- Shared vectors: an offer, its `lines`, and the relay's own next offer, which the SDK's text must equal.
+Only the last was built. A new m-line copies the last one of its kind, and every first offer has one of each, so no template is sent and old SDKs freeze no codec.
+Shared vectors hold the SDK's text to the relay's, byte for byte. The Go client only updates its tracks.
 
-## Not built: tickets and `prepare`
+- Lines belong to the connection, so a standby needs neither a socket nor the owner. A standby may now trail the owner by a round of mirroring, and catches up by itself if it takes over meanwhile.
+- One set is under way at a time, so a slow device gets several joins as one change.
+- After 2 s with no reply the relay makes a whole offer, since a channel can be stuck while media flows, as on a path with a small MTU. A late reply must not replace that offer, or a slow device would never catch up.
 
-A ticket holds a first offer with idle m-lines, so `lines` fills it. The client's hello takes the place of the first answer. A prepared connection is then a channel on which no socket
-has opened, and the click sends today's open, which goes through today's admission. Three things must change, and the first needs the model:
+## Audio on a thin link
 
-1. `Join` adopts the connection that brought the dial. Until then that connection is in no roster, displaces no device and gets no `lines`.
-2. The shard keeps a closed session's channel until its last error is confirmed.
-3. A socket may then live without a WebSocket, and the channel's silence must end it.
+A Chromium listener has one speaker, and five people join and leave. Each row is one run on two busy cores, beside a run without a channel.
 
-Lessons' messages have lane 1. In the patch the shard paces it behind signalling: see `Session.SendValue` and `controlChannel.receive`.
+| At 150 kbit/s | The channel's bytes | Audio packets lost | Without a channel |
+| --- | --- | --- | --- |
+| Raw copies of offers (the tester's script) | Not counted | 30% | 2% |
+| Lines, compression and the pace above | 43,687 | 304 of 1,350 | 41 of 1,239 |
+| And no blind repeats on a thin link or from a standby | 15,809 | 12 of 2,748 | 13 of 2,443 |
+
+We expected lines and compression to be enough. But a full link has a long round trip, so each value was repeated several times before its receipt came, by three relays at once.
+Such a channel now sends a probe every 120 ms, and repeats only what the reply shows to be lost. That costs a round trip for each loss.
+
+We did not build the dropping of a queued copy that the WebSocket has delivered. It needs a receipt, and by then a compressed copy has mostly left.
+
+## What is left
+
+- An error that ends a connection still needs the WebSocket, since no packet may leave for a closed session.
+- A hidden tab that plays no audio repeats a lost value only once a second, unless the relay sends something.
