@@ -24,8 +24,33 @@ Nobody can ask a proxy how many connections it has left. So the client opens 17,
 Those that waited in the proxy's line get the freed places, and are closed at once. On a lossy link the slow ones count as missing, so the bond is smaller there.
 Answering them together also replaced the SDK's trick of withholding candidates, since Chromium gives up connections that are still opening once one works.
 
+## Results
+
+`tools/viewer/firewalls` in Chromium, with three relays. Each row is one run, and counts the connections in use.
+
+| Case | Connections | Longest silence, s |
+| --- | --- | --- |
+| A clean link behind a proxy | 4 | 0.1 |
+| 8% loss behind a proxy | 15 | 0.3 |
+| The same, with a limit of 12 | 4 | 1.2 |
+| A limit of 12, and the relay dies | 4 | 0.5 |
+| The same at 8% loss | 6 | 0.7 |
+
+## What went wrong: a crowd on a full uplink
+
+One run of `internal/lab/school` passed, and we took that for enough. Its uplink then failed 2 runs of 10. The rules that drain a crowd's queue applied only to bonds, and a queue that merely stands is no stall.
+
+| Standing queue that one connection tolerates | The link's median queue, ms (50 fails) | Failed |
+| --- | --- | --- |
+| 60 ms | 0 to 53, and one run dropped 6% | 2 of 10 |
+| 30 ms, as a bond | 43, 45 | 0 of 2 |
+| **15 ms** | 15 to 29, with no drops | 0 of 21 |
+
+Presumably a latecomer takes part of the queue for the link's own delay.
+
 ## What remains
 
+- One connection that is reset, or stalls for a second, looks to a standby like the owner's fault. `turn-is-reset` now moves the room, with a silence of 1.2 s (2 of 2 runs). A bond from the start hid it, at 0.2 s.
 - A page cannot withdraw connections that wait in a full proxy's line. Later ones wait behind them, until each has been let through and closed.
 - A bond does not shrink when its link recovers.
 - A node serves the SDK by HTTP/1.1, so Chromium holds six more connections for minutes. HTTP/2 would make that one.

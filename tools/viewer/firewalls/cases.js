@@ -5,7 +5,7 @@
 /**
  * @typedef {object} Case
  * @property {Rules} [rules] at the join
- * @property {[number, Rules | "kill"][]} [then] later rules, or the death of the room's relay
+ * @property {[number, Rules | "kill" | "rejoin"][]} [then] later rules, the death of the room's relay, or the tutor's new join
  * @property {string} [transports] each that carries the student's media, in turn
  * @property {number} [joinS] the longest join
  * @property {number} [gapS] the longest silence that either hears, after their first sound
@@ -43,6 +43,7 @@ export const CASES = {
   proxy: { ...blocked, proxied: true, rules: { up: proxyOnly } },
   "clean-proxy": { ...blocked, proxied: true, rules: { up: proxyOnly }, connections: [4, 6], seconds: 20 },
   "lossy-proxy": { ...lossyProxy, connections: [10, 18], seconds: 30 },
+  "newcomer-on-a-bond": { ...lossyProxy, then: [[18, "rejoin"]], connections: [10, 18], seconds: 26 },
   "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 45 },
   "relay-dies-behind-small-proxy": { proxied: true, proxyLimit: 12, rules: { up: proxyOnly }, then: [[5, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
   "relay-dies-behind-lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, then: [[12, "kill"]], gapS: 3, seconds: 30 },

@@ -83,11 +83,17 @@ async function run(stage, wanted, path) {
   if (joined.code || wanted.fails) {
     return { figures: `${joined.ms} ms: ${joined.message}`, wrong: [(joined.reason ?? joined.code) !== wanted.fails && `the error is ${joined.reason ?? joined.code}`] };
   }
+  const rejoin = async () => {
+    await tutor.call(() => Reflect.get(globalThis, "lesson").leave());
+    await tutor.call(page.prepare, "https://relay1.test");
+    await tutor.call(page.join, grant("tutor"));
+  };
   const began = Date.now();
   const until = (/** @type {number} */ seconds) => sleep(began + 1000 * seconds - Date.now());
   for (const [at, step] of wanted.then ?? []) {
     await until(at);
     if (step === "kill") network.kill(network.api("GET", "").owner);
+    else if (step === "rejoin") await rejoin();
     else network.firewall(step);
   }
   await until(wanted.seconds ?? USUAL_SECONDS);
