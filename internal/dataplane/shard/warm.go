@@ -6,7 +6,7 @@ import (
 )
 
 // warmAhead is how many turns before its own a room's state is first asked for.
-const warmAhead = 2
+const warmAhead = 3
 
 // warmRTCP asks for the state that only RTCP reads.
 func (s *Session) warmRTCP() {
@@ -28,9 +28,13 @@ func (s *shard) busy(i int) *turn {
 	return &s.active[i]
 }
 
-// warmAfter prepares the turns that follow one, which may lie before the first. The second step reads only what the first asked for.
+// warmAfter prepares the turns that follow one, which may lie before the first. Each step reads only what the one before asked for.
 func (s *shard) warmAfter(i int) {
 	if t := s.busy(i + warmAhead); t != nil {
+		prefetch.Slice(t.state)
+		prefetch.Slice(t.arrivals)
+	}
+	if t := s.busy(i + 2); t != nil {
 		t.state.Warm()
 		for _, a := range t.arrivals {
 			prefetch.Value(a)
