@@ -28,9 +28,6 @@ func (c Copies) count() int { return bits.OnesCount8(uint8(c)) }
 type delivery struct {
 	seq    int64
 	sentAt time.Duration // of the last copy
-	// waitsUntil is when its next copy was found to be due, or zero. That holds until word of it comes, or the outlook changes.
-	waitsUntil time.Duration
-	outlook    uint32
 	// transportSeq is the first copy's, which audio repeats.
 	transportSeq uint16
 	state        deliveryState
@@ -57,7 +54,7 @@ func (d *delivery) nextCopy() Copies {
 
 func (d *delivery) onSent(now time.Duration) {
 	d.state, d.sentAt, d.last, d.asked = sent, now, d.nextCopy(), false
-	d.flying, d.waitsUntil = d.flying|d.last, 0
+	d.flying |= d.last
 }
 
 // ruleOut takes word that these copies did not arrive, and reports whether none is left that may have.

@@ -82,7 +82,6 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 	from := max(t.settled, d.first, t.stream.Packets.First())
 	t.settled, t.dueAt = t.Next(), unit.Never
 	var owed debt
-	outlook := t.link.countOutlooks()
 	for seq := from; seq < d.end; seq++ {
 		record := d.nextOpen(seq)
 		if record == nil {
@@ -93,18 +92,11 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 			record = &plain
 		}
 		var due, rank time.Duration
-		switch seq = record.seq; {
-		case record.state != sent:
-			if due, rank = now, t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
+		if seq = record.seq; record.state == sent {
+			if due, rank = t.insurance(now, seq, record); due == unit.Never {
 				continue
 			}
-		case now < record.waitsUntil && record.outlook == outlook:
-			due = record.waitsUntil
-		default:
-			due, rank = t.insurance(now, seq, record)
-			record.waitsUntil, record.outlook = due, outlook
-		}
-		if due == unit.Never {
+		} else if due, rank = now, t.born(seq); t.giveUpIfHopeless(now, seq, &owed) {
 			continue
 		}
 		t.lookAgain(due, seq)

@@ -17,7 +17,7 @@ const (
 
 // onCopiesLost takes word that these copies did not arrive, and reports whether that leaves none.
 func (t *Track) onCopiesLost(now time.Duration, seq int64, record *delivery, copies Copies) bool {
-	t.onTrouble(now, record)
+	t.onTrouble(now, seq)
 	if !record.ruleOut(copies) {
 		return false
 	}

@@ -89,24 +89,6 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 	}
 }
 
-// outlook is all that insure reads of a link, and that can change between two upkeeps.
-type outlook struct {
-	patience, maxAge                  time.Duration
-	overdue, reports, ordered, dark   bool
-	thrifty, short, congested, fallen bool
-}
-
-// countOutlooks returns a number that changes whenever the insurance of a packet may.
-func (l *Link) countOutlooks() uint32 {
-	p := l.path
-	now := outlook{p.Patience(), l.budget.MaxAge, p.Overdue() > 0, p.Reports(), p.Ordered, p.Dark(), l.Thrifty, l.Short, l.Congested, l.Fallen}
-	if now != l.outlook {
-		l.outlook = now
-		l.outlooks++
-	}
-	return l.outlooks
-}
-
 // risk is the chance that the subscriber lacks a packet, on the word so far.
 // silent says that feedback on it is overdue.
 func (t *Track) risk(record *delivery, silent bool) float64 {

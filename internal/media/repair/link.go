@@ -40,8 +40,6 @@ type Link struct {
 	counts *counter.Set
 
 	odds          odds
-	outlook       outlook
-	outlooks      uint32 // how often that, the odds or the trust have changed
 	nackTrust     nackTrust
 	resentTrust   nackTrust // see trustFor
 	openingTokens int       // kept for a picture that has yet to appear
@@ -59,7 +57,6 @@ func NewLink(b *budget.Budget, bucket *budget.Bucket, path *feedback.Path, count
 
 // Upkeep follows the path's. mediaBytes is all that the subscriber has been sent for the first time.
 func (l *Link) Upkeep(mediaBytes uint64) {
-	l.outlooks++
 	l.nackTrust.upkeep()
 	l.resentTrust.upkeep()
 	l.weighOdds(mediaBytes)

@@ -122,7 +122,7 @@ func (t *Track) Spoil(first, end int64) {
 func (t *Track) OnLateArrival(now time.Duration, seq int64) {
 	if record := t.delivery(seq); record != nil && record.state == awaited {
 		record.state, record.overtaken = queued, true
-		t.onTrouble(now, record)
+		t.onTrouble(now, seq)
 	}
 }
 
@@ -179,7 +179,7 @@ func (t *Track) OnReportLost(now time.Duration, seq int64, which Copies) {
 	if record := t.flying(seq, which); record != nil {
 		record.flying &^= which
 		record.unknown |= which
-		t.onTrouble(now, record)
+		t.onTrouble(now, seq)
 	}
 }
 
@@ -188,7 +188,7 @@ func (t *Track) OnSuspected(now time.Duration, seq int64, which Copies) bool {
 	record := t.flying(seq, which)
 	if record != nil {
 		record.suspected |= which
-		t.onTrouble(now, record)
+		t.onTrouble(now, seq)
 	}
 	return record != nil
 }
@@ -218,9 +218,9 @@ func (t *Track) born(seq int64) time.Duration { return t.stream.Packets.At(seq).
 func (t *Track) reported() bool { return t.stream.Numbered && t.link.path.Reports() }
 
 // onTrouble has a packet looked at in the next tick.
-func (t *Track) onTrouble(now time.Duration, record *delivery) {
-	t.troubled, record.waitsUntil = max(t.troubled, record.seq), 0
-	t.lookAgain(now, record.seq)
+func (t *Track) onTrouble(now time.Duration, seq int64) {
+	t.troubled = max(t.troubled, seq)
+	t.lookAgain(now, seq)
 }
 
 // lookAgain has a packet looked at again by the given time.
