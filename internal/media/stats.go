@@ -28,6 +28,8 @@ type PeerStats struct {
 	Short bool
 	// LimitBps is the estimate while the link itself, and not a small tile or the relay's CPU, holds the media down. Else it is zero.
 	LimitBps int
+	// Downlink is the peer's, or nil while that is not known.
+	Downlink *Downlink
 }
 
 // Stats returns the peer's present state.
@@ -46,5 +48,8 @@ func (p *Peer) Stats() PeerStats {
 		stats.LimitBps = stats.EstimateBps
 	}
 	stats.Silent, stats.SendsVideo = p.hearing.silent, p.up.sendsVideo()
+	if link, known := p.Downlink(); known {
+		stats.Downlink = &link
+	}
 	return stats
 }

@@ -164,4 +164,8 @@ func (*fakePeer) Narrow() bool                                          { return
 func (*fakePeer) TakeBondRequest() bool                                 { return false }
 func (*fakePeer) SetClientICE(transport.Credentials)                    {}
 func (*fakePeer) SinceMedia() time.Duration                             { return 0 }
-func (p *fakePeer) Stats() (media.PeerStats, bool)                      { return p.stats, true }
+func (p *fakePeer) Stats() (media.PeerStats, bool) {
+	stats := p.stats
+	stats.Downlink = new(p.downlink)
+	return stats, true
+}

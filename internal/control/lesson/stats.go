@@ -46,8 +46,8 @@ func (l *Lesson) sample(s *Session) {
 	l.emit(Sampled{stats})
 	l.growBond(s)
 	l.mirrorUplink(s, stats.UplinkEstimateBps)
-	if link, known := s.media.Downlink(); known {
-		l.mirrorDownlink(s, link)
+	if stats.Downlink != nil {
+		l.mirrorDownlink(s, *stats.Downlink)
 	}
 	now, last := l.now, s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
