@@ -85,7 +85,7 @@ func (d *downlink) tick(now time.Duration) {
 
 func (d *downlink) sendAudio(now time.Duration) {
 	for _, sub := range d.subscriptions {
-		for !sub.stream.video && sub.next(now) != nil {
+		for !sub.stream.video && !sub.caughtUp() && sub.next(now) != nil {
 			d.sendFirst(now, sub, sub.repair.Next())
 		}
 	}
@@ -124,7 +124,9 @@ func (d *downlink) watchSilence(now time.Duration) {
 func (d *downlink) sendVideo(now time.Duration) {
 	repairs := d.dueRepairs(now)
 	for sub, born := d.oldestVideo(now); sub != nil; sub, born = d.videoAfter(now, sub) {
-		repairs = d.sendRepairs(now, repairs, sub.turn(now, born))
+		if len(repairs) > 0 {
+			repairs = d.sendRepairs(now, repairs, sub.turn(now, born))
+		}
 		held := d.path.Outage() && now < d.repair.PlayDeadline(born)-heldUntil
 		if held || !d.pacer.Open() {
 			d.dueAt = now
@@ -139,7 +141,7 @@ func (d *downlink) sendVideo(now time.Duration) {
 
 // videoAfter stays with a stream unless there is a backlog, which keeps its run whole.
 func (d *downlink) videoAfter(now time.Duration, last *subscription) (*subscription, time.Duration) {
-	if d.repair.Waited <= maxGather+TickInterval && !last.stream.small {
+	if d.repair.Waited <= maxGather+TickInterval && !last.stream.small && !last.caughtUp() {
 		if p := last.nextGathered(now); p != nil {
 			return last, p.Born()
 		}
@@ -153,7 +155,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 	}
 	best := unit.Never
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video {
+		if !sub.stream.video || sub.caughtUp() {
 			continue
 		}
 		p := sub.nextGathered(now)

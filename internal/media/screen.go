@@ -5,7 +5,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/unit"
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // A screen is pages on a low mean, and a page may take seconds on a link that is large enough for that mean.
@@ -23,7 +22,7 @@ const (
 	screenLimit = 1650 * unit.Kbps
 )
 
-func (s *stream) isScreen() bool { return s.id == track.Screen }
+func (s *stream) isScreen() bool { return s.screen }
 
 func (s *stream) showsScreen() bool { return s.isScreen() && s.source.Sending() }
 

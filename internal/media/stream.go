@@ -39,6 +39,7 @@ type stream struct {
 	up               *uplink
 	video            bool
 	small            bool // its track has a larger encoding
+	screen           bool
 	off              bool // its publisher has switched it off
 	usesRequestID    bool // for an element of its own, which a subscriber could take for the relay's
 	ssrc             uint32
@@ -77,7 +78,7 @@ type stream struct {
 
 // receive keeps the first copy of each number. A packet that is not to be kept
 // still starts its number's age.
-func (s *stream) receive(now time.Duration, bytes []byte, h wire.RTP, keep, resent bool) {
+func (s *stream) receive(now time.Duration, bytes []byte, h *wire.RTP, keep, resent bool) {
 	core := s.up.core
 	if s.resumesAt != 0 && s.packets.End() == 0 && !s.resume(h.Seq, resent) {
 		s.dropStale(resent)
@@ -122,7 +123,7 @@ func (s *stream) dropStale(resent bool) {
 }
 
 // hold keeps a packet, and offers it to the subscriptions.
-func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
+func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h *wire.RTP) {
 	s.up.core.count(counter.PacketsReceived)
 	bytes = s.packets.Hold(now, seq, bytes, h.HeaderSize)
 	if s.off {
@@ -137,7 +138,7 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 		s.midFrame = !h.Marker
 	}
 	if s.isScreen() {
-		s.followPages(now, h, len(bytes), seq == s.packets.End()-1)
+		s.followPages(now, *h, len(bytes), seq == s.packets.End()-1)
 	}
 	s.followFrame(now)
 	if s.video && seq > s.keyframes.Newest() && s.codecOf(h.PayloadType).StartsKeyframe(h.Payload(bytes)) {
@@ -150,6 +151,7 @@ func (s *stream) hold(now time.Duration, seq int64, bytes []byte, h wire.RTP) {
 	}
 	for _, sub := range s.subscriptions {
 		switch d := sub.down; {
+		case d.dueAt == 0:
 		case sub.role <= idle && s.small: // A small encoding is an idle rung of most viewers.
 		case grew && sub.mayGather(sub.repair.Next()):
 			d.dueAt = min(d.dueAt, s.packets.At(seq).Born()+maxGather)

@@ -100,6 +100,11 @@ func (sub *subscription) plays(now time.Duration) bool {
 	return sub.flowing && (sent && now-sub.startedAt > playsAfter || sub.repair.HasWholeKeyframe())
 }
 
+// caughtUp reports that next would find nothing and do nothing, which is the usual case.
+func (sub *subscription) caughtUp() bool {
+	return sub.flowing && sub.repair.Next() >= sub.stream.packets.End()
+}
+
 // next returns the packet to forward next, or nil. It passes over those that the uplink lacks.
 func (sub *subscription) next(now time.Duration) *history.Packet {
 	if !sub.flowing && !sub.start(now) {

@@ -45,7 +45,7 @@ func (u *uplink) init(p *Peer) {
 		offered, _ := track.Find(p.config.Offered, t.Source)
 		for i, e := range t.Encodings {
 			s := &stream{
-				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, codec: codec.Named(t.Codec),
+				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, screen: t.Source == track.Screen, codec: codec.Named(t.Codec),
 				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX, resumesAt: p.config.Numbering.published[e.SSRC],
 				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, i > 0, p.config.Tutor),
 			}
@@ -67,7 +67,7 @@ func (u *uplink) streamOf(ssrc uint32) *stream {
 }
 
 // streamFor returns a packet's stream or nil, and whether the packet is RTX.
-func (u *uplink) streamFor(h wire.RTP) (_ *stream, wrapped bool) {
+func (u *uplink) streamFor(h *wire.RTP) (_ *stream, wrapped bool) {
 	for _, s := range u.streams {
 		switch {
 		case h.SSRC == s.ssrc && s.codecOf(h.PayloadType).Carries(h.PayloadType):
@@ -93,7 +93,7 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 		u.dueAt = min(u.dueAt, now+repair.QuietAfter)
 	}
 	size, keep := wire.LinkSize(len(bytes)), u.rateLimit.Admit(now, len(bytes), maxPublishRate)
-	s, wrapped := u.streamFor(h)
+	s, wrapped := u.streamFor(&h)
 	if s == nil {
 		u.core.count(counter.DroppedUnknownStream)
 		return
@@ -106,13 +106,13 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	switch {
 	case wrapped:
 		if original, h, ok := wire.UnwrapRTX(bytes, h, s.codecOf(h.PayloadType).PayloadType, s.ssrc); ok {
-			s.receive(now, original, h, keep, true)
+			s.receive(now, original, &h, keep, true)
 		}
 	default:
 		if !s.video {
 			u.estimator.OnBeside(size)
 		}
-		s.receive(now, bytes, h, keep, false)
+		s.receive(now, bytes, &h, keep, false)
 	}
 	advance := s.packets.End() - end
 	u.peer.room.noteAdvance(advance, keep)

@@ -65,25 +65,31 @@ type historyPage struct {
 // position is a byte's place in a history.
 type position uint64
 
-func (h *History) add(now time.Duration, packet []byte) position {
+func (h *History) add(now time.Duration, packet []byte) (at position, kept []byte) {
 	if h.pages.Empty() || h.used+len(packet) > pageSize {
 		h.pages.Push(historyPage{bytes: h.pool.get()})
 		h.used = 0
 	}
 	last := h.pages.At(h.pages.End() - 1)
 	last.newest = max(last.newest, now)
-	at := position(h.pages.End()-1)*pageSize + position(h.used)
-	h.used += copy(last.bytes[h.used:], packet)
-	return at
+	at, kept = position(h.pages.End()-1)*pageSize+position(h.used), last.bytes[h.used:][:len(packet)]
+	h.used += copy(kept, packet)
+	return at, kept
 }
 
-func (h *History) has(at position) bool {
-	number := int64(at / pageSize)
-	return number >= h.pages.First() && h.pages.At(number).bytes != nil
+// pageAt returns nil for one that has been freed.
+func (h *History) pageAt(at position) page {
+	if number := int64(at / pageSize); number >= h.pages.First() {
+		return h.pages.At(number).bytes
+	}
+	return nil
 }
 
 func (h *History) read(at position, size int) []byte {
-	return h.pages.At(int64(at / pageSize)).bytes[at%pageSize:][:size]
+	if page := h.pageAt(at); page != nil {
+		return page[at%pageSize:][:size]
+	}
+	return nil
 }
 
 // Next returns the memory where a packet of that size would be kept, or nil if that is not known yet.

@@ -115,19 +115,19 @@ func (l *Log) Backdate(seq int64, since time.Duration) {
 func (l *Log) Hold(now time.Duration, seq int64, packet []byte, headerSize int) (kept []byte) {
 	p := l.At(seq)
 	p.state, p.size, p.headerSize = Held, uint16(len(packet)), uint16(headerSize)
-	p.position = l.history.add(now, packet)
-	return l.history.read(p.position, len(packet))
+	p.position, kept = l.history.add(now, packet)
+	return kept
 }
 
 // Abandon takes a known number that is not Held.
 func (l *Log) Abandon(seq int64) { l.At(seq).state = Abandoned }
 
 // Holds reports whether a packet has come, and its bytes are still there.
-func (l *Log) Holds(p *Packet) bool { return p.state == Held && l.history.has(p.position) }
+func (l *Log) Holds(p *Packet) bool { return p.state == Held && l.history.pageAt(p.position) != nil }
 
 // Bytes returns nil for a packet that is not held, or no longer.
 func (l *Log) Bytes(p *Packet) []byte {
-	if !l.Holds(p) {
+	if p.state != Held {
 		return nil
 	}
 	return l.history.read(p.position, int(p.size))

@@ -74,7 +74,8 @@ func (t *Track) AddOwed(needed *history.Needed) {
 	from := max(t.done, d.first, packets.First())
 	plain := min(max(from, d.plainFrom), d.end)
 	t.done = plain
-	for _, record := range d.records[d.search(from):] {
+	for i := d.search(from); i < len(d.records); i++ {
+		record := &d.records[i]
 		if record.state == delivered || record.state == skipped {
 			continue
 		}

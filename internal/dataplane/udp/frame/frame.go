@@ -62,25 +62,30 @@ func (h *Head) Write(fromMAC, toMAC MAC, from, to netip.AddrPort, size, segment 
 	*(*MAC)(ethernet), *(*MAC)(ethernet[6:]) = toMAC, fromMAC
 	be.PutUint16(ethernet[12:], Type(to.Addr()))
 
-	ipSize, addresses := IPv6Size, ip[8:IPv6Size]
+	// The sums are of the values, since reading back what has just been written in parts would stall.
+	ipSize, addresses, addressSum := IPv6Size, ip[8:IPv6Size], uint64(0)
 	if to.Addr().Is4() {
 		ipSize, addresses = IPv4Size, ip[12:IPv4Size]
 		ip[0], ip[8], ip[9] = 4<<4|IPv4Size/4, hopLimit, ProtocolUDP
 		be.PutUint16(ip[2:], uint16(IPv4Size+UDPSize+size))
 		be.PutUint16(ip[6:], dontFragment)
-		*(*[4]byte)(addresses), *(*[4]byte)(addresses[4:]) = from.Addr().As4(), to.Addr().As4()
-		be.PutUint16(ip[10:], ^sum(ip[:IPv4Size], 0))
+		source, destination := from.Addr().As4(), to.Addr().As4()
+		*(*[4]byte)(addresses), *(*[4]byte)(addresses[4:]) = source, destination
+		addressSum += uint64(be.Uint32(source[:])) + uint64(be.Uint32(destination[:]))
+		const constantWords = (4<<4|IPv4Size/4)<<8 + IPv4Size + UDPSize + dontFragment + hopLimit<<8 + ProtocolUDP
+		be.PutUint16(ip[10:], ^fold(constantWords+uint64(size)+addressSum))
 	} else {
 		ip[0], ip[6], ip[7] = 6<<4, ProtocolUDP, hopLimit
 		be.PutUint16(ip[4:], uint16(UDPSize+size))
 		*(*[16]byte)(addresses), *(*[16]byte)(addresses[16:]) = from.Addr().As16(), to.Addr().As16()
+		addressSum += uint64(sum(addresses, 0))
 	}
 
 	udp := ip[ipSize:]
 	be.PutUint16(udp, from.Port())
 	be.PutUint16(udp[2:], to.Port())
 	be.PutUint16(udp[4:], uint16(UDPSize+size))
-	be.PutUint16(udp[checksumAt:], pseudoSum(addresses, UDPSize+size))
+	be.PutUint16(udp[checksumAt:], fold(addressSum+ProtocolUDP+uint64(UDPSize+size)))
 
 	udpAt := EthernetSize + ipSize
 	if size > segment {
