@@ -113,7 +113,7 @@ func (d *downlink) numbers(sub *subscription) bool {
 // compose returns a packet as this subscriber gets it. The header is in scratch space.
 func (d *downlink) compose(now time.Duration, sub *subscription, p *history.Packet, transportSeq uint16) (header, payload []byte, flags feedback.Flags) {
 	bytes := sub.stream.packets.Bytes(p)
-	if now-p.Born() > TickInterval+time.Duration(prefetch.Opt>>11&1)*7*ms { // It came in an earlier turn.
+	if now-p.Born() > TickInterval { // It came in an earlier turn.
 		prefetch.Slice(bytes)
 	}
 	d.peer.sendingSince = sub.stream.up.advancedAt

@@ -31,20 +31,15 @@ func (r *Room) ListState(l *prefetch.List) {
 // only what ListState lists.
 func (r *Room) WarmRings(now time.Duration) {
 	for _, p := range r.peers {
-		if !prefetch.On(8) {
-			p.down.path.Warm()
-			for _, s := range p.up.streams {
-				s.packets.WarmEnd()
-			}
+		p.down.path.Warm()
+		for _, s := range p.up.streams {
+			s.packets.WarmEnd()
 		}
 		if now >= p.upkeepAt {
 			p.warmUpkeep()
 		}
 		for _, sub := range p.down.subscriptions {
-			if !prefetch.On(9) {
-				sub.repair.WarmEnds()
-			}
-			if now >= min(sub.repair.DueAt(), r.releaseAt) {
+			if sub.repair.WarmEnds(); now >= min(sub.repair.DueAt(), r.releaseAt) {
 				sub.repair.Warm()
 			}
 		}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"net/netip"
 	"time"
 
@@ -265,7 +264,7 @@ func (s *Session) unprotect(p *udp.Packet, kind transport.Kind) ([]byte, error) 
 	if kind != transport.RTP {
 		return s.receiver.OpenRTCP(buffer, p.Data)
 	}
-	if s.peer != nil && !prefetch.On(4) {
+	if s.peer != nil {
 		if kept := s.peer.Buffer(len(p.Data)); kept != nil {
 			buffer = kept
 		}

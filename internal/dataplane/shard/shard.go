@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -191,15 +189,7 @@ func (s *shard) step() {
 		s.nextTick = max(s.nextTick+media.TickInterval, now+media.TickInterval/2)
 		s.restsUntil = now + s.meter.cadence.Interval()
 		s.meter.ticks++
-		prefetch.Opt = rand.Uint32() & 65535
-		a, b, t0 := s.stats.Counters[PacketsIn], s.outbox.Stats, udp.Now()
 		s.tick()
-		s.flush()
-		zz = fmt.Appendln(zz, "ZZ", prefetch.Opt, int64(udp.Now()-t0), s.stats.Counters[PacketsIn]-a, s.outbox.Stats.Packets-b.Packets, s.outbox.Stats.Messages-b.Messages)
-		if len(zz) > 8000 {
-			os.Stderr.Write(zz)
-			zz = zz[:0]
-		}
 	}
 	s.pollChannels(now)
 	s.flush()
@@ -226,16 +216,7 @@ func (s *shard) tick() {
 			rested = true
 			continue
 		}
-		if prefetch.On(0) && len(room.arrivals) > 0 {
-			room.state.Warm()
-		}
-		if prefetch.On(3) {
-			s.second(room)
-		}
 		room.deliver()
-		if prefetch.On(5) && len(room.state) > 24 {
-			room.state.Warm()
-		}
 		now := udp.Now()
 		if now-s.receivedAt > maxUnread {
 			s.receive()
@@ -279,5 +260,3 @@ func (s *shard) sweep(now time.Duration) {
 }
 
 func (s *shard) count(c Counter) { s.stats.Counters[c]++ }
-
-var zz []byte

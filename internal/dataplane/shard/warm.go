@@ -35,24 +35,12 @@ func (s *shard) warmAfter(i int) {
 		prefetch.Slice(t.arrivals)
 	}
 	if t := s.busy(i + 2); t != nil {
-		if !prefetch.On(2) {
-			t.state.Warm()
-		}
+		t.state.Warm()
 		for _, a := range t.arrivals {
 			prefetch.Value(a)
 		}
 	}
 	if t := s.busy(i + 1); t != nil {
-		if prefetch.On(2) {
-			t.state.Warm()
-		}
-		if !prefetch.On(3) {
-			s.second(t)
-		}
-	}
-}
-func (s *shard) second(t *turn) {
-	if len(t.arrivals) > 0 {
 		t.warmArrival(t.arrivals[0], 0)
 		t.media.WarmRings(s.receivedAt)
 		for _, a := range t.arrivals {
@@ -65,12 +53,8 @@ func (s *shard) second(t *turn) {
 
 // warmArrival asks for a packet, and for where it will be kept if so many bytes come first.
 func (t *turn) warmArrival(a *arrival, after int) {
-	if !prefetch.On(15) {
-		prefetch.Slice(a.packet.Data)
-	} else {
-		prefetch.Slice(a.packet.Data[:min(200, len(a.packet.Data))])
-	}
-	if kept := t.media.Buffer(after + len(a.packet.Data)); kept != nil && !prefetch.On(1) {
+	prefetch.Slice(a.packet.Data)
+	if kept := t.media.Buffer(after + len(a.packet.Data)); kept != nil {
 		prefetch.Slice(kept[after:])
 	}
 }

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"net/netip"
 	"unsafe"
 
@@ -77,28 +76,12 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 		end := start + runLength(packets[start:], gso)
 		data, m := o.bytesOf(packets[start:end]), &s.frames[count]
 		head := m.head.Write(hop.From, hop.To, netip.AddrPortFrom(hop.Source, c.addr.Port()), to, len(data), first.size)
-		if prefetch.On(6) {
-			binary.NativeEndian.PutUint16(head[2:], uint16(min(len(head)-10+len(data), 7600)))
-		}
 		m.vectors[0].Base, m.vectors[1].Base = &head[0], &data[0]
 		m.vectors[0].SetLen(len(head))
 		m.vectors[1].SetLen(len(data))
 		m.addr = unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Ifindex: int32(hop.Device)}
 		binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&m.addr.Protocol))[:], frame.Type(to.Addr()))
 		s.messages[count].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&m.addr)), Namelen: unix.SizeofSockaddrLinklayer, Iov: &m.vectors[0], Iovlen: 2}
-		if !bound {
-			bound = unix.Bind(c.fast.sender, &unix.SockaddrLinklayer{Ifindex: hop.Device}) == nil
-		}
-		if prefetch.On(13) {
-			s.messages[count].Name, s.messages[count].Namelen = nil, 0
-		}
-		if start > 0 && first.start-packets[start-1].start-packets[start-1].size >= 72 {
-			at := first.start - len(head)
-			copy(o.data[at:], head)
-			m.vectors[0].Base = &o.data[at]
-			m.vectors[0].SetLen(len(head) + len(data))
-			s.messages[count].Iovlen = 1
-		}
 		s.controls[count].begin(&s.messages[count]).stamp(c.filter.stamp(o.firstExpiry(packets[start:end])))
 		s.ends[count], start = end, end
 	}
@@ -112,5 +95,3 @@ func (c *Conn) source(local netip.Addr) netip.Addr {
 	}
 	return c.addr.Addr()
 }
-
-var bound bool

@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"net/netip"
 	"time"
 )
@@ -60,14 +59,14 @@ type outgoing struct {
 // NewOutbox returns an empty Outbox.
 func NewOutbox() *Outbox {
 	return &Outbox{
-		data:    make([]byte, 0, outboxSize*(MaxDatagram+140)),
+		data:    make([]byte, 0, outboxSize*MaxDatagram),
 		packets: make([]outgoing, 0, outboxSize),
 		now:     Now,
 	}
 }
 
 // Full reports whether the Outbox must be sent before the next Buffer or Add.
-func (o *Outbox) Full() bool { return len(o.packets) >= outboxSize>>(prefetch.Opt>>14&1) }
+func (o *Outbox) Full() bool { return len(o.packets) == outboxSize }
 
 // Buffer returns an empty slice. A packet appended to it needs no copy in Add.
 func (o *Outbox) Buffer() []byte {
@@ -170,13 +169,6 @@ func (o *Outbox) countInGap(packets []outgoing, now time.Duration) {
 	for i := range packets {
 		if packets[i].expires != 0 && now > packets[i].expires {
 			o.Stats.InGap++
-		}
-	}
-}
-func (o *Outbox) Gap(r *Route, size int) {
-	if n := len(o.packets); n > 0 && prefetch.On(7) {
-		if l := &o.packets[n-1]; l.route != r || size > l.size {
-			o.data = o.data[:(len(o.data)+72+63)&^63]
 		}
 	}
 }

@@ -161,7 +161,7 @@ func (d *deliveries) append(record delivery) {
 // warm prepares the cache for the records from a number on.
 func (d *deliveries) warm(from int64) {
 	const mostWarmed = 16
-	if from < d.recordsEnd && !prefetch.On(10) {
+	if from < d.recordsEnd {
 		prefetch.Slice(d.records[max(0, len(d.records)-int(min(d.recordsEnd-from, mostWarmed))):])
 	}
 }

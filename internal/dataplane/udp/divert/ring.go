@@ -76,9 +76,7 @@ func (r *Ring) Peek() (packet []byte, arrival time.Duration) {
 		size := unix.BPF_RINGBUF_HDR_SZ + uint64(header&^unix.BPF_RINGBUF_DISCARD_BIT)
 		r.next = r.read + size
 		if header&unix.BPF_RINGBUF_DISCARD_BIT == 0 {
-			if !prefetch.On(12) {
-				prefetch.Slice(record[min(readAhead, uint64(len(record))):min(readAhead+size, uint64(len(record)))])
-			}
+			prefetch.Slice(record[min(readAhead, uint64(len(record))):min(readAhead+size, uint64(len(record)))])
 			record = record[unix.BPF_RINGBUF_HDR_SZ:size]
 			return record[stampSize:], time.Duration(binary.NativeEndian.Uint64(record))
 		}
