@@ -129,6 +129,11 @@ func (d *downlink) onKeyframeRequest(now time.Duration, ssrc uint32) {
 }
 
 func (d *downlink) subscriptionTo(ssrc uint32) *subscription {
+	for _, sub := range d.subscriptions { // These are in the cache.
+		if sub.stream.ssrc == ssrc {
+			return sub
+		}
+	}
 	for _, c := range d.claims {
 		for _, sub := range c.subscriptions {
 			if sub.stream.ssrc == ssrc {

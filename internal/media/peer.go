@@ -142,12 +142,12 @@ func (p *Peer) Leave() {
 	p.room = nil
 }
 
-// Buffer is its Room's, or nil once it has left.
+// Buffer returns memory for the next call of ReceiveRTP, in which a packet of up to that size needs no copy. It may be nil.
 func (p *Peer) Buffer(size int) []byte {
 	if p.room == nil {
 		return nil
 	}
-	return p.room.Buffer(size)
+	return p.room.history.Next(size)
 }
 
 // ReceiveRTP takes a decrypted packet, with the time that it reached the kernel.

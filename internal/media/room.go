@@ -50,9 +50,6 @@ func (r *Room) SetBudget(b Budget) {
 	}
 }
 
-// Buffer returns memory for the next call of ReceiveRTP, in which a packet of up to that size needs no copy. It may be nil.
-func (r *Room) Buffer(size int) []byte { return r.history.Next(size) }
-
 // Tick sends what is due. Every packet for an Output is sent inside it.
 func (r *Room) Tick(now time.Duration) {
 	r.burst, r.tickedAt = burstAfter(now-r.tickedAt), now

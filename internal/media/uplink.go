@@ -23,7 +23,8 @@ type uplink struct {
 	core       *Core
 	streams    []*stream
 	fewStreams [4]*stream // their memory, for most publishers
-	videos     []*stream  // those of the streams
+	fewVideos  [2]*stream
+	videos     []*stream // those of the streams
 	name       wire.Name
 	estimator  bwe.Uplink
 	link       *meter.Link
@@ -39,7 +40,7 @@ type uplink struct {
 
 func (u *uplink) init(p *Peer) {
 	u.peer, u.core, u.link = p, p.room.core, &p.down.path.Link
-	u.estimator, u.streams = bwe.NewUplink(), u.fewStreams[:0]
+	u.estimator, u.streams, u.videos = bwe.NewUplink(), u.fewStreams[:0], u.fewVideos[:0]
 	u.name = wire.NameOf(p.config.Offered)
 	for _, t := range p.config.Tracks {
 		offered, _ := track.Find(p.config.Offered, t.Source)

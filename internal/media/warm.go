@@ -31,16 +31,14 @@ func (r *Room) ListState(l *prefetch.List) {
 // only what ListState lists.
 func (r *Room) WarmRings(now time.Duration) {
 	for _, p := range r.peers {
-		p.down.path.Warm()
-		for _, s := range p.up.streams {
-			s.packets.WarmEnd()
-		}
 		if now >= p.upkeepAt {
 			p.warmUpkeep()
 		}
 		for _, sub := range p.down.subscriptions {
-			if sub.repair.WarmEnds(); now >= min(sub.repair.DueAt(), r.releaseAt) {
-				sub.repair.Warm()
+			if now >= r.releaseAt {
+				sub.repair.WarmOwed()
+			} else if now >= sub.repair.DueAt() {
+				sub.repair.WarmDue()
 			}
 		}
 	}
@@ -69,6 +67,6 @@ func (p *Peer) WarmFeedback() {
 	p.warmPolicy()
 	p.down.path.WarmUnreported()
 	for _, sub := range p.down.subscriptions {
-		sub.repair.Warm()
+		sub.repair.WarmRecords()
 	}
 }

@@ -18,8 +18,8 @@ func (s span) warm() { prefetch(s.from, s.size) }
 // Value warms all of a value, but not what it points to.
 func Value[T any](v *T) { spanOf(v, 1).warm() }
 
-// Pair warms the first cache line of two values.
-func Pair[T any](a, b *T) { prefetchPair(spanOf(a, 1).from, spanOf(b, 1).from) }
+// Head warms the first cache line of a value.
+func Head[T any](v *T) { prefetch(spanOf(v, 1).from, 1) }
 
 // Slice warms the items of a slice.
 func Slice[T any](s []T) {

@@ -5,5 +5,3 @@ func prefetch(from, size uintptr)
 
 // prefetchMasked takes a mask that is not zero.
 func prefetchMasked(from uintptr, mask uint64)
-
-func prefetchPair(a, b uintptr)

@@ -29,11 +29,3 @@ next:
 	ANDQ       AX, DI
 	JNZ        next
 	RET
-
-// func prefetchPair(a, b uintptr)
-TEXT ·prefetchPair(SB), NOSPLIT, $0-16
-	MOVQ       a+0(FP), SI
-	MOVQ       b+8(FP), DI
-	PREFETCHT0 (SI)
-	PREFETCHT0 (DI)
-	RET

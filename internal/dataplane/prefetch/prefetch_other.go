@@ -6,5 +6,3 @@ package prefetch
 func prefetch(_, _ uintptr) {}
 
 func prefetchMasked(uintptr, uint64) {}
-
-func prefetchPair(uintptr, uintptr) {}

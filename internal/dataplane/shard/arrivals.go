@@ -63,7 +63,7 @@ func (s *shard) turnOf(addr netip.AddrPort, h holder) *turn {
 func (t *turn) deliver() {
 	for i, a := range t.arrivals {
 		if i+1 < len(t.arrivals) {
-			t.warmArrival(t.arrivals[i+1], len(a.packet.Data))
+			prefetch.Slice(t.arrivals[i+1].packet.Data)
 		}
 		a.session.handleMedia(&a.packet, a.kind, a.entered)
 		a.session = nil

@@ -207,12 +207,12 @@ func (s *shard) tick() {
 	earlier, rested := s.conn.Loan(), false
 	s.receive()
 	for i := -warmAhead; i < 0; i++ {
-		s.warmAfter(i)
+		s.warmFrom(i)
 	}
 	firstReceivedAt := s.receivedAt
 	for i := range s.active {
 		room := &s.active[i]
-		if s.warmAfter(i); s.rests(room) {
+		if s.warmFrom(i); s.rests(room) {
 			rested = true
 			continue
 		}

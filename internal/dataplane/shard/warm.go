@@ -5,8 +5,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
-// warmAhead is how many turns before its own a room's state is first asked for.
-const warmAhead = 3
+// warmAhead is how many turns before its own a room is first prepared.
+const warmAhead = 2
 
 // warmRTCP asks for the state that only RTCP reads.
 func (s *Session) warmRTCP() {
@@ -18,7 +18,7 @@ func (s *Session) warmRTCP() {
 }
 
 // WarmContact prepares the cache for Contact. Any goroutine may call it.
-func (s *Session) WarmContact() { prefetch.Pair(s, s) }
+func (s *Session) WarmContact() { prefetch.Head(s) }
 
 // busy returns a turn if it will read enough of its room's state to repay warming it.
 func (s *shard) busy(i int) *turn {
@@ -28,34 +28,27 @@ func (s *shard) busy(i int) *turn {
 	return &s.active[i]
 }
 
-// warmAfter prepares the turns that follow one, which may lie before the first. Each step reads only what the one before asked for.
-func (s *shard) warmAfter(i int) {
+// warmFrom prepares a turn, which may lie before the first, and those that follow. Each step reads only what the one before asked for.
+func (s *shard) warmFrom(i int) {
 	if t := s.busy(i + warmAhead); t != nil {
 		prefetch.Slice(t.state)
 		prefetch.Slice(t.arrivals)
 	}
-	if t := s.busy(i + 2); t != nil {
+	if t := s.busy(i + 1); t != nil {
 		t.state.Warm()
 		for _, a := range t.arrivals {
 			prefetch.Value(a)
 		}
 	}
-	if t := s.busy(i + 1); t != nil {
-		t.warmArrival(t.arrivals[0], 0)
+	if t := s.busy(i); t != nil {
+		t.state.Warm() // Asking twice saves 1 to 2% of a shard: journal/dense-core.md.
+		prefetch.Slice(t.arrivals[0].packet.Data)
 		t.media.WarmRings(s.receivedAt)
 		for _, a := range t.arrivals {
 			if a.kind == transport.RTCP {
 				a.session.warmRTCP()
 			}
 		}
-	}
-}
-
-// warmArrival asks for a packet, and for where it will be kept if so many bytes come first.
-func (t *turn) warmArrival(a *arrival, after int) {
-	prefetch.Slice(a.packet.Data)
-	if kept := t.media.Buffer(after + len(a.packet.Data)); kept != nil {
-		prefetch.Slice(kept[after:])
 	}
 }
 

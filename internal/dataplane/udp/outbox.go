@@ -8,7 +8,7 @@ import (
 const (
 	// outboxSize keeps a batch in the processor's cache, and its system call to
 	// about a quarter of a millisecond.
-	outboxSize = 64
+	outboxSize = 128
 
 	// ExpiryMargin is how long before its expiry a packet is already dropped. It
 	// covers the system call, inside which the clock cannot be read.

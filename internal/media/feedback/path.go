@@ -179,10 +179,7 @@ func (p *Path) learnTiming(now, sentAt time.Duration, whole bool) {
 // Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
 func (p *Path) Rare() *Send { return p.sends.Tail() }
 
-// Warm prepares the cache for the next sends.
-func (p *Path) Warm() { p.sends.WarmEnd() }
-
-// WarmUnreported prepares it for Read.
+// WarmUnreported prepares the cache for Read.
 func (p *Path) WarmUnreported() {
 	const mostWarmed = 128 // a report of a full class
 	prefetch.Slice(p.streams)

@@ -148,8 +148,5 @@ func (l *Log) Warm(from int64) { l.packets.Warm(from) }
 // WarmOldest prepares it for ForgetBefore.
 func (l *Log) WarmOldest() { l.packets.WarmOldest() }
 
-// WarmEnd prepares it for Advance.
-func (l *Log) WarmEnd() { l.packets.WarmEnd() }
-
 // Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
 func (l *Log) Rare() *Packet { return l.packets.Tail() }

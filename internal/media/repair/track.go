@@ -3,7 +3,6 @@ package repair
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
@@ -232,15 +231,19 @@ func (t *Track) lookAgain(at time.Duration, seq int64) {
 // Rare is the first field that most ticks do not read. It is only for prefetch.AddBefore.
 func (t *Track) Rare() *time.Duration { return &t.deliveries.plain[0].at }
 
-// WarmEnds prepares the cache for the next packet, and for the oldest that awaits its report.
-func (t *Track) WarmEnds() {
-	prefetch.Pair(t.deliveries.plainAt(t.Next()+1), t.deliveries.plainAt(t.deliveries.plainFrom))
-}
+// WarmDue prepares the cache for AppendDue.
+func (t *Track) WarmDue() { t.warm(t.settled) }
 
-// Warm prepares it for the packets that may need repair.
-func (t *Track) Warm() {
+// WarmOwed prepares it for AddOwed.
+func (t *Track) WarmOwed() { t.warm(t.done) }
+
+// WarmRecords prepares it for word of the packets that are in trouble.
+func (t *Track) WarmRecords() { t.deliveries.warm(t.done) }
+
+func (t *Track) warm(from int64) {
 	const usualUnreported = 32 // a report interval and a round trip of video, and as much again under repair
-	if t.deliveries.warm(t.done); t.settled < t.deliveries.recordsEnd {
-		t.stream.Packets.Warm(max(t.settled, t.Next()-usualUnreported))
+	if from < t.deliveries.recordsEnd {
+		t.deliveries.warm(from)
+		t.stream.Packets.Warm(max(from, t.Next()-usualUnreported))
 	}
 }

@@ -107,8 +107,3 @@ func (w *Window[T]) warm(first, last int64) {
 
 // Tail is where the items in the Window itself begin. It is only for prefetch.AddBefore.
 func (w *Window[T]) Tail() *T { return &w.tail[0] }
-
-// WarmEnd prepares the cache for the newest item and the next ones.
-func (w *Window[T]) WarmEnd() {
-	prefetch.Pair(&w.tail[(w.end-1)&(tailSize-1)], &w.tail[(w.end+2)&(tailSize-1)])
-}
