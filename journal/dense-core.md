@@ -1,7 +1,8 @@
-# A dense core: the plan, and what was built instead
+# A dense core: the plan, a detour, and the core as built
 
 The aim was 1.4 times the streams a core on sockets and 2.1 times on the fast path, both over 9cdb8be on sockets. Figures are measured unless marked.
-The plan comes first, as it was written. It expected about 1.3 and 1.85. [What was built](#what-was-built) follows, and left the plan at its third step.
+The plan comes first, as it was written. It expected about 1.3 and 1.85. [The first attempt](#the-first-attempt) left it at its third step.
+[The second](#the-dense-core-as-built) built the rest, and shows why the aim is out of reach.
 
 ## Where the time goes
 
@@ -132,7 +133,7 @@ If step 3 gives under 65 µs, stop after step 4.
 
 Decrypting into history is not counted: alone it measured 0.98 to 1.04 of the core's time. Nor are huge pages, profile-guided compilation or io_uring, which gave nothing.
 
-## What was built
+## The first attempt
 
 **The aim was missed: 1.04 times on sockets, and 1.39 on the fast path,** which already gave 1.26. These are medians and ranges of six runs on a quiet Zen 3 virtual machine, with 330 streams on one core.
 Eight rigs ran side by side, and the builds changed cores in each round. Each row adds to the one before.
@@ -238,3 +239,80 @@ With 1,058 streams on three relays of one core, a kill gave each survivor half a
 ### The thresholds
 
 `capacity/fill.go` now derives them from the target of 75% and four reserves. Each kept its value: a higher fill needs runs through a zone's loss, which were not made.
+
+## The dense core as built
+
+The aim is still missed: [performance](../docs/performance.md#streams-a-core) has the figures.
+
+### The design, and where it left the plan
+
+A new profile put prefetching at 150 of 1,458 µs, and a third of that on one or two lines at the end of some ring. So we first aimed at the number of pages that a turn visits.
+
+| The plan | What was built | Why |
+| --- | --- | --- |
+| Trouble records (step 4) | `repair/deliveries.go`. A packet passes through 32 slots inside its track, and a report that confirms it only moves a cursor. Any other word gives it a record. | A ring of fates would still have been one cold page for each subscription. |
+| Arrays for a room, linked by indexes (3) | A person's lists, the ends of their rings and their RTP keys lie inside their `Peer`, streams and `Session`. Pointers stayed. | Policy holds pointers into all three, so arrays that are made again at each join meant rewriting it. That could win at most the time of the list's prefetch, 81 of 2,252 µs. **So a person has about 100 listed lines, and not 26.** |
+| One allocation for a room's rings (5) | Each `Window` keeps its newest 8 to 16 items in itself. | One allocation of 30 KB still has each ring's end on another page. |
+| `legs` and an address table (6) | The shard's `turn`s lie in one array, and a packet is sorted without a look at its room or session. A session keeps its keys and its next hop. | |
+| | The fast path's packets stay in the ring, with no checksum over SRTP. RTP is decrypted straight into history. | So between the kernel's two copies, only AES moves a packet. |
+| | In a room that cannot rest, a viewer on a good link does. | One lossy member had kept a class of eight at 5 ms. |
+
+All but the last row left `sim`'s hashes as they were: on twelve scenarios after the first three steps, and on eight after each later change to repair and the send loop. That row acts only on a filling shard.
+On 20 seeds of the mix's classes it left late frames at 0.003% and frozen time at 1.9%, and took the median delay from 55 to 56 ms.
+
+### Each step in the real relay
+
+330 streams on one Zen 3 core, on the fast path. Eight rigs ran side by side, for three rounds on changing cores. Each row adds to the one before. The profiles are of a fourth round, and include about 20% for `perf` itself.
+
+| | Streams a core | Gain by itself | Reading; sending, in Go | SRTP | Prefetching | The shard | The core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9cdb8be, on sockets | 393, 400, 409 | | 9; 23 | 334 | 185 | 131 | 489 |
+| Before | 492, 513, 518 | | 57; 62 | 292 | 256 | 149 | 522 |
+| Trouble records | 479, 501, 517 | **0.98** | 56; 62 | 294 | 252 | 151 | 544 |
+| Tails, turns, keys, routes, and no copies | 511, 532, 552 | 1.06 | 29; 41 | 299 | 203 | 142 | 491 |
+| Lists of single lines, and more prefetches | 504, 530, 553 | 1.00 | 19; 42 | 311 | 250 | 115 | 493 |
+| Resting viewers, and fewer wakes for samples | 520, 544, 567 | 1.03 | 20; 44 | 309 | 239 | 118 | 484 |
+| Huge pages from the start, not kept | 544, 557, 591 | 1.02 to 1.05 | 17; 44 | 312 | 168 | 105 | 458 |
+
+Late frames were 0 to 0.08% in every row. **Trouble records gained nothing by themselves.** That first form found a record by binary search, and moved them all in each upkeep, which cost what the ring had.
+The next row has the present form. They stayed because a track needs no ring, but their own gain was never shown.
+
+Huge pages here means `MADV_HUGEPAGE` on the heap before the first lesson, so that nothing is moved. A shard would then take the faults itself, and [those can last 17 ms](huge-pages.md). A machine whose `transparent_hugepage` is `always` should get the same.
+
+### Sixteen options, drawn for each tick
+
+The commit "Try sixteen ways to prefetch and to send" has them. Figures are the change in a tick's time for its packets, in %. Those of Zen 3 are good to 0.15, from seven runs of 40 s. Those of a crowded Zen 5 are good to 0.3, from one run each of two earlier trials.
+
+| Option | Zen 3, fast | Zen 3, sockets | Zen 5, fast | Kept |
+| --- | --- | --- | --- | --- |
+| Prefetch the room's list at all | | | −14 | Yes |
+| **Prefetch it again, just before the turn** | −1.2 | −0.8 | −2.1 | Yes |
+| That, with the first time one turn ahead, and the rings last | −2.2 | −0.9 | | Yes |
+| A third time, before a class sends | −0.2 | −0.2 | | No |
+| `PREFETCHT1` for the list | | | +5.9 | No |
+| Read 4 KB ahead in the ring | −1.5 | | −0.9 | Yes |
+| Prefetch repair records | −0.5 | −0.7 | −0.6 | Yes |
+| Prefetch the next place in history | −0.1 | −0.3 | +0.2, −0.6 | No |
+| Prefetch the ends of the tails; of the 32 slots | +0.4; −0.1 | −0.1; 0.0 | −0.3, −0.6 together | No |
+| Decrypt into history | −0.5 | +0.1 | −0.3, −0.6 | Yes |
+| Send batches of 32, not 64 | +0.8 | +1.3 | | No. They are now 128, which was not timed apart. |
+| Bind the packet socket, and name no address | −0.7 | | | No: the kernel must then guess each frame's protocol. |
+| Ask for one linear buffer for a run | −0.3 | | −1.3 | No: unknown on a real card. |
+| The frame's header beside its payload, aligned | −0.2 | +0.1 | | No |
+| Remember when each troubled packet is due | | | −0.5 | No: it needs a list of all that insurance reads. |
+
+We do not know why asking twice helps. Either a long burst of prefetches loses some, or the turn in between pushes them out of the first cache.
+
+### What else failed
+
+- **Fewer calls on the usual path**, and profile-guided compilation on top: means of 625, 627 and 630 streams a core, in six to nine runs each. The first is kept, since it is no longer.
+- **Fewer messages.** In `sim` the mix sends 100 a stream-second: 110 to a pair's good link, 167 to its lossy one, and 67 to 131 in classes. Resting the viewers of lossy publishers too gave 98, for 2 ms in the lessons that can least spare them.
+  Letting a resting pair's runs gather gave 95, for 4 ms more. Letting a frame's last packet overdraw the pacer saved 0.3.
+- **Lessons' upkeep on a common grid of 125 ms,** to share wakes. One seed of the cluster's simulator then ended with uneven standbys. It was dropped unmeasured, and the cause was not sought.
+
+### Wrong guesses
+
+- That the core's 430 µs could fall to `sim`'s 120 by layout alone. Those two figures were not of the same conditions. Profiled on the same crowded machine, `sim`'s hot functions cost about what the relay's now do: 7.1 against 7.2 µs for `next`, 5.7 against 5.8 for `sendFirstAs`, and 5.9 against 10.8 for `hold`.
+  AES itself takes half as long again when the host is busy, probably with a neighbour on the core's other thread.
+- That pages matter and lines do not. That held on Zen 5. On Zen 3 a listed line costs about 10 ns wherever it lies.
+- That a stall which is removed is time saved. Most came back at the next cold line, as they had [before](cost-on-sockets.md#wrong-guesses).
