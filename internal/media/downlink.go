@@ -85,7 +85,7 @@ func (d *downlink) tick(now time.Duration) {
 
 func (d *downlink) sendAudio(now time.Duration) {
 	for _, sub := range d.subscriptions {
-		for !sub.stream.video && !sub.caughtUp() && sub.next(now) != nil {
+		for !sub.caughtUp() && !sub.stream.video && sub.next(now) != nil {
 			d.sendFirst(now, sub, sub.repair.Next())
 		}
 	}
@@ -155,7 +155,7 @@ func (d *downlink) oldestVideo(now time.Duration) (oldest *subscription, born ti
 	}
 	best := unit.Never
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video || sub.caughtUp() {
+		if sub.caughtUp() || !sub.stream.video {
 			continue
 		}
 		p := sub.nextGathered(now)

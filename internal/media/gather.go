@@ -82,7 +82,7 @@ func (d *downlink) endRun(now time.Duration, next *subscription) {
 		return
 	}
 	for _, sub := range d.subscriptions {
-		if !sub.stream.video && !sub.caughtUp() && sub.next(now) != nil {
+		if !sub.caughtUp() && !sub.stream.video && sub.next(now) != nil {
 			d.sendFirst(now, sub, sub.repair.Next())
 			return
 		}

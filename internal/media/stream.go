@@ -53,12 +53,9 @@ type stream struct {
 	midFrame         bool          // its newest packet ends no frame
 	partialSince     time.Duration // from when some frame has been incomplete, or zero
 
-	id track.Source
 	// The SSRCs of its resends, from the publisher and to the subscribers.
 	rtx, offeredRTX uint32
 
-	brokenAt  int64 // the newest video packet that will never come
-	onFrom    int64 // the first number since it was last switched on
 	resumesAt int64 // the first number after those of earlier epochs, or zero
 	staleRun  int
 	skipped   int64 // numbers, less those earned back
@@ -72,6 +69,9 @@ type stream struct {
 	packets   history.Log
 
 	// Most packets need none of the rest.
+	onFrom   int64 // the first number since it was last switched on
+	brokenAt int64 // the newest video packet that will never come
+	id       track.Source
 	requests keyframe.Policy
 	pages    pages
 }

@@ -28,11 +28,11 @@ type subscription struct {
 	listed  bool // in the send loop
 	onPath  feedback.StreamID
 	down    *downlink
-	index   indexes
 
 	sentPackets, sentOctets uint32
 
-	repair repair.Track
+	repair repair.Track // its time due is in the first cache line
+	index  indexes
 
 	// Most ticks read none of the rest.
 	claim          *claim
@@ -102,7 +102,10 @@ func (sub *subscription) plays(now time.Duration) bool {
 
 // caughtUp reports that next would find nothing and do nothing, which is the usual case.
 func (sub *subscription) caughtUp() bool {
-	return sub.flowing && sub.repair.Next() >= sub.stream.packets.End()
+	if !sub.flowing {
+		return sub.role <= idle
+	}
+	return sub.repair.Next() >= sub.stream.packets.End()
 }
 
 // next returns the packet to forward next, or nil. It passes over those that the uplink lacks.

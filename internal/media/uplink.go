@@ -22,8 +22,8 @@ type uplink struct {
 	peer       *Peer
 	core       *Core
 	streams    []*stream
-	fewStreams [4]*stream // their memory, for most publishers
-	fewVideos  [2]*stream
+	fewStreams [track.MaxStreams]*stream // their memory
+	fewVideos  [3]*stream
 	videos     []*stream // those of the streams
 	name       wire.Name
 	estimator  bwe.Uplink

@@ -12,10 +12,20 @@ func (p *Peer) listState(l *prefetch.List) {
 		prefetch.AddSlice(l, p.down.subscriptions)
 	}
 	for _, s := range p.up.streams {
-		prefetch.AddBefore(l, s, s.packets.Rare())
+		if s.source.Sending() {
+			prefetch.AddBefore(l, s, s.packets.Rare())
+		} else {
+			prefetch.Add(l, &s.ssrc)
+			prefetch.Add(l, &s.gaps)
+		}
 	}
 	for _, sub := range p.down.subscriptions {
-		prefetch.AddBefore(l, sub, sub.repair.Rare())
+		if sub.role > idle {
+			prefetch.AddBefore(l, sub, sub.repair.Rare())
+			prefetch.AddBefore(l, &sub.index, &sub.index.unheard)
+		} else {
+			prefetch.Add(l, &sub.stream)
+		}
 	}
 }
 

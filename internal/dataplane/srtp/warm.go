@@ -33,7 +33,13 @@ func (s *Sender) ListState(l *prefetch.List) {
 func (r *Receiver) ListState(l *prefetch.List) {
 	prefetch.AddBefore(l, r, &r.fewStreams)
 	r.rtp.listState(l)
-	prefetch.AddSlice(l, r.streams)
+	for i := range r.streams {
+		if s := &r.streams[i]; s.started {
+			prefetch.Add(l, s)
+		} else {
+			prefetch.Add(l, &s.ssrc)
+		}
+	}
 }
 
 // WarmRTCP prepares the cache for OpenRTCP. It reads only what ListState lists.
