@@ -72,5 +72,5 @@ It has no speed test, so it stays on policed UDP, and does not return to UDP tha
 
 ## A check that counts packets of sound
 
-An outside check of cut flows wants 45 packets of sound a second from Chromium's beeping microphone. [With DTX](dtx.md) it gets 27, with 30 frames a second on TURN. Its control, which never tries UDP, gets 35.
+An outside check of cut flows wants 45 packets of sound a second from Chromium's beeping microphone. [With DTX](dtx.md) it gets 27, with 30 frames a second on TURN. Its control, which never tries UDP, gets 35. With an unbroken tone for a microphone, it gets 50.
 Two rules would give 45, and we built neither. Pairs could go without DTX, but a thin link needs that room in a pair too. Or the first second of each pause could be filled with empty frames, which on a clean link serves only the count.

@@ -36,6 +36,9 @@ Answering them together also replaced the SDK's trick of withholding candidates,
 | A limit of 12, and the relay dies | 4 | 0.5 |
 | The same at 8% loss | 6 | 0.7 |
 
+Six new seeds of `school8` [keep its picture](../docs/performance.md#behind-a-schools-firewall). The student's voice takes 407 ms, from 347 on other seeds.
+`school15` looks worse: the student's picture froze 14 and 26% in two runs, against 7.6% in one before. A smaller bond is the first suspect, since slow connections count as missing. We did not trace it.
+
 ## What went wrong: a crowd on a full uplink
 
 One run of `internal/lab/school` passed, and we took that for enough. Its uplink then failed 2 runs of 10. The rules that drain a crowd's queue applied only to bonds, and a queue that merely stands is no stall.
