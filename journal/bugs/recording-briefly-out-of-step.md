@@ -25,3 +25,7 @@ So on a starved publisher, whose encoder holds long queues, it is no gain. Stopp
 
 With the leaps put in, three runs at 300 ms and three at 200 ms left 8 flashes over 80 ms. Six were the very last of the recording, within a second of the leap.
 Two were corrected too much (−85 and −100 ms), probably because they fell into the leap itself.
+
+With none put in, eight of nine runs passed. Two of those had a real leap, of 143 and 149 ms. The ninth failed by a single flash at **−125 ms**, next to the recorder's death, and was not traced.
+It may be a queue that the new guess took for a leap, which the traces put at 0.2% of streams' ends. Or it was the first frames of the next recorder, which are dated late until a quick one has come.
+A sure answer is possible for a recorder's death, since its successor sees the same timestamps. That was not built.
