@@ -128,3 +128,25 @@ func TestALongTickReadsTheSocketAgainAndLeavesNothingInItsInboxes(t *testing.T) 
 		}
 	})
 }
+
+func TestMediaFindsItsRoomAfterAnEarlierOneHasEnded(t *testing.T) {
+	r := newRig(t, 1)
+	first := r.room(false)
+	r.pair(first)
+	a, b := r.pair(r.room(false))
+	r.pair(r.room(false))
+	r.hears(b, a)
+	first.Close()
+	s := r.engine.shards[0]
+	s.call(func() {
+		s.tick()
+		a.speak()
+		s.receive()
+		if !slices.ContainsFunc(s.active[0].arrivals, func(got *arrival) bool { return got.session == a.session }) {
+			t.Error("the packet does not wait for its own room's turn")
+		}
+		if a.session.room.deliver(); len(s.active[0].arrivals) > 0 {
+			t.Error("the room has lost track of its turn")
+		}
+	})
+}
