@@ -46,6 +46,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Redundant audio in Firefox](copies-in-firefox.md)
 - [Going by what a browser can do](browser-abilities.md)
 - [A member who lacks a format](mixed-codecs.md)
+- [Loss on both links](two-lossy-links.md)
 - [Sending no silence](dtx.md)
 - [The small encoding as a cover](cover.md)
 - [What the relay does for a viewer who has a cover](cover-rules.md)

@@ -77,7 +77,7 @@ The standbys learn of such a member from the owner, and keep the ban for 10 s af
 
 Firefox cannot play RED either, and at first one Firefox member switched off everyone's copies. It is now offered RED's payload type under the name of Opus, and a transform strips the copies.
 It accepts only one payload type of Opus on an m-line, so its offer changes together with each publisher's. On `wifi8` it concealed 1.8% in one reading. Without the transform it heard nothing.
-It gets the lower rate and the extra bytes, and none of the gain, so its own loss switches no copies on. A pair with a Firefox member thus sounds as it did.
+It gets the lower rate and the extra bytes, and none of the gain, so its own loss switches no copies on. A pair with a Firefox member thus sounded as it did, until [Firefox learned to use them](copies-in-firefox.md).
 Copies hidden in Opus's own padding would need no negotiation at all. But Chromium could use them only under RED's payload type, which a transform cannot give a frame. That was not tried.
 
 ## Audio goes first

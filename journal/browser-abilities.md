@@ -27,4 +27,4 @@ Safari cannot run on Linux. The stand-in is Chromium 156 without what MDN's comp
 It shows that the SDK needs none of those. It says nothing of WebKit's own faults, such as whether an element that is not on the page gets its frame callbacks.
 
 Firefox's camera in AV1 had 37.5 dB at 29.5 frames a second, against 31.5 dB at 26.6 in VP8. That is one run of 15 s each of `fromfirefox`, on four busy cores. A frame took 13 ms to encode, for 10.
-Its screen in AV1 is tested, but was not measured.
+Its screens stay in VP8. Recent Gecko source shrinks a picture to fit the offer's AV1 level, which is about 720 lines, and our Firefox had no screen to capture.

@@ -75,7 +75,7 @@ Firefox 153 watched Chromium's 720p at 15% loss on both legs of its own link, on
 | Covered | 0.8 | 3.2 | 332 | 28.5 | 1.33 |
 
 No frame stepped back. The callbacks stop in a hidden tab, so the cover ends there. With `resistFingerprinting`, Firefox makes up a canvas's pixels, so the SDK first reads a grey square back.
-Safari may be able to do the same, but was not tried, and is left uncovered.
+[Any browser that can do the same](browser-abilities.md) now does.
 
 ## Frame rate
 

@@ -83,3 +83,17 @@ func TestAWatcherOfTheSmallPictureLeavesTheClassItsSharperCover(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAViewerWithoutAV1WhoIsHeldToTheSmallEncodingHasNoOtherPicture(t *testing.T) {
+	for _, c := range []struct {
+		playsAV1 bool
+		size     track.Size
+		only     bool
+	}{{false, track.Small, true}, {true, track.Small, false}, {false, track.Covered, false}} {
+		p := newPresentation(t)
+		p.viewer.config.PlaysAV1 = c.playsAV1
+		if p.adapt(c.size); p.viewer.down.subscriptionTo(smallCamera).onlyPicture() != c.only {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -198,6 +198,27 @@ test("tracks", async (t) => {
     await closeWithoutErrors([tutor, student, plain]);
   });
 
+  await t.test("Firefox's camera and voice go on when someone joins who plays neither AV1 nor RED", async () => {
+    const { members } = await cluster.room({}, {}, {});
+    const [tutor, student] = [await enter(fox, members[0], undefined, 8), await enter(chrome, members[1])];
+    /** @type {(tab: Tab, type: string) => Promise<void>} */
+    async function gets(tab, type) {
+      const read = async () => ({ videos: await tab.stats("inbound-rtp", "video"), voices: await tab.stats("inbound-rtp", "audio"), codecs: await tab.stats("codec") });
+      const ssrcs = [...(await tutor.stats("outbound-rtp", "video")), ...(await tutor.stats("outbound-rtp", "audio"))].map(({ ssrc }) => ssrc);
+      /** @param {Record<string, any>[]} voices */
+      const decoded = (voices) => voices.reduce((sum, one) => sum + (ssrcs.includes(one.ssrc) ? one.totalSamplesReceived - one.concealedSamples : 0), 0);
+      const before = await until(`a camera in ${type}`, read, ({ videos, codecs }) =>
+        videos.some(({ ssrc, codecId }) => ssrcs.includes(ssrc) && codecs.some(({ id, mimeType }) => id === codecId && mimeType === type)));
+      await until("a second of the voice", read, ({ voices }) => decoded(voices) > decoded(before.voices) + 48_000);
+      await sees(tab, CAMERA);
+    }
+    await sees(student, CAMERA);
+    await gets(student, "video/AV1");
+    const plain = await enter(chrome, members[2], "");
+    await Promise.all([gets(student, "video/VP8"), gets(plain, "video/VP8")]);
+    await closeWithoutErrors([tutor, student, plain]);
+  });
+
   await t.test("a small view plays a camera's second encoding, and a picture stays until the next one comes", async () => {
     const { members } = await cluster.room({}, {});
     const [viewer, sender] = [await enter(chrome, members[0]), await enter(chrome, members[1], "microphone,camera,screen,camera")];
