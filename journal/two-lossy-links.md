@@ -44,7 +44,9 @@ Six lessons ran side by side on 32 cores, whose host was busy at times. That cos
 Only the sound's buffer was kept. Its copies cross both links with no resend, so the last 45 ms bought 0.2 points of concealment. One lossy link, near or far, waits as before.
 The picture had led the sound by 15 ms, and now trails it by 10.
 
-I expected the shorter round trip to cure the single late packets. It did not move even the 99th percentile of a small frame's lateness, which was 287 ms either way. A faster camera lost in keyframes what it gained.
+I expected the shorter round trip to cure the single late packets. It did not move even the 99th percentile of a small frame's lateness, which was 287 ms either way.
+A log of the uplink suggests why. Of 1,561 small packets that were asked for, 32 took over 270 ms, nearly all despite 18 to 38 NACKs, and often while later packets came. Our reading is that those NACKs fell into a burst on the publisher's downlink.
+A faster camera lost in keyframes what it gained.
 **Nothing here reduced the freezes.** The rows differ by their seeds and by noise: a dozen streams hold about 14 freezes, and one break is a fifth of their time.
 
 Holding back the last frame before a stall, to show it in the middle, would split most short freezes into gaps of under 200 ms. A viewer would gain one frame's motion, so it was not built.
