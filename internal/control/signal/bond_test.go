@@ -50,7 +50,8 @@ func testBond(t *testing.T, test func(*testing.T, *bondRig)) {
 		}()
 		test(t, r)
 		r.end()
-		if time.Sleep(2 * rememberBondFor); len(r.hub.bonds) > 0 {
+		time.Sleep(2 * rememberBondFor)
+		if kept, _ := r.hub.bondOf(protocol.Join{Socket: 1}, false); kept != nil {
 			t.Error("an ended bond is kept for good")
 		}
 	})
