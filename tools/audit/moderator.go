@@ -21,6 +21,7 @@ func (s *school) prepareModerated() error {
 	if err := json.Unmarshal(answer, &cluster); err != nil || cluster.Version < 2 {
 		return err
 	}
+	s.api.recorder.Edit(func(r *record.Record) { r.MessagesDue = true })
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
 		l.direct = 2 * (number % 2)

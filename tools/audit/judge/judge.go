@@ -70,7 +70,7 @@ func Judge(r *record.Record) Verdict {
 	results := []*Check{
 		t.identical(), t.nonces(), t.budget(), t.age(), t.lateCounted(),
 		t.stored(), t.voided(), t.held(), t.quorum(), t.removed(), t.muted(), t.waiting(), t.tokens(), t.attached(), t.pending(), t.admitted(), t.races(), t.oneOwner(),
-		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(), Events(r),
+		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(), t.messages(), Events(r),
 	}
 	if !t.Overlap {
 		results = append(results, t.resume("resume", false), t.resume("direct", true))

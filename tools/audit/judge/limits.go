@@ -40,7 +40,6 @@ func (t *trial) muted() *Check {
 // waiting wants the same of all that a waiting member sends, and nothing to be sent to them.
 func (t *trial) waiting() *Check {
 	c := &Check{Name: "waiting", Unit: "packets sent by one who waits", optional: !t.anyLimited()}
-	waits := func(l record.Limits) bool { return l.Waiting }
 	t.wantUnheard(c, record.Audio, waits)
 	t.wantUnheard(c, record.Video, waits)
 	for _, session := range t.Sessions {

@@ -80,6 +80,7 @@ type Client struct {
 	stubborn time.Duration
 	lastDial time.Time
 	nextURL  int
+	mail     correspondence
 }
 
 // Standing is the relays that a client's route names.
@@ -119,6 +120,7 @@ func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
 	c.stubborn, c.Dialer.pinged = c.Habits.Stubborn, c.notePing
+	c.mail.Person, c.mail.received = c.Person, map[string]uint64{}
 	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
 	if !c.Habits.Direct {
 		warm := newWarm(c)
@@ -138,6 +140,7 @@ func (c *Client) Run(ctx context.Context) {
 			}
 		case <-ticker.C:
 		}
+		c.correspond()
 		if c.refused.IsZero() {
 			kind.step()
 		} else if c.stubborn > 0 {
@@ -162,6 +165,8 @@ func (c *Client) note(e event) bool {
 		if muted := c.Habits.Muted; muted != (Muted{}) {
 			s.send(message{Type: "state", State: muted})
 		}
+	case "value":
+		c.takeValue(s, e.Value)
 	case "token":
 		c.Token = e.Token
 	case "paused", "resumed":
@@ -192,6 +197,7 @@ func (c *Client) notePing() {
 }
 
 func (c *Client) leave() {
+	c.Recorder.Edit(func(r *record.Record) { r.Correspondents = append(r.Correspondents, c.mail.Correspondent) })
 	for socket := range c.taps.Range {
 		_ = socket.(*tap).Close() // "leave" must be true when it is said.
 	}

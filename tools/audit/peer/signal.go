@@ -28,6 +28,7 @@ type message struct {
 	SDP     string  `json:"sdp,omitempty"`
 	Relay   string  `json:"relay,omitempty"`
 	Token   string  `json:"token,omitempty"`
+	Value   []byte  `json:"value,omitempty"`
 	Route   route   `json:"route,omitzero"`
 	Streams []ssrcs `json:"streams,omitempty"`
 	Tracks  []track `json:"tracks,omitempty"`

@@ -241,8 +241,10 @@ func (c *warm) keepStandbys(owner *session) bool {
 
 func (c *warm) open(url string) {
 	query, id := "standbys=1", ""
-	if !c.Habits.Plain {
-		query += "&tracks=microphone,camera"
+	if c.Habits.Plain {
+		query += "&plays=messages"
+	} else {
+		query += "&tracks=microphone,camera&features=messages"
 	}
 	if held := c.connections[c.relayAt[url]]; held != nil {
 		id = held.id

@@ -51,6 +51,9 @@ type Record struct {
 	Events    []Event
 	EventsDue bool
 	Rebuilt   Time
+	// MessagesDue says that the cluster's version has lessons' messages.
+	Correspondents []Correspondent
+	MessagesDue    bool
 	// Captures were made on the relays' machines, and are added when the record is judged again.
 	Captures [][]Sighting
 }

@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/brightbay/brightrelay/tools/audit/record"
+)
+
+func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
+	type ends struct {
+		*record.Record
+		from, to *record.Correspondent
+	}
+	change := func(key string, value record.Value, at int) record.Write {
+		return record.Write{Room: "r", Key: key, Value: value, Began: span(at, at).From, Acked: span(at, at).To}
+	}
+	violations := func(spoil func(ends)) int {
+		from, to := record.Person{Room: "r", Member: "a", Since: 5 * ms}, record.Person{Room: "r", Member: "b", Since: 5 * ms}
+		r := &record.Record{MessagesDue: true, Correspondents: []record.Correspondent{{Person: from}, {Person: to}}}
+		r.Writes = []record.Write{change("a", record.Value{Name: "A"}, 1), change("b", record.Value{Name: "B"}, 1)}
+		e := ends{r, &r.Correspondents[0], &r.Correspondents[1]}
+		e.from.Reached, e.to.Reached = []record.Span{span(10, 900)}, []record.Span{span(10, 900)}
+		for n := range 3 {
+			way := span(100+100*n, 150+100*n)
+			e.from.Posts = append(e.from.Posts, record.Post{Span: way})
+			e.to.Letters = append(e.to.Letters, record.Letter{At: way.To, From: "a", Sender: from, Number: n})
+		}
+		spoil(e)
+		judged := &trial{Record: r}
+		judged.indexWrites()
+		return judged.messages().Violations
+	}
+	waiting := record.Value{Limits: record.Limits{Waiting: true}}
+	for name, spoil := range map[string]func(ends){
+		"lost":                  func(e ends) { e.to.Letters = slices.Delete(e.to.Letters, 1, 2) },
+		"repeated":              func(e ends) { e.to.Letters = append(e.to.Letters, e.to.Letters[2]) },
+		"out of order":          func(e ends) { slices.Reverse(e.to.Letters) },
+		"under another name":    func(e ends) { e.to.Letters[0].From = "c" },
+		"refused for no reason": func(e ends) { e.to.Letters, e.from.Posts[2].Code = e.to.Letters[:2], "forbidden" },
+		"given up too soon":     func(e ends) { e.from.Posts[2].Code, e.from.Posts[2].Missed = "undelivered", []string{"b"} },
+		"from one who waits":    func(e ends) { e.Writes = append(e.Writes, change("a"+record.LimitsSuffix, waiting, 290)) },
+		"to one who waits":      func(e ends) { e.Writes = append(e.Writes, change("b"+record.LimitsSuffix, waiting, 290)) },
+		"from a removed member": func(e ends) { e.Writes = append(e.Writes, change("a", record.Value{}, 290)) },
+		"to a removed member":   func(e ends) { e.Writes = append(e.Writes, change("b", record.Value{}, 290)) },
+	} {
+		if violations(spoil) == 0 {
+			t.Errorf("a message that is %s passes", name)
+		}
+	}
+	if violations(func(ends) {})+violations(func(e ends) { e.to.Letters, e.to.Reached[0] = e.to.Letters[:2], span(10, 250) }) > 0 {
+		t.Error("a faultless record fails")
+	}
+}
