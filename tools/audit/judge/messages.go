@@ -50,8 +50,9 @@ func (t *trial) anyOutdated(span record.Span) bool {
 }
 
 func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int) {
+	torn := slices.Concat(leftBehind(from, to), leftBehind(to, from))
 	for number, post := range from.Posts {
-		if post.Code == "pending" || !t.staysThrough(from, post.Span) || !t.staysThrough(to, post.Span) {
+		if post.Code == "pending" || slices.ContainsFunc(torn, post.Overlaps) || !t.staysThrough(from, post.Span) || !t.staysThrough(to, post.Span) {
 			continue
 		}
 		switch arrived := slices.Contains(got, number); {
@@ -64,6 +65,22 @@ func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int
 			c.Checked++
 		}
 	}
+}
+
+// leftBehind gives the long times in which a device was still with a former owner, after another had moved on. To each, the other has then left.
+func leftBehind(behind, ahead record.Correspondent) (spans []record.Span) {
+	for epoch, since := range ahead.Epochs {
+		span := record.Span{From: since, To: never}
+		for other, at := range behind.Epochs {
+			if other >= epoch {
+				span.To = min(span.To, at)
+			}
+		}
+		if span.To-span.From > record.ShortOutage {
+			spans = append(spans, span)
+		}
+	}
+	return spans
 }
 
 // staysThrough reports whether a device was certainly in the lesson, and did not wait, for all of a span.

@@ -48,7 +48,10 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 			t.Errorf("a message that is %s passes", name)
 		}
 	}
-	if violations(func(ends) {})+violations(func(e ends) { e.to.Letters, e.to.Reached[0] = e.to.Letters[:2], span(10, 250) }) > 0 {
+	torn := func(e ends) {
+		e.to.Letters, e.to.Epochs, e.from.Epochs = nil, map[uint64]record.Time{1: 10 * ms}, map[uint64]record.Time{2: 20 * ms}
+	}
+	if violations(func(ends) {})+violations(torn)+violations(func(e ends) { e.to.Letters, e.to.Reached[0] = e.to.Letters[:2], span(10, 250) }) > 0 {
 		t.Error("a faultless record fails")
 	}
 }

@@ -120,7 +120,7 @@ func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
 	c.stubborn, c.Dialer.pinged = c.Habits.Stubborn, c.notePing
-	c.mail.Person, c.mail.received = c.Person, map[string]uint64{}
+	c.mail.Person, c.mail.Epochs, c.mail.received = c.Person, map[uint64]record.Time{}, map[string]uint64{}
 	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
 	if !c.Habits.Direct {
 		warm := newWarm(c)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -13,11 +14,7 @@ import (
 // The kinds of value under "Lessons' messages" in docs/protocol.md. Stock pion has no control channel, so they travel on the socket.
 const post, receipt, delivery, outcome, repost = 1, 2, 3, 4, 5
 
-const (
-	postEvery, postLasts = 500 * time.Millisecond, 30 * time.Second
-	// maxOutage is well under the 15 s that messages are promised to outlast.
-	maxOutage = 10 * time.Second
-)
+const postEvery, postLasts = 500 * time.Millisecond, 30 * time.Second
 
 // correspondence sends the room a message now and then, also while it may not.
 type correspondence struct {
@@ -78,10 +75,11 @@ func (c *Client) takeValue(from *session, value []byte) {
 	if epoch < max(m.epoch, uint64(c.seen.Epoch)) {
 		return
 	}
+	m.Epochs[epoch] = cmp.Or(m.Epochs[epoch], now)
 	if m.epoch = epoch; confirm != 0 {
 		from.send(message{Type: "value", Value: numbers(receipt, epoch, confirm)})
 	}
-	if len(m.Reached) == 0 || now-m.Reached[len(m.Reached)-1].To > maxOutage {
+	if len(m.Reached) == 0 || now-m.Reached[len(m.Reached)-1].To > record.ShortOutage {
 		m.Reached = append(m.Reached, record.Span{From: now})
 	}
 	m.Reached[len(m.Reached)-1].To = now

@@ -1,5 +1,10 @@
 package record
 
+import "time"
+
+// ShortOutage is well under the 15 s that messages are promised to outlast.
+const ShortOutage = 10 * time.Second
+
 // Correspondent is what one device sent and received of its lesson's messages.
 type Correspondent struct {
 	Person
@@ -7,8 +12,10 @@ type Correspondent struct {
 	Posts []Post
 	// Letters are those that reached its application, in that order.
 	Letters []Letter
-	// Reached are the times in which a relay's values came with no long gap, so that it certainly counted as staying.
+	// Reached are the times in which a relay's values came at most a ShortOutage apart, so that it certainly counted as staying.
 	Reached []Span
+	// Epochs has when the first value of each came.
+	Epochs map[uint64]Time
 }
 
 // Post is a message to the whole room. Its Code is empty if all were said to have it, and "pending" if it had no outcome.
