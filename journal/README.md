@@ -58,6 +58,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [A lesson as a pure state machine](pure-lesson.md)
 - [A thin control channel](control-channel.md)
+- [Lessons' messages, and the check before a lesson](messages.md)
 - [DTLS: the relay as client, and nothing kept](dtls.md)
 - [A crowd of joins](join-crowds.md)
 - [A join that was given up](abandoned-joins.md)

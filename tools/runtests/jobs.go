@@ -31,6 +31,8 @@ var seconds = map[string]int{
 	"go internal/lab/school":          100,
 	"node web/test/outage.test.js":    50,
 	"node web/test/classroom.test.js": 55,
+	"node web/test/messages.test.js":  40,
+	"node web/test/check.test.js":     40,
 	"node web/test/access.test.js":    45,
 }
 

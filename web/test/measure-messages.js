@@ -1,6 +1,6 @@
 // Times messages between two browsers that are both on one kind of link, and counts the sound that is concealed meanwhile.
 //
-//   node test/measure-messages.js [--link mobile15] [--up KBPS] [--down KBPS] [--loads 0x0,60x60] [--seconds 30] [--seed 0] [--firefox] [--turn] [--width 640]
+//   node test/measure-messages.js [--link mobile15] [--up KBPS] [--down KBPS] [--loads 0x0,60x60] [--seconds 30] [--seed 0] [--firefox] [--width 640]
 //
 // A width of 0 leaves the cameras off.
 
@@ -14,7 +14,7 @@ const text = (/** @type {string} */ value) => /** @type {const} */ ({ type: "str
 const { values } = parseArgs({
   options: {
     link: text("mobile15"), up: text("0"), down: text("0"), loads: text("0x0,60x60,4x60,1x16384"), // messages a second, and their bytes
-    seconds: text("30"), seed: text("0"), width: text("640"), firefox: { type: "boolean" }, turn: { type: "boolean" },
+    seconds: text("30"), seed: text("0"), width: text("640"), firefox: { type: "boolean" },
   },
 });
 const seconds = Number(values.seconds);
@@ -31,7 +31,7 @@ const browsers = await Promise.all([chromium({ busyWidth: Number(values.width) }
 try {
   const link = { name: values.link, downBps: 1000 * Number(values.down), upBps: 1000 * Number(values.up) };
   const { members } = await cluster.room({ link }, { link });
-  const both = await Promise.all(members.map((member, i) => Messenger.join(browsers[i] ?? browsers[0], cluster, member, { camera: values.width !== "0", forceTurn: values.turn })));
+  const both = await Promise.all(members.map((member, i) => Messenger.join(browsers[i] ?? browsers[0], cluster, member, { camera: values.width !== "0" })));
   const sound = async () => {
     const stats = (await Promise.all(both.map(({ tab }) => tab.stats("inbound-rtp", "audio")))).flat();
     return ["concealedSamples", "totalSamplesReceived", "jitterBufferDelay", "jitterBufferEmittedCount"].map((name) => stats.reduce((sum, one) => sum + one[name], 0));

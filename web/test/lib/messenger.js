@@ -12,9 +12,9 @@ export class Messenger {
    * @param {import("puppeteer-core").Browser} browser
    * @param {import("./cluster.js").Cluster} cluster
    * @param {import("./cluster.js").Member} member
-   * @param {{camera?: boolean, forceTurn?: boolean}} [options]
+   * @param {{camera?: boolean}} [options]
    */
-  static async join(browser, cluster, { id, token, urls }, { camera = false, forceTurn = false } = {}) {
+  static async join(browser, cluster, { id, token, urls }, { camera = false } = {}) {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`);
     const handle = await tab.page.evaluateHandle(async (module, camera, options) => {
       /** @type {Lesson} */
@@ -28,7 +28,7 @@ export class Messenger {
       await Promise.all([lesson.setMicrophone(true), lesson.setCamera(camera)]);
       await lesson.join(options);
       return { lesson, arrivals };
-    }, `${cluster.info.api}/sdk/index.js`, camera, { url: urls, token, forceTurn });
+    }, `${cluster.info.api}/sdk/index.js`, camera, { url: urls, token });
     return new Messenger(id, tab, handle);
   }
 

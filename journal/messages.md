@@ -1,0 +1,75 @@
+# Lessons' messages
+
+**Problem.** A tutoring application needs a chat and a whiteboard. Those who stay must get each message once and in its sender's order, through a relay's death,
+within 600 ms at p99 on `mobile15`, and at no cost to the sound.
+
+## Who keeps a message
+
+Only the last was built. The others were ruled out by reasoning.
+
+| Option | Against |
+| --- | --- |
+| The owner copies each to its standbys, and then confirms it | A cold failover loses what was confirmed, and a whiteboard becomes traffic between nodes. |
+| The relay only forwards, and each recipient confirms to the sender | The sender must know the audience and keep a stream for each, in two languages. It resends for the slowest recipient on its own uplink. |
+| **The sender keeps it until the outcome, and the relay until all recipients have confirmed** | The relay holds up to 2 MiB for a sender, and a promise takes two round trips. |
+
+The relay's state is soft. After a move the senders post again, and recipients drop repeats by one number for each sending client. Nothing is made or sent until a room's first message.
+
+- **Who is waited for** is who counts for attendance: anyone heard in the last 15 s who has not said `leave`, and after a takeover anyone whom the record has as present. Absence counts only while
+  somebody else is heard. Otherwise the first to return from a relay's pause would have messages confirmed that nobody got.
+- **A crashed tab makes 15 s of promises reject,** with its member's id. Resolving them would be quieter, but the relay cannot tell a crash from an outage of 16 s.
+- **A refusal can be lost in a failover.** Say message 8 missed Bob, who then gets 9. The sender posts 8 again, Bob confirms it as a repeat, and the promise resolves wrongly.
+  So Bob gets nothing more from that sender until it has confirmed the refusal. The random test fails without this rule.
+- **A removal takes back what the channel would still repeat.** Withdrawing fragments would let the tail of a message, which its author chose, pass for a header with another `from`.
+  So the first fragment becomes a zero and the others empty, and a value that is too short is ignored.
+- **Senders take turns by bytes** in each recipient's window of 32 KiB, so one who floods cannot hold up the tutor.
+- **Observers do not send.** They publish nothing, and the complaint behind that role was that a parent could broadcast.
+- **A client without DTLS 1.3 has no channel,** and would have been left out in silence. The same values travel on its WebSocket.
+
+## Keeping them off the sound
+
+`node test/measure-messages.js` in `web/` has two Chromium tabs, both on the link, both sending. Each cell is one run of 12 to 30 s on a shared machine.
+It gives the concealed sound in percent, which is 0 on these links without messages, with 60 messages of 60 bytes a second and with 16 KiB every 4 s.
+
+| Rules, each added to the last | Camera, 300 kbit/s up | No camera, 200 kbit/s up |
+| --- | --- | --- |
+| A quarter of the relay's estimate of the uplink | 15.7, 6.8 | |
+| (The relay counts the channel in its limit for video: not kept) | 17.3, 1.9 | |
+| Small values share a datagram, the page caps its camera, and (not kept) about 2 kB are in flight | 0.05, 0 | 20.3, 0.5 |
+| A ceiling by the messages' own round trips | 0, 0.3 | 0, 5.3 |
+| It rises more slowly, and datagrams gather for 20 ms in place of 30 | 0.08, 2.9 (300 down too) | 5.7, 0.1 |
+
+With only the downlink at 300 kbit/s, the first row had 0.06%, so the relay's pacer was enough. We had wrongly thought that a share of the uplink was too. It failed in three ways:
+
+1. Each message drew four datagrams, and each of the relay's drew a receipt of SCTP that no pace of ours sees. The page sent up to 500 kbit/s.
+2. The camera did not yield, since the relay's limit has a floor of 150 kbit/s. That is why the second row gained nothing. Sharing and the cap were not measured apart.
+3. An uplink with no video has no estimate at all. A small flight bounded large messages, but small ones filled it with their repeats.
+
+In the last column, whichever load comes first pays once, while the ceiling finds the link and the listener's buffer grows. That is [still open](bugs/messages-on-thin-links.md).
+
+## Delay on mobile15
+
+Milliseconds from `send` to `message`, median and p99, over two lossy links. Two entries are two seeds.
+
+| Rules | 60 of 60 bytes a second | 60 of 200 bytes | One of 16 KiB |
+| --- | --- | --- | --- |
+| The share alone | 111, 633 | | 540, 929 |
+| Gathering for 30 ms, and the ceiling | 161, 590; 159, 589 | 1,942, 7,006; 765, 4,271 | 843, 5,012; 1,989, 5,831 |
+| 20 ms, and no ceiling below a third of what the uplink carries | 140, 374; 139, 362 | 199, 788; 180, 730 | 653, 1,928; 620, 1,358 |
+FINAL
+
+The ceiling most likely took bursts of loss for a queue. Gathering for 30 ms stretched the lane's repeats from 40 ms to 60. It also first paused after any small datagram,
+and so after the tail of each message of 1,000 bytes: sixty a second fell 11 s behind on a clean link, and now take 67 ms.
+
+## The audit
+
+Its clients send two a second on their WebSockets, since stock pion has no channel. So it checks the relay's rules, and not the channel or our clients.
+A relay that skips those who are not connected just then had 45 violations in a round that restarts every node, and none in a warm failover. One that ignores `waiting` had 22.
+
+The first judge failed 2 of 19 rounds, in which a partition kept a lesson on two relays for 38 s. Each half had rightly counted the other as gone. It now excuses a pair who were 10 s apart in their epochs.
+AUDIT
+
+## The check before a lesson
+
+A prepared connection reaches only a running lesson, and a student checks the evening before. So `/v1/check` is a WebSocket of its own, with one read of the store and no session.
+It reuses the path test, whose alert had first to be addressed to TURN's leg. It tests one node, and the two ends of its range of ports.
