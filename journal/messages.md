@@ -56,7 +56,6 @@ Milliseconds from `send` to `message`, median and p99, over two lossy links. Two
 | The share alone | 111, 633 | | 540, 929 |
 | Gathering for 30 ms, and the ceiling | 161, 590; 159, 589 | 1,942, 7,006; 765, 4,271 | 843, 5,012; 1,989, 5,831 |
 | 20 ms, and no ceiling below a third of what the uplink carries | 140, 374; 139, 362 | 199, 788; 180, 730 | 653, 1,928; 620, 1,358 |
-FINAL
 
 The ceiling most likely took bursts of loss for a queue. Gathering for 30 ms stretched the lane's repeats from 40 ms to 60. It also first paused after any small datagram,
 and so after the tail of each message of 1,000 bytes: sixty a second fell 11 s behind on a clean link, and now take 67 ms.
@@ -67,7 +66,7 @@ Its clients send two a second on their WebSockets, since stock pion has no chann
 A relay that skips those who are not connected just then had 45 violations in a round that restarts every node, and none in a warm failover. One that ignores `waiting` had 22.
 
 The first judge failed 2 of 19 rounds, in which a partition kept a lesson on two relays for 38 s. Each half had rightly counted the other as gone. It now excuses a pair who were 10 s apart in their epochs.
-AUDIT
+With that, those two seeds and ten others had no violation in 12,681 messages that were owed.
 
 ## The check before a lesson
 
