@@ -69,7 +69,8 @@ func (f *FastPath) open(conns []*Conn, bufferBytes int) error {
 			return fmt.Errorf("open a packet socket (AF_PACKET): %w", err)
 		}
 	}
-	if f.diverter, err = divert.New(bound, bufferBytes); err != nil {
+	// What is lent from a ring must not take the room that a busy reader needs.
+	if f.diverter, err = divert.New(bound, 2*bufferBytes); err != nil {
 		return err
 	}
 	started := make(chan error, 1)

@@ -151,7 +151,7 @@ const testRing = 1 << 17
 // speedUp puts sockets on the fast path until the test ends.
 func (n *network) speedUp(conns ...*Conn) {
 	n.Helper()
-	fast, err := OpenFastPath([]string{"near"}, conns, testRing, slog.New(slog.NewTextHandler(n.Output(), nil)))
+	fast, err := OpenFastPath([]string{"near"}, conns, testRing/2, slog.New(slog.NewTextHandler(n.Output(), nil)))
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EAFNOSUPPORT) {
 		n.Skip("the kernel refuses the fast path:", err)
 	}
