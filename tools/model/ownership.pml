@@ -22,7 +22,9 @@
  * BACK_FROM_LATER  An owner takes back, without the store, a client that has seen a higher epoch.
  * BACK_UNLISTED    It takes back one that it has begun to take off the record.
  * RELOAD_TELLS_ALL A client whose place passes to its member's next page says `leave` to other nodes too.
+ * PREPARED_ENTERS  An owner lets a client in on the connection that it has prepared, without asking the store again.
  *
+ * With PREPARES, a client may connect to an owner before it joins, without the store.
  * With READMITS, an owner may let a member back in without the store. With RELOADS too, that may be on a new page.
  * With KEEPS, a move closes no connection. Both ends keep it, and it may serve a later epoch.
  * With LIAR, client 0 says `switched`, but closes nothing and goes on publishing. That must be safe. */
@@ -89,6 +91,7 @@ byte lives = 1;
 byte held[RELAYS];         /* the revision that a relay has applied */
 byte link[RELAYS];         /* the clients with whom it has an open connection, as owner or standby */
 byte kept[RELAYS];         /* those of them who neither publish on it nor play from it, whatever it brings */
+byte prepared[RELAYS];     /* the clients with whom it has a connection that belongs to no session */
 byte left[RELAYS * CLIENTS]; /* the epoch below which a client has told it that it has left */
 byte packets;              /* the relays that hold packets of the epoch that they serve */
 
@@ -184,7 +187,8 @@ inline judge() {
     /* A client takes any media on a standby's connection for a takeover, and publishes there. So
      * a relay that believes itself the owner needs only two open connections. */
     assert(!(acked && OWNS(i) && held[i] < changedAt && (SEVERAL(LIVE(i)) || (packets & BIT(i)) && LIVE(i))));
-    kept[i] = kept[i] & link[i]
+    kept[i] = kept[i] & link[i];
+    prepared[i] = (OWNS(i) -> prepared[i] & ~link[i] : 0)
   }
   copy(w, blank); i = 0; j = 0; k = 0; ok = 0; waits = 0
 }
@@ -400,8 +404,15 @@ inline follow(route) {
   d_step { uses[c] == r && SERVES(VIEW(r), r) && VIEW(r).life == stay[c] && LEFT(r, c) < told[c] && told[c] > 1 -> \
     printf("client %d tells %d that it has switched to epoch %d\n", c, r, told[c]); LEFT(r, c) = told[c] }
 
+/* A prepared connection rests on the relay's own record, which may be stale. It carries nothing until a join takes it over. */
+#define PREPARE(r) \
+  d_step { OWNS(r) && VIEW(r).life && stay[c] != VIEW(r).life && !((link[r] | prepared[r]) & BIT(c)) -> \
+    printf("client %d prepares a connection with relay %d\n", c, r); prepared[r] = prepared[r] | BIT(c) }
+
 #ifdef TOKEN_ALONE
 #define ADMITS_UNLISTED(r) (OWNS(r) && VIEW(r).life && (stay[c] != VIEW(r).life || VIEW(r).epoch >= told[c]))
+#elif defined(PREPARED_ENTERS)
+#define ADMITS_UNLISTED(r) ((prepared[r] & BIT(c)) && VIEW(r).life && stay[c] != VIEW(r).life)
 #else
 #define ADMITS_UNLISTED(r) 0
 #endif
@@ -466,6 +477,9 @@ end:
   :: ANNOUNCED(0) :: ANNOUNCED(1) :: ANNOUNCED(2)
   :: SWITCHED(0) :: SWITCHED(1) :: SWITCHED(2)
   :: JOIN(0) :: JOIN(1) :: JOIN(2)
+#ifdef PREPARES
+  :: PREPARE(0) :: PREPARE(1) :: PREPARE(2)
+#endif
 #ifdef READMITS
   :: COME_BACK(0) :: COME_BACK(1) :: COME_BACK(2)
 #endif
