@@ -1,4 +1,4 @@
 import shared from "../../web/eslint.config.js";
 
 // Its last entry gives Node's globals to the browser tests.
-export default [...shared, { ...shared.at(-1), files: ["*.js", "firewalls/*.js"] }];
+export default [...shared, { ...shared.at(-1), files: ["*.js", "firewalls/*.js", "joins/{driver,measure,world}.js"] }];
