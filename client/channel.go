@@ -16,7 +16,7 @@ const answerByChannelWithin = 400 * time.Millisecond
 // bondSockets offers each socket the channel of its relay's connection, once.
 func (c *Client) bondSockets() {
 	for _, s := range c.sockets {
-		if s.via != nil {
+		if s.via != nil && !s.via.closed { // a prepared connection may have gone unused
 			continue
 		}
 		relay := s.relay
@@ -24,10 +24,14 @@ func (c *Client) bondSockets() {
 			relay = c.machine.RelayAt(s.url)
 		}
 		if media := c.connectionWith(relay); media != nil && media.channel != nil && (s.relay != "" || s.join.Connection == media.id) {
-			s.via, media.socket = media, s
-			media.sendValue(s.bond.Opening(s.join.Opening()))
+			s.useChannel(media)
 		}
 	}
+}
+
+func (s *socket) useChannel(media *connection) {
+	s.via, media.socket = media, s
+	media.sendValue(s.bond.Opening(s.join.Opening()))
 }
 
 func (c *Client) receiveByWebSocket(s *socket, m protocol.Message) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/pion/rtp/codecs"
+	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/client/choice"
 	"github.com/brightbay/brightrelay/internal/client/failover"
@@ -60,6 +61,8 @@ type Client struct {
 	err      error          // set before the status is Closed
 	running  sync.WaitGroup // the sockets' goroutines
 
+	ticketRequests *rate.Limiter
+
 	// The rest belongs to the goroutine that polls.
 	now, ticked  time.Duration
 	token        string
@@ -73,6 +76,9 @@ type Client struct {
 	messages     *messenger
 	made         uint64 // endpoints so far
 	dials        uint32
+
+	preparing bool         // so the machine stands still
+	prepared  *preparation // or nil
 
 	// The machine decides, and these follow its actions.
 	machine     *failover.Machine
@@ -88,18 +94,26 @@ type Client struct {
 // Join enters a lesson, and returns once media can flow. It tries until ctx ends
 // or a relay refuses for good. After that ctx has no effect: call Close.
 func Join(ctx context.Context, config Config) (*Client, error) {
-	network := &systemNetwork{}
-	c, err := New(config, network)
+	c, err := newOnSystem(config)
 	if err != nil {
 		return nil, err
 	}
-	network.client = c
 	return c.start(ctx)
+}
+
+func newOnSystem(config Config) (c *Client, err error) {
+	network := &systemNetwork{}
+	network.client, err = New(config, network)
+	return network.client, err
 }
 
 // start polls on a goroutine of its own, and waits for the first Connected.
 func (c *Client) start(ctx context.Context) (*Client, error) {
 	go c.pollUntilDone()
+	return c.awaitJoined(ctx)
+}
+
+func (c *Client) awaitJoined(ctx context.Context) (*Client, error) {
 	select {
 	case <-c.joined:
 		return c, nil
@@ -125,10 +139,6 @@ func New(config Config, network Network) (*Client, error) {
 	if err := checkURLs(config.URLs); err != nil {
 		return nil, err
 	}
-	var urls []string
-	for _, base := range config.URLs {
-		urls = append(urls, baseURL(base))
-	}
 	published, err := config.published()
 	if err != nil {
 		return nil, err
@@ -141,18 +151,26 @@ func New(config Config, network Network) (*Client, error) {
 	if wake == nil {
 		wake = mailbox.Ring(work)
 	}
-	machine := failover.New(Now(), urls, mathrand.Float64)
-	if !conduct.NoStandby {
-		machine.KeepConnections()
-	}
 	return &Client{
 		config: config, network: network, conduct: conduct, published: published,
-		id: rand.Text(), began: Now(), token: config.Token,
-		machine: machine, messages: newMessenger(config.OnMessage), sockets: map[string]*socket{},
+		id: rand.Text(), began: Now(), token: config.Token, ticketRequests: rate.NewLimiter(rate.Every(requestEvery), requestBurst),
+		machine: newMachine(config.URLs, conduct), messages: newMessenger(config.OnMessage), sockets: map[string]*socket{},
 		mail: mailbox.Mailbox{Wake: wake}, work: work,
 		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil
+}
+
+func newMachine(bases []string, conduct clienthooks.Conduct) *failover.Machine {
+	var urls []string
+	for _, base := range bases {
+		urls = append(urls, baseURL(base))
+	}
+	machine := failover.New(Now(), urls, mathrand.Float64)
+	if !conduct.NoStandby {
+		machine.KeepConnections()
+	}
+	return machine
 }
 
 // Poll does the client's work and makes its callbacks, without blocking. Call it
@@ -160,7 +178,7 @@ func New(config Config, network Network) (*Client, error) {
 // received, and when work is Pending. It is only for a client that New made.
 func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	// With no route to show, a woken client would replace a device that has joined meanwhile.
-	if c.now != 0 && now-c.now > longestJoinSleep && c.machine.Seen().Revision == 0 {
+	if !c.preparing && c.now != 0 && now-c.now > longestJoinSleep && c.machine.Seen().Revision == 0 {
 		c.end(errSlept)
 	}
 	c.now = now
@@ -172,6 +190,9 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	next = c.ticked + tickEvery
 	for _, media := range c.connections {
 		next = min(next, media.tick(now), media.pollChannel(now))
+	}
+	if p := c.prepared; p != nil {
+		next = min(next, p.media.tick(now), p.media.pollChannel(now))
 	}
 	if c.outgoing.drain(now, c.sink()) {
 		next = min(next, c.live.tick(now))
@@ -269,6 +290,7 @@ func (c *Client) end(err error) {
 		media.pollChannel(c.now) // no media follows, as "leave" promises
 		media.close()
 	}
+	c.discardPrepared()
 	c.sockets, c.connections, c.used, c.live = nil, nil, nil, nil
 	c.outgoing.setOpen(false)
 	c.keepPauses(nil)

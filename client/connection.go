@@ -43,6 +43,10 @@ type connection struct {
 	closed    bool
 	kept      bool // for a later epoch, so its endpoint stands still
 
+	// awaitsRelay says that the relay may lack the answer even after the handshake. Its first packet ends that.
+	awaitsRelay bool
+	hello       protocol.Hello // until the handshake's end
+
 	local    transport.Answer
 	tracks   []track.Track
 	relayICE transport.Credentials
@@ -93,6 +97,9 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 		c.chooseTracks(offer)
 		if err := c.connect(offer); err != nil {
 			return "", err
+		}
+		if c.awaitsRelay {
+			c.hello = protocol.Hello{Password: offer.ICE.Password, SDP: c.local.Marshal(offer)}
 		}
 	}
 	c.setLines(offer.Version, linesOf(message))
@@ -152,18 +159,31 @@ func (c *connection) secure(keys transport.Keys, err error) {
 	if keys.Traffic != nil {
 		c.channel = channel.New(*keys.Traffic, false)
 		c.channel.SetOverTCP(c.client.config.ForceTURN)
+		if c.awaitsRelay {
+			c.sendValue(c.hello.Marshal())
+		}
 		c.sayApplied()
 	}
-	c.lastHeard = c.client.now
-	c.report(failover.Up)
+	c.lastHeard, c.hello = c.client.now, protocol.Hello{}
+	if c.isPrepared() {
+		close(c.client.prepared.up)
+	} else if !c.awaitsRelay {
+		c.report(failover.Up)
+	}
 	for _, datagram := range c.early {
 		c.receive(datagram.arrival, datagram.data)
 	}
 	c.early = nil
 }
 
+func (c *connection) isPrepared() bool {
+	return c.client.prepared != nil && c.client.prepared.media == c
+}
+
 func (c *connection) report(kind failover.EventKind) {
-	if !c.closed {
+	if c.isPrepared() && kind == failover.Failed {
+		c.client.discardPrepared()
+	} else if !c.closed {
 		c.client.step(failover.Event{Kind: kind, Relay: c.relay})
 	}
 }
@@ -227,6 +247,10 @@ func (c *connection) take(arrival time.Duration, plain []byte, err error) {
 	}
 	if err != nil {
 		return
+	}
+	if c.awaitsRelay && !c.isPrepared() {
+		c.awaitsRelay, c.client.now = false, max(c.client.now, arrival)
+		c.report(failover.Up)
 	}
 	if epoch, ok := announcedEpoch(plain); ok {
 		c.client.now = max(c.client.now, arrival)

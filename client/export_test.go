@@ -55,3 +55,10 @@ func (n wrappedNetwork) DialContext(ctx context.Context, network, address string
 	}
 	return conn, err
 }
+
+// PrepareThrough is the same for Prepare.
+func PrepareThrough(ctx context.Context, config Config, wrap func(net.Conn) net.Conn) *Prepared {
+	network := &systemNetwork{}
+	network.client, _ = New(config, wrappedNetwork{network, wrap})
+	return network.client.prepare(ctx)
+}

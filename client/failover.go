@@ -25,7 +25,7 @@ var (
 
 // step tells the machine of an event, and does what it says. It reports whether that is to end the stay.
 func (c *Client) step(event failover.Event) (ends bool) {
-	if c.Status() == Closed {
+	if c.Status() == Closed || c.preparing {
 		return false
 	}
 	actions := c.machine.Step(c.now, event)
@@ -58,7 +58,7 @@ func (c *Client) do(action failover.Action) {
 		c.sockets[action.URL].close()
 		delete(c.sockets, action.URL)
 	case failover.Open:
-		c.connections = append(c.connections, newConnection(c, action.Relay, action.Connection))
+		c.connections = append(c.connections, c.openConnection(action.Relay, action.Connection))
 	case failover.Close:
 		if action.Reason == failover.Stalled {
 			if c.noteFailure(action.Relay, errNoSetup); c.connectionWith(action.Relay) == c.used {
@@ -129,7 +129,7 @@ func (c *Client) stopUsing(media *connection) {
 // goLive starts the media once the owner's connection is ready.
 func (c *Client) goLive() {
 	media := c.used
-	if media == nil || c.live == media || !media.secured() {
+	if media == nil || c.live == media || !media.secured() || media.awaitsRelay {
 		return
 	}
 	c.live, media.delivery.heardAt, media.delivery.unheard = media, c.now, 0

@@ -10,21 +10,35 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-func (c *Client) dial(dial failover.Action) {
-	s := newSocket(dial.URL)
-	c.sockets[s.url] = s
-	join := protocol.Join{
+// join is what all the client's dials say.
+func (c *Client) join() protocol.Join {
+	return protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
-		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Connection: dial.Connection, Unreached: dial.Unreached, Seen: c.machine.Seen(),
+		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Hello: !c.conduct.NoChannel,
 		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Messages: true, AV1: c.config.playsAV1()},
 	}
+}
+
+func (c *Client) dial(dial failover.Action) {
+	s, join := newSocket(dial.URL), c.join()
+	c.sockets[s.url] = s
+	join.Connection, join.Unreached, join.Seen = dial.Connection, dial.Unreached, c.machine.Seen()
 	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
 	}
 	if c.dials++; !c.conduct.NoChannel {
 		join.Socket = c.dials
 	}
+	if p := c.prepared; p != nil && p.url == s.url {
+		join.Prepared = p.media.id
+	}
 	s.join, s.bond.Socket, s.dialledAt, s.keptUpAt = join, join.Socket, c.now, c.now
+	if join.Prepared != "" {
+		s.useChannel(c.prepared.media)
+	}
+	if join.Hello && join.Connection == "" {
+		c.requestTicket(s)
+	}
 	c.running.Go(func() {
 		err := s.run(c.network, c.config.TLS, join, func() { c.mail.Post(s.useWebSocket) }, func(m protocol.Message) {
 			c.mail.Post(func() { c.receiveByWebSocket(s, m) })
@@ -128,13 +142,16 @@ func (c *Client) take(s *socket, m protocol.Message) {
 
 func (c *Client) answer(s *socket, offer protocol.Message) {
 	answer := protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID}
+	var hello protocol.Hello
 	if media := c.connectionWith(s.relay); media != nil && offer.SDP != "" {
-		own := protocol.StandbySDP{SDP: offer.SDP, Publish: offer.Publish, Tracks: offer.Tracks, Streams: offer.Streams}
-		if answer.SDP = c.negotiate(media, own); answer.SDP == "" {
+		media.awaitsRelay = media.awaitsRelay || s.join.Hello && media.local.Fingerprint == ""
+		if answer.SDP = c.negotiate(media, ownPart(offer)); answer.SDP == "" {
 			return
 		}
 		media.growBond(offer.ICEServers)
+		hello = media.hello
 	}
+	s.postHello(hello)
 	for _, standby := range offer.Standbys {
 		c.step(failover.Event{Kind: failover.Offered, Relay: standby.Relay, Connection: standby.Connection})
 		if media := c.connectionWith(standby.Relay); media != nil && media.id == standby.Connection {
@@ -145,6 +162,10 @@ func (c *Client) answer(s *socket, offer protocol.Message) {
 		}
 	}
 	s.send(answer)
+}
+
+func ownPart(offer protocol.Message) protocol.StandbySDP {
+	return protocol.StandbySDP{SDP: offer.SDP, Publish: offer.Publish, Tracks: offer.Tracks, Streams: offer.Streams}
 }
 
 // negotiate returns a connection's answer, or fails the connection and returns "".

@@ -38,6 +38,7 @@ type socket struct {
 	ping   ping
 
 	join            protocol.Join
+	ticket          *ticket // until its first offer, if it is to bring a connection
 	dialledAt       time.Duration
 	bond            protocol.Carriers
 	via             *connection // whose channel has been asked to carry it

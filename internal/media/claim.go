@@ -24,6 +24,7 @@ type claim struct {
 	fewSubscriptions [2]*subscription // their memory
 	view             allocate.View    // the zero View while the track is off
 	adaptive         bool             // the viewer shows whichever encoding has the newest frame
+	early            bool             // see track.View
 }
 
 // role is why a subscription is sent its stream.

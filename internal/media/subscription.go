@@ -163,7 +163,7 @@ func (sub *subscription) start(now time.Duration) bool {
 	s := sub.stream
 	from := s.packets.End() - 1
 	switch {
-	case sub.role <= idle:
+	case sub.role <= idle || s.video && sub.claim.early:
 		return false
 	case s.video && sub.hasKeyframe(now):
 		from = s.keyframes.Newest()

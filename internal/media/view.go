@@ -40,7 +40,9 @@ func (d *downlink) viewTrack(now time.Duration, from *Peer, t track.Track, views
 		if c == nil {
 			c = d.claimOn(s)
 		}
-		c.accept(s)
+		if c.accept(s); c.early != v.Early {
+			c.early, d.dueAt = v.Early, 0
+		}
 		switch adaptive = v.Adaptive; {
 		case view.Top == nil && v.Size != track.Off:
 			view.Top, view.SmallTile = &s.source, v.Size == track.Small

@@ -39,6 +39,9 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("GET "+protocol.Path, n.hub)
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.HandleFunc("GET "+protocol.CheckPath, n.hub.ServeCheck)
+	mux.HandleFunc("POST "+protocol.TicketPath, n.hub.ServeTicket)
+	mux.HandleFunc("POST "+protocol.HelloPath, n.hub.ServeHello)
+	mux.HandleFunc("POST "+protocol.PreparePath, n.hub.ServePrepare)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
 		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, Observe: n.metrics.ObserveAPI, Log: n.log,

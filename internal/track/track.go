@@ -85,6 +85,8 @@ type View struct {
 	// Adaptive says that the viewer shows whichever of the track's encodings has the newest frame, so the
 	// relay may send this one though its Size is Off. It is false for a track that is off altogether.
 	Adaptive bool
+	// Early says that the viewer has yet to accept the encoding. A video is asked for, and waits. Audio starts at once.
+	Early bool
 }
 
 // Size is how large a viewer shows a track. Audio is either Off or not.

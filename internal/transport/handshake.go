@@ -51,12 +51,27 @@ type Keys struct {
 	Send, Receive srtp.MasterKey
 	// Traffic is set if a channel was asked for, and the peer has DTLS 1.3.
 	Traffic *TrafficSecrets
+	// certificate is the peer's, if no fingerprint was known.
+	certificate []byte
 }
+
+// Verify does what a handshake without a Peer has left undone. Until it has passed, the keys may be anybody's.
+func (k *Keys) Verify(peer Fingerprint) error {
+	if !peer.matches(k.certificate) {
+		return fmt.Errorf("DTLS handshake: %w; %w", ErrFingerprint, ErrMisfit)
+	}
+	k.certificate = nil
+	return nil
+}
+
+// Verified reports whether the peer's certificate has matched its fingerprint.
+func (k *Keys) Verified() bool { return k.certificate == nil }
 
 // HandshakeConfig describes one side of a DTLS handshake.
 type HandshakeConfig struct {
 	Identity *Identity
-	Peer     Fingerprint
+	// Peer may be empty on the relay. Any certificate then passes, until Keys.Verify.
+	Peer Fingerprint
 	// Relay is set on the relay, which is the DTLS client: it then owns the
 	// retransmission timer that matters.
 	Relay   bool
@@ -122,7 +137,7 @@ type handshakeRun struct {
 	HandshakeConfig
 	link     link
 	keyLog   keyLog
-	verified atomic.Bool
+	accepted atomic.Pointer[[]byte] // the peer's certificate
 	finished sync.Once
 }
 
@@ -157,9 +172,10 @@ func (r *handshakeRun) open() (*dtls.Conn, error) {
 }
 
 func (r *handshakeRun) verify(certificates [][]byte, _ [][]*x509.Certificate) error {
-	if r.verified.Store(len(certificates) > 0 && r.Peer.matches(certificates[0])); !r.verified.Load() {
+	if len(certificates) == 0 || len(certificates[0]) == 0 || (r.Peer != "" || !r.Relay) && !r.Peer.matches(certificates[0]) {
 		return ErrFingerprint
 	}
+	r.accepted.Store(new(bytes.Clone(certificates[0])))
 	return nil
 }
 
@@ -218,7 +234,7 @@ func gaveUp(err error) bool {
 
 // keys exports the SRTP keys as RFC 5764, section 4.2, lays them out.
 func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
-	if !r.verified.Load() {
+	if r.accepted.Load() == nil {
 		return Keys{}, ErrFingerprint
 	}
 	profile, _ := conn.SelectedSRTPProtectionProfile()
@@ -237,6 +253,9 @@ func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
 	keys := Keys{Send: server, Receive: client, Traffic: r.keyLog.secrets(r.Relay)}
 	if r.Relay {
 		keys.Send, keys.Receive = client, server
+	}
+	if r.Peer == "" {
+		keys.certificate = *r.accepted.Load()
 	}
 	return keys, nil
 }

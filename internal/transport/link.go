@@ -43,7 +43,7 @@ func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	l.endStep()
 	select {
 	case datagram := <-l.inbound:
-		if l.onHello != nil && isClientHello(datagram) {
+		if l.onHello != nil && IsClientHello(datagram) {
 			l.onHello()
 		}
 		giveBack, err := l.workers.lend(l.ctx)
@@ -59,7 +59,8 @@ func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	}
 }
 
-func isClientHello(datagram []byte) bool {
+// IsClientHello reports whether a datagram begins a handshake.
+func IsClientHello(datagram []byte) bool {
 	const epochAt, messageAt = 3, 13
 	return len(datagram) > messageAt && protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake &&
 		binary.BigEndian.Uint16(datagram[epochAt:]) == 0 && handshake.Type(datagram[messageAt]) == handshake.TypeClientHello

@@ -29,6 +29,7 @@ var seconds = map[string]int{
 	"node web/test/recording.test.js": 70,
 	"go internal/lab/control":         60,
 	"go internal/lab/school":          100,
+	"node web/test/joins.test.js":     35,
 	"node web/test/outage.test.js":    50,
 	"node web/test/classroom.test.js": 55,
 	"node web/test/messages.test.js":  40,

@@ -112,6 +112,11 @@ async function member(check = false) {
   return link.has("invite") ? acceptInvite(check) : linkedMember();
 }
 
+function prepare() {
+  const { token, urls } = linkedMember();
+  lesson.prepare({ url: urls, token: token ?? "" }).catch(() => {}); // the join says what is wrong with the link
+}
+
 async function join() {
   document.body.dataset.view = "lesson";
   grid.add(myTile);
@@ -165,6 +170,7 @@ if (link.has("token") || link.has("invite")) {
   const choices = setUpControls(lesson, link.has("overlay"));
   myTile.follow(choices);
   setUpCheck(lesson, choices, () => member(true));
+  if (!link.has("invite")) prepare();
 } else {
   showEnding("no_link");
 }

@@ -4,6 +4,7 @@ import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./rendering/people.js";
 import { Playback } from "./rendering/playback.js";
+import { Preparation } from "./connections/preparation.js";
 import { SMALL } from "./devices/publisher.js";
 import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
@@ -63,6 +64,8 @@ export class Lesson extends Emitter {
   #state = "idle";
   /** @type {Relays | undefined} */
   #relays;
+  /** @type {Preparation | undefined} */
+  #preparation;
   /** @type {{resolve: () => void, reject: (error: LessonError) => void} | undefined} */
   #joining;
   #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)), () => this.#refreshSoon());
@@ -147,19 +150,28 @@ export class Lesson extends Emitter {
   }
 
   /**
+   * Connects ahead of `join`, which is then much quicker. Nobody sees or hears you until then, and you get nothing.
+   * @param {JoinOptions} options
+   * @returns {Promise<boolean>} false if nobody is in the lesson yet, or it cannot be reached. It then keeps trying.
+   */
+  async prepare(options) {
+    this.#requireIdle();
+    const preparation = new Preparation(checked(options, (error) => error), this.#workerStarted);
+    this.#preparation?.stop();
+    this.#preparation = preparation;
+    return preparation.first;
+  }
+
+  /**
    * Resolves once the relay is connected. Rejects with a LessonError, which ends this Lesson.
    * @param {JoinOptions} options
    * @returns {Promise<void>}
    */
-  async join({ url, token, forceTurn = false }) {
-    this.#requireNotEnded();
-    if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once");
-    if (!isToken(token)) {
-      throw this.#end(new LessonError("bad_token", "the token is missing or malformed"));
-    }
-    const urls = [url].flat();
-    if (urls.length === 0) throw new TypeError("url names no node");
-    const relays = new Relays({ urls, token, forceTurn }, {
+  async join(options) {
+    this.#requireIdle();
+    const join = checked(options, (error) => this.#end(error));
+    this.#preparation?.stop(join);
+    const relays = new Relays({ ...join, preparation: this.#preparation }, {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
       playback: (microphones) => this.#playback.take(microphones),
@@ -308,6 +320,11 @@ export class Lesson extends Emitter {
     if (now.closes !== before.closes) this.emit("closes", this.closes);
   }
 
+  #requireIdle() {
+    this.#requireNotEnded();
+    if (this.#state !== "idle") throw new LessonError("already_joined", "a Lesson joins once");
+  }
+
   #requireNotEnded() {
     if (this.#state === "ended") throw new LessonError("ended", "this Lesson has ended: make a new one");
   }
@@ -365,6 +382,7 @@ export class Lesson extends Emitter {
     removeEventListener("pagehide", this.#onPageHide);
     this.#relays?.leave();
     this.#relays = undefined;
+    this.#preparation?.stop();
     for (const device of this.#allDevices) device.release();
     this.#setState("ended");
     this.#devicesChanged();
@@ -373,6 +391,17 @@ export class Lesson extends Emitter {
     if (error && joined) this.emit("ended", error);
     return error;
   }
+}
+
+/**
+ * @param {JoinOptions} options
+ * @param {(error: LessonError) => unknown} refuse returns what to throw for a bad token
+ */
+function checked({ url, token, forceTurn = false }, refuse) {
+  if (!isToken(token)) throw refuse(new LessonError("bad_token", "the token is missing or malformed"));
+  const urls = [url].flat();
+  if (urls.length === 0) throw new TypeError("url names no node");
+  return { urls, token, forceTurn };
 }
 
 /** @param {TrackSource} kind */

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { certainBug } from "./lib/known-bug.js";
 import { relay, World } from "./lib/world.js";
 
 const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
@@ -65,14 +64,52 @@ test("a slow device pings each second while it answers, and keeps its socket whe
   assert.equal(socket.readyState, 1);
 });
 
-test("a join whose first socket stalls in TCP's back-off takes under 2.5 s", certainBug("slow-joins-under-loss", async (t) => {
+/**
+ * Collects the requests for a ticket. The one of that number is answered, and the others hang.
+ * @param {World} world
+ * @param {number} answered
+ * @param {() => Response} reply
+ */
+function ticketRequests(world, answered, reply) {
+  /** @type {string[]} */
+  const queries = [];
+  world.fetch = async (url) => (url.startsWith("http://a/v1/ticket") && queries.push(new URL(url).search) === answered ? reply() : new Promise(() => {}));
+  return queries;
+}
+
+test("a join whose first socket stalls in TCP's back-off, as do two requests for a ticket, takes under a second", async (t) => {
   const world = new World(t);
-  const stalled = world.socket("a");
-  while (world.socket("a") === stalled && world.now < 20_000) await world.tick(1);
-  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" });
+  const messages = [ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" }];
+  const queries = ticketRequests(world, 3, () => Response.json(messages));
   while (!world.relays.flowing && world.now < 20_000) await world.tick(1);
-  assert.ok(world.now < 2500, `it took ${world.now} ms`);
-}));
+  assert.ok(world.now < 1000, `it took ${world.now} ms`);
+  assert.deepEqual(queries, Array(3).fill(world.socket("a").url.search), "each request is the socket's own dial");
+  await world.socket("a").say(...messages);
+  assert.deepEqual([world.connections.length, answers(world).length], [1, 1], "the WebSocket's copies change nothing");
+});
+
+test("the requests for a ticket are few, and end when the relay is busy or has none, or the offer has come", async (t) => {
+  for (const [name, status, requests] of /** @type {const} */ ([["no reply", 0, 6], ["busy", 202, 1], ["an older relay", 404, 1], ["a prompt WebSocket", 0, 0]])) {
+    await t.test(name, async (t) => {
+      const world = new World(t);
+      const queries = ticketRequests(world, status ? 1 : 0, () => new Response(new ReadableStream(), { status }));
+      if (requests === 0) await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" });
+      await world.tick(20);
+      assert.equal(queries.length, requests);
+      assert.equal(world.socket("a").readyState, 1);
+    });
+  }
+});
+
+test("a client that keeps dialling makes twelve requests for tickets, and then one in 2 s", async (t) => {
+  const world = new World(t);
+  const queries = ticketRequests(world, 0, assert.fail);
+  for (let dials = 0; dials < 10; dials++) {
+    await world.tick(10);
+    world.socket("a").dispatchEvent(new Event("close"));
+  }
+  assert.ok(queries.length >= 12 && queries.length <= 12 + 5, `it made ${queries.length}`);
+});
 
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {
   const world = await joined(t);

@@ -35,7 +35,7 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		return room.Room{}, protocol.Route{}, errStarting
 	}
 	if seen.Epoch == 0 && ask(c, (*plan.Planner).Isolated) {
-		if route := c.guessRoute(ctx, claims, client); route.Owner.ID != "" {
+		if route := c.guessRoute(claims, client, func() room.Room { return c.peek(ctx, claims.Room) }); route.Owner.ID != "" {
 			return room.Room{}, route, store.ErrUnavailable
 		}
 	}
@@ -64,19 +64,6 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		return r, route, errors.New("the room's owner is not known here yet")
 	}
 	return r, route, nil
-}
-
-// guessRoute says where a running lesson was last known to be, if that is another relay. Its owner may let a member back in without the store.
-func (c *Cluster) guessRoute(ctx context.Context, claims token.Claims, client string) (route protocol.Route) {
-	var r room.Room
-	var held bool
-	if c.with(func(p *plan.Planner, _ time.Duration) { r, held = p.Room(claims.Room) }); !held {
-		r = c.peek(ctx, claims.Room)
-	}
-	if r.Owner != c.name && len(r.Clients) > 0 && lesson.Admissible(r, claims, client, protocol.Seen{}) == nil {
-		c.with(func(p *plan.Planner, _ time.Duration) { route = p.Route(r) })
-	}
-	return route
 }
 
 // peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.

@@ -72,6 +72,8 @@ type (
 		From, To  Role
 		Reason    *protocol.Error
 	}
+	// Discarded says that a prepared connection has ended unused.
+	Discarded struct{ SessionID string }
 	// Sampled is a periodic sample of a link.
 	Sampled struct{ media.PeerStats }
 	// Reported is a sample or an event for the lesson's report. The caller sets its time and its relay.
@@ -87,6 +89,9 @@ const (
 	countStalled           Count = "sockets_stalled"
 	countLines             Count = "lines_sent"
 	countLinesLate         Count = "lines_late"
+	countHellos            Count = "answers_by_hello"
+	countPrepared          Count = "prepared"
+	countPreparedUsed      Count = "joins_prepared"
 	countReadmitted        Count = "joins_without_store"
 	countGuestFailed       Count = "guests_failed"
 	countOwnerUnsignalled  Count = "owner_unsignalled"
@@ -99,6 +104,7 @@ const (
 var Counts = []Count{
 	countStalled, countLines, countLinesLate, countReadmitted, countGuestFailed, countOwnerUnsignalled, countUnsignalledStays,
 	countMessagesDelivered, countMessagesFailed,
+	countHellos, countPrepared, countPreparedUsed,
 }
 
 func (Accept) action()         {}
@@ -114,6 +120,7 @@ func (Complained) action()     {}
 func (Searched) action()       {}
 func (StoreDeparture) action() {}
 func (RoleChanged) action()    {}
+func (Discarded) action()      {}
 func (Sampled) action()        {}
 func (Reported) action()       {}
 func (Count) action()          {}

@@ -143,7 +143,7 @@ func (l *Lesson) enter(c *Channel) {
 	l.noteUnreached(c.Claims.Member, c.Join.Unreached)
 	s := &Session{
 		claims: c.Claims, client: c.Client(), began: c.began(), layout: c.Join.Tracks, features: c.Join.Features,
-		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c,
+		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c, sendsHello: c.Join.Hello,
 	}
 	s.features.Channel = c.Join.Socket != 0
 	refusal := errMoving // the record may have changed since it was read
@@ -151,7 +151,7 @@ func (l *Lesson) enter(c *Channel) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {
-		refusal = l.open(s, c.Join.Presets)
+		s, refusal = l.openFor(c, s)
 	}
 	if refusal != nil {
 		l.refuse(c, refusal)
@@ -165,7 +165,18 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	l.endDial(c)
 	l.attach(s, c)
-	l.tellEveryone()
+	if l.tellEveryone(); s.id == c.Join.Prepared && s.lines == linesSent {
+		s.party.AssumeAccepted()
+		s.applyViews()
+	}
+}
+
+// openFor opens a joiner's session, on its prepared connection if it has one.
+func (l *Lesson) openFor(c *Channel, joiner *Session) (*Session, *protocol.Error) {
+	if s := l.takePrepared(c, joiner.features); s != nil {
+		return s, l.adopt(s, joiner)
+	}
+	return joiner, l.open(joiner, c.Join.Presets)
 }
 
 func modeOf(standbys, keeps bool) mode {

@@ -61,6 +61,7 @@ type Lesson struct {
 
 	joining  []*Channel // those that ask for a new session
 	sessions []*Session // at most one for each member
+	prepared []*Session // the oldest first
 	media    Media      // open while there are sessions
 	offers   negotiate.Room
 	pings    uint64 // sent so far

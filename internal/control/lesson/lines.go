@@ -32,7 +32,7 @@ func (SendLines) action() {}
 
 // Applied takes the version of the offer that a client has. It says so when its channel opens, and after each SendLines.
 func (l *Lesson) Applied(s *Session, version int, declined []uint32) {
-	if s.stage == ended {
+	if s.stage == ended || s.prepared {
 		return
 	}
 	if s.party.Applied(version, declined) {

@@ -77,6 +77,8 @@ func (l *Lesson) Connected(s *Session) {
 func (l *Lesson) Failed(s *Session, cause error) {
 	switch {
 	case s.stage == ended:
+	case s.prepared:
+		l.discardPrepared(func(other *Session) bool { return other == s })
 	case l.owned():
 		l.end(s, l.misfits.judge(s.member(), s.client, cause))
 	default:

@@ -53,6 +53,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 	default:
 		l.useSpares()
 	}
+	l.reviewPrepared()
 	if l.media != nil && record.Budget != old.Budget {
 		l.media.SetBudget(record.Budget)
 	}

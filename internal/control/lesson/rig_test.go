@@ -18,6 +18,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
+const icePassword = "only-in-the-offer"
+
 const mediaLifetime = 3500 * time.Millisecond
 
 var dawn = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
@@ -131,7 +133,9 @@ type fakePeer struct {
 	contact   reach.Contact
 	carried   bool
 	closed    bool
+	answered  bool
 	announced uint64
+	views     []track.View
 	access    media.Access
 	silence   time.Duration
 	downlink  media.Downlink
@@ -142,28 +146,32 @@ type fakePeer struct {
 
 func (*fakePeer) Transport() transport.Offer {
 	return transport.Offer{
-		ICE: transport.NewCredentials(), Fingerprint: "sha-256 AB", Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:9")},
+		ICE: transport.Credentials{Ufrag: "relay", Password: icePassword}, Fingerprint: "sha-256 AB", Candidates: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:9")},
 	}
 }
 
-func (p *fakePeer) Close()                                              { p.closed = true }
-func (p *fakePeer) Announce(epoch uint64)                               { p.announced = epoch }
-func (p *fakePeer) Downlink() (media.Downlink, bool)                    { return p.downlink, true }
-func (*fakePeer) Connect(_ *transport.Answer, _, _ []track.Track) error { return nil }
-func (p *fakePeer) SetAccess(access media.Access)                       { p.access = access }
-func (*fakePeer) SetTutor(bool)                                         {}
-func (*fakePeer) SetOff([]track.Source)                                 {}
-func (*fakePeer) SetViews([]track.View)                                 {}
-func (*fakePeer) SetLinks(int, media.Downlink)                          {}
-func (*fakePeer) Probe()                                                {}
-func (p *fakePeer) Contact() (reach.Contact, bool)                      { return p.contact, p.carried }
-func (p *fakePeer) Silence() time.Duration                              { return p.silence }
-func (*fakePeer) Unreached(time.Duration) bool                          { return false }
-func (p *fakePeer) HasChannel() bool                                    { return !p.noChannel }
-func (*fakePeer) Narrow() bool                                          { return false }
-func (*fakePeer) TakeBondRequest() bool                                 { return false }
-func (*fakePeer) SetClientICE(transport.Credentials)                    {}
-func (*fakePeer) SinceMedia() time.Duration                             { return 0 }
+func (p *fakePeer) Connect(_ *transport.Answer, _, _ []track.Track) error {
+	p.answered = true
+	return nil
+}
+
+func (p *fakePeer) Close()                           { p.closed = true }
+func (p *fakePeer) Announce(epoch uint64)            { p.announced = epoch }
+func (p *fakePeer) Downlink() (media.Downlink, bool) { return p.downlink, true }
+func (p *fakePeer) SetAccess(access media.Access)    { p.access = access }
+func (*fakePeer) SetTutor(bool)                      {}
+func (*fakePeer) SetOff([]track.Source)              {}
+func (p *fakePeer) SetViews(views []track.View)      { p.views = views }
+func (*fakePeer) SetLinks(int, media.Downlink)       {}
+func (*fakePeer) Probe()                             {}
+func (p *fakePeer) Contact() (reach.Contact, bool)   { return p.contact, p.carried }
+func (p *fakePeer) Silence() time.Duration           { return p.silence }
+func (*fakePeer) Unreached(time.Duration) bool       { return false }
+func (p *fakePeer) HasChannel() bool                 { return !p.noChannel }
+func (*fakePeer) TakeBondRequest() bool              { return false }
+func (*fakePeer) SetClientICE(transport.Credentials) {}
+func (*fakePeer) Narrow() bool                       { return false }
+func (*fakePeer) SinceMedia() time.Duration          { return 0 }
 func (p *fakePeer) Stats() (media.PeerStats, bool) {
 	stats := p.stats
 	stats.Downlink = new(p.downlink)

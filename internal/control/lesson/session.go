@@ -62,6 +62,10 @@ type Session struct {
 	layout   track.Layout
 	features protocol.Features
 
+	sendsHello     bool
+	prepared       bool   // see prepare.go
+	preparedAnswer string // the SDP of its hello
+
 	channel      *Channel  // may be nil
 	joinedBy     *Channel  // until it is Settled
 	detachedAt   time.Time // when it last lost its channel, or became active
@@ -114,6 +118,17 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 	if refusal := l.outsideHours(); refusal != nil {
 		return refusal
 	}
+	if refusal := l.openPeer(s); refusal != nil {
+		return refusal
+	}
+	s.party = l.offers.Join(negotiate.Config{
+		Member: s.member(), Layout: s.layout, Features: s.features, Presets: presets, Transport: s.media.Transport(),
+	})
+	l.seat(s)
+	return nil
+}
+
+func (l *Lesson) openPeer(s *Session) *protocol.Error {
 	if l.media == nil {
 		seated, watchers := l.record.Headcount()
 		l.media = l.config.OpenMedia(MediaConfig{Budget: l.record.Budget, Members: seated, Watchers: watchers, Standby: !l.owned(), Behind: l.ahead()})
@@ -124,13 +139,16 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 		l.closeMediaIfUnused()
 		return protocol.NewError(protocol.CodeUnavailable, err.Error())
 	}
+	s.id = l.config.Credentials.SessionID()
+	return nil
+}
+
+// seat puts a session that has its media and its party into the lesson.
+func (l *Lesson) seat(s *Session) {
 	l.limit(s)
 	l.limitRecorder()
-	s.id, s.identity, s.revision = l.config.Credentials.SessionID(), l.record.Identity, l.record.Revision
+	s.identity, s.revision = l.record.Identity, l.record.Revision
 	s.negotiation = newNegotiation(0)
-	s.party = l.offers.Join(negotiate.Config{
-		Member: member.ID, Layout: s.layout, Features: s.features, Presets: presets, Transport: s.media.Transport(),
-	})
 	l.sessions = append(l.sessions, s)
 	l.applyFormats()
 	if l.owned() {
@@ -138,7 +156,6 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 	} else {
 		l.setRole(s, Standby)
 	}
-	return nil
 }
 
 func (l *Lesson) setRole(s *Session, role Role) {
@@ -201,6 +218,7 @@ func (l *Lesson) close(s *Session, reason *protocol.Error) {
 
 func (l *Lesson) closeMediaIfUnused() {
 	if len(l.sessions) == 0 && l.media != nil {
+		l.discardPrepared(func(*Session) bool { return true })
 		l.media.Close()
 		l.media, l.offers = nil, negotiate.Room{}
 	}

@@ -42,6 +42,7 @@ func (l *Lesson) upkeep() {
 	l.reviewTutors()
 	l.enforceHours()
 	l.updateMessages()
+	l.reviewPrepared()
 	if l.since(l.keepaliveAt) > keepaliveEvery {
 		l.keepaliveAt = l.now
 		l.broadcastRoute()

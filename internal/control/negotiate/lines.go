@@ -36,7 +36,7 @@ func (p *Party) Applied(version int, declined []uint32) (answers bool) {
 
 // accept ends the wait for the last offer.
 func (p *Party) accept(declined []uint32) {
-	p.waiting, p.sends = false, p.asked
+	p.waiting, p.assumed, p.sends = false, false, p.asked
 	p.accepted = slices.DeleteFunc(p.named(), func(ssrc uint32) bool { return slices.Contains(declined, ssrc) })
 }
 

@@ -42,6 +42,7 @@ type Party struct {
 	asLines  bool // the client was sent only what has changed
 	seats    []seat
 	seen     map[uint32]bool // the SSRCs of any offer so far
+	assumed  bool            // see AssumeAccepted
 	accepted []uint32        // of the last offer
 }
 
@@ -161,7 +162,7 @@ func (p *Party) Views(asked []protocol.View) (views []track.View) {
 			}
 		}
 		for _, v := range accepted.Views(size) {
-			v.Adaptive = p.config.Features.Adaptive && size != track.Off
+			v.Adaptive, v.Early = p.config.Features.Adaptive && size != track.Off, p.assumed
 			views = append(views, v)
 		}
 	}

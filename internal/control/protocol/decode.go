@@ -45,7 +45,7 @@ func (m *Message) relaysFields() map[string]any {
 	case TypeOffer:
 		return map[string]any{
 			"id": &m.ID, "sdp": &m.SDP, "publish": &m.Publish, "tracks": &m.Tracks, "streams": &m.Streams, "preset": &m.Preset, "standbys": &m.Standbys,
-			"ice_servers": &m.ICEServers,
+			"relay": &m.Relay, "connection": &m.Connection, "ice_servers": &m.ICEServers,
 		}
 	case TypeRoster:
 		return map[string]any{"people": &m.People, "waiting": &m.Waiting, "lesson": &m.Lesson}

@@ -55,6 +55,10 @@ type Join struct {
 	Connection string
 	// Socket, with Standbys, numbers the dials of a stay from 1, and asks for a control channel on each connection: see Carriers.
 	Socket uint32
+	// Hello, with Socket, says that the client sends one. The relay then begins DTLS without waiting for the answer.
+	Hello bool
+	// Prepared names a connection from PreparePath, for the new session to take over.
+	Prepared string
 	// Unreached names an owner that the client has tried in vain.
 	Unreached string
 	// Seen is the highest route that a relay has sent during this stay, if any.
@@ -121,6 +125,12 @@ func (j Join) query() string {
 	}
 	if j.Connection != "" {
 		query.Set("connection", j.Connection)
+	}
+	if j.Hello {
+		query.Set("hello", "1")
+	}
+	if j.Prepared != "" {
+		query.Set("prepared", j.Prepared)
 	}
 	if j.Unreached != "" {
 		query.Set("unreached", j.Unreached)
@@ -189,5 +199,6 @@ func parseJoin(token string, query url.Values) (Join, *Error) {
 	if join.Socket = uint32(socket); err != nil || socket != 0 && !join.Standbys {
 		return Join{}, NewError(CodeBadMessage, "socket must be a whole number, and needs standbys=1")
 	}
+	join.Hello, join.Prepared = query.Get("hello") == "1" && socket != 0, query.Get("prepared")
 	return join, nil
 }

@@ -34,6 +34,7 @@ type bond struct {
 	fromChannel   chan protocol.Envelope
 	readLimit     atomic.Int64
 	hasWebSocket  chan struct{}
+	hadHello      atomic.Bool
 	settling      sync.Once
 
 	mu        sync.Mutex
@@ -41,6 +42,7 @@ type bond struct {
 	webSocket Carrier
 	toChannel func([]byte)
 	closing   bool
+	ticket    ticket
 	pings     uint32
 	awaited   map[uint32]func() // those on the channel, by number
 }
@@ -58,6 +60,7 @@ func (h *Hub) bondOf(join protocol.Join, create bool) (b *bond, isNew bool) {
 		fromWebSocket: make(chan protocol.Envelope), fromChannel: make(chan protocol.Envelope, maxUnread), awaited: map[uint32]func(){},
 	}
 	b.ctx, b.end = context.WithCancel(context.Background())
+	b.ticket.complete = make(chan struct{})
 	b.readLimit.Store(protocol.MaxMessageBytes)
 	h.bonds[key] = b
 	context.AfterFunc(b.ctx, func() {
@@ -75,6 +78,7 @@ func (h *Hub) bondOf(join protocol.Join, create bool) (b *bond, isNew bool) {
 func (b *bond) settle() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.ticket.void()
 	if b.messages.Forget(); b.webSocket == nil && b.toChannel == nil {
 		b.end()
 	}
@@ -132,10 +136,7 @@ func (b *bond) readWebSocket(webSocket Carrier, used bool) {
 func (b *bond) addChannel(send func([]byte), clientHas uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.toChannel != nil {
-		return
-	}
-	b.toChannel = send
+	b.toChannel = send // in place of any prepared connection's, which the join has not used
 	send(b.messages.Opening(nil))
 	if b.messages.AddChannel(send, clientHas); b.ctx.Err() != nil {
 		send(b.messages.Closing())
@@ -172,6 +173,7 @@ func (b *bond) Send(m protocol.Message) {
 	b.settling.Do(func() { time.AfterFunc(protocol.BondWithin, b.settle) }) // not from the dial on, which may wait for longer
 	if !b.closing {
 		b.messages.Send(m)
+		b.ticket.note(m)
 	}
 }
 

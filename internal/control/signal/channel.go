@@ -57,6 +57,8 @@ func (c *controlChannel) receiveEnvelope(value []byte) (ok bool) {
 	switch e.Kind {
 	case protocol.KindOpen:
 		return c.open(e)
+	case protocol.KindHello:
+		return c.hello(e)
 	case protocol.KindApplied:
 		return c.applied(e)
 	case protocol.KindMessage, protocol.KindClose, protocol.KindPing:

@@ -62,6 +62,8 @@ type Directory interface {
 	// Hub.Apply. If this relay is the owner, the client is stored in it.
 	// A *protocol.Error goes to the client as it is.
 	Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
+	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
+	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route
 	// Complained says that a room's Presence has a complaint.
 	Complained(roomID string)
 	// Searched says that it has a member who is searching.
@@ -101,7 +103,7 @@ func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	counters := map[string]uint64{
 		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0,
-		"dials_by_channel": 0, "channel_values_dropped": 0, "checks": 0,
+		"dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0,
 	}
 	for _, name := range lesson.Counts {
 		counters[string(name)] = 0

@@ -98,6 +98,10 @@ func (r *runner) do(action lesson.Action) {
 		if a.Reason != nil {
 			h.config.Log.Debug("session ended", "room", r.room, "reason", a.Reason)
 		}
+	case lesson.Discarded:
+		if h.config.ICEServers != nil {
+			h.config.RevokeTURN(a.SessionID)
+		}
 	case lesson.Sampled:
 		h.config.ObserveLink(a.PeerStats)
 	case lesson.Reported:

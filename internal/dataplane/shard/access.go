@@ -30,9 +30,11 @@ func (r *Room) headcount() (seated, watchers int) {
 	for _, s := range r.sessions {
 		if s.watcher {
 			watchers++
+		} else if !s.weightless {
+			seated++
 		}
 	}
-	return max(2, r.members, len(r.sessions)-watchers), max(r.watchers, watchers)
+	return max(2, r.members, seated), max(r.watchers, watchers)
 }
 
 // countStreams brings the shard's count of outgoing video streams up to date.

@@ -45,6 +45,10 @@ type RoomConfig struct {
 type SessionConfig struct {
 	ID    string // names the member
 	Tutor bool
+	// Early begins DTLS before Connect, so that the control channel can bring the answer. Until then, only its first lane works.
+	Early bool
+	// Prepared, with Early, waits for Connect for as long as the client is there, and weighs nothing until then.
+	Prepared bool
 	// OnEvent is called in order, off the packet path, on a goroutine that the
 	// shard's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)

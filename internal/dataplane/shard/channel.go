@@ -56,12 +56,17 @@ func (s *Session) HasChannel() bool { return s.hasChannel.Load() }
 
 // The methods below run on the shard's thread.
 
+// mayUse keeps the application's messages from a peer that has yet to prove to be the member.
+func (s *Session) mayUse(lane channel.Lane) bool {
+	return s.phase >= connected || s.phase == secured && lane == channel.Control
+}
+
 func (s *Session) queueValue(lane channel.Lane, value []byte) {
 	switch {
-	case s.phase < connected && len(s.earlyValues) < maxEarlyValues:
+	case !s.mayUse(lane) && len(s.earlyValues) < maxEarlyValues:
 		s.earlyValues = append(s.earlyValues, earlyValue{lane, value})
-	case s.phase >= connected && (s.channel == nil || s.channel.Err() != nil):
-	case s.phase < connected || s.channel.Send(lane, value) != nil:
+	case s.mayUse(lane) && (s.channel == nil || s.channel.Err() != nil):
+	case !s.mayUse(lane) || s.channel.Send(lane, value) != nil:
 		s.shard.count(SendsChannelRefused)
 		if lane == channel.Messages { // they have no other carrier, and a later receipt would hide the gap
 			s.fail(channel.ErrBacklog)
@@ -78,10 +83,19 @@ func (s *Session) openChannel() {
 		s.channel = &controlChannel{Channel: channel.New(*s.keys.Traffic, true)}
 		s.wakeChannel()
 	}
-	for _, early := range s.earlyValues {
+	s.releaseValues()
+}
+
+// releaseValues follows each change of mayUse.
+func (s *Session) releaseValues() {
+	outgoing, incoming := s.earlyValues, s.heldValues
+	s.earlyValues, s.heldValues = nil, nil
+	for _, early := range outgoing {
 		s.queueValue(early.lane, early.value)
 	}
-	s.earlyValues = nil
+	for _, early := range incoming {
+		s.deliverValue(early.lane, early.value)
+	}
 }
 
 func (s *Session) wakeChannel() {
@@ -119,7 +133,12 @@ func (s *Session) receiveOnChannel(p *udp.Packet, copied bool) {
 func (s *Session) deliverValue(lane channel.Lane, value []byte) {
 	s.channel.intake++
 	s.freeHandshake() // the client has finished too
-	if kept := bytes.Clone(value); s.config.OnValue != nil {
+	switch kept := bytes.Clone(value); {
+	case !s.mayUse(lane) && len(s.heldValues) < maxEarlyValues:
+		s.heldValues = append(s.heldValues, earlyValue{lane, kept})
+	case !s.mayUse(lane):
+		s.shard.count(DroppedChannel)
+	case s.config.OnValue != nil:
 		s.shard.events.Post(func() { s.config.OnValue(lane, kept) })
 	}
 }

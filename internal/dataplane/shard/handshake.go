@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,24 @@ import (
 // Further sessions wait their turn.
 const maxHandshakes = 256
 
-// connect starts DTLS once both its conditions hold.
+// A check may have a forged source. So after two seconds of repeats, a ClientHello goes only in reply to another check.
+const freeClientHellos, clientHellosPerCheck = 60, 3
+
+// weigh counts a prepared session in its room from now on.
+func (s *Session) weigh() {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	if s.weightless {
+		s.weightless = false
+		s.room.reweigh()
+	}
+}
+
+// connect follows each signed check, and the answer. It starts DTLS once both its conditions hold.
 func (s *Session) connect() {
-	if s.phase == checking && s.answer != nil && s.path.Current().IsValid() {
+	s.clientHellos = min(s.clientHellos, freeClientHellos-clientHellosPerCheck)
+	s.establish()
+	if s.phase == checking && (s.answer != nil || s.config.Early) && s.path.Current().IsValid() {
 		s.phase = handshaking
 		if s.room.media != nil {
 			s.awaitHandshake()
@@ -52,16 +68,25 @@ func (s *shard) startHandshakes() {
 }
 
 func (s *Session) startHandshake() {
-	commands := &s.shard.commands
+	commands, answer := &s.shard.commands, cmp.Or(s.answer, &transport.Answer{Channel: true})
 	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Identity: s.shard.engine.identity,
-		Peer:     s.answer.Fingerprint,
+		Peer:     answer.Fingerprint,
 		Relay:    true,
-		Channel:  s.answer.Channel,
+		Channel:  answer.Channel,
 		Workers:  s.shard.engine.workers,
-		Send:     func(datagram []byte) { commands.Post(func() { s.send(datagram) }) },
+		Send:     func(datagram []byte) { commands.Post(func() { s.sendFlight(datagram) }) },
 		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
 	})
+}
+
+func (s *Session) sendFlight(datagram []byte) {
+	if transport.IsClientHello(datagram) {
+		if s.clientHellos++; s.clientHellos > freeClientHellos {
+			return
+		}
+	}
+	s.send(datagram)
 }
 
 func (s *Session) handshakeDone(keys transport.Keys, err error) {
@@ -74,16 +99,33 @@ func (s *Session) handshakeDone(keys transport.Keys, err error) {
 		s.fail(err)
 	default:
 		s.shard.count(HandshakesCompleted)
-		s.phase, s.keys = connected, keys
+		s.phase, s.keys = secured, keys
 		s.path.Secure()
-		s.listen()
 		if s.leg == nil {
 			s.shard.connectedAt.Store(int64(udp.Now()))
 		}
 		s.openChannel()
-		s.emit(Event{Kind: Connected})
-		s.join()
+		s.establish()
 	}
+}
+
+// establish starts a session that has both its keys and its answer, if they are of one client.
+func (s *Session) establish() {
+	if s.phase != secured || s.answer == nil {
+		return
+	}
+	if !s.keys.Verified() {
+		if err := s.keys.Verify(s.answer.Fingerprint); err != nil {
+			s.shard.count(HandshakesFailed)
+			s.fail(err)
+			return
+		}
+	}
+	s.phase = connected
+	s.listen()
+	s.emit(Event{Kind: Connected})
+	s.releaseValues()
+	s.join()
 }
 
 func (s *Session) freeHandshake() {

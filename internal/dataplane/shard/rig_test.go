@@ -124,13 +124,15 @@ type client struct {
 	header, plain [udp.MaxDatagram]byte
 }
 
-func (r *rig) open(room *Room, id string) *client {
+func (r *rig) open(room *Room, id string) *client { return r.openAs(room, id, false) }
+
+func (r *rig) openAs(room *Room, id string, prepared bool) *client {
 	c := &client{
 		rig: r, conn: r.socket(), identity: must(transport.NewIdentity()),
 		events: make(chan Event, 100), flights: make(chan []byte, 1000), keys: make(chan transport.Keys, 1), relayGot: make(chan []byte, 100),
 	}
 	onValue := func(_ channel.Lane, value []byte) { c.relayGot <- value }
-	c.session = must(room.OpenSession(SessionConfig{ID: id, OnValue: onValue, OnEvent: func(e Event) {
+	c.session = must(room.OpenSession(SessionConfig{ID: id, Early: prepared, Prepared: prepared, OnValue: onValue, OnEvent: func(e Event) {
 		if e.Kind != NeedsChanged { // It comes at any time, and these clients send everything.
 			c.events <- e
 		}
@@ -177,8 +179,7 @@ func (c *client) check() []byte {
 	return transport.NewCheck(c.answer.ICE, c.offer.ICE)
 }
 
-// attempt runs ICE and DTLS, and returns the relay's verdict.
-func (c *client) attempt() Event {
+func (c *client) startHandshake() {
 	c.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Workers:  transport.NewWorkers(1),
 		Identity: c.identity, Peer: c.offer.Fingerprint, Channel: c.offer.Channel,
@@ -186,6 +187,11 @@ func (c *client) attempt() Event {
 		Done: func(keys transport.Keys, _ error) { c.keys <- keys },
 	})
 	c.rig.Cleanup(c.handshake.Close)
+}
+
+// attempt runs ICE and DTLS, and returns the relay's verdict.
+func (c *client) attempt() Event {
+	c.startHandshake()
 	c.rig.until("an event", func() bool {
 		if c.replies == 0 {
 			c.send(c.check())
@@ -199,6 +205,10 @@ func (c *client) connect() {
 	if event := c.attempt(); event.Kind != Connected {
 		c.rig.Fatal(event.Err)
 	}
+	c.awaitKeys()
+}
+
+func (c *client) awaitKeys() {
 	c.rig.until("keys", func() bool { return len(c.keys) > 0 })
 	keys := <-c.keys
 	c.sender, c.receiver = srtp.NewSender(keys.Send), srtp.NewReceiver(keys.Receive)

@@ -144,7 +144,7 @@ func (r *Room) Close() {
 func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now()}
+	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now(), weightless: config.Prepared}
 	_, _ = rand.Read(s.probeKey[:]) // it never fails
 	// Nothing can reach the session before its offer, so this need not wait.
 	if r.closed || !r.shard.commands.Post(s.open) {

@@ -46,10 +46,12 @@ type Session struct {
 	srtp               srtpState       // the memory of sender and receiver
 	legs               []*tunnel.Leg   // all that it has had
 	channel            *controlChannel // nil unless it is connected, and has asked for one
+	heldValues         []earlyValue    // from the client
 	earlyValues        []earlyValue
 	phase              phase
 	role               transport.Role
 	keys               transport.Keys
+	clientHellos       int  // sent, less those that checks have paid for
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge
 	race               race
@@ -70,7 +72,8 @@ type Session struct {
 	ice      transport.Credentials
 	probeKey probeKey
 	opened   time.Duration
-	watcher  bool // under the room's mu
+
+	watcher, weightless bool // under the room's mu
 }
 
 type srtpState struct {
@@ -83,6 +86,7 @@ type phase uint8
 const (
 	checking phase = iota // until there is both an answer and a proved address
 	handshaking
+	secured // it has keys, and lacks the answer that says whose they are
 	connected
 	closed
 )
@@ -101,6 +105,7 @@ func (s *Session) Connect(answer *transport.Answer, published, offered []track.T
 	if s.ended.Load() {
 		return ErrClosed
 	}
+	s.weigh()
 	s.shard.call(func() {
 		s.answer, s.published, s.offered, s.ssrcs = answer, published, offered, track.SSRCs(published)
 		s.connect()
@@ -219,7 +224,7 @@ func (s *Session) join() {
 }
 
 func (s *Session) checkTimeouts(now time.Duration) {
-	if s.phase != connected {
+	if s.phase < secured || s.phase == secured && !s.config.Prepared {
 		if now-s.opened > connectTimeout {
 			s.shard.count(ConnectTimeouts)
 			s.fail(ErrConnectTimeout)

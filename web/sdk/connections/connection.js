@@ -9,6 +9,7 @@ import { Publisher } from "../devices/publisher.js";
 import { decodeRED } from "../rendering/redundancy.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
+import { helloOf } from "./ticket.js";
 import { announceEnd } from "../devices/still.js";
 import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
 
@@ -58,6 +59,8 @@ export class Connection {
   onEnvelope = () => {};
   /** Called when `receivers` has changed with no call of `answer`. */
   onReceivers = () => {};
+  /** @type {(hello: Envelope) => void} takes the first answer, if the connection has a control channel */
+  onHello = () => {};
 
   #peer;
   /** @type {ControlChannel | undefined} */
@@ -195,9 +198,9 @@ export class Connection {
    */
   answer(offer) {
     return new Promise((resolve) => {
-      if (this.#closed || !offer.sdp) return resolve(undefined);
+      if (this.#closed) return resolve(undefined);
       this.#waiting.add(resolve);
-      this.#inTurn(() => this.#negotiate(offer).then(resolve)).finally(() => this.#waiting.delete(resolve));
+      this.#inTurn(async () => resolve(offer.sdp && (await this.#negotiate(offer)))).finally(() => this.#waiting.delete(resolve));
     });
   }
 
@@ -326,6 +329,7 @@ export class Connection {
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
+    if (!this.#negotiated && this.#channel) this.onHello(helloOf(offer.sdp ?? "", this.#peer.localDescription?.sdp ?? ""));
     await this.#publisher.answered();
     [this.#negotiated, this.#offer] = [true, offer];
     this.answeredAt = Math.min(this.answeredAt, performance.now());

@@ -1,6 +1,8 @@
 // A browser holds some WebSockets back, and shows a page neither that nor why. It does not hold back a plain request,
 // so a probe by `fetch` tells when to open one. Where a page's policy or a proxy lets no probe through, nothing changes.
 
+import { TicketAllowance } from "./ticket.js";
+
 /** @import { Socket } from "./socket.js" */
 
 /** Firefox delays a WebSocket by 1.5 times more after each failure to that node, up to a minute. After these, it is under a second. */
@@ -26,6 +28,7 @@ const PROBE_SLACK_MS = 100;
 
 /** Decides when each socket of one stay opens its WebSocket. */
 export class Dialler {
+  tickets = new TicketAllowance();
   #isFirefox = "mozInnerScreenX" in globalThis;
   /** @type {Map<string, Node>} by URL */
   #nodes = new Map();

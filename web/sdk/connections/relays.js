@@ -4,20 +4,23 @@ import { Connection } from "./connection.js";
 import { Demand } from "../devices/demand.js";
 import { Diagnosis } from "./diagnosis.js";
 import { Dialler } from "./dialler.js";
+import { eventOf } from "./events.js";
 import { Failover } from "./failover.js";
 import { Messages } from "../messages/messages.js";
 import { Network } from "./network.js";
 import { Paths } from "./paths.js";
 import { baseURL, SOURCES } from "../protocol.js";
-import { LAYOUT, NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
+import { NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
+import { newClientID, queryOf } from "./query.js";
 import { Socket } from "./socket.js";
 import { startTicker } from "./ticker.js";
 import { Transport } from "./transport.js";
-import { features, PROCESSES_TRACKS } from "../abilities.js";
+import { PROCESSES_TRACKS } from "../abilities.js";
 import { worker } from "../worker.js";
 
-/** @import { Action, Event, SocketEvent } from "./failover.js" */
+/** @import { Action, Event } from "./failover.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "../protocol.js" */
+/** @import { Preparation } from "./preparation.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 
 /** Browsers cache their statistics for 50 ms, and the owner sends something every 100 ms. */
@@ -67,7 +70,10 @@ export class Relays {
   #answering = Promise.resolve();
   /** The time spent on earlier answers for a connection that was not up, and when the present one began. */
   #setup = { ms: 0, since: Infinity };
-  #client = crypto.getRandomValues(new Uint32Array(3)).join("-").padEnd(8, "-");
+  /** @type {string} */
+  #client;
+  /** @type {Preparation | undefined} until the first connection is opened */
+  #preparation;
   #age = new Age();
   #dials = 0;
   #flowing = false;
@@ -87,11 +93,12 @@ export class Relays {
   #lastFailure;
 
   /**
-   * @param {{urls: string[], token: string, forceTurn: boolean}} options
+   * @param {{urls: string[], token: string, forceTurn: boolean, preparation?: Preparation}} options
    * @param {RelayHooks} hooks
    */
-  constructor({ urls, token, forceTurn }, hooks) {
-    this.#machine = new Failover(performance.now(), urls.map(baseURL), Math.random);
+  constructor({ urls, token, forceTurn, preparation }, hooks) {
+    this.#machine = new Failover(performance.now(), [...(preparation?.connection ? [preparation.url] : []), ...urls.map(baseURL)], Math.random);
+    [this.#preparation, this.#client] = [preparation, preparation?.client ?? newClientID()];
     this.#token = token;
     this.#hooks = hooks;
     this.messages.pace.onBusy = () => this.owner?.publish(this.#output);
@@ -295,8 +302,8 @@ export class Relays {
     if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
-    const fields = Object.entries({ client: this.#client, age, tracks: LAYOUT, features: features(Boolean(worker)), standbys: "1", keeps, socket: id, connection, unreached, seen });
-    const query = new URLSearchParams(fields.filter(([, value]) => value));
+    const prepared = url === this.#preparation?.url ? this.#preparation.connection : undefined;
+    const query = queryOf({ client: this.#client, age, keeps, socket: id, connection, prepared: prepared?.id, unreached, seen });
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
         message: (message) => this.#receive(socket, message),
@@ -304,6 +311,8 @@ export class Relays {
       });
       this.#dialler.dial(socket);
       this.#sockets.set(url, socket);
+      if (prepared) socket.usePrepared(prepared);
+      if (!connection) socket.requestTicket(this.#dialler.tickets);
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
       if (!this.#stopTicker) throw error;
@@ -316,14 +325,18 @@ export class Relays {
    */
   #open({ relay, connection: id }, iceServers = []) {
     const transport = { iceServers, viaTurn: this.#transport.wantsTurn(iceServers.length > 0) };
-    const connection = new Connection({ relay, id }, transport, (kind, cause, epoch) => {
+    /** @type {import("./connection.js").Report} */
+    const report = (kind, cause, epoch) => {
       if (kind === "quiet") this.#standbysDue = 0;
       if (kind === "failed" && connection === this.owner && !connection.beating) this.#transport.stalled(connection);
       this.#report({ kind, relay, epoch }, cause);
       if (kind !== "quiet" || !this.#network.addressLost(connection.heardAt)) return;
       this.#transport.forget();
       this.#startOver();
-    });
+    };
+    const connection = this.#preparation?.handOver(id, report) ?? new Connection({ relay, id }, transport, report);
+    this.#preparation = undefined;
+    if (connection.viaTurn && !transport.viaTurn) this.#transport.fault = "blocked";
     connection.pace = this.messages.pace;
     connection.onValue = (lane, value) => lane === MESSAGES && this.messages.receive(value, connection);
     connection.onEnvelope = (envelope) => [...this.#sockets.values()].find(({ id }) => id === envelope.socket)?.deliver(envelope);
@@ -451,17 +464,23 @@ export class Relays {
    * @param {Offer} offer
    */
   #answer(socket, own, offer) {
-    const parts = (offer.standbys ?? []).flatMap((part) => {
+    const openParts = () => (offer.standbys ?? []).flatMap((part) => {
       this.#step({ kind: "offer", relay: part.relay, connection: part.connection }, part);
       const connection = this.#connections.get(part.relay);
       return connection?.id === part.connection ? [{ connection, part }] : [];
     });
+    // While a person waits for the owner's connection, the standbys' would take two thirds of the processor from it.
+    const opened = own.beating ? openParts() : undefined;
     socket.busySince = performance.now();
+    own.onHello = (hello) => (own.send(hello), socket.ticket?.postHello(hello));
     this.#answering = this.#answering.then(async () => {
       if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
       if (!own.up) this.#setup.since = performance.now();
+      const ownAnswer = own.answer(offer);
+      if (!opened) await ownAnswer;
+      const parts = opened ?? (socket.closed.aborted ? [] : openParts());
       const [sdp, ...standbys] = await Promise.all([
-        own.answer(offer),
+        ownAnswer,
         ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
       ]);
       this.#setup = { ms: this.answeringMs, since: Infinity };
@@ -469,26 +488,5 @@ export class Relays {
       socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
       this.#hooks.changed();
     });
-  }
-}
-
-/**
- * @param {string} url
- * @param {Message} message
- * @returns {SocketEvent}
- */
-function eventOf(url, message) {
-  switch (message.type) {
-    case "route": {
-      const { epoch, revision = 0, owner, standby, standbys = standby ? [standby] : [] } = message.route;
-      const respelt = (/** @type {Relay} */ relay) => ({ id: relay.id, url: baseURL(relay.url) });
-      return { kind: "route", url, route: { epoch, revision, owner: respelt(owner), standbys: standbys.map(respelt) } };
-    }
-    case "welcome":
-      return { kind: "welcome", url, relay: message.relay, connection: message.connection ?? "" };
-    case "error":
-      return { kind: "error", url, code: message.error.code, final: message.error.final ?? false };
-    default:
-      return { kind: message.type === "isolated" ? "isolated" : "spoke", url };
   }
 }

@@ -1,6 +1,7 @@
 import { BOND_WITHIN_MS, Carriers } from "./carriers.js";
 import { CLOSE, MESSAGE, OPEN, PING } from "./envelopes.js";
 import { PROTOCOL } from "../protocol.js";
+import { Ticket } from "./ticket.js";
 
 /** @import { Envelope } from "./envelopes.js" */
 /** @import { Message } from "../protocol.js" */
@@ -20,6 +21,8 @@ export class Socket {
   busySince = Infinity;
   /** When the relay last answered a ping by TCP. */
   pongAt = -Infinity;
+  /** @type {Ticket | undefined} */
+  ticket;
   #credentials;
   #hooks;
   /** @type {WebSocket | undefined} */
@@ -94,6 +97,28 @@ export class Socket {
     this.#toChannel(OPEN, this.#carriers.received, `${this.#credentials.token} ${this.#credentials.query}`);
   }
 
+  /**
+   * Sends the dial on a prepared connection too.
+   * @param {import("./connection.js").Connection} connection
+   */
+  usePrepared(connection) {
+    connection.onEnvelope = (envelope) => envelope.socket === this.id && !this.closed.aborted && this.deliver(envelope);
+    this.useChannel((envelope) => connection.send(envelope));
+  }
+
+  /**
+   * Has the dial posted too, if it is slow.
+   * @param {import("./ticket.js").TicketAllowance} allowance
+   */
+  requestTicket(allowance) {
+    this.ticket = new Ticket(this, this.#credentials, allowance);
+  }
+
+  /** @param {Message[]} messages the socket's first */
+  takeTicket(messages) {
+    messages.forEach((message, i) => this.closed.aborted || this.#receive(JSON.stringify(message), i + 1));
+  }
+
   /** @param {Envelope} envelope one of this socket's, from the channel */
   deliver({ kind, number, body }) {
     const { received, webSocket } = this.#carriers;
@@ -121,10 +146,19 @@ export class Socket {
       else if (isNext && this.#socket) this.#behindSince = Math.min(this.#behindSince, performance.now());
       if (!isNext) return;
       if (message.type === "pong") this.#awaitedSince = (message.id ?? 0) < this.#pings ? performance.now() : Infinity;
+      if (message.type === "offer") this.ticket?.settle();
+      if (message.type === "welcome") this.#settlePrepared(message.connection);
       this.#hooks.message(message);
     } catch (error) {
       if (!this.closed.aborted) this.#hooks.lost(error);
     }
+  }
+
+  /** @param {string} [welcomed] if that is not the prepared connection, the socket needs the new one's channel */
+  #settlePrepared(welcomed) {
+    const prepared = new URLSearchParams(this.#credentials.query).get("prepared");
+    if (prepared === welcomed) this.ticket?.settle();
+    else if (prepared) this.#toChannel = this.#carriers.channel = undefined;
   }
 
   /** Closes the WebSocket without a report, so that another may be opened. */

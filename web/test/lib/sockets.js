@@ -3,6 +3,8 @@
 
 /** Runs in a page, before it joins. It then asks for no control channel, which would bring true copies of the messages that a test alters. */
 export function withoutChannel() {
+  const { fetch } = window;
+  window.fetch = (url, options) => (String(url).includes("&socket=") ? Promise.reject(new TypeError("no ticket either")) : fetch(url, options));
   window.WebSocket = class extends WebSocket {
     /** @param {ConstructorParameters<typeof WebSocket>} args */
     constructor(...[url, protocols]) {

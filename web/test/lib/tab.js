@@ -120,8 +120,8 @@ export class Tab {
   constructor(page) {
     this.page = page;
     page.on("pageerror", (error) => {
-      // Firefox logs each WebSocket that fails or is cut, and each probe that fails, as if it were an exception.
-      if (!/connection to (the server at )?ws:|Cross-Origin Request Blocked.*\/sdk\/index\.js/.test(String(error))) this.errors.push(String(error));
+      // Firefox logs each WebSocket that fails or is cut, and each request to a dead node, as if it were an exception.
+      if (!/connection to (the server at )?ws:|Cross-Origin Request Blocked.*\/(sdk\/index\.js|v1\/(ticket|hello|prepare))/.test(String(error))) this.errors.push(String(error));
     });
   }
 

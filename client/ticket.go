@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+// A slow dial is also posted, on one new connection after another: see protocol.TicketPath.
+const (
+	// askEvery is longer than most bursts of loss. A WebSocket on a good link has opened by then.
+	askEvery     = 100 * time.Millisecond
+	mostRequests = 6
+	// A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then.
+	requestBurst, requestEvery = 2 * mostRequests, 2 * time.Second
+)
+
+// poster posts one dial to one node.
+type poster struct {
+	*http.Transport
+	url  string
+	join protocol.Join
+}
+
+func (c *Client) newPoster(url string, join protocol.Join) poster {
+	const idleFor = 2 * time.Second // a hello follows its ticket at once
+	return poster{&http.Transport{TLSClientConfig: c.config.TLS, DialContext: c.network.DialContext, IdleConnTimeout: idleFor}, url, join}
+}
+
+func (p poster) post(ctx context.Context, path string, more []byte) (*http.Response, error) {
+	body := append([]byte(p.join.Token+" "), more...)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.join.PostURL(p.url, path), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	return p.RoundTrip(request)
+}
+
+func readMessages(body io.Reader) (messages []protocol.Message, err error) {
+	var texts []json.RawMessage
+	if err := json.NewDecoder(io.LimitReader(body, 2*protocol.MaxMessageBytes)).Decode(&texts); err != nil {
+		return nil, err
+	}
+	for _, text := range texts {
+		m, err := protocol.Decode(text)
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, m)
+	}
+	return messages, nil
+}
+
+// ticket is the requests for one socket's. If they fail, as on an older relay, the WebSocket works alone.
+type ticket struct {
+	poster
+	settle context.CancelFunc // ends them
+	asked  atomic.Bool
+	enough atomic.Bool // no more may begin
+}
+
+var errNoTickets = errors.New("the node gives no ticket")
+
+func (c *Client) requestTicket(s *socket) {
+	ctx, settle := context.WithCancel(s.ctx)
+	t := &ticket{poster: c.newPoster(s.url, s.join), settle: settle}
+	s.ticket = t
+	context.AfterFunc(s.ctx, t.CloseIdleConnections)
+	ask := func() {
+		if messages, err := t.ask(ctx); err == nil {
+			c.mail.Post(func() { c.takeTicket(s, messages) })
+		}
+		t.enough.Store(true)
+	}
+	go func() {
+		for requests, wasOpen := 0, false; requests < mostRequests && wait.Sleep(ctx, askEvery) && !t.enough.Load(); {
+			if isOpen := s.out.Load() != nil; isOpen != wasOpen { // one that has just opened gets another turn
+				wasOpen = isOpen
+				continue
+			}
+			if requests++; c.ticketRequests.Allow() {
+				go ask()
+			}
+		}
+	}()
+}
+
+func (t *ticket) ask(ctx context.Context) ([]protocol.Message, error) {
+	t.asked.Store(true)
+	response, err := t.post(ctx, protocol.TicketPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusAccepted { // the relay has the dial, and is busy
+		t.enough.Store(true)
+	} else if response.StatusCode != http.StatusOK {
+		return nil, errNoTickets
+	}
+	return readMessages(response.Body)
+}
+
+func (c *Client) takeTicket(s *socket, messages []protocol.Message) {
+	for i, m := range messages {
+		if s.bond.Take(uint32(i + 1)) {
+			c.receive(s, m)
+		}
+	}
+}
+
+// postHello follows a socket's first offer. If the dial was slow, a connection is open, and the control channel needs three more round trips.
+func (s *socket) postHello(hello protocol.Hello) {
+	t := s.ticket
+	if t == nil {
+		return
+	}
+	s.ticket = nil
+	if t.settle(); t.asked.Load() && hello.SDP != "" {
+		go func() {
+			if response, err := t.post(s.ctx, protocol.HelloPath, hello.Marshal()); err == nil {
+				response.Body.Close()
+			}
+			t.CloseIdleConnections()
+		}()
+	}
+}
