@@ -63,6 +63,8 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		if refusal := l.answer(s, m); refusal != nil {
 			l.end(s, refusal)
 		}
+	case protocol.TypeHello: // the socket has shown who it is
+		l.Hello(s, protocol.Hello{Password: s.media.Transport().ICE.Password, SDP: m.SDP})
 	case protocol.TypeReopen:
 		l.reopen(s, m.Relay)
 	case protocol.TypeState:

@@ -11,6 +11,8 @@ func (m *Message) fields(fromClient bool) map[string]any {
 	switch m.Type {
 	case TypeAnswer:
 		return map[string]any{"id": &m.ID, "sdp": &m.SDP, "standbys": &m.Standbys}
+	case TypeHello:
+		return map[string]any{"sdp": &m.SDP}
 	case TypeState:
 		m.State = new(State) // a missing one is all false
 		return map[string]any{"state": m.State}

@@ -38,6 +38,7 @@ const (
 // Messages from a client, with their fields.
 const (
 	TypeAnswer    Type = "answer"   // ID, SDP, Standbys
+	TypeHello     Type = "hello"    // SDP
 	TypeState     Type = "state"    // State
 	TypeView      Type = "view"     // Views
 	TypeSwitched  Type = "switched" // Epoch

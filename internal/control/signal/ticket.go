@@ -64,12 +64,16 @@ func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	p.reply(b.issueTicket()...)
+	p.reply(b.issueTicket(h.config.Engine.Crowded())...)
 }
 
-func (b *bond) issueTicket() []protocol.Message {
+// issueTicket spares a crowded relay the copy of what a WebSocket has been given.
+func (b *bond) issueTicket(crowded bool) []protocol.Message {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if crowded && b.webSocket != nil {
+		return nil
+	}
 	return b.ticket.messages
 }
 

@@ -59,7 +59,7 @@ export class Connection {
   onEnvelope = () => {};
   /** Called when `receivers` has changed with no call of `answer`. */
   onReceivers = () => {};
-  /** @type {(hello: Envelope) => void} takes the first answer, if the connection has a control channel */
+  /** @type {(hello: Envelope, sdp: string) => void} takes the first answer, if the connection has a control channel */
   onHello = () => {};
 
   #peer;
@@ -329,7 +329,8 @@ export class Connection {
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
-    if (!this.#negotiated && this.#channel) this.onHello(helloOf(offer.sdp ?? "", this.#peer.localDescription?.sdp ?? ""));
+    const first = !this.#negotiated && this.#channel && this.#peer.localDescription?.sdp;
+    if (first) this.onHello(helloOf(offer.sdp ?? "", first), first);
     await this.#publisher.answered();
     [this.#negotiated, this.#offer] = [true, offer];
     this.answeredAt = Math.min(this.answeredAt, performance.now());

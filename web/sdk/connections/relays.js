@@ -472,7 +472,11 @@ export class Relays {
     // While a person waits for the owner's connection, the standbys' would take two thirds of the processor from it.
     const opened = own.beating ? openParts() : undefined;
     socket.busySince = performance.now();
-    own.onHello = (hello) => (own.send(hello), socket.ticket?.postHello(hello));
+    own.onHello = (hello, sdp) => {
+      if (socket.open) socket.send({ type: "hello", sdp });
+      socket.ticket?.postHello(hello);
+      own.send(hello);
+    };
     this.#answering = this.#answering.then(async () => {
       if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
       if (!own.up) this.#setup.since = performance.now();
