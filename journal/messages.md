@@ -56,6 +56,12 @@ Milliseconds from `send` to `message`, median and p99, over two lossy links. Two
 | The share alone | 111, 633 | | 540, 929 |
 | Gathering for 30 ms, and the ceiling | 161, 590; 159, 589 | 1,942, 7,006; 765, 4,271 | 843, 5,012; 1,989, 5,831 |
 | 20 ms, and no ceiling below a third of what the uplink carries | 140, 374; 139, 362 | 199, 788; 180, 730 | 653, 1,928; 620, 1,358 |
+| **No ceiling below half of what it carries beside the sound** | 139, 941; 143, 459 | 186, 840; 174, 821 | 635, 1,765; 634, 1,254 |
+| The same, with Firefox at one end | 136, 370 | 155, 640 | 656, 2,202 |
+| The same, on two cores in place of four | 183, 644 | | 795, 3,045 |
+
+The last rule gained nothing that these runs can show. A p99 of 3,000 messages is one stall of half a second, so it swings from run to run. The stall behind 941 was not traced.
+Concealed sound was 0.2% without messages, and 0.1 to 1.1% with them.
 
 The ceiling most likely took bursts of loss for a queue. Gathering for 30 ms stretched the lane's repeats from 40 ms to 60. It also first paused after any small datagram,
 and so after the tail of each message of 1,000 bytes: sixty a second fell 11 s behind on a clean link, and now take 67 ms.
