@@ -44,10 +44,13 @@ func (r indexRead) Range(ctx context.Context, key, end []byte, options mvcc.Rang
 	return r.TxnRead.Range(ctx, key, end, options)
 }
 
-// refuseValueCompares keeps out of the log what indexRead would decide wrongly.
-func refuseValueCompares(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+// refuseUnsupported keeps out of the log what this member would apply wrongly.
+func refuseUnsupported(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if txn, ok := request.(*pb.TxnRequest); ok && comparesValue(txn) {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "this store compares only revisions")
+	}
+	if _, ok := request.(*pb.LeaseGrantRequest); ok { // at its end, etcd counts on a lock that bufferedWrite does not take
+		return nil, grpcstatus.Error(codes.InvalidArgument, "this store has no leases")
 	}
 	return handle(ctx, request)
 }

@@ -37,20 +37,15 @@ type guard struct {
 	deletions sync.Map
 	wrote     func(size int)
 	// index is etcd's, in memory. Each Restore makes a new one.
-	index func() keyIndex
-}
-
-type keyIndex interface {
-	Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error)
+	index *keyIndex
 }
 
 type storedRecord struct{ revision, record, value []byte }
 
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
-	kv := guardedKV{etcd.KV(), g}
-	index := pointerTo(kv.WatchableKV, "kvindex").Elem()
-	g.index = func() keyIndex { return index.Interface().(keyIndex) }
+	kv := guardedKV{etcd.KV(), g, newNotifier()}
+	g.index = indexOf(kv.WatchableKV)
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
 	*private[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
@@ -61,6 +56,9 @@ func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 
 // read returns a range of the database in which all that a write may compare is true.
 func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (revisions, records [][]byte) {
+	if label := g.label.Load(); label != nil && end == nil && bytes.Equal(key, label.revision) { // every call reads it
+		return [][]byte{label.revision}, [][]byte{label.record}
+	}
 	revisions, records = from.UnsafeRange(bucket, key, end, limit)
 	if bucket.ID() != schema.Key.ID() {
 		return revisions, records
@@ -128,14 +126,16 @@ func (g *guard) isAsFirstSeen(revision, record []byte) bool {
 
 type guardedKV struct {
 	mvcc.WatchableKV
-	guard *guard
+	guard    *guard
+	notifier *notifier
 }
 
 // Restore fails on a bad record, since an index that was built on it could hold the record before.
 func (kv guardedKV) Restore(database backend.Backend) error {
 	kv.guard.deletions.Clear()
 	before := kv.guard.badScans.Load()
-	err := kv.WatchableKV.Restore(guardedBackend{database, kv.guard})
+	kv.notifier.ended.flush()
+	err := kv.WatchableKV.Restore(hashOnRestore(kv.WatchableKV, guardedBackend{newBufferedBackend(database), kv.guard}))
 	if kv.guard.badScans.Load() != before {
 		return errors.Join(err, errDamaged)
 	}
@@ -201,7 +201,7 @@ func (tx guardedBatch) isInForce(revision []byte) bool {
 	if len(records) == 0 || proto.Unmarshal(records[0], &kv) != nil {
 		return false
 	}
-	latest, _, _, err := tx.guard.index().Get(kv.Key, math.MaxInt64)
+	latest, _, _, err := (*tx.guard.index).Get(kv.Key, math.MaxInt64)
 	return err == nil && latest.Main == kv.ModRevision
 }
 

@@ -1,14 +1,10 @@
 package member
 
-import (
-	"reflect"
-
-	"go.etcd.io/etcd/server/v3/etcdserver"
-)
+import "reflect"
 
 // private reaches a field for which etcd has no hook. It panics at the first start if an upgrade of etcd has moved it.
-func private[T any](etcd *etcdserver.EtcdServer, path ...string) *T {
-	return pointerTo(etcd, path...).Interface().(*T)
+func private[T any](owner any, path ...string) *T {
+	return pointerTo(owner, path...).Interface().(*T)
 }
 
 func pointerTo(owner any, path ...string) reflect.Value {
