@@ -320,3 +320,21 @@ func TestASparingEndSendsAValueAgainOnlyIfItWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatsSlowDownBehindALongQueueThoughThePeerIsHeard(t *testing.T) {
+	p := newPair(t, link.Config{Delay: 2 * time.Second}, 1)
+	p.run(30 * time.Second)
+	for n := range 40 {
+		if n == 20 {
+			p.relay.datagrams = nil
+			check(t, p.relay.Send(Control, numbered(1, 500)))
+		}
+		check(t, p.client.Send(Control, numbered(n, 10)))
+		p.run(100 * ms)
+	}
+	p.run(10 * time.Second)
+	copies := slices.DeleteFunc(p.relay.datagrams, func(datagram []byte) bool { return len(datagram) < 500 })
+	if most := maxUnanswered + int(4*time.Second/probeEvery); len(copies) > most || len(p.client.got[Control]) != 1 {
+		t.Errorf("a value left %d times, and arrived %d", len(copies), len(p.client.got[Control]))
+	}
+}

@@ -53,6 +53,7 @@ type lane struct {
 	owesAnswer  bool
 	peersOffset uint16
 	unanswered  int           // repeats since the peer was last heard
+	fruitless   int           // repeats since it last confirmed anything
 	repeatAt    time.Duration // one frame of repeats in each interval, however much is unconfirmed
 }
 
@@ -72,13 +73,14 @@ func (l *lane) due() time.Duration {
 }
 
 // hurry has the next repeat go at once, after a step of the association's handshake.
-func (l *lane) hurry() { l.unanswered, l.repeatAt = 0, 0 }
+func (l *lane) hurry() { l.unanswered, l.fruitless, l.repeatAt = 0, 0, 0 }
 
 func (l *lane) repeated(now time.Duration) {
 	if l.repeatAt = now + l.repeatEvery; l.sparing && !l.greeting {
 		l.repeatAt = now + max(l.repeatEvery, sparingProbeEvery)
 	}
-	if l.unanswered++; l.unanswered >= maxUnanswered {
+	// Behind a queue of seconds the peer is heard all the time, and quick repeats would only lengthen it.
+	if l.unanswered, l.fruitless = l.unanswered+1, l.fruitless+1; l.fruitless >= maxUnanswered {
 		l.repeatAt = now + max(l.repeatEvery, probeEvery)
 	}
 }
@@ -105,12 +107,15 @@ func (l *lane) receive(frame []byte, deliver func(Lane, []byte)) error {
 	if len(frame) < frameHeaderSize || len(frame) < frameHeaderSize+int(frame[7]) {
 		return ErrViolation
 	}
-	fragments := frame[frameHeaderSize+int(frame[7]):]
+	fragments, first := frame[frameHeaderSize+int(frame[7]):], l.out.first
 	if err := l.out.confirm(be.Uint16(frame[3:]), be.Uint16(frame[5:]), frame[frameHeaderSize:len(frame)-len(fragments)]); err != nil {
 		return err
 	}
 	if l.unanswered >= maxUnanswered {
 		l.repeatAt = 0
+	}
+	if l.out.first != first || l.greeting {
+		l.fruitless = 0
 	}
 	l.peersOffset, l.unanswered, l.greeting = be.Uint16(frame[1:]), 0, false
 	l.owesAnswer = l.owesAnswer || frame[0]&wantsAnswer != 0
