@@ -4,8 +4,7 @@
 const { Lesson } = await import(`${location.origin}/sdk/index.js`);
 
 const [WIDTH, HEIGHT, LEAST_GREEN, LEAST_LEVEL] = [160, 90, 60, 0.02];
-/** Without a sound card Firefox runs no AudioContext, so there the first packet stands for the first sound. */
-const IS_DEAF = "mozInnerScreenX" in globalThis;
+const IS_FIREFOX = "mozInnerScreenX" in globalThis;
 const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const audio = new AudioContext();
 const lesson = new Lesson();
@@ -23,7 +22,8 @@ const brushOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getC
 async function firstPicture(video) {
   const brush = brushOf(document.createElement("canvas"));
   for (;;) {
-    await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
+    // After a minute or so, a headless Firefox may go on painting and make no more callbacks.
+    await new Promise((resolve) => (IS_FIREFOX ? setTimeout(resolve, 10) : video.requestVideoFrameCallback(resolve)));
     const at = Date.now();
     brush.drawImage(video, 0, 0, 1, 1);
     if (brush.getImageData(0, 0, 1, 1).data[1] > LEAST_GREEN) return at;
@@ -42,7 +42,8 @@ async function firstSound(person) {
     if (!track || person.audio.muted) continue;
     if (!sources.has(track)) sources.set(track, audio.createMediaStreamSource(new MediaStream([track]))).get(track)?.connect(analyser);
     analyser.getFloatTimeDomainData(samples);
-    if (IS_DEAF ? !track.muted : samples.some((sample) => sample > LEAST_LEVEL)) return Date.now();
+    // Without a sound card Firefox runs no AudioContext, so there the first packet stands for the first sound.
+    if (IS_FIREFOX ? !track.muted : samples.some((sample) => sample > LEAST_LEVEL)) return Date.now();
   } while (lesson.people.includes(person));
 }
 
@@ -58,7 +59,7 @@ function camera() {
 
 async function microphone() {
   const [device] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks();
-  if (IS_DEAF) return device;
+  if (IS_FIREFOX) return device;
   const [tone, sink] = [new OscillatorNode(audio), audio.createMediaStreamDestination()];
   tone.connect(new GainNode(audio, { gain: 0.3 })).connect(sink);
   tone.start();

@@ -29,6 +29,8 @@ const TICK_MS = 100;
 const READ_STANDBYS_EVERY_MS = 250;
 /** A swamped device needs seconds to answer an offer. One that takes longer than this is stuck. */
 const LONGEST_ANSWER_MS = 10_000;
+/** A prepared connection needs no answer, and has about this long for its first m-lines and its sound. */
+const FIRST_SOUND_MS = 200;
 /** Long enough to fall back to TURN on a lossy link. */
 export const JOIN_TIMEOUT_MS = 20_000;
 
@@ -481,7 +483,7 @@ export class Relays {
       if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
       if (!own.up) this.#setup.since = performance.now();
       const ownAnswer = own.answer(offer);
-      if (!opened) await ownAnswer;
+      if (!opened) await (offer.sdp ? ownAnswer : new Promise((resolve) => setTimeout(resolve, FIRST_SOUND_MS)));
       const parts = opened ?? (socket.closed.aborted ? [] : openParts());
       const [sdp, ...standbys] = await Promise.all([
         ownAnswer,

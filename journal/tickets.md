@@ -1,0 +1,54 @@
+# Tickets, hellos and prepared connections
+
+**Problem.** On `mobile15`, one join in five took over 3 s, and three quarters of a slow one went by before the offer came. A WebSocket needs three or four round trips
+of TCP, whose timer starts at up to a second and doubles. A browser will not open a second WebSocket beside one that is connecting. It will open six plain requests.
+
+## What a ticket is
+
+Only the last option was built. Round trips are counted to the first sound, with TLS.
+
+| Option | Round trips | Against |
+| --- | --- | --- |
+| A ticket makes a connection that belongs to no lesson, and the dial follows on its control channel | 8 | SCTP's handshake, the dial and `lines` come one after another. We estimated 2.1 s at p90, and a clean link would be slower than before. |
+| A ticket is a key, with which the client seals its answer into the relay's ICE ufrag | 5 | A prototype with no store or pacer showed pictures at 1.64 s at p90. But Firefox cuts a long ufrag and changes its SSRCs at the second offer that this needs. Anybody on the path can replay the hello, so admission needs new rules. |
+| **A ticket is a third carrier of the same dial** | 5 | The answer needs TCP or SCTP, so its worst case is two round trips later. |
+
+The client posts its dial every 100 ms until the offer has come, and the reply is the socket's first messages. The relay admits a dial once whatever brings it
+([two-carriers.md](two-carriers.md)), so admission, the order of devices and both failover machines are unchanged. A cold resume is a dial too, and gains the same.
+
+## The hello
+
+The relay needed the answer before DTLS, only for its fingerprint. Now it begins at the first signed check, keeps the certificate, and compares the two when both are there.
+Until then no media and no application message passes. The answer goes ahead of its socket by whichever way is first: a POST on the connection that the ticket left open, the
+control channel, or a WebSocket that has opened. It proves itself by the offer's ICE password, which no packet carries. Whoever replays a check can win the handshake, and so spoil
+one connection, as they could before. They get no media, and displace nobody.
+
+A check may have a forged source, and drew 450 ClientHellos. It now draws 60, and three for each further check. We did not go down to one flight a check: a browser
+checks only once a second or less after its first success, so each lost flight would cost that long.
+
+## Prepared connections
+
+These are the first option, where its round trips cost nothing. The session is in no list of the lesson's, and the packet path lacks its answer. The click is an ordinary dial,
+and takes the session over once the store has the client. `tools/model` has the step, and finds the violation if entering skips the store.
+
+**Only a running lesson can be prepared for.** An empty room has no relay, and giving it one books capacity for all its members. The lobby asks again after 1 to 10 s, which is one local read of the store.
+So people who all click in the same second gain nothing.
+
+## What each change gained
+
+First sound and picture after `prepare`, on `mobile15`, as median and p90 in ms. These runs had 8 to 15 joins on two shared cores, so they show only large steps.
+
+| | Sound | Picture |
+| --- | --- | --- |
+| First version | 513, 651 | 786, 923 |
+| The standbys' offers wait for the owner's, and audio is sent before `lines` is confirmed | 396, 497 | 810, 960 |
+| Video is sent before then too | 379, 493 | 494, 626 |
+| **Video is asked for at once, and held until then** | 370, 496 | 654, 999 |
+
+The third row looked best. But on a clean link the keyframe overtook the browser's renegotiation in four joins of eight, and their pictures took 1.3 to 1.6 s.
+A timeline showed the second row's cause: three connections negotiate on one thread, and the owner's ended last as often as first. Putting it first made the one answer for all three late on a clean link, so the hello goes on the WebSocket too.
+
+## Crowds
+
+A relay that is slow because it is busy must not be asked six times. After 80 ms it sends the status 202, which ends the repeats. A client has twelve requests, and then one in 2 s.
+A crowded relay returns an empty ticket if the WebSocket has the messages.
