@@ -74,6 +74,7 @@ func TestAnAddressThatNeverRepliesGetsFewClientHellos(t *testing.T) {
 	c := r.openAs(r.room(false), "c", true)
 	c.takeOffer()
 	r.clients = nil
+	c.session.shard.call(func() {}) // so the session is open before its only check
 	got := 0
 	for _, want := range []int{freeClientHellos, freeClientHellos + clientHellosPerCheck} {
 		c.send(c.check())
