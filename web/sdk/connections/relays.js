@@ -483,7 +483,7 @@ export class Relays {
       if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
       if (!own.up) this.#setup.since = performance.now();
       const ownAnswer = own.answer(offer);
-      if (!opened) await (offer.sdp ? ownAnswer : new Promise((resolve) => setTimeout(resolve, FIRST_SOUND_MS)));
+      if (!opened) await (offer.sdp || !own.up ? ownAnswer : new Promise((resolve) => setTimeout(resolve, FIRST_SOUND_MS)));
       const parts = opened ?? (socket.closed.aborted ? [] : openParts());
       const [sdp, ...standbys] = await Promise.all([
         ownAnswer,
