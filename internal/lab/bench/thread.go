@@ -22,8 +22,8 @@ const (
 	longestPeriod = 10 * time.Millisecond
 	// packetsPerThread keeps a thread on a slow core about half busy. Its lag adds to every round trip.
 	packetsPerThread = 60_000
-	// idlePackets is what a person costs without any media, in the same unit.
-	idlePackets = 20
+	// idlePackets is what a person costs without any media, in the same unit. Reports and checks come singly, so each is dear.
+	idlePackets = 80
 )
 
 // thread gives one of its workers a turn in each tick, and sends everyone's packets on time.
