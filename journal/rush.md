@@ -65,9 +65,4 @@ Only a proof that begins that late is slower, at 840 ms against 280. Slowing the
 - **`rehearse-peak` on 40 relays** passed once at 1/56, with 1,335 people and a worst resume of 1.3 s. At 1/14 its one run collapsed before the first fault: the generators fell 10 s behind, and 3,954 of 5,296 joins failed.
   The host withheld much CPU. But the relays also sent 180 packets a second to each person, against 29 in the smaller run, so they may add to an overload.
 
-## The question for many machines
-
-Do 40 separate relays with default settings take 2,000 joins a second to 74,000 people, and keep every promise through the eight faults, twice in a row? One machine cannot say, since the whole needs about 500 cores.
-In particular: do changes stay within 100 ms when the store's members carry rooms too, and does a generator's network recover from a burst of checks?
-
-Use 40 relays of 6 cores and 80 generators of 3, with `tools/rig/peak`, and touch their memory first. Before that, `rehearse-peak bin/brightrelay 40 14` must pass on 32 cores. The script has no zones yet.
+[The whole peak](whole-peak.md) goes on from here.
