@@ -18,6 +18,9 @@ const (
 	recheckEvery = time.Minute
 	// recheckRest is how many times as long as a check took the member rests after it.
 	recheckRest = 100
+	// A check waits for a lull with fewer than lullWrites, which is a few percent of what a store can take, but for longestRush at most.
+	lull, lullWrites = 5 * time.Second, 500
+	longestRush      = 10 * time.Minute
 	// spareSpace is left for the log and the database to grow in during a check.
 	spareSpace = 256 << 20
 )
@@ -25,11 +28,8 @@ const (
 // keepChecking finds damage that no call reads, before a second disk can fail. It also checks when another member has doubts.
 func (m *server) keepChecking(ctx context.Context, etcd *running) {
 	for rest := recheckEvery/2 + rand.N(recheckEvery/2); !etcd.damaged.Load(); { // members that start together do not check together
-		select {
-		case <-ctx.Done():
+		if !awaitLull(ctx, rest, etcd.AppliedIndex, etcd.recheck) {
 			return
-		case <-time.After(rest):
-		case <-etcd.recheck:
 		}
 		began := time.Now()
 		if err := m.checkRunning(etcd); errors.Is(err, disk.ErrNotChecked) {
@@ -39,6 +39,24 @@ func (m *server) keepChecking(ctx context.Context, etcd *running) {
 			etcd.damaged.Store(true)
 		}
 		rest = max(recheckEvery, recheckRest*time.Since(began))
+	}
+}
+
+// awaitLull rests, and then waits for a rush to end, which a check's reads and writes would stall. A doubt ends both waits.
+func awaitLull(ctx context.Context, rest time.Duration, applied func() uint64, doubt <-chan struct{}) bool {
+	latest := time.Now().Add(rest + longestRush)
+	for pause, sampled := rest-lull, false; ; pause, sampled = lull, true {
+		before := applied()
+		select {
+		case <-ctx.Done():
+			return false
+		case <-doubt:
+			return true
+		case <-time.After(pause):
+		}
+		if sampled && applied()-before < lullWrites || time.Now().After(latest) {
+			return true
+		}
 	}
 }
 
