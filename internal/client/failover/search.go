@@ -123,12 +123,16 @@ func (m *Machine) noteLost(lost bool) {
 
 // search asks the next of the other nodes for its route.
 func (m *Machine) search() {
-	if m.now < m.nextSearch && (m.route.Owner.ID != "" || len(m.sockets) > 0) {
+	// The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
+	crowded := m.busyAnswers >= enoughTries && len(m.connections) == 0
+	if m.now < m.nextSearch && (crowded || m.route.Owner.ID != "" || len(m.sockets) > 0) {
 		return
 	}
 	for _, n := range m.nodes {
 		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
-			m.nextSearch = m.now + searchEvery
+			if m.nextSearch = m.now + searchEvery; crowded {
+				m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2
+			}
 			return
 		}
 	}

@@ -96,7 +96,7 @@ func (m *Machine) welcomed(s *socket, relay, id string) {
 			m.expectOffer(standby.ID) // its first offer brings them
 		}
 	}
-	s.relay = relay
+	s.relay, m.busyAnswers = relay, 0
 	if relay == m.route.Owner.ID {
 		m.tries = tries{}
 	}
@@ -113,6 +113,9 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 		m.ended = true
 		m.do(Action{Kind: End})
 		return
+	}
+	if code == protocol.CodeUnavailable {
+		m.busyAnswers++
 	}
 	// Before its welcome, a node that is merely busy says nothing about the connection.
 	// Nor does "elsewhere" about a kept one: it may be from before the room named that relay again.

@@ -146,6 +146,8 @@ export class Failover {
   /** When the owner last changed, or lost a socket or a connection. */
   #ownerlessSince = 0;
   #nextSearch = 0;
+  /** `unavailable`s since the last welcome. */
+  #busyAnswers = 0;
   #wasLost = false;
   #tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */
@@ -615,6 +617,7 @@ export class Failover {
       for (const standby of this.#route.standbys) this.#expectOffer(standby.id);
     }
     socket.relay = relay;
+    this.#busyAnswers = 0;
     if (relay === this.#owner.id) this.#tries = noTries();
   }
 
@@ -631,6 +634,7 @@ export class Failover {
       this.#ended = true;
       return this.#do({ kind: "end" });
     }
+    if (code === "unavailable") this.#busyAnswers++;
     // Before its welcome, a node that is merely busy says nothing about the connection.
     // Nor does `elsewhere` about a kept one: it may be from before the room named that relay again.
     const ends = socket.relay || (code === "elsewhere" && !this.#connectionWith(relay)?.kept);
@@ -789,9 +793,11 @@ export class Failover {
 
   /** Asks the next of the other nodes for its route. */
   #search() {
-    if (this.#now < this.#nextSearch && (this.#owner.id || this.#sockets.length > 0)) return;
+    // The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
+    const crowded = this.#busyAnswers >= ENOUGH_TRIES && this.#connections.length === 0;
+    if (this.#now < this.#nextSearch && (crowded || this.#owner.id || this.#sockets.length > 0)) return;
     const dials = (/** @type {Node} */ { url }) => url !== this.#owner.url && !this.#socketWith(this.#relayAt(url)) && this.#dial(url);
-    if (this.#nodes.some(dials)) this.#nextSearch = this.#now + SEARCH_EVERY_MS;
+    if (this.#nodes.some(dials)) this.#nextSearch = this.#now + (crowded ? 1.5 * this.#pause(this.#busyAnswers - 1) : SEARCH_EVERY_MS);
   }
 
   /** @param {Socket} socket */
