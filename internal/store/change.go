@@ -64,7 +64,8 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		return room.Room{}, s.giveUp()
 	}
 	defer turn.pass()
-	if !enter(s.changes.places, queued.Done()) {
+	// A join at the room's owner is a lesson's last step. Were it to queue as a newcomer does, most earlier steps would be in vain.
+	if urgent := e.upsert || known.Revision != 0; !s.changes.enter(urgent, queued.Done()) {
 		err := s.giveUp()
 		if ago, ok := s.confirmedAgo(); ok && ago < maxQueueWait { // others were answered meanwhile
 			err = errOverloaded

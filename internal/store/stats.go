@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/compat"
 )
@@ -17,6 +18,8 @@ type Stats struct {
 	Unavailable uint64 // calls that gave up
 	WatchResets uint64 // full reads made by watches
 	Unreadable  uint64 // records that a list or a watch passed over
+
+	Latency time.Duration // the mean of the latest answers
 
 	ClusterVersion compat.Version
 
@@ -36,6 +39,8 @@ func (s *Store) Stats() Stats {
 		Unavailable: s.counters.unavailable.Load(),
 		WatchResets: s.counters.resets.Load(),
 		Unreadable:  s.counters.unreadable.Load(),
+
+		Latency: time.Duration(s.latency.Load()),
 
 		ClusterVersion: s.Version(),
 	}

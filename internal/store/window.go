@@ -1,6 +1,7 @@
 package store
 
 import (
+	"container/list"
 	"sync"
 	"time"
 )
@@ -11,26 +12,72 @@ const (
 	quickChange, slowChange = resendAfter / 4, resendAfter * 2 / 3
 	// regrowth is what a change adds where a refusal takes one place, so in a lasting overload there is one refusal for 16 changes.
 	regrowth = 1.0 / 16
+	// backlogAfter is the wait from which a queue is served newest first. It is half the time after which a client dials a second node.
+	backlogAfter = 250 * time.Millisecond
 )
 
 // window bounds a node's changes in progress. The rest wait at the node, where giving up costs the store nothing.
 // It narrows when a member refuses a call. An external etcd refuses nothing, so there it is timed: it follows how long answers take.
+//
+// In an overload, the order of the wait decides whether the store's work is of any use: see journal/whole-peak.md.
 type window struct {
-	places chan struct{} // holds one for each change in progress, and one for each place that is shut
-	timed  bool
+	timed bool
 
-	mu   sync.Mutex
-	size float64
-	shut int
+	mu             sync.Mutex
+	size           float64
+	inUse          int
+	urgent, others list.List // of *waiter, the oldest first
+}
+
+type waiter struct {
+	since    time.Time
+	admitted chan struct{}
 }
 
 func newWindow(timed bool) *window {
-	w := &window{places: make(chan struct{}, maxChanges), timed: timed, size: maxChanges}
 	if timed {
-		w.size = firstWindow
-		w.fit()
+		return &window{timed: true, size: firstWindow}
 	}
-	return w
+	return &window{size: maxChanges}
+}
+
+// enter reports whether a change got a place before giveUp was closed. Urgent ones pass all others.
+func (w *window) enter(urgent bool, giveUp <-chan struct{}) bool {
+	queue, me := &w.others, &waiter{time.Now(), make(chan struct{})}
+	if urgent {
+		queue = &w.urgent
+	}
+	w.mu.Lock()
+	place := queue.PushBack(me)
+	w.admit()
+	w.mu.Unlock()
+	select {
+	case <-me.admitted:
+		return true
+	case <-giveUp:
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	select {
+	case <-me.admitted:
+		return true
+	default:
+		queue.Remove(place)
+		return false
+	}
+}
+
+// admit fills the free places. The callers at the head of a backlog have mostly asked elsewhere by now, or will not await the answer.
+func (w *window) admit() {
+	for _, queue := range []*list.List{&w.urgent, &w.others} {
+		for ; queue.Len() > 0 && w.inUse < int(w.size); w.inUse++ {
+			next := queue.Front()
+			if time.Since(next.Value.(*waiter).since) > backlogAfter {
+				next = queue.Back()
+			}
+			close(queue.Remove(next).(*waiter).admitted)
+		}
+	}
 }
 
 // leave gives back a place. A full, timed window doubles with each round trip while answers are quick, and halves while they are slow.
@@ -44,36 +91,20 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 		w.size = minWindow
 	case took > slowChange && w.size > firstWindow:
 		w.size -= 0.5
-	case len(w.places) < maxChanges:
+	case w.inUse < int(w.size):
 	case took < quickChange:
 		w.size++
 	case w.size < firstWindow, took < resendAfter/2: // the disks or the network may be slow whatever the load
 		w.size += 1 / w.size
 	}
 	w.size = min(w.size, maxChanges)
-	w.shut++
-	w.fit()
+	w.inUse--
+	w.admit()
 }
 
 // refused takes a member's refusal.
 func (w *window) refused() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.size = max(minWindow, min(w.size, float64(len(w.places)-w.shut))-1)
-	w.fit()
-}
-
-// fit opens and shuts places to match the size. Those in use are shut as they come back.
-func (w *window) fit() {
-	toShut := maxChanges - int(w.size)
-	for ; w.shut > toShut; w.shut-- {
-		<-w.places
-	}
-	for ; w.shut < toShut; w.shut++ {
-		select {
-		case w.places <- struct{}{}:
-		default:
-			return
-		}
-	}
+	w.size = max(minWindow, min(w.size, float64(w.inUse))-1)
 }

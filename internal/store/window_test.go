@@ -2,15 +2,47 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+	"unicode"
 )
+
+// fill takes and counts the free places.
+func fill(w *window) (taken int) {
+	atOnce := make(chan struct{})
+	for close(atOnce); w.enter(false, atOnce); {
+		taken++
+	}
+	return taken
+}
+
+func TestWaitingChangesGoUrgentFirstAndInABacklogNewestFirst(t *testing.T) {
+	for wait, want := range map[time.Duration]string{backlogAfter / 2: "BDace", backlogAfter: "DBeca"} {
+		synctest.Test(t, func(t *testing.T) {
+			w, order := newWindow(true), make(chan rune, len(want))
+			w.size, w.timed = minWindow, false
+			fill(w)
+			for _, name := range "aBcDe" {
+				go func() { w.enter(unicode.IsUpper(name), nil); order <- name }()
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(wait)
+			var got []rune
+			for range want {
+				w.leave(time.Millisecond, false)
+				got = append(got, <-order)
+			}
+			if string(got) != want {
+				t.Errorf("after %v they went as %s, not %s", wait, string(got), want)
+			}
+		})
+	}
+}
 
 func TestAFullWindowGrowsOnAStoreThatIsOnlyFarAway(t *testing.T) {
 	w := newWindow(true)
 	for range 200 {
-		for len(w.places) < maxChanges {
-			w.places <- struct{}{}
-		}
+		fill(w)
 		w.leave(300*time.Millisecond, false)
 	}
 	if w.size < 2*firstWindow {
@@ -22,9 +54,7 @@ func TestANodeHoldsBackItsOwnExcessUntilTheStoreRecovers(t *testing.T) {
 	w := newWindow(false)
 	// round begins as many changes as it can, of which a member refuses a share.
 	round := func(refused float64) (begun int) {
-		for ; len(w.places) < maxChanges; begun++ {
-			w.places <- struct{}{}
-		}
+		begun = fill(w)
 		for range int(refused * float64(begun)) {
 			w.refused()
 		}

@@ -167,6 +167,7 @@ func (s sink) store(stats store.Stats) {
 	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
 	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
 	s.counter("store_unreadable_records_total", "Records that a list or a watch passed over, because they are damaged or of a later version.", stats.Unreadable)
+	s.gauge("store_latency_seconds", "The mean time that the store took for this node's latest calls.", stats.Latency.Seconds())
 	s.gauge("cluster_version", "The cluster's version, which says what features it allows.", float64(stats.ClusterVersion))
 	s.gauge("newest_version", "The highest cluster version that this program has.", float64(compat.Newest))
 	if !stats.Embedded {
