@@ -13,6 +13,8 @@ const (
 	unheardAfter = 250 * time.Millisecond
 	// slowAfter is when a silence has had time for several proofs. All relays then probe only once in probeAfter, since the probes may be what fills a queue.
 	slowAfter = time.Second
+	// After goneAfter without a reply, a client has given its owner's connection up. The probes of a crowd of those would outnumber its media.
+	goneAfter, probeGoneEvery = 4 * time.Second, 4 * probeAfter
 
 	// The shortfall is the replies that an owner lacks of healthyShare, less leak for each turn of a run or with a fresh report.
 	healthyShare, leak, mostShortfall = 0.75, 0.15, 12
@@ -73,7 +75,7 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	m.turns++
 
 	turn := Turn{Unheard: m.unheard, Lossy: m.running && !m.unheard, Count: m.count, Sample: m.turns%sampleTurns == 0}
-	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt)
+	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt, contact.SinceAny)
 	isQuiet := (m.unheard || !m.calm && contact.SinceAny >= probeAfter) && contact.SinceAny < 3*unheardAfter+slowAfter // it never slows before the standbys
 	if turn.Lossy && !isDue && !isQuiet {
 		m.spend(now)
@@ -86,7 +88,12 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	return turn
 }
 
-func isSlowTurn(now, last time.Time) bool { return now.Sub(last) >= probeAfter-UnheardEvery/2 }
+func isSlowTurn(now, last time.Time, unanswered time.Duration) bool {
+	if unanswered >= goneAfter {
+		return now.Sub(last) >= probeGoneEvery-UnheardEvery/2
+	}
+	return now.Sub(last) >= probeAfter-UnheardEvery/2
+}
 
 func (m *Monitor) spend(now time.Time) {
 	owed := max(0, m.earnedBy.Sub(now)) + earnedIn*UnheardEvery

@@ -64,3 +64,10 @@ func TestALongSilenceDrawsFewProbesAndCanStillBeProven(t *testing.T) {
 		t.Error("the standby has no proof")
 	}
 }
+
+func TestAClientWhoHasGoneDrawsFewerProbesStill(t *testing.T) {
+	const gone, end = calmFor + 5*time.Second, calmFor + 25*time.Second
+	if _, sent := withoutMedia(cut(calmFor, time.Hour), clean).run(end); sent.perSecond(gone, end) > 5 || sent.perSecond(gone, end) < 3 {
+		t.Errorf("two relays send %.1f probes a second", sent.perSecond(gone, end))
+	}
+}

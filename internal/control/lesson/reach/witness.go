@@ -46,7 +46,7 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 		w.owners, w.silentSince = owner.Replies, time.Time{}
 	case w.silentSince.IsZero():
 		w.silentSince = now
-	case now.Sub(w.silentSince) >= slowAfter && !isSlowTurn(now, w.comparison.at):
+	case now.Sub(w.silentSince) >= slowAfter && !isSlowTurn(now, w.comparison.at, now.Sub(w.darkSince)):
 		return false, w.proven(now)
 	}
 	w.own = contact.Replies
