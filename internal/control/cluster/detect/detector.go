@@ -270,6 +270,19 @@ func (d *Detector) silence(now time.Duration, p *peer) time.Duration {
 	return now - max(p.heard, p.watchedSince, d.awakeSince)
 }
 
+// Overdue reports whether a peer has been silent for longer than its load explains. Others may still hear it.
+func (d *Detector) Overdue(now time.Duration, name string) bool {
+	p := d.peers[name]
+	return p != nil && d.silence(now, p) >= p.deadAfter(true)
+}
+
+func (p *peer) deadAfter(patient bool) time.Duration {
+	if p.report.Saturated || patient && p.report.Halting {
+		return saturatedDeadAfter
+	}
+	return DeadAfter
+}
+
 // HearsNobody reports whether all of several peers are silent, so that they may have found this node dead.
 func (d *Detector) HearsNobody(now time.Duration) bool {
 	return !slices.ContainsFunc(d.byName, func(p *peer) bool { return d.silence(now, p) < DeadAfter }) && d.expectsSeveral(now)
@@ -318,11 +331,7 @@ func (d *Detector) verdict(now time.Duration, name string, patient bool) Verdict
 	witnessed := now-p.confirmed < DoubtAfter
 	// A node that hears none of several peers has more likely lost its heartbeats than they their lives.
 	alone := d.storeAt-max(d.storeSince, now-silence) >= aloneAfter && (now-p.accused < DoubtAfter || !d.expectsSeveral(now))
-	deadAfter := DeadAfter
-	if p.report.Saturated || patient && p.report.Halting {
-		deadAfter = saturatedDeadAfter
-	}
-	if silence >= deadAfter && (witnessed || alone) {
+	if silence >= p.deadAfter(patient) && (witnessed || alone) {
 		return Dead
 	}
 	return Undecided

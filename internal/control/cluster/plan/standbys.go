@@ -13,6 +13,8 @@ import (
 const (
 	// standbysPerRound bounds the handshakes and sockets that changes of standby cause: 200 rooms a second.
 	standbysPerRound = 50
+	// busyPerRound takes its place, for changes that can wait, while the store is slow. Every owner makes them at once when a relay is shunned.
+	busyPerRound = 1
 	// settleFor keeps those away from the moment when everyone resumes. It is also how long
 	// the first standby may be behind the second in connecting, before they change places.
 	settleFor = time.Second
@@ -63,7 +65,7 @@ type standby struct {
 }
 
 // newStandbys returns this round's changes, by room.
-func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[string]room.Presence) map[string][]string {
+func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[string]room.Presence, storeBusy bool) map[string][]string {
 	l, accepts := lineup{p: p, now: now, relays: map[string]*standby{}}, func(name string) bool { return p.accepts(now, name) }
 	if !slices.ContainsFunc(p.neighbours, accepts) {
 		accepts = func(name string) bool { return p.lastResort(now, name) }
@@ -103,7 +105,7 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		if survey := h.surveys.next; survey != nil {
 			next = []*standby{present[0], l.relay(survey.Relay)}
 		} else if next == nil {
-			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold)
+			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, !storeBusy || len(changes) < busyPerRound)
 		}
 		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
 			count(h, present, -1)
@@ -167,7 +169,8 @@ func count(h *held, standbys []*standby, sign int) {
 	}
 }
 
-func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby {
+// choose returns a room's next standbys. Unless mayBalance, it changes only those that fail the room.
+func (l *lineup) choose(h *held, standbys []*standby, cold []string, mayBalance bool) []*standby {
 	streams, spare := cost(h.Room), l.spareFor(h)
 	// These alone are worse than none. The last release made a former owner a standby at once.
 	standbys = slices.DeleteFunc(standbys, func(s *standby) bool { return s.draining || h.IsFormer(s.name) })
@@ -196,11 +199,11 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string) []*standby 
 	h.coldSince = cmp.Or(h.coldSince, l.now)
 	firstFails := l.now-h.coldSince >= settleFor
 	// A first standby that this relay cannot hear cannot be told of its trouble, so any live one is better.
-	if second.verdict == detect.Alive && !second.useless && l.p.Peers.Silence(l.now, first.name) >= detect.DeadAfter {
+	if second.verdict == detect.Alive && !second.useless && l.p.Peers.Overdue(l.now, first.name) {
 		return []*standby{second, first}
 	}
-	// While a client is unheard, the first standby may be about to take the room.
-	mayBalance := h.running && l.now-h.unheardAt > settleFor && l.now-h.tradedAt > tradeTakes
+	// While a client is unheard, the first standby may be about to take the room. One that has missed a ping ranks low only for a moment.
+	mayBalance = mayBalance && first.verdict == detect.Alive && h.running && l.now-h.unheardAt > settleFor && l.now-h.tradedAt > tradeTakes
 	switch {
 	case warm(second) && !second.useless && mayBalance && h.tradedAt == 0 && l.trades(first, second, streams):
 		h.tradedAt = l.now

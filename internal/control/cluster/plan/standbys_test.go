@@ -232,3 +232,35 @@ func TestOnlyAFewRoomsThatHaveJustMovedGetAStandbyThatTheyLack(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysEvenOutSlowlyWhileTheStoreIsBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		standbys []string
+		want     int
+	}{"uneven": {[]string{"n1", "n2"}, busyPerRound}, "missing": {[]string{"n1"}, standbysPerRound}} {
+		f := newFixture(8)
+		for i := range 200 {
+			f.write(running(fmt.Sprint(i), 2, "n0", c.standbys...))
+		}
+		f.run(2 * time.Second)
+		if got := len(f.upkeepWith(nil, true).Write); got != c.want {
+			t.Errorf("%s standbys: %d changes in a round, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAFirstStandbyThatWarnedOfStallsKeepsItsPlaceThroughOne(t *testing.T) {
+	f := newFixture(4)
+	f.write(running("r", 2, "n0", "n1", "n2"))
+	halting := f.reports["n1"]
+	halting.Halting = true
+	f.reports["n1"] = halting
+	f.run(2 * time.Second)
+	delete(f.reports, "n1")
+	for _, want := range []string{"n1", "n2"} {
+		f.run(250 * time.Millisecond)
+		if f.upkeep(); f.room("r").Standby != want {
+			t.Fatalf("standbys = %v, want %s first", f.room("r").Standbys(), want)
+		}
+	}
+}

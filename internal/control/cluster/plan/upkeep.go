@@ -48,7 +48,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 			owned, tended = append(owned, h), append(tended, h)
 		}
 	}
-	chores.standbys = p.newStandbys(now, owned, presence)
+	chores.standbys = p.newStandbys(now, owned, presence, storeBusy)
 	p.chooseCrowded(now, owned, presence)
 	p.noteExposure(now, owned, presence)
 	for _, h := range owned {
