@@ -78,6 +78,8 @@ type Cluster struct {
 	portsSilent, keysDisputed atomic.Bool
 	// questions maps each open question to the channel for its answer.
 	questions sync.Map
+	// mirrorThrottles maps each standby to its *throttle.
+	mirrorThrottles sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
@@ -126,7 +128,7 @@ func New(config Config) *Cluster {
 	}
 	for _, name := range []string{
 		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
-		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied",
+		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "mirrors_throttled",
 	} {
 		c.counters[name] = 0
 	}

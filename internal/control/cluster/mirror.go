@@ -39,7 +39,17 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (
 	if !usable {
 		return lesson.Hosted{}, errNoStandby
 	}
-	return call[lesson.Hosted](ctx, c, mirrorPath, asked)
+	var hosted lesson.Hosted
+	var err error
+	calls, _ := c.mirrorThrottles.LoadOrStore(standby, &throttle{})
+	if errors.Is(calls.(*throttle).do(func() error {
+		hosted, err = call[lesson.Hosted](ctx, c, mirrorPath, asked)
+		return ctx.Err() // a prompt refusal is no sign of load
+	}), errThrottled) {
+		c.count("mirrors_throttled", 1)
+		return hosted, errThrottled
+	}
+	return hosted, err
 }
 
 func (c *Cluster) onMirror(asked mirrorRequest) (lesson.Hosted, error) {
