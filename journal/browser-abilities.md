@@ -28,3 +28,6 @@ It shows that the SDK needs none of those. It says nothing of WebKit's own fault
 
 Firefox's camera in AV1 had 37.5 dB at 29.5 frames a second, against 31.5 dB at 26.6 in VP8. That is one run of 15 s each of `fromfirefox`, on four busy cores. A frame took 13 ms to encode, for 10.
 Its screens stay in VP8. Recent Gecko source shrinks a picture to fit the offer's AV1 level, which is about 720 lines, and our Firefox had no screen to capture.
+
+In three runs of `asafari` at the full frame rate, the stand-in froze 0.2% and concealed 0.24% at 39.7 dB in VP8, and its own voice lost 0.75%. The SDK before this was not played in that cell.
+Six more runs froze 2.0% and concealed 0.14% at 37.2 dB. Four of those shared an overloaded host, and the encoders averaged 26 frames a second.

@@ -52,3 +52,8 @@ An outside check that counts 45 of 50 audio packets a second now fails on any pa
 
 `silence.test.js` once heard no word, though the sound played. Its tap saw nothing in 51 of 77 lessons whose pages joined at once, mostly when the speaker got in first. Waiting for the tap's worker did not help, which was our first guess.
 With the speaker joining last it saw all 61. We did not find why Chromium passes by that transform.
+
+## A class of eight in Chromium
+
+In three runs of the viewer's `eight`, a student on 2 Mbit/s had the tutor frozen 0.14% of the time at 42.0 dB, and the six classmates 0.13%. The worst stream froze 0.6%. One voice of 21 had 8% concealed, which was not traced, and the rest under 0.6%.
+Four more runs, two at a time on an overloaded host, froze about 49%. Their encoders made 14 frames a second, so they measured the machine.

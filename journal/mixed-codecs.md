@@ -31,3 +31,6 @@ That is rare: the Go client plays RED, and Firefox [converts it](copies-in-firef
 [In `a` it was 0.4 dB](permissions.md#what-an-observer-costs), on four noisy runs. Reading the code gave two causes. The observer's broken chains drew a large keyframe every 10 s, though they had the small picture.
 And watching that picture raised it to 30 frames a second, which [makes a worse cover](cover.md#frame-rate) for the class. A covered observer now waits until the class has had no keyframe for a minute, and has no say in the frame rate.
 The two were not measured apart.
+
+On six seeds, side by side, the student had 40.95 dB with no observer and 40.96 with one, at 3.0 keyframes a minute in both. The old rules were not played on those seeds, so the 0.4 dB may have been noise.
+With an observer who lacks AV1, a student on a clean link kept 42.8 dB, in three runs of `fsafariwatched`. The observer had the small picture, frozen 0.5 to 1.8% of the time at 15% loss.

@@ -49,6 +49,8 @@ A log of the uplink suggests why. Of 1,561 small packets that were asked for, 32
 A faster camera lost in keyframes what it gained.
 **Nothing here reduced the freezes.** The rows differ by their seeds and by noise: a dozen streams hold about 14 freezes, and one break is a fifth of their time.
 
+Six fresh seeds then had 0.66% frozen, 39.1 dB and 376 ms, but on a host so busy that encoders dropped frames. **So no target is shown to be met.** It needs a quiet machine.
+
 Holding back the last frame before a stall, to show it in the middle, would split most short freezes into gaps of under 200 ms. A viewer would gain one frame's motion, so it was not built.
 
 ## What to try next
