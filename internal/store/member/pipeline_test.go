@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -42,39 +43,91 @@ func randomOp(random *rand.Rand, key string, oldest, latest int64) *pb.RequestOp
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}}
 }
 
+// twins get the same calls.
+type twins struct {
+	ours, plain    *etcdserver.EtcdServer
+	random         *rand.Rand
+	oldest, latest int64
+}
+
+// compare makes random calls, and compares their answers, their events and the databases. The first so many commit nothing.
+func (w *twins) compare(t *testing.T, uncommitted, more int) {
+	ctx := t.Context()
+	var streams []mvcc.WatchStream
+	for _, etcd := range []*etcdserver.EtcdServer{w.ours, w.plain} {
+		must(etcd.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Sweep)})) // waits until the log is applied
+		stream := etcd.Watchable().NewWatchStream()
+		defer stream.Close()
+		must(stream.Watch(ctx, 0, []byte(layout.Rooms), []byte("z"), w.latest+1))
+		streams = append(streams, stream)
+	}
+	for step := range uncommitted + more {
+		request := &pb.TxnRequest{}
+		for _, room := range w.random.Perm(20)[:1+w.random.IntN(12)] { // etcd takes one write to a key at a time
+			request.Success = append(request.Success, randomOp(w.random, fmt.Sprint(layout.Rooms, room), w.oldest, w.latest))
+		}
+		got, want := must(w.ours.Txn(ctx, request)), must(w.plain.Txn(ctx, request))
+		if !proto.Equal(got, want) {
+			t.Fatalf("%v\ngives %v\nand not %v", request, got, want)
+		}
+		if want.Header.Revision > w.latest {
+			got, want := &pb.WatchResponse{Events: (<-streams[0].Chan()).Events}, &pb.WatchResponse{Events: (<-streams[1].Chan()).Events}
+			if !proto.Equal(got, want) {
+				t.Fatalf("the watch got %v\nand not %v", got, want)
+			}
+		}
+		switch w.latest = want.Header.Revision; {
+		case step < uncommitted:
+		case w.random.IntN(30) == 0:
+			w.ours.KV().Commit()
+		case w.random.IntN(150) == 0:
+			must(0, w.ours.Backend().Defrag())
+		case w.random.IntN(100) == 0 && w.latest-10 > w.oldest:
+			w.oldest = w.latest - 10
+			must(w.ours.Compact(ctx, &pb.CompactionRequest{Revision: w.oldest, Physical: true}))
+			must(w.plain.Compact(ctx, &pb.CompactionRequest{Revision: w.oldest, Physical: true}))
+		}
+	}
+	got, _, err := w.ours.KV().HashStorage().HashByRev(0)
+	if want, _, _ := w.plain.KV().HashStorage().HashByRev(0); err != nil || got != want {
+		t.Errorf("the database's hash is %v and not %v: %v", got, want, err)
+	}
+}
+
+// snapshotOf opens a copy of the database, such as a leader sends.
+func snapshotOf(t *testing.T, etcd *etcdserver.EtcdServer) backend.Backend {
+	config := backend.DefaultBackendConfig(zap.NewNop())
+	config.Path, config.UnsafeNoFsync = filepath.Join(t.TempDir(), "copy"), true
+	file, snapshot := must(os.Create(config.Path)), etcd.Backend().Snapshot()
+	must(snapshot.WriteTo(file))
+	must(0, snapshot.Close())
+	must(0, file.Close())
+	return backend.New(config)
+}
+
 // A member of an earlier release applies the same log with plain etcd, and may open the same disk.
 func TestAMemberAnswersAndStoresAsPlainEtcdDoes(t *testing.T) {
 	t.Parallel()
-	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 2))
+	w := &twins{random: rand.New(rand.NewPCG(1, 2)), oldest: 1, latest: 1}
 	dirs := [2]string{t.TempDir(), t.TempDir()}
-	oldest, latest := int64(1), int64(1)
-	for round := range 4 {
-		ours, plain := startBare(dirs[round%2], new(guard).stand), startBare(dirs[1-round%2], unguarded)
-		for step := range 1500 {
-			request := &pb.TxnRequest{}
-			for _, room := range random.Perm(20)[:1+random.IntN(12)] { // etcd takes one write to a key at a time
-				request.Success = append(request.Success, randomOp(random, fmt.Sprint(layout.Rooms, room), oldest, latest))
-			}
-			got, want := must(ours.Txn(ctx, request)), must(plain.Txn(ctx, request))
-			if !proto.Equal(got, want) {
-				t.Fatalf("%v\ngives %v\nand not %v", request, got, want)
-			}
-			switch latest = want.Header.Revision; {
-			case step < 1000: // so that one commit is as large as in a rush
-			case random.IntN(30) == 0:
-				ours.KV().Commit()
-			case random.IntN(100) == 0 && latest-10 > oldest:
-				oldest = latest - 10
-				must(ours.Compact(ctx, &pb.CompactionRequest{Revision: oldest, Physical: true}))
-				must(plain.Compact(ctx, &pb.CompactionRequest{Revision: oldest, Physical: true}))
-			}
+	for range 2 {
+		w.ours, w.plain = startBare(dirs[0], new(guard).stand), startBare(dirs[1], unguarded)
+		w.compare(t, 1000, 500) // one commit is as large as in a rush
+		crashed := [2]string{t.TempDir(), t.TempDir()}
+		for i, etcd := range []*etcdserver.EtcdServer{w.ours, w.plain} {
+			w.latest = write(t.Context(), etcd, layout.Rooms+"only-in-the-log")
+			must(0, os.CopyFS(crashed[1-i], os.DirFS(dirs[i]))) // what a kill leaves, for the other to start from
 		}
-		got, _, err := ours.KV().HashStorage().HashByRev(0)
-		if want, _, _ := plain.KV().HashStorage().HashByRev(0); err != nil || got != want {
-			t.Errorf("the database's hash is %v and not %v: %v", got, want, err)
-		}
-		ours.Stop()
-		plain.Stop()
+		dirs = crashed
+		ofOurs, ofPlain := snapshotOf(t, w.ours), snapshotOf(t, w.plain)
+		must(0, w.ours.KV().Restore(ofPlain))
+		must(0, w.plain.KV().Restore(ofOurs))
+		restored := *w
+		restored.compare(t, 0, 300)
+		w.ours.Stop()
+		w.plain.Stop()
+		must(0, ofOurs.Close())
+		must(0, ofPlain.Close())
 	}
 }
 
@@ -94,15 +147,9 @@ func keepWriting(t *testing.T, etcd *etcdserver.EtcdServer, pause time.Duration)
 // After a crash, the log is applied from the entry that the file names.
 func TestACommitAmidWritesHoldsExactlyTheEntriesThatItNames(t *testing.T) {
 	t.Parallel()
-	etcd, path := startBare(t.TempDir(), new(guard).stand), filepath.Join(t.TempDir(), "copy")
+	etcd := startBare(t.TempDir(), new(guard).stand)
 	committed := func() (entries, keys int) {
-		file, snapshot := must(os.Create(path)), etcd.Backend().Snapshot()
-		must(snapshot.WriteTo(file))
-		must(0, snapshot.Close())
-		must(0, file.Close())
-		config := backend.DefaultBackendConfig(zap.NewNop())
-		config.Path, config.UnsafeNoFsync = path, true
-		database := backend.New(config)
+		database := snapshotOf(t, etcd)
 		defer database.Close()
 		index, _ := schema.ReadConsistentIndex(database.ReadTx())
 		read := database.ConcurrentReadTx()
