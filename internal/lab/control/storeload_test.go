@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -81,20 +83,22 @@ func (r *simulatedRelays) fill(ctx context.Context) error {
 	for i := range *rooms {
 		ids, index[lessonID(i)] = append(ids, lessonID(i)), i
 	}
+	var filling errgroup.Group
+	filling.SetLimit(3)
 	for batch := range slices.Chunk(ids, 500) {
-		if err := firstError(r.stores[0].UpsertMany(ctx, batch, func(record *room.Room) (err error) {
-			i := index[record.ID]
-			record.Owner, record.Standby, record.Clients = relayName(i), relayName(i+1 + i / *relays % standbys), nil
-			for _, m := range class(i) {
-				err = cmp.Or(err, record.SetMember(m.ID, m.Name, m.Role))
-				record.Clients = append(record.Clients, room.ClientKey(m.ID, "0123456789abcdef"))
-			}
-			return err
-		})); err != nil {
-			return err
-		}
+		filling.Go(func() error {
+			return firstError(r.stores[0].UpsertMany(ctx, batch, func(record *room.Room) (err error) {
+				i := index[record.ID]
+				record.Owner, record.Standby, record.Clients = relayName(i), relayName(i+1 + i / *relays % standbys), nil
+				for _, m := range class(i) {
+					err = cmp.Or(err, record.SetMember(m.ID, m.Name, m.Role))
+					record.Clients = append(record.Clients, room.ClientKey(m.ID, "0123456789abcdef"))
+				}
+				return err
+			}))
+		})
 	}
-	return nil
+	return filling.Wait()
 }
 
 // watch returns once every relay has its first batch. So many start together.
