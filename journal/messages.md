@@ -20,6 +20,7 @@ The relay's state is soft. After a move the senders post again, and recipients d
 - **A crashed tab makes 15 s of promises reject,** with its member's id. Resolving them would be quieter, but the relay cannot tell a crash from an outage of 16 s.
 - **A refusal can be lost in a failover.** Say message 8 missed Bob, who then gets 9. The sender posts 8 again, Bob confirms it as a repeat, and the promise resolves wrongly.
   So Bob gets nothing more from that sender until it has confirmed the refusal. The random test fails without this rule.
+  At first the hold began with the outcome, and a model that tested it found the gap: while 8 still waited for Carol, Bob got 9. It now begins with the miss, so Bob's 9 can wait for Carol.
 - **A removal takes back what the channel would still repeat.** Withdrawing fragments would let the tail of a message, which its author chose, pass for a header with another `from`.
   So the first fragment becomes a zero and the others empty, and a value that is too short is ignored.
 - **Senders take turns by bytes** in each recipient's window of 32 KiB, so one who floods cannot hold up the tutor.

@@ -49,7 +49,8 @@ type post struct {
 	expires time.Time
 	named   bool // its sender chose the recipients
 	awaited int  // recipients
-	failure *Error
+	refusal Code
+	missed  []string // recipients who may not have it
 	settled bool
 }
 
@@ -59,7 +60,7 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 	before := x.mailboxes
 	x.mailboxes = nil
 	for _, party := range parties {
-		box := &mailbox{client: uint64(crc32.ChecksumIEEE([]byte(party.Client)))}
+		box := &mailbox{client: uint64(crc32.ChecksumIEEE([]byte(party.Client))), untold: map[string]int{}}
 		if i := slices.IndexFunc(before, func(b *mailbox) bool { return b.Client == party.Client }); i >= 0 {
 			box, before = before[i], slices.Delete(slices.Clone(before), i, i+1)
 		}
@@ -87,9 +88,7 @@ func (x *Exchange) review(box *mailbox) {
 		}
 		box.cancel(from, x.now)
 		box.drop(func(p *post) bool { return p.from.Member == from }, func(p *post) {
-			if refusal != "" {
-				p.failure = &Error{Code: refusal}
-			}
+			p.refusal = refusal
 			x.pass(p, box.Member, refusal == "" && (p.named || reaches))
 		})
 	}
@@ -142,8 +141,7 @@ func (x *Exchange) accept(p *post, to []string) {
 	}
 	p.awaited = 1 // until all recipients are known
 	defer x.pass(p, "", false)
-	if refusal := x.Rules.Refusal(from.Member); refusal != "" {
-		p.failure = &Error{Code: refusal}
+	if p.refusal = x.Rules.Refusal(from.Member); p.refusal != "" {
 		return
 	}
 	slices.Sort(to)
@@ -161,9 +159,14 @@ func (x *Exchange) accept(p *post, to []string) {
 			to = slices.Delete(to, i, i+1)
 		}
 	}
-	if len(to) > 0 {
-		p.failure = &Error{CodeUndelivered, to}
+	for _, absent := range to {
+		p.miss(absent)
 	}
+}
+
+func (p *post) miss(recipient string) {
+	p.missed = append(p.missed, recipient)
+	p.from.untold[recipient]++
 }
 
 // pass ends the wait for one recipient. Missed says that the sender must be told that they may not have the message.
@@ -172,17 +175,14 @@ func (x *Exchange) pass(p *post, recipient string, missed bool) {
 		return
 	}
 	if missed {
-		if p.failure == nil {
-			p.failure = &Error{Code: CodeUndelivered}
-		}
-		p.failure.Members = append(p.failure.Members, recipient)
+		p.miss(recipient)
 	}
 	if p.awaited--; p.awaited > 0 {
 		return
 	}
-	var outcome Error
-	if p.failure != nil {
-		outcome = *p.failure
+	outcome := Error{Code: p.refusal}
+	if p.refusal == "" && p.missed != nil {
+		outcome = Error{CodeUndelivered, p.missed}
 	}
 	p.from.tell(p.seq, outcome, x.now)
 	x.settle(p, outcome.Code)
@@ -198,6 +198,11 @@ func (x *Exchange) abandon(p *post) {
 func (x *Exchange) settle(p *post, code Code) {
 	p.from.posts = deleteEarly(p.from.posts, slices.Index(p.from.posts, p))
 	p.from.postBytes -= len(p.Data)
+	for _, member := range p.missed {
+		if p.from.untold[member]--; p.from.untold[member] == 0 {
+			delete(p.from.untold, member)
+		}
+	}
 	p.settled, p.Content = true, Content{}
 	x.Count(code)
 }

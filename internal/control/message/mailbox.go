@@ -26,6 +26,8 @@ type mailbox struct {
 	// doubts has, by recipient, the last outcome that says that they missed a message. They get no later one until the sender has
 	// that outcome. Otherwise the sender might post the message again to the next relay, and they would confirm it as a repeat.
 	doubts map[string]*item
+	// untold counts, by recipient, the misses whose outcomes still wait for other recipients. They hold back later messages too.
+	untold map[string]int
 
 	// As a recipient.
 	queues     []*queue
@@ -100,7 +102,7 @@ func (b *mailbox) tell(seq uint64, outcome Error, now time.Time) {
 
 func (b *mailbox) holdsBackFrom(recipient string) bool {
 	unconfirmed := func(it *item) bool { return it != nil && it.live() }
-	return unconfirmed(b.doubts[recipient]) || unconfirmed(b.doubts[everyone])
+	return b.untold[recipient] > 0 || unconfirmed(b.doubts[recipient]) || unconfirmed(b.doubts[everyone])
 }
 
 // next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.

@@ -158,6 +158,27 @@ func TestEachMessageArrivesOnceAndInOrderOrItsSenderIsTold(t *testing.T) {
 	}
 }
 
+func TestAMissIsNotForgottenInAFailoverWhileAnotherRecipientIsAwaited(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		c := newClass(t, 3)
+		sender, barred, slow := c.members[0], c.members[1], c.members[2]
+		c.apart, barred.downs, slow.downs = !queued, 0, 0
+		first := c.send(sender, 1, barred.id, slow.id)
+		c.run(step)
+		c.apart = true
+		c.update()
+		c.apart, barred.downs = false, 1000
+		second := c.send(sender, 1, barred.id)
+		c.run(time.Second)
+		c.failOver()
+		slow.downs = 1000
+		c.run(time.Second)
+		if got := barred.got[sender.id]; !slices.Contains(got, second) || sender.outcomes[first] == nil && !slices.Contains(got, first) {
+			t.Errorf("they got %v, and the sender was told %v", got, sender.outcomes)
+		}
+	}
+}
+
 func TestOneWhoFloodsDelaysAnotherSenderByAWindowAtMost(t *testing.T) {
 	c := newClass(t, 3)
 	slow := c.members[2]
