@@ -15,9 +15,10 @@ Only the last was built. The others were ruled out by reasoning.
 
 The relay's state is soft. After a move the senders post again, and recipients drop repeats by one number for each sending client. Nothing is made or sent until a room's first message.
 
-- **Who is waited for** is who counts for attendance: anyone heard in the last 15 s who has not said `leave`, and after a takeover anyone whom the record has as present. Absence counts only while
+- **Who is waited for** is anyone heard in the last 20 s who has not said `leave`, and after a takeover anyone whom the record has as present in the 30 s before. Absence counts only while
   somebody else is heard. Otherwise the first to return from a relay's pause would have messages confirmed that nobody got.
-- **A crashed tab makes 15 s of promises reject,** with its member's id. Resolving them would be quieter, but the relay cannot tell a crash from an outage of 16 s.
+- **A crashed tab makes 20 s of promises reject,** with its member's id. Resolving them would be quieter, but the relay cannot tell a crash from an outage of 21 s.
+- **The wait was first attendance's 15 s.** But a page takes up to 2.5 s to connect again, so in a model's test an outage of 14 s cost a Chromium tab all of its 887 messages.
 - **A refusal can be lost in a failover.** Say message 8 missed Bob, who then gets 9. The sender posts 8 again, Bob confirms it as a repeat, and the promise resolves wrongly.
   So Bob gets nothing more from that sender until it has confirmed the refusal. The random test fails without this rule.
   At first the hold began with the outcome, and a model that tested it found the gap: while 8 still waited for Carol, Bob got 9. It now begins with the miss, so Bob's 9 can wait for Carol.
@@ -74,6 +75,7 @@ A relay that skips those who are not connected just then had 45 violations in a 
 
 The first judge failed 2 of 19 rounds, in which a partition kept a lesson on two relays for 38 s. Each half had rightly counted the other as gone. It now excuses a pair who were 10 s apart in their epochs.
 With that, those two seeds and ten others had no violation in 12,681 messages that were owed.
+That excuse also passed a relay that confirms what it never delivered. So the first message that such a pair loses must now be reported to its sender.
 
 ## The check before a lesson
 

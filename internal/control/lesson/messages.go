@@ -13,6 +13,9 @@ import (
 // An older relay that took the room over would drop them.
 var messagesFeature = compat.Feature{Name: "messages", Since: 2}
 
+// awaitFor is the longest outage that messages outlast, and the time that a client may then take to connect again.
+const awaitFor = room.LeaveAfter + 5*time.Second
+
 // awaitAtMost bounds the wait for a member while nobody else is heard either, so that the outage may be the relay's.
 const awaitAtMost = time.Minute
 
@@ -83,10 +86,12 @@ func (l *Lesson) parties() (parties []message.Party) {
 	return parties
 }
 
-// isGone reports whether others have been heard without a member for so long that it counts as a leave.
+// isGone reports whether others have been heard without a member for so long that messages no longer wait for them.
 func (l *Lesson) isGone(member string) bool {
 	var heard time.Time
-	if l.record.Attendance.Includes(member) {
+	// The last owner may still have been waiting for them, and its senders post those messages again.
+	lately := l.config.TimeOfDay().Add(-l.since(l.hearing.since) - message.Lifetime)
+	if slices.ContainsFunc(l.record.Attendance.Stays, func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }) {
 		heard = l.hearing.since // they may be on their way from the last owner
 	}
 	for _, s := range l.hearing.spans {
@@ -95,7 +100,7 @@ func (l *Lesson) isGone(member string) bool {
 		}
 	}
 	return l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.spans, func(other span) bool {
-		return min(other.until.Sub(other.from), other.until.Sub(heard)) > room.LeaveAfter
+		return min(other.until.Sub(other.from), other.until.Sub(heard)) > awaitFor
 	})
 }
 

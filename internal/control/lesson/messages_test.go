@@ -95,8 +95,14 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		{"without the tutor", "[mum] ok", func(c *chat) { c.a.Leave("tom", "tom/laptop"); c.send("ann") }},
 		{"in a cluster that is being upgraded", "[] unsupported", func(c *chat) { c.a.version = compat.Oldest; c.send("ann") }},
 		{"into a short outage", "[bob mum tom] ok", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(14 * time.Second); c.enter("bob") }},
-		{"into a long one", "[mum tom] undelivered bob", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(18 * time.Second) }},
-		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(18 * time.Second); c.send("ann") }},
+		{"into the longest short one, and the time to connect again", "[bob mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.send("ann")
+			c.run((15 + 3) * time.Second)
+			c.enter("bob")
+		}},
+		{"into a long one", "[mum tom] undelivered bob", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(23 * time.Second) }},
+		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(23 * time.Second); c.send("ann") }},
 		{"after everybody's", "[bob mum tom] ok", func(c *chat) {
 			c.cutOff("ann", "bob", "mum", "tom")
 			c.run(20 * time.Second)
@@ -111,6 +117,14 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		{"to a standby just before it", "[bob mum tom] ok", func(c *chat) { c.useStandby(); c.send("ann"); c.write(promote) }},
 		{"to one who has not found the new owner", "[mum tom] pending", func(c *chat) {
 			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "bob", Opened: 1}} })
+			c.useStandby()
+			c.cutOff("bob")
+			c.write(promote)
+			c.send("ann")
+		}},
+		{"to one whose attendance ended just before the takeover", "[mum tom] pending", func(c *chat) {
+			until := room.Millis(c.b.config.TimeOfDay().Add(-16 * time.Second).UnixMilli())
+			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "bob", Until: until, Final: true}} })
 			c.useStandby()
 			c.cutOff("bob")
 			c.write(promote)
