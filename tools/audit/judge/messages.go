@@ -52,11 +52,17 @@ func (t *trial) anyOutdated(span record.Span) bool {
 func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int) {
 	torn := slices.Concat(leftBehind(from, to), leftBehind(to, from))
 	for number, post := range from.Posts {
-		if post.Code == "pending" || slices.ContainsFunc(torn, post.Overlaps) || !t.staysThrough(from, post.Span) || !t.staysThrough(to, post.Span) {
+		if post.Code == "pending" || !t.staysThrough(from, post.Span) || !t.staysThrough(to, post.Span) {
 			continue
 		}
 		switch arrived := slices.Contains(got, number); {
 		case post.Code == "unsupported" && !t.MessagesDue:
+		case slices.ContainsFunc(torn, post.Overlaps):
+			// Later ones need not wait for someone who has left, but the sender must learn of the first that is lost.
+			confirmed := post.Code == "" || post.Code == "undelivered" && !slices.Contains(post.Missed, to.Member)
+			if confirmed && !arrived && slices.Contains(got, number-1) {
+				c.fail(post.From, "%v got no more of %v from message %d on, and the sender was not told", to.Person, from.Person, number)
+			}
 		case !arrived:
 			c.fail(post.From, "%v never got message %d of %v, whose outcome was %q", to.Person, number, from.Person, post.Code)
 		case slices.Contains(post.Missed, to.Member):

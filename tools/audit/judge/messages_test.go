@@ -32,8 +32,12 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 		return judged.messages().Violations
 	}
 	waiting := record.Value{Limits: record.Limits{Waiting: true}}
+	torn := func(e ends) {
+		e.to.Letters, e.to.Epochs, e.from.Epochs = e.to.Letters[:1], map[uint64]record.Time{1: 10 * ms}, map[uint64]record.Time{2: 160 * ms}
+	}
 	for name, spoil := range map[string]func(ends){
 		"lost":                  func(e ends) { e.to.Letters = slices.Delete(e.to.Letters, 1, 2) },
+		"lost in a tear unsaid": torn,
 		"repeated":              func(e ends) { e.to.Letters = append(e.to.Letters, e.to.Letters[2]) },
 		"out of order":          func(e ends) { slices.Reverse(e.to.Letters) },
 		"under another name":    func(e ends) { e.to.Letters[0].From = "c" },
@@ -48,10 +52,11 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 			t.Errorf("a message that is %s passes", name)
 		}
 	}
-	torn := func(e ends) {
-		e.to.Letters, e.to.Epochs, e.from.Epochs = nil, map[uint64]record.Time{1: 10 * ms}, map[uint64]record.Time{2: 20 * ms}
+	told := func(e ends) {
+		torn(e)
+		e.from.Posts[1].Code, e.from.Posts[1].Missed = "undelivered", []string{"b"}
 	}
-	if violations(func(ends) {})+violations(torn)+violations(func(e ends) { e.to.Letters, e.to.Reached[0] = e.to.Letters[:2], span(10, 250) }) > 0 {
+	if violations(func(ends) {})+violations(told)+violations(func(e ends) { e.to.Letters, e.to.Reached[0] = e.to.Letters[:2], span(10, 250) }) > 0 {
 		t.Error("a faultless record fails")
 	}
 }
