@@ -88,7 +88,11 @@ test("what the pages say", async (t) => {
     await signIn(operator, `“${api_key}”`);
     await operator.shows("not accepted");
     await signIn(operator, read_only_key); // all that follows needs no more
-    await operator.shows(/Connected for [\d.]+ s over UDP, with 0.0% loss to them/);
+    // The relay must have seen nothing. Only the browser's own stalls depend on this machine.
+    const healthy = /Connected for [\d.]+ s over UDP, with 0.0% loss to them and 0.0% from them\..* (Nothing went wrong|The main trouble: Playback stalled)/;
+    const sections = () => operator.page.$$eval("#people article", (all) => all.map((one) => [...one.querySelectorAll(":scope > p, li.incident")].map((line) => line.textContent ?? "")));
+    await until("a report without trouble", sections, (all) => all.some(([diagnosis, ...incidents]) =>
+      healthy.test(diagnosis) && incidents.every((line) => line.includes("although the links were healthy"))));
   });
 
   await t.test("a share is enlarged, whichever tile was tapped before", async () => {
@@ -214,11 +218,11 @@ test("the operator's page names a relay's death to those who met it, and claims 
   await tutor.isWarm();
   const owner = await cluster.node(id, "owner");
   process.kill(owner.pid, "SIGKILL");
-  await until("the next relay", () => cluster.api("GET", `rooms/${id}`), (room) => room.owner && room.owner !== owner.id);
+  const next = await until("the next relay", () => cluster.api("GET", `rooms/${id}`), (room) => room.owner && room.owner !== owner.id);
   const [student, operator] = [await Tab.join(browser, api, members[1]), await Tab.open(browser, `${api}/operator#room=${id}`)];
   await signIn(operator, api_key);
   const section = (/** @type {number} */ n) => operator.page.$$eval("#people article", (all, n) => all[n]?.textContent ?? "", n);
-  await until("the death", () => section(0), (seen) => seen.includes(`from ${owner.id}, which had stopped answering`));
+  await until("the death", () => section(0), (seen) => seen.includes(`moved to ${next.owner} from ${owner.id}, which had stopped answering`));
   assert.doesNotMatch(await until("the latecomer's figures", () => section(1), (seen) => seen.includes("Loss")), /moved/);
   await closeWithoutErrors([tutor, student, operator]);
 });
