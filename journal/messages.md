@@ -76,6 +76,7 @@ A relay that skips those who are not connected just then had 45 violations in a 
 The first judge failed 2 of 19 rounds, in which a partition kept a lesson on two relays for 38 s. Each half had rightly counted the other as gone. It now excuses a pair who were 10 s apart in their epochs.
 With that, those two seeds and ten others had no violation in 12,681 messages that were owed.
 That excuse also passed a relay that confirms what it never delivered. So the first message that such a pair loses must now be reported to its sender.
+It also ended too soon, at a device's first value from the new owner, 2.7 s before its media connected there (`--seed 512 --lessons 3 --script 'nodes 5 3; side R ffbb; cut R *; w 38'`). It now lasts 5 s longer.
 
 ## The check before a lesson
 

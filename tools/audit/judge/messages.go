@@ -73,6 +73,9 @@ func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int
 	}
 }
 
+// connectWithin is what a device that has left may take to connect again, after its first value from the new owner.
+const connectWithin = record.ShortOutage / 2
+
 // leftBehind gives the long times in which a device was still with a former owner, after another had moved on. To each, the other has then left.
 func leftBehind(behind, ahead record.Correspondent) (spans []record.Span) {
 	for epoch, since := range ahead.Epochs {
@@ -83,6 +86,7 @@ func leftBehind(behind, ahead record.Correspondent) (spans []record.Span) {
 			}
 		}
 		if span.To-span.From > record.ShortOutage {
+			span.To = min(span.To, never-connectWithin) + connectWithin
 			spans = append(spans, span)
 		}
 	}
