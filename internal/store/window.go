@@ -12,6 +12,8 @@ const (
 	quickChange, slowChange = resendAfter / 4, resendAfter * 2 / 3
 	// regrowth is what a change adds where a refusal takes one place, so in a lasting overload there is one refusal for 16 changes.
 	regrowth = 1.0 / 16
+	// After recoveredAfter with no refusal, it doubles with each round trip. A crowd would otherwise outgrow it.
+	recoveredAfter = time.Second
 	// backlogAfter is the wait from which a queue is served newest first. It is half the time after which a client dials a second node.
 	backlogAfter = 250 * time.Millisecond
 )
@@ -25,6 +27,7 @@ type window struct {
 
 	mu             sync.Mutex
 	size           float64
+	refusedAt      time.Time
 	inUse          int
 	urgent, others list.List // of *waiter, the oldest first
 }
@@ -85,6 +88,8 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
+	case !w.timed && time.Since(w.refusedAt) > recoveredAfter:
+		w.size++
 	case !w.timed:
 		w.size += regrowth
 	case timedOut && took > quickChange:
@@ -106,5 +111,5 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 func (w *window) refused() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.size = max(minWindow, min(w.size, float64(w.inUse))-1)
+	w.size, w.refusedAt = max(minWindow, min(w.size, float64(w.inUse))-1), time.Now()
 }

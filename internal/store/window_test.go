@@ -19,8 +19,8 @@ func fill(w *window) (taken int) {
 func TestWaitingChangesGoUrgentFirstAndInABacklogNewestFirst(t *testing.T) {
 	for wait, want := range map[time.Duration]string{backlogAfter / 2: "BDace", backlogAfter: "DBeca"} {
 		synctest.Test(t, func(t *testing.T) {
-			w, order := newWindow(true), make(chan rune, len(want))
-			w.size, w.timed = minWindow, false
+			w, order := newWindow(false), make(chan rune, len(want))
+			w.refused()
 			fill(w)
 			for _, name := range "aBcDe" {
 				go func() { w.enter(unicode.IsUpper(name), nil); order <- name }()
@@ -81,4 +81,22 @@ func TestANodeHoldsBackItsOwnExcessUntilTheStoreRecovers(t *testing.T) {
 	if n := round(0); n != maxChanges {
 		t.Errorf("%d begin after it", n)
 	}
+}
+
+func TestAWindowReopensWithinSecondsOfTheLastRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 250 * time.Millisecond
+		w := newWindow(false)
+		w.refused()
+		for range 3 * time.Second / roundTrip {
+			begun := fill(w)
+			time.Sleep(roundTrip)
+			for range begun {
+				w.leave(roundTrip, false)
+			}
+		}
+		if begun := fill(w); begun != maxChanges {
+			t.Errorf("%d changes begin at once", begun)
+		}
+	})
 }
