@@ -15,6 +15,8 @@ const (
 	standbysPerRound = 50
 	// busyPerRound takes its place, for changes that can wait, while the store is slow. Every owner makes them at once when a relay is shunned.
 	busyPerRound = 1
+	// busyClusterPerRound is what all owners then change of rooms that still have a live standby: 600 a second. A zone's loss leaves every room to be rewritten.
+	busyClusterPerRound = 150
 	// settleFor keeps those away from the moment when everyone resumes. It is also how long
 	// the first standby may be behind the second in connecting, before they change places.
 	settleFor = time.Second
@@ -64,6 +66,8 @@ type standby struct {
 	pairs int
 }
 
+func (s *standby) works() bool { return s.verdict == detect.Alive && !s.useless && !s.draining }
+
 // newStandbys returns this round's changes, by room.
 func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[string]room.Presence, storeBusy bool) map[string][]string {
 	l, accepts := lineup{p: p, now: now, relays: map[string]*standby{}}, func(name string) bool { return p.accepts(now, name) }
@@ -99,6 +103,9 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 			continue
 		}
 		present, next := l.of(h), trials[h.ID]
+		if storeBusy && len(changes) > busyClusterPerRound/max(len(p.ring.relays), 1) && slices.ContainsFunc(present, (*standby).works) {
+			continue
+		}
 		if h.surveys.next = nil; next == nil {
 			h.surveys.next = l.nextSurvey(h, presence[h.ID])
 		}

@@ -233,11 +233,11 @@ func TestOnlyAFewRoomsThatHaveJustMovedGetAStandbyThatTheyLack(t *testing.T) {
 	}
 }
 
-func TestStandbysEvenOutSlowlyWhileTheStoreIsBusy(t *testing.T) {
+func TestStandbysChangeSlowlyWhileTheStoreIsBusy(t *testing.T) {
 	for name, c := range map[string]struct {
 		standbys []string
 		want     int
-	}{"uneven": {[]string{"n1", "n2"}, busyPerRound}, "missing": {[]string{"n1"}, standbysPerRound}} {
+	}{"uneven": {[]string{"n1", "n2"}, busyPerRound}, "too few": {[]string{"n1"}, 1 + busyClusterPerRound/8}, "no": {nil, standbysPerRound}} {
 		f := newFixture(8)
 		for i := range 200 {
 			f.write(running(fmt.Sprint(i), 2, "n0", c.standbys...))
