@@ -15,6 +15,9 @@ const (
 	takeoverWithin = time.Second
 	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
 	enoughTries = 3
+	// A token names tokenRelays, and then a last resort, which is usually a member of the store. A crowd's dials would take that
+	// one's time just when the store is slow. So once a node has answered `unavailable`, it gets one turn in lastResortEvery.
+	tokenRelays, lastResortEvery = 4, 32
 )
 
 // node is a URL that may be dialled.
@@ -22,6 +25,9 @@ type node struct {
 	url      string
 	failures int // in a row
 	due      time.Duration
+
+	lastResort bool
+	passed     int // searches that have passed it over
 }
 
 // tries is the case against an owner whose socket does not open.
@@ -129,6 +135,11 @@ func (m *Machine) search() {
 		return
 	}
 	for _, n := range m.nodes {
+		if n.lastResort && m.busyAnswers > 0 && m.relayAt(n.url) == "" {
+			if n.passed++; n.passed%lastResortEvery != 0 {
+				continue
+			}
+		}
 		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
 			if m.nextSearch = m.now + searchEvery; crowded {
 				m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2

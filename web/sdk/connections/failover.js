@@ -92,6 +92,9 @@ const STANDBY_SPEAKS_WITHIN_MS = 60_000;
 const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
 /** Half of what TCP would wait for a lost SYN. */
 const SEARCH_EVERY_MS = 500;
+// A token names so many relays, and then a last resort, which is usually a member of the store. A crowd's dials would take that
+// one's time just when the store is slow. So once a node has answered `unavailable`, it gets one turn in so many.
+const [TOKEN_RELAYS, LAST_RESORT_EVERY] = [4, 32];
 /** How long a relay that has a socket gets to announce a takeover. */
 const TAKEOVER_WITHIN_MS = 1000;
 /** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
@@ -148,6 +151,9 @@ export class Failover {
   #nextSearch = 0;
   /** `unavailable`s since the last welcome. */
   #busyAnswers = 0;
+  #lastResort;
+  /** Searches that have passed it over. */
+  #passed = 0;
   #wasLost = false;
   #tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */
@@ -162,6 +168,7 @@ export class Failover {
     this.#lastStep = now;
     this.#random = random;
     for (const url of urls) this.#node(url);
+    this.#lastResort = this.#nodes.length > TOKEN_RELAYS ? this.#nodes.at(-1)?.url : undefined;
   }
 
   /** For a client that reports `announced`, and can `keep`. */
@@ -796,7 +803,9 @@ export class Failover {
     // The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
     const crowded = this.#busyAnswers >= ENOUGH_TRIES && this.#connections.length === 0;
     if (this.#now < this.#nextSearch && (crowded || this.#owner.id || this.#sockets.length > 0)) return;
-    const dials = (/** @type {Node} */ { url }) => url !== this.#owner.url && !this.#socketWith(this.#relayAt(url)) && this.#dial(url);
+    const spares = (/** @type {string} */ url) =>
+      url === this.#lastResort && this.#busyAnswers > 0 && !this.#relayAt(url) && ++this.#passed % LAST_RESORT_EVERY !== 0;
+    const dials = (/** @type {Node} */ { url }) => !spares(url) && url !== this.#owner.url && !this.#socketWith(this.#relayAt(url)) && this.#dial(url);
     if (this.#nodes.some(dials)) this.#nextSearch = this.#now + (crowded ? 1.5 * this.#pause(this.#busyAnswers - 1) : SEARCH_EVERY_MS);
   }
 
