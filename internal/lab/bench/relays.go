@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	startTimeout = time.Minute
 	// attemptTimeout is as long as a node waits for a change to be applied. The next node is then asked.
 	attemptTimeout = 3 * time.Second
+	// avoidFor is how long a node of a running cluster gets no calls after one has timed out, as behind a balancer.
+	avoidFor = 30 * time.Second
 )
 
 // relays is the cluster under test.
@@ -28,6 +31,7 @@ type relays struct {
 	apis       []*api.Client    // one for each node
 	http       *http.Client
 	turn       atomic.Uint64
+	timedOut   sync.Map // *api.Client to the time.Time at which a call last did
 	roomPrefix string
 }
 
@@ -109,10 +113,18 @@ func (r *relays) mute(n *harness.Node) bool {
 func (r *relays) next() *api.Client {
 	for tries := 1; ; tries++ {
 		i := int(r.turn.Add(1) % uint64(len(r.apis)))
-		if r.own == nil || tries == len(r.apis) || !r.deaf(r.own.Nodes[i]) && !r.mute(r.own.Nodes[i]) {
+		if tries == len(r.apis) || r.reachable(i) {
 			return r.apis[i]
 		}
 	}
+}
+
+func (r *relays) reachable(i int) bool {
+	if r.own != nil {
+		return !r.deaf(r.own.Nodes[i]) && !r.mute(r.own.Nodes[i])
+	}
+	at, timedOut := r.timedOut.Load(r.apis[i])
+	return !timedOut || time.Since(at.(time.Time)) > avoidFor
 }
 
 // tell makes an API call at one node after another, until it is acknowledged or refused.
@@ -120,7 +132,12 @@ func tell(ctx context.Context, r *relays, call func(context.Context, *api.Client
 	return api.Retry(ctx, func() error {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		return call(attempt, r.next())
+		node := r.next()
+		err := call(attempt, node)
+		if attempt.Err() != nil {
+			r.timedOut.Store(node, time.Now())
+		}
+		return err
 	})
 }
 
