@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,10 +16,11 @@ func TestCallsAvoidANodeThatIsOff(t *testing.T) {
 		cluster.connect([]string{"off", "on"}, "key")
 		for range 20 {
 			err := tell(t.Context(), cluster, func(ctx context.Context, node *api.Client) error {
-				if node.URL == "off" {
-					<-ctx.Done()
+				if node.URL == "on" {
+					return nil
 				}
-				return ctx.Err()
+				<-ctx.Done()
+				return &url.Error{Err: ctx.Err()}
 			})
 			if err != nil {
 				t.Fatal(err)
