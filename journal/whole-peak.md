@@ -7,3 +7,59 @@
 2. In three zones, with the leader's powered off in the rush, do its 13,000 people resume within 3 s, with no failed join and no lost change? Their takeovers, an election and the joins then meet at one store.
 
 One machine cannot say, since the whole needs about 500 cores. Eight relays with a fifth of the rooms come first: they have a relay's full load, and show whether the scripts work and how large a generator must be.
+
+**Both are missed.** Forty relays now take the rush, and then collapse at the first fault. Seventy-eight come through all eight. The runs found seven ways in which the cluster fed an overload, and one more is open.
+
+## The rehearsal that collapsed on one machine
+
+At 1/14 on 40 relays and 32 cores, the relays took 15 cores and the generators 7 with about 4,500 people in, and 8 were idle. Eight seconds later the relays had 26, the generators 3, and it stayed so.
+Shards run ten nice levels ahead, so one full moment starves the generators. Their silent people then cost more: in a smaller run with stopped generators, a relay took 1.5 times the CPU and sent 1.7 times the packets. With cores to spare, that ended within 5 s of their return.
+
+**Wrong guess:** that the generators had too few threads. They did, at about one for each busy core, but twice as many collapsed alike. The rehearsal now gives them three tenths of the cores for themselves.
+
+## The machines
+
+They are EPYC virtual machines, joined by a tunnel that uses their own cores. A relay's share of `peak` is 56,000 packets a second out, and nearly as many in. Most tunnels began to drop at 75,000 to 100,000, and the worst at 45,000. A full one holds packets for seconds.
+The host took 0.3 to 1.5 of a relay's 8 cores at the median, and 3 to 5 from a few in every run. So I borrowed a fifth more machines than I used, and left out those that lost most time in a probe of 12 s. That predicted it only roughly.
+
+Three clusters of six relays, side by side, took a relay's full share of the rush, once each:
+
+| Machines | Pairs' joins, p99 | |
+| --- | --- | --- |
+| **As they come** | 0.80 s | One tunnel overflowed for 4 s. |
+| Relays at nice 12, behind the tunnel | 5.3 s | One generator stalled, so this says little. |
+| Idle cores kept spinning, to save the cost of waking them | 24.6 s | The host then took a steady tenth of every core. |
+
+## The runs
+
+| Run | Build | Relays | Store | What happened |
+| --- | --- | --- | --- | --- |
+| 0 | 5940b2a | 8, with 1/5 of the rooms | embedded | Two starved relays gave their rooms to the rest, whose tunnels overflowed. 22,237 moves. |
+| 1 | 5940b2a | 40 | embedded | Joins stalled after 13 s. Only 40,000 ever got in, and the store lost its quorum for good at the first fault. |
+| 2 | 9d0c751 | 40 | apart | Joins stalled after 25 s, at 50,000. Stopped after the first fault. |
+| 3 | 85e1173 | 40 | apart | All 74,000 got in at 2,000 a second, with store calls at 25 to 45 ms. Collapsed within 25 s of the first fault. |
+| 4 | f6f770d | 78 | apart | Came through all eight faults: see [the figures](../docs/performance.md#forty-relays). |
+
+Runs 2 to 4 name their last change, which was on a slightly older base, without tickets. In runs 1 to 3 the generators could not finish, so there is no report. Three more starts were wasted on a start time that was too near.
+
+**A store apart is easier than the question,** and so are 78 relays. Its three nodes were drained, and each fault of the leader also hit a relay. Embedded members have not been run since run 1.
+
+### What fed the overload
+
+Each fix has a test that shows its own effect. At full size they went in by groups, on other machines each time, so **no fix's own share there is known.**
+
+| Seen in | Cause | Fix |
+| --- | --- | --- |
+| 1 | 35,000 waiting clients each dialled twice a second, for ever. | After three `unavailable`s, a client with no connection dials every 3 s. Run 2 had 19,000 refusals a second for 21,000 who waited, against 70,000. |
+| 1 | A node's queue for the store was first come, first served. Each change waited its full 1.25 s, and a redirected client queued again. The store wrote as many bytes as when healthy, for a seventh of the joins. | An owner's joins and the API's changes go first. A backlog is served newest first. |
+| 1 | Each member's first check of its disk was due within the rush. That it began the stall is a guess from the times. | A routine check waits for a lull. |
+| 0, 2 | A mirror call times out after 200 ms, is served all the same, and is repeated: 30,000 failures a second. | Calls to a standby are throttled while most time out. |
+| 2 | A relay that missed two pings ranked low, so all its neighbours swapped their standbys, and back. Written keys went from 8,500 to 19,000 a second. | No balancing away from such a relay. One that has warned of stalls gets 750 ms. On a slow store an owner balances four rooms a second. |
+| 2 | Sessions that their clients had given up drew 25 probes a second. | Six, after 4 s without a reply. |
+
+The store was not the limit when apart: the rush is 1,700 writes a second, which took 23% of the applying thread.
+
+### What is left of it
+
+In run 3 the host starved three relays and two generators, so 37 relays sent 74,000 packets a second each. The first death took some past their tunnels. Their late replies proved complaints, 660 rooms a second moved to relays that were nearly as full, and each move cost keyframes, repairs and handshakes.
+Packets rose from 2.5 to 4.4 million a second, of which 0.4 were media. In run 2's profile, the control channel's repeats and the probes were the largest parts beside it. [That is open](bugs/full-network-moves-rooms.md).
