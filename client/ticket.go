@@ -19,6 +19,8 @@ const (
 	// askEvery is longer than most bursts of loss. A WebSocket on a good link has opened by then.
 	askEvery     = 100 * time.Millisecond
 	mostRequests = 6
+	// openSocketTurns are skipped once the WebSocket has opened. It more likely waits for the store than for TCP.
+	openSocketTurns = 4
 	// A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then.
 	requestBurst, requestEvery = 2 * mostRequests, 2 * time.Second
 )
@@ -62,9 +64,10 @@ func readMessages(body io.Reader) (messages []protocol.Message, err error) {
 // ticket is the requests for one socket's. If they fail, as on an older relay, the WebSocket works alone.
 type ticket struct {
 	poster
-	settle context.CancelFunc // ends them
-	asked  atomic.Bool
-	enough atomic.Bool // no more may begin
+	settle    context.CancelFunc // ends them
+	asked     atomic.Bool
+	enough    atomic.Bool // no more may begin
+	unwelcome atomic.Bool // the relay is busy, or has no tickets
 }
 
 var errNoTickets = errors.New("the node gives no ticket")
@@ -81,9 +84,9 @@ func (c *Client) requestTicket(s *socket) {
 		t.enough.Store(true)
 	}
 	go func() {
-		for requests, wasOpen := 0, false; requests < mostRequests && wait.Sleep(ctx, askEvery) && !t.enough.Load(); {
-			if isOpen := s.out.Load() != nil; isOpen != wasOpen { // one that has just opened gets another turn
-				wasOpen = isOpen
+		for requests, openFor := 0, 0; requests < mostRequests && wait.Sleep(ctx, askEvery) && !t.enough.Load(); {
+			if s.out.Load() != nil && openFor < openSocketTurns {
+				openFor++
 				continue
 			}
 			if requests++; c.ticketRequests.Allow() {
@@ -100,10 +103,11 @@ func (t *ticket) ask(ctx context.Context) ([]protocol.Message, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusAccepted { // the relay has the dial, and is busy
+	if response.StatusCode != http.StatusOK {
 		t.enough.Store(true)
-	} else if response.StatusCode != http.StatusOK {
-		return nil, errNoTickets
+		if t.unwelcome.Store(true); response.StatusCode != http.StatusAccepted {
+			return nil, errNoTickets
+		}
 	}
 	return readMessages(response.Body)
 }
@@ -123,7 +127,7 @@ func (s *socket) postHello(hello protocol.Hello) {
 		return
 	}
 	s.ticket = nil
-	if t.settle(); t.asked.Load() && hello.SDP != "" {
+	if t.settle(); t.asked.Load() && !t.unwelcome.Load() && hello.SDP != "" {
 		go func() {
 			if response, err := t.post(s.ctx, protocol.HelloPath, hello.Marshal()); err == nil {
 				response.Body.Close()

@@ -51,4 +51,7 @@ A timeline showed the second row's cause: three connections negotiate on one thr
 ## Crowds
 
 A relay that is slow because it is busy must not be asked six times. After 80 ms it sends the status 202, which ends the repeats. A client has twelve requests, and then one in 2 s.
-A crowded relay returns an empty ticket if the WebSocket has the messages.
+That was not enough. With 1,200 joins in a second on two cores, the last got in after 5.4 to 5.8 s, against 4.3 to 4.8 s just before tickets, in three runs each.
+On 40 relays at 2,000 joins a second, clients made 2,100 to 3,400 requests a second, and only 60 to 80 came before their WebSocket.
+So a relay whose joins are in line now answers 204 and reads nothing. With 600 joins on one core, that took 4.8 to 4.9 s, against 5.7 to 6.4 s without it and 3.9 to 4.4 s before tickets. Those are two runs each,
+with a load generator that was itself short of time. And a client asks for nothing in the 400 ms after its WebSocket has opened, which was not measured in a crowd.

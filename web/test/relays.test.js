@@ -89,10 +89,10 @@ test("a join whose first socket stalls in TCP's back-off, as do two requests for
 });
 
 test("the requests for a ticket are few, and end when the relay is busy or has none, or the offer has come", async (t) => {
-  for (const [name, status, requests] of /** @type {const} */ ([["no reply", 0, 6], ["busy", 202, 1], ["an older relay", 404, 1], ["a prompt WebSocket", 0, 0]])) {
+  for (const [name, status, requests] of /** @type {const} */ ([["no reply", 0, 6], ["busy", 202, 1], ["crowded", 204, 1], ["an older relay", 404, 1], ["a prompt WebSocket", 0, 0]])) {
     await t.test(name, async (t) => {
       const world = new World(t);
-      const queries = ticketRequests(world, status ? 1 : 0, () => new Response(new ReadableStream(), { status }));
+      const queries = ticketRequests(world, status ? 1 : 0, () => new Response(status === 204 ? null : new ReadableStream(), { status }));
       if (requests === 0) await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "a" });
       await world.tick(20);
       assert.equal(queries.length, requests);

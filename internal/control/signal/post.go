@@ -34,9 +34,12 @@ type post struct {
 	w      http.ResponseWriter
 }
 
+// allowAnyPage is safe because the token is the authority, and no cookie is read.
+func allowAnyPage(w http.ResponseWriter) { w.Header().Set("Access-Control-Allow-Origin", "*") }
+
 // readPost has replied if it fails.
 func (h *Hub) readPost(w http.ResponseWriter, r *http.Request) (p post, ok bool) {
-	w.Header().Set("Access-Control-Allow-Origin", "*") // the token is the authority, and no cookie is read
+	allowAnyPage(w)
 	w.Header().Set("Content-Type", "application/json")
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")

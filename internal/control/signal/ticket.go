@@ -42,6 +42,11 @@ func (t *ticket) void() {
 // ServeTicket serves protocol.TicketPath. However many requests and carriers bring a dial, it is admitted once.
 func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
 	h.count("ticket_requests")
+	if h.config.Engine.Joins().Waiting() { // then the relay is what dials wait for, and each request would add to that
+		allowAnyPage(w)
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
 	p, ok := h.readPost(w, r)
 	if !ok {
 		return
@@ -64,16 +69,12 @@ func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	p.reply(b.issueTicket(h.config.Engine.Crowded())...)
+	p.reply(b.issueTicket()...)
 }
 
-// issueTicket spares a crowded relay the copy of what a WebSocket has been given.
-func (b *bond) issueTicket(crowded bool) []protocol.Message {
+func (b *bond) issueTicket() []protocol.Message {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if crowded && b.webSocket != nil {
-		return nil
-	}
 	return b.ticket.messages
 }
 

@@ -54,6 +54,13 @@ func (p *Pacer) Wait(ctx context.Context) error {
 	}
 }
 
+// Waiting reports whether any work is in line.
+func (p *Pacer) Waiting() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.serving
+}
+
 // enqueue calls begin in its turn, which may be at once. It must not block.
 func (p *Pacer) enqueue(w waiter) {
 	p.mu.Lock()

@@ -11,6 +11,8 @@ import { Envelopes } from "./envelopes.js";
 const HELLO = 16;
 /** Longer than most bursts of loss. A WebSocket on a good link has opened by then, and costs the relay no request. */
 const ASK_EVERY_MS = 100;
+/** So many are skipped once the WebSocket has opened. It more likely waits for the store than for TCP. */
+const OPEN_SOCKET_TURNS = 4;
 /** A browser opens no more connections to one host. */
 const MOST_REQUESTS = 6;
 /** A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then. */
@@ -60,10 +62,10 @@ export class Ticket {
   constructor(socket, credentials, allowance) {
     this.#socket = socket;
     this.#credentials = credentials;
-    let wasOpen = false;
+    let openFor = 0;
     this.#timer = setInterval(() => {
-      if (socket.open === wasOpen && this.#requests < MOST_REQUESTS && allowance.take()) this.#ask();
-      wasOpen = socket.open; // one that has just opened gets another turn
+      if (socket.open && openFor++ < OPEN_SOCKET_TURNS) return;
+      if (this.#requests < MOST_REQUESTS && allowance.take()) this.#ask();
     }, ASK_EVERY_MS);
     socket.closed.addEventListener("abort", () => this.settle());
   }
