@@ -167,6 +167,7 @@ func (b *bufferedBackend) BatchTx() backend.BatchTx {
 }
 
 // bufferedWrite takes the file's lock only for compaction, which is all that etcd's key-value store does but add records.
+// Without that lock, it must be read through view.
 type bufferedWrite struct {
 	backend.BatchTx
 	database *bufferedBackend
@@ -201,21 +202,28 @@ func (tx *bufferedWrite) Unlock() {
 	}
 }
 
-func (tx *bufferedWrite) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+// view lends a reader to pick records from, and copies only those. It leaves no read open:
+// a commit that grows the file waits for those, and a write's end may wait for that commit.
+func (tx *bufferedWrite) view(pick func(backend.UnsafeReader) (keys, values [][]byte)) (keys, values [][]byte) {
 	if tx.isLocked { // a compaction begins with a commit
-		return tx.BatchTx.UnsafeRange(bucket, key, end, limit)
+		return pick(tx.BatchTx)
 	}
-	return tx.written.rangeOver(tx.database.copyRange, bucket, key, end, limit)
-}
-
-// copyRange leaves no read open. A commit that grows the file waits for those, and a write's end may wait for that commit.
-func (b *bufferedBackend) copyRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	read := b.ReadTx()
+	read := tx.database.ReadTx()
 	read.RLock()
 	defer read.RUnlock()
-	keys, values = read.UnsafeRange(bucket, key, end, limit)
+	keys, values = pick(withWritten{read, tx.written})
 	for i := range keys {
 		keys[i], values[i] = bytes.Clone(keys[i]), bytes.Clone(values[i])
 	}
 	return keys, values
+}
+
+// withWritten shows a write its own records.
+type withWritten struct {
+	backend.UnsafeReader
+	written records
+}
+
+func (r withWritten) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	return r.written.rangeOver(r.UnsafeReader.UnsafeRange, bucket, key, end, limit)
 }

@@ -170,7 +170,9 @@ type guardedBatch struct {
 }
 
 func (tx guardedBatch) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	return tx.guard.read(tx.BatchTx, bucket, key, end, limit)
+	return tx.BatchTx.(*bufferedWrite).view(func(from backend.UnsafeReader) (keys, values [][]byte) {
+		return tx.guard.read(from, bucket, key, end, limit)
+	})
 }
 
 func (tx guardedBatch) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -212,5 +213,22 @@ func TestAWatchAmidWritesGetsEachRevisionOnceAndBeforeItsProgressNotice(t *testi
 			}
 		}
 		stream.Close()
+	}
+}
+
+// A takeover that loses reads each of its rooms, and the guard then looks at all that was written with each.
+func TestAReadWithinAWriteCopiesOnlyItsOwnRecord(t *testing.T) {
+	etcd := startBare(t.TempDir(), new(guard).stand)
+	defer etcd.HardStop()
+	keys := []string{layout.Rooms + "lesson"}
+	for i := range 120 {
+		keys = append(keys, fmt.Sprint(padding, i))
+	}
+	write(t.Context(), etcd, keys...)
+	etcd.KV().Commit()
+	tx := etcd.KV().Write(traceutil.TODO())
+	defer tx.End()
+	if n := testing.AllocsPerRun(1000, func() { must(tx.Range(t.Context(), []byte(keys[0]), nil, mvcc.RangeOptions{})) }); n > float64(len(keys)) {
+		t.Errorf("one read makes %v allocations", n)
 	}
 }
