@@ -288,12 +288,34 @@ async function playsCopies(tab) {
   }, ({ lost, concealed }) => lost >= 40 && concealed < lost / 2);
 }
 
+/** Runs in a page. It reports what makes Firefox stop drawing now and then: see journal/bugs/firefox-stops-drawing.md. */
+function watchFrameCallbacks() {
+  const [{ requestVideoFrameCallback }, { captureStream }, { drawImage }] = [HTMLVideoElement.prototype, HTMLCanvasElement.prototype, CanvasRenderingContext2D.prototype];
+  const captured = new WeakSet();
+  let within = false;
+  HTMLVideoElement.prototype.requestVideoFrameCallback = function (callback) {
+    return requestVideoFrameCallback.call(this, (...args) => {
+      within = true;
+      callback(...args);
+      within = false;
+    });
+  };
+  HTMLCanvasElement.prototype.captureStream = function (...args) {
+    captured.add(this);
+    return captureStream.apply(this, args);
+  };
+  CanvasRenderingContext2D.prototype.drawImage = function (/** @type {any[]} */ ...args) {
+    if (within && captured.delete(this.canvas)) reportError(new Error("a captured canvas was drawn within a frame callback"));
+    Reflect.apply(drawImage, this, args);
+  };
+}
+
 test("loss and tiles", async (t) => {
   const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const epoch = Date.now();
   /** @type {(browser: Browser, member: Member, options?: Options, cores?: number) => Promise<Tab>} */
   async function enter(browser, { urls, token }, options, cores) {
-    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [withoutChannel]); // it only lends its origin, and has made no Lesson
+    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [watchFrameCallbacks, withoutChannel]); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
     if (options?.safari) await tab.page.evaluate(likeSafari);
     await tab.page.evaluate(join, { urls, token, epoch, ...options });

@@ -24,7 +24,7 @@ export class CanvasCover {
   #pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d", { alpha: false }));
   track = this.#canvas.captureStream().getTracks()[0];
   #merger;
-  #players;
+  #stops;
 
   /**
    * As for a Cover.
@@ -37,7 +37,7 @@ export class CanvasCover {
     this.#merger = new Merger(clock, onScreen, (rank) => this.track.readyState === "live" && onShow(rank));
     /** A small picture is drawn at the large one's size. @type {{width: number, height: number} | undefined} */
     let size;
-    this.#players = [
+    this.#stops = [
       play(large, (video, timing) => {
         this.#merger.large(timing, () => this.#draw(video, (size = { width: video.videoWidth, height: video.videoHeight })));
       }),
@@ -54,7 +54,7 @@ export class CanvasCover {
   }
 
   close() {
-    for (const player of this.#players) player.set(null);
+    for (const stop of this.#stops) stop();
     this.track.stop();
   }
 
@@ -71,16 +71,26 @@ export class CanvasCover {
 /**
  * @param {Encoding} encoding
  * @param {(video: HTMLVideoElement, timing: Timing) => void} onFrame
+ * @returns {() => void} stops it
  */
 function play({ receiver }, onFrame) {
   const [player, timeline] = [new Player("video"), new Timeline()];
   const video = player.element;
-  video.requestVideoFrameCallback(function presented(_, { rtpTimestamp, receiveTime }) {
-    video.requestVideoFrameCallback(presented);
+  // Firefox can stop drawing the whole page if a captured canvas is drawn within a frame callback, so each frame gets a task.
+  const { port1, port2 } = new MessageChannel();
+  const awaitFrame = () => video.requestVideoFrameCallback((_, { rtpTimestamp, receiveTime }) => port2.postMessage([rtpTimestamp, receiveTime]));
+  let awaited = awaitFrame();
+  port1.onmessage = ({ data: [rtpTimestamp, receiveTime] }) => {
+    awaited = awaitFrame();
     if (rtpTimestamp !== undefined) onFrame(video, timeline.place(rtpTimestamp, receiveTime ?? performance.now()));
-  });
+  };
   player.set(trackOf(receiver));
-  return player;
+  return () => {
+    video.cancelVideoFrameCallback(awaited);
+    port1.onmessage = null;
+    port1.close();
+    player.set(null);
+  };
 }
 
 /** A browser that resists fingerprinting gives a made-up picture in place of a canvas's. Milder settings only add a little noise. */
