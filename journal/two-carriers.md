@@ -75,6 +75,22 @@ Such a channel now sends a probe every 120 ms, and repeats only what the reply s
 
 We did not build the dropping of a queued copy that the WebSocket has delivered. It needs a receipt, and by then a compressed copy has mostly left.
 
+## Resumes
+
+`npm run faults -- --rounds 2` on `mobile15`, with three seeds for each cast, and seven lessons at a time on 32 cores. The two builds ran alternately. The second had an early version of tickets.
+
+| Resumes over 3 s, and the worst | Two carriers and lines | With tickets too |
+| --- | --- | --- |
+| Just after a takeover: Chromium, hidden or not, and Firefox with Chromium | 0 of 252, 2.3 s | 0 of 252, 2.1 s |
+| The same, two hidden Firefoxes | 2 of 84, 3.8 s | 1 of 84, 3.5 s |
+| With no standby connections (`-cold`) | 53 of 168, 9.3 s | 35 of 168, 7.0 s |
+
+An earlier run without the channel, on other seeds and cores, had 13 late of 462 after a takeover. A class of three is left out, since each of its six runs ended in [a fault of Firefox's drawing](bugs/firefox-stops-drawing.md).
+After that fix, its 42 resumes took 2.0 s at most. A cold client has no channel with the next relay, so this work cannot help it. Its page also hides the standbys in each route, so it must search for the room.
+
+With relays overloaded so that queues lasted seconds, repeats were a quarter of all packets, since any late frame passed for an answer. The Go end now counts repeats since the last confirmation.
+Behind a round trip of 4 s, a value had left 64 times, and now leaves 28 at most. The page's end keeps the first rule.
+
 ## What is left
 
 - An error that ends a connection still needs the WebSocket, since no packet may leave for a closed session.

@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**What failed:** no new attempt was made. The cold path already races its TCP connections and repeats its DTLS flights in three copies.
+**What failed:** in browsers at 15% loss, tickets cut the late resumes only [from 53 of 168 to 35](../two-carriers.md#resumes). The cold path already races its TCP connections and repeats its DTLS flights in three copies.

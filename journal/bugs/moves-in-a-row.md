@@ -1,6 +1,6 @@
 # A fault soon after a move or a restart misses the 3 s
 
-**State:** fixed where the former owner comes back within seconds, with its process. Open where the next relay has never had the member, or has lost them: see "What is left".
+**State:** open for about one resume in 200, and for clients with no control channel: see "What is left".
 
 **Found by:** the project itself, and a model-run outside test of resuming made it repeat.
 
@@ -37,7 +37,7 @@ The first of those, and a second test in `moves.test.js`, cut the owner from its
 `web/test/kept.test.js` checks what browsers show and send at each of four moves, and fails for each of the three bugs below.
 `web/test/clocks.test.js` follows both browsers' timestamps, in sound and video, while devices are switched, unplugged and muted between moves. Before the rule above, Firefox's sound lost 14 s there.
 `bench` checks the keyframe at a stream's start, and that nothing older is played, in each epoch of a connection.
-Three tests play what is left, and are expected to fail: `TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls`, `TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls`, and one for TURN in `moves.test.js`.
+Three more need [signalling on the control channel](../two-carriers.md): `TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls`, `TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls`, and one for TURN in `moves.test.js`.
 
 These were played once, on real processes. The recorder of the first three rows decrypts every packet, and looks for repeated indexes, two owners at once, and anything sent against an acknowledged change.
 
@@ -55,8 +55,9 @@ A former owner that has not heard still sends beside the new one until the clien
 A Go program may see an SSRC come back. Firefox's own sound passes through the worker.
 After a third to a half of the reuses, listeners play the sound about 0.25 s later than before. The cause is unknown.
 
-**What is left:** on 1fc6ab4, 13 of 462 resumes in browsers were late with `--moment after-takeover`, and the worst took 7.6 s. Seven times a viewer took someone for gone who was not. Those were not traced.
-These need a new connection over TCP, as before.
+**What is left:** on 1fc6ab4, 13 of 462 resumes in browsers were late with `--moment after-takeover`, and the worst took 7.6 s. Seven times a viewer took someone for gone who was not.
+With [the control channel](../two-carriers.md#resumes) it is 3 of 672, the worst 3.8 s, and one such leave. All three were in a hidden Firefox, and none was traced.
+These still need a new connection, whose offer now comes on the owner's channel too.
 
 - The next relay has restarted, or heard nothing from the client for 8 s, or was not named again within 6 s.
 - The former owner was cut from its cluster, and went on sending. A takeover on a kept connection looks the same to a client that misses its announcements for as long, and has no route from it either.
