@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { MESSAGES } from "../sdk/connections/channel.js";
+import { Connection } from "../sdk/connections/connection.js";
 import { relay, World } from "./lib/world.js";
 
 const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
@@ -109,6 +111,20 @@ test("a client that keeps dialling makes twelve requests for tickets, and then o
     world.socket("a").dispatchEvent(new Event("close"));
   }
   assert.ok(queries.length >= 12 && queries.length <= 12 + 5, `it made ${queries.length}`);
+});
+
+test("messages are paced on a connection whose channel opened before the join", async (t) => {
+  const world = new World(t);
+  let sent = 0;
+  const channel = { readyState: "open", send: (/** @type {Uint8Array} */ frame) => (sent += frame.length) };
+  t.mock.method(RTCPeerConnection.prototype, "createDataChannel", () => channel);
+  t.after(() => (channel.readyState = "closed"));
+  const connection = new Connection({ relay: "a", id: "prepared" }, { iceServers: [], viaTurn: false }, () => {});
+  await connection.answer({ sdp: "a\nm=application 9" });
+  connection.pace = world.relays.messages.pace;
+  connection.sendValue(MESSAGES, new Uint8Array(30_000));
+  await world.tick(1, 0);
+  assert.ok(sent > 1000 && sent < 3000, `${sent} bytes left at once`);
 });
 
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {

@@ -19,9 +19,9 @@ export class ControlChannel {
   /**
    * @param {RTCPeerConnection} peer
    * @param {(lane: number, value: Uint8Array) => void} deliver
-   * @param {Pace} [pace] of the application's messages
+   * @param {() => Pace | undefined} pace of the application's messages. A prepared connection has none until its join.
    */
-  constructor(peer, deliver, pace) {
+  constructor(peer, deliver, pace = () => undefined) {
     this.#pace = pace;
     // The lanes repair losses, so the browser's SCTP and its slow timers need not.
     this.#channel = peer.createDataChannel("", { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
@@ -65,10 +65,11 @@ export class ControlChannel {
     const now = performance.now();
     const frames = [];
     const [control, messages] = this.#lanes;
-    this.#pace?.echoed(now, messages);
-    const paceDue = () => this.#pace?.due ?? 0;
+    const pace = this.#pace();
+    pace?.echoed(now, messages);
+    const paceDue = () => pace?.due ?? 0;
     for (let frame; (frame = control.poll(now)); ) frames.push(frame);
-    for (let frame; paceDue() <= now && (frame = messages.poll(now)); this.#pace?.chargeFrame(now, frame.length, messages)) frames.push(frame);
+    for (let frame; paceDue() <= now && (frame = messages.poll(now)); pace?.chargeFrame(now, frame.length, messages)) frames.push(frame);
     if (frames.length > 0) this.usedAt = now;
     const due = Math.min(control.due, Math.max(messages.due, paceDue()));
     if (due < Infinity) this.#timer = setTimeout(() => this.flush(), Math.ceil(due - now));

@@ -177,7 +177,7 @@ export class Connection {
     this.#channel = new ControlChannel(this.#peer, (lane, value) => {
       if (lane === CONTROL) this.#envelopes.receive(value);
       else if (!this.#closed) this.onValue(lane, value);
-    }, this.pace);
+    }, () => this.pace);
     this.#channel.setOverTcp(this.viaTurn);
     this.#inTurn(async () => this.#sayApplied());
   }
