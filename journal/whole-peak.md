@@ -8,7 +8,7 @@
 
 One machine cannot say, since the whole needs about 500 cores. Eight relays with a fifth of the rooms come first: they have a relay's full load, and show whether the scripts work and how large a generator must be.
 
-**Both are missed.** Forty relays now take the rush, and then collapse at the first fault. Seventy-eight come through all eight. The runs found seven ways in which the cluster fed an overload, and one more is open.
+**Both are missed.** Forty relays now take the rush, and then collapse at the first fault. Seventy-eight come through all eight. The runs found nine ways in which the cluster fed an overload, and one more is open.
 
 ## The rehearsal that collapsed on one machine
 
@@ -63,3 +63,38 @@ The store was not the limit when apart: the rush is 1,700 writes a second, which
 
 In run 3 the host starved three relays and two generators, so 37 relays sent 74,000 packets a second each. The first death took some past their tunnels. Their late replies proved complaints, 660 rooms a second moved to relays that were nearly as full, and each move cost keyframes, repairs and handshakes.
 Packets rose from 2.5 to 4.4 million a second, of which 0.4 were media. In run 2's profile, the control channel's repeats and the probes were the largest parts beside it. [That is open](bugs/full-network-moves-rooms.md).
+
+Run 4 sent 30 packets a second to each person throughout. All 578 of its violations of resume were on the five generators that fell behind, which I left out only after I had seen the result. Witnesses convicted two resends of leaving 0.9 and 2.3 ms late, within 50 ms of each other.
+A host that stops the machine between the deadline filter and the capture would explain that, and it is not proved.
+
+## The zone
+
+Two zones of 40 relays would need 85,000 packets a second each, which these machines do not carry. So all three runs had 78, and the store apart. `peak-zone` powers 26 and the leader off, with 40,000 people in.
+
+| Run | Build | People in, 60 s later | |
+| --- | --- | --- | --- |
+| 1 | f6f770d | 65% | The 5,500 rooms moved within seconds. Joins then all but stopped, with store calls at 0.25 to 0.9 s. |
+| 2 | 6c84f9a | 92% | Joins went on at 650 a second. |
+| 3 | 7edef9f | All but 59 | They stopped for 5 s, and went on at 1,500 a second. |
+
+The first two are one generator's share. They have no report, since `bench` kept asking the dead relays. It now avoids a node that has timed out.
+
+| Seen in | Cause | Fix |
+| --- | --- | --- |
+| 1 | Every room had lost its owner or a standby. Each owner rewrote 200 a second, ahead of all joins. | While the store is slow, the cluster rewrites 600 a second of those that still have a live standby. |
+| 1 | A burst of refusals shut each node's window to two changes, and it grew by a sixteenth a round trip. | It doubles once a second has passed with no refusal. |
+| 1 | A token's last URL is a member of the store, and a waiting client dials all in turn. Their relays' processes took up to 4 cores. | A refused client seldom dials it. Each still does so once, after 2 s, which takes 1 to 3 cores. A `cluster-url` avoids that. |
+| 2 | Clients asked for a ticket in most joins, and a read within a write copied its whole revision. | The healthy rush has 300 such requests a second, where it had 2,700. |
+
+Run 2 also had a much cheaper applying thread, so again the shares are not known.
+
+**Run 3 misses,** and has no verdict, since eight generators fell 54 to 72 ms behind. No acknowledged change was lost, and identical and budget held. But 9 joins failed, 50 people were refused as `full`, and joins took 26 s at p99.
+Resume had 706 violations, with a worst of 26 s. Of the five that were listed, three took 5.8 s from the zone's loss, and two were from later moves. The two kinds were not counted apart.
+
+From 7 s after the loss, relays were drained as starved, at up to 600 rooms a second, and some tunnels filled. Five cores carry 1,400 people with little to spare here. Age had 46,598 violations. Those listed came over 5 s old, which is past what a witness is asked, and none of the 265,865 that were timed had left late.
+
+Next: why those drains never end; the applying thread, which was up to fully busy for 6 s with the takeovers; and 12,000 requests for tickets a second while the store was slow.
+
+## Waiting without a quorum
+
+The slower dials also mend the outside test of that, which had measured 2.4 cores for 1,000 waiting people. In one run their cost was lost in the noise. In return the last of 220 got in 5.9 s after the store's return, where it had taken 1.1 to 3.4.
