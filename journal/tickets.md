@@ -55,3 +55,32 @@ That was not enough. With 1,200 joins in a second on two cores, the last got in 
 On 40 relays at 2,000 joins a second, clients made 2,100 to 3,400 requests a second, and only 60 to 80 came before their WebSocket.
 So a relay whose joins are in line now answers 204 and reads nothing. With 600 joins on one core, that took 4.8 to 4.9 s, against 5.7 to 6.4 s without it and 3.9 to 4.4 s before tickets. Those are two runs each,
 with a load generator that was itself short of time. And a client asks for nothing in the 400 ms after its WebSocket has opened, which was not measured in a crowd.
+
+## Figures
+
+`tools/viewer/joins/measure.js` on an otherwise idle machine of 32 cores, with eight rooms at a time. Each row is one run, before the hello on the WebSocket, the standbys' pause of 200 ms
+after `prepare`, and the last two rules for crowds. Entries are ms from `join()`: median, p90, worst.
+
+| | Joins | First sound | First picture | Seen by the other |
+| --- | --- | --- | --- | --- |
+| Chromium, `mobile15`, last release | 72 | 1218, 3586, 6503 | 1421, 3581, 6613 | 1928, 4341, 6737 |
+| With tickets | 200 | 884, 1344, 1813 | 1086, 1632, 2042 | 1195, 1736, 2293 |
+| The same, by a node that is not the owner | 80 | 1377, 2061, 3274 | 1550, 2311, 3377 | 1658, 2333, 3753 |
+| Prepared | 200 | 254, 375, 665 | 490, 896, 1326 | 506, 700, 1076 |
+| Chromium, `clean`, last release | 40 | 342, 360, 385 | 420, 450, 475 | 404, 419, 431 |
+| With tickets | 40 | 353, 382, 386 | 464, 488, 528 | 448, 488, 519 |
+| Prepared | 40 | 177, 193, 206 | 266, 514, 593 | 275, 336, 357 |
+| With UDP blocked | 30 | 1219, 1249, 1262 | 1288, 1362, 1406 | 1268, 1306, 1330 |
+| Firefox, `mobile15`, last release | 24 | 1124, 2310, 3645 | 1300, 2545, 3930 | 1791, 2918, 4030 |
+| With tickets | 45 | 822, 1241, 1722 | 1024, 1545, 2042 | 1254, 1975, never (2) |
+| Prepared | 45 | 201, 338, 510 | 497, 819, 1550 | 641, 799, never (1) |
+
+The three that were never seen had their pictures painted, but the tutor's page got no more frame callbacks. We blamed headless Firefox, wrongly: the SDK's measuring of playback had stopped them. The tool now polls there.
+
+## Not built
+
+- **Passing a ticket on to the owner.** Behind a balancer, or with a token from before the room was placed, most joins need a second connection, and take 0.7 s more at p90.
+  The first node could make that dial itself. But the client's own dial must then have the same number, or each replaces the other's session.
+- **Standbys without calls between nodes, and half the CPU.** A join costs more than in the last release: 30 to 44 ms against 21 to 36, and 17 to 41% more in each of four pairs of runs on a busy machine.
+  That is three nodes with TLS and their store, with 120 silent Go clients in rooms of four, less the idle cost. It includes the control channel and all else that is new. In a profile the calls between nodes were about a seventh,
+  the shards a fifth and DTLS a sixth. So no one change halves it.

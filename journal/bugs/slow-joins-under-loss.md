@@ -1,6 +1,6 @@
 # The slowest joins at 15% loss take 5 to 11 s
 
-**State:** open
+**State:** open, in part
 
 **Found by:** The project's `bench real-lessons`, whose bound is 2.5 s.
 
@@ -8,9 +8,9 @@
 
 **Cause:** A join is five or more round trips of TCP, and a lost segment waits for a timer of up to a second, which doubles.
 
-**Fix:** None. Clients already dial the next node after 500 ms, and replace the owner's socket after 2 s. The Go client races its TCP connections.
+**Fix:** [Tickets](../tickets.md). No join of 200 at the owner then took 3 s. It stays open for joins that first ask another node, of which 2 in 80 took up to 3.8 s.
 
-**Test:** `web/test/relays.test.js`: "a join whose first socket stalls", expected to fail.
+**Test:** `web/test/relays.test.js`: "a join whose first socket stalls". `tools/viewer/joins/measure.js --elsewhere` shows what is left.
 
 **Cost:** None.
 
