@@ -37,7 +37,11 @@ type guard struct {
 	deletions sync.Map
 	wrote     func(size int)
 	// index is etcd's, in memory. Each Restore makes a new one.
-	index *keyIndex
+	index func() keyIndex
+}
+
+type keyIndex interface {
+	Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error)
 }
 
 type storedRecord struct{ revision, record, value []byte }
@@ -45,7 +49,8 @@ type storedRecord struct{ revision, record, value []byte }
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	kv := guardedKV{etcd.KV(), g, newNotifier()}
-	g.index = indexOf(kv.WatchableKV)
+	index := pointerTo(kv.WatchableKV, "kvindex").Elem()
+	g.index = func() keyIndex { return index.Interface().(keyIndex) }
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
 	*private[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
@@ -135,7 +140,7 @@ func (kv guardedKV) Restore(database backend.Backend) error {
 	kv.guard.deletions.Clear()
 	before := kv.guard.badScans.Load()
 	kv.notifier.ended.flush()
-	err := kv.WatchableKV.Restore(hashOnRestore(kv.WatchableKV, guardedBackend{newBufferedBackend(database), kv.guard}))
+	err := kv.WatchableKV.Restore(guardedBackend{newBufferedBackend(database), kv.guard})
 	if kv.guard.badScans.Load() != before {
 		return errors.Join(err, errDamaged)
 	}
@@ -203,7 +208,7 @@ func (tx guardedBatch) isInForce(revision []byte) bool {
 	if len(records) == 0 || proto.Unmarshal(records[0], &kv) != nil {
 		return false
 	}
-	latest, _, _, err := (*tx.guard.index).Get(kv.Key, math.MaxInt64)
+	latest, _, _, err := tx.guard.index().Get(kv.Key, math.MaxInt64)
 	return err == nil && latest.Main == kv.ModRevision
 }
 
