@@ -48,7 +48,7 @@ type storedRecord struct{ revision, record, value []byte }
 
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
-	kv := guardedKV{etcd.KV(), g, newNotifier()}
+	kv := guardedKV{etcd.KV(), g}
 	index := pointerTo(kv.WatchableKV, "kvindex").Elem()
 	g.index = func() keyIndex { return index.Interface().(keyIndex) }
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
@@ -131,15 +131,13 @@ func (g *guard) isAsFirstSeen(revision, record []byte) bool {
 
 type guardedKV struct {
 	mvcc.WatchableKV
-	guard    *guard
-	notifier *notifier
+	guard *guard
 }
 
 // Restore fails on a bad record, since an index that was built on it could hold the record before.
 func (kv guardedKV) Restore(database backend.Backend) error {
 	kv.guard.deletions.Clear()
 	before := kv.guard.badScans.Load()
-	kv.notifier.ended.flush()
 	err := kv.WatchableKV.Restore(guardedBackend{newBufferedBackend(database), kv.guard})
 	if kv.guard.badScans.Load() != before {
 		return errors.Join(err, errDamaged)
