@@ -108,6 +108,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Writes that take effect once](store-writes.md)
 - [Ten times the control load: what broke, in order](store-load.md)
 - [What a lesson costs the store in a rush](rush.md)
+- [Taking work off etcd's applying thread](applying-thread.md)
 - [Two limiters for an overloaded store, where there were three](store-limiters.md)
 
 ## Capacity, zones and upgrades

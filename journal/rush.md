@@ -3,7 +3,7 @@
 ## Problem
 
 [etcd's one applying thread](store-load.md) limits how many lessons can begin and end each second. A pair made seven writes: its creation, two joins, a change of standby, the leave, the closing and the deletion.
-The target was twice 9cdb8be's whole lessons a second, with 300,000 rooms, 400 relays, events on, and changes within 100 ms at p99. **It is missed: the gain is 1.3 times.**
+The target was twice 9cdb8be's whole lessons a second, with 300,000 rooms, 400 relays, events on, and changes within 100 ms at p99. **It is missed: the gain is 1.3 times.** [Commits in the background](applying-thread.md) later made that 1.5.
 
 `BenchmarkLessons` makes each lesson's calls. At first a write cost that thread 153 µs. By a profile, 29% of it was finding keys in the index, 21% comparisons, 11% decoding and 10% waking watches. The parts overlap.
 
