@@ -1,6 +1,11 @@
 package link
 
-import "time"
+import (
+	"os"
+	"time"
+)
+
+var byBytes = os.Getenv("BYTES") != ""
 
 const (
 	policerDepth = 10 * time.Millisecond
@@ -29,7 +34,7 @@ func (q *queue) enter(config *Config, now time.Duration, size int) (left time.Du
 		q.fullAt = fullAt
 		return now, true
 	}
-	if q.busyUntil-now > config.Queue {
+	if q.busyUntil-now > config.Queue || byBytes && q.busyUntil-now+cost > config.Queue {
 		return q.busyUntil, false
 	}
 	q.busyUntil = max(now, q.busyUntil) + cost
