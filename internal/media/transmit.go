@@ -156,7 +156,6 @@ func (d *downlink) enter(now time.Duration, s feedback.Send, udpBytes int) {
 	}
 	if d.ordersAt(now).probing {
 		s.Flags |= feedback.Probe
-		d.estimator.OnProbeNumbered(int(s.Size))
 	}
 	d.path.Enter(s)
 }
@@ -171,9 +170,6 @@ func (d *downlink) charge(now time.Duration, udpBytes int) {
 	d.sentAt = now
 	d.pacer.Charge(udpBytes + wire.IPOverhead)
 	d.rush.Add(udpBytes + wire.IPOverhead)
-	if d.orders.probing {
-		d.estimator.OnProbeSent(udpBytes + wire.IPOverhead)
-	}
 }
 
 // udpSize is what the budget counts.

@@ -1,11 +1,6 @@
 package link
 
-import (
-	"os"
-	"time"
-)
-
-var byBytes = os.Getenv("BYTES") != ""
+import "time"
 
 const (
 	policerDepth = 10 * time.Millisecond
@@ -34,7 +29,7 @@ func (q *queue) enter(config *Config, now time.Duration, size int) (left time.Du
 		q.fullAt = fullAt
 		return now, true
 	}
-	if q.busyUntil-now > config.Queue || byBytes && q.busyUntil-now+cost > config.Queue {
+	if q.busyUntil-now > config.Queue {
 		return q.busyUntil, false
 	}
 	q.busyUntil = max(now, q.busyUntil) + cost

@@ -36,15 +36,11 @@ const (
 // crowd notices a queue that overflows because many senders like this one hold to their floors, and so lose
 // their sound. Each gives its floors up for a trial. A crowd's queue then drains, and a download's stays.
 type crowd struct {
-	runs              meter.Average // of loss
-	chance            meter.Average
-	unfair, wasUnfair bool
-	fails             int
-	calmAt            time.Duration
-	since             time.Duration // what was sent before does not count
-	trouble           time.Duration // by how much they have been too many more than not
-	cleanRTT          time.Duration // the least while there were few or a queue had drained, or zero
-	queued            bool          // there has been a queue
+	runs     meter.Average // of loss
+	since    time.Duration // what was sent before does not count
+	trouble  time.Duration // by how much they have been too many more than not
+	cleanRTT time.Duration // the least while there were few or a queue had drained, or zero
+	queued   bool          // there has been a queue
 
 	trialUntil time.Duration // zero unless one is under way
 	rtt, queue time.Duration // the most in that trial
@@ -54,11 +50,7 @@ type crowd struct {
 }
 
 // add takes the fate of a packet that follows one which arrived.
-func (c *crowd) add(sentAt time.Duration, lost, calm bool) {
-	if !X("sh") && calm && c.trouble == 0 && !c.onTrial() {
-		c.chance.Weight = max(c.chance.Weight, 400)
-		c.chance.Count(lost, 400)
-	}
+func (c *crowd) add(sentAt time.Duration, lost bool) {
 	if sentAt >= c.since {
 		c.runs.Count(lost, runsMemory)
 	}
@@ -75,20 +67,15 @@ func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
 // observe follows a report that came so long after the last. floored says that a floor holds the estimate up, or that a queue may soon earn one.
 func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floored bool) (began, drained bool) {
 	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
-	r := 14600 / V("fair", 250) / 1000 / sender.RTT.Seconds()
-	c.unfair = X("f") && c.runs.Exceeds(c.chance.Mean+max(r*r, V("lo", 0.01)), 0) && c.runs.Exceeds(c.chance.Mean, V("sig", 0))
 	if !c.onTrial() {
 		c.noteTrouble(elapsed, queue, sender.RTT, sender.LeastRTT, heavy, floored)
-		if began = c.trouble == troubleFor && (X("nf") || period != c.failedIn || c.unfair && c.fails < int(V("tries", 99))); began {
-			c.wasUnfair = c.unfair
-			c.calmAt = now
+		if began = c.trouble == troubleFor && period != c.failedIn; began {
 			c.trialUntil, c.rtt, c.queue, c.trouble = now+trialFor, 0, 0, 0
 		}
 		return began, false
 	}
 	c.rtt, c.queue = max(c.rtt, sender.RTT), max(c.queue, queue)
-	if heavy && (!X("ext") || c.unfair) || X("ext2") && c.unfair {
-		c.calmAt = now
+	if heavy {
 		c.trialUntil = now + trialFor
 	}
 	if c.trialUntil-now > drainedFor {
@@ -97,17 +84,10 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 	if c.rttLeft = max(c.rttLeft, sender.RTT); now < c.trialUntil {
 		return false, false
 	}
-	drained = c.rtt-c.rttLeft > max(leastDrain, c.queue/2)
-	if X("long") && c.wasUnfair && (!drained || X("full")) && queue > congestedQueue && now-c.calmAt < time.Duration(V("long", 0))*time.Second {
-		c.trialUntil, c.rttLeft = now+drainedFor, 0
-		return false, false
-	}
-	if c.trialUntil = 0; drained {
+	if c.trialUntil, drained = 0, c.rtt-c.rttLeft > max(leastDrain, c.queue/2); drained {
 		c.knownUntil = now + crowdMemory
-		c.fails = 0
 	} else {
 		c.failedIn = period
-		c.fails++
 	}
 	return false, drained
 }
@@ -119,7 +99,7 @@ func (c *crowd) noteTrouble(elapsed, queue, rtt, leastRTT time.Duration, heavy, 
 		c.cleanRTT = min(rtt, cmp.Or(c.cleanRTT, rtt))
 	}
 	switch {
-	case !heavy && (!floored || c.runs.Mean-V("ch", 0)*c.chance.Mean < V("fl", floorLoss) && !c.unfair):
+	case !heavy && (!floored || c.runs.Mean < floorLoss):
 		elapsed = -elapsed
 	case rtt < cmp.Or(c.cleanRTT, min(leastRTT, nearRTT))+leastDrain:
 		elapsed /= radioPatience

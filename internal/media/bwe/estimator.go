@@ -86,9 +86,6 @@ func (e *Estimator) floor() unit.Rate {
 // OnReported makes an Estimator a feedback.Observer.
 func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows bool) {
 	if s.Kind == feedback.Repeated {
-		if s.Is(feedback.Probe) {
-			e.prober.timed -= int(s.Size)
-		}
 		return
 	}
 	if arrival.Received {
@@ -100,7 +97,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
 	if follows {
-		e.crowd.add(s.At, !arrival.Received && !e.overtakes, e.clear() && e.rival.lasted == 0)
+		e.crowd.add(s.At, !arrival.Received && !e.overtakes)
 	}
 	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
 		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
@@ -133,12 +130,6 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
 	e.watchRoute(now, sender)
-	if X("base") && min(e.delay.queue, sender.LastRTT) > congestedQueue && (e.crowd.trouble > 0 || e.crowd.onTrial() || V("base", 0) > 1 && e.crowd.known(now)) {
-		e.delay.deep = true
-	}
-	if X("b3") && min(e.delay.queue, sender.LastRTT) > congestedQueue && e.crowd.runs.Exceeds(e.crowd.chance.Mean+0.01, V("b3", 0)) {
-		e.delay.deep = true
-	}
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)
@@ -149,16 +140,13 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
-	if X("sh") && e.clear() && e.rival.lasted == 0 && e.crowd.trouble == 0 && !e.crowd.onTrial() && (!X("st") || now-e.rival.queuedAt > time.Duration(V("st", 0))*time.Second && e.fall.wasSteady(now)) {
-		e.crowd.chance.Mean = min(sender.Loss, 0.15)
-	}
 	e.watchCrowd(now, elapsed, sender)
 	crowded, least := e.crowd.onTrial() || e.crowd.known(now), leastOverload
 	if crowded {
 		least = minEstimate
 	}
 	e.roomy = e.estimate >= thinFloor && e.roomy || e.estimate >= roomyEstimate
-	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && (sender.Loss-V("tc", 0)*e.crowd.chance.Mean < thinLoss || X("tq") && (!X("old") || e.fall.steadyAt != 0) && e.rival.mean > time.Duration(V("tq", 0))*ms || X("thin") && e.crowd.runs.Mean-e.crowd.chance.Mean < V("thin", 0)) {
+	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && sender.Loss < thinLoss {
 		e.thin = thinFloor
 	}
 	e.estimate = max(e.estimate, e.floor())
@@ -180,7 +168,6 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.crowd.excuse(now)
 	}
 	e.settleWarning(now)
-	e.trace(now, sender)
 }
 
 // steer follows the queue down, or grows without one.
@@ -200,21 +187,11 @@ func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 
 // watchCrowd begins and ends the trials of the floors.
 func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
-	was := e.crowd.onTrial()
 	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast() || e.congested); {
 	case began:
-		if X("most") {
-			e.rival.most = leastFloor
-			e.rival.floor = min(e.rival.floor, leastFloor)
-		}
 		e.limit(now, min(e.estimate, sender.Demand)*trialCut)
-	case X("back") && was && !e.crowd.onTrial() && !drained && !e.crowd.unfair && !e.crowd.wasUnfair && !e.crowd.known(now) && e.rival.lasted > 0:
-		e.rival.floor, e.rival.seenAt = max(e.rival.floor, leastFloor), now
 	case drained:
 		e.rival.yield(0)
-	}
-	if X("most") && e.crowd.known(now) {
-		e.rival.most = leastFloor
 	}
 	if e.crowd.known(now) && e.rival.floor == 0 && e.rival.mean < crowdQueue {
 		e.rival.yield(0)

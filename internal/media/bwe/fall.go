@@ -149,7 +149,7 @@ func (e *Estimator) holdToMeasured() {
 	if !f.down() || !e.congested {
 		return
 	}
-	if e.delay.queue > noisyQueue || e.crowd.onTrial() || X("hold") && e.rival.lasted > time.Second {
+	if e.delay.queue > noisyQueue || e.crowd.onTrial() {
 		f.to = min(f.to, e.estimate)
 	}
 	e.estimate = max(e.estimate, f.to*measuredShare)

@@ -41,9 +41,6 @@ type probe struct {
 	length    time.Duration
 	endsAt    time.Duration // zero if none is under way
 
-	// Of the bytes sent, only some arrive with a time. Audio is repeated under its first number, and RTCP has none.
-	sent, timed int
-
 	// What has been reported of it.
 	bytes       int
 	first, last time.Duration // arrivals
@@ -61,12 +58,6 @@ func (p *probe) onArrived(size int, at time.Duration) {
 
 // Probing reports whether the link should be filled to ProbePace, with padding if need be.
 func (e *Estimator) Probing(now time.Duration) bool { return now < e.prober.endsAt }
-
-// OnProbeSent takes the size on the link of any packet that leaves while Probing.
-func (e *Estimator) OnProbeSent(size int) { e.prober.sent += size }
-
-// OnProbeNumbered takes it again for one that has a transport-wide number of its own.
-func (e *Estimator) OnProbeNumbered(size int) { e.prober.timed += size }
 
 // ProbePace is the rate of the present probe.
 func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
@@ -102,9 +93,6 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		return false // Too much was lost to tell.
 	}
 	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Down.Goodput())
-	if X("pr") {
-		arrived = arrived.Times(float64(p.sent) / float64(max(p.timed, 1)))
-	}
 	passed = arrived >= p.target*probePassed && e.delay.queue < congestedQueue
 	if p.forReturn {
 		return e.concludeReturn(arrived, passed)

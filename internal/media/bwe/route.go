@@ -30,7 +30,7 @@ func (r *route) observe(now, queue time.Duration, plausible bool) time.Duration 
 func (e *Estimator) watchRoute(now time.Duration, sender Sender) {
 	queue := e.delay.queue
 	wayBack := sender.LastRTT - sender.LeastRTT - queue
-	if longer := e.route.observe(now, queue, e.delay.deep && wayBack > queue/2 && e.crowd.runs.Mean-V("rt", 0)*e.crowd.chance.Mean < routeLoss); longer > 0 {
+	if longer := e.route.observe(now, queue, e.delay.deep && wayBack > queue/2 && e.crowd.runs.Mean < routeLoss); longer > 0 {
 		e.delay.lengthen(longer)
 		e.limit(now, max(e.estimate, e.rival.most*firstShare))
 	}
