@@ -82,6 +82,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		d.enter(now, feedback.Send{Stream: sub.onPath, Seq: uint16(seq), Kind: feedback.Resend, Copy: uint8(sub.repair.NextCopy(seq)), Flags: flags}, size)
 	} else if d.numbers(sub) {
 		d.path.Repeat(transportSeq)
+		d.estimator.OnRepeated(now, size+wire.IPOverhead)
 	}
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)

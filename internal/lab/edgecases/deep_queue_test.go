@@ -57,7 +57,7 @@ expect: {pair.late_audio: {max: 0.3}, pair.late_frames: {max: 0.3}}
 func TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue(t *testing.T) {
 	t.Parallel()
 	for _, route := range []string{"delay: 450ms, jitter: 60ms", "delay: 600ms, jitter: 30ms", "delay: 550ms, jitter: 100ms"} {
-		wantVideoAfter(t, fmt.Sprintf("{at: 0s, set_link: home, to: {%s}}", route))
+		wantVideoAfter(t, 0, 300, fmt.Sprintf("{at: 0s, set_link: home, to: {%s}}", route))
 	}
 }
 
@@ -67,11 +67,12 @@ func TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue(t *testing.T) {
 	for step := range 12 {
 		steps = append(steps, fmt.Sprintf("{at: %dms, set_link: home, to: {delay: %dms, jitter: 30ms}}", 200*step, 50*(step+1)))
 	}
-	wantVideoAfter(t, strings.Join(steps, ", "))
+	wantVideoAfter(t, 0, 300, strings.Join(steps, ", "))
+	wantVideoAfter(t, 0.08, 150, strings.Join(steps, ", "))
 }
 
-// wantVideoAfter plays changes of a roomy link's route, and wants 300 kbit/s of video for each viewer 10 s after the first.
-func wantVideoAfter(t *testing.T, events string) {
+// wantVideoAfter plays changes of a roomy link's route, and wants so much video for each viewer 10 s after the first.
+func wantVideoAfter(t *testing.T, loss float64, kbps int, events string) {
 	const viewers, soon = 4, 10 * time.Second
 	var lock sync.Mutex
 	sent := map[int]int{} // bytes of video in the last 5 s
@@ -79,10 +80,10 @@ func wantVideoAfter(t *testing.T, events string) {
 duration: %v
 warmup: 5s
 media: {adapts: true, client: sdk}
-links: {home: {delay: 10ms, down: 50Mbps}}
+links: {home: {delay: 10ms, down: 50Mbps, loss: %v, burst: 25ms}}
 rooms: [{name: pair, count: %d, people: [{link: clean}, {link: home, camera: false}]}]
 events: [%s]
-`, soon+5*time.Second, viewers, events), sim.Options{Tap: func(p sim.Packet) bool {
+`, soon+5*time.Second, loss, viewers, events), sim.Options{Tap: func(p sim.Packet) bool {
 		if _, payload, resent, ok := video(p.Data); ok && !resent && !p.Up && !p.RTCP && p.At > soon {
 			lock.Lock()
 			defer lock.Unlock()
@@ -90,7 +91,7 @@ events: [%s]
 		}
 		return true
 	}})
-	if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*300_000/8 {
+	if len(sent) != viewers || slices.Min(slices.Collect(maps.Values(sent))) < 5*kbps*1000/8 {
 		t.Errorf("%s: %v", events, sent)
 	}
 }

@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 const (
-	// A floor is put on trial once runs of loss have been over floorLoss for troubleFor. One download causes fewer.
+	// A floor is put on trial once runs of loss have been floorLoss above the link's own loss for troubleFor. One download causes fewer.
 	floorLoss  = 0.08
 	troubleFor = 1500 * ms
+	// Floors are there to compete with TCP. So less will do, if it would hold a TCP flow under starvedTCP.
+	starvedTCP = 200 * unit.Kbps
+	// leastOverflow is the least loss, beyond the link's own, that shows a full queue.
+	leastOverflow = 0.01
 	// Loss with no queue is more likely a radio's bad spell than a policer that a crowd overruns, and must last radioPatience times as long.
 	radioPatience = 4
 	// runsMemory is in packets: about a second of sound and thin video.
@@ -18,7 +23,11 @@ const (
 	// A trial cuts the estimate by trialCut, and lasts for trialFor after the last loss that is too heavy for any download.
 	trialCut = 0.5
 	trialFor = 3 * time.Second
-	// One that fails is repeated when the time of day is a multiple of retrialEvery, so that a crowd makes it together.
+	// A deep buffer may drop none of a paused viewer's small packets. While it stays full, the trial waits
+	// up to deepPatience for the rest of a crowd to join. Few frames would be in time behind it anyway.
+	deepPatience = 12 * time.Second
+	// One that fails is repeated at once if TCP would starve. Otherwise it is repeated
+	// when the time of day is a multiple of retrialEvery, so that a crowd makes it together.
 	retrialEvery = time.Minute
 	// leastDrain is a fall in the round trip that jitter does not explain, and drainedFor outlasts the low point of a download.
 	drainedFor = time.Second
@@ -37,11 +46,13 @@ const (
 // their sound. Each gives its floors up for a trial. A crowd's queue then drains, and a download's stays.
 type crowd struct {
 	runs     meter.Average // of loss
+	chance   float64       // the link's loss when it was last steady
 	since    time.Duration // what was sent before does not count
 	trouble  time.Duration // by how much they have been too many more than not
 	cleanRTT time.Duration // the least while there were few or a queue had drained, or zero
 	queued   bool          // there has been a queue
 
+	beganAt    time.Duration
 	trialUntil time.Duration // zero unless one is under way
 	rtt, queue time.Duration // the most in that trial
 	rttLeft    time.Duration // the most in its last drainedFor
@@ -60,6 +71,17 @@ func (c *crowd) add(sentAt time.Duration, lost bool) {
 // the little that is left, and stop the picture for trialFor. A crowd's loss goes on.
 func (c *crowd) excuse(now time.Duration) { c.runs, c.trouble, c.since = meter.Average{}, 0, now }
 
+// overflows reports more loss than the link has by itself.
+func (c *crowd) overflows() bool { return c.runs.Exceeds(c.chance+leastOverflow, 1) }
+
+// starvesTCP reports so much more that a download would get under starvedTCP, by Mathis's formula.
+// In a deep buffer that is very little, and a crowd can keep one full with a loss of 3%.
+func (c *crowd) starvesTCP(rtt time.Duration) bool {
+	const reno, segment = 1.22, 1500
+	root := reno * segment / starvedTCP.BytesIn(rtt)
+	return c.runs.Mean > c.chance+max(root*root, leastOverflow) && c.runs.Exceeds(c.chance, 2)
+}
+
 func (c *crowd) onTrial() bool { return c.trialUntil != 0 }
 
 func (c *crowd) known(now time.Duration) bool { return now < c.knownUntil }
@@ -69,13 +91,14 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 	heavy, period := c.runs.Exceeds(meter.WorstChance, 2), 1+sender.TimeOfDay/retrialEvery
 	if !c.onTrial() {
 		c.noteTrouble(elapsed, queue, sender.RTT, sender.LeastRTT, heavy, floored)
-		if began = c.trouble == troubleFor && period != c.failedIn; began {
+		if began = c.trouble == troubleFor && (period != c.failedIn || c.starvesTCP(sender.RTT)); began {
+			c.beganAt = now
 			c.trialUntil, c.rtt, c.queue, c.trouble = now+trialFor, 0, 0, 0
 		}
 		return began, false
 	}
 	c.rtt, c.queue = max(c.rtt, sender.RTT), max(c.queue, queue)
-	if heavy {
+	if stillFull := sender.RTT > max(unbearableQueue, c.rtt*3/4); heavy || stillFull && now-c.beganAt < deepPatience {
 		c.trialUntil = now + trialFor
 	}
 	if c.trialUntil-now > drainedFor {
@@ -99,7 +122,7 @@ func (c *crowd) noteTrouble(elapsed, queue, rtt, leastRTT time.Duration, heavy, 
 		c.cleanRTT = min(rtt, cmp.Or(c.cleanRTT, rtt))
 	}
 	switch {
-	case !heavy && (!floored || c.runs.Mean < floorLoss):
+	case !heavy && (!floored || c.runs.Mean < c.chance+floorLoss && !c.starvesTCP(rtt)):
 		elapsed = -elapsed
 	case rtt < cmp.Or(c.cleanRTT, min(leastRTT, nearRTT))+leastDrain:
 		elapsed /= radioPatience

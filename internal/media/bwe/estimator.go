@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
+	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -86,6 +87,9 @@ func (e *Estimator) floor() unit.Rate {
 // OnReported makes an Estimator a feedback.Observer.
 func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows bool) {
 	if s.Kind == feedback.Repeated {
+		if s.Is(feedback.Probe) {
+			e.prober.untimed += int(s.Size)
+		}
 		return
 	}
 	if arrival.Received {
@@ -130,6 +134,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
 	e.watchRoute(now, sender)
+	e.delay.full = min(e.delay.queue, sender.LastRTT) > congestedQueue && e.rival.mean > congestedQueue && e.crowd.overflows()
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)
@@ -139,14 +144,14 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.delay.jumpAt = 0 // A longer route drops nothing.
 	}
 	elapsed := e.observe(now)
-	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender.Paused)
+	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender)
 	e.watchCrowd(now, elapsed, sender)
 	crowded, least := e.crowd.onTrial() || e.crowd.known(now), leastOverload
 	if crowded {
 		least = minEstimate
 	}
 	e.roomy = e.estimate >= thinFloor && e.roomy || e.estimate >= roomyEstimate
-	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && sender.Loss < thinLoss {
+	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && e.mayBeDownload(sender.Loss) {
 		e.thin = thinFloor
 	}
 	e.estimate = max(e.estimate, e.floor())
@@ -170,6 +175,12 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.settleWarning(now)
 }
 
+// mayBeDownload reports whether the present queue is worth holding the thinFloor in.
+// Much loss is a crowd's, or that of a link too small even for that floor, unless the link has had most of it all along.
+func (e *Estimator) mayBeDownload(loss float64) bool {
+	return loss < thinLoss || loss < e.crowd.chance+floorLoss && e.rival.mean > crowdQueue && e.fall.steadyAt != 0
+}
+
 // steer follows the queue down, or grows without one.
 func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 	switch demand := sender.Demand; {
@@ -187,6 +198,9 @@ func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 
 // watchCrowd begins and ends the trials of the floors.
 func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
+	if e.fall.steady() && !e.crowd.onTrial() {
+		e.crowd.chance = min(sender.Loss, meter.WorstChance)
+	}
 	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast() || e.congested); {
 	case began:
 		e.limit(now, min(e.estimate, sender.Demand)*trialCut)

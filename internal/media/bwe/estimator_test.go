@@ -159,7 +159,7 @@ func TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled(t *testing.T) {
 	for creep, want := range map[float64]bool{0: false, 0.015: true} {
 		var r rival
 		for at := time.Duration(0); at < 6*time.Second; at += 62 * ms {
-			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps, false)
+			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps, Sender{})
 		}
 		if found := r.floor != 0; found != want {
 			t.Errorf("at %v s a second, found is %v", creep, found)

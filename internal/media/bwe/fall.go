@@ -62,6 +62,8 @@ func (f *fall) observe(now time.Duration, estimate, load unit.Rate, troubled boo
 	return fell
 }
 
+func (f *fall) steady() bool { return f.steadyAt > f.troubledAt }
+
 func (f *fall) wasSteady(now time.Duration) bool { return f.level > 0 && now-f.steadyAt < fallsWithin }
 
 // shownBy is the rate of a steady link whose queue has just shown it to carry under one part in fallBy of a load, and else zero.

@@ -45,6 +45,9 @@ type probe struct {
 	bytes       int
 	first, last time.Duration // arrivals
 	count       int
+	// untimed is the bytes of audio that was sent more than once under one number, so that no report times it.
+	// On a thin, far and lossy link that is most of a probe.
+	untimed int
 }
 
 func (p *probe) onArrived(size int, at time.Duration) {
@@ -58,6 +61,13 @@ func (p *probe) onArrived(size int, at time.Duration) {
 
 // Probing reports whether the link should be filled to ProbePace, with padding if need be.
 func (e *Estimator) Probing(now time.Duration) bool { return now < e.prober.endsAt }
+
+// OnRepeated takes the size on the link of a packet that is sent again under its first number.
+func (e *Estimator) OnRepeated(now time.Duration, size int) {
+	if e.Probing(now) {
+		e.prober.untimed += size
+	}
+}
 
 // ProbePace is the rate of the present probe.
 func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
@@ -92,7 +102,7 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 	if span < p.length/2 {
 		return false // Too much was lost to tell.
 	}
-	arrived := unit.RateOf(p.bytes, span).Times(1 / path.Down.Goodput())
+	arrived := unit.RateOf(p.bytes, span).Times(1/path.Down.Goodput()) + unit.RateOf(p.untimed, max(span, p.length))
 	passed = arrived >= p.target*probePassed && e.delay.queue < congestedQueue
 	if p.forReturn {
 		return e.concludeReturn(arrived, passed)

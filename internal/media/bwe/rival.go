@@ -28,7 +28,7 @@ const (
 	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
 	leastFloor = 400 * unit.Kbps
 	// Until it is known whose a queue is, the estimate stays at thinFloor, which carries audio and the least
-	// that a publisher sends. A download drops few packets. From thinLoss, the link is a crowd's, or too small even for that.
+	// that a publisher sends. A download drops less than thinLoss.
 	thinFloor = 350 * unit.Kbps
 	thinLoss  = 0.04
 	// That floor only catches an estimate that falls from roomyEstimate. A crowd whose shares are just below it would ratchet itself up to it.
@@ -69,7 +69,7 @@ type rival struct {
 func (r *rival) undecided() bool { return r.floor == 0 && r.lasted > 0 }
 
 // observe follows a report that came so long after the last.
-func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, paused bool) {
+func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, sender Sender) {
 	r.mean += time.Duration(float64(queue-r.mean) * float64(elapsed) / float64(trendSpan))
 	if queue <= r.mean+leastCreep {
 		r.levelAt = now
@@ -77,7 +77,7 @@ func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, p
 	if now-r.seenAt > rivalMemory {
 		r.floor = 0
 	}
-	if r.patient = (r.patient || estimate == thinFloor) && r.undecided() && !paused; r.patient {
+	if r.patient = (r.patient || estimate == thinFloor) && r.undecided() && !sender.Paused && sender.Loss < thinLoss; r.patient {
 		elapsed /= thinPatience
 	}
 	if queue <= congestedQueue {
@@ -94,7 +94,7 @@ func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, p
 	steady := r.lasted > rivalAfter/2 && now-r.levelAt > steadyAfter
 	switch {
 	case r.floor == 0 && (steady || r.lasted == rivalAfter):
-		if r.floor, r.seenAt = r.most, now; !paused {
+		if r.floor, r.seenAt = r.most, now; !sender.Paused {
 			r.floor = max(r.most*firstShare, leastFloor)
 		}
 	case r.lasted > rivalAfter/4:

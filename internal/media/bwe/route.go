@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A deep delay is a longer route once it has stayed within one part in routeSpread for routeAfter,
-	// with runs of loss under routeLoss. A queue stays level only while it overflows.
+	// with runs of loss under routeLoss above the link's own. A queue stays level only while it overflows.
 	routeSpread = 10
 	routeAfter  = 2 * time.Second
 	routeLoss   = 0.03
@@ -30,7 +30,7 @@ func (r *route) observe(now, queue time.Duration, plausible bool) time.Duration 
 func (e *Estimator) watchRoute(now time.Duration, sender Sender) {
 	queue := e.delay.queue
 	wayBack := sender.LastRTT - sender.LeastRTT - queue
-	if longer := e.route.observe(now, queue, e.delay.deep && wayBack > queue/2 && e.crowd.runs.Mean < routeLoss); longer > 0 {
+	if longer := e.route.observe(now, queue, e.delay.deep && wayBack > queue/2 && e.crowd.runs.Mean < e.crowd.chance+routeLoss); longer > 0 {
 		e.delay.lengthen(longer)
 		e.limit(now, max(e.estimate, e.rival.most*firstShare))
 	}

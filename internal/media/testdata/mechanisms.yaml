@@ -1248,3 +1248,39 @@
   with: "return true })"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: probe-repeats
+  file: bwe/probe.go
+  text: "unit.RateOf(p.untimed,"
+  with: "unit.RateOf(0,"
+  package: internal/lab/edgecases
+  test: TestAPausedPictureReturnsOnAThinFarLossyLink
+- name: crowd-starves-tcp
+  file: bwe/crowd.go
+  text: "starvedTCP = 200"
+  with: "starvedTCP = 1"
+  package: internal/lab/edgecases
+  test: TestACrowdThatGathersSlowlyDrainsItsQueue
+- name: crowd-full-base
+  file: bwe/delay.go
+  text: "m.deep || m.full"
+  with: "m.deep"
+  package: internal/media/bwe
+  test: TestAQueueThatOverflowsNeverPassesForTheRoute
+- name: crowd-deep-trial
+  file: bwe/crowd.go
+  text: "deepPatience = 12"
+  with: "deepPatience = 0"
+  package: internal/media/bwe
+  test: TestATrialWaitsForADeepQueueToDrain
+- name: rival-thin-lossy
+  file: bwe/estimator.go
+  text: "e.fall.steadyAt != 0"
+  with: "false"
+  package: internal/lab/edgecases
+  test: TestADownloadOnALossyLinkThatHasShrunkLeavesAPicture
+- name: route-lossy
+  file: bwe/route.go
+  text: "e.crowd.chance+routeLoss"
+  with: "routeLoss"
+  package: internal/lab/edgecases
+  test: TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue
