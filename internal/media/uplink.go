@@ -143,8 +143,19 @@ func (u *uplink) upkeep(now time.Duration) {
 		s.upkeep(now)
 	}
 	u.estimator.Upkeep(now, u.link.RTT())
+	u.estimator.WatchPolicer(now, u.link.Up.Total(), u.repairAge(now))
 	u.tellNeeds(now)
 	u.tellSmallOffset()
+}
+
+// repairAge is how long the oldest missing video packet has been asked for.
+func (u *uplink) repairAge(now time.Duration) (age time.Duration) {
+	for _, s := range u.videos {
+		if s.gaps.Missing() > 0 && s.packets.Has(s.gaps.Oldest()) {
+			age = max(age, now-s.packets.At(s.gaps.Oldest()).Born())
+		}
+	}
+	return age
 }
 
 // limit is the most that the publisher should send: what its uplink carries, and its viewers can take.

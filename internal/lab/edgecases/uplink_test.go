@@ -180,3 +180,16 @@ rooms: [{name: pair, people: [{link: thin}, {link: clean}]}]
 		t.Errorf("the link was taken to lose %.2f", worst)
 	}
 }
+
+func TestAPublisherFollowsAPolicerThatPassesWholeFrames(t *testing.T) {
+	t.Parallel()
+	const file = `
+duration: 60s
+warmup: 10s
+media: {client: sdk, adapts: true}
+links: {policed: {up: 900kbps, queue: 0ms, bucket: 150ms}}
+rooms: [{name: pairs, count: 4, people: [{link: policed}, {link: clean, camera: false}]}]
+`
+	play(t, file+"expect: {pairs.frozen_on_screen: {max: 0.04}, pairs.video_kbps: {min: 500}}", nil)
+	play(t, file+"events: [{at: 0s, set_link: policed, to: {up: 4Mbps}}]\nexpect: {pairs.video_kbps: {min: 1000}}", nil)
+}

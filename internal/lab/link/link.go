@@ -27,6 +27,7 @@ type Config struct {
 	Loss                 float64
 	Burst, Delay, Jitter time.Duration
 	Reorder, Duplicate   float64
+	Bucket               time.Duration // a policer's; zero: policerDepth
 	ReorderBy            time.Duration // zero: reorderHold
 	SparePublished       bool          // published media escapes Loss, but not the queue or an outage
 	Stall                scenario.Stall
@@ -36,7 +37,7 @@ type Config struct {
 func Resolve(l scenario.Link, subscribedBps, publishedBps float64) (down, up Config) {
 	down = Config{
 		Queue: l.Queue, Loss: l.Loss, Burst: l.Burst, Delay: l.Delay, Jitter: l.Jitter,
-		Reorder: l.Reorder, ReorderBy: l.ReorderBy, Duplicate: l.Duplicate, Stall: l.Stall,
+		Reorder: l.Reorder, ReorderBy: l.ReorderBy, Duplicate: l.Duplicate, Stall: l.Stall, Bucket: l.Bucket,
 	}
 	up = down
 	down.Bps, up.Bps, up.SparePublished = l.Down.Of(subscribedBps), l.Up.Of(publishedBps), !l.LossyPublish

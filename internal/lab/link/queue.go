@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	policerDepth = 10 * time.Millisecond
@@ -23,7 +26,7 @@ func (q *queue) enter(config *Config, now time.Duration, size int) (left time.Du
 	cost := transmitTime(size, config.Bps)
 	if config.Queue == 0 {
 		fullAt := max(now, q.fullAt) + cost
-		if fullAt-now > max(policerDepth, transmitTime(mtu, config.Bps)) {
+		if fullAt-now > max(cmp.Or(config.Bucket, policerDepth), transmitTime(mtu, config.Bps)) {
 			return now, false
 		}
 		q.fullAt = fullAt

@@ -148,6 +148,7 @@ func (l *Link) accessFields() fields {
 	known["delay"] = duration(&l.Delay, 0)
 	known["jitter"] = duration(&l.Jitter, 0)
 	known["reorder"] = number(&l.Reorder, 0, 1)
+	known["bucket"] = duration(&l.Bucket, time.Millisecond)
 	known["reorder_by"] = duration(&l.ReorderBy, time.Millisecond)
 	known["duplicate"] = number(&l.Duplicate, 0, 1)
 	known["lossy_publish"] = boolean(&l.LossyPublish)

@@ -176,6 +176,7 @@ type Link struct {
 	Loss                 float64
 	Burst, Delay, Jitter time.Duration
 	Reorder, Duplicate   float64
+	Bucket               time.Duration // a policer's, or zero for the usual
 	ReorderBy            time.Duration // zero for the usual
 	Down, Up             Rate
 	Queue                time.Duration

@@ -52,9 +52,10 @@ type Uplink struct {
 	lead     time.Duration // roughly, of the publisher's clock
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
+	policer  policer
 	ceiling  ceiling
 	lateness lateness
-	link     unit.Rate // as the trains showed it at the last Upkeep, or zero
+	link     unit.Rate // as the trains or a policer showed it at the last Upkeep, or zero
 	received meter.Rate
 	beside   meter.Rate // audio and feedback
 
@@ -172,7 +173,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
-	u.link = u.trains.rate(now)
+	u.link = u.policer.under(u.trains.rate(now))
 	u.tolerated = u.tolerance()
 	switch elapsed := u.observe(now); {
 	case u.congested:

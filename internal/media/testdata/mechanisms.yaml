@@ -1284,3 +1284,9 @@
   with: "routeLoss"
   package: internal/lab/edgecases
   test: TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue
+- name: up-policer
+  file: bwe/policer.go
+  text: "policedLoss = 0.25"
+  with: "policedLoss = 1"
+  package: internal/lab/edgecases
+  test: TestAPublisherFollowsAPolicerThatPassesWholeFrames
