@@ -3,9 +3,6 @@ package bwe
 import (
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/dataplane/wire"
-	"github.com/brightbay/brightrelay/internal/media/feedback"
 )
 
 func TestHeavyLossFromTheStartBeginsATrialSoonOnlyIfTheRoundTripCanHideAQueue(t *testing.T) {
@@ -25,22 +22,6 @@ func TestATrialWaitsForADeepQueueToDrain(t *testing.T) {
 		}
 		if lasted := now - time.Minute; lasted.Round(time.Second) != want {
 			t.Errorf("at a round trip of %v, the trial lasted %v", rtt, lasted)
-		}
-	}
-}
-
-func TestAQueueThatOverflowsNeverPassesForTheRoute(t *testing.T) {
-	for _, overflows := range []bool{false, true} {
-		e := NewEstimator(nil)
-		for i := range 4000 {
-			now := time.Minute + time.Duration(i)*10*ms
-			wait := min(max(0, time.Duration(i-500)*ms), 150*ms)
-			lost := overflows && wait > 0 && i%16 == 0
-			e.OnReported(&feedback.Send{At: now, Size: 500}, wire.Arrival{Received: !lost, At: now + wait}, true)
-			e.Update(now+wait, Sender{RTT: wait + 20*ms, LastRTT: wait + 20*ms, LeastRTT: 20 * ms, Demand: leastFloor})
-		}
-		if e.Congested() != overflows {
-			t.Errorf("it overflows: %v, and after 35 s the queue is %v", overflows, e.Queue())
 		}
 	}
 }

@@ -10,7 +10,7 @@ const (
 	// baseSpan is how long the least delay is remembered, at least. Clocks that
 	// drift by 100 parts in a million move 2 ms in that time.
 	baseSpan = 10 * time.Second
-	// Under a deep or full queue it is kept, and rises by one part in baseCreep of the time, in case the route has grown.
+	// Under a deep queue it is kept, and rises by one part in baseCreep of the time, in case the route has grown.
 	baseCreep = 1000
 	// queueSpan is how long every packet must have waited before it counts as a
 	// queue: longer than jitter and than the burst of one frame.
@@ -45,8 +45,8 @@ type delayMeter struct {
 	least time.Duration // the same, with no allowance for jitter
 	last  time.Duration // what the last packet alone waited, with no allowance
 
-	// deep and full each keep a queue that outlasts baseSpan from passing for the link's own delay.
-	deep, full bool
+	// deep keeps a queue that outlasts baseSpan from passing for the link's own delay.
+	deep bool
 	// ordered says that packets also wait behind a lost one, as on TCP.
 	ordered  bool
 	overTCP  bool // an uplink, which is not measured as ordered
@@ -71,7 +71,7 @@ type delayMeter struct {
 // that no packet was lost just before it.
 func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	delay := arrived - sent
-	if m.deep || m.full {
+	if m.deep {
 		m.base.since += sent - m.lastSent
 		m.base.raise((sent - m.lastSent) / baseCreep)
 	}

@@ -134,7 +134,6 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
 	e.watchRoute(now, sender)
-	e.delay.full = min(e.delay.queue, sender.LastRTT) > congestedQueue && e.rival.mean > congestedQueue && e.crowd.overflows()
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
 		e.limit(now, minEstimate)

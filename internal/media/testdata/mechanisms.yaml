@@ -1260,12 +1260,6 @@
   with: "starvedTCP = 1"
   package: internal/lab/edgecases
   test: TestACrowdThatGathersSlowlyDrainsItsQueue
-- name: crowd-full-base
-  file: bwe/delay.go
-  text: "m.deep || m.full"
-  with: "m.deep"
-  package: internal/media/bwe
-  test: TestAQueueThatOverflowsNeverPassesForTheRoute
 - name: crowd-deep-trial
   file: bwe/crowd.go
   text: "deepPatience = 12"
