@@ -31,6 +31,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [The bandwidth estimator](estimator.md)
 - [A link that swings](swinging-links.md)
+- [Loss beyond the link's own](loss-beyond-the-link.md)
 - [One ladder for every shortage](ladder.md)
 - [The track as the unit](tracks.md)
 - [Sending only what someone shows](tiles-and-needs.md)

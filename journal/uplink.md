@@ -122,7 +122,7 @@ its target fell to 37. So the relay had been subtracting them twice. The stand-i
 A new encoder starts at 720p whatever its rate, and then spends 9 s and two more keyframes coming down. I had expected a low rate to make it start smaller, as it does when that rate is negotiated. Set later, it did not.
 The price of 360 lines is that the encoder takes one more step down, to 270, before it recovers: 29.7 dB in those 20 s against 30.6.
 
-**What is left.** Jitter of 10 ms makes a 4 Mbit/s link read 2.3 under thin media. So a reading counts as a limit only once a queue has shown. A policer makes no trains and no queue, and is still not found.
+**What is left.** Jitter of 10 ms makes a 4 Mbit/s link read 2.3 under thin media. So a reading counts as a limit only once a queue has shown. A policer makes no trains and no queue, and has [a rule of its own](bugs/policed-uplink.md).
 
 ## A muted publisher
 

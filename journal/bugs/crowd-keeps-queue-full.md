@@ -1,6 +1,6 @@
 # A crowd keeps a shared queue full, and loses its sound
 
-**State:** fixed in `sim`, but not in every run on real processes.
+**State:** mostly fixed. [A second pass](../loss-beyond-the-link.md) traced the bad runs below, and has the present figures.
 
 **Found by:** `sim`, in [the work on the estimator](../estimator.md#a-crowd-or-a-download). A model-run outside test under load showed it on real processes and a kernel's queue.
 

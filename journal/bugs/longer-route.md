@@ -1,6 +1,6 @@
 # A route that became long and jittery passed for a queue
 
-**State.** Partly fixed: for a route that grows at once, or in both directions with little loss. It came with [the fix for long queues](long-queue-never-drains.md).
+**State.** Partly fixed: for a route that grows at once, or in both directions with [little loss beyond the link's own](../loss-beyond-the-link.md). It came with [the fix for long queues](long-queue-never-drains.md).
 
 **Found by.** A model-run outside test in a browser.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A jump counted as a longer route only if it stayed within 15 ms. Otherwise it was a deep queue, under which the least delay rises by only 1 ms a second.
 
-**Fix.** A jump of over 300 ms may vary by a fifth of itself. For small steps, `bwe/route.go` takes a delay of over 400 ms for the route's once it has been level for 2 s, with runs of loss under 3%, if the way back has grown by at least half as much.
+**Fix.** A jump of over 300 ms may vary by a fifth of itself. For small steps, `bwe/route.go` takes a delay of over 400 ms for the route's once it has been level for 2 s, with runs of loss under 3% above the link's own, if the way back has grown by at least half as much.
 That last condition is what the failed attempt below lacked: a crowd's queue is on the way down alone. A crowd that held deep queues level in both directions without loss would still pass, and was not tried.
 
 **Test.** `TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue` in `internal/lab/edgecases`. `TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue` plays the small steps.

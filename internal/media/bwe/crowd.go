@@ -71,9 +71,6 @@ func (c *crowd) add(sentAt time.Duration, lost bool) {
 // the little that is left, and stop the picture for trialFor. A crowd's loss goes on.
 func (c *crowd) excuse(now time.Duration) { c.runs, c.trouble, c.since = meter.Average{}, 0, now }
 
-// overflows reports more loss than the link has by itself.
-func (c *crowd) overflows() bool { return c.runs.Exceeds(c.chance+leastOverflow, 1) }
-
 // starvesTCP reports so much more that a download would get under starvedTCP, by Mathis's formula.
 // In a deep buffer that is very little, and a crowd can keep one full with a loss of 3%.
 func (c *crowd) starvesTCP(rtt time.Duration) bool {
