@@ -102,3 +102,8 @@ nearer it is to saturation.
 | **Brightrelay** | 3 | 0.82 to 0.88 | 1,137 / 1,159 / 1,071 | 140 to 142 | 0.00 | 42 ms |
 | mediasoup | 3 | 2.71 to 2.91 | 325 / 328 / 349 | 587 to 590 | 0.00 | 35 to 38 ms |
 | LiveKit | 4 | 3.65 to 3.90 | 248 / 243 / 259 | 1,729 to 1,778 | 0.00 | 37 to 38 ms |
+
+### Before the dense core
+
+`capacity` on loopback, on fcaff98, passed ten runs of ten on 14 cores, and used 7.9 to 9.9 of them and 547 to 559 MB. Single runs on 12 and 13 cores refused 234 and 36 people.
+Across veth, one inconclusive run of that load used 10.9 of 12 cores, or 414 streams a core. The manual's 550 cores for the peak came from that run.

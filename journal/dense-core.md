@@ -242,7 +242,9 @@ With 1,058 streams on three relays of one core, a kill gave each survivor half a
 
 ## The dense core as built
 
-The aim is still missed: [performance](../docs/performance.md#streams-a-core) has the figures.
+**The aim is still missed, by far.** In three alternate runs on a crowded Zen 5 core, 9cdb8be made 574, 531 and 479 streams a core. This build made 610, 592 and 499 on sockets (1.06), and 791, 753 and 709 on the fast path (1.42).
+On a quiet Zen 3 core the fast path made 629 to 655 in 9cdb8be, 636 to 683 before this attempt, and 672 to 743 after it, in three, three and six runs.
+By the Zen 5 profiles, a core and a shard that cost nothing would give 1.37 and 2.13. What is left is the kernel's price for a message, and Go's AES.
 
 ### The design, and where it left the plan
 
@@ -302,6 +304,33 @@ The commit "Try sixteen ways to prefetch and to send" has them. Figures are the 
 | Remember when each troubled packet is due | | | −0.5 | No: it needs a list of all that insurance reads. |
 
 We do not know why asking twice helps. Either a long burst of prefetches loses some, or the turn in between pushes them out of the first cache.
+
+### Overload, and the ring
+
+Packets that wait in the fast path's ring take room from an overloaded shard. A first comparison on the crowded host looked bad: 21 and 35% of late frames against 17 and 1.4% before, though the older build had let fewer people in.
+So the ring went from 4 to 8 MB, and all three ran side by side on Zen 3, with 718 streams offered to one core:
+
+| | Late frames, % | People refused |
+| --- | --- | --- |
+| Before | 2.1, 1.6, 0.3 | 30, 0, 46 |
+| Lending from 4 MB | 6.2, 2.2 | 0, 2 |
+| **Lending from 8 MB** | 0.07, 1.4, 0.5 | 28, 0, 0 |
+
+Four of those five runs with lending counted 1 to 10 resends as too old, each beside thousands of drops at the pair. So did one run of SDK pairs, and one of the older build on the crowded host.
+Two more overloaded runs had a witness. It timed their seven suspects at 386 ms or less, so we take these for [the rig's own](fast-path.md#keeping-it-right). `tools/rig/failover` passed once on each path.
+
+### What relays admit
+
+`capacity` on ten Zen 3 cores refused 206 and 210 people, and carried 3,780 streams. It passed once on twelve, with 691 of its 700 MB, where fcaff98 took 555. Heap profiles of 68 streams show the media's state no larger than before this attempt. The rise was not traced.
+
+| Cores for 127,000 streams (computed) | From | At 55% | At 50%, with a zone's reserve |
+| --- | --- | --- | --- |
+| Zen 3, sockets | Those 3,780 streams, at 75% | 458 | 504 |
+| Zen 3, fast path | That, over 1.33 | 344 | 379 |
+| Zen 5, sockets | One core's own estimate of its capacity: 596 and 664, at 82.5% | 302 | 333 |
+| Zen 5, fast path | The same: 868 and 911 | 214 | 236 |
+
+The aim was 240 and 280. Only the first row rests on lessons that were really admitted.
 
 ### What else failed
 
