@@ -8,5 +8,5 @@ export const newClientID = () => crypto.getRandomValues(new Uint32Array(3)).join
 
 /** @param {Record<string, string | undefined>} fields beside those that every dial has. Empty ones are left out. */
 export function queryOf(fields) {
-  return new URLSearchParams(Object.entries({ tracks: LAYOUT, features: features(Boolean(worker)), standbys: "1", hello: "1", ...fields }).filter(([, value]) => value));
+  return new URLSearchParams(Object.entries({ ...fields, tracks: LAYOUT, features: features(Boolean(worker)), standbys: "1", hello: "1" }).filter(([, value]) => value));
 }
