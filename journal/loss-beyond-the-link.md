@@ -62,3 +62,20 @@ Both builds ran side by side, the new one before the last changes to the thin fl
 | `a`, one seed | 0; 40.8 | 0; 40.8 | 1.0; 42.0 | 0; 42.1 |
 
 The 3.2% was not traced. That build changed nothing on an uplink, and the tutor's downlink is clean.
+
+## The crowd on real processes
+
+Fifty students on 10 Mbit/s, behind a kernel's queue of 500 ms. Entries are the sound that was on time from 40 to 60 s.
+
+| Build | Runs |
+| --- | --- |
+| Before | 58, 16% |
+| Without the longer trial, and with TCP starved at 250 kbit/s | 64, 100, 28% |
+| **Chosen** | 100, 98, 100, 100% |
+
+The queue still takes 15 to 35 s to drain, and in the second of those runs it filled again at 60 s. Three runs of a build in between had 100, 100 and 97%, the last two while short of CPU.
+
+## Tests that chance decides
+
+Three tests are deterministic, but any change to the estimator draws them anew. `TestAViewerWithNoPictureIsGivenOneThatBarelyFits` misses on 3 seeds of 60 before these rules, and on 5 with most of them.
+`TestCrowdOnATightLinkDoesNotTakeItselfForADownload` wants a ratio under 0.85 from three seeds. With the held base, those gave 1.13, and twelve gave 0.71. `TestACrowdThatGathersSlowlyDrainsItsQueue` misses in 2 runs of 24 over eight seeds, against 20 before.
