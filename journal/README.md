@@ -74,6 +74,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Growing a bond](growing-a-bond.md)
 - [Ages on TURN](ages-on-turn.md)
 - [Signalling on two carriers](two-carriers.md)
+- [Tickets, hellos and prepared connections](tickets.md)
 
 ## Failover
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 )
 
 const (
@@ -41,7 +43,15 @@ func finding(cause, format string, args ...any) []Incident {
 }
 
 func blame(other *Member, cause, format string) []Incident {
-	return []Incident{{Cause: cause, Member: other.ID, Text: fmt.Sprintf(format, cmp.Or(other.Name, other.ID))}}
+	return []Incident{{Cause: cause, Member: other.ID, Text: fmt.Sprintf(format, isolated(cmp.Or(other.Name, other.ID)))}}
+}
+
+// isolated keeps a name's change of direction from running on into the sentence around it.
+func isolated(name string) string {
+	if strings.ContainsFunc(name, func(r rune) bool { return unicode.Is(unicode.Bidi_Control, r) }) {
+		return "\u2068" + name + "\u2069"
+	}
+	return name
 }
 
 // calm reports that no incident can rest on the sample.

@@ -134,3 +134,11 @@ func TestThinningKeepsTheTotals(t *testing.T) {
 		}
 	}
 }
+
+func TestANamesChangeOfDirectionEndsWithIt(t *testing.T) {
+	m := []Member{member("sam", Sample{}, Sample{}), member("tutor", Sample{}, Sample{SilentMS: 2000})}
+	m[1].Name = "a\u202eb"
+	if Diagnose(m, 400); len(m[0].Incidents) != 1 || !strings.Contains(m[0].Incidents[0].Text, "\u2068a\u202eb\u2069") {
+		t.Errorf("%+v", m[0].Incidents)
+	}
+}
