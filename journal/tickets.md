@@ -77,6 +77,20 @@ after `prepare`, and the last two rules for crowds. Entries are ms from `join()`
 
 The three that were never seen had their pictures painted, but the tutor's page got no more frame callbacks. We blamed headless Firefox, wrongly: the SDK's measuring of playback had stopped them. The tool now polls there.
 
+A second set of runs had all the changes, and other seeds:
+
+| | Joins | First sound | First picture | Seen by the other |
+| --- | --- | --- | --- | --- |
+| Chromium, `mobile15` | 200 | 929, 1493, 2358 | 1165, 1726, 2515 | 1213, 1882, 2774 |
+| Prepared | 200 | 222, 358, 1798 | 482, 854, 1914 | 515, 729, 2066 |
+| Firefox, `mobile15` | 48 | 948, 1360, 1752 | 1139, 1717, 1811 | 1284, 1864, 2451 |
+| Chromium, `clean`, last release | 40 | 350, 365, 392 | 431, 472, 511 | 413, 439, 469 |
+| With tickets | 40 | 301, 324, 347 | 430, 466, 528 | 386, 438, 473 |
+
+The aims at p90 were 1,700 ms for both pictures, and 350 and 800 after `prepare`. Each is missed, by 2 to 11%. The first row is 100 to 150 ms worse than before.
+The pause after a WebSocket opens may be the cause, but that run's processors also waited five times as long for their host. We did not separate the two.
+In `bench rush` on four cores, the slowest joins took 5.9 s in the last release, 9.0 s with the first tickets and 6.5 s now, in one run each.
+
 ## Not built
 
 - **Passing a ticket on to the owner.** Behind a balancer, or with a token from before the room was placed, most joins need a second connection, and take 0.7 s more at p90.

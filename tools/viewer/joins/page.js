@@ -22,7 +22,7 @@ const brushOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getC
 async function firstPicture(video) {
   const brush = brushOf(document.createElement("canvas"));
   for (;;) {
-    // After a minute or so, a headless Firefox may go on painting and make no more callbacks.
+    // Firefox's frame callbacks can stop while it goes on painting.
     await new Promise((resolve) => (IS_FIREFOX ? setTimeout(resolve, 10) : video.requestVideoFrameCallback(resolve)));
     const at = Date.now();
     brush.drawImage(video, 0, 0, 1, 1);
