@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { MESSAGES } from "../sdk/connections/channel.js";
+import { CONTROL, MESSAGES } from "../sdk/connections/channel.js";
 import { Connection } from "../sdk/connections/connection.js";
+import { Lane } from "../sdk/connections/lane.js";
 import { relay, World } from "./lib/world.js";
 
 const ROUTE = { type: "route", route: { epoch: 1, revision: 1, owner: relay("a"), standbys: [relay("b"), relay("c")] } };
@@ -125,6 +126,40 @@ test("messages are paced on a connection whose channel opened before the join", 
   connection.sendValue(MESSAGES, new Uint8Array(30_000));
   await world.tick(1, 0);
   assert.ok(sent > 1000 && sent < 3000, `${sent} bytes left at once`);
+});
+
+test("after a gap, an owner with no media to send is heard by a report or a message, but not by its signalling", async (t) => {
+  const world = new World(t);
+  /** @type {{onmessage: (event: object) => void}} */
+  const channel = { onmessage() {} };
+  t.mock.method(RTCPeerConnection.prototype, "createDataChannel", () => channel);
+  const sdp = "a\nm=application 9";
+  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp });
+  const peer = world.connection(sdp);
+  const message = () => {
+    const lane = new Lane(MESSAGES);
+    lane.send(new Uint8Array(1));
+    channel.onmessage({ data: lane.poll(world.now) });
+  };
+  const report = () => peer.stats.push({ type: "remote-inbound-rtp", kind: "video", roundTripTimeMeasurements: 1 });
+  const signalForASecond = async () => {
+    for (let i = 0; i < 10; i++) {
+      channel.onmessage({ data: Uint8Array.of(CONTROL) });
+      await world.tick(1);
+    }
+  };
+  await world.tick(3);
+  t.mock.method(world.relays.messages, "receive", () => {});
+  for (const prove of [report, message]) {
+    peer.silent = true;
+    await world.tick(2);
+    peer.silent = false;
+    await signalForASecond();
+    assert.equal(world.relays.flowing, false);
+    prove();
+    await signalForASecond();
+    assert.equal(world.relays.flowing, true);
+  }
 });
 
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {

@@ -85,6 +85,9 @@ export class Connection {
   #bytes;
   #reading = false;
   #quiet = false;
+  /** How many values the lane of messages has brought. */
+  #values = 0;
+  #signsOfService = 0;
 
   /**
    * @param {{relay: string, id: string}} name
@@ -175,6 +178,7 @@ export class Connection {
 
   #openChannel() {
     this.#channel = new ControlChannel(this.#peer, (lane, value) => {
+      this.#values += Number(lane !== CONTROL);
       if (lane === CONTROL) this.#envelopes.receive(value);
       else if (!this.#closed) this.onValue(lane, value);
     }, () => this.pace);
@@ -271,12 +275,23 @@ export class Connection {
     this.#publisher.observe(videos("outbound-rtp"));
     this.publish(this.#output);
     // An owner that has gone quiet may still answer on the channel, and that must not pass for the return of its media.
-    const heard = this.#hasGrown(stats) && (rtp || !this.beating || !this.#quiet || this.#channelIdle);
+    const serves = this.#serves(stats);
+    const heard = this.#hasGrown(stats) && (rtp || serves || !this.beating || !this.#quiet || this.#channelIdle);
     this.#quiet = !heard;
     this.beating ||= heard;
     if (heard) this.heardAt = performance.now();
     this.silentMs = this.up ? performance.now() - this.heardAt : 0;
     this.#report(heard ? "heard" : "quiet");
+  }
+
+  /**
+   * Whether a receiver report or a member's message has come since the last reading. A class that is muted sends no RTP.
+   * @param {Record<string, any>[]} stats
+   */
+  #serves(stats) {
+    const last = this.#signsOfService;
+    this.#signsOfService = stats.reduce((sum, one) => sum + (one.type === "remote-inbound-rtp" ? (one.roundTripTimeMeasurements ?? 0) : 0), this.#values);
+    return this.#signsOfService > last;
   }
 
   /**
