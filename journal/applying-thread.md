@@ -56,7 +56,7 @@ With a sweep every 20 s, 150,000 rooms and 200 to 442 lessons a second, the wors
 ## Checks
 
 `member/pipeline_test.go` gives a member and plain etcd the same random calls, through compactions, defragmenting and snapshots. Each then starts from a copy of the other's disk, taken while that ran.
-With all three parts, calls stayed linearizable through 27 faults, in a build that committed every 20 keys and kept so short a log that members were sent 11 snapshots. The upgrade from 9cdb8be and the roll back passed too.
+Calls stayed linearizable through 27 faults, in a build that committed every 20 keys and kept so short a log that members were sent 7 snapshots. The upgrade from 9cdb8be and the roll back passed too. Each ran once, and once more with all three parts.
 
 ## What is left
 
