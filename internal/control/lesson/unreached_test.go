@@ -36,3 +36,24 @@ func TestOneMemberIsAWitnessOnlyAgainstARelayThatHasLongHeardNobody(t *testing.T
 		}
 	}
 }
+
+func TestAMemberWhoIsSilentHereTooProvesNothingAgainstTheAsker(t *testing.T) {
+	for _, c := range []struct {
+		silence           time.Duration
+		media, signalling bool
+	}{{0, true, true}, {time.Second, false, true}, {3 * time.Second, false, false}} {
+		l := newRig("standby", room.Room{})
+		s := l.put("ann", mirrored)
+		s.stage, s.media.(*fakePeer).contact.SinceAny = connected, c.silence
+		var reached, signalled []string
+		for range reach.DialLasts/reach.UnreachedEvery + 1 {
+			l.wait(reach.UnreachedEvery)
+			s.heardAt = l.now.Add(-c.silence)
+			reached = l.reachedBy([]string{"ann"})
+			signalled = l.signalledBy(Unreached{Unsignalled: []string{"ann"}, Quiet: reach.LoneWitnessAfter})
+		}
+		if len(reached) > 0 != c.media || len(signalled) > 0 != c.signalling {
+			t.Errorf("last heard %v ago: media is proven by %v, and signalling by %v", c.silence, reached, signalled)
+		}
+	}
+}

@@ -60,3 +60,12 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 		t.Error("a faultless record fails")
 	}
 }
+
+func TestOnlyALongTearExcusesMessagesAndOnlyUntilTheDeviceCanHaveConnected(t *testing.T) {
+	ahead := record.Correspondent{Epochs: map[uint64]record.Time{2: 1000 * ms}}
+	for followed, want := range map[record.Time][]record.Span{11_000 * ms: nil, 12_000 * ms: {span(1000, 17_000)}} {
+		if got := leftBehind(record.Correspondent{Epochs: map[uint64]record.Time{2: followed}}, ahead); !slices.Equal(got, want) {
+			t.Errorf("a device that followed at %v is excused for %v", followed, got)
+		}
+	}
+}
