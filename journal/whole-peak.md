@@ -17,6 +17,9 @@ Shards run ten nice levels ahead, so one full moment starves the generators. The
 
 **Wrong guess:** that the generators had too few threads. They did, at about one for each busy core, but twice as many collapsed alike. The rehearsal now gives them three tenths of the cores for themselves.
 
+**That has not been run at 1/14.** A quarter of it, with ten relays on eight cores, took the rush with joins of 0.55 s at p99. But its generators had only two cores, fell 1.3 s behind during the faults, and left it with no verdict.
+By the figures above, 1/14 needs about 26 cores before any fault, so 32 probably cannot carry it.
+
 ## The machines
 
 They are EPYC virtual machines, joined by a tunnel that uses their own cores. A relay's share of `peak` is 56,000 packets a second out, and nearly as many in. Most tunnels began to drop at 75,000 to 100,000, and the worst at 45,000. A full one holds packets for seconds.
@@ -86,7 +89,7 @@ The first two are one generator's share. They have no report, since `bench` kept
 | 1 | A token's last URL is a member of the store, and a waiting client dials all in turn. Their relays' processes took up to 4 cores. | A refused client seldom dials it. Each still does so once, after 2 s, which takes 1 to 3 cores. A `cluster-url` avoids that. |
 | 2 | Clients asked for a ticket in most joins, and a read within a write copied its whole revision. | The healthy rush has 300 such requests a second, where it had 2,700. |
 
-Run 2 also had a much cheaper applying thread, so again the shares are not known.
+Run 2 also had a much cheaper applying thread, so again the shares are not known. Runs 2 and 3 had a hashed index and background watches in the store, which have since been taken out: that thread then took 11% of a member's CPU, and now takes 21%.
 
 **Run 3 misses,** and has no verdict, since eight generators fell 54 to 72 ms behind. No acknowledged change was lost, and identical and budget held. But 9 joins failed, 50 people were refused as `full`, and joins took 26 s at p99.
 Resume had 706 violations, with a worst of 26 s. Of the five that were listed, three took 5.8 s from the zone's loss, and two were from later moves. The two kinds were not counted apart.
