@@ -242,7 +242,10 @@ With 1,058 streams on three relays of one core, a kill gave each survivor half a
 
 ## The dense core as built
 
-**The aim is still missed, by far.** In three alternate runs on a crowded Zen 5 core, 9cdb8be made 574, 531 and 479 streams a core. This build made 610, 592 and 499 on sockets (1.06), and 791, 753 and 709 on the fast path (1.42).
+**The aim is still missed, by far: 1.08 times on sockets, and 1.45 on the fast path.** In three alternate runs of `fifth.yaml` on three Zen 3 cores, 9cdb8be made 375, 412 and 434 streams a core,
+and this build 408, 446 and 458, or 538, 596 and 626. The figures of five earlier such rounds were lost unread, to a mistake in our script.
+
+In three alternate runs on a crowded Zen 5 core, 9cdb8be made 574, 531 and 479 streams a core. This build made 610, 592 and 499 on sockets (1.06), and 791, 753 and 709 on the fast path (1.42).
 On a quiet Zen 3 core the fast path made 629 to 655 in 9cdb8be, 636 to 683 before this attempt, and 672 to 743 after it, in three, three and six runs.
 By the Zen 5 profiles, a core and a shard that cost nothing would give 1.37 and 2.13. What is left is the kernel's price for a message, and Go's AES.
 
@@ -321,12 +324,15 @@ Two more overloaded runs had a witness. It timed their seven suspects at 386 ms 
 
 ### What relays admit
 
-`capacity` on ten Zen 3 cores refused 206 and 210 people, and carried 3,780 streams. It passed once on twelve, with 691 of its 700 MB, where fcaff98 took 555. Heap profiles of 68 streams show the media's state no larger than before this attempt. The rise was not traced.
+`capacity` on ten Zen 3 cores refused 206 and 210 people, and carried 3,780 streams. It passed once on twelve, with 691 of its 700 MB, where fcaff98 took 555. Heap profiles of 68 streams show the media's state no larger than before this attempt. At 900 streams the relay went from 185 to 206 MB meanwhile. The rise was not traced.
 
 | Cores for 127,000 streams (computed) | From | At 55% | At 50%, with a zone's reserve |
 | --- | --- | --- | --- |
 | Zen 3, sockets | Those 3,780 streams, at 75% | 458 | 504 |
 | Zen 3, fast path | That, over 1.33 | 344 | 379 |
+| Zen 3, 9cdb8be | Three cores' own estimate across veth, in one run: 1,425, at 82.5% | 401 | 441 |
+| Zen 3, sockets | The same: 1,520 | 376 | 414 |
+| Zen 3, fast path | The same: 2,190 | 261 | 287 |
 | Zen 5, sockets | One core's own estimate of its capacity: 596 and 664, at 82.5% | 302 | 333 |
 | Zen 5, fast path | The same: 868 and 911 | 214 | 236 |
 
