@@ -95,3 +95,10 @@ Behind a round trip of 4 s, a value had left 64 times, and now leaves 28 at most
 
 - An error that ends a connection still needs the WebSocket, since no packet may leave for a closed session.
 - A hidden tab that plays no audio repeats a lost value only once a second, unless the relay sends something.
+
+## Two faults that a model tester found
+
+- **A busy channel hid a healthy owner.** After one empty reading, only RTP or an idle channel counted as hearing it. A tutor who sent five messages a second to a muted student gave up the connection 4 s after a gap of 300 ms.
+  Counting receiver reports too was not enough: a page that sends no media gets none, and it still reconnected. So values on the lane of messages count as well. Each variant ran once in Chromium.
+  The price, not measured: an owner that is cut off but still delivers messages passes for heard meanwhile.
+- **A prepared connection had no pace,** since its channel opens before the join. On an uplink of 300 kbit/s, one message of 30 kB concealed 650 and 717 ms of sound. It now conceals none, in two runs.
