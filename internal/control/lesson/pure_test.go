@@ -12,7 +12,7 @@ import (
 
 // A simulator can run a lesson only while this holds.
 func TestALessonHasNoSocketClockLockOrGoroutine(t *testing.T) {
-	imports := regexp.MustCompile(`^(cmp|encoding/binary|errors|fmt|hash/crc32|maps|math|math/rand/v2|slices|strings|time|unicode/utf8|.*/internal/(control/(lesson/\w+|message|negotiate|protocol|quality|token)|store/(compat|room)|media|track|transport))$`)
+	imports := regexp.MustCompile(`^(cmp|encoding/binary|errors|fmt|hash/crc32|maps|math|math/rand/v2|slices|strings|time|unicode|unicode/utf8|.*/internal/(control/(lesson/\w+|message|negotiate|protocol|quality|token)|store/(compat|room)|media|track|transport))$`)
 	calls := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.\w+|protocol\.NewOutbox|transport\.New\w+|room\.New)$`)
 	checked := 0
 	for _, pattern := range []string{"*.go", "*/*.go", "../message/*.go", "../quality/*.go"} {
