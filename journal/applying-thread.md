@@ -63,3 +63,8 @@ Calls stayed linearizable through 27 faults, in a build that committed every 20 
 - Time the index and the watches, each with the buffer, on a quiet machine with longer steps.
 - A snapshot still commits on the applying thread, once for each 32 MB.
 - A member's other CPU is spread thin, with 17% in system calls. Fewer calls are the next lever.
+
+## Under real kills
+
+A model tester recorded 722,000 acknowledged writes to three nodes, through 48 kills, 16 pauses, 4 snapshots and 15 swaps with the last release. None was lost, and the members' records matched in all 10 comparisons.
+The same rig caught a planted race in the commit within 12 s. Power loss was not tried.

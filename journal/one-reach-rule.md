@@ -44,3 +44,6 @@ The two relays send about a sixth fewer probes to a lossy client, and a tenth mo
 **Not tried:** pairing the two relays' probes turn by turn. It would use that a burst hits both, and should help most where this rule is weakest.
 
 **Tests.** Those of the five proofs now run against the one, with their bounds. One case changed: after a search, a lost report of the owner's no longer counts as a turn, so each delays the proof by 40 ms.
+A model tester found that the rewritten tests no longer pinned when a client counts as having answered, and added one that does.
+
+On real nodes, once each, a student's own outage moved 0 of 6 and 0 of 40 rooms, and fast flaps stopped a picture for 1.1 s at most.
