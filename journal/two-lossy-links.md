@@ -57,3 +57,15 @@ Holding back the last frame before a stall, to show it in the middle, would spli
 
 The small encoding needs redundancy from end to end, as the sound has. A sender's transform could append earlier small frames, and the cover could decode them with WebCodecs.
 That would end the wait for a single packet, and the 140 ms that a small keyframe spends in the browser's buffer.
+
+## With tickets, the control channel and the estimator's changes
+
+Six new seeds each, with five lessons at once on 32 cores and no run of an earlier build beside them:
+
+| | Frozen % | Concealed % | PSNR, dB | Mouth to ear, ms |
+| --- | --- | --- | --- | --- |
+| `b`, both views | 0.6 | 0.7 | 40.5 | 344 |
+| `school8`, the student's; the tutor's | 0; 0.5 | 0.05; 0.25 | 41.4; 40.4 | 289; 414 |
+| `swing8`, the student's; the tutor's | 2.0; 1.7 | 0.15; 0.6 | 35.9; 36.0 | 290; 274 |
+
+Two seeds of `a` froze 0 and 1.9%, and two of `aslide` 1.2 and 2.8%. All four concealed 0.3 to 0.5%. That is worse than the manual's figures, and is not traced.
