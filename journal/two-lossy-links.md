@@ -69,3 +69,18 @@ Six new seeds each, with five lessons at once on 32 cores and no run of an earli
 | `swing8`, the student's; the tutor's | 2.0; 1.7 | 0.15; 0.6 | 35.9; 36.0 | 290; 274 |
 
 Two seeds of `a` froze 0 and 1.9%, and two of `aslide` 1.2 and 2.8%. All four concealed 0.3 to 0.5%. That is worse than the manual's figures, and is not traced.
+
+## Against an earlier build
+
+Three alternate runs of 13b10b7 and 2f4509d, on the same seeds. Entries are frozen % and concealed %.
+
+| | Seeds | Before | After |
+| --- | --- | --- | --- |
+| `a`, the lossy viewer | 6 | 0.49; 0.18 | 0.14; 0.12 |
+| `aslide` | 6 | 0.63; 0.34 | **2.05**; 0.37 |
+| `b`, both views | 3 | 0.66; 0.47 | 0.20; **0.63** |
+
+The worst run of `aslide` froze 5.0%, against 2.0%. Its freezes come with keyframes. The change that caused this is not known.
+
+The test of thirty students on TURN failed one full run of six, with 2.41% dropped against its bound of 2%. By itself it passed 20 of 20, with 0.48% at worst. A build from before the estimator's changes had 0.95% at worst in 12.
+We guessed at a stalled machine. Stopping all its processes for 0.15 or 0.35 s made the sound late in three of eight runs, but dropped 1.55% at most, so that is not shown.
