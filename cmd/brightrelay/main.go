@@ -18,8 +18,8 @@ type commands struct {
 
 	Dev     devCommand     `cmd:"" help:"Start a throwaway cluster on loopback, and print a link to a lesson."`
 	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
-	Bench   benchCommand   `cmd:"" help:"Play a scenario against real relays, and check the promises."`
-	Sim     simCommand     `cmd:"" help:"Play a scenario in virtual time."`
+	Bench   benchCommand   `cmd:"" help:"Run a scenario against real relays, and check the promises."`
+	Sim     simCommand     `cmd:"" help:"Run a scenario in virtual time."`
 	Witness witnessCommand `cmd:"" help:"Time a relay's packets on its own machine, for bench --cluster."`
 
 	Keys    keysCommand    `cmd:"" help:"Make a cluster's keys and certificates."`

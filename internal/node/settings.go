@@ -20,7 +20,7 @@ type Settings struct {
 	Region string `env:"REGION" help:"Names the relays that are near each other. A room may name the region that it runs in."`
 
 	Listen  string `env:"LISTEN" group:"HTTP" placeholder:"HOST:PORT" help:"Default: the port of --url."`
-	TLSCert string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Read again every minute."`
+	TLSCert string `env:"TLS_CERT" group:"HTTP" placeholder:"FILE" help:"Default: server.crt in --keys. Reloaded when it changes."`
 	TLSKey  string `env:"TLS_KEY" group:"HTTP" placeholder:"FILE" help:"Default: server.key in --keys."`
 	// PlainHTTP saves a second TLS layer, but exposes tokens. Set it only behind a proxy that ends TLS.
 	PlainHTTP bool `env:"PLAIN_HTTP" group:"HTTP" help:"Listen without TLS, as behind a proxy that ends it."`
