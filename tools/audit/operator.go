@@ -175,7 +175,12 @@ func (s *school) restore(random *rand.Rand) {
 	inEach(lessons, random, func(i int, l *lesson, own *rand.Rand) { former[i] = s.abolish(l, own) })
 	s.api.steady.RLock()
 	tried := record.Write{Began: s.api.recorder.Now()}
-	tried.Acked = s.command("restore", s.backup)
+	if !s.earlierStopped.Load() {
+		tried.Acked = s.commandUntil(func(string) bool { return s.earlierStopped.Load() }, "restore", s.backup)
+	}
+	if s.earlierStopped.Load() { // each backup of another store needs the operator's confirmation
+		tried.Acked = s.command("restore", s.backup, "--earlier-nodes-stopped")
+	}
 	s.api.steady.RUnlock()
 	inEach(lessons, random, func(i int, l *lesson, own *rand.Rand) {
 		s.api.note(tried, l.room, l.saved, l.held())
@@ -221,6 +226,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	}
 	wiped := record.Write{Began: s.api.recorder.Now(), GivenUp: true}
 	err := replace()
+	s.earlierStopped.Store(stopsAll)
 	restored := record.Write{Began: s.api.recorder.Now()}
 	s.api.recorder.Edit(func(r *record.Record) { r.Rebuilt = restored.Began })
 	if err == nil {

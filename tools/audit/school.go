@@ -39,6 +39,8 @@ type school struct {
 	prefix     string
 	// binary makes and restores the file backup. Without it there is none.
 	binary, backup string
+	// earlierStopped says that the backup is of an earlier store, and that all of its nodes have stopped.
+	earlierStopped atomic.Bool
 	work           sync.WaitGroup
 	// unfinished counts the operations that are under way.
 	unfinished atomic.Int64

@@ -247,6 +247,7 @@ func (p *player) restartOutdated() error {
 	})
 	wait := p.awaited
 	if p.awaited = ""; exited {
+		p.earlierStopped.Store(true)
 		if wait != "" { // as the operator does, now that the last relay of the earlier store has stopped
 			p.commandUntil(func(output string) bool { return strings.Contains(output, "no such") }, "relays", "forget", wait)
 		}
