@@ -32,3 +32,26 @@ func TestARelayWhoseJoinsAreInLineGivesNoTicket(t *testing.T) {
 		t.Errorf("got %d with %v", w.Code, w.Header())
 	}
 }
+
+func TestATicketThatShowsTheLessonIsVoidOnceItsMemberWaits(t *testing.T) {
+	offer := protocol.Message{Type: protocol.TypeOffer}
+	in := protocol.Message{Type: protocol.TypeRoster, People: []protocol.Person{{Member: "ann"}, {Member: "bob"}}}
+	waits := protocol.Message{Type: protocol.TypeRoster, People: []protocol.Person{{Member: "bob", Waiting: true}}}
+	for name, c := range map[string]struct {
+		sent []protocol.Message
+		kept int
+	}{
+		"sent to wait":                  {[]protocol.Message{in, offer, waits}, 0},
+		"sent to wait before the offer": {[]protocol.Message{in, waits, offer}, 0},
+		"waiting from the start":        {[]protocol.Message{waits, offer, waits}, 2},
+		"let in":                        {[]protocol.Message{waits, offer, in}, 2},
+	} {
+		issued := ticket{complete: make(chan struct{})}
+		for _, m := range c.sent {
+			issued.note(m)
+		}
+		if len(issued.messages) != c.kept {
+			t.Errorf("%s: it holds %+v", name, issued.messages)
+		}
+	}
+}
