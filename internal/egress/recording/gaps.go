@@ -146,6 +146,8 @@ func (h history) causeIn(states []state) Cause {
 		return Absent
 	case !now.sends(h.id):
 		return Muted
+	case now.Paused:
+		return NoRecorder
 	}
 	return Loss
 }

@@ -81,6 +81,21 @@ func TestAFailoverThatTakesTheRecorderNoTimeIsStillTheCause(t *testing.T) {
 	wantGaps(t, recordings(a)[0].Tracks[0], "relay 3.0-3.4")
 }
 
+func TestAPausedRecorderIsTheCauseOfItsGap(t *testing.T) {
+	a := newArchive(t)
+	paused := newScript(t, a, 0, ann)
+	paused.running(at(0))
+	paused.sound("ann", 0, 3000, false)
+	for _, ms := range []int64{1000, 2000, 3000, 13_000} {
+		paused.steps = append(paused.steps, step{ms, func() { paused.running(at(ms)) }})
+	}
+	paused.finish(13_100)
+	successor := newScript(t, a, 3800, ann)
+	successor.sound("ann", 4000, 15_000, false)
+	successor.finish(15_000)
+	wantGaps(t, recordings(a)[0].Tracks[0], "recorder 3.0-4.0")
+}
+
 func TestAFileThatIsNotKeptIsAGapAndItsVideoGoesOnAtAKeyframe(t *testing.T) {
 	a := newArchive(t)
 	s := newScript(t, a, 0, ann)

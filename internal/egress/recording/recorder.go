@@ -72,7 +72,7 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	sockets := &network{}
 	lesson, err := client.New(client.Config{
 		URLs: config.URLs, Token: config.Token, TLS: config.TLS,
-		OnFrame:  func(f *client.Frame) { r.locked(func() { r.session.add(f) }) },
+		OnFrame:  func(f *client.Frame) { r.locked(func(time.Time) { r.session.add(f) }) },
 		OnPeople: r.onPeople, OnStatus: r.onStatus,
 	}, sockets)
 	if err != nil {
@@ -86,12 +86,15 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 		} else if time.Since(accompanied) > aloneFor {
 			lesson.Leave()
 		}
-		if sockets.poll(lesson); time.Since(flushed) >= flushEvery-pollEvery {
-			flushed = time.Now()
-			r.locked(func() { r.session.flush(flushed) })
-		}
+		sockets.poll(lesson)
+		r.locked(func(now time.Time) {
+			if now.Sub(flushed) >= flushEvery-pollEvery {
+				flushed = now
+				r.session.flush(now)
+			}
+		})
 	}
-	r.locked(func() { r.session.end(time.Now()) })
+	r.locked(r.session.end)
 	lesson.Close()
 	r.storing.Wait()
 	r.stats.FramesNotTold, r.stats.FramesUnusable = r.session.notTold, r.session.unusable
@@ -101,10 +104,12 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	return r.stats, lesson.Err()
 }
 
-func (r *recorder) locked(do func()) {
+func (r *recorder) locked(do func(now time.Time)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	do()
+	now := time.Now()
+	r.session.running(now)
+	do(now)
 }
 
 func (r *recorder) onPeople(people []client.Person) {
@@ -121,12 +126,12 @@ func (r *recorder) onPeople(people []client.Person) {
 			told = append(told, each)
 		}
 	}
-	r.locked(func() { r.session.note(time.Now(), func(s *state) { s.People = told }) })
+	r.locked(func(now time.Time) { r.session.note(now, func(s *state) { s.People = told }) })
 }
 
 func (r *recorder) onStatus(status client.Status) {
 	if status != client.Closed {
-		r.locked(func() { r.session.note(time.Now(), func(s *state) { s.Connected = status == client.Connected }) })
+		r.locked(func(now time.Time) { r.session.note(now, func(s *state) { s.Connected = status == client.Connected }) })
 	}
 }
 
@@ -142,7 +147,7 @@ func (r *recorder) store(f file) {
 		if err == nil {
 			err = r.Spool.Put(f.name, data)
 		}
-		r.locked(func() {
+		r.locked(func(time.Time) {
 			if r.pending--; err != nil {
 				r.lose(f, err)
 			} else {

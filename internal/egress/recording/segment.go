@@ -123,6 +123,7 @@ type state struct {
 	At        int64    `json:"at_ms"`
 	Connected bool     `json:"connected"`
 	People    []person `json:"people"`
+	Paused    bool     `json:"paused,omitempty"` // the recorder's process did not run
 }
 
 type person struct {

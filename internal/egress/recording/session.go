@@ -24,6 +24,8 @@ const (
 	askAgainMS      = 1000
 	// aliveEveryMS bounds how much of a silent lesson a dead recorder's gap may take in.
 	aliveEveryMS = 30_000
+	// longestStall is what the sockets hold, so a shorter one loses nothing.
+	longestStall = time.Second
 )
 
 // session cuts frames into segments. It has no clock, lock or goroutine.
@@ -35,6 +37,7 @@ type session struct {
 	askForKeyframe func(trackID)
 
 	state        state
+	ranAt        time.Time
 	told         map[string]int64 // since when, by member
 	unsaved      []state
 	corrections  []trackCorrection // unsaved too
@@ -95,6 +98,17 @@ func (s *session) note(now time.Time, change func(*state)) {
 	}
 	s.state, s.told = next, told
 	s.mark(now)
+}
+
+// running must come before every other call, and often. It notes a pause of the process, whose gap would pass for loss.
+func (s *session) running(now time.Time) {
+	if s.joined() && now.Sub(s.ranAt) > longestStall {
+		s.state.Paused = true
+		s.mark(s.ranAt)
+		s.state.Paused = false
+		s.mark(now)
+	}
+	s.ranAt = now
 }
 
 func (s *session) mark(now time.Time) {
