@@ -110,3 +110,37 @@ func TestABillOutlastsTheRelayTheRoomAndTheReceiver(t *testing.T) {
 	events := app.await(t, "lesson.started", "member.joined ann", "member.joined bob", "member.left ann", "member.left bob", "lesson.ended", "report.ready")
 	check("lesson.ended", *events["lesson.ended"].Data.Attendance)
 }
+
+func TestARestoreEndsALessonUnderTheIDsThatItsFirstClusterUses(t *testing.T) {
+	t.Parallel()
+	start := func() (n *local, app *application, up func()) {
+		s, app := newSite(t), &application{events: map[string]client.WebhookEvent{}}
+		receiver := httptest.NewServer(app)
+		t.Cleanup(receiver.Close)
+		return s.start("first", "--webhook-url", receiver.URL), app, func() { app.key.Store(&s.keys.WebhookKeys[0]) }
+	}
+	old, oldApp, oldAppUp := start()
+	rebuilt, app, appUp := start()
+	for _, n := range []*local{old, rebuilt} {
+		eventually(t, "raise the version", func(ctx context.Context) error { return n.api.RaiseVersion(ctx, 2) })
+	}
+	tokens := makeRoom(t, old.api, "maths", "ann")
+	t.Cleanup(must(client.Join(t.Context(), client.Config{URLs: []string{old.url}, Token: tokens["ann"], Audio: true})).Close)
+	backup := old.backUp(t)
+	oldAppUp()
+	appUp()
+
+	all := []string{"lesson.started", "member.joined ann", "member.left ann", "lesson.ended", "report.ready"}
+	backup.NoWait = true
+	expectAnswer(t, rebuilt.restore(t, backup), api.CodePending, restoresWait)
+	if bill := app.await(t, all...)["lesson.ended"].Data.Attendance; len(bill.Members) != 1 {
+		t.Errorf("the bill is %+v", bill)
+	}
+	eventually(t, "delete the room", func(ctx context.Context) error { return old.api.DeleteRoom(ctx, "maths") })
+	restored := app.await(t, all...)
+	for name, e := range oldApp.await(t, all...) {
+		if e.ID != restored[name].ID {
+			t.Errorf("%s came as %s and as %s", name, e.ID, restored[name].ID)
+		}
+	}
+}

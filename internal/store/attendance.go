@@ -42,7 +42,8 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 		value, _ := json.Marshal(attendancePage{stays}) // it has only plain fields
 		writes = append(writes, putOp(pageKey(after.ID, a.Pages-len(a.NewPages)+i), value))
 	}
-	a.NewPages = nil
+	writes = append(writes, batchOps(after.Outbox.Restored)...)
+	a.NewPages, after.Outbox.Restored = nil, room.Batch{}
 	return append(writes, batchOps(after.Spill(s.delivered))...)
 }
 

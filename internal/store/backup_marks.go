@@ -29,8 +29,8 @@ func (s *Store) decodeBackupMarks(kv *mvccpb.KeyValue) (record backupMarks) {
 	return record
 }
 
-// hasMark reports whether a backup is of an earlier state of this store.
-func (s *Store) hasMark(ctx context.Context, mark string) (bool, error) {
+// HasMark reports whether a backup is of an earlier state of this store.
+func (s *Store) HasMark(ctx context.Context, mark string) (bool, error) {
 	found, _, err := readKeys(ctx, []string{layout.BackupMarks}, s.transact)
 	if err != nil {
 		return false, err

@@ -66,11 +66,7 @@ func (w *waits) end(name string) (changed bool) {
 
 // BeginRestore begins the wait for a backup's relays, and returns its name if it is still open. There is none if
 // the store has the backup's mark, since its own records then show who may serve a room.
-func (s *Store) BeginRestore(ctx context.Context, origin Origin, mark string) (open string, _ error) {
-	isOwn, err := s.hasMark(ctx, mark)
-	if err != nil {
-		return "", err
-	}
+func (s *Store) BeginRestore(ctx context.Context, origin Origin, isOwn bool) (open string, err error) {
 	name := UnknownRelays + "-" + digestOf(origin.Store, origin.Revision, origin.Relays)
 	this := restore{name + "/" + digestOf(origin.URLs)}
 	err = s.editWaits(ctx, func(record *waits) bool {

@@ -25,7 +25,8 @@ func expectWaits(t *testing.T, s *store.Store, when string, want ...string) []st
 }
 
 func beginRestore(t *testing.T, s *store.Store, origin store.Origin, mark string) string {
-	return patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), origin, mark) })
+	isOwn := patiently(t, func() (bool, error) { return s.HasMark(t.Context(), mark) })
+	return patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), origin, isOwn) })
 }
 
 func TestOnlyABackupWhoseMarkTheStoreHasBeginsNoWait(t *testing.T) {

@@ -85,7 +85,8 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if err := s.beginRestore(ctx, page, r.URL.Query()); err != nil { // first, so that no change to a restored room misses the wait
+	isOwn, err := s.beginRestore(ctx, page, r.URL.Query()) // first, so that no change to a restored room misses the wait
+	if err != nil {
 		return nil, err
 	}
 	// A rebuilt store has only the clock to go by. In milliseconds, it outruns any room's moves.
@@ -109,7 +110,9 @@ func (s *server) restore(r *http.Request) (any, error) {
 			if err := c.refuseIfUndoing(record.Calls, now); err != nil {
 				return err
 			}
-			record.Restore(saved[record.ID], now, epoch)
+			if record.Restore(saved[record.ID], now, epoch); isOwn {
+				record.Outbox.Restored = room.Batch{} // the room's deletion kept its events, and ended its lesson
+			}
 			record.Calls.Note(ofRun, now)
 		}
 		record.Calls.Note(c.noted(now), now)
@@ -139,16 +142,18 @@ func (s *server) restore(r *http.Request) (any, error) {
 }
 
 // beginRestore makes every change wait for the relays of the backup's store, unless that is this store or they are stopped.
-func (s *server) beginRestore(ctx context.Context, page BackupPage, query url.Values) error {
-	origin := cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms))
-	wait, err := s.Store.BeginRestore(ctx, *origin, cmp.Or(query.Get("mark"), page.Mark()))
+func (s *server) beginRestore(ctx context.Context, page BackupPage, query url.Values) (isOwn bool, err error) {
+	if isOwn, err = s.Store.HasMark(ctx, cmp.Or(query.Get("mark"), page.Mark())); err != nil {
+		return false, err
+	}
+	wait, err := s.Store.BeginRestore(ctx, *cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms)), isOwn)
 	if err != nil || wait == "" || query.Get("earlier_nodes_stopped") != "true" {
-		return err
+		return isOwn, err
 	}
 	if err := s.Cluster.Forget(ctx, wait, nil); CodeOf(err) != CodeNotFound { // another page may have ended it
-		return err
+		return isOwn, err
 	}
-	return nil
+	return isOwn, nil
 }
 
 // awaitRestored returns nil once a page is in force. If it is not to wait, it names the relays that a wait would be likely to end on.

@@ -77,7 +77,7 @@ func (d *Dispatcher) take(stored store.StoredBatch, excess bool) bool {
 		b = &batch{outbox: stored.Outbox}
 		d.batches[stored.Key] = b
 		for _, e := range stored.Events {
-			b.waiting, d.awaited[eventID{b.outbox, e.Number}] = append(b.waiting, e.Number), b
+			b.waiting = append(b.waiting, e.Number)
 		}
 	}
 	for _, e := range stored.Events {
@@ -88,7 +88,8 @@ func (d *Dispatcher) take(stored store.StoredBatch, excess bool) bool {
 			d.dropped.Add(1)
 			d.log.Error("dropped an event from the backlog", "id", event.ID(), "type", event.Type, "timestamp", event.Timestamp, "data", string(event.Data))
 		} else {
-			_ = d.sender.Offer(event) // the next round offers it again
+			d.awaited[eventID{b.outbox, e.Number}] = b // each time, since two restores can bring back one event
+			_ = d.sender.Offer(event)                  // the next round offers it again
 		}
 	}
 	if hopeless {

@@ -166,5 +166,5 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 		data.Stay = new(apiclient.StayOf(e.Stays[0]))
 	}
 	encoded, _ := json.Marshal(data) // it has only plain fields
-	return webhook.Event{Outbox: outbox, Number: e.Number, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}
+	return webhook.Event{Outbox: outbox, Number: e.Number, Name: e.Name, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}
 }

@@ -6,6 +6,7 @@
 package webhook
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -17,6 +18,8 @@ type Event struct {
 	// Outbox is unique to a room and its creation, and Number to the event within it.
 	Outbox string `json:"-"`
 	Number uint64 `json:"-"`
+	// Name, if set, takes Number's place in the ID. It has no dot.
+	Name string `json:"-"`
 
 	Type      string          `json:"type"`
 	Timestamp time.Time       `json:"timestamp"`
@@ -26,5 +29,5 @@ type Event struct {
 // ID is the same for each repeat, from any node. The hash keeps out the dots that a signature's text is split by.
 func (e Event) ID() string {
 	outbox := sha256.Sum256([]byte(e.Outbox))
-	return fmt.Sprintf("msg_%x_%d", outbox[:16], e.Number)
+	return fmt.Sprintf("msg_%x_%s", outbox[:16], cmp.Or(e.Name, fmt.Sprint(e.Number)))
 }

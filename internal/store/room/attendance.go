@@ -1,6 +1,7 @@
 package room
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -57,6 +58,8 @@ type Attendance struct {
 	Pages int `json:"pages,omitempty"`
 	// NewPages are the last of those, which the change in hand has taken out of the record. The store writes them with it.
 	NewPages [][]Stay `json:"-"`
+	// Earlier counts the leading Stays that a backup has taken from pages.
+	Earlier int `json:"earlier,omitempty"`
 
 	restored []Stay // by the change in hand
 }
@@ -144,7 +147,9 @@ func (r *Room) arrive(fresh Stay) {
 		a.addPage(a.finished())
 		a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
 		a.Started = fresh.From
-		r.Outbox.add(Event{Type: LessonStarted, At: fresh.From})
+		if r.Outbox.add(Event{Type: LessonStarted, At: fresh.From}); r.Outbox.On {
+			r.Outbox.Lesson = r.Outbox.Last
+		}
 	}
 	a.Stays = append(a.Stays, fresh)
 	r.Outbox.add(Event{Type: MemberJoined, At: fresh.From, Member: fresh.Member})
@@ -158,7 +163,7 @@ func (r *Room) settle(at time.Time, all bool) {
 		s := &a.Stays[i]
 		if !s.Final && (all || r.hasLeft(*s, at)) {
 			s.Barred, s.Final = 0, true
-			r.Outbox.add(Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{*s}})
+			r.Outbox.addEnding(fmt.Sprint(i, "_", s.From), Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{*s}})
 		}
 		ended, over = max(ended, s.Until), over && s.Final
 	}
@@ -172,9 +177,9 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
-	r.Outbox.add(Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: r.Attendance.finished()})
-	r.Outbox.add(Event{Type: ReportReady, At: at, Started: r.Attendance.Started}) // the API also reads what relays have yet to write
-	r.Attendance.Started = 0
+	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: r.Attendance.finished()})
+	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Started: r.Attendance.Started}) // the API also reads what relays have yet to write
+	r.Attendance.Started, r.Outbox.Lesson = 0, 0
 }
 
 func (a *Attendance) addPage(stays []Stay) {

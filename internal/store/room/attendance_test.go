@@ -251,3 +251,30 @@ func TestEveryStayThatBeganBeforeAttendanceWasKeptIsEstimated(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestARestoreEndsOnlyTheLessonThatWasRunning(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(5)
+	c.leave("ann/1")
+	c.pass(60)
+	c.join("ann/2")
+	c.join("bob/1")
+	c.pass(30)
+	c.room.Outbox.Events = nil // delivered
+	restored := New("maths", c.now)
+	restored.Outbox.On = true
+	restored.Restore(c.room.Clone().ForBackup(c.room.Attendance.NewPages[0], c.now), c.now.Add(time.Hour), 1)
+	c.pass(30)
+	c.clients = nil
+	c.pass(30)
+
+	got, own := restored.Outbox.Restored, c.room.Outbox.Events
+	same := func(a, b Event) bool { return a.Type == b.Type && a.Name == b.Name && a.Name != "" }
+	if len(own) != 4 || got.Outbox != c.room.OutboxName() || !slices.EqualFunc(got.Events, own, same) || own[0].Name == own[1].Name {
+		t.Fatalf("the restore has %+v, and the room itself %+v", got, own)
+	}
+	if bill := got.Events[2].Stays; len(bill) != 2 || bill[0].Until-bill[0].From != 30_000 || !bill[0].Estimated {
+		t.Errorf("it bills %+v", bill)
+	}
+}

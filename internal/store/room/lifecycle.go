@@ -32,6 +32,9 @@ func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
 	r.Region, r.Rules = saved.Region, saved.Rules
 	r.Attendance.restored = saved.Attendance.toRestore()
+	if r.Outbox.On {
+		r.Outbox.Restored = saved.lastEvents(now)
+	}
 	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, epoch)
 	for _, m := range saved.Members {
 		m.Incarnation = newIncarnation()

@@ -1,6 +1,9 @@
 package room
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // EventType is the "type" of a webhook.
 type EventType string
@@ -24,6 +27,8 @@ type Event struct {
 	Number uint64    `json:"n"`
 	Type   EventType `json:"type"`
 	At     Millis    `json:"at"`
+	// Name, if set, takes the number's place in the webhook's ID.
+	Name string `json:"name,omitempty"`
 
 	// The type says which of these it has.
 	Member   string `json:"m,omitempty"`
@@ -38,6 +43,10 @@ type Outbox struct {
 	On     bool    `json:"on,omitempty"`
 	Events []Event `json:"events,omitempty"`
 	Last   uint64  `json:"last,omitempty"`
+	// Lesson is the number of the running lesson's LessonStarted.
+	Lesson uint64 `json:"lesson,omitempty"`
+	// Restored are a backup's events, which the change in hand has brought back. The store writes them with it.
+	Restored Batch `json:"-"`
 }
 
 // add takes numbers from the clock, so that a store that goes back uses none twice.
@@ -47,6 +56,14 @@ func (o *Outbox) add(e Event) {
 		e.Number = o.Last
 		o.Events = append(o.Events, e)
 	}
+}
+
+// addEnding names an event after its lesson. The store that a backup is of and the one that restores it may both end that, and must use one ID.
+func (o *Outbox) addEnding(what string, e Event) {
+	if o.Lesson != 0 {
+		e.Name = fmt.Sprint(o.Lesson, "_", what)
+	}
+	o.add(e)
 }
 
 // OutboxName tells a room's events from those of any other that has had its ID.

@@ -26,7 +26,9 @@ func Events(r *record.Record) *Check {
 	bodies, types, until := map[string]string{}, map[told][]string{}, map[told]record.Time{}
 	for _, e := range r.Events {
 		if body, repeated := bodies[e.ID]; repeated {
-			if body != e.Body {
+			// A restore ends a lesson as of its backup, and the earlier store may have ended it a moment later.
+			restored := e.At > r.Rebuilt && e.Timestamp.Sub(r.Began.Round(0)) < r.Rebuilt && e.Type != "lesson.started" && e.Type != "member.joined"
+			if body != e.Body && !restored {
 				c.fail(e.At, "%s was both %s and %s", e.ID, body, e.Body)
 			}
 			continue
