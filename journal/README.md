@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, every option that was tried with its numbers, and the wrong guesses. Entries describe the code as it was then.
-[The manual](../docs/README.md) describes it as it is. [bugs/](bugs) has the cause, the test and the cost of each bug.
+[The manual](../docs/README.md) describes it as it is. [The index of bugs](bugs/README.md) lists, by subject, the entries on single bugs.
 
 ## Where it began
 

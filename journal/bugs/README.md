@@ -1,0 +1,417 @@
+# Bugs
+
+Each entry has one bug's cause, its test and what the fix cost. Most are fixed. [Known issues](../../docs/known-issues.md) lists those that are open.
+
+## Removals and acknowledged changes
+
+- [A node that hears no peer forgets a relay that others hear](deaf-node-forgets.md)
+- [An upgraded node acknowledged a deletion while the lesson played on nodes of bcdecc3](delete-in-an-upgrade.md)
+- [A room that was deleted as all its relays died stayed pending](deleted-as-all-relays-die.md)
+- [A `switched` that came before its record was lost](early-switched.md)
+- [A `leave` with an expired token was ignored](expired-leave.md)
+- [An honest `seen` released a room beside nodes of bcdecc3, and could end a stay](honest-seen-beside-bcdecc3.md)
+- [A client's `leave` was lost if the relay that heard it did not go on to own the room](lost-leave.md)
+- [A new machine with an old relay's name ended the wait for that relay](new-machine-with-an-old-name.md)
+- [A relay's old entry in the registry ended the wait for it](old-entry-counts-as-back.md)
+- [`pending` was said of a change that was not stored](pending-but-not-stored.md)
+- [An addition that was refused as `room_full` took effect later](refused-call-lands.md)
+- [A relay that was cut off during a rebuild served a removed member](relay-left-out-of-a-rebuild.md)
+- [The audit charged two devices to one bucket while a restore was pending](two-buckets-in-a-rebuild.md)
+- [Two clients that lie about `switched` go on hearing each other after a removal](two-liars.md)
+- [A relay that woke from a long pause planted deleted rooms on its peers](woken-relay-brings-back-rooms.md)
+
+## Late and repeated API calls
+
+- [A pause between a change's headers and its body counted for nothing](body-lies-unread.md)
+- [A call with no deadline that is held out of the node's sight undoes a later change](call-held-before-its-connection.md)
+- [A `DELETE` with a body went on after its caller had closed](closed-delete-lands.md)
+- [A proxy's late copy landed if its twin had used an old connection](copy-after-a-page.md)
+- [A held addition undid a removal if the room had been made again](late-add-into-new-room.md)
+- [A change sent into a cut landed if its connection had asked only `/readyz`](late-after-another-path.md)
+- [A late call made a deleted room again, or deleted its successor](late-creation.md)
+- [A late deletion closed a room whose record could not be read](late-deletion-of-an-unreadable-room.md)
+- [A proxy's late copy of a drain undid its end](late-drain.md)
+- [A late `relays forget` forgot the relay's next process](late-forget.md)
+- [A change sent into a cut just after the SYN-ACK was taken for new](late-in-tcp-handshake.md)
+- [A change that waited in a paused node's TLS handshake was taken for new](late-in-tls-handshake.md)
+- [A Multipath TCP connection outlived a cut](late-over-multipath-tcp.md)
+- [A late restore brought back a deleted room](late-restore.md)
+- [An overtaken call passed once its rival had been forgotten](overtaken-and-forgotten.md)
+- [A pause of half a second let a given-up change undo a later one](overtaken-in-a-short-pause.md)
+- [A call that lay at a paused node undid a later change within its deadline](overtaken-within-its-deadline.md)
+- [A proxy's first copy of a call undid a later change, even with a deadline](proxy-sends-a-call-twice.md)
+- [Refused calls pushed changes out of a room's memory](refusals-evict-the-twin.md)
+- [After a suspend, a node took late calls and sent old packets](suspended-machine.md)
+- [A harmless late copy made its call seem older, so an overtaken call undid it](twin-backdates-a-call.md)
+
+## Backup and salvage
+
+- [A backup made during a restore's wait hid that wait from the last release](backup-during-a-wait.md)
+- [A backup failed on a slow link](backup-on-a-slow-link.md)
+- [A backup or a key that was reported as saved was lost with the power](backup-then-power-loss.md)
+- [`backup -` made a file named `-`](backup-to-a-dash.md)
+- [`backup` replaced a symbolic link, and left its target old](backup-to-a-link.md)
+- [A slip in an edited backup was restored without a word](edited-backup.md)
+- [A backup of a new, empty store replaced the only one of the lost store](empty-store-replaces-the-backup.md)
+- [The backup and restore commands of 4f52032 drop a backup's list of relays](old-command-drops-origin.md)
+- [Salvage found no store after a kill in a start](salvage-after-start.md)
+- [One bad bit made salvage save nothing](salvage-one-bad-bit.md)
+- [Salvage failed on a read-only disk](salvage-read-only.md)
+
+## Restore, and forgetting a relay
+
+- [A member advised a restore while an absent disk could bring everything back](advice-to-restore-too-early.md)
+- [A cut-off node listed a forgotten relay](cut-off-node-lists-a-forgotten-relay.md)
+- [After a trial of its copy, a backup did not wait again](file-after-its-trial-copy.md)
+- [A left-out relay was forgotten while it answered at its URL](forget-accepts-a-relay-that-answers.md)
+- [`relays forget` said that a relay ran which had just stopped](forget-after-a-stop.md)
+- [A relay that was forgotten during a restore was awaited again](forget-during-a-restore.md)
+- [`relays forget` let the room of a running lesson expire](forget-expires-lesson.md)
+- [Relays that were forgotten to try a backup out were never awaited again](forgotten-in-a-trial.md)
+- [A restore with `wait=false` named no relay that only its origin listed](hurried-restore-names-no-relay.md)
+- [A restore sends no `lesson.ended`](restore-ends-no-lesson.md)
+- [`restore` counted rooms that it had restored as kept](restore-miscounts.md)
+- [A pending restore named only the relays of its first pending page](restore-names-some-relays.md)
+- [`restore` stops when every disk of the store takes 0.6 s to sync](restore-on-failing-disks.md)
+- [A restore never finished on slow disks](restore-on-slow-disks.md)
+- [A pending restore brought back a room that was deleted meanwhile](restore-repeats-itself.md)
+- [`restore` waited for a lost relay on every page](restore-waits-on-every-page.md)
+- [Restored rooms waited for relays that no metric showed](restored-rooms-wait-unseen.md)
+- [A store that was made from a snapshot ended the wait for old relays](snapshot-ends-the-wait-for-old-relays.md)
+- [Lessons stayed silent for good after their store went back](store-gone-back-strands-lessons.md)
+
+## The store: damaged data
+
+- [Damage to etcd's own records passed the check](bad-bookkeeping.md)
+- [A damaged key hid an event from a watch that was catching up](bad-key-hides-an-event.md)
+- [One bit in the key of a deletion lost another room](bad-key-of-a-deletion.md)
+- [One bit in a length cut off a lone store's last changes](bad-length-cuts-log.md)
+- [A running member's damaged log kept sound members from starting](bad-log-holds-up-start.md)
+- [One bit in a disk's list of members ended sound nodes](bad-member-list-ends-nodes.md)
+- [One bit in a revision parted a running member from the others](bad-revision-parts-a-member.md)
+- [One bit in the key of the sweep's mark passed the check](bad-sweep-key.md)
+- [A compaction erased a room whose record had one bad bit](compaction-drops-a-room.md)
+- [A disk that was damaged while it was full started unchecked](damage-during-a-full-disk.md)
+- [Damage on a running member lay unseen until a second disk failed](damage-lies-unseen.md)
+- [A follower whose healthy disk froze reported damage](healthy-log-called-damaged.md)
+- [One bit on a running member gave a room another room's members](one-bit-swaps-rooms.md)
+- [A disk that the node might not read was called damaged](roots-disk-called-damaged.md)
+- [Raft's snapshot copied a damaged database to a sound member](snapshot-copies-damage.md)
+- [A relay whose entry in the registry was damaged could never join again](unreadable-relay.md)
+- [A record that could not be read was taken for an empty one](unreadable-taken-for-empty.md)
+
+## The store: starting, and old or empty disks
+
+- [A waiting member went by the disk that it had found at its start](disk-changes-while-it-waits.md)
+- [Four empty disks of five founded a new store while the fifth member was away](four-blank-disks.md)
+- [A store of one that was killed in its first start never got ready](killed-in-first-start.md)
+- [A node without `--store-members` served its own empty store as the cluster's](node-serves-its-own-store.md)
+- [An old disk counted twice, and replaced the only good one](old-disk-at-two-addresses.md)
+- [The return of a dead store's machine ended the rebuilt store of one](old-store-ends-new.md)
+- [A start of four members of five may lose a change that a paused leader confirms](paused-leader-in-a-start-of-four.md)
+- [A member that restarted between two that were cut apart waited for good](restart-between-cut-members.md)
+- [Relays that were reused in a second cluster ended the first](reused-relays-end-the-cluster.md)
+- [A second disk that was set aside deleted the first](second-disk-set-aside.md)
+- [A donor that took over a minute to check its disk blocked a cold start](slow-donor-blocks-a-cold-start.md)
+- [With a slow name server, a restarted node never got ready](slow-name-server.md)
+- [A disk from before an earlier release's rebuild won](unlabelled-disk-wins.md)
+- [A volume that was not mounted answered as an empty disk](unmounted-volume-as-an-empty-disk.md)
+- [One wrong clock made an earlier store pass for the later one](wrong-clock-dates-a-store.md)
+
+## The store: full, slow and frozen disks
+
+- [One disk that took no writes kept the store down after a cold start](cold-start-beside-an-unwritable-disk.md)
+- [No store was founded if the first member's disk took no writes](first-disk-read-only.md)
+- [A disk that froze under a running node was not compared](frozen-while-running.md)
+- [After a large restore, the log outgrew the space that the manual asks for](log-outgrows-disk.md)
+- [A disk that refused writes with another error kept the store down after a cold start](other-disk-errors-end-the-node.md)
+- [A node cannot restart while its disk is frozen under its last member](restart-on-a-frozen-disk.md)
+- [Resuming misses 3 s when the leader of a store on very slow disks is lost](slow-disks.md)
+
+## The store: partitions and overload
+
+- [A store member stayed out of the quorum while the others took changes](member-stays-out.md)
+- [After a peer's silent restart, a short cut kept the store's leader out for 20 s](old-leader-stays-out.md)
+- [Past its limit the store collapsed](overload-collapses-store.md)
+- [Refusals said that the store had no quorum when it had one](refusals-blame-the-store.md)
+- [An embedded member with too little CPU to refuse still collapses](starved-member-collapses.md)
+
+## An external etcd
+
+- [Behind etcd's own proxy, every watch and page was refused](etcd-behind-its-proxy.md)
+- [Running nodes refused a sound etcd after two of its three members had moved](etcd-moved.md)
+- [An etcd that lets only root compact was never compacted](etcd-role-may-not-compact.md)
+- [Running nodes refused an etcd that was shrunk from two members to one](etcd-shrunk-to-one.md)
+- [Past its limit an external etcd collapsed](external-etcd-collapses.md)
+- [A node with an external etcd could crash as it started](follower-of-members-crashes.md)
+- [One endpoint could name the store, or end a sound node](foreign-store-adopted.md)
+- [A full external etcd raised no alert](full-etcd-raises-no-alert.md)
+- [`store-endpoints` with a space after each comma reached only the first member](list-with-spaces.md)
+- [A node believed one etcd member that ran alone from an old copy](one-endpoint-from-a-snapshot.md)
+- [An idle external etcd that was far away had half of a modest load refused](slow-external-etcd.md)
+- [A read from an external etcd 3.4 showed a removed member](stale-read-from-external-etcd.md)
+
+## Failover: detection and standbys
+
+- [The last relay of three took over after 5 to 10 s, or never](last-relay.md)
+- [Machines that were switched off blocked the heartbeat socket](off-hosts-block-heartbeats.md)
+- [When the proxy in front of a relay died, its lessons stayed there and showed the wrong pictures](owners-proxy-dies.md)
+- [A dead proxy moved a lesson to a standby that members' media could not reach](proxy-move-strands-members.md)
+- [An owner whose link to its clients flapped fast kept its frozen lessons](short-flaps.md)
+- [A cut from the clients missed the 3 s when the only standby had just restarted](standby-just-back.md)
+- [A cut from the clients took 8 s when a restarted standby had just been offered](standby-offered-just-before-a-cut.md)
+- [Stopped relays took all places of the standbys](stopped-relays-as-neighbours.md)
+- [Stopped relays could crowd a real death out of the question to witnesses](stopped-relays-crowd-out-questions.md)
+- [A first standby that was alive and could not act blocked the failover](stuck-first-standby.md)
+- [When two relays of three failed at once, the last took 5 to 10 s](two-relays-at-once.md)
+
+## Failover: late or broken resumes
+
+- [Tiles turned black in a failover](black-in-failover.md)
+- [A client with no standby connections can miss the 3 s](cold-resume-is-late.md)
+- [A client that had lost all its connections kept the dead ones with its standbys](dead-standby-connection.md)
+- [A socket with the standby that had died in silence spoilt the next failover](dead-standby-socket.md)
+- [A still screen's first frame in a move can be missed, which costs 1.2 to 3 s](first-frame-before-the-move.md)
+- [A resume after an outward cut can just miss the 3 s at 15% loss](late-after-an-outward-cut.md)
+- [A lost welcome stopped a share at a takeover](lost-welcome-stops-share.md)
+- [After a takeover, streams seemed to start without a keyframe](media-before-the-announcement.md)
+- [A fault soon after a move or a restart misses the 3 s](moves-in-a-row.md)
+- [After a long cut, a direct client's offer waits for TCP's back-off](offer-waits-out-back-off.md)
+- [After a takeover, someone who had unmuted was never heard again](older-state-after-takeover.md)
+- [The browsers' failover test misses its 3 s on two busy cores](resume-on-saturated-cores.md)
+- [A kept connection brings back the delay of its last epoch](reuse-brings-back-delay.md)
+- [A still screen's tile was empty after a drain](screen-empty-after-a-drain.md)
+- [Lessons with slides can resume late on lossy links](slides-on-lossy-links-resume-late.md)
+- [A budget below the loss makes a resume late](small-budget-resumes-late.md)
+- [A new owner started from a dip that was over](stale-inherited-link.md)
+- [After a takeover, a view that had been turned on again stayed off for good](stale-view-after-takeover.md)
+- [A newcomer behind TURN missed the 3 s of a failover](standbys-wait-for-turn.md)
+- [A still screen's first frame after a failover was never shown](still-screen-resumes-late.md)
+- [A new owner starts every downlink from nothing](takeover-forgets-the-downlink.md)
+- [A plain publisher on a thin uplink resumes late](thin-uplink-resumes-late.md)
+- [A member lacked a voice 25 s after the faults had ended](voice-lost-after-flaps.md)
+
+## Rooms that moved for no good reason
+
+- [Checks feed the loss that sets them off](checks-feed-the-loss.md)
+- [One member's false word moves a room from a sound relay](false-complaint.md)
+- [When many relays' networks are full at once, rooms move without end](full-network-moves-rooms.md)
+- [A student's own outage moved the room](own-outage-moves-room.md)
+- [A student's own slow uplink moves the room, if their router queues by flow](router-that-queues-by-flow.md)
+- [A short outage of a member on TURN moved the room](turn-outage-moves-room.md)
+
+## Draining, and unfit relays
+
+- [Members who stayed away kept rooms on a drained or starved relay](absent-members-block-drain.md)
+- [Lessons were silent beside drained relays](crash-beside-drained-relays.md)
+- [The keys of stopped relays made every node unfit](dead-voters.md)
+- [An acknowledged drain did nothing on a node whose watches were deaf](deaf-drain.md)
+- [A relay that was stopping left rooms behind in a full cluster](drain-of-full-cluster.md)
+- [Drained relays handed lessons back to a relay that clients could not reach](drained-relays-hand-lessons-back.md)
+- [A relay that no client could reach took lessons to even out the load](evening-to-cut-relay.md)
+- [One relay that nodes could reach made all the others unfit](one-reachable-node-takes-all.md)
+- [A relay whose media port was closed only to clients stayed ready, and its lessons never started](port-closed-to-clients.md)
+- [A second drain did not wait for the clients](second-drain-waits-for-nobody.md)
+- [An unfit relay took lessons again when another node died, and was ready as it started](unfit-node-fit-after-a-crash.md)
+- [A node that could not carry lessons stayed ready, and took them](unfit-node-takes-lessons.md)
+- [In a cluster of two, a relay that could not carry lessons stayed ready, and took them](unfit-one-of-two.md)
+- [A relay with a wrong public address beside a right private one stayed ready, and its lessons never started](wrong-public-address.md)
+
+## Capacity and overload
+
+- [An empty room kept its relays for as long as the application changed it](empty-room-keeps-relays.md)
+- [A class that had once borrowed video did so for the rest of its lesson](borrower-for-good.md)
+- [A paused node refused a lesson that had begun elsewhere](full-after-a-pause.md)
+- [A lightly loaded relay was nearly full beside work of a low priority](full-beside-idle-priority-work.md)
+- [Joins that never connected slowed all others](idle-joins-hold-turns.md)
+- [On cores with no idle time, a newcomer's voice can be missing for a minute](join-on-saturated-cores.md)
+- [A standby could leave rooms with a lagging owner for good](rooms-left-with-a-lagging-owner.md)
+- [An overloaded shard could stay so for 13 s](slow-shedding.md)
+- [Relays counted processor time that others had taken](time-that-others-take.md)
+- [Tutors who waited alone closed an idle cluster](waiting-tutors-close-cluster.md)
+
+## Joining, reconnecting and changing device
+
+- [A clock that was set back delayed a reconnect by 22 s](clock-set-back.md)
+- [After an outage of minutes, Firefox stayed out for up to a minute more](firefox-after-outage.md)
+- [After a long silent outage, Firefox can stay out for 5 to 12 s more](firefox-after-silent-outage.md)
+- [Firefox never said `leave` when its page was replaced](firefox-loses-its-leave.md)
+- [A hidden tab with no device came back late from an outage](hidden-tab-comes-back-late.md)
+- [A client that could never connect retried for ever](hopeless-handshake-retries.md)
+- [Behind one address, a paused node held up the dials to all others](join-beside-paused-node.md)
+- [`leave()` threw, and kept the devices, in a browser without beacons](leave-without-beacons.md)
+- [A reload locked a member out once the link's token had expired](reload-after-token-expiry.md)
+- [A reload on a cut-off former owner ended as `replaced`](replaced-after-a-former-owner.md)
+- [The audit saw a `replaced` with no later device in its record](replaced-by-a-device-with-no-session.md)
+- [A member's only device could be replaced by one that had gone before it came](replaced-by-an-earlier-page.md)
+- [A device that was replaced while it had no link came back by itself](replaced-device-returns.md)
+- [A starved browser lost socket after socket, and heard a newcomer late](slow-device-loses-sockets.md)
+- [The slowest joins at 15% loss take 5 to 11 s](slow-joins-under-loss.md)
+- [Tokens named only stopped relays, or only one relay](stopped-relays-in-tokens.md)
+- [A message of an unknown type ended the stay](unknown-messages-end-the-stay.md)
+
+## Retransmission and bandwidth
+
+- [A video that barely fits never comes back](barely-fitting-video-stays-paused.md)
+- [A crowd keeps a shared queue full, and loses its sound](crowd-keeps-queue-full.md)
+- [A download after a fall stops the picture](download-after-a-fall.md)
+- [A viewer with less room is sent more](falling-share-raises-the-rate.md)
+- [A picture on a lossy link can freeze for over 3 s with no fault](long-freeze-on-a-sound-relay.md)
+- [A queue of over 1.2 s never drains](long-queue-never-drains.md)
+- [A route that became long and jittery passed for a queue](longer-route.md)
+- [A viewer who lost the first packets at a wrap could never decrypt the stream](lost-rollover.md)
+- [A paused video never returned to a viewer who was sent no sound](paused-for-good.md)
+- [A policer on an uplink is never found](policed-uplink.md)
+- [Heavy reordering counted as loss in Chromium](reordering-counts-as-loss.md)
+- [Links that both lose and reorder froze more than before](reordering-with-loss.md)
+- [A resend left late when the thread lost its processor before the system call](resend-late-on-crowded-cores.md)
+- [A publisher whose numbering restarted went silent, and was told nothing](restarted-numbering.md)
+- [A slow student's page of slides can take over 4 s](slow-first-page.md)
+- [A small burst with a short age limit leaves pictures standing](small-burst-and-short-age.md)
+- [A Wi-Fi stall was taken for a fall](stall-taken-for-a-fall.md)
+- [Repairs after an outage pass a shared link's capacity when the access links lose too](storm-on-lossy-links.md)
+- [A thin lossy link of one's own was taken for a crowd's](thin-link-taken-for-a-crowd.md)
+- [Resends were too old for a publisher on TURN](turn-loss-age.md)
+- [Some NACKs that brought no resend were not counted](uncounted-nacks.md)
+- [A plain publisher on a thin, lossy uplink froze more once audio had no send time](untimed-audio-freezes-thin-uplink.md)
+
+## Pictures in the browser
+
+- [A camera in AV1 shows wrong blocks in flat patterns](av1-wrong-blocks.md)
+- [A covered picture stood still for good](cover-freezes.md)
+- [The cover's picture stepped back in time](cover-steps-back.md)
+- [Firefox flooded its uplink when its camera came on again](firefox-floods-after-off.md)
+- [Firefox sent its last picture after it was switched off](firefox-sends-after-off.md)
+- [Firefox's covered picture stood still after a drain](firefox-still-after-a-drain.md)
+- [Firefox stops drawing the page when a cover starts](firefox-stops-drawing.md)
+- [A large encoding behind a standing queue can step back, while the offset is missing or wrong](first-large-frame-behind-a-queue.md)
+- [One person's live camera played in another's tile](other-picture-in-tile.md)
+- [A cover that never showed left the picture paused for good](picture-paused-for-good.md)
+- [The SDK gave pages a "ResizeObserver loop" error](resize-observer-error.md)
+- [A newcomer's tile showed the last holder of their id](same-id-old-picture.md)
+- [The picture stepped back when a lossy path returned to the large encoding](small-ahead-of-large.md)
+- [A tile changed its encoding twice a second](tile-flaps.md)
+- [A tile was measured while it had no picture](tile-measured-between-pictures.md)
+- [`getStats` never settled in a failover](stats-hang.md)
+- [A Chromium member's connection showed no video and sent no sound](transform-collected.md)
+
+## Devices, muting and audio
+
+- [Sound stayed paused after its element was moved](audio-stays-paused.md)
+- [A wrong argument switched a device on, or looped the join](bad-source-switches-on.md)
+- [The manual's steps for a blur after a mute gave a black picture](blur-black-after-a-mute.md)
+- [A camera that could not be opened killed the blurred picture](blur-failed-switch.md)
+- [Off and on sent the bare camera in place of a blur](blur-lost-after-mute.md)
+- [A track made from the SDK's camera was black](blur-sends-black.md)
+- [The device that a person had switched away from was sent](chosen-device-lost.md)
+- [Picking a device switched it on after a failed start](device-id-unmutes-after-join.md)
+- [A mute that reached the owner late erased the unmute on the standby](late-mute-beats-unmute.md)
+- [A newcomer was sent redundant audio that it was never offered](red-to-newcomer.md)
+- [The relay forwarded tracks that their publisher had switched off](relay-forwards-what-is-off.md)
+- [A reload switched the microphone and the camera on](reload-unmutes.md)
+- [A device that had come back could not be picked](returned-device-not-picked.md)
+- [The camera did not come back after a captured screen in its place had ended](screen-as-camera-never-returns.md)
+- [Someone who dropped out in mid-word stayed speaking](speaking-after-dropout.md)
+- [A listener with a stalled socket missed an unmute on a quick machine](unmute-unheard-on-a-quick-machine.md)
+- [An unmute never took effect while no socket reached the owner](unmute-without-a-socket.md)
+- [A member who published nothing was shown as unmuted](watcher-shown-sending.md)
+
+## The classroom page
+
+- [A damaged link was put down to the student's internet](damaged-link.md)
+- [The classroom misreported devices that failed](device-notices.md)
+- [A tap long ago kept a shared screen small](hidden-pin.md)
+- [A device that was opening was shown as off](opening-shown-as-off.md)
+- [The classroom hid an outage](outage-hidden.md)
+
+## The Go client
+
+- [A change of network cost the Go client 4 s](go-client-changed-network.md)
+- [The Go client started a video with delta frames if its first keyframe was lost](go-client-first-keyframe-lost.md)
+- [The Go client forgot that a track was off once 256 later views were set](go-client-forgets-a-view.md)
+- [A program that called SetView often was thrown out](go-client-frequent-views.md)
+- [Two calls of `SetTrackState` at once could leave the others with the older state](go-client-older-state.md)
+- [The Go client took 4.7 s to join a node with two addresses](go-client-two-addresses.md)
+- [A video that came back did not start at a keyframe](go-client-view-without-keyframe.md)
+
+## Messages and recordings
+
+- [Many messages can cost sound on a thin link](messages-on-thin-links.md)
+- [With all cameras off, messages can stay slow](messages-without-video.md)
+- [A paused recorder's gap is put down to the network](paused-recorder-gap-cause.md)
+- [A recording's sound and picture are briefly out of step](recording-briefly-out-of-step.md)
+
+## Security, and clients that misbehave
+
+- [Chromium resent audio with other bytes under one SRTP index](audio-resends-reuse-a-nonce.md)
+- [A bystander who won a race diverted the media](bystanders-race.md)
+- [One answer crashed a relay, or starved its shard](long-ice-credentials.md)
+- [One member's dropped packets made other rooms' repairs too old](other-room-ages-packets.md)
+- [One member's sequence numbers had the others disconnected](runaway-publisher.md)
+- [A member of another room could take the SSRC by which a client is followed](ssrc-taken-by-another-room.md)
+- [Connections with no token closed the public port](strangers-fill-a-port.md)
+- [One handshake stopped a node from connecting anybody](stuck-handshake.md)
+- [A removed member kept its TURN allocations](turn-after-removal.md)
+- [One member's TURN channels silenced other rooms](turn-channels.md)
+- [A reused TURN port was sent another room's packets](turn-port-reuse.md)
+- [A member could pass the limit of 16 TURN allocations](turn-quota.md)
+- [TURN reservations kept a core busy after their member had gone](turn-reservations.md)
+- [WebSocket pings had no limit](websocket-pings.md)
+
+## Keys, certificates and clocks
+
+- [A node with another `cluster.key` blamed the store's quorum](another-cluster-key.md)
+- [A node that had heard only one peer followed its own clock when that was set](clock-steps-beside-one-peer.md)
+- [A key that was commented out still worked](commented-key.md)
+- [Forgetting a dead node let a wrong clock decide](forget-frees-a-wrong-clock.md)
+- [A half-written certificate chain was served for a minute](half-written-chain.md)
+- [A bad line in `api.key` kept a crashed member from starting again](member-needs-every-key.md)
+- [A renewal traded a good token for one that other relays refuse](renewal-spoils-a-good-token.md)
+- [Rotating the token key as root kept the node from starting](rotate-as-root.md)
+- [Rotating the token key took the file away from its group](rotation-drops-the-mode.md)
+- [A second rotation of the token key ended every running lesson](second-rotation-ends-lessons.md)
+
+## Settings, commands and bad input
+
+- [`rooms delete` reported success behind a redirect, and deleted nothing](delete-through-a-redirect.md)
+- [Removing a member named `..` deleted the room](dot-dot-member.md)
+- [A number with a leading zero was read as octal](leading-zero-is-octal.md)
+- [`off` was refused where the manual gives it as the default](off-is-refused.md)
+- [A settings file that spelled one setting in two ways silently got one of them](setting-given-twice.md)
+- [Names in another encoding were silently changed, and a backup with a byte order mark was refused](text-in-another-encoding.md)
+- [`members token --ttl 0s` gave six hours](token-of-no-time.md)
+- [Two `---` lines hid the rest of a settings or scenario file](two-document-marks.md)
+- [A `DELETE` took any body, and `ttl_seconds: 0` gave six hours](wrong-input-accepted.md)
+
+## Logs, alerts and the operator's page
+
+- [A closed log pipe turned one crash into the whole cluster's](closed-log.md)
+- [`relays list` hid that a draining relay was out of the store](draining-hides-out-of-the-store.md)
+- [The operator's page kept one table of a node that had stopped answering](half-answered-refresh.md)
+- [Nothing showed a member that hung or was forgotten, so an upgrade stopped the store](member-out-looks-well.md)
+- [`RoomsWaitForARelay` could not fire during an upgrade from bcdecc3](no-alert-in-an-upgrade.md)
+- [No alert fired with every relay drained](no-alert-with-every-relay-drained.md)
+- [An API key with curly quotes broke the operator's page](odd-api-key.md)
+- [The operator's page could misname a freeze in merged samples](operator-merged-cause.md)
+- [The operator's page stated guesses as facts](operator-page-guesses.md)
+- [The operator's page showed old figures as fresh](operator-stale-figures.md)
+- [The operator's page named the wrong cause for an outage](operator-wrong-cause.md)
+- [`StoreHasNoQuorum` cleared when all members had died](quorum-alert-clears.md)
+- [A stalled log stopped restarts, drains and SIGTERM](stalled-log.md)
+
+## Mistakes in the manual
+
+- [The manual contradicted itself on a damaged record in a store of one](damaged-record-in-a-store-of-one.md)
+- [The release archive had 30 dead links](dead-links-in-the-archive.md)
+- [The runbook asked for a list of members that no node accepts](members-without-it.md)
+- [The manual gave two limits for a message, and two ends for a session](message-limit-in-the-manual.md)
+
+## Mistakes in tests
+
+- [The cover's browser test saw steps back that nobody was shown](cover-test-misreads.md)
+- [`TestALyingClientMovesARoomOnlyOnce` failed on overloaded cores](liar-test-gave-up-too-soon.md)
+- [The test of a router's report of a narrow path failed once](narrow-path-test-failed-once.md)
+- [The tests' pause returned while the node still ran](pause-returns-early.md)
+- [A browser test hung for three minutes after a failover in Firefox](rig-reading-hangs-in-firefox.md)
+- [A test of unreadable rooms failed on a swamped machine](test-gives-up-on-a-slow-store.md)
+- [Tests of faults failed in their set-up on a crowded machine](tests-dial-a-former-owner.md)
