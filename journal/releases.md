@@ -1,8 +1,98 @@
-# The first four releases, fix by fix
+# The releases, fix by fix
 
 This is the changelog as it was written at the time, by commit. Version 0.1 is 38a3309, 0.2 is bcdecc3, 0.3 is ce391a4 and 0.4 is 9cdb8be.
 It grew to 6,400 words, most of them single bugs, and a reader could not find what to do in an upgrade. The changelog now keeps only that, and what a user sees.
 Some steps below have since been replaced.
+
+## After 9cdb8be
+
+### To upgrade
+
+- **Rooms no longer expire by default,** including those that are already stored. To go on deleting unused ones, set `room-expiry: 168h` on every node. Otherwise have your application delete them. Until the last node is upgraded, an older one still deletes rooms after its own `room-expiry`.
+- **Add `--earlier-nodes-stopped` to a `restore` into a rebuilt or new store,** once they are stopped. The API takes `earlier_nodes_stopped=true`. Without it, [every change is `pending`](../docs/backups.md#restore-into-another-store) until you run the command that is printed. So it is for any backup without a mark: take a new one after the upgrade. Finish a restore's wait before you upgrade.
+- **Upgrade the program wherever `restore` is run.** An earlier one sends rooms without their `origin`, so each page begins a wait, also in the backup's own store. A program that calls the API must send the `origin` and `marks` of each page as it got them.
+- **Add `--started` to `relays forget`** if a room waits for the relay. The `pending` answer and the refusal give the whole command. The API answers `relay_awaited` without it.
+- **A store of five that has lost its quorum now waits for all five members.** Start an empty node in the place of one that is gone.
+- **Load the module `tcp_bbr`, and install the new `deploy/90-brightrelay.conf`.** Without BBR, video by TURN freezes on lossy links.
+- **A node now serves TURN on the port of its `url`.** Move that to port 443 for schools that allow no other, and then remove a `turn-tls-listen` on that port. Or set `turn: off`. TURN takes 30% of the limit on open files.
+- **Run `brightrelay relays raise-version 2` once every node is upgraded,** and you need no roll back. Until then a room cannot name a region, or use permissions. Older programs cannot join after that, nor join a cluster that this release has started.
+- **Check whom you give the role `tutor`.** A tutor can now mute and remove the other members of their room.
+- **A rolling upgrade must start from the last release.** The SDK and the Go client no longer work with relays from before tracks.
+- **Check that a cluster with zones has enough relays.** It now [keeps slack for its largest zone](../docs/zones.md#slack). With three, it admits about a tenth less if its processors are the limit, and about three tenths less if `capacity` is.
+- **Set `peer-advertise` if port 7441 is open only at the host of `url`.** It now defaults to the address on the network of `store-members`.
+- **Install the new `deploy/brightrelay.service`,** which grants `CAP_BPF` and `CAP_NET_ADMIN` for [the deadline filter](../docs/deploying.md#the-deadline-filter). Without them, or before Linux 6.6, a relay works as before, and the example alert `DeadlineFilterOff` fires.
+- **Your own client should send `searching`** when it has lost its room. Otherwise it waits 2.5 s for a failover when a whole zone is lost.
+- **Leave 10 GB more in each `data-dir`, or set `archive` or `report-disk-mb`.** Nodes now keep [lesson reports](../docs/reports.md#where-it-is-kept) for 30 days. They hold members' names, and outlive their room.
+- **To stop a whole cluster, signal all nodes at once.** A member that the store cannot spare now waits, for `drain-timeout` at most.
+
+### Added
+
+- [Messages](../docs/messages.md): `lesson.send` and the Go client's `Send` deliver text or bytes once and in order, through failovers. They need cluster version 2.
+- Signalling also travels [beside the media](../docs/protocol.md#the-control-channel), and the SDK and the Go client write their own offers. A stalled WebSocket no longer delays a newcomer, a mute or a new standby.
+- [`Lesson.check`](../docs/browser-sdk.md#check-before-a-lesson) tests devices and network before a lesson, and says what is blocked. The classroom offers it, and has a chat and raised hands.
+- The SDK goes by [what a browser can do](../docs/browser-sdk.md#browsers). Firefox sends its camera in AV1, sends and plays redundant audio, and conceals a third as much at 15% loss. It still has one TURN connection. Safari gets redundant audio, a cover and several TURN connections, tested only in a stand-in. A page that forbids the worker gets a cover.
+- A member who lacks AV1 [keeps only the encodings that they are sent on VP8](../docs/browser-sdk.md#members-who-lack-a-format). `quality` no longer has `no_copies`.
+- Joins on a lossy link no longer wait for one TCP connection. `lesson.prepare` and `client.Prepare` connect before the click, as the classroom's lobby does. A proxy must pass [three new paths](../docs/protocol.md#tickets-and-prepared-connections) for that, and joins work as before if it does not.
+- Microphones [send no silence](../docs/browser-sdk.md#bandwidth), so a class of eight can leave them on at 2 Mbit/s. A program that takes audio sees pauses of about 400 ms between timestamps, with no number missing. Scenarios have `speaks: in_turn`.
+- [Permissions](../docs/permissions.md) that the relay enforces: a member's `may_publish` and `waiting`, the role `observer`, and a room's `opens`, `closes` and `needs_tutor`. A tutor has `lesson.allow`, `admit` and `remove`.
+- The classroom has a waiting room, a tutor's controls, and signs for observers and recording. It shows a class's speaker large.
+- While the store has no quorum, a member of a running lesson gets back in after a reload, or an outage of their link.
+- A lesson that names no region moves near its lossiest member.
+- `brightrelay check-fast-path DEVICE` says why a card cannot use [the fast path](../docs/deploying.md#the-fast-path), in its driver's words. `deploy/` has a patch that turns it on in Kubernetes.
+- [Events and attendance](../docs/events.md): signed webhooks for lessons and members with `webhook-url`, and `GET /v1/rooms/{room}/attendance`. Both need cluster version 2.
+- [Lesson reports](../docs/reports.md): each member's quality over time, with the freezes that their browser counted and a diagnosis, kept for 30 days. The operator's page shows them on a timeline, also for a deleted room. Each join, leave, refusal and move is a log line.
+- The alert `StoreFilling` says when rooms pile up. `relays list` shows when each process started, and any wait after a restore.
+- The SDK installs from a git URL of the repository, with its types, and a `Lesson` works inside Vue's `ref`.
+- A room's statistics and the operator's page name the takeover that each person met, and its cause.
+- The classroom's tiles can be enlarged from the keyboard, and on a phone the small ones take more rows.
+- TURN carries a sharp picture to a student at 8% loss, where it was frozen three quarters of the time. In Chromium, [several connections take turns](../docs/firewalls.md#turn-on-a-lossy-link), so the student's voice takes 0.3 s there, and not 2.2. A clean link keeps one connection to each relay. A crowd on TURN no longer keeps a full link swamped. The Go client falls back to TURN too, or uses it alone with `ForceTURN`, and `bench` has `--turn`.
+- One port serves HTTPS and TURN over TLS. The SDK [chooses between UDP and TURN](../docs/firewalls.md) by what each delivers, also during a lesson, and returns to UDP when it can. With UDP blocked, a join takes about 1.1 s. `lesson.transport` says which is in use, and a failed join has a `reason`.
+- A [cluster version](../docs/upgrading.md#the-cluster-version), which refuses a feature until every relay has it: `PUT /v1/version`, `relays list` and `brightrelay_cluster_version`.
+- `cluster-url` puts [one name behind a balancer](../docs/scaling.md) in every token, and `stop-delay` keeps a stopping node up until the balancer has noticed. `brightrelay_relays_needed` is for an autoscaler.
+- The log, `relays list`, metrics and alerts report lessons without a standby, and a zone that holds most of the store's members. Metrics and alerts also show a node that has not joined or hears no peer.
+- Typed [API clients](../docs/api-clients.md) for Node.js and Go, which send deadlines and repeat a call at another node. The admin commands' `--url` takes several nodes too.
+- A room with `record: true` is recorded by `brightrelay record`. `brightrelay recordings` lists, exports, erases and expires [the recordings](../docs/recordings.md) in a directory or an S3 bucket.
+- `deploy/` has [Kubernetes manifests](../docs/deploying.md#with-kubernetes), a Grafana dashboard and an example for nginx.
+- A read-only API key, `readonly.key`, for support staff, the operator's page and `/metrics`. `brightrelay keys DIR --add-missing` adds it to an existing directory, which also works without it.
+- The Go client has `OnFrame`, which gives whole, repaired frames of AV1, VP8 and Opus with their capture times. It no longer turns a room's redundant audio off, and turns AV1 off only if it has `OnPacket` without `AllFormats`.
+- `bandwidth` states what a node may send. A relay [admits and sheds](../docs/capacity.md#when-the-network-is-the-limit) to stay within it, and now also sheds to `capacity`.
+- [Regions](../docs/zones.md#regions): a node has a `region`, and a room may name the one that it runs in. A full or lost region's lessons go to the nearest other.
+
+### Changed
+
+- On a shard that is over a quarter busy, rooms and viewers on good links are served every 10 ms, which delays them by up to 4 ms. With a denser media core, a relay carries about 8% more streams a core on sockets, and 13% more on the fast path.
+- [A blip between zones](../docs/zones.md#faults) moves no lesson whose clients still hear their relay. In return, a lost zone's lessons move after 1 s, and not 0.3 s. A zone on lossy links takes no new lessons.
+- A lesson of two costs the store five writes, where it cost seven. Its standbys seldom change once it has begun, which spares its clients handshakes.
+- A relay that stops cleanly takes itself off the list, unless it is a member of the store. A `relays forget` within 10 minutes still succeeds.
+
+### Fixed
+
+- A publisher behind a policer is slowed to its rate. A crowd on one small link loses its sound far less often. On a lossy link, pictures stop for less time beside a download, after a route has grown, or after a pause.
+- On a lossy link, Firefox could stop drawing the classroom after a failover.
+- A slow moment in a rush of joins could keep the store overloaded for good. Refused clients now dial less often, lessons that have begun go first, and standbys change more slowly. `brightrelay_store_latency_seconds` shows how slow the store is.
+- A mobile link that suddenly shrank could stop the picture for up to 8 s, and leave it blurred long after the link was back. On [such a link](../docs/performance.md#on-a-link-that-swings) pictures freeze a third as much or less, and are over 5 dB sharper.
+- A clean route that grew by over 400 ms each way in small steps lost the picture for minutes. It is back within seconds.
+- Firefox can use TURN on a node that listens on every address.
+- A removed member could keep media on a relay that a restore did not wait for, or that a late `relays forget` had met. A forget is now refused while any node hears the relay.
+- A store of five could lose an acknowledged change if four members started while its leader was paused.
+- A member whose healthy disk froze could report that it was damaged, and restart.
+- A change of encoding waits for a frame that is newer than the one on screen, so pictures no longer step back over TURN, behind a queue, with a background blur, or when their sender is short of CPU.
+- A still screen keeps its picture through a move that follows the share at once. In Firefox, a camera with few frames no longer leaves its tile empty after a move.
+- A polyfill of `MediaStreamTrackGenerator` in a Firefox page no longer ends the room's audio copies.
+- A bundler that lowers the SDK's syntax does not break its worker, and the worker's errors reach the page.
+- The operator's page warns when its node is cut off. It does not take a keyframe for a freeze, an outage for a full link, or a new lesson for a move, and it gives an incident's worst loss.
+- `dev --link` also applies to tokens from its API.
+- The classroom joins from a link that is cut inside its only `url`, or whose `#` became `%23`. It names a blocked camera after a reload, and a refusal by the system. A share that ends leaves no tile enlarged.
+- Safari's small camera returns to its full frame rate after it was a cover, and a camera that is off costs it no drawing.
+- A token still works after all the relays that it names have been replaced: it also names a member of the store.
+- An idle HTTP connection is kept for 620 s, so that a balancer closes it first.
+- A relay that is paused or loses its processor no longer sends a resend past its age limit, or a last batch to a removed member. The kernel drops them.
+- A busy relay announces a takeover before any of its media. `bench` took the late announcement for streams that start without a keyframe.
+- A sample in a room's statistics has the loss of its own two seconds, and not the mean of ten.
+- A device that was replaced while it was offline stays out, also after all of the room's relays have died. For that, raise the cluster's version, and have a client of your own send `seen`. A join that a sleep interrupts before any relay has answered now fails.
+- A node that comes back from a short cut no longer takes a running room for one whose relays have all died.
+- People who wait for the store's quorum cost little CPU, and all who fit get in when it returns.
+- A lesson that one node has refused as `full` is not let in by another, which left one member alone in it.
 
 ## From 1fc6ab4 to 9cdb8be
 
