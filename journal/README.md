@@ -7,7 +7,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 - [The decisions made before any code](starting-design.md)
 - [The first working version](first-working.md)
-- [The first four releases, fix by fix](releases.md)
+- [The releases, fix by fix](releases.md)
 - [Reading the code against the specifications](specifications.md)
 - [Switches that are off by default](switches.md)
 
@@ -165,6 +165,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [The load generator](load-generator.md)
 - [The promise checker](promise-checker.md)
 - [The outside audit](audit.md)
+- [The audit's runs on earlier builds](audit-runs.md)
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
