@@ -37,6 +37,11 @@ var seconds = map[string]int{
 	"node web/test/access.test.js":    45,
 }
 
+// wideJobs get two lanes' cores. They run in real time and keep one lane so busy that their own processes stall.
+var wideJobs = []string{
+	"node web/test/recording.test.js",
+}
+
 const (
 	usualSeconds = 30
 	// partSeconds is what a Go package may take before its tests are split between jobs.
@@ -54,10 +59,11 @@ type job struct {
 	dir     string
 	command []string
 	seconds int
+	wide    bool
 }
 
 func newJob(name, dir string, command ...string) job {
-	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds)}
+	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds), slices.Contains(wideJobs, name)}
 }
 
 // findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, the longest first.
@@ -150,7 +156,7 @@ func (j job) split(tests []string) []job {
 			dealt = append(dealt, names...)
 		}
 		selection := []string{flag, "^(" + strings.Join(names, "|") + ")$"}
-		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count}
+		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count, j.wide}
 	}
 	return parts
 }

@@ -177,11 +177,10 @@ func (e *Exporter) eachSegment(ctx context.Context, segments []Segment, take fun
 	return nil
 }
 
-// silence is an Opus packet of silenceMS.
-var silence = []byte{0xf8, 0xff, 0xfe}
+// silences are Opus packets of 20 ms and of 2.5 ms.
+var silences = [][]byte{{0xf8, 0xff, 0xfe}, {0xe0, 0xff, 0xfe}}
 
 const (
-	silenceMS = 20
 	// slackMS is how far sound may run from its capture times, which waver, before a packet is added or left out.
 	slackMS = 20
 	// lookAheadMS is how late an Opus encoder's output is.
@@ -203,8 +202,10 @@ func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path 
 		samples += codec.OpusSamples(packet)
 	}
 	fill := func(until int64) {
-		for until-samples/48 > silenceMS/2 {
-			add(silence)
+		for _, silence := range silences {
+			for samples+codec.OpusSamples(silence) <= until*48 {
+				add(silence)
+			}
 		}
 	}
 	flush := func() error {

@@ -61,7 +61,7 @@ func TestAPauseInSpeechIsNoGapAndMakesNoMoreFiles(t *testing.T) {
 	a := newArchive(t)
 	s := newScript(t, a, 0, sending("ann", track.Microphone))
 	s.sound("ann", 0, 1000, false)
-	s.send("ann", track.Microphone, track.Opus, 1400, 420, true, slices.Repeat([]frame{{key: true, data: silence}}, 20))
+	s.send("ann", track.Microphone, track.Opus, 1400, 420, true, slices.Repeat([]frame{{key: true, data: silences[0]}}, 20))
 	s.sound("ann", 12_000, 13_000, true) // some encoders send nothing at all
 	s.finish(13_400)
 	sound := recordings(a)[0].Tracks[0]

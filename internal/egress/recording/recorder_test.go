@@ -92,7 +92,7 @@ func TestALessonIsRecordedToABucketThatHangsForAWhile(t *testing.T) {
 	server := archivetest.Start(t, "lessons")
 	a := must(archive.Open("s3://lessons"))
 	cluster := harnesstest.Start(t, 1, "--shards=1")
-	config := lesson(t, cluster, roomID, encodeVideo(t, track.VP8, "color=white:s=160x90:r=30:d=5"), silence)
+	config := lesson(t, cluster, roomID, encodeVideo(t, track.VP8, "color=white:s=160x90:r=30:d=5"), silences[0])
 	config.Spool, config.Told = must(archive.NewSpool(a, t.TempDir(), 1<<20, nil)), func(p client.Person) bool { return p.Member == "ann" }
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -163,7 +163,7 @@ func BenchmarkLessonsOfTwo(b *testing.B) {
 	video := slices.Repeat([]frame{{data: append(slices.Clone(delta), make([]byte, 6250)...)}}, 9000)
 	video[0].data = append(slices.Clone(keyframe), make([]byte, 30_000)...)
 	for i := range *lessons {
-		config := lesson(b, cluster, fmt.Sprint("room", i), video, append(slices.Clone(silence), make([]byte, 157)...))
+		config := lesson(b, cluster, fmt.Sprint("room", i), video, append(slices.Clone(silences[0]), make([]byte, 157)...))
 		work.Lessons = append(work.Lessons, ticket{config.Room, config.Token, config.URLs})
 	}
 	for b.Loop() {

@@ -104,7 +104,7 @@ func (s *script) send(member string, source track.Source, codec track.Codec, fro
 }
 
 func (s *script) sound(member string, from, until int64, follows bool) {
-	s.send(member, track.Microphone, track.Opus, from, 20, follows, slices.Repeat([]frame{{key: true, data: silence}}, int(until-from)/20))
+	s.send(member, track.Microphone, track.Opus, from, 20, follows, slices.Repeat([]frame{{key: true, data: silences[0]}}, int(until-from)/20))
 }
 
 // video begins with a keyframe unless it follows.

@@ -41,7 +41,7 @@ func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
 	}
 	began := time.Now()
 	await(t, "some sound", func() bool {
-		check(t, ann.WriteAudio(uint32(time.Since(began).Milliseconds()/20*960), 30, silence))
+		check(t, ann.WriteAudio(uint32(time.Since(began).Milliseconds()/20*960), 30, silences[0]))
 		found := must(ReadManifest(ctx, a, "maths")).Recordings
 		return len(found) > 0 && len(found[0].Tracks) > 0 && len(found[0].Tracks[0].Segments) > 0
 	})
