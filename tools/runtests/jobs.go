@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 )
@@ -37,11 +38,6 @@ var seconds = map[string]int{
 	"node web/test/access.test.js":    45,
 }
 
-// wideJobs get two lanes' cores. They run in real time and keep one lane so busy that their own processes stall.
-var wideJobs = []string{
-	"node web/test/recording.test.js",
-}
-
 const (
 	usualSeconds = 30
 	// partSeconds is what a Go package may take before its tests are split between jobs.
@@ -59,11 +55,10 @@ type job struct {
 	dir     string
 	command []string
 	seconds int
-	wide    bool
 }
 
 func newJob(name, dir string, command ...string) job {
-	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds), slices.Contains(wideJobs, name)}
+	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds)}
 }
 
 // findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, the longest first.
@@ -114,6 +109,8 @@ func packageJobs(testFlags []string) (jobs []job, _ error) {
 		dir, flags := strings.TrimPrefix(p.Dir, p.Root+"/"), slices.Clone(testFlags)
 		if slices.Contains(simulations, dir) {
 			flags = slices.DeleteFunc(flags, func(flag string) bool { return flag == "-race" })
+		} else { // more tests at once would use up the lane's idle time
+			flags = append(flags, fmt.Sprint("-parallel=", min(runtime.NumCPU(), laneCores/2)))
 		}
 		tests, err := testsIn(p.Dir, files)
 		if err != nil {
@@ -156,7 +153,7 @@ func (j job) split(tests []string) []job {
 			dealt = append(dealt, names...)
 		}
 		selection := []string{flag, "^(" + strings.Join(names, "|") + ")$"}
-		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count, j.wide}
+		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count}
 	}
 	return parts
 }

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// laneCores is the least with which the browsers' tests enforce their time limits.
-	laneCores = 4
+	// laneCores is twice what three tabs and their relays use. On four, their pages stall for tenths of a second.
+	laneCores = 8
 	// jobTimeout ends a job that hangs. Go's own limit comes first, and prints the stacks.
 	jobTimeout = 12 * time.Minute
 )
@@ -51,59 +51,53 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if failed := runAll(jobs, cores, os.Stdout); len(failed) > 0 {
+	if failed := runAll(jobs, lanesOf(cores), os.Stdout); len(failed) > 0 {
 		log.Fatalf("== FAILED: %s", strings.Join(failed, ", "))
 	}
 }
 
-// lanesOf deals out all the cores, at least width to a lane. There is always a lane, however few they are.
-func lanesOf(cores []int, width int) [][]int {
-	lanes := make([][]int, max(1, len(cores)/width))
+// lanesOf deals out all the cores. There is always a lane, however few they are.
+func lanesOf(cores []int) [][]int {
+	lanes := make([][]int, max(1, len(cores)/laneCores))
 	for i := range lanes {
 		lanes[i] = cores[i*len(cores)/len(lanes) : (i+1)*len(cores)/len(lanes)]
 	}
 	return lanes
 }
 
-// runAll starts the wide jobs and then the others, each in their order, and returns the names of those that failed.
-func runAll(jobs []job, cores []int, out io.Writer) (failed []string) {
-	wide, narrow := make(chan job, len(jobs)), make(chan job, len(jobs))
+// runAll starts the jobs in their order, and returns the names of those that failed.
+func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
+	queue := make(chan job, len(jobs))
 	for _, j := range jobs {
-		if j.wide {
-			wide <- j
-		} else {
-			narrow <- j
-		}
+		queue <- j
 	}
-	close(wide)
-	close(narrow)
+	close(queue)
 	var reporting sync.Mutex
-	drain := func(queue chan job, lane []int) {
-		runtime.LockOSThread() // a child gets the cores of the thread that starts it
-		for j := range queue {
-			began := time.Now()
-			output, err := j.run(lane)
-			verdict := "passed"
-			reporting.Lock()
-			if err != nil {
-				verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, j.name)
-			} else {
-				output = bytes.Join(closingLine.FindAll(output, -1), nil)
-			}
-			fmt.Fprintf(out, "== %s %s in %.0f s, on cores %d to %d\n%s", j.name, verdict, time.Since(began).Seconds(), lane[0], lane[len(lane)-1], output)
-			reporting.Unlock()
-		}
-	}
 	var running sync.WaitGroup
-	for _, pair := range lanesOf(cores, 2*laneCores) {
+	began, took := time.Now(), make([]time.Duration, len(lanes))
+	for lane, cores := range lanes {
 		running.Go(func() {
-			drain(wide, pair)
-			for _, lane := range lanesOf(pair, laneCores) {
-				running.Go(func() { drain(narrow, lane) })
+			runtime.LockOSThread() // a child gets the cores of the thread that starts it
+			for j := range queue {
+				started := time.Since(began)
+				output, err := j.run(cores)
+				took[lane] = time.Since(began)
+				verdict := "passed"
+				reporting.Lock()
+				if err != nil {
+					verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, j.name)
+				} else {
+					output = bytes.Join(closingLine.FindAll(output, -1), nil)
+				}
+				fmt.Fprintf(out, "== %s %s in %.0f s, on lane %d\n%s", j.name, verdict, (took[lane] - started).Seconds(), lane, output)
+				reporting.Unlock()
 			}
 		})
 	}
 	running.Wait()
+	for lane, cores := range lanes {
+		fmt.Fprintf(out, "== lane %d, on cores %v, took %.0f s\n", lane, cores, took[lane].Seconds())
+	}
 	return failed
 }
 

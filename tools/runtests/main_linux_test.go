@@ -6,15 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
 func TestLanesShareOutAllTheCores(t *testing.T) {
-	for _, want := range [][][]int{{{4, 5}}, {{0, 1, 2, 3, 4, 5}}, {{0, 2, 4, 6}, {8, 9, 10, 11, 12}}} {
-		if got := lanesOf(slices.Concat(want...), laneCores); !reflect.DeepEqual(got, want) {
+	for _, want := range [][][]int{{{4, 5}}, {{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}}, {{0, 2, 4, 6, 8, 10, 12, 14}, {16, 17, 18, 19, 20, 21, 22, 23, 24}}} {
+		if got := lanesOf(slices.Concat(want...)); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	}
@@ -30,7 +29,7 @@ func TestAFailureIsPrintedWholeAndStopsNoOtherJob(t *testing.T) {
 	failed := runAll([]job{
 		newJob("bad", ".", "sh", "-c", "grep Cpus_allowed_list /proc/self/status; exit 1"),
 		newJob("good", ".", "printf", `chatter\nok  \tpackage\nℹ pass 3\n`),
-	}, []int{core}, &out)
+	}, [][]int{{core}}, &out)
 	if !slices.Equal(failed, []string{"bad"}) {
 		t.Errorf("%v failed", failed)
 	}
@@ -38,22 +37,6 @@ func TestAFailureIsPrintedWholeAndStopsNoOtherJob(t *testing.T) {
 		if strings.Contains(out.String(), text) != want {
 			t.Errorf("%q should be printed: %v. Got:\n%s", text, want, &out)
 		}
-	}
-}
-
-func TestAWideJobGetsTwoLanes(t *testing.T) {
-	cores, err := allowedCores()
-	if err != nil {
-		t.Fatal(err)
-	}
-	// Each lane is one core over again, so that two cores do.
-	first, last := cores[0], cores[len(cores)-1]
-	cores = slices.Concat(slices.Repeat([]int{first}, laneCores), slices.Repeat([]int{last}, laneCores))
-	var out bytes.Buffer
-	runAll([]job{{name: "narrow", command: []string{"true"}}, {name: "wide", command: []string{"true"}, wide: true}}, cores, &out)
-	want := fmt.Sprintf(`^== wide passed .* %[1]d to %[2]d\n== narrow passed .* (%[1]d to %[1]d|%[2]d to %[2]d)\n$`, first, last)
-	if !regexp.MustCompile(want).Match(out.Bytes()) {
-		t.Errorf("got:\n%s", &out)
 	}
 }
 

@@ -23,6 +23,9 @@ const TONES = [500, 1300, 2900];
 const FPS = 30;
 /** A flash fades by a grey level in so long. An encoder at loss skips frames, and the first that it sends still tells when the flash began. */
 const MS_PER_LEVEL = 2;
+const FLASH_MS = 300;
+/** Of each person, so many must be judged. */
+const LEAST_FLASHES = 10;
 
 /** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
 function clapperboard() {
@@ -85,6 +88,15 @@ function flashesIn(levels) {
 
 const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => times.reduce((a, b) => (Math.abs(a - at) < Math.abs(b - at) ? a : b), Infinity);
 
+const isClearOf = (/** @type {Span[]} */ spans, /** @type {number} */ at) => !spans.some((span) => span.from_ms < at + FLASH_MS && span.until_ms > at - FLASH_MS);
+
+/**
+ * A page that has stalled skips frames and samples, so it does not itself flash and beep together.
+ * @param {Tab} tab
+ * @returns {Promise<Span[]>}
+ */
+const stallsOf = (tab) => tab.page.evaluate(() => /** @type {Span[]} */ (Reflect.get(window, "stalls")).map((stall) => ({ ...stall, until_ms: stall.until_ms + 200 })));
+
 /**
  * @param {Buffer} sound 16 bits at 8 kHz
  * @param {number} hertz
@@ -138,6 +150,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
 
   await api.putRoom(id, { record: true });
   await Promise.all(tabs.map((tab) => tab.page.waitForSelector("#recording", { visible: true })));
+  const started = Date.now();
   await sleep(PHASE_MS);
   process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
   const relayDied = Date.now();
@@ -150,9 +163,13 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const recorderDied = Date.now();
   await sleep(PHASE_MS);
   process.kill(cluster.info.recorder_pid, "SIGKILL");
+  const faults = [started, relayDied, recorderDied].map((at) => ({ from_ms: at - 2000, until_ms: at + 2000 }));
+  await Promise.all(tabs.map((tab) => until("enough flashes without a stall", async () => {
+    const spoilt = [...faults, ...(await stallsOf(tab))];
+    return Array.from({ length: (Date.now() - started) / 1000 }, (_, n) => 1000 * Math.ceil(started / 1000 + n)).filter((at) => isClearOf(spoilt, at)).length;
+  }, (count) => count >= 1.5 * LEAST_FLASHES))); // the links take some
   await api.putRoom(id, { record: false });
-  /** @type {Span[][]} */
-  const stalls = await Promise.all(tabs.map((tab) => tab.page.evaluate(() => Reflect.get(window, "stalls"))));
+  const stalls = await Promise.all(tabs.map(stallsOf));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
   assert.equal(ready.location, `${archive}/rooms/${id}/recordings/`);
   const { members: attended } = await api.attendance(id);
@@ -180,13 +197,14 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const [tiles, sound] = await Promise.all([decode(file, "-vf scale=2:4:flags=area -pix_fmt gray -f rawvideo"), decode(file, "-ac 1 -ar 8000 -f s16le")]);
   const people = TONES.map((tone, i) => {
     const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id);
-    // A page that has stalled skips frames and samples, so it does not itself flash and beep together.
-    const stalled = stalls[i].map((stall) => ({ from_ms: stall.from_ms - Date.parse(began), until_ms: stall.until_ms - Date.parse(began) + 200 }));
-    const isWhole = (/** @type {number} */ at) => ![...microphone.gaps, ...camera.gaps, ...stalled].some((gap) => gap.from_ms < at + 300 && gap.until_ms > at - 300);
+    const stalled = stalls[i].map((stall) => ({ from_ms: stall.from_ms - Date.parse(began), until_ms: stall.until_ms - Date.parse(began) }));
+    // The end may fall between a flash and its beep, as a gap may.
+    const end = { from_ms: Math.min(...[microphone, camera].map(({ segments }) => segments[segments.length - 1].until_ms)), until_ms: Infinity };
+    const isWhole = (/** @type {number} */ at) => isClearOf([...microphone.gaps, ...camera.gaps, ...stalled, end], at);
     const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
     const flashes = flashesIn(levels);
     const heard = beeps(sound, tone);
-    const due = heard.filter((at) => at < length_ms - 300 && isWhole(at));
+    const due = heard.filter(isWhole);
     // An encoder at loss may skip one flash, but only a frozen picture misses two in a row.
     const frozen = (/** @type {number[]} */ seen) => due.filter((at) => Math.abs(nearest(seen, at) - at) > 500).filter((at, n, missed) => at - missed[n - 1] < 1500);
     const from = Math.round(((due.find((at, n) => due[n + 1] - at < 1500) ?? NaN) / 1000 - 0.3) * FPS);
