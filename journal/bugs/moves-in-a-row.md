@@ -85,3 +85,9 @@ These still need a new connection, whose offer now comes on the owner's channel 
 - The first run after the fix shared its cores with two browsers and the model, and the rig lagged by 365 ms. Four feeds of one round took up to 8.2 s. Its trace had only the listener, and did not show why.
   Reading the code then found that a late `elsewhere` closed a kept connection, which is mended. That this was the cause is a guess.
 - A search of the model with four epochs and six writes was given up at 4 GB. So no finished search has a kept connection whose relay is stale in its second epoch.
+
+## On TURN, with every WebSocket stalled
+
+A member on TURN keeps no connection, and gets each new one through the present owner's control channel. If that owner fails before it has passed the answer on, and no WebSocket works either,
+the member waits out the 5 s of that connection's set-up, and resumes by its ticket after 6.7 to 6.9 s. The test in `moves.test.js` began its third fault within 0.3 s of the second resume,
+and met this in 5 of 22 runs on two cores and in one full run. It had waited only for the other member's standbys, and now waits for both members'. The case itself is not mended.

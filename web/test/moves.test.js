@@ -97,7 +97,8 @@ test("a member on TURN follows three moves, though no signalling gets through", 
       && (await tab.stats("inbound-rtp", "audio")).some(({ ssrc, packetsReceived }) => packetsReceived > (before.get(ssrc) ?? 0) + 10);
     process.kill(owner.pid, "SIGSTOP");
     await until(`sound after fault ${fault}`, hears, Boolean, RESUME_WITHIN_MS).finally(() => process.kill(owner.pid, "SIGCONT"));
-    await other.isWarm();
+    // A connection through TURN is never kept, so only the control channel can have brought its successor.
+    await Promise.all([other.isWarm(), tab.isWarm()]);
   }
 });
 
