@@ -1,0 +1,149 @@
+// Command joincost measures what a join costs three relays and their store.
+// Silent Go clients with the SDK's tracks join at a steady rate, and the cost of merely being there is taken off.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
+)
+
+const settleFor, idleFor = 2 * time.Second, 4 * time.Second
+
+// roomSizes repeat. They are about those of the peak.
+var roomSizes = []int{2, 2, 2, 3, 2, 2, 2, 2, 4, 2, 2, 2, 2, 3, 2, 2, 2, 2, 8, 2}
+
+var (
+	binary = flag.String("relay", "bin/brightrelay", "the program to measure")
+	rooms  = flag.Int("rooms", 100, "how many rooms fill")
+	rate   = flag.Int("rate", 30, "joins a second")
+
+	profiles = flag.String("profiles", "", "a directory for the relays' CPU profiles")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	cluster, err := harness.Start(ctx, harness.Config{Binary: *binary, Nodes: 3, Args: []string{"--shards=1", "--capacity=100000", "--pprof"}})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	tokens, err := invite(ctx, cluster.Nodes[0].API())
+	if err != nil {
+		return err
+	}
+	idle := func() error { time.Sleep(idleFor); return nil }
+	var phases [3]usage
+	for i, phase := range []func() error{idle, func() error { return join(ctx, cluster, tokens) }, idle} {
+		if phases[i], err = measure(cluster, phase); err != nil {
+			return err
+		}
+	}
+	empty, joining, full := phases[0], phases[1], phases[2]
+	halfRamp := (joining.seconds - settleFor.Seconds()) / 2
+	for i, name := range []string{"relays", "store"} {
+		resting := empty.rate(i)*halfRamp + full.rate(i)*(joining.seconds-halfRamp)
+		each := 1000 / float64(len(tokens))
+		fmt.Printf("%s: %.2f ms a join, then %.2f ms a second\n", name, (joining.cpu[i]-resting)*each, (full.rate(i)-empty.rate(i))*each)
+	}
+	return nil
+}
+
+// invite returns tokens in the order of their joins: each room's first member, then each second one, and so on.
+func invite(ctx context.Context, api *apiclient.Client) (tokens []apiclient.Token, err error) {
+	for seat := range 8 {
+		for i := range *rooms {
+			if seat >= roomSizes[i%len(roomSizes)] {
+				continue
+			}
+			room, member := fmt.Sprint("room", i), fmt.Sprint("member", seat)
+			if seat == 0 {
+				if _, err := api.PutRoom(ctx, room, apiclient.RoomChange{}); err != nil {
+					return nil, err
+				}
+			}
+			if _, err := api.PutMember(ctx, room, apiclient.Member{ID: member}); err != nil {
+				return nil, err
+			}
+			token, err := api.Token(ctx, room, member, time.Hour)
+			if err != nil {
+				return nil, err
+			}
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens, nil
+}
+
+func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Token) error {
+	var joins errgroup.Group
+	for _, node := range cluster.Nodes {
+		if *profiles != "" {
+			joins.Go(func() error { return saveProfile(ctx, node, len(tokens) / *rate) })
+		}
+	}
+	pace := time.NewTicker(time.Second / time.Duration(*rate))
+	defer pace.Stop()
+	for _, token := range tokens {
+		<-pace.C
+		joins.Go(func() error {
+			tracks := []client.Source{client.Microphone, client.Camera, client.Screen, client.Camera}
+			_, err := client.Join(ctx, client.Config{URLs: token.URLs, Token: token.Token, Publish: tracks})
+			return err
+		})
+	}
+	defer time.Sleep(settleFor)
+	return joins.Wait()
+}
+
+// usage is the seconds of CPU that the relays, and then the store's members, took in so many seconds.
+type usage struct {
+	cpu     [2]float64
+	seconds float64
+}
+
+func (u usage) rate(i int) float64 { return u.cpu[i] / u.seconds }
+
+func measure(cluster *harness.Cluster, phase func() error) (u usage, err error) {
+	add := func(sign float64) error {
+		for _, node := range cluster.Nodes {
+			for i, pid := range []int{node.PID(), node.StorePID()} {
+				process, err := procfs.NewProc(pid)
+				if err != nil {
+					return err
+				}
+				stat, err := process.Stat()
+				if err != nil {
+					return err
+				}
+				u.cpu[i] += sign * stat.CPUTime()
+			}
+		}
+		return nil
+	}
+	began := time.Now()
+	if err := add(-1); err != nil {
+		return u, err
+	}
+	if err := phase(); err != nil {
+		return u, err
+	}
+	u.seconds = time.Since(began).Seconds()
+	err = add(1)
+	return u, err
+}
