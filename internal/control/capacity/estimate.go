@@ -53,6 +53,9 @@ type Usage struct {
 	Booked float64
 }
 
+// Streams is a room's outgoing videos: each seated person's goes to everyone else.
+func Streams(seated, watchers int) int { return seated * (seated - 1 + watchers) }
+
 // Add counts a room in which so many people are present.
 func (u *Usage) Add(r *Room, people int) {
 	carried := r.Carried()
@@ -61,7 +64,7 @@ func (u *Usage) Add(r *Room, people int) {
 		u.Booked += carried.asPairs()
 	} else {
 		seated := people - r.Watchers
-		u.Booked += Lessons{Streams: float64(seated * (people - 1)), People: float64(seated)}.asPairs()
+		u.Booked += Lessons{Streams: float64(Streams(seated, r.Watchers)), People: float64(seated)}.asPairs()
 	}
 }
 

@@ -32,7 +32,7 @@ type stamp struct {
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
-	unheard, counts := c.config.Hub.Unheard(c.keepsUp(c.name))
+	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp))
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)
@@ -94,8 +94,4 @@ func (c *Cluster) onUnheard(h heartbeat) {
 		return
 	}
 	go c.config.Hub.TellUnheard(h.From, h.Unheard) // a lesson's lock must hold up no heartbeat
-}
-
-func (c *Cluster) keepsUp(relay string) bool {
-	return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.KeepsUp(now, relay) })
 }

@@ -199,7 +199,7 @@ func (h *held) weighed(now time.Duration) *held {
 	h.running = len(h.Clients) > 0 || !h.entered && now-h.since < awaitedFor && !h.Closed
 	// A room that has just moved may have lost its clients only for a moment.
 	if n := len(h.Clients); n > 0 && now-h.grewAt >= gathersIn && len(h.Former) == 0 {
-		h.absent = max(0, cost(h.Room)-n*(n-1))
+		h.absent = max(0, cost(h.Room)-capacity.Streams(n, 0))
 	} else {
 		h.absent = 0
 	}

@@ -22,10 +22,7 @@ const (
 )
 
 // cost is a room's outgoing video streams with every member present.
-func cost(r room.Room) int {
-	seated, watchers := r.Headcount()
-	return max(seated*(seated-1+watchers), 2)
-}
+func cost(r room.Room) int { return max(capacity.Streams(r.Headcount()), 2) }
 
 // admissionLimit leaves space for one dead neighbour's share, when the rooms of
 // each relay are spread over the given number of standbys.

@@ -329,12 +329,11 @@ func TestAStandbyThatIsCutFromTheStoreReadsARoomBeforeItTakesIt(t *testing.T) {
 }
 
 func TestARelayThatIsShortOfCPUDoesNotKeepUp(t *testing.T) {
-	f := newFixture(4)
-	f.report("n2", func(r *detect.Report) { r.Saturated = true })
-	f.report("n3", func(r *detect.Report) { r.Starved = true })
-	for name, want := range map[string]bool{"n0": true, "n1": true, "n2": false, "n3": false} {
-		if f.KeepsUp(f.now, name) != want {
-			t.Errorf("%s: want %v", name, want)
+	for _, health := range []Health{{}, {Saturated: true}, {Starved: true}} {
+		f := newFixture(4)
+		f.Tick(f.now, health)
+		if want := !health.Saturated && !health.Starved; f.KeepsUp(f.now) != want {
+			t.Errorf("%+v: want %v", health, want)
 		}
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// KeepsUp reports whether a relay's short silences are its clients' paths'. A shortage of CPU makes them too, and is met in place.
-func (p *Planner) KeepsUp(now time.Duration, name string) bool {
-	r, isAlive := p.reportOf(now, name)
-	return isAlive && !r.Saturated && !r.Starved
+// KeepsUp reports whether this relay's short silences are its clients' paths'. A shortage of CPU makes them too, and is met in place.
+func (p *Planner) KeepsUp(now time.Duration) bool {
+	r := p.Report(now)
+	return !r.Saturated && !r.Starved
 }
 
 // Unheard takes the members with whom this relay has lost touch, by room. It returns what to tell each standby.

@@ -8,8 +8,6 @@ import (
 
 // This file carries what relays tell each other about how well clients reach them, as packages signal and cluster do.
 
-func (p *process) keepsUp(relay string) bool { return p.planner.KeepsUp(p.now(), relay) }
-
 // tell passes something to a room's lesson on another relay, and does not repeat it.
 func (p *process) tell(relay, id string, event func(peer *process, l *lesson.Lesson)) {
 	if peer := p.w.byName[relay].process; peer != nil {
@@ -18,7 +16,7 @@ func (p *process) tell(relay, id string, event func(peer *process, l *lesson.Les
 }
 
 func (p *process) reportUnheard() {
-	unheard, now, keepsUp := map[string][]string{}, dawn.Add(p.now()), p.keepsUp(p.name)
+	unheard, now, keepsUp := map[string][]string{}, dawn.Add(p.now()), p.planner.KeepsUp(p.now())
 	for _, peer := range p.active {
 		contact, carried := peer.Contact()
 		if !carried {
@@ -52,7 +50,7 @@ func (p *process) reportLossy(id string, counts map[string]reach.Count) {
 
 // askReach leaves out the trials of ports, which no fault here closes.
 func (p *process) askReach() {
-	if !p.keepsUp(p.name) {
+	if !p.planner.KeepsUp(p.now()) {
 		return
 	}
 	for _, id := range sortedKeys(p.hosts) {
