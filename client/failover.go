@@ -152,7 +152,6 @@ func (c *Client) goLive() {
 func (c *Client) tick() {
 	c.ticked = c.now
 	c.sayWishes()
-	c.dropStalledSockets()
 	c.settleSockets()
 	if media := c.live; media != nil {
 		reading := failover.Event{Kind: failover.Quiet, Relay: media.relay}
@@ -185,9 +184,6 @@ func (c *Client) redialStandby() {
 
 // routeToFollow is a relay's route in the form that the machine takes.
 func (c *Client) routeToFollow(route protocol.Route) protocol.Route {
-	if len(route.Standbys) == 0 && route.Standby != nil {
-		route.Standbys = []protocol.Relay{*route.Standby}
-	}
 	if c.conduct.NoStandby {
 		route.Standbys = nil
 	}

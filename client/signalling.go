@@ -132,8 +132,6 @@ func (c *Client) take(s *socket, m protocol.Message) {
 		if fromOwner && c.adaptive() {
 			c.conduct.OnNeeds(protocol.SetOfNeeds(m.Needs))
 		}
-	case protocol.TypePong:
-		c.takePong(s)
 	case protocol.TypeToken:
 		c.token = m.Token
 	default: // a newer relay's

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/failover"
@@ -89,31 +87,4 @@ func TestTheEpochOfATakeoverIsNeverOverstated(t *testing.T) {
 	if want := []uint64{2}; !slices.Equal(told, want) {
 		t.Errorf("told %v, want %v", told, want)
 	}
-}
-
-// lostSYN is a Network whose first attempt never connects.
-type lostSYN struct {
-	Network
-	attempts, abandoned atomic.Int32
-}
-
-func (n *lostSYN) DialContext(ctx context.Context, _, _ string) (net.Conn, error) {
-	if n.attempts.Add(1) > 1 {
-		conn, _ := net.Pipe()
-		return conn, nil
-	}
-	<-ctx.Done()
-	n.abandoned.Add(1)
-	return nil, errors.New("abandoned")
-}
-
-func TestALostSYNCostsAQuarterOfASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, start := &lostSYN{}, time.Now()
-		_, err := dialEagerly(t.Context(), network, "tcp", "relay:1")
-		synctest.Wait()
-		if took := time.Since(start); err != nil || took != 250*time.Millisecond || network.abandoned.Load() != 1 {
-			t.Errorf("got %v after %v, with %d attempts abandoned", err, took, network.abandoned.Load())
-		}
-	})
 }

@@ -18,8 +18,6 @@ const (
 	farewellTimeout = 5 * time.Second
 	// maxUnsent is far more than a client says in a minute. A socket that far behind is dead.
 	maxUnsent = 256
-	// Rival attempts fill the second between one attempt's SYNs.
-	maxRivals, rivalEvery = 4, 250 * time.Millisecond
 )
 
 // socket is one WebSocket, and the control channel beside it. None of its methods blocks.
@@ -35,7 +33,6 @@ type socket struct {
 	epoch  uint64 // of the last route that it brought
 	people []Person
 	lesson LessonState
-	ping   ping
 
 	join            protocol.Join
 	ticket          *ticket // until its first offer, if it is to bring a connection
@@ -60,7 +57,7 @@ func (s *socket) run(network Network, security *tls.Config, join protocol.Join, 
 		TLSClientConfig: security, DisableKeepAlives: true,
 		// The transport's own context would outlive the socket.
 		DialContext: func(_ context.Context, kind, address string) (net.Conn, error) {
-			return dialEagerly(s.ctx, network, kind, address)
+			return network.DialContext(s.ctx, kind, address)
 		},
 	}}
 	//nolint:bodyclose // the library owns the response
@@ -84,44 +81,6 @@ func (s *socket) run(network Network, security *tls.Config, join protocol.Join, 
 			return err
 		}
 		receive(message)
-	}
-}
-
-// dialEagerly does not wait the second that TCP would for a lost SYN: it starts
-// rival attempts, and takes the first to end. Only TCP is raced, because a second
-// WebSocket would displace the first at the relay.
-func dialEagerly(ctx context.Context, network Network, kind, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		conn net.Conn
-		err  error
-	}
-	first := make(chan outcome)
-	attempt := func() {
-		conn, err := network.DialContext(ctx, kind, address)
-		select {
-		case first <- outcome{conn, err}:
-		case <-ctx.Done():
-			if err == nil {
-				conn.Close()
-			}
-		}
-	}
-	// Each attempt goes on resending by itself, so a few cover all later times too.
-	rival := time.NewTicker(rivalEvery)
-	defer rival.Stop()
-	for attempts := 0; ; attempts++ {
-		if attempts < maxRivals {
-			go attempt()
-		}
-		select {
-		case result := <-first:
-			return result.conn, result.err
-		case <-rival.C:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
 	}
 }
 

@@ -22,12 +22,9 @@ type said struct {
 func (c *Client) sayWishes() {
 	said := &c.said
 	if state, known := c.stateToSay(); known && (said.state == nil || *said.state != state) && c.now >= said.stateAt {
-		switchesOn := switchesOn(said.state, state)
 		said.state, said.stateAt = new(state), c.now+tickEvery
 		for _, s := range c.sockets {
-			if c.sendState(s); switchesOn {
-				c.confirm(s)
-			}
+			c.sendState(s)
 		}
 	}
 	if !slices.Equal(said.views, c.views) && c.now >= said.viewsAt {

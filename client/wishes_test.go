@@ -13,7 +13,6 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 
-	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
@@ -89,34 +88,6 @@ func TestOfTwoStatesSetAtOnceTheRelayIsToldTheOneThatHolds(t *testing.T) {
 	c.outgoing.setState(TrackState{}) // a second call, whose post has overtaken the first's
 	if c.Poll(c.now + tickEvery); *c.said.state != (TrackState{}) {
 		t.Errorf("the microphone is sent, and the relay was told %+v", *c.said.state)
-	}
-}
-
-func TestAnUnmuteThatIsNotConfirmedInASecondGetsANewSocket(t *testing.T) {
-	for _, confirmed := range []bool{true, false} {
-		c, s := seated(t)
-		c.step(failover.Event{Kind: failover.Up, Relay: "owner"})
-		said := listenTo(t, s)
-		pass := func(span time.Duration) {
-			for end := c.now + span; c.now < end; {
-				c.Poll(c.now + tickEvery)
-			}
-		}
-		c.SetTrackState(TrackState{AudioMuted: true})
-		pass(3 * pongWithin / 2)
-		c.SetTrackState(TrackState{})
-		if pass(pongWithin / 2); !c.holds(s) {
-			t.Fatal("the socket was given up early")
-		}
-		if confirmed {
-			c.receive(s, protocol.Message{Type: protocol.TypePong, ID: 1})
-		}
-		if pass(pongWithin); c.holds(s) != confirmed || c.sockets[s.url] == nil || c.connectionWith("owner") == nil {
-			t.Errorf("confirmed %v: kept %v, with sockets %v and connections %v", confirmed, c.holds(s), c.sockets, c.connections)
-		}
-		if all := said(); len(all) != 3 || all[2].Type != protocol.TypePing || all[2].ID != 1 {
-			t.Errorf("said %+v, want two states and a ping", all)
-		}
 	}
 }
 

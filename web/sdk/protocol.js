@@ -5,7 +5,7 @@ export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen"])
 export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
-/** @typedef {{epoch: number, revision?: number, owner: Relay, standby?: Relay, standbys?: Relay[]}} Route */
+/** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
 /** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
@@ -27,7 +27,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
-/** @typedef {{type: "welcome", relay: string, room: string, member: string, connection?: string, ice_servers?: RTCIceServer[]}} Welcome */
+/** @typedef {{type: "welcome", relay: string, room: string, member: string, connection: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */
 /**
  * @typedef {Welcome | Offer

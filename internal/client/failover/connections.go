@@ -17,7 +17,7 @@ const (
 // connection is the media connection with one relay.
 type connection struct {
 	relay, url string
-	id         string // "" from a relay that cannot attach a second socket to it
+	id         string
 	up         bool
 	upBy       time.Duration
 
@@ -102,11 +102,11 @@ func (m *Machine) offered(relay, id string) {
 
 func (m *Machine) has(relay, id string) bool {
 	c := m.connectionWith(relay)
-	return c != nil && id != "" && c.id == id
+	return c != nil && c.id == id
 }
 
 // hasClosed reports whether a relay speaks of a connection whose end it has not yet noticed.
-func (m *Machine) hasClosed(relay, id string) bool { return id != "" && m.history(relay).closed == id }
+func (m *Machine) hasClosed(relay, id string) bool { return m.history(relay).closed == id }
 
 func (m *Machine) open(relay, id string) {
 	if old := m.connectionWith(relay); old != nil {

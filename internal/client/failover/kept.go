@@ -28,7 +28,7 @@ func (m *Machine) retire(c *connection) {
 	if c.kept {
 		return
 	}
-	if !m.keeps || !c.up || c.id == "" {
+	if !m.keeps || !c.up {
 		m.close(c, "")
 		return
 	}

@@ -169,7 +169,7 @@ func (m *Machine) welcomeTime(s *socket) time.Duration {
 // fellSilent finds a socket that is dead or deep in TCP's back-off, if another can take its place.
 func (m *Machine) fellSilent(s *socket) bool {
 	c := m.connectionWith(s.relay)
-	if c == nil || !c.up || c.id == "" {
+	if c == nil || !c.up {
 		return false
 	}
 	if c.relay != m.route.Owner.ID {
@@ -195,9 +195,6 @@ func (m *Machine) hangUp(s *socket, reason Reason) {
 	m.do(Action{Kind: HangUp, URL: s.url, Reason: reason})
 	if s.relay != "" && s.relay == m.route.Owner.ID {
 		m.ownerlessSince = m.now
-	}
-	if c := m.connectionWith(s.relay); c != nil && c.id == "" {
-		m.giveUp(c, "")
 	}
 }
 

@@ -13,12 +13,12 @@ import { baseURL } from "../protocol.js";
 export function eventOf(url, message) {
   switch (message.type) {
     case "route": {
-      const { epoch, revision = 0, owner, standby, standbys = standby ? [standby] : [] } = message.route;
+      const { epoch, revision = 0, owner, standbys = [] } = message.route;
       const respelt = (/** @type {Relay} */ relay) => ({ id: relay.id, url: baseURL(relay.url) });
       return { kind: "route", url, route: { epoch, revision, owner: respelt(owner), standbys: standbys.map(respelt) } };
     }
     case "welcome":
-      return { kind: "welcome", url, relay: message.relay, connection: message.connection ?? "" };
+      return { kind: "welcome", url, relay: message.relay, connection: message.connection };
     case "error":
       return { kind: "error", url, code: message.error.code, final: message.error.final ?? false };
     default:

@@ -45,7 +45,7 @@
  * @typedef {object} Connection
  * @property {string} relay
  * @property {string} url
- * @property {string} id "" from a relay that cannot attach a second socket to it
+ * @property {string} id
  * @property {boolean} up
  * @property {number} upBy
  * @property {boolean} used
@@ -412,7 +412,7 @@ export class Failover {
    * @param {string} id
    */
   #has(relay, id) {
-    return id !== "" && this.#connectionWith(relay)?.id === id;
+    return this.#connectionWith(relay)?.id === id;
   }
 
   /**
@@ -421,7 +421,7 @@ export class Failover {
    * @param {string} id
    */
   #hasClosed(relay, id) {
-    return id !== "" && this.#history(relay).closed === id;
+    return this.#history(relay).closed === id;
   }
 
   /**
@@ -510,7 +510,7 @@ export class Failover {
    */
   #retire(connection) {
     if (connection.kept) return;
-    if (!this.#keeps || !connection.up || !connection.id) return this.#close(connection);
+    if (!this.#keeps || !connection.up) return this.#close(connection);
     this.#do({ kind: "keep", relay: connection.relay });
     this.#release(connection);
     Object.assign(connection, { used: false, kept: true, keptUntil: this.#now + KEEP_FOR_MS, announced: 0, silence: 0, strays: 0 });
@@ -679,7 +679,7 @@ export class Failover {
    */
   #fellSilent(socket) {
     const connection = this.#connectionWith(socket.relay);
-    if (!connection?.up || !connection.id) return false;
+    if (!connection?.up) return false;
     if (connection.relay !== this.#owner.id) return this.#now - socket.spokeAt >= STANDBY_SPEAKS_WITHIN_MS;
     // A takeover's route is overdue sooner, and new standbys wait behind it.
     return this.#now - socket.spokeAt >= (this.#awaitsRoute(socket) ? QUICK_TRY_MS : OWNER_SPEAKS_WITHIN_MS);
@@ -716,8 +716,6 @@ export class Failover {
     this.#sockets = without(this.#sockets, socket);
     this.#do({ kind: "hangup", url: socket.url, reason });
     if (socket.relay && socket.relay === this.#owner.id) this.#ownerlessSince = this.#now;
-    const connection = this.#connectionWith(socket.relay);
-    if (connection && !connection.id) this.#giveUp(connection);
   }
 
   /**

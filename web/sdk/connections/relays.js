@@ -148,7 +148,7 @@ export class Relays {
     this.#tell(); // first, since a relay forwards no track that it takes for off
     for (const connection of this.#connections.values()) connection.rest(devices);
     this.owner?.publish(this.#output);
-    for (const socket of this.#sockets.values()) if (switched && this.#connections.get(socket.relay ?? "")?.id) socket.confirm();
+    for (const socket of this.#sockets.values()) if (switched && this.#connections.has(socket.relay ?? "")) socket.confirm();
   }
 
   /** @param {View[]} views */
