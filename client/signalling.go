@@ -36,7 +36,7 @@ func (c *Client) dial(dial failover.Action) {
 	if join.Prepared != "" {
 		s.useChannel(c.prepared.media)
 	}
-	if join.Hello && join.Connection == "" {
+	if join.Hello && c.connectionWith(c.machine.RelayAt(s.url)) == nil { // or its channel carries the dial
 		c.requestTicket(s)
 	}
 	c.running.Go(func() {
@@ -72,7 +72,9 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.epoch = m.Route.Epoch
 		c.showPeople()
 	case protocol.TypeWelcome:
-		s.relay, c.room, c.member = m.Relay, m.Room, m.Member
+		if s.relay, c.room, c.member = m.Relay, m.Room, m.Member; m.Connection == s.join.Connection {
+			s.postHello(protocol.Hello{}) // no offer is due
+		}
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		if media := c.connectionWith(m.Relay); media != nil {
 			media.servers = m.ICEServers

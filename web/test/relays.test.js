@@ -104,6 +104,19 @@ test("the requests for a ticket are few, and end when the relay is busy or has n
   }
 });
 
+test("a search for a lost room asks for tickets too, but not from the relay whose connection it names", async (t) => {
+  const world = new World(t);
+  await world.socket("a").say(ROUTE, { ...ROUTE, route: { ...ROUTE.route, revision: 2, standbys: [] } }, WELCOME, { type: "offer", id: 1, sdp: "a" });
+  await world.tick(10);
+  const asked = new Set();
+  world.fetch = (url) => new Promise(() => url.includes("/v1/ticket") && asked.add(new URL(url).host));
+  world.connection("a").silent = true;
+  world.socket("a").dispatchEvent(new Event("close"));
+  await world.tick(15);
+  assert.deepEqual(["a", "b"].map((id) => world.socket(id).url.searchParams.get("connection")), ["a1", "a1"]);
+  assert.deepEqual([...asked], ["b", "c"]);
+});
+
 test("a client that keeps dialling makes twelve requests for tickets, and then one in 2 s", async (t) => {
   const world = new World(t);
   const queries = ticketRequests(world, 0, assert.fail);

@@ -239,10 +239,15 @@ export class Relays {
     this.#bondSockets();
   }
 
+  /** @param {string} url */
+  #connectionAt(url) {
+    return this.#connections.get(this.#routed.find((relay) => relay.url === url)?.id ?? "");
+  }
+
   /** Offers each socket the channel of its relay's connection. */
   #bondSockets() {
     for (const socket of this.#sockets.values()) {
-      const connection = this.#connections.get(socket.relay ?? this.#routed.find(({ url }) => url === socket.url)?.id ?? "");
+      const connection = socket.relay ? this.#connections.get(socket.relay) : this.#connectionAt(socket.url);
       if (connection?.hasChannel && (socket.relay || socket.connection === connection.id)) socket.useChannel((envelope) => connection.send(envelope));
     }
   }
@@ -314,7 +319,7 @@ export class Relays {
       this.#dialler.dial(socket);
       this.#sockets.set(url, socket);
       if (prepared) socket.usePrepared(prepared);
-      if (!connection) socket.requestTicket(this.#dialler.tickets);
+      if (!this.#connectionAt(url)) socket.requestTicket(this.#dialler.tickets); // or its channel carries the dial
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
       if (!this.#stopTicker) throw error;

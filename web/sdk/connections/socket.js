@@ -157,7 +157,7 @@ export class Socket {
   /** @param {string} [welcomed] if that is not the prepared connection, the socket needs the new one's channel */
   #settlePrepared(welcomed) {
     const prepared = new URLSearchParams(this.#credentials.query).get("prepared");
-    if (prepared === welcomed) this.ticket?.settle();
+    if (welcomed === (prepared ?? this.connection)) this.ticket?.settle();
     else if (prepared) this.#toChannel = this.#carriers.channel = undefined;
   }
 
