@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Failover } from "../sdk/connections/failover.js";
 
-/** @import { Event } from "../sdk/connections/failover.js" */
+/** @import { Event } from "../sdk/connections/failover/state.js" */
 /** @typedef {Record<string, string>} Arguments */
 
 const SCRIPTS = join(import.meta.dirname, "../../internal/client/failover/testdata");

@@ -3,7 +3,7 @@ import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
 import { CONTROL, ControlChannel } from "./channel.js";
 import { APPLIED, Envelopes, LINES } from "./envelopes.js";
-import { EPOCH_CYCLE } from "./failover.js";
+import { EPOCH_CYCLE } from "./failover/kept.js";
 import { nextOffer, versionOf } from "./lines.js";
 import { Publisher } from "../devices/publisher.js";
 import { decodeRED } from "../rendering/redundancy.js";
@@ -14,7 +14,7 @@ import { announceEnd } from "../devices/still.js";
 import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
 
 /** @import { Envelope } from "./envelopes.js" */
-/** @import { ConnectionEvent } from "./failover.js" */
+/** @import { ConnectionEvent } from "./failover/state.js" */
 /** @import { Description, RosterEntry, TrackSource } from "../protocol.js" */
 /** @import { Devices, Output } from "../devices/publisher.js" */
 /** @typedef {Partial<Record<TrackSource, RTCRtpReceiver[]>>} Receivers by track id, the largest encoding first */

@@ -2,7 +2,7 @@
 
 import { baseURL } from "../protocol.js";
 
-/** @import { SocketEvent } from "./failover.js" */
+/** @import { SocketEvent } from "./failover/state.js" */
 /** @import { Message, Relay } from "../protocol.js" */
 
 /**

@@ -18,7 +18,7 @@ import { Transport } from "./transport.js";
 import { PROCESSES_TRACKS } from "../abilities.js";
 import { worker } from "../worker.js";
 
-/** @import { Action, Event } from "./failover.js" */
+/** @import { Action, Event } from "./failover/state.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "../protocol.js" */
 /** @import { Preparation } from "./preparation.js" */
 /** @import { Devices } from "../devices/publisher.js" */

@@ -1,0 +1,143 @@
+import { connectionWith, ownerWorks } from "./connections.js";
+import { relayAt } from "./routes.js";
+import { hangUp, socketAt, socketWith, WELCOME_WITHIN_MS } from "./sockets.js";
+import { without } from "./state.js";
+
+/** @import { Node, Socket, State } from "./state.js" */
+
+/** The pause between dials to one node doubles between these, with each failure in a row. */
+const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
+/** Half of what TCP would wait for a lost SYN. */
+export const SEARCH_EVERY_MS = 500;
+// A token names so many relays, and then a last resort, which is usually a member of the store. A crowd's dials would take that
+// one's time just when the store is slow. So once a node has answered `unavailable`, it gets one turn in so many.
+export const [TOKEN_RELAYS, LAST_RESORT_EVERY] = [4, 32];
+/** How long a relay that has a socket gets to announce a takeover. */
+const TAKEOVER_WITHIN_MS = 1000;
+/** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
+export const ENOUGH_TRIES = 3;
+
+/**
+ * @param {State} m
+ * @param {string} url
+ */
+export function nodeAt(m, url) {
+  let node = m.nodes.find((node) => node.url === url);
+  if (!node) m.nodes.push((node = { url, failures: 0, due: 0 }));
+  return node;
+}
+
+/**
+ * It has jitter, so that a dead relay's thousands of clients do not come back in step.
+ * @param {State} m
+ * @param {number} failures
+ */
+export function pause(m, failures) {
+  return doubled(FIRST_PAUSE_MS, failures, LONGEST_PAUSE_MS) * (0.75 + m.random() / 2);
+}
+
+/**
+ * Counts the pause from the dial, so that a socket which lasted is dialled again at once.
+ * @param {State} m
+ * @param {Socket} socket
+ */
+export function backOff(m, socket) {
+  const node = nodeAt(m, socket.url);
+  if (socket.relay && m.now - socket.dialledAt >= WELCOME_WITHIN_MS) node.failures = 0; // its end is news
+  else node.due = socket.dialledAt + pause(m, node.failures++);
+}
+
+/**
+ * Does nothing if the node has a socket, or failed a moment ago.
+ * @param {State} m
+ * @param {string} url
+ */
+export function dial(m, url) {
+  const node = nodeAt(m, url);
+  if (m.now < node.due || socketAt(m, url)) return false;
+  m.nodes = [...without(m.nodes, node), node];
+  // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
+  const kept = m.connections.find((connection) => connection.kept && connection.url === url);
+  const connection = connectionWith(m, relayAt(m, url) || kept?.relay || m.owner.id)?.id ?? "";
+  m.sockets = [...m.sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, searching: false, dialledAt: m.now, spokeAt: 0 }];
+  m.do({ kind: "dial", url, connection, unreached: unreached(m) && url !== m.owner.url ? m.owner.id : "" });
+  return true;
+}
+
+/**
+ * Whether the room may be somewhere that the client does not know.
+ * @param {State} m
+ */
+export function isLost(m) {
+  if (!m.owner.id || m.route.epoch < m.announcedEpoch) return true;
+  const socket = socketWith(m, m.owner.id);
+  const connection = connectionWith(m, m.owner.id);
+  if (connection?.kept) return m.now - m.ownerlessSince >= SEARCH_EVERY_MS;
+  if (!connection?.up) return !socket && m.now - m.ownerlessSince >= SEARCH_EVERY_MS;
+  // A first standby that has no socket may have no connection either, as after its restart. It then needs a dial to take the room.
+  const first = m.firstStandby.id;
+  return connection.silence >= (socketWith(m, first) || (!first && socket) ? TAKEOVER_WITHIN_MS : SEARCH_EVERY_MS);
+}
+
+/**
+ * Asks the next of the other nodes for its route.
+ * @param {State} m
+ */
+export function search(m) {
+  // The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
+  const crowded = m.busyAnswers >= ENOUGH_TRIES && m.connections.length === 0;
+  if (m.now < m.nextSearch && (crowded || m.owner.id || m.sockets.length > 0)) return;
+  const spares = (/** @type {string} */ url) =>
+    url === m.lastResort && m.busyAnswers > 0 && !relayAt(m, url) && ++m.passed % LAST_RESORT_EVERY !== 0;
+  const dials = (/** @type {Node} */ { url }) => !spares(url) && url !== m.owner.url && !socketWith(m, relayAt(m, url)) && dial(m, url);
+  if (m.nodes.some(dials)) m.nextSearch = m.now + (crowded ? 1.5 * pause(m, m.busyAnswers - 1) : SEARCH_EVERY_MS);
+}
+
+/**
+ * @param {State} m
+ * @param {Socket} socket
+ */
+export function noteAnswer(m, socket) {
+  if (socket.url === m.owner.url) {
+    m.tries.fair = 0; // even a refusal shows that it can be reached
+  } else {
+    m.tries.othersAnswered = true;
+    m.othersTook = m.now - socket.dialledAt;
+  }
+}
+
+/** @param {State} m */
+export function noteFailedTry(m) {
+  m.tries.failed++;
+  if (ownerWorks(m)) {
+    m.tries.fair = 0;
+  } else {
+    if (m.tries.othersAnswered) m.tries.fair++;
+    // A socket that is already open proves nothing. The standby has to answer a new dial, as the owner must.
+    const socket = socketWith(m, m.firstStandby.id);
+    if (socket) hangUp(m, socket);
+  }
+  m.tries.othersAnswered = false;
+}
+
+/**
+ * Whether the owner's media flows while no socket could bring a route.
+ * @param {State} m
+ */
+export function shutOut(m) {
+  return m.tries.failed >= ENOUGH_TRIES && ownerWorks(m) && !socketWith(m, m.firstStandby.id);
+}
+
+/** @param {State} m */
+export function unreached(m) {
+  return m.tries.fair >= ENOUGH_TRIES && !ownerWorks(m);
+}
+
+/**
+ * @param {number} first
+ * @param {number} failures
+ * @param {number} most
+ */
+export function doubled(first, failures, most) {
+  return Math.min(first * 2 ** failures, most);
+}
