@@ -29,12 +29,13 @@ type Party struct {
 	restart restart
 
 	// As a publisher. The tracks are set by the first answer.
-	first     *transport.Answer
-	published []track.Track
-	offered   []track.Track // as others' offers name them
-	screen    Screen
-	asked     SentFormats // by the last offer
-	sends     SentFormats // or may, since an offer that asks for them is the last to be answered, or to be made
+	first        *transport.Answer
+	published    []track.Track
+	offered      []track.Track // as others' offers name them
+	offeredLines []line        // made once, since every review of an offer reads them
+	screen       Screen
+	asked        SentFormats // by the last offer
+	sends        SentFormats // or may, since an offer that asks for them is the last to be answered, or to be made
 
 	// As a viewer.
 	last     transport.Offer
@@ -125,7 +126,7 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 			return nil, err
 		}
 		answer.LacksRED = !p.config.Features.TakesRED()
-		p.first, first = answer, answer
+		p.first, first, p.offeredLines = answer, answer, linesOf(p.config.Member, p.offered)
 	case !continues(p.first, answer), answer.ICE != p.ice && p.restart != restartOffered:
 		return nil, ErrAnswerChanged
 	}

@@ -87,19 +87,19 @@ func reseat(old, wanted []seat) []seat {
 // wantedSeats returns what the party should be offered.
 func (p *Party) wantedSeats(members []string) (seats []seat) {
 	for _, member := range members {
-		from := publisher{member: member}
+		var from publisher
 		switch other := p.room.partyOf(member); {
 		case member == p.config.Member:
 			continue
 		case other != nil && len(other.offered) > 0:
-			from.tracks, from.screen, from.redAsOpus = other.offered, other.screen, p.takesAsOpus(other)
+			from = publisher{member, other.offeredLines, other.screen, p.takesAsOpus(other)}
 		case p.config.Presets:
-			from.tracks = p.room.presetOf(member).tracks
+			from = publisher{member: member, lines: linesOf(member, p.room.presetOf(member).tracks)}
 		}
 		if p.config.Layout == track.Plain {
 			seats = append(seats, from.pair()...)
 		} else {
-			seats = append(seats, from.encodings()...)
+			seats = from.appendEncodings(seats)
 		}
 	}
 	return seats
@@ -108,24 +108,17 @@ func (p *Party) wantedSeats(members []string) (seats []seat) {
 // publisher is a member as others' offers see them.
 type publisher struct {
 	member    string
-	tracks    []track.Track
+	lines     []line
 	screen    Screen
 	redAsOpus bool
 }
 
-// encodings gives a seat to each one.
-func (p publisher) encodings() (seats []seat) {
-	for _, t := range p.tracks {
-		if t.Source == track.Screen && p.screen == NeverSent {
-			continue
-		}
-		for rank, e := range t.Encodings {
-			l := p.line(t, rank)
-			if t.Source == track.Screen || rank > 0 {
-				// A browser syncs only one video of a media stream with its audio.
-				l.StreamID = streamID(fmt.Sprint(p.member, "/", t.Source, rank))
-			}
-			seats = append(seats, seat{holder: holder{p.member, e.SSRC}, lines: [2]line{l}})
+// appendEncodings gives a seat to each one.
+func (p publisher) appendEncodings(seats []seat) []seat {
+	for _, l := range p.lines {
+		if l.id != track.Screen || p.screen != NeverSent {
+			l.REDAsOpus = p.redAsOpus && !l.id.Video()
+			seats = append(seats, seat{holder: holder{p.member, l.SSRC}, lines: [2]line{l}})
 		}
 	}
 	return seats
@@ -135,13 +128,14 @@ func (p publisher) encodings() (seats []seat) {
 // changes in place, so the sound goes on, and a browser plays the new one on the same track.
 func (p publisher) pair() []seat {
 	video := track.Camera
-	if _, ok := track.Find(p.tracks, track.Screen); ok && p.screen == Sending {
+	if p.screen == Sending && slices.ContainsFunc(p.lines, func(l line) bool { return l.id == track.Screen }) {
 		video = track.Screen
 	}
 	pair := emptySeat(track.Microphone, video)
-	for i, source := range []track.Source{track.Microphone, video} {
-		if t, ok := track.Find(p.tracks, source); ok {
-			pair.holder, pair.lines[i] = holder{p.member, p.tracks[0].Encodings[0].SSRC}, p.line(t, 0)
+	for _, l := range p.lines {
+		if i := slices.Index([]track.Source{track.Microphone, video}, l.id); i >= 0 && l.rank == 0 {
+			l.StreamID, l.REDAsOpus = streamID(p.member), p.redAsOpus && !l.id.Video()
+			pair.holder, pair.lines[i] = holder{p.member, p.lines[0].SSRC}, l
 		}
 	}
 	if pair.holder == (holder{}) {
@@ -150,11 +144,20 @@ func (p publisher) pair() []seat {
 	return []seat{pair}
 }
 
-func (p publisher) line(t track.Track, rank int) line {
-	return line{id: t.Source, rank: rank, Slot: transport.Slot{
-		Codec: t.Codec, StreamID: streamID(p.member), CNAME: wire.NameOf(p.tracks).String(), Encoding: t.Encodings[rank],
-		REDAsOpus: p.redAsOpus && !t.Source.Video(),
-	}}
+// linesOf names a member's encodings for the others' offers.
+func linesOf(member string, tracks []track.Track) (lines []line) {
+	for _, t := range tracks {
+		for rank, e := range t.Encodings {
+			stream := member
+			if t.Source == track.Screen || rank > 0 {
+				// A browser syncs only one video of a media stream with its audio.
+				stream = fmt.Sprint(member, "/", t.Source, rank)
+			}
+			slot := transport.Slot{Codec: t.Codec, StreamID: streamID(stream), CNAME: wire.NameOf(tracks).String(), Encoding: e}
+			lines = append(lines, line{slot, t.Source, rank})
+		}
+	}
+	return lines
 }
 
 var sdpToken = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
