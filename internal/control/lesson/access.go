@@ -43,7 +43,7 @@ func (l *Lesson) limit(s *Session) {
 		return
 	}
 	if s.state.Screen && access.Denied != s.access.Denied {
-		l.announceSoon() // a screen changes the offers
+		l.announceSoon(offersDue) // a screen changes the offers
 	}
 	s.access = access
 	s.media.SetAccess(access)

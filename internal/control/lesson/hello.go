@@ -32,7 +32,7 @@ func (l *Lesson) takeHello(s *Session, sdp string) {
 	if s.negotiation.awaits == ownSDP {
 		s.negotiation.awaits = standbysOnly
 	}
-	l.sendOffers()
+	l.updateStreams() // the standbys have no news until the whole answer comes
 }
 
 // SendsHello reports whether the session's DTLS may begin before its answer has come.

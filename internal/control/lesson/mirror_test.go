@@ -3,9 +3,11 @@ package lesson
 import (
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func TestStandbysLearnOfAThinUplinkButNotOfItsSmallChanges(t *testing.T) {
@@ -68,5 +70,26 @@ func TestAReopenThatCrossesAnOfferEndsOnlyAConnectionThatTheAnswerLeavesOut(t *t
 		if reopened := l.mirrorFor("standby", []*heldOffer{{channel: s.channel}}).Guests[0].Reopen; reopened != (entries == nil) {
 			t.Errorf("after an answer with %d entries, reopened = %v", len(entries), reopened)
 		}
+	}
+}
+
+func TestAHelloAndASmallOffsetCostNoCallToAStandby(t *testing.T) {
+	r := newRig("owner", room.Room{Owner: "owner"})
+	ann := r.speaker(t, "ann")
+	_ = r.record.SetMember("bob", "", room.Student)
+	bob := r.put("bob", mirrored)
+	bob.party.Leave(false)
+	bob.party = r.offers.Join(negotiate.Config{Member: "bob", Layout: track.NewLayout(track.Microphone), Transport: bob.media.Transport()})
+	offer, _ := r.nextOffer(bob)
+	r.offer(bob, offer)
+	r.record.Standby = "standby"
+
+	r.Hello(bob, helloTo(offer, 200))
+	r.SmallOffsetChanged(bob, 7)
+	if r.wait(2 * announceEvery); len(r.linesTo(ann)) != 1 || len(r.sent(ann.channel, protocol.TypeRoster)) != 1 {
+		t.Errorf("the other member has not had the lines and the roster: %v", r.actions)
+	}
+	if calls := emitted[CallStandby](r); len(calls) > 0 {
+		t.Errorf("the standby was called with no news: %+v", calls)
 	}
 }

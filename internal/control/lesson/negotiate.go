@@ -37,23 +37,29 @@ func newNegotiation(lastID uint64) negotiation {
 	return negotiation{id: lastID, stalls: firstStalls, answers: map[string]string{}, reopens: map[string]bool{}}
 }
 
-// sendOffers brings each session's streams up to date, unless it has yet to answer its last offer.
+// sendOffers follows a change that the standbys must learn of too.
 func (l *Lesson) sendOffers() {
+	l.updateStreams()
+	l.Remirror()
+}
+
+// updateStreams brings each session's streams up to date, unless it has yet to answer its last offer.
+func (l *Lesson) updateStreams() {
 	due := false
 	for _, s := range l.sessions {
 		switch {
 		case s.mirrored():
-			due = l.needsOffer(s) && !l.owned() || due
+			due = l.needsOffer(s) && (!l.owned() || s.negotiation.awaits == nothing) || due
 		case s.negotiation.awaits == nothing:
 			if offer, due := l.nextOffer(s); due {
 				l.offer(s, offer)
 			}
 		}
 	}
-	if due {
+	if due { // a whole offer comes only with a round of mirroring
 		l.askOwner()
+		l.Remirror()
 	}
-	l.Remirror()
 }
 
 func (l *Lesson) offer(s *Session, m protocol.Message) {

@@ -153,7 +153,7 @@ func (l *Lesson) takeOver() {
 	if l.media != nil {
 		l.repeatNotice(l.record.Epoch, l.now, slices.Clone(l.sessions))
 		l.media.Activate()
-		l.announceSoon() // what a client told only this relay now counts
+		l.announceSoon(offersDue) // what a client told only this relay now counts
 	}
 }
 

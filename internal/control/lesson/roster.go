@@ -17,9 +17,8 @@ const announceEvery = 100 * time.Millisecond
 type announcement uint8
 
 const (
-	noAnnouncement announcement = iota
-	offersDue
-	rosterDue // and the offers
+	offersDue announcement = 1 << iota
+	rosterDue
 )
 
 // tellEveryone follows a change of who is here.
@@ -77,8 +76,8 @@ func (l *Lesson) setState(s *Session, state protocol.State) {
 
 func (l *Lesson) showState(s *Session, state protocol.State) {
 	if s.state != state {
-		l.announceSoon()
-		s.state, l.announcement = state, rosterDue
+		s.state = state
+		l.announceSoon(rosterDue | offersDue)
 		l.limit(s)
 		l.limitRecorder()
 	}
@@ -86,26 +85,30 @@ func (l *Lesson) showState(s *Session, state protocol.State) {
 
 // SmallOffsetChanged says how the clocks of a session's two camera encodings differ. Viewers may be waiting for it to change encodings.
 func (l *Lesson) SmallOffsetChanged(s *Session, offset uint32) {
-	l.announceSoon()
-	s.smallOffset, l.announcement = &offset, rosterDue
+	s.smallOffset = &offset
+	l.announceSoon(rosterDue)
 }
 
 // announceSoon passes what the clients have said on to the others, and to the standbys.
-func (l *Lesson) announceSoon() {
-	if l.announcement != noAnnouncement {
+func (l *Lesson) announceSoon(due announcement) {
+	if l.announcement == 0 {
+		l.after(announceEvery, l.announce)
+	}
+	l.announcement |= due
+}
+
+func (l *Lesson) announce() {
+	due := l.announcement
+	if l.announcement = 0; due&rosterDue != 0 {
+		l.sendRoster()
+	}
+	if due&offersDue == 0 {
 		return
 	}
-	l.announcement = offersDue
-	l.after(announceEvery, func() {
-		if l.announcement == rosterDue {
-			l.sendRoster()
+	for _, s := range l.sessions {
+		if l.owned() || !s.mirrored() {
+			s.party.SetScreen(s.party.Screen().After(s.state.Without(s.access.Denied).Screen))
 		}
-		l.announcement = noAnnouncement
-		for _, s := range l.sessions {
-			if l.owned() || !s.mirrored() {
-				s.party.SetScreen(s.party.Screen().After(s.state.Without(s.access.Denied).Screen))
-			}
-		}
-		l.sendOffers()
-	})
+	}
+	l.sendOffers()
 }

@@ -25,7 +25,7 @@ func (l *Lesson) setViews(s *Session, views []protocol.View) {
 		if s.lacksAV1() {
 			l.reviewFormats()
 		}
-		l.announceSoon()
+		l.announceSoon(offersDue)
 	}
 }
 
