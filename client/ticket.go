@@ -19,7 +19,7 @@ const (
 	// askEvery is longer than most bursts of loss. A WebSocket on a good link has opened by then.
 	askEvery     = 100 * time.Millisecond
 	mostRequests = 6
-	// openSocketTurns are skipped once the WebSocket has opened. It more likely waits for the store than for TCP.
+	// openSocketTurns are skipped if the WebSocket has opened before the first. It more likely waits for the store than for TCP.
 	openSocketTurns = 4
 	// A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then.
 	requestBurst, requestEvery = 2 * mostRequests, 2 * time.Second
@@ -85,7 +85,7 @@ func (c *Client) requestTicket(s *socket) {
 	}
 	go func() {
 		for requests, openFor := 0, 0; requests < mostRequests && wait.Sleep(ctx, askEvery) && !t.enough.Load(); {
-			if s.out.Load() != nil && openFor < openSocketTurns {
+			if s.out.Load() != nil && requests == 0 && openFor < openSocketTurns {
 				openFor++
 				continue
 			}

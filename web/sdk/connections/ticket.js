@@ -11,7 +11,7 @@ import { Envelopes } from "./envelopes.js";
 const HELLO = 16;
 /** Longer than most bursts of loss. A WebSocket on a good link has opened by then, and costs the relay no request. */
 const ASK_EVERY_MS = 100;
-/** So many are skipped once the WebSocket has opened. It more likely waits for the store than for TCP. */
+/** So many are skipped if the WebSocket has opened before the first. It more likely waits for the store than for TCP. */
 const OPEN_SOCKET_TURNS = 4;
 /** A browser opens no more connections to one host. */
 const MOST_REQUESTS = 6;
@@ -64,7 +64,7 @@ export class Ticket {
     this.#credentials = credentials;
     let openFor = 0;
     this.#timer = setInterval(() => {
-      if (socket.open && openFor++ < OPEN_SOCKET_TURNS) return;
+      if (socket.open && this.#requests === 0 && openFor++ < OPEN_SOCKET_TURNS) return;
       if (this.#requests < MOST_REQUESTS && allowance.take()) this.#ask();
     }, ASK_EVERY_MS);
     socket.closed.addEventListener("abort", () => this.settle());
