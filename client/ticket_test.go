@@ -44,14 +44,17 @@ func TestATicketAndTheControlChannelAreEnoughToJoin(t *testing.T) {
 	a := join(t, cluster, "a", true)
 	var packets atomic.Int32
 	config := configOfB(t, cluster, &packets)
-	must(t, func(ctx context.Context) error {
-		b, err := client.JoinThrough(ctx, config, only(protocol.TicketPath))
-		if err == nil {
-			t.Cleanup(b.Close)
-		}
+	var b *client.Client
+	must(t, func(ctx context.Context) (err error) {
+		b, err = client.JoinThrough(ctx, config, only(protocol.TicketPath))
 		return err
 	})
+	t.Cleanup(b.Close)
 	a.await(t, "media", func() bool { return packets.Load() > 0 })
+	for _, muted := range []bool{true, false} {
+		b.SetTrackState(client.TrackState{AudioMuted: muted})
+		a.await(t, "a switch of the microphone", func() bool { return len(a.people) == 2 && a.people[1].State.AudioMuted == muted })
+	}
 }
 
 func TestAPreparedClientIsUnseenAndThenJoinsWithoutTCP(t *testing.T) {

@@ -14,7 +14,7 @@
 - So a switch must reach the relay. The SDK and the Go client send a `ping` behind it, and dial again if no `pong` comes in a second.
 - The SDK disables the sound of whoever it shows as muted. If sound keeps coming over a second after the last word from the socket, the roster is out of date, and it shows them as unmuted and plays them.
 
-**Test:** `internal/media/off_test.go`, `TestAnUnmuteThatIsNotConfirmedInASecondGetsANewSocket` in `client`, and the last three subtests of `web/test/choice.test.js`.
+**Test:** `internal/media/off_test.go`, `TestATicketAndTheControlChannelAreEnoughToJoin` in `client`, which unmutes with no WebSocket, and the last three subtests of `web/test/choice.test.js`.
 
 **Cost:** An unmute waits for its `state`: one trip on a sound socket, and a second and a dial on a dead one. Earlier clients wait until their socket times out, after 5 s, and then send their state again. Listeners hear it once the roster has come, 100 ms later. A video that comes back always takes a keyframe.
 
