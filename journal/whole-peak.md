@@ -68,7 +68,7 @@ In run 3 the host starved three relays and two generators, so 37 relays sent 74,
 Packets rose from 2.5 to 4.4 million a second, of which 0.4 were media. In run 2's profile, the control channel's repeats and the probes were the largest parts beside it. [That is open](bugs/full-network-moves-rooms.md).
 
 Run 4 sent 30 packets a second to each person throughout. All 578 of its violations of resume were on the five generators that fell behind, which I left out only after I had seen the result. Witnesses convicted two resends of leaving 0.9 and 2.3 ms late, within 50 ms of each other.
-A host that stops the machine between the deadline filter and the capture would explain that, and it is not proved.
+[Another entry](two-late-resends.md) looks for the cause.
 
 ## The zone
 

@@ -27,6 +27,25 @@ func TestAPacketThatIsReadAfterALaterOneAgesFromItsOwnArrival(t *testing.T) {
 	}
 }
 
+func TestARepairedPacketAgesFromTheFirstLaterOneEvenIfThatIsReadSecond(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(3 * time.Second)
+	receive := func(arrival time.Duration, seq uint16) {
+		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, SSRC: videoSSRC})
+		p.publisher.ReceiveRTP(arrival, append(header, 0x10, 1)[:payloadSize])
+	}
+	seq, first := p.seq, p.now-5*ms
+	receive(p.now, seq+1)
+	receive(first, seq+2)
+	receive(p.now, seq)
+	p.seq += 3
+	p.play(200 * ms)
+	p.nack(seq)
+	if p.play(10 * ms); p.viewed.resends != 1 || p.viewed.latestExpiry > first+DefaultBudget.MaxAge {
+		t.Errorf("%d resends that expire %v after the first arrival", p.viewed.resends, p.viewed.latestExpiry-first)
+	}
+}
+
 func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {
 	for held, resends := range map[time.Duration]int{100 * ms: 1, 300 * ms: 0, time.Hour: 0} {
 		p := newPair(t, DefaultBudget)

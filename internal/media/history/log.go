@@ -89,6 +89,9 @@ func (l *Log) Restart(seq int64) { l.packets.Restart(seq) }
 // Advance makes seq the newest number, and gives those skipped a state. The relay's own
 // socket last overflowed at droppedUntil. resent says that this may not be the packet's first copy.
 func (l *Log) Advance(now time.Duration, seq int64, skipped State, droppedUntil time.Duration, resent bool) {
+	if now < l.advancedAt { // It was read out of turn, as from another connection or processor.
+		l.Backdate(l.End()-1, now)
+	}
 	born := now
 	if l.advancedAt != 0 && l.advancedAt <= droppedUntil {
 		born = l.advancedAt // The relay itself may have dropped them, at any time since.
