@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"sync"
+
+	"github.com/brightbay/brightrelay/internal/platform/freelist"
 )
 
 // Kind says what an Envelope holds. It is under 128.
@@ -49,10 +51,10 @@ const (
 )
 
 var (
-	deflaters = sync.Pool{New: func() any {
+	deflaters = freelist.New(func() *flate.Writer {
 		w, _ := flate.NewWriter(nil, flate.BestSpeed) // the level is valid
 		return w
-	}}
+	})
 	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 )
 
@@ -64,7 +66,7 @@ func (e Envelope) Marshal() []byte {
 		return append(value, e.Body...)
 	}
 	value[0] |= deflated
-	out, w := bytes.NewBuffer(value), deflaters.Get().(*flate.Writer)
+	out, w := bytes.NewBuffer(value), deflaters.Get()
 	defer deflaters.Put(w)
 	w.Reset(out)
 	_, _ = w.Write(e.Body) // a Buffer takes everything

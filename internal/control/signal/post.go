@@ -7,12 +7,12 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/freelist"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 // A ticket has three offers. Compressed, it takes two TCP segments and not ten.
-var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+var gzipWriters = freelist.New(func() *gzip.Writer { return gzip.NewWriter(nil) })
 
 // post is a dial that has come as a POST. Its reply is a list of messages.
 type post struct {
@@ -85,7 +85,7 @@ func (p post) hold() {
 func (p post) reply(messages ...protocol.Message) {
 	var out io.Writer = p.w
 	if p.w.Header().Get("Content-Encoding") != "" {
-		compressor := gzipWriters.Get().(*gzip.Writer)
+		compressor := gzipWriters.Get()
 		defer gzipWriters.Put(compressor)
 		defer compressor.Close()
 		compressor.Reset(p.w)
