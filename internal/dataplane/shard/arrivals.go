@@ -90,13 +90,25 @@ func (s *shard) freeInbox() *inbox {
 	if s.inboxesUsed == maxInboxes || s.conn.Overdrawn() {
 		s.deliverAll()
 		s.conn.Return(s.conn.Loan())
-		s.inboxesUsed = 0
+		s.releaseInboxes(false)
 	}
-	if s.inboxesUsed == len(s.inboxes) {
+	next := s.inboxesHeld + s.inboxesUsed
+	if next == len(s.inboxes) {
 		s.inboxes = append(s.inboxes, &inbox{Inbox: udp.NewInbox()})
 	}
 	s.inboxesUsed++
-	return s.inboxes[s.inboxesUsed-1]
+	return s.inboxes[next]
+}
+
+// releaseInboxes frees those of the tick before, and this tick's too unless media still waits in them.
+func (s *shard) releaseInboxes(mediaWaits bool) {
+	if !mediaWaits {
+		s.inboxesUsed = 0
+	}
+	for i := range s.inboxesUsed {
+		s.inboxes[i], s.inboxes[s.inboxesHeld+i] = s.inboxes[s.inboxesHeld+i], s.inboxes[i]
+	}
+	s.inboxesHeld, s.inboxesUsed = s.inboxesUsed, 0
 }
 
 // countTick counts a late tick as two, so that no room rests through it.

@@ -78,6 +78,33 @@ func TestARestingRoomsMediaWaitsForOneTickAndStaysWhole(t *testing.T) {
 	})
 }
 
+func TestAnInboxIsReusedAsSoonAsNoMediaWaitsInIt(t *testing.T) {
+	s := newRig(t, 1).engine.shards[0]
+	s.call(func() {
+		var waiting []*inbox
+		for i, tick := range []struct {
+			batches int
+			rested  bool
+		}{{maxInboxes, false}, {maxInboxes, false}, {2, true}, {7, true}, {3, true}, {3, true}, {9, false}, {maxInboxes, false}} {
+			var used []*inbox
+			for range tick.batches {
+				in := s.freeInbox()
+				if slices.Contains(waiting, in) || slices.Contains(used, in) {
+					t.Errorf("tick %d would overwrite media", i)
+				}
+				used = append(used, in)
+			}
+			s.releaseInboxes(tick.rested)
+			if waiting = nil; tick.rested {
+				waiting = used
+			}
+		}
+		if len(s.inboxes) != maxInboxes {
+			t.Errorf("the shard has %d inboxes, want %d", len(s.inboxes), maxInboxes)
+		}
+	})
+}
+
 func TestACheckDoesNotOvertakeMedia(t *testing.T) {
 	r := newRig(t, 1)
 	a, b := r.pair(r.room(false))

@@ -57,9 +57,9 @@ type shard struct {
 	testers   pathTesters
 	plain     [udp.MaxDatagram]byte // the packet just decrypted
 
-	inboxes     []*inbox // as many as the busiest tick has needed
-	lastInboxes []*inbox // of the tick before, where the media of resting rooms waits
-	inboxesUsed int      // in this tick
+	inboxes     []*inbox // as many as have been needed at once
+	inboxesHeld int      // the first ones, where the tick before left the media of resting rooms
+	inboxesUsed int      // the next ones, by this tick
 	receivedAt  time.Duration
 	ticks       int // see countTick
 	tickedAt    time.Duration
@@ -237,7 +237,7 @@ func (s *shard) tick() {
 	if s.conn.Return(earlier); !rested {
 		s.conn.Return(s.conn.Loan())
 	}
-	s.inboxes, s.lastInboxes, s.inboxesUsed = s.lastInboxes, s.inboxes, 0
+	s.releaseInboxes(rested)
 }
 
 // send queues a datagram, which is best built in the outbox's own buffer.
