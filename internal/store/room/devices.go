@@ -53,8 +53,8 @@ func (r Room) IsReplaced(client string, seen int64) bool {
 
 // SetDevices takes the owner's, by member. It reports whether one has changed hands. Any other change can wait for the next write.
 func (r *Room) SetDevices(devices map[string]Device) (urgent bool) {
+	urgent = r.DeviceReplaced(devices)
 	for member, device := range devices {
-		urgent = urgent || device.Confirmed && device.Client != r.Devices[member].Client
 		r.setDevice(member, device)
 	}
 	maps.DeleteFunc(r.Devices, func(member string, _ Device) bool {
@@ -62,6 +62,16 @@ func (r *Room) SetDevices(devices map[string]Device) (urgent bool) {
 		return !stays
 	})
 	return urgent
+}
+
+// DeviceReplaced is what SetDevices would report.
+func (r *Room) DeviceReplaced(devices map[string]Device) bool {
+	for member, device := range devices {
+		if device.Confirmed && device.Client != r.Devices[member].Client {
+			return true
+		}
+	}
+	return false
 }
 
 // expectDevice names a client in the write that admits it, if the member has no other. So an ordinary join needs no second write.

@@ -69,9 +69,12 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	return chores
 }
 
-// wouldTend is Tend on a copy. Nearly all rooms need nothing, so it does not copy their members.
+// wouldTend is Tend on a copy. Nearly all rooms need nothing, so it does not copy their members or devices.
 func (p *Planner) wouldTend(wall time.Time, r room.Room, chores Chores, present room.Presence) bool {
 	r.Members, r.Complained = nil, nil
+	if !r.DeviceReplaced(present.Devices) {
+		r.Devices, present.Devices = nil, nil
+	}
 	r = r.Clone()
 	return p.Tend(wall, &r, chores, present)
 }
