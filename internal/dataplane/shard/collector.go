@@ -16,8 +16,6 @@ const (
 	leastHeadroom = 64 << 20
 	// mostPercent bounds that for a nearly empty heap, which is also cheap to collect.
 	mostPercent = 300
-	// heapPerHistory is well above the ratio in a heap of nothing but lessons, which is 4 to 6: journal/relay-memory.md.
-	heapPerHistory = 10
 )
 
 // paceCollector gives the collector as little headroom as keeps it within scanBudget.
@@ -37,7 +35,7 @@ func (e *Engine) paceCollector() {
 func gcPercent(perSecond, scanned, history, live uint64) int {
 	heap := gctune.Heap{Allocated: perSecond, Scanned: scanned, Live: live}
 	percent := heap.Percent(leastHeadroom, mostPercent)
-	if history <= live/heapPerHistory {
+	if history <= live/6 {
 		percent = max(percent, heap.Percent(heap.Needs(scanBudget), amplePercent))
 	}
 	return max(percent/leanPercent, 1) * leanPercent

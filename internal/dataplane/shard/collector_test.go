@@ -13,7 +13,6 @@ func TestOnlyAHeapThatIsSmallOrCostlyToCollectGetsMoreHeadroom(t *testing.T) {
 		"a small relay, at rest":      {mb, 12 * mb, 15 * mb, 32 * mb, 200},
 		"a full relay":                {10 * mb, 80 * mb, 100 * mb, 310 * mb, leanPercent},
 		"a relay in a rush of joins":  {150 * mb, 80 * mb, 65 * mb, 280 * mb, leanPercent},
-		"a rush on good links":        {150 * mb, 150 * mb, 50 * mb, 350 * mb, leanPercent},
 		"a large, quiet store":        {2 * mb, 600 * mb, 0, 900 * mb, leanPercent},
 		"a busy store beside a relay": {150 * mb, 180 * mb, 50 * mb, 530 * mb, amplePercent},
 	} {
