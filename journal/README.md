@@ -133,6 +133,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Measuring cost: the rig, and earlier figures](cost-figures.md)
 - [The cost of a stream on plain sockets: 1.35 times was not reached](cost-on-sockets.md)
 - [A dense core: the plan, and what was built instead](dense-core.md)
+- [A full relay's memory: traced, and only 2% won back](relay-memory.md)
 - [Cache misses: three attacks, none kept](cache-misses.md)
 - [Room order and prefetching: 4% more streams a core](room-order.md)
 - [Freeing packets once they are confirmed](early-release.md)

@@ -107,3 +107,37 @@ nearer it is to saturation.
 
 `capacity` on loopback, on fcaff98, passed ten runs of ten on 14 cores, and used 7.9 to 9.9 of them and 547 to 559 MB. Single runs on 12 and 13 cores refused 234 and 36 people.
 Across veth, one inconclusive run of that load used 10.9 of 12 cores, or 414 streams a core. The manual's 550 cores for the peak came from that run.
+
+The manual's comparison of cost with mediasoup and LiveKit and its classes with small tiles are of ea9b7f2, its three relays of fcaff98, and its soak of 001616f. Its comparisons of repair and of a storm are of 86aafdc and d7f1f19.
+These are single runs of `share-of-peak` on loopback, on fcaff98:
+
+| lessons | cores given | streams carried | cores used | memory, MB | late frames, % | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 378 | 13 | all 9,072 | 8.7 | 479 | 0.00 | Passed |
+| 750 | 18 | 16,704 | 13.9 | 934 | | 212 people were refused, and the load generator lagged by 58 ms. |
+| 750, with no limit from the estimate of capacity | 15 | 17,105 | 12.7 | 771 | 0.01 | 199 people were refused all the same. |
+
+### The dense core, when it was new
+
+`fifth.yaml` on three Zen 3 cores, side by side, and then a fourth round's microseconds a stream-second:
+
+| relay | streams a core | over 9cdb8be | memory, MB | late frames, % | median delay, ms |
+| --- | --- | --- | --- | --- | --- |
+| 9cdb8be, on sockets | 375 / 412 / 434 | 1 | 171 | 0.06 / 0.04 / 0.04 | 58 |
+| **The dense core, on sockets** | 408 / 446 / 458 | 1.08 | 206 | 0.03 / 0.05 / 0.05 | 60 |
+| **The dense core, on the fast path** | 538 / 596 / 626 | 1.45 | 223 | 0.03 / 0.02 / 0.04 | 59 |
+
+| stage | 9cdb8be | sockets | fast path |
+| --- | --- | --- | --- |
+| Receiving and sending | 1,272 | 1,199 | 632 |
+| SRTP | 288 | 262 | 252 |
+| The media core and the shard | 802 | 680 | 638 |
+| Signalling, the runtime and waking | 333 | 340 | 317 |
+| **All** | **2,695** | **2,481** | **1,838** |
+
+`capacity` on loopback:
+
+| cores given | runs passed | people refused | streams carried | cores used | memory, MB | late frames, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0 of 2 | 206, 210 | 3,774, 3,786 | 7.1, 7.4 | 646, 641 | 0.05 |
+| **12** | **1 of 1** | 0 | 4,500 | 7.9 | 691 | 0.04 |

@@ -324,7 +324,7 @@ Two more overloaded runs had a witness. It timed their seven suspects at 386 ms 
 
 ### What relays admit
 
-`capacity` on ten Zen 3 cores refused 206 and 210 people, and carried 3,780 streams. It passed once on twelve, with 691 of its 700 MB, where fcaff98 took 555. Heap profiles of 68 streams show the media's state no larger than before this attempt. At 900 streams the relay went from 185 to 206 MB meanwhile. The rise was not traced.
+`capacity` on ten Zen 3 cores refused 206 and 210 people, and carried 3,780 streams. It passed once on twelve, with 691 of its 700 MB, where fcaff98 took 555. Heap profiles of 68 streams show the media's state no larger than before this attempt. At 900 streams the relay went from 185 to 206 MB meanwhile. [The rise was traced later](relay-memory.md).
 
 | Cores for 127,000 streams (computed) | From | At 55% | At 50%, with a zone's reserve |
 | --- | --- | --- | --- |
@@ -351,3 +351,26 @@ The aim was 240 and 280. Only the first row rests on lessons that were really ad
   AES itself takes half as long again when the host is busy, probably with a neighbour on the core's other thread.
 - That pages matter and lines do not. That held on Zen 5. On Zen 3 a listed line costs about 10 ns wherever it lies.
 - That a stall which is removed is time saved. Most came back at the next cold line, as they had [before](cost-on-sockets.md#wrong-guesses).
+
+## What limits each target
+
+The last comparison ran on a quiet Zen 3 machine, after [three small changes](relay-memory.md#what-was-tried). [The manual](../docs/performance.md#streams-a-core) has its runs.
+Sockets gave 1.15 times 9cdb8be and the fast path 1.54, or 1.24 and 1.66 times 398a1da. The new build's rigs had lighter neighbours than the old ones', and one round side by side gave 1.12 and 1.51.
+Side by side on the fast path, the three changes together took 679, 666 and 644 streams a core to 711, 689 and 662. That is 1.03, and they were not timed apart.
+Before them, sockets made 459, 489 and 489 beside 9cdb8be's 431, 483 and 447.
+
+mediasoup and LiveKit were not run again. ea9b7f2 carried 3.3 and 3.5 times their streams a core. With 1.12 on top that would be 3.7 and 3.9 (computed, and from another mix).
+
+| Target | Reached | What limits it |
+| --- | --- | --- |
+| 1.4 times on sockets | 1.12 to 1.15 | It allows 1,610 µs a stream-second. The kernel's I/O and SRTP take 1,228, so all else would have to fall from 727 to 380. |
+| 2.1 times on the fast path | 1.51 to 1.54 | It allows 1,074. I/O and SRTP take 767, so all else would have to fall from 686 to 310. |
+| The peak on 240 cores, or 280 with a zone's reserve | About 340 and 370 (computed) | The same. Relays on sockets admitted 497 to 519 streams a busy core, and the fast path carries 1.34 times as many. |
+| `capacity` on ten cores | 3,896 of 4,500 streams | Admission stops at 75% busy, so a stream must cost 13% less. |
+| `share-of-peak` whole | Not run again | The relay would need about 20 of the machine's 32 cores, and the load generator already lagged on 14. |
+
+A last profile, of 900 streams on three Zen 5 cores with sockets, found nothing large outside the kernel and AES. Of 1,755 µs, all other threads and the shard's sleeping took 148:
+the scheduler 29, the cluster's upkeep 16, the lessons' upkeep with their samples 16, and writes to WebSockets 13. A smaller run on the fast path put `getsockopt` for the drop counter at 5 of 2,315.
+None is worth 2%, so only a needless copy in the cluster's upkeep was removed.
+
+What is left to try is a physical card, and sending through AF_XDP there, which needs no socket buffer for each message.
