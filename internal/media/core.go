@@ -62,12 +62,12 @@ const NumCounters = counter.Len
 type Core struct {
 	Counters counter.Set
 
-	random           *rand.Rand
-	pages            history.Pool
-	overflowedAt     time.Duration
-	thrifty, filling bool
-	readUntil        time.Duration
-	dayLead          time.Duration // of the time of day over the core's clock
+	random                     *rand.Rand
+	pages                      history.Pool
+	overflowedAt               time.Duration
+	thrifty, filling, rationed bool
+	readUntil                  time.Duration
+	dayLead                    time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
 	header   []byte
@@ -103,6 +103,17 @@ func (c *Core) ReadUntil(t time.Duration) { c.readUntil = t }
 // listenedUntil is the time up to which a silence is a peer's own. A busy relay that counted its own
 // delay would ask everyone for packets that wait in its socket, and drown in the copies.
 func (c *Core) listenedUntil(now time.Duration) time.Duration { return min(now, c.readUntil) }
+
+// SetRationed stops insurance, and sends signs of life and announcements less often, for a relay whose network is full.
+func (c *Core) SetRationed(rationed bool) { c.rationed = rationed }
+
+// spaced returns the interval for a packet that is only a precaution. A rationed one is just under the silence at which a client checks its paths.
+func (c *Core) spaced(usual time.Duration) time.Duration {
+	if c.rationed {
+		return 220 * ms
+	}
+	return usual
+}
 
 // SetThrifty stops insurance, for a relay that is short of CPU. Packets that are known to be lost are still resent.
 func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }

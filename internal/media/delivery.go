@@ -8,3 +8,10 @@ func (p *Peer) Delivery() Delivery {
 	down := p.down.path.Down.Total()
 	return Delivery{Reported: p.down.path.Feedback.Total().All, Confirmed: down.All - down.Lost}
 }
+
+// Queued reports whether the peer's last report shows a long queue. On a path that began behind one, no round trip has been short.
+func (p *Peer) Queued() bool {
+	const longQueue, longestPath = 100 * ms, 400 * ms
+	last, least := p.down.path.RoundTrips()
+	return last-min(least, longestPath) > longQueue
+}

@@ -78,7 +78,7 @@ func (p *Peer) announce(now time.Duration) {
 	if first := p.announceAt == p.joinedAt; first || !heard {
 		p.sendRTCP(now, p.beginCompound([]wire.Reception{wire.Announcement(microphone, p.config.Epoch)}))
 	}
-	if p.announceAt = now + announceEvery; heard || now-p.joinedAt > announceFor {
+	if p.announceAt = now + p.room.core.spaced(announceEvery); heard || now-p.joinedAt > announceFor {
 		p.announceAt = 0
 	}
 }

@@ -226,7 +226,7 @@ func (p *Peer) tick(now time.Duration) {
 	if now >= p.up.dueAt {
 		p.up.sendRequests(now)
 	}
-	if now-p.down.sentAt > signOfLifeAfter {
+	if now-p.down.sentAt > p.down.core.spaced(signOfLifeAfter) {
 		p.sendRTCP(now, p.beginCompound(nil))
 	}
 }

@@ -84,7 +84,7 @@ func (d *downlink) allocate(now time.Duration) {
 	}
 	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
-	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty
+	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed
 }
 
 // raiseOrProbe raises a video if there is room for it, and otherwise looks for some. proven says that a probe has just passed.

@@ -26,6 +26,7 @@ func (c *Cluster) health() plan.Health {
 		h.Shed = append(h.Shed, s.Shed)
 	}
 	_, h.People = c.config.Hub.Sessions()
+	h.Congested = c.config.Hub.Congested()
 	return h
 }
 

@@ -32,7 +32,9 @@ type stamp struct {
 
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
-	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp))
+	rationed := ask(c, (*plan.Planner).RationsPackets)
+	c.config.Engine.SetRationed(rationed)
+	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed)
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -88,6 +89,8 @@ type Hub struct {
 	connections atomic.Int64 // open channels that have not been refused
 	closed      atomic.Bool
 	signalled   moment
+	congestion  reach.Congestion // belongs to Unheard
+	congested   atomic.Bool
 
 	// mu is never held while a runner's lock is taken.
 	mu       sync.Mutex

@@ -42,13 +42,21 @@ func (h *Hub) activePeers() []*peer {
 
 // Unheard probes the quiet clients whose media this relay carries, and lists by room the members with whom it has lost touch, and the
 // counts of those who answer few probes. One goroutine must call it every reach.UnheardEvery. It waits for no lesson and no shard.
-func (h *Hub) Unheard(keepsUp bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
+// If rationed, it looks at only a few clients at a time.
+func (h *Hub) Unheard(keepsUp, rationed bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
 	unheard, lossy = map[string][]string{}, map[string]map[string]reach.Count{}
 	now := time.Now()
 	peers := h.activePeers()
 	for i, p := range peers {
 		warmAfter(peers[i:])
-		turn := p.watch(now, keepsUp)
+		contact, carried := p.Contact()
+		if !carried {
+			continue
+		}
+		if h.congestion.Add(contact); rationed && !reach.Monitored(now, p.runner.room) {
+			continue
+		}
+		turn := p.watch(now, contact, keepsUp)
 		if !turn.Unheard && !turn.Lossy {
 			continue
 		}
@@ -61,8 +69,12 @@ func (h *Hub) Unheard(keepsUp bool) (unheard map[string][]string, lossy map[stri
 			lossy[id][p.ID()] = turn.Count
 		}
 	}
+	h.congested.Store(h.congestion.EndTurn(now))
 	return unheard, lossy
 }
+
+// Congested reports whether the relay's network was full at the last call of Unheard.
+func (h *Hub) Congested() bool { return h.congested.Load() }
 
 // warmAfter prepares the cache for the peers that follow the first. Each is cold, and a relay has thousands.
 func warmAfter(peers []*peer) {
@@ -74,11 +86,7 @@ func warmAfter(peers []*peer) {
 }
 
 // watch gives a peer's monitor its turn, and sends the probe that it asks for.
-func (p *peer) watch(now time.Time, keepsUp bool) reach.Turn {
-	contact, carried := p.Contact()
-	if !carried {
-		return reach.Turn{}
-	}
+func (p *peer) watch(now time.Time, contact reach.Contact, keepsUp bool) reach.Turn {
 	if d := p.delivery.Swap(nil); d != nil {
 		p.monitor.Delivered(*d)
 	}

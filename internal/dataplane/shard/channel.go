@@ -163,8 +163,8 @@ func (s *shard) pollChannels(now time.Duration) {
 func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	c := s.channel
 	rate := s.channelRate(now)
-	c.SetSparing(s.peer == nil || rate < sparingUnder) // nothing that a standby says is urgent
-	c.SetOverTCP(s.leg != nil)
+	c.SetSparing(s.peer == nil || rate < sparingUnder)           // nothing that a standby says is urgent
+	c.SetOverTCP(s.leg != nil || s.shard.engine.rationed.Load()) // a full queue too delays far more than it loses
 	c.allowance.Refill(now, rate.BytesIn(time.Second), channelBurst)
 	for _, lane := range [...]channel.Lane{channel.Control, channel.Messages} {
 		for c.allowance.Open() && c.due(lane) <= now {

@@ -37,7 +37,8 @@ type Engine struct {
 	joins     *Pacer
 	standbys  *Pacer // their handshakes, which no line at this relay has held back
 
-	cutOff atomic.Bool
+	cutOff   atomic.Bool
+	rationed atomic.Bool
 
 	log             *slog.Logger
 	priorityRefused sync.Once

@@ -81,6 +81,10 @@ func (s *Session) startHandshake() {
 }
 
 func (s *Session) sendFlight(datagram []byte) {
+	if s.shard.engine.rationed.Load() && !s.flights.allows(udp.Now(), datagram) {
+		s.shard.count(SendsRationed)
+		return
+	}
 	if transport.IsClientHello(datagram) {
 		if s.clientHellos++; s.clientHellos > freeClientHellos {
 			return

@@ -17,7 +17,7 @@ type Load struct {
 	Filling bool
 	// Cores is what the shards can use, by affinity, cgroup quota and their number. It never changes.
 	Cores float64
-	// Overloaded says that videos are paused for lack of CPU or bandwidth, or that a shard runs too seldom to carry its calls.
+	// Overloaded says that videos are paused for lack of CPU or bandwidth, that packets are rationed, or that a shard runs too seldom to carry its calls.
 	Overloaded bool
 	// Starved says that it runs too seldom because it is not given its cores, and not because it has used them up.
 	Starved bool
@@ -29,7 +29,7 @@ type Load struct {
 
 // Load never waits for a shard.
 func (e *Engine) Load() Load {
-	load := Load{Cores: e.cores}
+	load := Load{Cores: e.cores, Overloaded: e.rationed.Load()}
 	var all capacity.Usage
 	var processCPU float64
 	var traffic capacity.Traffic
@@ -146,6 +146,7 @@ func (s *shard) endWindow(now time.Duration) {
 	heldForNetwork := s.holdToNetwork(elapsed)
 	m.shedder.Plan(window, m.rooms)
 	s.core.SetThrifty(m.shedder.Thrifty())
+	s.core.SetRationed(s.engine.rationed.Load())
 	s.limitVideos(m.rooms)
 	s.shared.onlyNetwork.Store(heldForNetwork && !m.shedder.Thrifty())
 	m.from, m.used, m.drops, m.slept, m.overslept, m.ticks = now, used, drops, 0, 0, 0

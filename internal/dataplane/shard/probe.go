@@ -32,6 +32,8 @@ type Contact struct {
 	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
+	// Queued says that the client's last report came far later than its path's round trip explains.
+	Queued bool
 }
 
 // Contact describes the session's path, and says whether it has carried media.
@@ -41,6 +43,7 @@ func (s *Session) Contact() (Contact, bool) {
 	return Contact{
 		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
 		Replies: s.replies.Load(), RoundTrip: time.Duration(s.roundTripMS.Load()) * time.Millisecond, Tunnelled: s.tunnelled.Load(),
+		Queued: s.queued.Load(),
 	}, fedBack != 0
 }
 

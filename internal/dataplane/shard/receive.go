@@ -236,6 +236,9 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {
 			s.fedBack.Store(at)
+			if queued := s.peer.Queued(); queued != s.queued.Load() {
+				s.queued.Store(queued)
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Session struct {
 	replies                        atomic.Uint64 // to probes
 	roundTripMS                    atomic.Uint32
 	ended, tunnelled, provenWide   atomic.Bool
-	hasChannel                     atomic.Bool
+	hasChannel, queued             atomic.Bool
 
 	// These belong to the shard's thread. Every packet needs those before srtp.
 	shard     *shard
@@ -51,6 +51,7 @@ type Session struct {
 	phase              phase
 	role               transport.Role
 	keys               transport.Keys
+	flights            flightRation
 	clientHellos       int  // sent, less those that checks have paid for
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge

@@ -42,6 +42,7 @@ const (
 	SendsFailed         // refused by the kernel
 	SendsWithoutConsent // dropped for lack of a proved address
 	SendsWhileCutOff    // signs of life withheld, so that a client looks for another relay
+	SendsRationed       // repeats of a handshake, withheld while the network is full
 	SendsChannelRefused // values that a control channel was too full for, or that were too large
 
 	ChannelsOpened
@@ -86,6 +87,7 @@ var counterNames = [NumCounters]string{
 	SendsFiltered:          "sends_filtered",
 	SendsFailed:            "sends_failed",
 	SendsWithoutConsent:    "sends_without_consent",
+	SendsRationed:          "sends_rationed",
 	SendsWhileCutOff:       "sends_while_cut_off",
 	HandshakesCompleted:    "handshakes_completed",
 	HandshakesFailed:       "handshakes_failed",

@@ -43,7 +43,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out := sink(ch)
 	out.engine(c.Engine.Stats())
 	out.shards(c.Engine.Status())
-	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU or bandwidth, or is starved of CPU.", c.Engine.Load().Overloaded)
+	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU or bandwidth, rations packets on a full network, or is starved of CPU.", c.Engine.Load().Overloaded)
 	out.flag("deadline_filter", "Whether the kernel drops each packet that would leave late.", c.Engine.Filtered())
 	out.store(c.Store())
 	out.load(c.Load())

@@ -28,6 +28,8 @@ type Report struct {
 	Saturated bool `json:"saturated,omitempty"`
 	// Lagging says that it has just been too slow to hear all of its clients.
 	Lagging bool `json:"lagging,omitempty"`
+	// Congested says that its network is full: most of its clients' media waits in a queue.
+	Congested bool `json:"congested,omitempty"`
 	// Halting says that it has lately waited for a processor, as when other work fills its machine.
 	Halting bool `json:"halting,omitempty"`
 	// Away is the share of the last moments in which it stood still.

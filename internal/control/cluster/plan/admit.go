@@ -135,7 +135,7 @@ func (p *Planner) mayGrow(now time.Duration) bool {
 func (p *Planner) candidates(now time.Duration, region string, usable func(time.Duration, string) bool) (list []candidate) {
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); usable(now, name) {
-			c := candidate{name: name, reserved: r.Reserved, limit: r.Limit, largest: r.Largest, cores: r.Cores, shunned: r.Shunned, reached: name == p.self.Name}
+			c := candidate{name: name, reserved: r.Reserved, limit: r.Limit, largest: r.Largest, cores: r.Cores, shunned: r.Shunned || r.Congested, reached: name == p.self.Name}
 			c.distance = p.distance(region, name)
 			list = append(list, c)
 		}

@@ -31,7 +31,9 @@ const (
 type Health struct {
 	Stall                       time.Duration
 	Starved, Saturated, Lagging bool
-	Capacity                    int // as measured
+	// Congested says that its network is full.
+	Congested bool
+	Capacity  int // as measured
 	// Reserve is the part of that which new lessons must leave, even if no neighbour's death could need it.
 	Reserve int
 	// Margin is the part that a neighbour's death must leave, in case the cores slow down too.
@@ -70,6 +72,7 @@ type Planner struct {
 	reach          reach
 	deaf, stopping bool
 	shortage       shortage
+	overload       overload
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -83,7 +86,7 @@ func New(now time.Duration, self store.Relay) *Planner {
 	return &Planner{
 		Peers: detect.New(), self: self, ring: newRing(nil), rooms: newHoldings(self.Name), placer: newPlacer(),
 		silentSince: map[string]time.Duration{}, storeSeen: now, takeovers: newTakeovers(), census: newCensus(),
-		regions: newRegions(), zones: zoneWatch{silentAt: map[string]time.Duration{}},
+		regions: newRegions(), zones: zoneWatch{silentAt: map[string]time.Duration{}}, overload: overload{spells: map[string]spell{}},
 	}
 }
 
@@ -125,6 +128,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	p.shortage.tick(now, health)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)
+		p.noteShortages(now)
 		pings = p.callsToDeparted()
 	}
 	if p.Peers.HearsNobody(now) {
@@ -166,7 +170,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Stopping: p.stopping, Deaf: p.deaf, Crowded: p.crowded,
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
-		Lagging: p.shortage.lagging(now),
+		Lagging: p.shortage.lagging(now), Congested: p.health.Congested,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,

@@ -30,7 +30,7 @@ const (
 
 // standbysOf lists the usable relays over which an owner's first standbys should be spread.
 func (p *Planner) standbysOf(now time.Duration, owner string, usable func(string) bool) []string {
-	unshunned := func(name string) bool { r, _ := p.reportOf(now, name); return usable(name) && !r.Shunned }
+	unshunned := func(name string) bool { return usable(name) && !p.shunsAsStandby(now, name) }
 	if names := p.ring.standbys(owner, unshunned); len(names) > 0 {
 		return names
 	}

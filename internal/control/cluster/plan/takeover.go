@@ -214,6 +214,10 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			ignored++
 			continue
 		}
+		relieves := (why == Complaint || why == Overloaded) && p.sharesOverload(h.Owner)
+		if relieves && !p.mayRelieve(now, h) {
+			continue
+		}
 		if place > 0 && why != Far && !p.passesOver(now, h, present) {
 			continue
 		}
@@ -229,6 +233,9 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			if owner, isAlive := p.Peers.ReportOf(now, h.Owner); isAlive && owner.People == 0 {
 				p.takeovers.unreached[h.Owner] = now // it has nobody whose silence could show it
 			}
+		}
+		if relieves {
+			p.noteRelief(now)
 		}
 		h.taking = why
 		list = append(list, t)

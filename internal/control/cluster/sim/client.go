@@ -172,7 +172,7 @@ func (c *client) tick() {
 		}
 	}
 	if n := c.used; n.hears() {
-		n.peer.fedBackAt = now
+		n.peer.feedBack()
 		c.step(failover.Event{Kind: failover.Heard, Relay: n.relay})
 	} else if n != nil {
 		c.step(failover.Event{Kind: failover.Quiet, Relay: n.relay})

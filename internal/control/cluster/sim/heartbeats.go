@@ -15,8 +15,10 @@ const (
 )
 
 func (p *process) tick() {
+	p.transmit(detect.TickEvery, p.people)
 	health := plan.Health{
-		Stall: p.stall(), Starved: p.overloaded(), Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
+		Stall: p.stall(), Starved: p.overloaded() || p.faltering, Congested: p.congested,
+		Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
 	}
 	if health.Starved {
 		p.overloadedAt = p.w.now

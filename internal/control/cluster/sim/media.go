@@ -113,7 +113,7 @@ func (p *peer) shakeHands() {
 }
 
 func (p *peer) start() {
-	if p.up && p.room.active {
+	if p.process().packets += startPackets; p.up && p.room.active {
 		p.startedAt, p.fedBackAt = p.now(), p.now()
 	}
 }
@@ -128,8 +128,9 @@ func (p *peer) expire() {
 }
 
 func (p *peer) Probe() {
-	if p.works() {
-		p.process().after(2*p.remote.client.delay, func() {
+	relay := p.process()
+	if relay.packets++; p.works() && relay.queue < replyWithin {
+		relay.after(relay.queue+2*p.remote.client.delay, func() {
 			if p.works() {
 				p.replies, p.repliedAt, p.heardAt = p.replies+1, p.now(), p.now()
 			}
@@ -150,7 +151,7 @@ func (p *peer) Contact() (reach.Contact, bool) {
 		roundTrip = 2 * (p.remote.client.delay + (p.remote.client.at - p.process().at).Abs())
 	}
 	return reach.Contact{
-		RoundTrip:     roundTrip,
+		RoundTrip: roundTrip, Queued: p.process().queue > longQueue,
 		SinceFeedback: since(p.fedBackAt), SinceAny: since(max(p.fedBackAt, p.repliedAt)), SinceMove: uptime, Replies: p.replies,
 	}, p.fedBackAt != 0
 }
@@ -179,4 +180,12 @@ func (p *peer) Stats() (media.PeerStats, bool) {
 		return media.PeerStats{}, false
 	}
 	return media.PeerStats{Resends: 1, Loss: p.remote.client.loss}, true
+}
+
+// feedBack takes the client's report. Behind a limited card, media is thin, and its first packets must get through the queue.
+func (p *peer) feedBack() {
+	relay := p.process()
+	if relay.packetLimit == 0 || p.now()-p.fedBackAt >= thinReportEvery && p.now()-p.startedAt > relay.queue && !relay.w.chance(relay.dropShare) {
+		p.fedBackAt = p.now()
+	}
 }

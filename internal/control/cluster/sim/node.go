@@ -30,6 +30,7 @@ type node struct {
 	w    *world
 	name string
 	place
+	card
 	cores    float64
 	capacity int // the streams that it can carry
 	rate     float64
@@ -39,6 +40,7 @@ type node struct {
 	paused              bool
 	stuckAt             time.Duration // a shard has made no progress since then
 	starved             bool          // it can carry a quarter of its capacity
+	faltering           bool          // it finds itself starved, whatever its load
 	mute, deaf          bool          // towards other nodes and the store
 	cutFrom             *node         // what it sends there is lost
 	side                int           // of a partition
@@ -70,6 +72,9 @@ type process struct {
 	held    []func() // what has come due during a pause
 	watch   []func() // events on their way from the store
 	hub
+
+	congestion reach.Congestion
+	congested  bool
 }
 
 func (n *node) start() {

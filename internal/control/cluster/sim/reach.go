@@ -17,12 +17,17 @@ func (p *process) tell(relay, id string, event func(peer *process, l *lesson.Les
 
 func (p *process) reportUnheard() {
 	unheard, now, keepsUp := map[string][]string{}, dawn.Add(p.now()), p.planner.KeepsUp(p.now())
+	rationed := p.planner.RationsPackets(p.now())
 	for _, peer := range p.active {
 		contact, carried := peer.Contact()
 		if !carried {
 			continue
 		}
-		turn, id := peer.monitor.Turn(now, contact, keepsUp), peer.room.host.class.id
+		id := peer.room.host.class.id
+		if p.congestion.Add(contact); rationed && !reach.Monitored(now, id) {
+			continue
+		}
+		turn := peer.monitor.Turn(now, contact, keepsUp)
 		if turn.Lossy {
 			p.after(p.w.between(0, reach.UnheardEvery), peer.Probe)
 		} else if turn.Probe {
@@ -34,6 +39,7 @@ func (p *process) reportUnheard() {
 			p.reportLossy(id, map[string]reach.Count{peer.member: turn.Count})
 		}
 	}
+	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {
 		for _, id := range sortedKeys(shares[standby]) {

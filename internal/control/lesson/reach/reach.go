@@ -15,4 +15,6 @@ type Contact struct {
 	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
+	// Queued says that the client's last report came far later than its path's round trip explains.
+	Queued bool
 }

@@ -1,0 +1,86 @@
+package plan
+
+import (
+	"maps"
+	"time"
+)
+
+// One relay that is starved, or whose network is full, has a fault, and its rooms move at once. When several are, the cluster
+// is overloaded: a move adds work, and makes its taker the next. See journal/common-overload.md.
+const (
+	// commonAmong relays in view must have been short within shunFor.
+	commonAmong = 3
+	// A relay that has been short takes rooms up to safeShare of the load at which that began.
+	safeShare = 0.85
+	// A shortage shows a second or two late. So in each second a relay adds one room in reliefOneIn to its own.
+	reliefOneIn = 50
+)
+
+// spell is an unbroken time of shortage.
+type spell struct{ since, last time.Duration }
+
+// overload is what a relay has seen of the shortages around it.
+type overload struct {
+	spells map[string]spell // the latest of each relay, with this one
+	// safeLoad holds from this relay's last shortage until safeUntil, in streams.
+	safeLoad              int
+	safeUntil, nextRelief time.Duration
+}
+
+func (o *overload) note(now time.Duration, relay string) (began bool) {
+	s, known := o.spells[relay]
+	if began = !known || now-s.last >= shortageLasts; began {
+		s.since = now
+	}
+	s.last = now
+	o.spells[relay] = s
+	return began
+}
+
+// noteShortages leaves out empty relays, whose trouble is not the load.
+func (p *Planner) noteShortages(now time.Duration) {
+	o := &p.overload
+	maps.DeleteFunc(o.spells, func(_ string, s spell) bool { return now-s.last > shunFor })
+	for _, name := range p.Peers.Watched() {
+		if r, _ := p.Peers.ReportOf(now, name); (r.Starved || r.Congested) && r.People > 0 {
+			o.note(now, name)
+		}
+	}
+	if (p.shortage.starved(now) || p.health.Congested) && p.health.People > 0 {
+		if o.note(now, p.self.Name) {
+			o.safeLoad = int(safeShare * float64(p.rooms.reserved))
+		}
+		o.safeUntil = now + shunFor
+	}
+}
+
+func (o *overload) common() bool { return len(o.spells) >= commonAmong }
+
+// RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go.
+func (p *Planner) RationsPackets(time.Duration) bool {
+	return p.health.Congested && p.overload.common()
+}
+
+// sharesOverload reports whether an owner's trouble is the cluster's.
+func (p *Planner) sharesOverload(owner string) bool {
+	r := p.Peers.LastReport(owner)
+	return p.overload.common() && (r.Starved || r.Congested)
+}
+
+// shunsAsStandby spares those that share an overload, or the few others would stand by for every room.
+func (p *Planner) shunsAsStandby(now time.Duration, name string) bool {
+	r, _ := p.reportOf(now, name)
+	_, wasShort := p.overload.spells[name]
+	return r.Shunned && (r.Missed || r.Lossy || !wasShort || !p.overload.common())
+}
+
+// mayRelieve reports whether this relay can take a room from such an owner now.
+func (p *Planner) mayRelieve(now time.Duration, h *held) bool {
+	o := &p.overload
+	recovered := now-max(o.spells[p.self.Name].last, p.shortage.starvedAt) >= provenAfter
+	return now >= o.nextRelief && recovered && (now >= o.safeUntil || p.rooms.reserved+cost(h.Room) <= o.safeLoad)
+}
+
+func (p *Planner) noteRelief(now time.Duration) {
+	p.overload.nextRelief = max(p.overload.nextRelief, now-drainEvery) + time.Second/time.Duration(1+p.rooms.owned/reliefOneIn)
+}

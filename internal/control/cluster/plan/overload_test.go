@@ -1,0 +1,58 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+)
+
+// starve has the first peers report that they are starved.
+func (f *fixture) starve(peers, people int) {
+	for i := range peers {
+		f.report(fmt.Sprint("n", i+1), func(r *detect.Report) { r.Starved, r.People = true, people })
+	}
+}
+
+func TestRoomsLeaveAtOnceForAFaultAndSlowlyInACommonOverload(t *testing.T) {
+	for _, c := range []struct{ starved, people, least, most int }{{2, 50, 200, 200}, {3, 0, 200, 200}, {3, 50, 12, 17}} {
+		f := newFixture(8)
+		for i := range 100 {
+			f.write(running(fmt.Sprint("own", i), 2, "n0"))
+		}
+		f.standBy(200)
+		if f.starve(c.starved, c.people); f.RationsPackets(f.now) {
+			t.Error("it rations packets, though its network has space")
+		}
+		if taken := f.takeFor(5*time.Second, nil); taken < c.least || taken > c.most {
+			t.Errorf("%+v: it took %d", c, taken)
+		}
+	}
+}
+
+func TestARelayWhoseNetworkWasFullRefillsOnlyPartlyButTakesADeadPeersRooms(t *testing.T) {
+	f := newFixture(8)
+	for i := range 100 {
+		f.write(running(fmt.Sprint("own", i), 2, "n0"))
+	}
+	f.standBy(200)
+	f.health.Congested, f.health.People = true, 200
+	if f.run(time.Second); f.RationsPackets(f.now) {
+		t.Error("it rations packets, though its rooms could go anywhere")
+	}
+	f.starve(2, 50)
+	if f.run(time.Second); !f.RationsPackets(f.now) {
+		t.Error("it does not ration packets")
+	}
+	for i := range 20 {
+		f.write(running(fmt.Sprint("own", i), 2, "n5"))
+	}
+	whileFull := f.takeFor(5*time.Second, nil)
+	f.health.Congested = false
+	later := f.takeFor(20*time.Second, nil)
+	delete(f.reports, "n1")
+	if atDeath := f.takeFor(time.Second, nil); whileFull != 0 || later != 5 || atDeath != 195 {
+		t.Errorf("it took %d rooms while full, %d later, and %d at the death", whileFull, later, atDeath)
+	}
+}

@@ -1,0 +1,52 @@
+package reach
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestCongestionTakesAQueueOnMostPathsAndEndsAtOnceInACut(t *testing.T) {
+	var c Congestion
+	now := time.Unix(1000, 0)
+	for _, step := range []struct {
+		after                  time.Duration
+		queued, prompt, silent int
+		want                   bool
+	}{
+		{queued: 8},
+		{queued: 300, prompt: 300},
+		{queued: 70, prompt: 30, silent: 50, want: true},
+		{after: 4 * time.Second, prompt: 100, want: true},
+		{after: 2 * time.Second, prompt: 100},
+		{queued: 100, want: true},
+		{queued: 20, silent: 80},
+	} {
+		for contact, count := range map[Contact]int{{Queued: true}: step.queued, {}: step.prompt, {Queued: true, SinceFeedback: time.Second}: step.silent} {
+			for range count {
+				c.Add(contact)
+			}
+		}
+		if now = now.Add(UnheardEvery + step.after); c.EndTurn(now) != step.want {
+			t.Errorf("wrong at %+v", step)
+		}
+	}
+}
+
+func TestRationedProbesReachEveryRoomInTurn(t *testing.T) {
+	seen := map[int]bool{}
+	for second := range int64(monitoredOneIn) {
+		before := len(seen)
+		for room := range 1000 {
+			if Monitored(time.Unix(second, 0), fmt.Sprint("room", room)) {
+				seen[room] = true
+			}
+		}
+		if len(seen)-before > 60 {
+			t.Errorf("%d rooms at once", len(seen)-before)
+		}
+	}
+	if len(seen) != 1000 {
+		t.Errorf("only %d rooms had a turn", len(seen))
+	}
+}
