@@ -8,6 +8,9 @@
 
 One machine cannot say, since the whole needs about 500 cores. Eight relays with a fifth of the rooms come first: they have a relay's full load, and show whether the scripts work and how large a generator must be.
 
+3. With [the rule for a common overload](common-overload.md), do 40 relays come through the faults that collapsed them, and do the drains after a zone's loss end?
+   One machine shows the rule on a few hundred people. It cannot show a tunnel that shares its cores with the relay, or hosts that starve relays in turn.
+
 **Both are missed.** Forty relays now take the rush, and then collapse at the first fault. Seventy-eight come through all eight. The runs found nine ways in which the cluster fed an overload, and one more is open.
 
 ## The rehearsal that collapsed on one machine

@@ -61,10 +61,10 @@ func (p *Planner) RationsPackets(time.Duration) bool {
 	return p.health.Congested && p.overload.common()
 }
 
-// sharesOverload reports whether an owner's trouble is the cluster's.
-func (p *Planner) sharesOverload(owner string) bool {
+// relievesOverload reports whether a move would be for a shortage that the owner shares with others.
+func (p *Planner) relievesOverload(why Cause, owner string) bool {
 	r := p.Peers.LastReport(owner)
-	return p.overload.common() && (r.Starved || r.Congested)
+	return p.overload.common() && (r.Starved || r.Congested) && (why == Complaint || why == Overloaded)
 }
 
 // shunsAsStandby spares those that share an overload, or the few others would stand by for every room.

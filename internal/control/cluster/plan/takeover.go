@@ -214,7 +214,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			ignored++
 			continue
 		}
-		relieves := (why == Complaint || why == Overloaded) && p.sharesOverload(h.Owner)
+		relieves := p.relievesOverload(why, h.Owner)
 		if relieves && !p.mayRelieve(now, h) {
 			continue
 		}
