@@ -32,11 +32,12 @@ const (
 // controlChannel is a session's channel, with its limits.
 type controlChannel struct {
 	*channel.Channel
-	busy        bool // it is among the shard's busyChannels
-	allowance   rates.Allowance
-	gatherUntil time.Duration // lessons' messages wait until then
-	intake      int
-	intakeFrom  time.Duration
+	busy          bool // it is among the shard's busyChannels
+	allowance     rates.Allowance
+	gatherUntil   time.Duration // lessons' messages wait until then
+	rationedUntil time.Duration // signalling waits until then
+	intake        int
+	intakeFrom    time.Duration
 }
 
 // earlyValue waits for its session to connect.
@@ -163,14 +164,17 @@ func (s *shard) pollChannels(now time.Duration) {
 func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	c := s.channel
 	rate := s.channelRate(now)
-	c.SetSparing(s.peer == nil || rate < sparingUnder)           // nothing that a standby says is urgent
-	c.SetOverTCP(s.leg != nil || s.shard.engine.rationed.Load()) // a full queue too delays far more than it loses
+	c.SetSparing(s.peer == nil || rate < sparingUnder) // nothing that a standby says is urgent
+	rationed := s.shard.engine.rationed.Load()
+	c.SetOverTCP(s.leg != nil || rationed) // a full queue too delays far more than it loses
 	c.allowance.Refill(now, rate.BytesIn(time.Second), channelBurst)
 	for _, lane := range [...]channel.Lane{channel.Control, channel.Messages} {
 		for c.allowance.Open() && c.due(lane) <= now {
 			datagram := c.Poll(now, lane, s.shard.outbox.Buffer())
 			if lane == channel.Messages {
 				c.gatherUntil = now + c.GatherFor(now)
+			} else if rationed && c.Due(lane) > now {
+				c.rationedUntil = now + rationedEvery
 			}
 			s.sendOnChannel(datagram)
 		}
@@ -178,7 +182,7 @@ func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	if err := c.Err(); err != nil && s.hasChannel.Swap(false) && !errors.Is(err, channel.ErrClosed) {
 		s.shard.count(ChannelsBroken)
 	}
-	return max(now+media.TickInterval/2, min(c.Due(channel.Control), c.due(channel.Messages)))
+	return max(now+media.TickInterval/2, min(c.due(channel.Control), c.due(channel.Messages)))
 }
 
 func (s *Session) sendOnChannel(datagram []byte) {

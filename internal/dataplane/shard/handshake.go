@@ -81,7 +81,7 @@ func (s *Session) startHandshake() {
 }
 
 func (s *Session) sendFlight(datagram []byte) {
-	if s.shard.engine.rationed.Load() && !s.flights.allows(udp.Now(), datagram) {
+	if s.shard.engine.rationed.Load() && !s.ration.allowsFlight(udp.Now(), datagram) {
 		s.shard.count(SendsRationed)
 		return
 	}

@@ -22,5 +22,5 @@ func (c *controlChannel) due(lane channel.Lane) time.Duration {
 	if lane == channel.Messages {
 		return max(c.Due(lane), c.gatherUntil)
 	}
-	return c.Due(lane)
+	return max(c.Due(lane), c.rationedUntil)
 }

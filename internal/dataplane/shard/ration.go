@@ -5,25 +5,38 @@ import (
 	"time"
 )
 
-// A rationed handshake sends a flight once in rationedFlightEvery. Its datagrams follow each other within flightTakes.
-const rationedFlightEvery, flightTakes = 450 * time.Millisecond, 50 * time.Millisecond
+const (
+	// rationedEvery is the least time between a session's flights, its replies to checks, and its frames of signalling.
+	// Behind a long queue both ends repeat those many times before the first can arrive.
+	rationedEvery = 450 * time.Millisecond
+	// The datagrams of one flight follow each other within flightTakes.
+	flightTakes = 50 * time.Millisecond
+)
 
 // SetRationed says whether the relay's network is so full that it must leave out the packets that are only a precaution.
 func (e *Engine) SetRationed(rationed bool) { e.rationed.Store(rationed) }
 
-// flightRation thins out the copies and repeats of one handshake.
-type flightRation struct {
-	began time.Duration
-	last  []byte
+// ration holds when a session last sent a flight and a reply while the network was full.
+type ration struct {
+	flightAt, repliedAt time.Duration
+	lastDatagram        []byte
 }
 
-func (r *flightRation) allows(now time.Duration, datagram []byte) bool {
-	if now-r.began >= rationedFlightEvery {
-		*r = flightRation{began: now}
+func (r *ration) allowsFlight(now time.Duration, datagram []byte) bool {
+	if now-r.flightAt >= rationedEvery {
+		r.flightAt, r.lastDatagram = now, nil
 	}
-	if now-r.began > flightTakes || bytes.Equal(datagram, r.last) {
+	if now-r.flightAt > flightTakes || bytes.Equal(datagram, r.lastDatagram) {
 		return false
 	}
-	r.last = datagram
+	r.lastDatagram = datagram
+	return true
+}
+
+func (r *ration) allowsReply(now time.Duration) bool {
+	if now-r.repliedAt < rationedEvery {
+		return false
+	}
+	r.repliedAt = now
 	return true
 }

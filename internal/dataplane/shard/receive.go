@@ -142,7 +142,11 @@ func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 		session.role = role
 	}
 	if s.prove(session, p, verdict == transport.Nominated) {
-		s.send(reply, p.Local, p.From, 0)
+		if s.engine.rationed.Load() && p.From == session.path.Current() && !session.ration.allowsReply(p.Arrival) {
+			s.count(SendsRationed)
+		} else {
+			s.send(reply, p.Local, p.From, 0)
+		}
 		session.connect()
 		if session.phase == connected && p.From != session.path.Current() && session.lacksMedia(p.Arrival) {
 			session.challengeAt(p)

@@ -51,7 +51,7 @@ type Session struct {
 	phase              phase
 	role               transport.Role
 	keys               transport.Keys
-	flights            flightRation
+	ration             ration
 	clientHellos       int  // sent, less those that checks have paid for
 	inLine             bool // its handshake waits among the standbys'
 	challenge          challenge

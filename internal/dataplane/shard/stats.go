@@ -42,7 +42,7 @@ const (
 	SendsFailed         // refused by the kernel
 	SendsWithoutConsent // dropped for lack of a proved address
 	SendsWhileCutOff    // signs of life withheld, so that a client looks for another relay
-	SendsRationed       // repeats of a handshake, withheld while the network is full
+	SendsRationed       // repeated flights and replies, withheld while the network is full
 	SendsChannelRefused // values that a control channel was too full for, or that were too large
 
 	ChannelsOpened
