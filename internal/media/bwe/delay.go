@@ -56,9 +56,10 @@ type delayMeter struct {
 	lasting  minimum
 	standing bool // every packet of an orderedSpan has met standingWait
 
-	base, recent    minimum
-	jitter, samples time.Duration
-	lastWaited      time.Duration
+	base                  minimum
+	quick, slow           gauge
+	stallUntil, fullUntil time.Duration // times of sending
+	lastWaited            time.Duration
 	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
 	jumpAt, jumpLow, jumpHigh time.Duration
 	lastArrival               time.Duration
@@ -76,24 +77,15 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.base.raise((sent - m.lastSent) / baseCreep)
 	}
 	waited := delay - m.base.add(sent, delay, baseSpan)
-	span := queueSpan
-	if m.spread {
-		span = spreadSpan
-	} else if m.ordered {
-		span = orderedSpan
-	}
-	least := m.recent.add(sent, waited, span)
-	m.stalled = m.stalled || waited > m.last+stallJump
+	least, slack, mayBeStall := m.measure(sent, waited)
+	m.stalled = m.stalled || waited > m.last+stallJump && (!m.ordered || sent >= m.fullUntil)
 	held := !m.ordered && !m.spread && m.last < heldFor && waited > m.last+heldFor
 	m.least, m.last = least, waited
-	m.samples = min(m.samples+1, jitterMemory)
-	m.jitter += (min(waited-least, maxJitter) - m.jitter) / m.samples
-	slack := jitterGain * max(0, m.jitter-usualJitter)
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)
 	if m.ordered || m.spread || m.overTCP {
 		m.standing = m.lasting.add(sent, m.last, orderedSpan) > standingWait
 	}
-	if m.ordered || m.spread {
+	if mayBeStall {
 		if !m.standing {
 			m.queue = min(m.queue, standingWait)
 		}
@@ -158,7 +150,7 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 // lengthen takes so much of the queue for the route's own delay.
 func (m *delayMeter) lengthen(by time.Duration) {
 	m.base.raise(by)
-	m.jumpAt, m.queue, m.recent = 0, 0, minimum{}
+	m.jumpAt, m.queue, m.quick.recent, m.slow.recent = 0, 0, minimum{}, minimum{}
 }
 
 // spreadOf is the jitter that a route may have which is so much longer. Taken for a queue, a jump that is deep would never be forgotten.

@@ -1,0 +1,41 @@
+package bwe
+
+import (
+	"testing"
+	"time"
+)
+
+// sendOnTCP sends a packet every 10 ms of a span, each of which waits so long.
+func sendOnTCP(m *delayMeter, span time.Duration, wait func(elapsed time.Duration) time.Duration) {
+	m.ordered = true
+	for elapsed := time.Duration(0); elapsed < span; elapsed += 10 * ms {
+		sent := m.lastSent + 10*ms
+		m.add(sent, sent+wait(elapsed), 600, true)
+	}
+}
+
+func noWait(time.Duration) time.Duration            { return 0 }
+func building(elapsed time.Duration) time.Duration  { return elapsed / 10 }
+func longStall(elapsed time.Duration) time.Duration { return max(0, 200*ms-elapsed) }
+
+func TestOnTCPAQueueThatBuildsUpIsSeenAtOnceEachTime(t *testing.T) {
+	var m delayMeter
+	for cycle := range 20 {
+		sendOnTCP(&m, 500*ms, noWait)
+		if sendOnTCP(&m, 400*ms, building); m.queue < 30*ms {
+			t.Fatalf("in cycle %d, a queue of %v reads as %v", cycle, m.last, m.queue)
+		}
+	}
+}
+
+func TestAStallOnAFullLinkAsksForNoMoreConnections(t *testing.T) {
+	var c controller
+	sendOnTCP(&c.delay, 400*ms, building)
+	if sendOnTCP(&c.delay, time.Second, longStall); c.TakeStall() {
+		t.Error("a stall counts just after a queue has built up")
+	}
+	sendOnTCP(&c.delay, fullFor, noWait)
+	if sendOnTCP(&c.delay, time.Second, longStall); !c.TakeStall() {
+		t.Error("a stall does not count long after it")
+	}
+}
