@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
@@ -33,10 +34,11 @@ func TestGoClientsTakeTURNWhileOnlySTUNPasses(t *testing.T) {
 			}
 		}
 	}
-	heard := func() bool { return l.timelyAudio.Load() > audioPerSecond/2 }
+	var since time.Duration
+	heard := func() bool { return l.heard(span{since, client.Now()}) > audioPerSecond/2 }
 	await("sound by TURN", heard)
 	run(t, "nft flush chain ip school in ; add rule ip school in ip saddr 127.0.0.2 meta l4proto udp @th,64,2 2 counter") // RTP's version
 	await("the tutor's return to UDP", func() bool { return !bytes.Contains(run(t, "nft list ruleset"), []byte("packets 0 ")) })
-	l.begin()
+	since = client.Now()
 	await("sound by UDP", heard)
 }

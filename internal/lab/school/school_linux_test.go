@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ const (
 	linkBps = 16_000_000
 
 	settleTime, measuredTime = 12 * time.Second, 15 * time.Second
+	longestTime              = time.Minute
 	lateAfter                = 400 * time.Millisecond
 
 	framesPerSecond, audioPerSecond = 25, 50
@@ -53,7 +55,9 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv(insideVariable) == "" {
-				t.Parallel()
+				if runtime.NumCPU() >= 4 { // each link's people and relay take most of a core
+					t.Parallel()
+				}
 				runIsolated(t)
 			} else {
 				fill(t, full)
@@ -76,33 +80,39 @@ func fill(t *testing.T, full link) {
 	port := map[bool]string{false: "sport ", true: "dport "}[full.up] + address.Port()
 	run(t, "tc filter add dev lo ingress protocol ip u32 match ip "+port+" 0xffff action mirred egress redirect dev school")
 
-	lessons := make([]*lesson, students)
+	machine, lessons := watchStalls(t), make([]*lesson, students)
 	for i := range lessons {
 		lessons[i] = startLesson(t, node, fmt.Sprint("room", i), full.up)
 	}
 	time.Sleep(settleTime)
-	before, began := readQueue(t), time.Now()
+	began := time.Now()
 	for _, l := range lessons {
-		l.begin()
+		l.frames.Store(0)
 	}
-	var waits []time.Duration
-	for time.Since(began) < measuredTime {
-		time.Sleep(50 * time.Millisecond)
-		waits = append(waits, time.Duration(readQueue(t).Backlog)*8*time.Second/linkBps)
-	}
-	after, seconds := readQueue(t), time.Since(began).Seconds()
+	samples := sampleQueue(t, machine)
+	elapsed := time.Since(began).Seconds()
 
-	var timely, frames, seeing float64
+	var sum queue
+	var seconds, timely, frames, seeing float64
+	var waits []time.Duration
+	for _, s := range samples {
+		sum.Bytes, sum.Packets, sum.Drops = sum.Bytes+s.Bytes, sum.Packets+s.Packets, sum.Drops+s.Drops
+		seconds += (s.to - s.from).Seconds()
+		waits = append(waits, time.Duration(s.Backlog)*8*time.Second/linkBps)
+	}
 	for _, l := range lessons {
-		timely += float64(l.timelyAudio.Load()) / (students * audioPerSecond * seconds)
-		frames += float64(l.frames.Load()) / (students * framesPerSecond * seconds)
+		for _, s := range samples {
+			timely += float64(l.heard(s.span)) / (students * audioPerSecond * seconds)
+		}
+		frames += float64(l.frames.Load()) / (students * framesPerSecond * elapsed)
 		if l.frames.Load() > 0 {
 			seeing++
 		}
 	}
 	slices.Sort(waits)
-	dropped := float64(after.Drops-before.Drops) / float64(after.Drops-before.Drops+after.Packets-before.Packets)
-	used := float64(after.Bytes-before.Bytes) * 8 / seconds / linkBps
+	dropped := float64(sum.Drops) / float64(sum.Drops+sum.Packets)
+	used := float64(sum.Bytes) * 8 / seconds / linkBps
+	t.Logf("%.1f s of %.1f are judged", seconds, elapsed)
 	t.Logf("%.0f%% of the link is used, it drops %.2f%%, and its median queue is %v. %.1f%% of the sound is in time, %.0f%% of the frames come, and %v students see some",
 		100*used, 100*dropped, waits[len(waits)/2], 100*timely, 100*frames, seeing)
 	if dropped > full.mostDropped || waits[len(waits)/2] > full.buffer/2 {
@@ -148,16 +158,53 @@ func readQueue(t *testing.T) queue {
 	return all[0]
 }
 
-// lesson is a tutor on an ample link and a student on TURN. One watches the other, whose camera follows the relay's limit.
-type lesson struct {
-	bitrate             atomic.Int64
-	keyframeDue         atomic.Bool
-	timelyAudio, frames atomic.Int64
+// sample is what the queue counted in a span, and its backlog at the end.
+type sample struct {
+	span
+	queue
 }
 
-func (l *lesson) begin() {
-	l.timelyAudio.Store(0)
-	l.frames.Store(0)
+// sampleQueue returns measuredTime of samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
+// If longestTime has too few others, nothing is excused.
+func sampleQueue(t *testing.T, machine *stalls) (all []sample) {
+	before, began := readQueue(t), client.Now()
+	for last := began; last-began < longestTime; {
+		time.Sleep(50 * time.Millisecond)
+		after, now := readQueue(t), client.Now()
+		all = append(all, sample{span{last, now}, queue{after.Bytes - before.Bytes, after.Packets - before.Packets, after.Drops - before.Drops, after.Backlog}})
+		samples := slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return machine.disturbed(s.span) })
+		var judged time.Duration
+		for i, s := range samples {
+			if judged += s.to - s.from; judged >= measuredTime && s.to+lateAfter < last { // its sound has had time to come
+				return samples[:i+1]
+			}
+		}
+		before, last = after, now
+	}
+	time.Sleep(lateAfter)
+	return all
+}
+
+// lesson is a tutor on an ample link and a student on TURN. One watches the other, whose camera follows the relay's limit.
+type lesson struct {
+	bitrate     atomic.Int64
+	keyframeDue atomic.Bool
+	frames      atomic.Int64
+
+	mu     sync.Mutex
+	timely []time.Duration // when each packet of sound that came in time was spoken
+}
+
+// heard counts the packets of sound that were spoken in a span, and came in time.
+func (l *lesson) heard(spoken span) (packets int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, at := range l.timely {
+		if spoken.from <= at && at < spoken.to {
+			packets++
+		}
+	}
+	return packets
 }
 
 func startLesson(t *testing.T, node *harness.Node, room string, up bool) *lesson {
@@ -202,13 +249,15 @@ func startLesson(t *testing.T, node *harness.Node, room string, up bool) *lesson
 
 func (l *lesson) publish(ctx context.Context, publisher *client.Client) {
 	const voiceBytes, keyframeTimes = 160, 4
-	ticker := time.NewTicker(time.Second / audioPerSecond)
-	defer ticker.Stop()
+	const period = time.Second / audioPerSecond
+	spoken := client.Now()
 	for n := uint32(0); ctx.Err() == nil; n++ {
-		<-ticker.C
-		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(client.Now()))
+		// A sender that runs late keeps all of its sound, which ages meanwhile, and skips frames.
+		spoken += period
+		time.Sleep(spoken - client.Now())
+		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(spoken))
 		_ = publisher.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
-		if n%(audioPerSecond/framesPerSecond) != 0 {
+		if n%(audioPerSecond/framesPerSecond) != 0 || client.Now()-spoken > leastStall {
 			continue
 		}
 		size, header := int(l.bitrate.Load())/8/framesPerSecond, []byte{0x11}
@@ -220,10 +269,13 @@ func (l *lesson) publish(ctx context.Context, publisher *client.Client) {
 }
 
 func (l *lesson) take(p *client.Packet) {
-	switch {
-	case !p.Video && p.Arrival-time.Duration(binary.BigEndian.Uint64(p.Payload[1:])) <= lateAfter:
-		l.timelyAudio.Add(1)
-	case p.Video && p.Marker:
-		l.frames.Add(1)
+	if p.Video {
+		if p.Marker {
+			l.frames.Add(1)
+		}
+	} else if spoken := time.Duration(binary.BigEndian.Uint64(p.Payload[1:])); p.Arrival-spoken <= lateAfter {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.timely = append(l.timely, spoken)
 	}
 }
