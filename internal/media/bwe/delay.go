@@ -56,10 +56,10 @@ type delayMeter struct {
 	lasting  minimum
 	standing bool // every packet of an orderedSpan has met standingWait
 
-	base                  minimum
-	quick, slow           gauge
-	stallUntil, fullUntil time.Duration // times of sending
-	lastWaited            time.Duration
+	base               minimum
+	quick, slow        gauge
+	leaptAt, fullUntil time.Duration // times of sending
+	lastWaited         time.Duration
 	// A jump in the delay, and the least and most since; jumpAt is zero if there was none.
 	jumpAt, jumpLow, jumpHigh time.Duration
 	lastArrival               time.Duration
@@ -78,7 +78,7 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 	}
 	waited := delay - m.base.add(sent, delay, baseSpan)
 	least, slack, mayBeStall := m.measure(sent, waited)
-	m.stalled = m.stalled || waited > m.last+stallJump && (!m.ordered || sent >= m.fullUntil)
+	m.stalled = m.stalled || waited > m.last+stallJump && !m.full(sent)
 	held := !m.ordered && !m.spread && m.last < heldFor && waited > m.last+heldFor
 	m.least, m.last = least, waited
 	waited, m.queue = max(0, waited-slack), max(0, least-slack)

@@ -9,6 +9,8 @@ const (
 	// A link counts as full for fullFor after fullQueue has built up with no leap. Its stalls
 	// are then an overflow's, which more connections would only add to.
 	fullQueue, fullFor = 10 * ms, 5 * time.Second
+	// A publisher's own TCP builds a queue too, between losses. So an uplink's must stand, with no leap for uplinkCalm.
+	uplinkCalm, uplinkFullFor = 2 * time.Second, 15 * time.Second
 )
 
 // gauge tells a queue from jitter.
@@ -32,16 +34,25 @@ func (m *delayMeter) measure(sent, waited time.Duration) (least, slack time.Dura
 		least, slack = m.slow.add(sent, waited, spreadSpan)
 		return least, slack, true
 	}
+	if waited > m.last+leastLeap {
+		m.leaptAt = sent
+	}
 	if m.ordered {
-		if waited > m.last+leastLeap {
-			m.stallUntil = sent + 2*orderedSpan
-		}
-		if least, slack = m.slow.add(sent, waited, orderedSpan); sent < m.stallUntil {
+		if least, slack = m.slow.add(sent, waited, orderedSpan); m.leaptWithin(sent, 2*orderedSpan) {
 			return least, slack, true
 		}
 	}
-	if least, slack = m.quick.add(sent, waited, queueSpan); least > fullQueue {
+	switch least, slack = m.quick.add(sent, waited, queueSpan); {
+	case m.ordered && least > fullQueue:
 		m.fullUntil = sent + fullFor
+	case m.overTCP && m.standing && !m.leaptWithin(sent, uplinkCalm):
+		m.fullUntil = sent + uplinkFullFor
 	}
 	return least, slack, false
 }
+
+func (m *delayMeter) leaptWithin(sent, span time.Duration) bool {
+	return m.leaptAt != 0 && sent-m.leaptAt < span
+}
+
+func (m *delayMeter) full(sent time.Duration) bool { return m.fullUntil != 0 && sent < m.fullUntil }

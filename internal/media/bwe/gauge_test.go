@@ -7,7 +7,6 @@ import (
 
 // sendOnTCP sends a packet every 10 ms of a span, each of which waits so long.
 func sendOnTCP(m *delayMeter, span time.Duration, wait func(elapsed time.Duration) time.Duration) {
-	m.ordered = true
 	for elapsed := time.Duration(0); elapsed < span; elapsed += 10 * ms {
 		sent := m.lastSent + 10*ms
 		m.add(sent, sent+wait(elapsed), 600, true)
@@ -19,7 +18,7 @@ func building(elapsed time.Duration) time.Duration  { return elapsed / 10 }
 func longStall(elapsed time.Duration) time.Duration { return max(0, 200*ms-elapsed) }
 
 func TestOnTCPAQueueThatBuildsUpIsSeenAtOnceEachTime(t *testing.T) {
-	var m delayMeter
+	m := delayMeter{ordered: true}
 	for cycle := range 20 {
 		sendOnTCP(&m, 500*ms, noWait)
 		if sendOnTCP(&m, 400*ms, building); m.queue < 30*ms {
@@ -29,7 +28,7 @@ func TestOnTCPAQueueThatBuildsUpIsSeenAtOnceEachTime(t *testing.T) {
 }
 
 func TestAStallOnAFullLinkAsksForNoMoreConnections(t *testing.T) {
-	var c controller
+	c := controller{delay: delayMeter{ordered: true}}
 	sendOnTCP(&c.delay, 400*ms, building)
 	if sendOnTCP(&c.delay, time.Second, longStall); c.TakeStall() {
 		t.Error("a stall counts just after a queue has built up")
@@ -37,5 +36,21 @@ func TestAStallOnAFullLinkAsksForNoMoreConnections(t *testing.T) {
 	sendOnTCP(&c.delay, fullFor, noWait)
 	if sendOnTCP(&c.delay, time.Second, longStall); !c.TakeStall() {
 		t.Error("a stall does not count long after it")
+	}
+}
+
+func TestOnlyAnUplinkThatHasNotBeenStallingCountsAsFull(t *testing.T) {
+	lossy := controller{delay: delayMeter{overTCP: true}}
+	sendOnTCP(&lossy.delay, time.Second, noWait)
+	full := lossy
+	for range 10 {
+		if sendOnTCP(&lossy.delay, 300*ms, longStall); !lossy.TakeStall() {
+			t.Fatal("a backlog between two losses hides the second")
+		}
+		sendOnTCP(&lossy.delay, time.Second, building)
+	}
+	sendOnTCP(&full.delay, time.Second, building)
+	if sendOnTCP(&full.delay, 300*ms, longStall); full.TakeStall() {
+		t.Error("a stall counts behind a queue that has stood")
 	}
 }
