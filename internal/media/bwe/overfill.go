@@ -15,6 +15,8 @@ const (
 	collapseLoss = 0.35
 	// The cap falls by overfillCut times the loss each second.
 	overfillCut = 2.5
+	// On a link that is known to be full, any such loss counts as fullLoss. Smaller cuts would leave a shallow buffer half full.
+	fullLoss = 0.15
 	// It rises by overfillEven a second, and by a share of itself that reaches overfillGrowth after overfillRamp.
 	overfillEven, overfillGrowth, overfillRamp = 10 * unit.Kbps, 0.3, 20 * time.Second
 )
@@ -39,6 +41,14 @@ func (o *overfill) observe(now, elapsed time.Duration, standing bool, loss float
 		o.cap += (o.cap.Times(overfillGrowth*ripe*ripe) + overfillEven).Times(elapsed.Seconds())
 	}
 	return o.cap, o.cap > 0 && estimate > o.cap
+}
+
+// lossForCap is the loss by which the cap falls.
+func (e *Estimator) lossForCap() float64 {
+	if e.repeated > overfillLoss && e.delay.full(e.delay.lastSent) {
+		return max(e.repeated, fullLoss)
+	}
+	return e.repeated
 }
 
 // SetRepeated gives the recent share of segments that TCP has sent again.
