@@ -54,3 +54,13 @@ func TestOnlyAnUplinkThatHasNotBeenStallingCountsAsFull(t *testing.T) {
 		t.Error("a stall counts behind a queue that has stood")
 	}
 }
+
+func TestALittleLossCutsTheCapFurtherOnlyOnAFullLink(t *testing.T) {
+	e := Estimator{repeated: 0.03}
+	e.SetOrdered(true)
+	sendOnTCP(&e.delay, time.Second, noWait)
+	before := e.lossForCap()
+	if sendOnTCP(&e.delay, 400*ms, building); before != 0.03 || e.lossForCap() != fullLoss {
+		t.Errorf("3%% counts as %v, and as %v behind a queue", before, e.lossForCap())
+	}
+}
