@@ -69,7 +69,7 @@ lint-go: $(GOLANGCI_LINT)
 
 lint-web: web/node_modules
 	cd web && npm run check
-	cd tools/viewer && PATH="$(CURDIR)/web/node_modules/.bin:$$PATH" && eslint . && tsc -p .
+	PATH="$(CURDIR)/web/node_modules/.bin:$$PATH"; set -e; for folder in tools/viewer examples/tutoring; do (cd $$folder; eslint .; tsc -p .); done
 
 linter: $(GOLANGCI_LINT)
 

@@ -36,6 +36,7 @@ var seconds = map[string]int{
 	"node web/test/messages.test.js":  40,
 	"node web/test/check.test.js":     40,
 	"node web/test/access.test.js":    45,
+	"node web/test/example.test.js":   45,
 }
 
 const (

@@ -1,0 +1,120 @@
+import { Lesson } from "@brightbay/brightrelay";
+import { $, action, element, post, showError } from "./page.js";
+
+/** @import { Person } from "@brightbay/brightrelay" */
+
+const STATES = { idle: "Joining…", connecting: "Joining…", reconnecting: "Reconnecting…", ended: "You are not in the lesson." };
+
+// Browsers play sound only after a click. A Lesson is one stay, so each click makes a new one.
+$("#join").onclick = action(async () => {
+  const lesson = new Lesson();
+  showControls(lesson);
+  showPeople(lesson);
+  showChat(lesson);
+  try {
+    const { subject, token, urls } = await post("/join", { secret: location.hash.slice(1) });
+    $("h1").textContent = subject;
+    // Someone without a camera or a microphone can still take part.
+    await Promise.all([lesson.setCamera(true).catch(showError), lesson.setMicrophone(true).catch(showError)]);
+    await lesson.join({ url: urls, token });
+  } catch (error) {
+    lesson.leave();
+    throw error;
+  }
+});
+
+/** @param {Lesson} lesson */
+function status({ state, me, awaitsTutor }) {
+  if (state !== "connected") return STATES[state];
+  if (me.waiting) return "You are in the waiting room. Your tutor will let you in.";
+  return awaitsTutor ? "Your tutor is not here." : "You are in the lesson.";
+}
+
+/** @param {Lesson} lesson */
+function showControls(lesson) {
+  function update() {
+    const { state, me, devices, recording } = lesson;
+    $("#status").textContent = status(lesson);
+    $("#recording").hidden = !recording || state === "ended";
+    $("#join").hidden = state !== "ended";
+    $("main").hidden = state === "ended";
+    $("#chat").hidden = me.waiting;
+    for (const source of /** @type {const} */ (["microphone", "camera"])) {
+      $(`#${source}`).ariaPressed = String(devices[source] !== null);
+      $(`#${source}`).toggleAttribute("disabled", !me.mayPublish.includes(source));
+    }
+  }
+  update();
+  for (const event of /** @type {const} */ (["state", "changed", "recording", "awaitstutor"])) lesson.on(event, update);
+  lesson.on("ended", showError);
+  lesson.on("deviceerror", showError);
+  lesson.on("soundblocked", () => ($("#sound").hidden = false));
+
+  $("#microphone").onclick = action(() => lesson.setMicrophone(!lesson.devices.microphone));
+  $("#camera").onclick = action(() => lesson.setCamera(!lesson.devices.camera));
+  $("#leave").onclick = () => lesson.leave();
+  $("#sound").onclick = action(async () => {
+    await lesson.playSound();
+    $("#sound").hidden = true;
+  });
+}
+
+/** @param {Lesson} lesson */
+function showPeople(lesson) {
+  /** @type {Map<Person, HTMLElement>} */
+  const tiles = new Map();
+
+  /** @param {Person} person */
+  function add(person) {
+    const tile = $("figure", document.importNode(/** @type {HTMLTemplateElement} */ ($("#tile")).content, true));
+    tile.prepend(person.video);
+    $(".admit", tile).onclick = action(() => lesson.admit(person.id));
+    $(".mute", tile).onclick = action(() => {
+      const others = person.mayPublish.filter((source) => source !== "microphone");
+      return lesson.allow(person.id, person.mayPublish.includes("microphone") ? others : [...others, "microphone"]);
+    });
+    tiles.set(person, tile);
+    $("#tiles").append(tile);
+    update();
+  }
+
+  // Hiding the buttons is a courtesy: the relay refuses these calls from a student.
+  function update() {
+    for (const [person, tile] of tiles) {
+      const canManage = lesson.me.role === "tutor" && !person.self;
+      $(".name", tile).textContent = person.self ? "You" : person.name;
+      $(".state", tile).textContent = person.waiting ? "(waiting)" : person.audioMuted ? "(muted)" : "";
+      $(".admit", tile).hidden = !canManage || !person.waiting;
+      $(".mute", tile).hidden = !canManage || person.waiting;
+      $(".mute", tile).textContent = person.mayPublish.includes("microphone") ? "Mute" : "Allow to speak";
+    }
+  }
+
+  $("#tiles").replaceChildren();
+  add(lesson.me);
+  lesson.on("joined", add);
+  lesson.on("changed", update);
+  lesson.on("left", (person) => {
+    tiles.get(person)?.remove();
+    tiles.delete(person);
+  });
+}
+
+/** @param {Lesson} lesson */
+function showChat(lesson) {
+  const input = /** @type {HTMLInputElement} */ ($("#chat input"));
+  /** @type {(name: string, text: string) => HTMLElement} */
+  const show = (name, text) => $("#chat ol").appendChild(element("li", element("bdi", name), ": ", text));
+
+  // The relay vouches for `from`. All else is whatever that member's client chose to send.
+  lesson.on("message", ({ from, topic, data }) => {
+    if (topic === "chat" && typeof data === "string") show(lesson.people.find(({ id }) => id === from)?.name ?? from, data);
+  });
+
+  $("#chat form").onsubmit = action(async () => {
+    const text = input.value;
+    input.value = "";
+    const note = show("You", text).appendChild(element("small", " (sending)"));
+    await lesson.send(text, { topic: "chat" }).then(() => note.remove(), (error) => (note.textContent = ` (failed: ${error.message})`));
+  });
+}

@@ -1,0 +1,86 @@
+// The example's backend, with no cluster: bad input, and webhooks as the manual lets them come.
+
+import assert from "node:assert/strict";
+import { createHmac, randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { backend } from "../../examples/tutoring/backend.mjs";
+
+const KEY = randomBytes(32);
+const FORM = { subject: "Maths", starts: "2999-01-01T16:00:00+01:00", minutes: 60, tutor: "Tom", students: ["Ann", "Bob"] };
+
+/** @param {import("node:test").TestContext} t */
+async function start(t) {
+  /** @type {string[]} */
+  const bills = [];
+  const api = /** @type {any} */ ({ putRoom: async () => {} });
+  const server = createServer({ keepAliveTimeout: 0 }, backend({ api, webhookKey: KEY.toString("base64"), print: (bill) => bills.push(bill) }));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const origin = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  /** @type {(path: string, body: string, headers?: object) => Promise<{status: number, error: string, room: string}>} */
+  const post = async (path, body, headers) => {
+    const response = await fetch(origin + path, { method: "POST", body, headers: { "Content-Type": "application/json", ...headers } });
+    return { status: response.status, ...(await response.json()) };
+  };
+  /** @type {(id: string, event: object, key?: Buffer) => Promise<number>} */
+  const deliver = async (id, event, key = KEY) => {
+    const [body, now] = [JSON.stringify(event), Math.round(Date.now() / 1000)];
+    const signature = createHmac("sha256", key).update(`${id}.${now}.${body}`).digest("base64");
+    return (await post("/webhooks", body, { "webhook-id": id, "webhook-timestamp": now, "webhook-signature": `v1,${signature}` })).status;
+  };
+  return { origin, bills, post, deliver };
+}
+
+/** @param {Record<string, [number, number][]>} stays each member's, in minutes */
+function ended(stays) {
+  const time = (/** @type {number} */ minute) => new Date(minute * 60_000);
+  const members = Object.entries(stays).map(([id, spans]) => ({ id, stays: spans.map(([from, until]) => ({ from: time(from), until: time(until) })) }));
+  return { type: "lesson.ended", data: { attendance: { members } } };
+}
+
+test("the bill is the same for any order of events, with repeats, and without a forged one", async (t) => {
+  const { bills, post, deliver } = await start(t);
+  const events = [
+    ended({ tutor: [[0, 20]], "student-1": [[5, 10], [15, 25]] }),
+    ended({ tutor: [[30, 40]], "student-1": [[28, 35]] }),
+    { type: "recording.ready", data: { location: "/archive/x" } },
+    { type: "something.new", data: {} },
+  ];
+  for (const order of [[0, 1, 2, 3], [3, 2, 1, 0], [1, 1, 2, 0, 2, 3, 1, 0]]) {
+    const { room } = await post("/lessons", JSON.stringify(FORM));
+    const event = (/** @type {number} */ i) => ({ ...events[i], data: { ...events[i].data, room } });
+    assert.equal(await deliver("forged", event(0), randomBytes(32)), 401);
+    assert.equal(await deliver("foreign", { ...events[0], data: { room: "another" } }), 200);
+    for (const i of order) assert.equal(await deliver(`${room}-${i}`, event(i)), 200);
+    const printed = bills.splice(0);
+    assert.equal(new Set(printed).size, printed.length, "a bill was printed twice");
+    assert.deepEqual(printed.at(-1)?.split("\n  "), [
+      `Bill for Maths (${room})`, "Tutor Tom: 1800 s", "Student Ann: 900 s, $9.00", "Student Bob: 0 s, $0.00", "Recording: /archive/x",
+    ]);
+  }
+});
+
+test("bad input gets an error that names it", async (t) => {
+  const { origin, post } = await start(t);
+  const form = (/** @type {object} */ change) => post("/lessons", JSON.stringify({ ...FORM, ...change }));
+  for (const [reply, status, error] of /** @type {const} */ ([
+    [await form({ starts: "tomorrow" }), 400, /start must be a time/],
+    [await form({ starts: "2999-01-01T16:00" }), 400, /start must be a time/],
+    [await form({ starts: "2001-01-01T16:00:00Z" }), 400, /already be over/],
+    [await form({ minutes: "60" }), 400, /1 to 240 minutes/],
+    [await form({ students: Array(8).fill("Ann") }), 400, /1 to 7 students/],
+    [await form({ students: ["Ann: 0 s\n  Student Eve"] }), 400, /student's name must be one line/],
+    [await form({ tutor: " " }), 400, /tutor's name/],
+    [await post("/lessons", "{"), 400, /not JSON/],
+    [await post("/lessons", "null"), 400, /start/],
+    [await post("/lessons", JSON.stringify(FORM), { "Content-Type": "text/plain" }), 415, /application\/json/],
+    [await post("/webhooks", " ".repeat(2 << 20)), 413, /larger/],
+    [await post("/join", '{"secret": "guessed"}'), 404, /no lesson/],
+  ])) {
+    assert.match(reply.error, error);
+    assert.equal(reply.status, status, reply.error);
+  }
+  assert.equal((await fetch(`${origin}/sdk/${import.meta.dirname}/faults.js`)).status, 404);
+});
