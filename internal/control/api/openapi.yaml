@@ -268,7 +268,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    apiKey: {type: http, scheme: bearer}
+    apiKey: {type: http, scheme: bearer, description: "An API key. The read-only key may make every GET but that of a backup."}
     tutorToken: {type: http, scheme: bearer, description: "A tutor's join token, for the other members of their room while it is open. A page of any origin may send it."}
   parameters:
     room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
