@@ -23,7 +23,8 @@ func (c *Client) dial(dial failover.Action) {
 	s, join := newSocket(dial.URL), c.join()
 	c.sockets[s.url] = s
 	join.Connection, join.Unreached, join.Seen = dial.Connection, dial.Unreached, c.machine.Seen()
-	if owner := c.machine.Route().Owner; c.conduct.Lies && s.url != owner.URL {
+	owner := c.machine.Route().Owner
+	if c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID
 	}
 	if c.dials++; !c.conduct.NoChannel {
@@ -36,7 +37,8 @@ func (c *Client) dial(dial failover.Action) {
 	if join.Prepared != "" {
 		s.useChannel(c.prepared.media)
 	}
-	if join.Hello && c.connectionWith(c.machine.RelayAt(s.url)) == nil { // or its channel carries the dial
+	// A connection's channel carries the dial, but a kept one's relay may have restarted.
+	if carrier := c.connectionWith(c.machine.RelayAt(s.url)); join.Hello && (carrier == nil || carrier.kept && s.url == owner.URL) {
 		c.requestTicket(s)
 	}
 	c.running.Go(func() {

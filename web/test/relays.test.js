@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CONTROL, MESSAGES } from "../sdk/connections/channel.js";
 import { Connection } from "../sdk/connections/connection.js";
+import { Failover } from "../sdk/connections/failover.js";
 import { Lane } from "../sdk/connections/lane.js";
 import { relay, World } from "./lib/world.js";
 
@@ -115,6 +116,25 @@ test("a search for a lost room asks for tickets too, but not from the relay whos
   await world.tick(15);
   assert.deepEqual(["a", "b"].map((id) => world.socket(id).url.searchParams.get("connection")), ["a1", "a1"]);
   assert.deepEqual([...asked], ["b", "c"]);
+});
+
+test("a move to a relay whose kept connection has not announced it asks for a ticket", async (t) => {
+  const { step } = Failover.prototype;
+  t.mock.method(Failover.prototype, "step", /** @this {Failover} @param {Parameters<typeof step>} event */ function (...event) {
+    this.keepConnections();
+    return step.apply(this, event);
+  });
+  const world = await joined(t);
+  const queries = ticketRequests(world, 0, assert.fail);
+  world.connection("a").silent = true;
+  await world.socket("b").say({ type: "route", route: { epoch: 2, revision: 2, owner: relay("b"), standbys: [relay("a")] } });
+  await world.tick(6);
+  assert.equal(queries.length, 0, "nobody waits for a standby");
+  await world.socket("b").say({ type: "route", route: { epoch: 2, revision: 3, owner: relay("b") } });
+  world.socket("a").dispatchEvent(new Event("close"));
+  await world.socket("b").say({ type: "route", route: { epoch: 3, revision: 4, owner: relay("a") } });
+  await world.tick(6);
+  assert.match(queries[0], /connection=a1/);
 });
 
 test("a client that keeps dialling makes twelve requests for tickets, and then one in 2 s", async (t) => {

@@ -40,6 +40,8 @@ export class Connection {
   pageTimes = new PageTimes();
   /** A packet has come since the connection was put to use. */
   beating = false;
+  /** It rests since a move, and its relay has not been heard to serve it again. */
+  kept = false;
   /** It is kept, and its last reading showed packets all the same. */
   straying = false;
   /** @type {string[]} the relay's, as lines of SDP */
@@ -78,7 +80,6 @@ export class Connection {
   #output;
   #negotiated = false;
   #closed = false;
-  #kept = false;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
   /** @type {number | undefined} */
@@ -212,13 +213,13 @@ export class Connection {
   publish(output) {
     if (!this.#output) [this.heardAt, this.silentMs] = [performance.now(), 0];
     this.#output = output;
-    if (this.#kept) this.#playAgain();
+    if (this.kept) this.#playAgain();
     if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
   }
 
   /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
   keep() {
-    [this.#kept, this.#output, this.#bytes] = [true, undefined, undefined];
+    [this.kept, this.#output, this.#bytes] = [true, undefined, undefined];
     Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map() });
     this.rest();
     this.#peer.getReceivers().forEach(setAside);
@@ -230,11 +231,11 @@ export class Connection {
    * @param {Devices} [devices]
    */
   rest(devices) {
-    if (this.#kept && !this.#closed) this.#publisher.rest(devices).catch((error) => this.#report("failed", error));
+    if (this.kept && !this.#closed) this.#publisher.rest(devices).catch((error) => this.#report("failed", error));
   }
 
   #playAgain() {
-    [this.#kept, this.straying, this.#bytes] = [false, false, undefined];
+    [this.kept, this.straying, this.#bytes] = [false, false, undefined];
     for (const receiver of this.#peer.getReceivers()) {
       takeUp(receiver);
       withdraw(receiver);
@@ -261,7 +262,7 @@ export class Connection {
     const packets = this.#packets;
     this.#packets = stats.reduce((sum, one) => sum + (one.type === "inbound-rtp" ? (one.packetsReceived ?? 0) : 0), 0);
     const rtp = this.#packets > packets;
-    if (this.#kept) {
+    if (this.kept) {
       if (this.#strays(stats, rtp)) this.#report("media");
       return this.rest();
     }

@@ -147,18 +147,18 @@ export class Socket {
       if (!isNext) return;
       if (message.type === "pong") this.#awaitedSince = (message.id ?? 0) < this.#pings ? performance.now() : Infinity;
       if (message.type === "offer") this.ticket?.settle();
-      if (message.type === "welcome") this.#settlePrepared(message.connection);
+      if (message.type === "welcome") this.#settleConnection(message.connection);
       this.#hooks.message(message);
     } catch (error) {
       if (!this.closed.aborted) this.#hooks.lost(error);
     }
   }
 
-  /** @param {string} [welcomed] if that is not the prepared connection, the socket needs the new one's channel */
-  #settlePrepared(welcomed) {
-    const prepared = new URLSearchParams(this.#credentials.query).get("prepared");
-    if (welcomed === (prepared ?? this.connection)) this.ticket?.settle();
-    else if (prepared) this.#toChannel = this.#carriers.channel = undefined;
+  /** @param {string} welcomed if that is not the connection which the dial named, the socket needs the new one's channel */
+  #settleConnection(welcomed) {
+    const named = new URLSearchParams(this.#credentials.query).get("prepared") ?? this.connection;
+    if (welcomed === named) this.ticket?.settle();
+    else if (named) this.#toChannel = this.#carriers.channel = undefined;
   }
 
   /** Closes the WebSocket without a report, so that another may be opened. */
