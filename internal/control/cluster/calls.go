@@ -56,7 +56,6 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	mux := http.NewServeMux()
 	handle(c, mux, tellPath, c.onTell)
 	handle(c, mux, mirrorPath, c.onMirror)
-	mux.Handle(streamPath, c.streamHandler())
 	handle(c, mux, remirrorPath, c.onRemirror)
 	handle(c, mux, knockPath, c.onKnock)
 	handle(c, mux, reachPath, c.onReach)

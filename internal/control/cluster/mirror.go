@@ -43,7 +43,7 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (
 	var err error
 	calls, _ := c.mirrorThrottles.LoadOrStore(standby, &throttle{})
 	if errors.Is(calls.(*throttle).do(func() error {
-		hosted, err = c.callOnStream(ctx, asked)
+		hosted, err = call[lesson.Hosted](ctx, c, mirrorPath, asked)
 		return ctx.Err() // a prompt refusal is no sign of load
 	}), errThrottled) {
 		c.count("mirrors_throttled", 1)
