@@ -26,6 +26,8 @@ const MS_PER_LEVEL = 2;
 const FLASH_MS = 300;
 /** Of each person, so many must be judged. */
 const LEAST_FLASHES = 10;
+/** On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together. */
+const JUDGES_SYNC = availableParallelism() >= ENOUGH_CORES;
 
 /** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
 function clapperboard() {
@@ -167,7 +169,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   await Promise.all(tabs.map((tab) => until("enough flashes without a stall", async () => {
     const spoilt = [...faults, ...(await stallsOf(tab))];
     return Array.from({ length: (Date.now() - started) / 1000 }, (_, n) => 1000 * Math.ceil(started / 1000 + n)).filter((at) => isClearOf(spoilt, at)).length;
-  }, (count) => count >= 1.5 * LEAST_FLASHES))); // the links take some
+  }, (count) => !JUDGES_SYNC || count >= 1.5 * LEAST_FLASHES))); // the links take some
   await api.putRoom(id, { record: false });
   const stalls = await Promise.all(tabs.map(stallsOf));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
@@ -226,8 +228,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
     }
   }
-  // On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together.
-  await t.test("within 80 ms, and with no freeze that the manifest leaves out", { skip: availableParallelism() < ENOUGH_CORES && `it needs ${ENOUGH_CORES} cores` }, () => {
+  await t.test("within 80 ms, and with no freeze that the manifest leaves out", { skip: !JUDGES_SYNC && `it needs ${ENOUGH_CORES} cores` }, () => {
     for (const { late, frozenAt, wouldNotice } of people) {
       assert.deepEqual({ frozenAt, wouldNotice }, { frozenAt: [], wouldNotice: true });
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
