@@ -43,10 +43,11 @@ async function startExample(t) {
   return { api: new API({ urls: [url], key, waitMs: PATIENCE_MS }), page, prints, records };
 }
 
-/** Runs before a page. Small pictures leave a slow machine time for the rest. */
-function smallCamera() {
+/** Runs before a page. Small pictures and unprocessed sound leave a slow machine time for the rest. */
+function cheapDevices() {
   const open = navigator.mediaDevices?.getUserMedia.bind(navigator.mediaDevices);
-  if (open) navigator.mediaDevices.getUserMedia = (wanted) => open({ ...wanted, video: wanted?.video && { width: 320, height: 180 } });
+  const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+  if (open) navigator.mediaDevices.getUserMedia = ({ audio, video } = {}) => open({ audio: audio && raw, video: video && { width: 320, height: 180 } });
 }
 
 /**
@@ -64,8 +65,8 @@ async function submit({ page }, fields) {
  * @param {Tab} tab
  * @param {string} label
  */
-const press = ({ page }, label) => until(`the button ${label}`, () => page.$$eval("button", (buttons, label) => {
-  const button = buttons.find((one) => one.textContent === label && one.checkVisibility() && !one.disabled);
+const press = ({ page }, label) => until(`the button ${label}`, () => page.evaluate((label) => {
+  const button = [...document.querySelectorAll("button")].find((one) => one.textContent === label && one.checkVisibility() && !one.disabled);
   button?.click();
   return Boolean(button);
 }, label));
@@ -84,7 +85,7 @@ async function bracket(...steps) {
 test("a lesson is scheduled, held, recorded and billed, through a relay's death", async (t) => {
   const [{ api, page, prints, records }, browser] = [await startExample(t), await browserFor(t, chromium())];
 
-  const tutor = await Tab.open(browser, page, undefined, [smallCamera]);
+  const tutor = await Tab.open(browser, page, undefined, [cheapDevices]);
   await submit(tutor, { "[name=subject]": SUBJECT, "[name=tutor]": TUTOR, "[name=students]": `${STUDENT}\n`, "[name=minutes]": "0" });
   await tutor.shows("A lesson takes 1 to 240 minutes.");
   await submit(tutor, { "[name=minutes]": "120" });
@@ -92,7 +93,7 @@ test("a lesson is scheduled, held, recorded and billed, through a relay's death"
   const room = await tutor.page.$eval("#room", ({ textContent }) => String(textContent));
   const links = await tutor.page.$$eval("#links a", (all) => all.map(({ href }) => href));
 
-  const student = await Tab.open(browser, links[1], undefined, [smallCamera]);
+  const student = await Tab.open(browser, links[1], undefined, [cheapDevices]);
   const tabs = [tutor, student];
   await press(student, "Join");
   await student.shows("You are in the waiting room.");
@@ -102,7 +103,7 @@ test("a lesson is scheduled, held, recorded and billed, through a relay's death"
   const studentCame = await bracket(() => press(tutor, "Admit"), () => student.shows("You are in the lesson."));
   await Promise.all([records(room, 4), ...tabs.flatMap((tab) => [tab.plays(1), tab.shows(SUBJECT), tab.shows("is being recorded")])]);
 
-  await submit(student, { "#chat input": "x".repeat(33_000) });
+  await submit(student, { "#chat input": "Too long".padEnd(33_000) });
   await student.shows(/failed: .*32/);
   await press(tutor, "Mute");
   await Promise.all([tutor.shows(`${STUDENT} (muted)`), student.shows("You (muted)")]);
