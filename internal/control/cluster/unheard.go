@@ -33,7 +33,9 @@ type stamp struct {
 // reportUnheard tells the standbys with which clients this relay has lost touch.
 func (c *Cluster) reportUnheard(context.Context) {
 	rationed := ask(c, (*plan.Planner).RationsPackets)
-	c.config.Engine.SetRationed(rationed)
+	if was := c.config.Engine.SetRationed(rationed); rationed && !was {
+		c.config.Log.Warn("this relay's network is full, and other relays are overloaded too, so it rations packets: add relays, or lower --capacity")
+	}
 	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed)
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {

@@ -14,7 +14,7 @@ const (
 )
 
 // SetRationed says whether the relay's network is so full that it must leave out the packets that are only a precaution.
-func (e *Engine) SetRationed(rationed bool) { e.rationed.Store(rationed) }
+func (e *Engine) SetRationed(rationed bool) (was bool) { return e.rationed.Swap(rationed) }
 
 // ration holds when a session last sent a flight and a reply while the network was full.
 type ration struct {

@@ -100,7 +100,7 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 	fresh := p.rooms.alone - p.rooms.waiting + p.rooms.awaited + p.placer.pending[p.self.Name]
 	undecided := len(self) > 0 && self[0].limit > 0 && fresh > 0 && self[0].reserved+cost(*r) <= p.lending(self[0].limit, fresh)
 	// When the store has just returned, the peers that have not said so yet are no candidates.
-	undecided = undecided || soon || now-p.storeMissed < storelessAfter
+	undecided = undecided || soon || now-p.storeMissed < storelessAfter || owner == "" && p.missesSpace(now, cost(*r))
 	switch {
 	case begun && len(self) > 0 && (owner == "" || r.Owner != ""):
 		owner = p.self.Name // that is what the slack is for
@@ -124,6 +124,15 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		p.lineup.assign(now, r)
 	}
 	return nil
+}
+
+// missesSpace reports whether a peer that had space has just gone unheard. On a starved relay, all of them do.
+func (p *Planner) missesSpace(now time.Duration, streams int) bool {
+	const lately = 5 * time.Second
+	return slices.ContainsFunc(p.Peers.Watched(), func(name string) bool {
+		r := p.Peers.LastReport(name)
+		return p.Peers.Verdict(now, name) == detect.Undecided && p.Peers.HeardSince(now-lately, name) && !r.Draining && r.Reserved+streams <= r.Limit
+	})
 }
 
 // mayGrow reports whether this relay's limit rests on a measure that a crowd's joins have spoilt.

@@ -1,11 +1,13 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // starve has the first peers report that they are starved.
@@ -54,5 +56,21 @@ func TestARelayWhoseNetworkWasFullRefillsOnlyPartlyButTakesADeadPeersRooms(t *te
 	delete(f.reports, "n1")
 	if atDeath := f.takeFor(time.Second, nil); whileFull != 0 || later != 5 || atDeath != 195 {
 		t.Errorf("it took %d rooms while full, %d later, and %d at the death", whileFull, later, atDeath)
+	}
+}
+
+func TestAStarvedRelayThatMissesItsPeersDoesNotCallTheClusterFull(t *testing.T) {
+	for peersLimit, want := range map[int]error{3000: errUndecided, 0: ErrFull} {
+		f := newFixture(3)
+		for _, peer := range []string{"n1", "n2"} {
+			f.report(peer, func(r *detect.Report) { r.Limit = peersLimit })
+		}
+		f.health.Starved = true
+		f.now += 500 * time.Millisecond
+		f.Tick(f.now, f.health)
+		r := room.Room{ID: "new", Members: make([]room.Member, 2)}
+		if err := f.Admit(f.now, noon, &r, []string{"client"}, false); !errors.Is(err, want) {
+			t.Errorf("with peers whose limit is %d: %v", peersLimit, err)
+		}
 	}
 }
