@@ -5,13 +5,12 @@
 1. Do 40 separate relays with default settings take 2,000 joins a second to 74,000 people, and keep every promise through the eight faults, twice in a row?
    In particular: do changes stay within 100 ms when the store's members carry rooms too, and does a generator's network recover from a burst of checks?
 2. In three zones, with the leader's powered off in the rush, do its 13,000 people resume within 3 s, with no failed join and no lost change? Their takeovers, an election and the joins then meet at one store.
-
-One machine cannot say, since the whole needs about 500 cores. Eight relays with a fifth of the rooms come first: they have a relay's full load, and show whether the scripts work and how large a generator must be.
-
 3. With [the rule for a common overload](common-overload.md), do 40 relays come through the faults that collapsed them, and do the drains after a zone's loss end?
    One machine shows the rule on a few hundred people. It cannot show a tunnel that shares its cores with the relay, or hosts that starve relays in turn.
 
-**Both are missed.** Forty relays now take the rush, and then collapse at the first fault. Seventy-eight come through all eight. The runs found nine ways in which the cluster fed an overload, and one more is open.
+One machine cannot say, since the whole needs about 500 cores. Eight relays with a fifth of the rooms come first: they have a relay's full load, and show whether the scripts work and how large a generator must be.
+
+**The first two are missed, and the third is met.** Forty relays take the rush and come through all eight faults, with slow joins and some late resumes. The runs found ten ways in which the cluster fed an overload.
 
 ## The rehearsal that collapsed on one machine
 
@@ -44,7 +43,8 @@ Three clusters of six relays, side by side, took a relay's full share of the rus
 | 1 | 5940b2a | 40 | embedded | Joins stalled after 13 s. Only 40,000 ever got in, and the store lost its quorum for good at the first fault. |
 | 2 | 9d0c751 | 40 | apart | Joins stalled after 25 s, at 50,000. Stopped after the first fault. |
 | 3 | 85e1173 | 40 | apart | All 74,000 got in at 2,000 a second, with store calls at 25 to 45 ms. Collapsed within 25 s of the first fault. |
-| 4 | f6f770d | 78 | apart | Came through all eight faults: see [the figures](../docs/performance.md#forty-relays). |
+| 4 | f6f770d | 78 | apart | Came through all eight faults. Without five generators that fell behind, resumes took 2.7 s at most, and at p99 joins took 1.0 to 1.4 s and changes 149 ms. |
+| 5 | 3357e40 | 40 | apart | Came through all eight faults: see [the figures](../docs/performance.md#forty-relays). |
 
 Runs 2 to 4 name their last change, which was on a slightly older base, without tickets. In runs 1 to 3 the generators could not finish, so there is no report. Three more starts were wasted on a start time that was too near.
 
@@ -65,17 +65,25 @@ Each fix has a test that shows its own effect. At full size they went in by grou
 
 The store was not the limit when apart: the rush is 1,700 writes a second, which took 23% of the applying thread.
 
-### What is left of it
+### The collapse at the first fault
 
 In run 3 the host starved three relays and two generators, so 37 relays sent 74,000 packets a second each. The first death took some past their tunnels. Their late replies proved complaints, 660 rooms a second moved to relays that were nearly as full, and each move cost keyframes, repairs and handshakes.
-Packets rose from 2.5 to 4.4 million a second, of which 0.4 were media. In run 2's profile, the control channel's repeats and the probes were the largest parts beside it. [That is open](bugs/full-network-moves-rooms.md).
+Packets rose from 2.5 to 4.4 million a second, of which 0.4 were media. In run 2's profile, the control channel's repeats and the probes were the largest parts beside it. [One rule](common-overload.md) now meets that in place.
 
 Run 4 sent 30 packets a second to each person throughout. All 578 of its violations of resume were on the five generators that fell behind, which I left out only after I had seen the result. Witnesses convicted two resends of leaving 0.9 and 2.3 ms late, within 50 ms of each other.
 [Another entry](two-late-resends.md) looks for the cause.
 
+### Forty relays with that rule
+
+In run 5, 18 relays were overloaded just after the first fault, and none 15 s later. Packets stayed at 2.2 to 2.4 million a second, of which 1.5 were media, and the mean round trip at 51 to 63 ms. From 20 s on, complaints moved under 8 rooms a second.
+Its machines were others than run 3's, and it had 76 generators for 68, so not all of the gain need be the rule's.
+
+One generator fell 1.6 s behind, and had 631 of the 706 late resumes. I left it out only after I had seen that. The other reports list 66 of their 75, all from the first fault, which killed the store's leader and a relay together.
+Joins were slower than on 78 relays. Late in the rush the host took 3 to 4 cores from one relay and 2 from three generators, and 125 rooms a second moved with no fault. How much rationing added to the joins is not known.
+
 ## The zone
 
-Two zones of 40 relays would need 85,000 packets a second each, which these machines do not carry. So all three runs had 78, and the store apart. `peak-zone` powers 26 and the leader off, with 40,000 people in.
+Two zones of 40 relays would need 85,000 packets a second each, which these machines do not carry. So the first three runs had 78, and the store apart. `peak-zone` powers 26 and the leader off, with 40,000 people in.
 
 | Run | Build | People in, 60 s later | |
 | --- | --- | --- | --- |
@@ -99,7 +107,11 @@ Resume had 706 violations, with a worst of 26 s. Of the five that were listed, t
 
 From 7 s after the loss, relays were drained as starved, at up to 600 rooms a second, and some tunnels filled. Five cores carry 1,400 people with little to spare here. Age had 46,598 violations. Those listed came over 5 s old, which is past what a witness is asked, and none of the 265,865 that were timed had left late.
 
-Next: why those drains never end; the applying thread, which was up to fully busy for 6 s with the takeovers; and 12,000 requests for tickets a second while the store was slow.
+**Run 4 had 40 relays** and the rule for a common overload, on the machines of run 5 above. It misses by far, as expected of 26 such machines. The drains did end: from 5 s after the loss, at most 2 rooms a second moved as starved, and 32 for complaints.
+About 20 relays were overloaded to the end, and the media that they forwarded rose from 0.8 to 1.4 million packets a second. But [relays took each other for dead](bugs/full-network-moves-rooms.md), and up to 55,000 mirror calls failed in a second.
+Age had 831 violations. Those listed came 9 s old and had no witness, and none of the 242,834 that were timed had left late.
+
+Next: admission on full networks; the applying thread, which in run 3 was up to fully busy for 6 s with the takeovers; and 12,000 requests for tickets a second while the store was slow.
 
 ## Waiting without a quorum
 

@@ -219,6 +219,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Capacity and overload
 
+- [A starved relay called the cluster full](full-from-a-starved-relay.md)
 - [An empty room kept its relays for as long as the application changed it](empty-room-keeps-relays.md)
 - [A class that had once borrowed video did so for the rest of its lesson](borrower-for-good.md)
 - [A paused node refused a lesson that had begun elsewhere](full-after-a-pause.md)

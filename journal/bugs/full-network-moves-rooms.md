@@ -1,17 +1,16 @@
 # When many relays' networks are full at once, rooms move without end
 
-**State:** open.
+**State:** fixed for networks that can carry the load. Open for those that cannot.
 
 **Found by:** [the whole peak](../whole-peak.md) on 40 virtual machines, whose network carried about 1.5 times its packets.
 
 **How it showed:** after one relay's death, round trips rose past 2.5 s for most people. Some 600 rooms a second moved, as `complaint` and then `deaf`, and under a third of the media arrived. It lasted until the load ended.
 
-**Cause:** a relay does not know that its own network is full, unless `bandwidth` or `capacity` says so, and neither counts packets. A standby with a shorter queue proves the owner at fault, and takes rooms until its own is the longer.
-Delay also draws probes, blind resends and the control channel's repeats, which go every 40 ms however long the round trip is.
+**Cause:** a relay did not know that its own network was full. A standby with a shorter queue proved the owner at fault, and took rooms until its own was the longer. Delay also drew probes, blind resends and repeats.
 
-**To try next:**
+**Fix:** [an overload that several relays share](../common-overload.md) is met in place.
 
-- A relay reports the median queueing delay of its people. While that is high it counts as overloaded, so it sheds in place, takes no room on a complaint, and stops insurance and probe runs.
-- The channel counts its repeats since the last confirmation, and not since the last frame of any kind.
+**What is left:** admission does not count packets, so a congested relay is only the last choice for a new lesson. When 26 of those machines had to take the whole peak, 29% of frames were late.
+They also lost heartbeats, and 150 to 370 rooms a second moved from relays that only seemed dead. Next, refuse new lessons while most relays ration packets, and bear a congested relay's silence for 1.5 s, as a lagging one's.
 
-**Test:** none. The cluster's simulator has no limit on a relay's packets, which it would need.
+**Tests:** `overload_test.go` in `internal/control/cluster/sim` and `plan`. What is left has none: `tools/rig/full-network` shows its queues at 105%.
