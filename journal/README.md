@@ -98,6 +98,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Only the operator ends the wait for a relay that may still run](ending-a-wait.md)
 - [What the promise assumes, and why no design can do without it](assumptions.md)
 - [Two resends that left late on virtual machines](two-late-resends.md)
+- [The scripts of earlier bugs, run again](earlier-bugs-again.md)
 - [No room expires by default](room-expiry.md)
 - [Whose clock a starting node believes](clocks.md)
 - [Returning to a lesson while the store is down](return-without-the-store.md)
