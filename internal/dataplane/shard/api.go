@@ -91,6 +91,7 @@ var (
 	ErrClosed         = errors.New("the session, its room or the relay is closed")
 	ErrConnectTimeout = errors.New("ICE and DTLS did not complete in time")
 	ErrConsentExpired = errors.New("the client stopped answering on its media path")
+	ErrTURNReset      = errors.New("the client's connection to TURN was reset")
 	ErrFastPath       = errors.New("the fast path cannot start")
 	ErrDesynced       = errors.New("only a new connection can make media flow again")
 )

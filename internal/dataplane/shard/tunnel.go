@@ -15,6 +15,14 @@ import (
 // maxLegs is twice the allocations that a session may have at once.
 const maxLegs = 32
 
+const (
+	// A connection that ends within resetWithin of the client's last packet was reset, so the client is told to reconnect. A browser
+	// would take seconds to notice, and its room would move meanwhile. One that had stalled may be this relay's fault, and is left to the standbys.
+	resetWithin = 300 * time.Millisecond
+	// resetGrace lets a client that closed it say why, or go on by another path.
+	resetGrace = 300 * time.Millisecond
+)
+
 // Tunnels is for the node's TURN service.
 func (e *Engine) Tunnels() *tunnel.Hub { return e.tunnels }
 
@@ -100,6 +108,13 @@ func (s *Session) dropClosedLeg() {
 	}
 	s.path.Forget(s.legAt)
 	s.leg, s.legAt = nil, netip.AddrPort{}
+	if s.peer != nil && udp.Now()-s.path.Heard() < resetWithin {
+		s.shard.chores.after(resetGrace, func() {
+			if !s.path.Current().IsValid() {
+				s.fail(ErrTURNReset)
+			}
+		})
+	}
 }
 
 // voidResends keeps resends that wait in TURN from leaving under a budget that has changed.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -100,8 +101,28 @@ func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
 		if arrived() > 0 {
 			t.Fatal("the port's next holder is sent the session's media")
 		}
-		return r.counted(SendsWithoutConsent) > 20
+		return r.counted(SendsWithoutConsent) > 20 || b.session.ended.Load()
 	})
+}
+
+func TestAResetOfTURNEndsTheSessionUnlessItHadStalled(t *testing.T) {
+	r := newRig(t, 1)
+	reset, stalled := r.pair(r.room(false))
+	r.clients = nil
+	closeLeg := func(s *Session, heard time.Duration) {
+		s.shard.call(func() {
+			s.legAt = s.path.Current()
+			s.leg = r.engine.Tunnels().Open(s.legAt, s.legAt, func() {})
+			s.path.Follow(udp.Now()+heard, s.legAt)
+			s.leg.Close()
+			s.dropClosedLeg()
+		})
+	}
+	closeLeg(stalled.session, -time.Second)
+	closeLeg(reset.session, time.Minute) // however long this thread is held up
+	if event := <-reset.events; event.Kind != Failed || !errors.Is(event.Err, ErrTURNReset) || stalled.session.ended.Load() {
+		t.Errorf("the one got %+v, and the other has ended: %v", event, stalled.session.ended.Load())
+	}
 }
 
 // A packet that is dated from before a silence is too old to be forwarded.
