@@ -164,7 +164,8 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.steer(now, elapsed, sender)
 	}
 	e.holdToMeasured()
-	if to, holds := e.overfill.observe(now, elapsed, e.delay.standing, e.lossForCap(), e.estimate); holds {
+	standing, loss := e.overfillSigns()
+	if to, holds := e.overfill.observe(now, elapsed, standing, loss, e.estimate); holds {
 		e.rival.yield(to)
 		e.limit(now, to)
 	}

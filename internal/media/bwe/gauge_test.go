@@ -59,8 +59,11 @@ func TestALittleLossCutsTheCapFurtherOnlyOnAFullLink(t *testing.T) {
 	e := Estimator{repeated: 0.03}
 	e.SetOrdered(true)
 	sendOnTCP(&e.delay, time.Second, noWait)
-	before := e.lossForCap()
-	if sendOnTCP(&e.delay, 400*ms, building); before != 0.03 || e.lossForCap() != fullLoss {
-		t.Errorf("3%% counts as %v, and as %v behind a queue", before, e.lossForCap())
+	if standing, loss := e.overfillSigns(); standing || loss != 0.03 {
+		t.Errorf("with no queue the signs are %v and %v", standing, loss)
+	}
+	sendOnTCP(&e.delay, 200*ms, building)
+	if standing, loss := e.overfillSigns(); !standing || loss != fullLoss {
+		t.Errorf("behind a new queue they are %v and %v", standing, loss)
 	}
 }

@@ -43,12 +43,12 @@ func (o *overfill) observe(now, elapsed time.Duration, standing bool, loss float
 	return o.cap, o.cap > 0 && estimate > o.cap
 }
 
-// lossForCap is the loss by which the cap falls.
-func (e *Estimator) lossForCap() float64 {
-	if e.repeated > overfillLoss && e.delay.full(e.delay.lastSent) {
-		return max(e.repeated, fullLoss)
+// overfillSigns are the queue and the loss that the cap goes by. On a full link, a queue need not have stood for long.
+func (e *Estimator) overfillSigns() (standing bool, loss float64) {
+	if m := &e.delay; e.repeated > overfillLoss && m.full(m.lastSent) {
+		return m.standing || m.least > standingWait, max(e.repeated, fullLoss)
 	}
-	return e.repeated
+	return e.delay.standing, e.repeated
 }
 
 // SetRepeated gives the recent share of segments that TCP has sent again.
