@@ -51,9 +51,15 @@ One run of `internal/lab/school` passed, and we took that for enough. Its uplink
 
 Presumably a latecomer takes part of the queue for the link's own delay.
 
+## What went wrong: a reset moved the room
+
+One connection that is reset looked to a standby like the owner's fault. `turn-is-reset` moved the room, with a silence of 1.2 s (2 of 2 runs). A bond from the start had hidden it, at 0.2 s.
+Merely not reporting that silence would leave the browser to notice it, which takes nearly 3 s. So the owner ends the session, 300 ms after a connection closes that had just brought a packet, and the client reconnects.
+The room now stays, with a silence of 1.3 and 1.5 s in two runs on two cores. A connection that had stalled first is still reported, since the owner may be cut off.
+
 ## What remains
 
-- One connection that is reset, or stalls for a second, looks to a standby like the owner's fault. `turn-is-reset` now moves the room, with a silence of 1.2 s (2 of 2 runs). A bond from the start hid it, at 0.2 s.
+- One connection that stalls for a second looks to a standby like the owner's fault.
 - A page cannot withdraw connections that wait in a full proxy's line. Later ones wait behind them, until each has been let through and closed.
 - A bond does not shrink when its link recovers.
 - A node serves the SDK by HTTP/1.1, so Chromium holds six more connections for minutes. HTTP/2 would make that one.

@@ -83,4 +83,4 @@ Three alternate runs of 13b10b7 and 2f4509d, on the same seeds. Entries are froz
 The worst run of `aslide` froze 5.0%, against 2.0%. Its freezes come with keyframes. The change that caused this is not known.
 
 The test of thirty students on TURN failed one full run of six, with 2.41% dropped against its bound of 2%. By itself it passed 20 of 20, with 0.48% at worst. A build from before the estimator's changes had 0.95% at worst in 12.
-We guessed at a stalled machine. Stopping all its processes for 0.15 or 0.35 s made the sound late in three of eight runs, but dropped 1.55% at most, so that is not shown.
+We guessed at a stalled machine. Stopping all its processes for 0.15 or 0.35 s made the sound late in three of eight runs, but dropped 1.55% at most, so that is not shown. [The cause was a queue that was seen too late](queues-on-tcp.md).
