@@ -70,6 +70,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [TURN](turn.md)
 - [Choosing between UDP and TURN](choosing-a-transport.md)
 - [TCP as a way for media](tcp-media.md)
+- [Seeing a queue on TCP in time](queues-on-tcp.md)
 - [Several TCP connections as one path](bonded-turn.md)
 - [Growing a bond](growing-a-bond.md)
 - [Ages on TURN](ages-on-turn.md)
