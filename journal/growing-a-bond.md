@@ -54,8 +54,9 @@ Presumably a latecomer takes part of the queue for the link's own delay.
 ## What went wrong: a reset moved the room
 
 One connection that is reset looked to a standby like the owner's fault. `turn-is-reset` moved the room, with a silence of 1.2 s (2 of 2 runs). A bond from the start had hidden it, at 0.2 s.
-Merely not reporting that silence would leave the browser to notice it, which takes nearly 3 s. So the owner ends the session, 300 ms after a connection closes that had just brought a packet, and the client reconnects.
-The room now stays, with a silence of 1.3 and 1.5 s in two runs on two cores. A connection that had stalled first is still reported, since the owner may be cut off.
+Merely not reporting that silence would leave the browser to notice it, which takes nearly 3 s. So the owner ends the session, 300 ms after a reset of a connection that had just brought a packet, and the client reconnects.
+At first any close counted. A `leave` that a loss held up for 300 ms would then have found no session (reasoned), so closes and bonds that have grown do not count.
+The room now stays, with a silence of 1.2 to 1.6 s in three runs on two cores. A connection that had stalled first is still reported, since the owner may be cut off.
 
 ## What remains
 

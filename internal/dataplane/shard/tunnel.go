@@ -16,7 +16,7 @@ import (
 const maxLegs = 32
 
 const (
-	// A connection that ends within resetWithin of the client's last packet was reset, so the client is told to reconnect. A browser
+	// If a connection is reset within resetWithin of the client's last packet, the client is told to reconnect. A browser
 	// would take seconds to notice, and its room would move meanwhile. One that had stalled may be this relay's fault, and is left to the standbys.
 	resetWithin = 300 * time.Millisecond
 	// resetGrace lets a client that closed it say why, or go on by another path.
@@ -107,8 +107,9 @@ func (s *Session) dropClosedLeg() {
 		delete(s.shard.byAddr, s.legAt)
 	}
 	s.path.Forget(s.legAt)
+	reset := s.leg.WasReset()
 	s.leg, s.legAt = nil, netip.AddrPort{}
-	if s.peer != nil && udp.Now()-s.path.Heard() < resetWithin {
+	if reset && s.peer != nil && udp.Now()-s.path.Heard() < resetWithin {
 		s.shard.chores.after(resetGrace, func() {
 			if !s.path.Current().IsValid() {
 				s.fail(ErrTURNReset)

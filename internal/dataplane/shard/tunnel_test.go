@@ -101,7 +101,7 @@ func TestNothingGoesToThePortOfAnAllocationThatHasEnded(t *testing.T) {
 		if arrived() > 0 {
 			t.Fatal("the port's next holder is sent the session's media")
 		}
-		return r.counted(SendsWithoutConsent) > 20 || b.session.ended.Load()
+		return r.counted(SendsWithoutConsent) > 20
 	})
 }
 
@@ -114,6 +114,7 @@ func TestAResetOfTURNEndsTheSessionUnlessItHadStalled(t *testing.T) {
 			s.legAt = s.path.Current()
 			s.leg = r.engine.Tunnels().Open(s.legAt, s.legAt, func() {})
 			s.path.Follow(udp.Now()+heard, s.legAt)
+			s.leg.NoteReset()
 			s.leg.Close()
 			s.dropClosedLeg()
 		})

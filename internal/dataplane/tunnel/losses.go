@@ -32,3 +32,9 @@ func (l *Leg) RequestBond() { l.wantsBond.Store(true) }
 
 // TakeBondRequest reports whether there has been one since the last call.
 func (l *Leg) TakeBondRequest() bool { return l.wantsBond.Swap(false) }
+
+// NoteReset says that the leg's only connection has ended without the client's close.
+func (l *Leg) NoteReset() { l.reset.Store(true) }
+
+// WasReset reports whether NoteReset has been called.
+func (l *Leg) WasReset() bool { return l.reset.Load() }

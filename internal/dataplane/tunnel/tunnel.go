@@ -75,8 +75,8 @@ type Leg struct {
 	// Bytes of first sends, which may wrap. The shard counts the one, and TURN the other.
 	stamped, accounted uint32
 
-	spread, stalled, wantsBond atomic.Bool
-	repeated                   atomic.Uint64
+	spread, stalled, wantsBond, reset atomic.Bool
+	repeated                          atomic.Uint64
 }
 
 // Open announces the leg whose packets come from an address.

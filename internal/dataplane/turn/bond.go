@@ -252,6 +252,10 @@ func (m *member) Close() error {
 		return net.ErrClosed
 	}
 	close(m.closed)
+	// On a link that has needed more connections, a close whose last segment is lost looks like a reset too.
+	if client := m.client.Load(); client != nil && client.wasReset.Load() && b.intake == nil {
+		b.leg.NoteReset()
+	}
 	m.forget()
 	b.rotation.remove(m)
 	b.checks = slices.DeleteFunc(b.checks, func(c openCheck) bool { return c.from == m })

@@ -158,3 +158,19 @@ func TestBondsKeepNobodyOutAndEndWithTheirSession(t *testing.T) {
 		t.Error("a session that has ended can open a bond")
 	}
 }
+
+func TestTheShardIsToldOfAResetAndNotOfAClose(t *testing.T) {
+	for linger, want := range map[int]bool{0: true, -1: false} {
+		f := startWith(t, listenTCP(t), tunnel.NewHub())
+		conn := must(net.Dial("tcp", f.config.TCPAddress)).(*net.TCPConn)
+		leg := f.config.Tunnels.Leg(f.check(t, must(clientOver(t, conn, bonded(f.Credentials("ada"))).Allocate())))
+		if _ = conn.SetLinger(linger); want {
+			_ = conn.Close()
+		} else {
+			_ = conn.CloseWrite()
+		}
+		if await(t, "the leg's end", leg.Closed); leg.WasReset() != want {
+			t.Errorf("it counts as reset: %v, want %v", leg.WasReset(), want)
+		}
+	}
+}

@@ -53,9 +53,9 @@ type connection struct {
 	owner  *connections
 	closer *time.Timer
 
-	allocated, overLimit, dismissed atomic.Bool
-	channels                        atomic.Int64
-	requests                        *rate.Limiter
+	allocated, overLimit, dismissed, wasReset atomic.Bool
+	channels                                  atomic.Int64
+	requests                                  *rate.Limiter
 
 	// These belong to the goroutine that reads the connection.
 	arrival          tunnel.Arrival
@@ -175,6 +175,9 @@ func (c *connection) Read(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	n, err := c.readDated(b)
+	if err != nil && c.aborted() {
+		c.wasReset.Store(true)
+	}
 	if !c.allocated.Load() {
 		if c.unallocatedBytes += n; c.unallocatedBytes > maxUnallocatedBytes {
 			c.refuse()

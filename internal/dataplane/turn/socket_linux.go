@@ -87,6 +87,9 @@ func (c *connection) info() (info unix.TCPInfo) {
 	return info
 }
 
+// aborted tells a reset from a close, even if a write has taken its error.
+func (c *connection) aborted() bool { return c.info().State == unix.BPF_TCP_CLOSE }
+
 // outOfOrder counts the segments that have ever come ahead of a missing one.
 func (c *connection) outOfOrder() uint32 { return c.info().Rcv_ooopack }
 

@@ -38,3 +38,5 @@ func (c *connection) readDated(b []byte) (int, error) {
 
 // CheckKernel has nothing to ask of a system that only runs `dev`.
 func CheckKernel() error { return nil }
+
+func (*connection) aborted() bool { return false }
