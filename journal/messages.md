@@ -68,6 +68,27 @@ Concealed sound was 0.2% without messages, and 0.1 to 1.1% with them.
 The ceiling most likely took bursts of loss for a queue. Gathering for 30 ms stretched the lane's repeats from 40 ms to 60. It also first paused after any small datagram,
 and so after the tail of each message of 1,000 bytes: sixty a second fell 11 s behind on a clean link, and now take 67 ms.
 
+## What makes the tail
+
+Three lessons logged each frame that a page sent or got, with the data channel's `bufferedAmount`, the pace and the page's own stalls. They had 18,000 messages of 60 bytes and 9,000 of 200, at 60 a second.
+I had expected the ceiling, or the relay's allowance. But the downlink's estimate never fell under 2.6 Mbit/s, and the pace held no frame for over its 20 ms in any stall that I read.
+
+| | Median, ms | p99, ms |
+| --- | --- | --- |
+| A model of the two links, with a copy every millisecond | 82 | 222 |
+| With 20 ms of gathering, and a copy every 20 ms | 106 | 273 |
+| With a copy every 40 ms, as the lanes send | 109 | 314 |
+| Browsers, 60 bytes, six runs | 137 to 141 | 383 to 571 |
+| Browsers, 200 bytes, three runs | 179 to 242 | 676 to 1,352 |
+
+- **Long bursts of loss** make most of the p99 at 60 bytes. The worst messages left six to ten times, into a silence of 200 to 400 ms. Twice the repeats would gain about 40 ms.
+- **The browser's SCTP holds frames back.** All 26 small messages that took over 600 ms were in the first 2 s of sending, and 25 of them met over 2 kB in `bufferedAmount`, which reached 12 kB.
+  Most likely a lost last packet of the join lets SCTP's timer fire, which shrinks its window to a packet, and the window grows only with use. That was not read from Chromium itself. It would explain the 941.
+- **At 200 bytes** that hold met 141 of the 264 messages over 900 ms. A frame of repeats also has room for only four, so each message left 2.1 times, against 3.7 at 60 bytes.
+
+Nothing was changed. The relay could open the browser's window by confirming numbers that it has not seen, but a browser may end an association for one that it never sent.
+More repeats would fill the same window sooner, and cost thin links their sound. Next to try: a few receipts after a page's last frame, so that no loss is the last, or a model of that window in the lane, so that repeats do not queue behind it.
+
 ## The audit
 
 Its clients send two a second on their WebSockets, since stock pion has no channel. So it checks the relay's rules, and not the channel or our clients.

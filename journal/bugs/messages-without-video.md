@@ -8,3 +8,6 @@ Most were repeats, so that tab's page got no new message for 8 s. None was lost.
 
 The likely cause is that only video makes the relay look for more bandwidth. Messages take half of what sound leaves, and so never press on the estimate.
 A backlog of messages should count as demand. That was not tried.
+
+By the code, a new owner takes the estimate that it inherits for a limit. With only sound on the link, that grows by 0.4% a second, and binds messages for 30 s. So it should end by itself then, which was not run.
+Demand alone would be no safe cure: the channel's datagrams draw no transport-wide feedback, so the estimator does not see what they take.
