@@ -91,10 +91,33 @@ The aims at p90 were 1,700 ms for both pictures, and 350 and 800 after `prepare`
 The pause after a WebSocket opens may be the cause, but that run's processors also waited five times as long for their host. We did not separate the two.
 In `bench rush` on four cores, the slowest joins took 5.9 s in the last release, 9.0 s with the first tickets and 6.5 s now, in one run each.
 
+## Dials that had no ticket
+
+We wrote above that a cold resume gains the same. It did not. Only a dial that named no connection asked for a ticket, and a search names the dead owner's, in case a URL leads there.
+A trace then showed a second such dial: one to a new owner that had restarted, which named a kept connection. Both now ask.
+
+| Cold resumes on `mobile15` that took over 3 s | Before | The search asks | Both ask |
+| --- | --- | --- | --- |
+| Chromium | 35 of 168, on other seeds and cores | 13 of 42 | 2 of 42, and 5 of 28 |
+| `bench --cold`, 16 pairs on two cores, about 96 resumes a run, in turn | 26, 27, 36 | | 13, 9, 7 |
+
+The browsers' samples are small, and the first change alone showed no gain there. The Go client also lost its race of TCP connections between those columns.
+Its media was thinned to 70 kbit/s, and in both versions the worst joins and resumes took 11 to 30 s. We did not trace those.
+
+We also ended the pause after a WebSocket opens, for a dial that has already asked. We had suspected it of the worse p90, and it made no difference that one run can show.
+These ran on 18 cores, beside a heavy `bench` on the other 14:
+
+| | Joins | First sound | First picture | Seen by the other |
+| --- | --- | --- | --- | --- |
+| Chromium, `mobile15`, last release | 100 | 1237, 3702, 12938 | 1422, 3747, 13208 | 1637, 3895, 13009 |
+| Now | 200 | 920, 1444, 2919 | 1147, 1770, 3092 | 1185, 1825, 3227 |
+| Prepared | 200 | 233, 346, 542 | 512, 858, 1277 | 504, 713, 1866 |
+| Firefox, `mobile15` | 80 | 874, 1237, 2907 | 1089, 1600, 3238 | 1246, 1777, 2898 |
+
 ## Not built
 
 - **Passing a ticket on to the owner.** Behind a balancer, or with a token from before the room was placed, most joins need a second connection, and take 0.7 s more at p90.
   The first node could make that dial itself. But the client's own dial must then have the same number, or each replaces the other's session.
 - **Standbys without calls between nodes, and half the CPU.** A join costs more than in the last release: 30 to 44 ms against 21 to 36, and 17 to 41% more in each of four pairs of runs on a busy machine.
   That is three nodes with TLS and their store, with 120 silent Go clients in rooms of four, less the idle cost. It includes the control channel and all else that is new. In a profile the calls between nodes were about a seventh,
-  the shards a fifth and DTLS a sixth. So no one change halves it.
+  the shards a fifth and DTLS a sixth. So no one change halves it. [A later measurement](join-cost.md) has more.

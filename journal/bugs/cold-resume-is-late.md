@@ -8,10 +8,11 @@
 
 **Cause:** such a client joins afresh. Its socket, offer and answer go over TCP, where each lost segment waits for a timer, and the join waits for any election in the store.
 
-**Fix:** none. The SDK and the Go client keep standby connections unless they are told not to.
+**Fix:** in part. [Tickets now cover the search](../tickets.md#dials-that-had-no-ticket), which leaves one resume in ten late. The SDK and the Go client keep standby connections unless they are told not to.
+An owner that still sends, but hears no client, has no witness. Its clients search only once it has gone quiet. One of eight such faults was not over after 10 s.
 
 **Test:** `TestClientsWithNoStandbysResumeInTimeOnLossyLinks` in `internal/lab/bench`, expected to fail. On good links, `TestEveryFaultKeepsThePromises` reports a late cold resume as this bug, and fails on one of 8 s.
 
 **Cost:** none.
 
-**What failed:** in browsers at 15% loss, tickets cut the late resumes only [from 53 of 168 to 35](../two-carriers.md#resumes). The cold path already races its TCP connections and repeats its DTLS flights in three copies.
+**What failed:** in browsers at 15% loss, the first tickets cut the late resumes only [from 53 of 168 to 35](../two-carriers.md#resumes).
