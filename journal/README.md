@@ -176,3 +176,4 @@ Each entry records one design decision: the problem, every option that was tried
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
+- [A newcomer's trial of the manual](newcomer-trial.md)
