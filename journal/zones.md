@@ -84,6 +84,7 @@ Nine or twelve nodes in three zones on one machine, with Go clients.
 | --- | --- | --- |
 | A blip of 2 s | 2 | No room moved. The longest gap was 1.63 s while standbys were still replaced, and 0.10 s once they were kept. |
 | A full cluster on limited cards loses a zone | 2 | 600 kbit/s of 600, no freeze over 3 s, and the slowest resumes in 2.1 and 2.3 s. It admits 120 streams, where the earlier rule admitted 192. |
+| The same, on a later build beside other work | 3 | The slowest resumes took 2.25, 2.35 and **3.38 s,** and 0, 1 and 2 of 120 viewers froze for over 3 s. No relay rationed packets in the first two. The third kept no logs, and its cause is not traced. |
 | A zone loses 30% of its packets | 1 | The longest gap was 1.72 s, and the slowest join 2.2 s. |
 | Two members in one batch of a deploy | 1 | The slowest join took 0.11 s. |
 | The leader's zone loses power in a rush, with half of the people at 15% loss | 1 each | Resumes took 1.15 s at the median and 1.62 s at most, against 0.50 and 0.96 before. No join failed in either. |
