@@ -26,7 +26,7 @@ const MS_PER_LEVEL = 2;
 const FLASH_MS = 300;
 /** Of each person, so many must be judged. */
 const LEAST_FLASHES = 10;
-/** On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together. */
+/** On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together. Their cameras are then slow, to leave the relays some time. */
 const JUDGES_SYNC = availableParallelism() >= ENOUGH_CORES;
 
 /** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
@@ -59,7 +59,7 @@ function clapperboard() {
       }
       gain.gain.value = on ? 0.25 : 0;
     }, 33);
-    return { audio: output.stream.getTracks()[0], video: canvas.captureStream().getTracks()[0] };
+    return { audio: output.stream.getTracks()[0], video: canvas.captureStream(location.search.includes("slow") ? 5 : undefined).getTracks()[0] };
   }
 }
 
@@ -145,7 +145,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const tabs = [];
   for (const [i, tone] of TONES.entries()) {
     const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
-    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}${JUDGES_SYNC ? "" : "&slow"}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
     await tabs[i].click("#join");
   }
   await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
