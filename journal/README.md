@@ -175,5 +175,6 @@ Each entry records one design decision: the problem, every option that was tried
 - [The audit's runs on earlier builds](audit-runs.md)
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
+- [The builds behind the figures](figures-by-build.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
 - [A newcomer's trial of the manual](newcomer-trial.md)
