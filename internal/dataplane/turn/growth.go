@@ -32,7 +32,7 @@ func (g *growth) stalled(now time.Duration, size int) bool {
 		copy(g.stalls[:], g.stalls[1:])
 		g.stalls[stallsToGrow-1] = now
 	}
-	if size > bondSize*3/4 {
+	if size > bondSize/2 {
 		g.rest = 0
 		return false
 	}

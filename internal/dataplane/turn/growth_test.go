@@ -15,7 +15,7 @@ func TestMoreConnectionsAreAskedForWhileStallsRecurAndEverLessOften(t *testing.T
 		"one bad second":          {10 * time.Millisecond, 2500 * time.Millisecond, 1, nil},
 		"a stall now and then":    {5 * time.Second, time.Hour, 1, nil},
 		"a whole bond":            {time.Second, time.Hour, bondSize, nil},
-		"a bond that is worn":     {time.Second, 5 * time.Second, bondSize * 3 / 4, []float64{3}},
+		"a bond that is worn":     {time.Second, 5 * time.Second, bondSize / 2, []float64{3}},
 		"a bond that cannot grow": {time.Second, 10 * time.Minute, 1, []float64{3, 18, 63, 198}},
 	} {
 		var g growth
