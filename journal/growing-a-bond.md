@@ -37,7 +37,17 @@ Answering them together also replaced the SDK's trick of withholding candidates,
 | The same at 8% loss | 6 | 0.7 |
 
 Six new seeds of `school8` [keep its picture](../docs/performance.md#behind-a-schools-firewall). The student's voice takes 407 ms, from 347 on other seeds.
-`school15` looks worse: the student's picture froze 14 and 26% in two runs, against 7.6% in one before. A smaller bond is the first suspect, since slow connections count as missing. We did not trace it.
+`school15` looks worse: the student's picture froze 14 and 26% in two runs, against 7.6% in one before. We suspected a smaller bond, since slow connections count as missing.
+
+**A trace of two runs did not bear that out.** All 17 connections came, and the bond had its twelve, which wore down to 7 and 9 within a minute. So we tried refilling it sooner. Six new seeds ran side by side, on a busy host where encoders dropped frames:
+
+| Refill at | The student's view: frozen %; concealed % | The tutor's |
+| --- | --- | --- |
+| **6 connections** | 8.4 (3.7 to 18); 0.5 | 10.2 (2.3 to 16); 2.4 |
+| 9 | 9.2 (5.1 to 17); 0.2 | 12.4 (6.4 to 21); 1.5 |
+
+Seeds differ by more than the rows do, so it stays at six. The one earlier run lies within that range, so no regression is shown.
+The student's picture took 34 and 40 keyframes a minute in the traced runs. Why its chain breaks so often is the next thing to trace.
 
 ## What went wrong: a crowd on a full uplink
 
