@@ -52,3 +52,26 @@ The crash was in the race detector. Under `synctest` a bubble's timers share one
 
 `knownbug.Expect` skipped its test whether it passed or not, so a fixed bug kept its mark and had no guard. It now fails a test that passes.
 Eight uses depend on real time, and became `Tolerate`. In JavaScript only the test in virtual time is certain: `av1-wrong-blocks` passed in the timing run.
+
+## Eight cores a lane
+
+With lanes of four, about one full run in three failed, each time in another test that had passed alone. Sampling `/proc/stat` through a run showed how little slack the real-time jobs had.
+
+| Job | Of four cores, % | Seconds over 85% |
+| --- | --- | --- |
+| `classroom.test.js` | 81 | 41 of 63 |
+| `outage.test.js` | 80 | 20 of 37 |
+| `recording.test.js` | 79 | 21 of 49 |
+| `internal/store`, one part | 78 | 31 of 69 |
+
+The recording test's pages each stalled 3 to 27 times a run on four cores. On eight they stalled at most twice in four runs of five. In the fifth they stalled 45 times, probably because the host was busy.
+
+| Option | Verdict |
+| --- | --- |
+| Run a failed job again | No. It hides the faults that these tests are for. |
+| Two lanes' cores for the jobs on a list | Built and removed. Most real-time jobs belonged on the list, and by estimate it saved only a minute and a half. |
+| Eight cores for every lane, and at most four of a Go package's tests at once | Chosen. A run takes 640 s instead of 440. |
+
+I had blamed all of the flakes on busy cores, and that was wrong for each of the three that were traced. The recording test [misjudged its last flash](bugs/recording-briefly-out-of-step.md).
+The test of moves on TURN [did not wait for one member's standbys](bugs/moves-in-a-row.md). The thirty students met [a real fault of the estimator](queues-on-tcp.md).
+Repeating one test with its inputs kept, on half its usual cores, found more than whole runs did.

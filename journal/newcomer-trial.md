@@ -26,7 +26,9 @@ TLS, separate machines, systemd, Docker, a restore and a bundler were not tried.
 | Why the first bill says "Recording: not ready yet". | It says that a second bill follows. |
 | What the export needs, and whether it works after Ctrl-C. | It names ffmpeg, and says that Ctrl-C deletes the recordings. |
 
-## Product faults, not mended
+## Product faults
+
+The first three are mended.
 
 - The SDK installs as version 0.2.0, while the changelog's last release is 0.4.
 - After a gap, `recordings export --archive …` suggests `brightrelay recordings manifest ROOM`. As printed, that fails with `missing flags: --archive=PLACE`.

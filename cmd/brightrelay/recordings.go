@@ -164,7 +164,7 @@ func (c *exportRecording) Run() error {
 	}
 	fmt.Printf("Wrote %s: recording %d of %d, %v from %s.\n", c.File, number, count, milliseconds(r.LengthMS), r.Start.Format(time.RFC3339))
 	if lost := summarize(number, r).LostMS; lost > 0 {
-		fmt.Printf("A track has lost up to %v. `brightrelay recordings manifest %s` lists each gap.\n", milliseconds(lost), c.Room)
+		fmt.Printf("A track has lost up to %v. The room's manifest lists each gap: see `brightrelay recordings manifest --help`.\n", milliseconds(lost))
 	}
 	if blanks > 0 {
 		return errors.New("the videos named above are blank in that file")

@@ -29,3 +29,15 @@ Two were corrected too much (−85 and −100 ms), probably because they fell in
 With none put in, eight of nine runs passed. Two of those had a real leap, of 143 and 149 ms. The ninth failed by a single flash at **−125 ms**, next to the recorder's death, and was not traced.
 It may be a queue that the new guess took for a leap, which the traces put at 0.2% of streams' ends. Or it was the first frames of the next recorder, which are dated late until a quick one has come.
 A sure answer is possible for a recorder's death, since its successor sees the same timestamps. That was not built.
+
+## What else failed the test
+
+I had put the test's failures down to these leaps. Fifteen runs with every frame traced failed four times, and no leap was among the causes.
+
+| Runs | Cause | Change |
+| --- | --- | --- |
+| 2 | The pages stalled so often that under ten flashes were left to judge. | The test has eight cores, and records until each page has had enough flashes without a stall. |
+| 1 | The recording ended between a flash and its beep, which read as −977 ms. Only beeps were left out of the last 300 ms. | The end counts as a gap, for both. |
+| 1 | One flash at −82 ms, on a page that stalled 20 times. Its picture was 34 ms later than usual, and its beep 45 ms earlier. | The export placed audio after a pause to within 10 ms. It now fills with packets of 2.5 ms too. |
+
+The bound of 80 ms is unchanged. On fewer than four cores, where it is not judged, the cameras now send five frames a second: at 30 they starved the relays, and a resume took over 5 s.

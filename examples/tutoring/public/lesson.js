@@ -47,7 +47,8 @@ function showControls(lesson) {
   update();
   for (const event of /** @type {const} */ (["state", "changed", "recording", "awaitstutor"])) lesson.on(event, update);
   lesson.on("ended", showError);
-  lesson.on("deviceerror", showError);
+  // A tutor's mute already shows as a disabled button, for just as long as it lasts.
+  lesson.on("deviceerror", (error) => error.code.endsWith("_forbidden") || showError(error));
   lesson.on("soundblocked", () => ($("#sound").hidden = false));
 
   $("#microphone").onclick = action(() => lesson.setMicrophone(!lesson.devices.microphone));
