@@ -29,6 +29,10 @@ By the code, a browser's hello and the offset of its small encoding each cost tw
 | Relays' ms a join | Last release | Now | With `net/rpc` |
 | --- | --- | --- | --- |
 | 200 joins at 25 a second, on two cores of a busy machine, in turn | 20.6, 27.0, 30.7 | 24.6, 25.6, 31.0 | 18.9, 23.6, 26.0 |
+| 250 joins at 30 a second, side by side on eight cores each | 28.7, 27.7, 30.5 | 29.5, 27.6, 29.9 | 26.6, 25.1, 28.0 |
+
+So a join costs what it did. Our changes are too small to explain the gap to the earlier figure, which had TLS and another method.
+At 60 and 120 joins a second, the tool's relays of one shard refused lessons as `full`, in all three versions.
 
 The trial could not notice a cut, and had no fallback for the last release. With both it would be a second transport between nodes, on the path that keeps standbys warm, and the aim would still be far off.
 

@@ -114,6 +114,23 @@ These ran on 18 cores, beside a heavy `bench` on the other 14:
 | Prepared | 200 | 233, 346, 542 | 512, 858, 1277 | 504, 713, 1866 |
 | Firefox, `mobile15` | 80 | 874, 1237, 2907 | 1089, 1600, 3238 | 1246, 1777, 2898 |
 
+## Resumes at a round trip of 200 ms
+
+The aim is no resume over 3 s in 10,000, at 15% loss on both legs. **That is not shown.** Pairs with full media sat on three relays, and `bench` killed or paused the busiest every 8 s, ten times.
+Every large run was inconclusive, since the load generator fell behind. Counts of resumes are estimated from the checks.
+
+| | Last release | Now |
+| --- | --- | --- |
+| 10 pairs on two cores, about 130 resumes: late, median, worst | 0, 0.93 s, 2.25 s | 0, 0.93 s, 2.02 s |
+| 400 pairs on 14 cores, about 5,200 resumes a run: late | 161 | 67, 56, 34 |
+| Their median, and the generator's lag at p99 | 1.06 s, 366 ms | 1.42 to 1.49 s, 210 to 303 ms |
+| Four clusters of 100 pairs on eight cores each, about 6,000 resumes a run: late | 39, 19 | 2,958, 1,072 |
+| The generator's lag at p99 | 65 to 289 ms | 1,037 to 1,799 ms |
+| Seconds that the 32 processors waited for their host | 769, 771 | 1,290, 1,465 |
+
+The host took about a fifth of the time from the last release's runs, and two fifths from ours. That may explain the fourth row, but we have not ruled out that this version does worse when it is that short of CPU.
+The next step is many small runs on a quiet machine.
+
 ## Not built
 
 - **Passing a ticket on to the owner.** Behind a balancer, or with a token from before the room was placed, most joins need a second connection, and take 0.7 s more at p90.
