@@ -48,6 +48,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Going by what a browser can do](browser-abilities.md)
 - [A member who lacks a format](mixed-codecs.md)
 - [Loss on both links](two-lossy-links.md)
+- [Fewer broken chains: slides, and a link that swings](fewer-breaks.md)
 - [Sending no silence](dtx.md)
 - [The small encoding as a cover](cover.md)
 - [What the relay does for a viewer who has a cover](cover-rules.md)
