@@ -236,6 +236,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A clock that was set back delayed a reconnect by 22 s](clock-set-back.md)
 - [After an outage of minutes, Firefox stayed out for up to a minute more](firefox-after-outage.md)
 - [After a long silent outage, Firefox can stay out for 5 to 12 s more](firefox-after-silent-outage.md)
+- [Rationing shows a false "Reconnecting"](rationing-shows-reconnecting.md)
 - [Firefox never said `leave` when its page was replaced](firefox-loses-its-leave.md)
 - [A hidden tab with no device came back late from an outage](hidden-tab-comes-back-late.md)
 - [A client that could never connect retried for ever](hopeless-handshake-retries.md)
