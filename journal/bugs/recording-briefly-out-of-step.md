@@ -41,3 +41,10 @@ I had put the test's failures down to these leaps. Fifteen runs with every frame
 | 1 | One flash at −82 ms, on a page that stalled 20 times. Its picture was 34 ms later than usual, and its beep 45 ms earlier. | The export placed audio after a pause to within 10 ms. It now fills with packets of 2.5 ms too. |
 
 The bound of 80 ms is unchanged. On fewer than four cores, where it is not judged, the cameras now send five frames a second: at 30 they starved the relays, and a resume took over 5 s.
+
+On eight cores, two of the next seven runs still failed, by one flash each (90 and −87 ms) and with no stall. They were not traced, and 36 traced runs then passed. Those traces showed two smaller events that fit:
+
+- **A first sender report that came late dated frames after their own arrival,** by up to 47 ms in 330 streams. Audio that was waiting behind a gap got that error while the pictures beside it did not.
+  The test in virtual time had excused 180 ms for just this. The quickest packet now bounds the clocks' offset too. That test now allows 25 ms there, and fails without the rule.
+- **A page's audio thread stalled by itself,** and lost 50 to 80 ms of samples while its timers ran on time. That came about 5 s after the relay's death, when the node and the second recorder start, and so did the flash at −87 ms.
+  The test's pages now report such a stall as they do one of their timers. So the flashes next to it are left out, and may be further apart than 80 ms.

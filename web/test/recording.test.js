@@ -45,9 +45,13 @@ function clapperboard() {
     const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
     const paint = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     const stalls = Object.assign(window, { stalls: /** @type {Span[]} */ ([]) }).stalls;
-    let [last, onSince] = [Date.now(), 0];
+    let [last, onSince, audioBehind] = [Date.now(), 0, Infinity];
     setInterval(() => {
-      if (Date.now() - last > 2.5 * 33) stalls.push({ from_ms: last, until_ms: Date.now() });
+      // The audio has a thread of its own, whose clock falls behind when it stalls.
+      const behind = Date.now() - 1000 * audio.currentTime;
+      const stalled = Date.now() - last > 2.5 * 33 || behind - audioBehind > 33;
+      if (stalled) stalls.push({ from_ms: last, until_ms: Date.now() });
+      audioBehind = stalled ? behind : Math.min(audioBehind, behind);
       last = Date.now();
       const on = Date.now() % 1000 < 300;
       onSince = on ? onSince || last : 0;

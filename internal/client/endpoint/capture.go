@@ -157,6 +157,16 @@ func (c *captureClock) arrival(timestamp uint32) time.Duration {
 	return c.transit.value() + c.elapsed + c.since(timestamp, c.timestamp)
 }
 
+// leastOffset goes by the quickest packet if every report was slower, as the first few may be. Frames would else be dated after they came.
+func (c *captureClock) leastOffset() time.Duration {
+	if c.rate != 0 {
+		if sooner := c.offset.value() - (c.arrival(c.report.Timestamp) - fromNTP(c.report.NTP)); sooner > 0 && sooner < plausibleLag {
+			return c.offset.value() - sooner
+		}
+	}
+	return c.offset.value()
+}
+
 func sharesClock(s, other *incoming) bool {
 	return other.frames != nil && other.frames.publisher == s.frames.publisher
 }
@@ -170,8 +180,8 @@ func (e *Endpoint) lag(s *incoming) time.Duration {
 	offset := c.offset.value()
 	for _, other := range e.streams {
 		if sharesClock(s, other) {
-			if theirs := other.frames.clock.offset; theirs.known && c.offset.began-theirs.began <= reportMemory {
-				offset = min(offset, theirs.value())
+			if theirs := &other.frames.clock; theirs.offset.known && c.offset.began-theirs.offset.began <= reportMemory {
+				offset = min(offset, theirs.leastOffset())
 			}
 		}
 	}

@@ -203,8 +203,8 @@ func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 				if f.Codec == track.Opus {
 					late += 20 * ms // its first sample is that much older than its packet
 				}
-				if n < 170 { // no report has come straight through
-					limit += 180 * ms
+				if n < 60 { // only a report can show that pictures take longer
+					limit += slower
 				}
 				if late.Abs() > limit {
 					t.Fatalf("with a camera stamped %v early, after %v the %s is %v out", early, r.now-began, f.Stream.Track, late)
