@@ -28,17 +28,6 @@ func (u *uplink) detectFall(now time.Duration) {
 	}
 }
 
-// filled reports a shrunken uplink on which less room is left for resends, since the small encoding hides their wait.
-func (u *uplink) filled() bool { return u.estimator.Shrunk() && u.needs&track.CoverOnly != 0 }
-
-// roomForResends is the share of the uplink that they are given, beyond what a browser takes out of its limit.
-func (u *uplink) roomForResends() float64 {
-	if u.filled() {
-		return u.link.Up.Share() / 2
-	}
-	return u.link.Up.Share()
-}
-
 // floods reports whether the stream is overflowing its uplink, so that its resends would only push out the small encoding.
 func (s *stream) floods(now time.Duration) bool {
 	return s.isLargeCamera() && s.up.estimator.Flooded(now)

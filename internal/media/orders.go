@@ -55,8 +55,6 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 		return min(pace, bwe.DipPace(d.repair.Demand))
 	case !d.path.Reports():
 		return min(pace, max(max(d.peakDemand, d.repair.PageDemand)*unreportedGain, leastCarefulPace))
-	case d.path.BackFromBriefOutage() && d.carriesPage(now):
-		return pace
 	case d.path.Gentle():
 		return min(pace, max(d.path.GentlePace(max(d.peakDemand, d.repair.PageDemand)), leastCarefulPace))
 	}

@@ -1,7 +1,6 @@
 package media
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -147,13 +146,4 @@ func (sub *subscription) awaitsClearWay(now time.Duration) bool {
 func (d *downlink) pageOverflows() bool {
 	const fullQueue = 60 * ms
 	return d.repair.PageDemand > 0 && d.estimator.Queue() > fullQueue && !d.estimator.HasRival()
-}
-
-// carriesPage reports whether a page that was turned is still young enough to be repaired. At the gentle pace it would
-// spend that time in the relay's queue. A keyframe does not count, since all who shared an outage may need one at once.
-func (d *downlink) carriesPage(now time.Duration) bool {
-	return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
-		s := sub.stream
-		return sub.flowing && s.isScreen() && now < d.repair.PlayDeadline(s.pages.at) && s.recentKeyframe(now) == 0
-	})
 }

@@ -25,7 +25,6 @@ func (u *uplink) sendRequests(now time.Duration) {
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
 		publisher.Unwelcome = drowning || s.floods(now)
-		publisher.Filled = u.filled() && !s.small
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
 		s.dropFallenBacklog(now)

@@ -145,7 +145,7 @@ func (d *downlink) ask(now time.Duration, s *stream) uint16 {
 	if !d.peer.config.ReportsOnRequest || !s.video || s.usesRequestID || d.repair.Congested || !d.peer.up.hasRoomForReports() {
 		return 0
 	}
-	return d.path.Ask(now, d.peer.up.estimator.Link())
+	return d.path.Ask(now)
 }
 
 // enter gives a send the next transport-wide number. Its time is when it leaves,

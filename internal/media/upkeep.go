@@ -84,7 +84,6 @@ func (d *downlink) allocate(now time.Duration) {
 	}
 	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
-	d.repair.Filled = d.allocator.Short() && d.estimator.OwnsBottleneck()
 	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed
 }
 

@@ -128,9 +128,9 @@ func (u *uplink) receive(now time.Duration, bytes []byte) {
 	}
 }
 
-// hasRoomForReports reports whether the peer's uplink can spare 3% of its rate for them.
+// hasRoomForReports reports whether the peer's uplink can spare about 40 kbit/s for them.
 func (u *uplink) hasRoomForReports() bool {
-	const leastLink = 300 * unit.Kbps
+	const leastLink = 1200 * unit.Kbps
 	return u.estimator.Link() >= leastLink && !u.estimator.Overflows()
 }
 
@@ -178,7 +178,7 @@ func (u *uplink) limit(now time.Duration) unit.Rate {
 	if watched == 0 {
 		limit = least + small // A vote leaves out the small encoding.
 	}
-	return min(u.estimator.ForVideo(u.roomForResends()), u.screenCap(now), limit)
+	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(now), limit)
 }
 
 // limit is the most that a video's viewers can take, and whether any of them has a say in it.

@@ -40,7 +40,7 @@ func NewLesson(s *scenario.Scenario, plan scenario.Lesson) *Lesson {
 	media := standin.Media{
 		VideoBps: m.VideoBps, AudioBps: m.AudioBps, FPS: float64(m.FPS), AudioPackets: m.AudioPackets,
 		FrameSpread: m.FrameSpread, KeyframeFactor: m.KeyframeFactor, LeastKeyframe: m.LeastKeyframe, Lags: m.EncoderLags,
-		SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK, NoWorker: m.NoWorker, SlidesSharpen: m.SlidesSharpen,
+		SmallBps: m.SmallBps, Browser: m.Client == scenario.SDK, NoWorker: m.NoWorker,
 	}
 	for _, p := range plan.People {
 		l.Standins = append(l.Standins, l.Room.Add(standin.Config{

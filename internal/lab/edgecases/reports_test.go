@@ -17,16 +17,14 @@ media: {client: sdk, adapts: true}
 links:
   lossy: {loss: 0.12, burst: 30ms, delay: 30ms, jitter: 8ms, lossy_publish: false}
   thin_up: {loss: 0.12, burst: 30ms, delay: 30ms, jitter: 8ms, lossy_publish: false, up: 700kbps}
-  no_room: {loss: 0.12, burst: 30ms, delay: 30ms, jitter: 8ms, lossy_publish: false, up: 250kbps}
 rooms:
   - {name: asked, count: 2, people: [{count: 2, link: lossy}]}
   - {name: firefox, count: 2, media: {no_worker: true}, people: [{count: 2, link: lossy}]}
   - {name: good, people: [{count: 2, link: clean}]}
   - {name: thin_up, people: [{link: clean}, {link: thin_up}]}
-  - {name: no_room, people: [{link: clean}, {link: no_room}]}
 `, sim.Options{})
 	for name, counts := range result.Counters {
-		if asked := counts[counter.ReportsAsked]; (asked > 0) != (name == "asked" || name == "thin_up") {
+		if asked := counts[counter.ReportsAsked]; (asked > 0) != (name == "asked") {
 			t.Errorf("%s: %d requests", name, asked)
 		}
 	}

@@ -102,7 +102,6 @@ func (m *Media) read(v value) {
 		"frame_spread":    func(v value) { m.spreadGiven = true; number(&m.FrameSpread, 0, 2)(v) },
 		"keyframe_factor": func(v value) { m.factorGiven = true; number(&m.KeyframeFactor, 1, 100)(v) },
 		"encoder_lags":    boolean(&m.EncoderLags),
-		"slides_sharpen":  boolean(&m.SlidesSharpen),
 		"least_keyframe":  integer(&m.LeastKeyframe, 0, 1_000_000),
 		"no_worker":       boolean(&m.NoWorker),
 		"adapts":          boolean(&m.Adapts),

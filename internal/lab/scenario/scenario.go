@@ -100,7 +100,6 @@ type Media struct {
 	KeyframeFactor     float64
 	LeastKeyframe      int // bytes
 	EncoderLags        bool
-	SlidesSharpen      bool
 	Adapts             bool
 	NoWorker           bool
 	FirstSeq           int // or RandomSeq

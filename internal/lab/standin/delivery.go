@@ -69,7 +69,7 @@ func (p *Person) nominalBytes(in Span) (bytes float64) {
 				cameraBps = from.camera.media.SmallBps
 			}
 			if from.screen != nil && !from.screen.canvas {
-				bytes += from.screen.bytesPerSecond() * span.overlap(span).Seconds()
+				bytes += screenMeanBps / 8 * span.overlap(span).Seconds()
 			}
 			bytes += float64(cameraBps) / 8 * from.camera.off.on(span).Seconds()
 			bytes += float64(from.camera.media.AudioBps) / 8 * from.microphone.quiet.on(span).Seconds()

@@ -83,7 +83,7 @@ func (p *Person) Join(now time.Duration) {
 	p.camera.due = now + time.Duration(p.rand.Int64N(int64(p.camera.interval)))
 	p.microphone.due = now + time.Duration(p.rand.Int64N(int64(p.microphone.interval)))
 	if s := p.screen; s != nil {
-		s.due, s.nextTurn = now+time.Duration(p.rand.Int64N(int64(s.interval))), p.rand.IntN(s.framesPerPage())
+		s.due, s.nextTurn = now+time.Duration(p.rand.Int64N(int64(screenInterval))), p.rand.IntN(framesPerPage)
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Room) Add(config Config) *Person {
 	p.microphone.init(config.Media)
 	p.microphone.inTurn = config.InTurn
 	if config.Screen {
-		p.screen = newScreen(config.Canvas, config.Media.SlidesSharpen)
+		p.screen = newScreen(config.Canvas)
 	}
 	if config.CameraOff {
 		p.camera.off.add(Span{0, Never})

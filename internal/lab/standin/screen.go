@@ -9,29 +9,13 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// slides are the frames of pages of text, as Chromium encodes them.
-type slides struct {
-	interval time.Duration
-	// The bytes of a page turn, of a keyframe, of each of the sharpenFrames that follow either, and of any other frame.
-	page, keyframe, sharpen, still int
-	sharpenFrames                  int
-}
-
-var (
-	// stillSlides are VP8 at 1080p.
-	stillSlides = slides{interval: time.Second, page: 150_000, keyframe: 150_000, still: 4_000}
-	// sharpeningSlides are AV1 at 720p, with a pointer that moves.
-	sharpeningSlides = slides{interval: time.Second / 15, page: 75_000, keyframe: 90_000, sharpen: 5_500, sharpenFrames: 24, still: 300}
-)
-
-func (s *slides) framesPerPage() int { return int(pageLasts / s.interval) }
-
-func (s *slides) bytesPerSecond() float64 {
-	return float64(s.page+s.sharpenFrames*s.sharpen+(s.framesPerPage()-1-s.sharpenFrames)*s.still) / pageLasts.Seconds()
-}
-
+// Slides of text, as Chromium encodes them at 1080p.
 const (
-	pageLasts = 10 * time.Second
+	screenInterval = time.Second
+	framesPerPage  = 10
+	stillBytes     = 4_000
+	pageBytes      = 150_000 // a page turn, or a keyframe
+	screenMeanBps  = 8 * (pageBytes + (framesPerPage-1)*stillBytes) / framesPerPage
 
 	// screenRepeat is how soon a Browser repeats a still picture, so that it can answer a request for a keyframe.
 	screenRepeat = 250 * time.Millisecond
@@ -43,39 +27,31 @@ const (
 // screen is a person's second video.
 type screen struct {
 	encoding
-	slides
 	canvas      bool
 	due, sentAt time.Duration
 	fresh       bool            // a new connection takes a frame of slides at once
 	nextTurn    int             // in so many frames
-	blurredFor  int             // so many frames
 	turns       []time.Duration // the one at index i ends page i
 }
 
-func newScreen(canvas, sharpens bool) *screen {
-	s := &screen{slides: stillSlides, canvas: canvas}
-	if sharpens {
-		s.slides = sharpeningSlides
+func newScreen(canvas bool) *screen {
+	return &screen{
+		encoding: encoding{stream: endpoint.Stream{Track: track.Screen}, log: newFrameLog(screenHorizon, screenRepeat)},
+		canvas:   canvas,
 	}
-	s.encoding = encoding{stream: endpoint.Stream{Track: track.Screen}, log: newFrameLog(screenHorizon, min(s.interval, screenRepeat))}
-	return s
 }
 
 func (p *Person) sendScreen(now time.Duration) {
 	p.settle(now)
 	s := p.screen
 	timestamp := wire.Ticks(s.due, codec.VP8.ClockRate)
-	s.due, s.sentAt = s.due+s.interval, now
-	size := s.still
-	if s.blurredFor--; s.blurredFor >= 0 {
-		size = s.sharpen
-	}
+	s.due, s.sentAt = s.due+screenInterval, now
+	size := stillBytes
 	if s.nextTurn--; s.nextTurn < 0 && !s.canvas {
-		s.turns, s.nextTurn = append(s.turns, now), s.framesPerPage()-1
-		size, s.blurredFor = s.page, s.sharpenFrames
+		s.turns, s.nextTurn, size = append(s.turns, now), framesPerPage-1, pageBytes
 	}
 	if s.keyframeWanted {
-		size, s.blurredFor = s.keyframe, s.sharpenFrames
+		size = pageBytes
 	}
 	p.sendEncoded(now, &s.encoding, timestamp, size, len(s.turns))
 	// A canvas gives frames only while it is drawn on, so a later request for a keyframe goes unanswered.
@@ -92,7 +68,7 @@ func (p *Person) repeatScreen(now time.Duration) {
 	for ; s.sentAt != 0 && now-s.sentAt >= screenRepeat; s.sentAt += screenRepeat {
 		if s.keyframeWanted && p.sends(now, s.stream) {
 			p.settle(now)
-			p.sendEncoded(now, &s.encoding, wire.Ticks(now, codec.VP8.ClockRate), s.keyframe, len(s.turns))
+			p.sendEncoded(now, &s.encoding, wire.Ticks(now, codec.VP8.ClockRate), pageBytes, len(s.turns))
 		}
 	}
 }
@@ -106,7 +82,7 @@ type screenView struct {
 }
 
 func newScreenView(s *screen) *screenView {
-	return &screenView{decoder: newDecoder(&s.log), playback: playback{freeze: 2 * stillSlides.interval, off: &offTimes{}}}
+	return &screenView{decoder: newDecoder(&s.log), playback: playback{freeze: 2 * screenInterval, off: &offTimes{}}}
 }
 
 func (s *screenView) score(n uint32) {

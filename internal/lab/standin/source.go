@@ -56,8 +56,6 @@ type Media struct {
 	SmallBps           int     // the part of VideoBps that goes to a second encoding, if any
 	// Lags keeps its lines at any rate, and takes about a second to slow down, as Chromium's AV1 does.
 	Lags bool
-	// SlidesSharpen gives a screen 15 frames a second, and pages that turn sharp over the frames that follow.
-	SlidesSharpen bool
 	// Browser adds what Chromium's encoder does under the SDK.
 	Browser bool
 	// NoWorker is a Browser that can make neither a cover nor copies of its audio.

@@ -168,12 +168,9 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	return true
 }
 
-// OwnsBottleneck reports a fallen link that nobody else has shown to use.
-func (e *Estimator) OwnsBottleneck() bool { return e.fall.down() && e.fall.held >= ownProbes }
-
 // Fill is the part of a short link that publishers are asked to fill, while video waits so long in the relay.
 func (e *Estimator) Fill(backlog time.Duration) unit.Rate {
-	if e.OwnsBottleneck() {
+	if e.fall.down() && e.fall.held >= ownProbes {
 		return unit.Rate(1 - min(backlog, mostBacklog).Seconds())
 	}
 	return FillShare

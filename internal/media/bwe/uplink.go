@@ -106,9 +106,6 @@ func (u *Uplink) WasFullSince(at time.Duration) bool { return u.fullAt != 0 && u
 // Fallen reports whether the link has just shrunk to under half of its rate.
 func (u *Uplink) Fallen(now time.Duration) bool { return u.fall.recent(now) }
 
-// Shrunk reports whether it has yet to come back from that.
-func (u *Uplink) Shrunk() bool { return u.fall.down() }
-
 // Overflows reports a lasting queue of that length.
 func (u *Uplink) Overflows() bool { return u.delay.queue > uplinkQueue }
 

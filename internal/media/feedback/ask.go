@@ -3,8 +3,6 @@ package feedback
 import (
 	"cmp"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 // A browser reports every 62 ms, and never repeats a report that was lost. Chromium also reports at once on
@@ -13,9 +11,8 @@ import (
 const (
 	// askAbove is the loss from which that is worth its bytes. Below it, hardly a repair is late.
 	askAbove = 0.04
-	// askEvery is the least time between two requests. Their reports take 3% of a roomyUplink, and of a thinner one too, since it is asked less often.
-	askEvery    = 12 * ms
-	roomyUplink = 1200 * unit.Kbps
+	// askEvery is the least time between two requests.
+	askEvery = 12 * ms
 	// mostAsked keeps a report under 200 bytes.
 	mostAsked = 128
 	// A crowdedQueue on the way back that lasts for crowdedAfter shows reports to be filling an uplink, perhaps one that many share.
@@ -55,12 +52,12 @@ func (p *Path) WatchCrowding(now, waited time.Duration) {
 
 // Ask returns how many numbers the next send should ask to have reported, or zero. That is all
 // that no report has covered, so a lost report costs nothing, and those that may still come late. The send must then have the flag Asks.
-func (p *Path) Ask(now time.Duration, uplink unit.Rate) (count uint16) {
+func (p *Path) Ask(now time.Duration) (count uint16) {
 	a := &p.asking
 	if now < a.nextAt || p.Down.Share() < askAbove || p.recovering() || !a.answered && a.trials >= mostTrials {
 		return 0
 	}
-	if a.nextAt = now + max(a.gap(now), time.Duration(float64(askEvery)*float64(roomyUplink/uplink))); !a.answered {
+	if a.nextAt = now + a.gap(now); !a.answered {
 		a.nextAt, a.trials = now+trialGap, a.trials+1
 	}
 	return uint16(min(p.sends.End()+1-p.unsettled(now), mostAsked))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
-	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 type nobody struct{}
@@ -108,24 +107,6 @@ func TestASilenceOnTCPIsNoOutage(t *testing.T) {
 		p.Enter(Send{At: now})
 		if p.WatchSilence(now+time.Second, true); p.Outage() == ordered || p.Dark() == ordered {
 			t.Errorf("ordered is %v, outage %v and dark %v", ordered, p.Outage(), p.Dark())
-		}
-	}
-}
-
-func TestReportsOnRequestTakeTheSameShareOfAThinUplink(t *testing.T) {
-	for uplink, want := range map[unit.Rate]int{10 * unit.Mbps: 100, 1200 * unit.Kbps: 100, 400 * unit.Kbps: 34} {
-		p, now := reportedPath(0)
-		p.Down.Add(1000, 4000)
-		p.Roll()
-		p.asking.answered = true
-		asked := 0
-		for end := now + 1200*ms; now < end; now += ms {
-			if p.Ask(now, uplink) > 0 {
-				asked++
-			}
-		}
-		if asked != want {
-			t.Errorf("%v is asked %d times, not %d", uplink, asked, want)
 		}
 	}
 }

@@ -76,11 +76,6 @@ func (p *Path) Gentle() bool {
 	return p.silence.overdue > min(p.silence.outageAfter()-gentleLead, latestGentle) || p.recovering()
 }
 
-// BackFromBriefOutage reports whether the pace is Gentle only for an outage that has ended, and was brief.
-func (p *Path) BackFromBriefOutage() bool {
-	return p.recovering() && p.silence.overdue <= 0 && p.silence.brief()
-}
-
 // GentlePace is a little more than the link usually carries for this media.
 func (p *Path) GentlePace(demand unit.Rate) unit.Rate {
 	loss := p.silence.usualLoss

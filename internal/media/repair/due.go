@@ -70,15 +70,6 @@ func (t *Track) Lead() time.Duration {
 	return 0
 }
 
-// leadOf is the Lead of a packet's next copy. Insurance has none on a link that its media
-// fills, where each copy holds a large video back until its own repairs come too late.
-func (t *Track) leadOf(record *delivery) time.Duration {
-	if record.state == sent && t.link.Filled {
-		return 0
-	}
-	return t.Lead()
-}
-
 // Sort puts the due packets of a link's tracks in the order of sending.
 func Sort(due []Due) {
 	slices.SortStableFunc(due, func(a, b Due) int { return cmp.Compare(a.Rank, b.Rank) })
@@ -113,7 +104,7 @@ func (t *Track) AppendDue(now time.Duration, track int, list []Due) []Due {
 			break // Those after it were sent later, and are just as quiet.
 		}
 		if due <= now && len(list) < cap(list) {
-			list = append(list, Due{Seq: seq, Rank: rank - t.leadOf(record), Track: track})
+			list = append(list, Due{Seq: seq, Rank: rank - t.Lead(), Track: track})
 		}
 	}
 	return list

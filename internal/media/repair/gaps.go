@@ -28,8 +28,6 @@ const (
 	congestedQueue, congestedRepeat = 120 * ms, 400 * ms
 	// Behind a burst of over crowdedPackets, as after an outage, a second copy would be asked for before the first is through.
 	crowdedPackets = 16
-	// So it would behind filledWait on a link that is Filled, where each such copy lengthens the wait, and brings more of them.
-	filledWait = 40 * ms
 	// MaxNACKed keeps one stream's NACK within half a packet.
 	MaxNACKed = 128
 	// smallOverdue is just over a small encoding's frame interval. After smallQuietUntil it is taken to be off.
@@ -46,7 +44,6 @@ type Publisher struct {
 	Rate        unit.Rate     // the link's own
 	Video       bool
 	Unwelcome   bool // resends would push other packets out of the link, or the relay's socket
-	Filled      bool // the link has no room for needless copies
 	KnowsRTT    bool // a report has let it measure its round trip
 }
 
@@ -61,9 +58,6 @@ func (p Publisher) repeat(missing int) time.Duration {
 	}
 	if p.Rate.BytesIn(p.LastWait) > crowdedPackets*usualPacket {
 		repeat = max(repeat, 2*p.LastWait)
-	}
-	if p.Filled && p.LastWait > filledWait {
-		repeat = max(repeat, p.RTT+p.LastWait)
 	}
 	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
 		repeat = max(repeat, blindSpacing)

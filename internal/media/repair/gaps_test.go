@@ -32,15 +32,6 @@ func TestAPublisherIsNotAskedAgainWhileABurstHoldsUpItsResends(t *testing.T) {
 	}
 }
 
-func TestAFilledUplinkIsNotAskedAgainWhileItsResendWaits(t *testing.T) {
-	waiting := Publisher{MaxAge: 700 * ms, RTT: 55 * ms, LastWait: 70 * ms, Loss: 0.08, Rate: 600 * unit.Kbps, KnowsRTT: true, Filled: true}
-	idle := waiting
-	idle.LastWait = 15 * ms
-	if waiting.repeat(1) < waiting.RTT+waiting.LastWait || idle.repeat(1) > 15*ms {
-		t.Errorf("it is asked every %v, and every %v with no queue", waiting.repeat(1), idle.repeat(1))
-	}
-}
-
 func TestAThinUplinkIsAskedForAFewPacketsAtATimeFromTheOldest(t *testing.T) {
 	memory := new(history.Pool).NewHistory()
 	packets, gaps := memory.NewLog(), Gaps{}

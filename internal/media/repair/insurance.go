@@ -28,8 +28,6 @@ const (
 	acceptedAudioRisk = 0.14
 	// A small encoding or a screen accepts smallRisk times that. Its copies are few, and nothing covers its stalls.
 	smallRisk = 0.1
-	// On a link that loses much, a screen accepts less again: one packet in each page's 300 is enough to freeze it for a second.
-	lossyScreenRisk = 0.1
 	// On a link that loses over farLoss, and has time for fewer than farTries, each of its packets is insured from the start.
 	farLoss, farTries = 0.1, 3
 	// A better link needs few copies and has room for them, so they are cheaper: down to
@@ -125,9 +123,6 @@ func (t *Track) accepted() float64 {
 	}
 	if t.stream.Small || t.stream.Screen {
 		accepted *= smallRisk
-	}
-	if t.stream.Screen && Bursty(t.link.path.Down.Share()) {
-		accepted *= lossyScreenRisk
 	}
 	return accepted
 }

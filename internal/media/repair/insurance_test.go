@@ -168,36 +168,3 @@ func TestASmallEncodingIsInsuredFromTheStartOnlyOnAFarLossyLink(t *testing.T) {
 		}
 	}
 }
-
-func TestAScreenAcceptsLessRiskOnlyOnALinkThatLosesMuch(t *testing.T) {
-	for lost, lower := range map[int]bool{20: false, 120: true} {
-		r := newRig()
-		r.link.path.Down.Add(lost, 1000-lost)
-		r.link.path.Roll()
-		r.stream.Small = true
-		small := r.accepted()
-		r.stream.Small, r.stream.Screen = false, true
-		if screen := r.accepted(); (screen < small/2) != lower {
-			t.Errorf("with %d lost, it accepts %v, and a small encoding %v", lost, screen, small)
-		}
-	}
-}
-
-func TestOnAFilledLinkOnlyAKnownLossOfASmallEncodingGoesFirst(t *testing.T) {
-	lostLead := func(known bool) time.Duration {
-		r, deadline := newDoubtfulRig()
-		if r.stream.Small = true; known {
-			r.link.bucket.Earn(10_000)
-			r.deliveries.record(r.next).state = lost
-		}
-		roomy := r.rankAt(deadline - 60*ms)
-		r.link.Filled = true
-		if roomy == unit.Never {
-			t.Fatal("no copy is due")
-		}
-		return r.rankAt(deadline-60*ms) - roomy
-	}
-	if insurance, known := lostLead(false), lostLead(true); insurance != smallLead || known != 0 {
-		t.Errorf("insurance ranks %v later, and a known loss %v", insurance, known)
-	}
-}

@@ -26,7 +26,6 @@ type Conditions struct {
 	Fallen       bool // the link has just shrunk to under half of its rate
 	CarriesSmall bool // a small encoding is being sent
 	Short        bool // the link is too small for its media
-	Filled       bool // and its publishers are asked to fill all of it
 	Thrifty      bool // the relay is short of CPU
 }
 

@@ -1284,33 +1284,3 @@
   with: "policedLoss = 1"
   package: internal/lab/edgecases
   test: TestAPublisherFollowsAPolicerThatPassesWholeFrames
-- name: page-after-brief-outage
-  file: orders.go
-  text: "case d.path.BackFromBriefOutage()"
-  with: "case false"
-  package: internal/lab/edgecases
-  test: TestOnlyALongOutageSlowsTheNextPage
-- name: lossy-screen-risk
-  file: repair/insurance.go
-  text: "lossyScreenRisk = 0.1"
-  with: "lossyScreenRisk = 1"
-  package: internal/media/repair
-  test: TestAScreenAcceptsLessRisk
-- name: ask-thin
-  file: feedback/ask.go
-  text: "roomyUplink = 1200"
-  with: "roomyUplink = 0"
-  package: internal/media/feedback
-  test: TestReportsOnRequestTakeTheSameShare
-- name: filled-insurance
-  file: repair/due.go
-  text: "&& t.link.Filled"
-  with: "&& false"
-  package: internal/media/repair
-  test: TestOnAFilledLink
-- name: up-filled
-  file: repair/gaps.go
-  text: "filledWait = 40"
-  with: "filledWait = 4000"
-  package: internal/media/repair
-  test: TestAFilledUplink
