@@ -1,6 +1,6 @@
 # Fewer broken chains: slides, and a link that swings
 
-**The rules in bold were chosen, but none is in the product yet,** nor is `slides_sharpen`. The browser tests have not run on them.
+**The rules in bold were chosen, but none is in the product yet,** nor is `slides_sharpen`. The browser tests have not run on them. Their code is the commit "Try rules that break fewer chains on slides and fallen links".
 
 Entries are frozen %; concealed %; PSNR in dB; mouth to ear in ms, unless a table says otherwise.
 

@@ -90,3 +90,24 @@ These were on builds from b8a01f56 on, beside other work.
 | The same 60 streams and seed, on eight cores | It passed, with a worst resume of 1.98 s. The relays alone took two cores. |
 | The audit, three rounds on two cores | All were inconclusive from stalls, with no violation. |
 | The audit, four rounds on three cores each | All passed: 11 faults, 900,000 packets, and a worst resume of 1.22 s. A round took about a minute. |
+
+## The final run
+
+It ran on 0945cb07, on 24 cores, in 15 minutes. The only later change to the product is to how the Go client dates frames.
+
+| Part | Passed; failed; inconclusive | Faults | Calls or changes | Packets | Violations |
+| --- | --- | --- | --- | --- | --- |
+| The audit, 100 seeds from 49473000 | 82; 9; 9 | 295 | 138,598 | 22,112,426 | 107 |
+| Zones | 3; 0; 0 | 15 | 1,144 | 2,322,088 | 0 |
+| Bench | 3; 0; 1 | 21 | 54 | 9,088,493 | 0 |
+
+Seeds are given by their last two digits. None was run again, and no check was changed.
+
+| Seeds | Result |
+| --- | --- |
+| 09, 22, 49, 50, 68 | `unrepaired`, seven gaps of 3.9 to 13.6 s. It is [an open bug](bugs/small-budget-resumes-late.md). |
+| 43, 84 | `messages`, one each. In both records the member had two devices for half a second. The old one got every message before this one, and the new one got this and those that followed. So the member missed nothing, but the judge goes by device. |
+| 67 | `bystanders`: one room moved off a healthy relay. Not traced. |
+| 88 | `events`, 97. Six rooms' events stopped at 29 s, and had not resumed when the round ended at 115 s. Another room's came after a pause of 44 s. The receiver is down for 4 s in every 8, and a node tries a receiver that is down only every 30 s, so a few unlucky tries would explain it. That the events came later is not shown. |
+| 01, 14, 15, 21, 36, 37, 55, 61, 93 | Inconclusive: the audit stalled for 0.4 to 6.7 s. |
+| Bench on the fast path | Inconclusive: its generator fell 71 ms behind. |

@@ -48,3 +48,6 @@ On eight cores, two of the next seven runs still failed, by one flash each (90 a
   The test in virtual time had excused 180 ms for just this. The quickest packet now bounds the clocks' offset too. That test now allows 25 ms there, and fails without the rule.
 - **A page's audio thread stalled by itself,** and lost 50 to 80 ms of samples while its timers ran on time. That came about 5 s after the relay's death, when the node and the second recorder start, and so did the flash at −87 ms.
   The test's pages now report such a stall as they do one of their timers. So the flashes next to it are left out, and may be further apart than 80 ms.
+
+Seven runs then passed, but one had two flashes at −67 and −72 ms, 0.55 s after such a stall. The page's audio clock had lost only 25 ms, so the test now counts 20 ms as a stall.
+A camera follows a slip after 10 to 20 packets of audio, and in a pause those take up to a second. Judging by four packets that came in order failed `TestACameraWhoseTimestampsLeapIsCorrectedAfterwards`, since a slower path then moved the camera. So this stays open.

@@ -49,7 +49,7 @@ function clapperboard() {
     setInterval(() => {
       // The audio has a thread of its own, whose clock falls behind when it stalls.
       const behind = Date.now() - 1000 * audio.currentTime;
-      const stalled = Date.now() - last > 2.5 * 33 || behind - audioBehind > 33;
+      const stalled = Date.now() - last > 2.5 * 33 || behind - audioBehind > 20;
       if (stalled) stalls.push({ from_ms: last, until_ms: Date.now() });
       audioBehind = stalled ? behind : Math.min(audioBehind, behind);
       last = Date.now();
