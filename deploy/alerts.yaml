@@ -170,3 +170,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A lesson on {{ $labels.instance }} is not recorded in full. Check that enough recorders run and can store, and that no client has an old SDK."
+      - alert: RecordingNotStored
+        expr: max by (job) (avg_over_time(brightrelay_recordings_unstored[1m])) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again."

@@ -121,6 +121,20 @@ tests:
             exp_annotations:
               summary: Events wait on a. Its log says what the receiver at webhook-url answers. They are kept for three days.
 
+  - name: a recorder's files wait for a moment, and later for long
+    interval: 15s
+    input_series:
+      - {series: 'brightrelay_recordings_unstored{instance="a"}', values: 0 1x2 0x16 1x20}
+      - {series: 'brightrelay_recordings_unstored{instance="b"}', values: 0 1x2 0x16 1x20}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: RecordingNotStored}
+      - eval_time: 9m
+        alertname: RecordingNotStored
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again.
+
   - name: one lesson has no recorder, one has an old client, and one waits a moment
     interval: 15s
     input_series:

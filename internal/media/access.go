@@ -15,11 +15,13 @@ type Access struct {
 	Hidden []string
 	// Watcher says that no publisher adapts to its link: see watcher.go.
 	Watcher bool
+	// Recorder is a watcher whose wait for a keyframe is short, since what it misses is lost for good.
+	Recorder bool
 }
 
 // Equal reports whether the two are the same.
 func (a Access) Equal(b Access) bool {
-	return a.Denied == b.Denied && a.Watcher == b.Watcher && slices.Equal(a.Hidden, b.Hidden)
+	return a.Denied == b.Denied && a.Watcher == b.Watcher && a.Recorder == b.Recorder && slices.Equal(a.Hidden, b.Hidden)
 }
 
 // SetAccess binds at once, queued packets and resends included. A peer that is no longer hidden must be viewed again.

@@ -85,7 +85,7 @@ func (sub *subscription) need(now time.Duration, need keyframe.Need) {
 			return other != sub && other.heeded() && !other.flowing && !other.down.path.Dark()
 		})
 	}
-	need.Rationed, need.Costly = sub.rationed(now), sub.stream.costly()
+	need.Rationed, need.Costly, need.Recorder = sub.rationed(now), sub.stream.costly(), d.peer.access.Recorder
 	need.Covered = need.Rationed && !need.Costly && sub.Patient()
 	switch sub.stream.need(now, need) {
 	case keyframe.Granted:

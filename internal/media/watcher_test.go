@@ -54,6 +54,28 @@ func TestAWatcherWhosePictureKeepsBreakingGetsFewKeyframes(t *testing.T) {
 	}
 }
 
+func TestARecorderWaitsOnlySecondsForAKeyframe(t *testing.T) {
+	for _, c := range []struct {
+		video   track.Source
+		ssrc    uint32
+		longest time.Duration
+		most    int
+	}{{track.Camera, largeCamera, 4 * time.Second, 27}, {track.Screen, screen, 7 * time.Second, 14}} {
+		p, keyframes := newWatched(t, true, c.video), 0
+		p.viewer.SetAccess(p.now, Access{Watcher: true, Recorder: true})
+		for last, end := p.now, p.now+time.Minute; p.now < end; {
+			sub := p.viewer.down.subscriptionTo(c.ssrc)
+			sub.Break(p.now, sub.stream.packets.End()-1)
+			if asked, _ := p.play(); len(asked) > 0 {
+				keyframes, last = keyframes+len(asked), p.now
+			}
+			if p.now-last > c.longest || keyframes > c.most {
+				t.Fatalf("%+v: it has waited %v, after %d keyframes", c, p.now-last, keyframes)
+			}
+		}
+	}
+}
+
 func TestAWatcherWithACoverCostsTheClassOneLargeKeyframeAMinute(t *testing.T) {
 	p, keyframes := newWatched(t, true, track.Camera), 0
 	p.adapt(track.Covered)

@@ -34,6 +34,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 		return nil
 	}
 	after.Track(before, s.now())
+	writes = s.trackTake(before, after)
 	after.Outbox.On = after.Outbox.On && a.Started != 0
 	if a.Pages < before.Attendance.Pages {
 		writes = append(writes, dropPagesOp(after.ID, a.Pages))

@@ -49,26 +49,28 @@ func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 		return mark, err
 	}
 	if mark > 0 {
-		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.compact(ctx, mark)); err != nil {
+		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.dropTakes(ctx), s.compact(ctx, mark)); err != nil {
 			s.log.Warn("the store was not swept", "error", err)
 		}
 	}
 	return moved, nil
 }
 
-// dropReceipts goes in steps, since all other writes wait for each.
 func (s *Store) dropReceipts(ctx context.Context, before int64) error {
+	return s.dropRange(ctx, layout.Receipts, receiptsFrom(before))
+}
+
+// dropRange goes in steps, since all other writes wait for each.
+func (s *Store) dropRange(ctx context.Context, from, until string) error {
 	const step = 500
 	for more := true; more; {
-		old, err := s.read(ctx, &pb.RangeRequest{
-			Key: []byte(layout.Receipts), RangeEnd: []byte(receiptsFrom(before)), Limit: step, KeysOnly: true,
-		})
+		old, err := s.read(ctx, &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(until), Limit: step, KeysOnly: true})
 		if err != nil || len(old.Kvs) == 0 {
 			return err
 		}
 		end := string(old.Kvs[len(old.Kvs)-1].Key) + "\x00"
 		// The put makes a revision on every member, also on one where a damaged key leaves nothing to delete.
-		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(layout.Receipts, end), putOp(layout.Barrier, nil)}}); err != nil {
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(from, end), putOp(layout.Barrier, nil)}}); err != nil {
 			return err
 		}
 		more = old.More

@@ -2,9 +2,14 @@ package apiclient
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 )
+
+// All of these calls are for `brightrelay record`. A take is named by its start in Unix milliseconds.
+// Before cluster version 3 there are none, and zero stands for all that a room has recorded.
 
 // ClaimRequest asks one relay for up to Limit of its lessons that lack a recorder.
 type ClaimRequest struct {
@@ -18,32 +23,92 @@ type Claims struct {
 	Relays []string `json:"relays"`
 	// Archive is that relay's setting.
 	Archive string `json:"archive,omitempty"`
+	// Time is the cluster's.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Claim lets a recorder join one lesson.
 type Claim struct {
 	Room  string   `json:"room"`
+	Take  int64    `json:"take,omitempty"`
 	Token string   `json:"token"`
 	URLs  []string `json:"urls"`
+}
+
+// MaxHeldTakes bounds one recorder's Holdings.
+const MaxHeldTakes = 20_000
+
+// Holdings are the takes to which a recorder may still add files.
+type Holdings struct {
+	Takes []HeldTake `json:"takes,omitempty"`
+	// Replaces names the recorders whose spools this one has taken over.
+	Replaces []string `json:"replaces,omitempty"`
+}
+
+// HeldTake is one of those.
+type HeldTake struct {
+	Room string `json:"room"`
+	Take int64  `json:"take,omitempty"`
+	// Unstored says that its files do not reach the archive.
+	Unstored bool `json:"unstored,omitempty"`
+}
+
+// TakeState is what one relay knows of a take.
+type TakeState struct {
+	Over bool `json:"over"`
+	// Ended is zero unless it is over, and the time is known.
+	Ended int64 `json:"ended,omitempty"`
+	// Held says that a recorder may still add files.
+	Held bool `json:"held"`
 }
 
 // RecordingReady says that the archive has a recording.
 type RecordingReady struct {
 	Started  time.Time `json:"started"`
 	Location string    `json:"location"`
+	// IsTake says that Started names a take.
+	IsTake bool `json:"is_take,omitempty"`
+	// LateFiles counts those that came after the take was first announced. Each count is an event of its own.
+	LateFiles int `json:"late_files,omitempty"`
 }
 
-// Announcement says whether a RecordingReady became an event. It does not while the lesson is still to be recorded.
+// Announcement says whether a RecordingReady became an event. It does not while more may be recorded or stored.
 type Announcement struct {
 	Announced bool `json:"announced"`
 }
 
-// ClaimLessons is for a recorder.
-func (c *Client) ClaimLessons(ctx context.Context, limit int) (Claims, error) {
-	return request[Claims](ctx, c, http.MethodPost, "/v1/recordings", ClaimRequest{limit})
+// ArchiveUse says whether a recorder has used the archive at a location.
+type ArchiveUse struct {
+	Location string `json:"location"`
+	Used     bool   `json:"used"`
 }
 
-// AnnounceRecording is for a recorder.
+// ClaimLessons is ClaimLessonsAs with no name.
+func (c *Client) ClaimLessons(ctx context.Context, limit int) (Claims, error) {
+	return c.ClaimLessonsAs(ctx, "", limit)
+}
+
+// ClaimLessonsAs names the recorder in the query, since an older relay refuses a field that it does not know.
+func (c *Client) ClaimLessonsAs(ctx context.Context, recorder string, limit int) (Claims, error) {
+	return request[Claims](ctx, c, http.MethodPost, "/v1/recordings?recorder="+url.QueryEscape(recorder), ClaimRequest{limit})
+}
+
+// ReportHoldings replaces what one relay knows of a recorder.
+func (c *Client) ReportHoldings(ctx context.Context, recorder string, holdings Holdings) error {
+	return c.do(ctx, http.MethodPut, "/v1/recorders/"+url.PathEscape(recorder), holdings, nil)
+}
+
+// Take also answers for a room that has been deleted.
+func (c *Client) Take(ctx context.Context, roomID string, take int64) (TakeState, error) {
+	return request[TakeState](ctx, c, http.MethodGet, fmt.Sprint(roomPath(roomID), "/recordings?take=", take), nil)
+}
+
+// AnnounceRecording stores the event recording.ready. A repeat has the same ID.
 func (c *Client) AnnounceRecording(ctx context.Context, roomID string, ready RecordingReady) (Announcement, error) {
 	return request[Announcement](ctx, c, http.MethodPost, roomPath(roomID)+"/recordings", ready)
+}
+
+// UseArchive notes a use if it is given one, and says whether there has been any.
+func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, error) {
+	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives", use)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -27,7 +28,9 @@ type Cluster interface {
 	// Unless started names the process, it drops only a relay that no room waits for.
 	Forget(ctx context.Context, relay string, started *time.Time) error
 	// ClaimUnrecorded returns some of this relay's rooms that lack their recorder, and then not again for a moment. It lists the relays' URLs too.
-	ClaimUnrecorded(limit int) (rooms []room.Room, relays []string)
+	ClaimUnrecorded(recorder string, limit int) (rooms []room.Room, relays []string)
+	// Holdings is what the recorders have told this relay.
+	Holdings() *recorders.Holdings
 	// Stays returns those in a room's record, with the open ones brought up to now.
 	Stays(ctx context.Context, r room.Room) []room.Stay
 	// Stats asks the room's owner for its people's samples. Only the ID of each

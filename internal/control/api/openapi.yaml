@@ -155,6 +155,7 @@ paths:
     post:
       operationId: claimLessons
       summary: For `brightrelay record`, claim this relay's lessons that lack a recorder
+      parameters: [{name: recorder, in: query, allowEmptyValue: true, schema: {type: string}, description: A lesson that this recorder has failed is offered to others first.}]
       requestBody:
         content: {application/json: {schema: {type: object, properties: {limit: {type: integer, minimum: 0, maximum: 100}}}}}
       responses:
@@ -168,22 +169,62 @@ paths:
                 properties:
                   lessons:
                     type: array
-                    items: {type: object, properties: {room: {type: string}, token: {type: string}, urls: {type: array, items: {type: string}}}}
+                    items: {type: object, properties: {room: {type: string}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: The relay's setting.}
+                  time: {type: string, format: date-time, description: The cluster's.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recorders/{recorder}:
+    parameters: [{name: recorder, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: reportHoldings
+      summary: For `brightrelay record`, tell this relay the takes to which a recorder may still add files
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                takes: {type: array, items: {type: object, properties: {room: {type: string}, take: {type: integer}, unstored: {type: boolean}}}}
+                replaces: {type: array, items: {type: string}, description: The recorders whose spools it has taken over.}
+      responses:
+        "204": {description: "It counts for 30 s, or for 15 minutes if any take is unstored."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archives:
+    post:
+      operationId: useArchive
+      summary: For `brightrelay record`, note or ask whether an archive has been used
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [location], properties: {location: {type: string}, used: {type: boolean}}}}}
+      responses:
+        "200":
+          description: Whether any recorder has used it.
+          content: {application/json: {schema: {type: object, required: [used], properties: {location: {type: string}, used: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/recordings:
     parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: getTake
+      summary: For `brightrelay record`, ask whether a take has ended and is stored
+      parameters: [{name: take, in: query, required: true, schema: {type: integer, minimum: 0}, description: "That of a claim, or 0 for all of the room's."}]
+      responses:
+        "200":
+          description: It is held while a recorder may still add files. The end is in Unix milliseconds.
+          content: {application/json: {schema: {type: object, required: [over, held], properties: {over: {type: boolean}, ended: {type: integer}, held: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: announceRecording
       summary: For `brightrelay record`, store the event `recording.ready`
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [started, location], properties: {started: {type: string, format: date-time}, location: {type: string}}}
+            schema:
+              type: object
+              required: [started, location]
+              properties: {started: {type: string, format: date-time}, location: {type: string}, is_take: {type: boolean}, late_files: {type: integer}}
       responses:
         "200":
-          description: It is not announced while the lesson is still to be recorded.
+          description: It is not announced while more may be recorded or stored.
           content: {application/json: {schema: {type: object, required: [announced], properties: {announced: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/relays:

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -13,6 +16,8 @@ import (
 const (
 	maxClaims   = 100
 	maxLocation = 4096
+	// maxHoldingsBody fits apiclient.MaxHeldTakes with the longest IDs.
+	maxHoldingsBody = 4 << 20
 )
 
 // claimLessons needs no store, so a recorder is found as fast however busy that is.
@@ -24,37 +29,98 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	if asked.Limit < 0 || asked.Limit > maxClaims {
 		return nil, invalid("limit", "must be from 0 to %d", maxClaims)
 	}
-	rooms, relays := s.Cluster.ClaimUnrecorded(asked.Limit)
-	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: s.Archive}
+	recorder := r.URL.Query().Get("recorder")
+	if err := room.ValidateID("recorder", recorder); err != nil && recorder != "" {
+		return nil, err
+	}
+	rooms, relays := s.Cluster.ClaimUnrecorded(recorder, asked.Limit)
+	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: s.Archive, Time: s.Clock.Now().UTC()}
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
 		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Now().Add(DefaultTokenTTL)})
 		if err != nil {
 			return nil, err
 		}
-		claims.Lessons = append(claims.Lessons, apiclient.Claim{Room: record.ID, Token: signed, URLs: s.Cluster.JoinURLs(record)})
+		claims.Lessons = append(claims.Lessons, apiclient.Claim{Room: record.ID, Take: int64(record.Take.Running()), Token: signed, URLs: s.Cluster.JoinURLs(record)})
 	}
 	return claims, nil
 }
 
-// announceRecording takes a room that has been deleted too.
+func (s *server) reportHoldings(r *http.Request) (any, error) {
+	holdings, err := readBody[apiclient.Holdings](r, maxHoldingsBody)
+	if err := cmp.Or(err, room.ValidateID("recorder", r.PathValue("recorder"))); err != nil {
+		return nil, err
+	}
+	if !s.Cluster.Holdings().Report(r.PathValue("recorder"), holdings) {
+		return nil, &Error{Code: CodeBusy, Message: "too many recorders report to this node"}
+	}
+	return nil, nil
+}
+
+// isOver reports whether nothing more of a take will be recorded. Zero is any of the room's, which may have been deleted.
+func (s *server) isOver(r *http.Request, take int64) (bool, error) {
+	record, err := s.Store.Get(r.Context(), r.PathValue("room"))
+	switch {
+	case err != nil && !errors.Is(err, store.ErrNotFound):
+		return false, err
+	case take == 0:
+		return !record.NeedsRecorder(s.Clock.Now()), nil
+	}
+	return int64(record.Take.Running()) != take, nil
+}
+
+func (s *server) getTake(r *http.Request) (any, error) {
+	take, err := strconv.ParseInt(r.URL.Query().Get("take"), 10, 64)
+	if err != nil || take < 0 {
+		return nil, invalid("take", "must be that of a claim, or 0")
+	}
+	over, err := s.isOver(r, take)
+	var ended room.Millis
+	if over && take != 0 {
+		ended, err = s.Store.TakeEnded(r.Context(), r.PathValue("room"), room.Millis(take))
+	}
+	holdings := s.Cluster.Holdings()
+	return apiclient.TakeState{Over: over, Ended: int64(ended), Held: !holdings.Complete() || holdings.Held(r.PathValue("room"), take)}, err
+}
+
+func checkLocation(location string) error {
+	if location == "" || len(location) > maxLocation {
+		return invalid("location", "must have 1 to %d bytes", maxLocation)
+	}
+	return nil
+}
+
 func (s *server) announceRecording(r *http.Request) (any, error) {
 	ready, err := readBody[apiclient.RecordingReady](r, maxBody)
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, checkLocation(ready.Location)); err != nil {
 		return nil, err
-	case ready.Started.UnixMilli() <= 0:
-		return nil, invalid("started", "must be the time at which the recording began")
-	case ready.Location == "" || len(ready.Location) > maxLocation:
-		return nil, invalid("location", "must have 1 to %d bytes", maxLocation)
 	}
-	id, now := r.PathValue("room"), s.Clock.Now()
-	record, err := s.Store.Get(r.Context(), id)
-	if err != nil && !errors.Is(err, store.ErrNotFound) || record.NeedsRecorder(now) {
+	id, started, take := r.PathValue("room"), ready.Started.UnixMilli(), int64(0)
+	if started <= 0 {
+		return nil, invalid("started", "must be the time at which the recording began")
+	} else if ready.IsTake {
+		take = started
+	}
+	if over, err := s.isOver(r, take); !over || s.Cluster.Holdings().Held(id, take) {
 		return apiclient.Announcement{}, err
 	}
-	started := ready.Started.UnixMilli() // which gives a repeat the same ID
-	return apiclient.Announcement{Announced: true}, s.Store.AddToBacklog(r.Context(), room.Batch{Room: id, Outbox: id + "/recordings", Events: []room.Event{{
-		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(now.UnixMilli()), Started: room.Millis(started), Location: ready.Location,
+	outbox := id + "/recordings" // which with the start gives a repeat the same ID
+	if ready.LateFiles > 0 {
+		outbox += fmt.Sprint("/", ready.LateFiles)
+	}
+	return apiclient.Announcement{Announced: true}, s.Store.AnnounceTake(r.Context(), room.Millis(started), room.Batch{Room: id, Outbox: outbox, Events: []room.Event{{
+		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(s.Clock.Now().UnixMilli()), Started: room.Millis(started), Location: ready.Location,
 	}}})
+}
+
+func (s *server) useArchive(r *http.Request) (any, error) {
+	use, err := readBody[apiclient.ArchiveUse](r, maxBody)
+	if err := cmp.Or(err, checkLocation(use.Location)); err != nil {
+		return nil, err
+	}
+	if use.Used {
+		return use, s.Store.NoteArchive(r.Context(), use.Location)
+	}
+	use.Used, err = s.Store.KnowsArchive(r.Context(), use.Location)
+	return use, err
 }

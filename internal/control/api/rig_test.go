@@ -17,6 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -27,6 +28,7 @@ type fakeCluster struct {
 	stuck, draining atomic.Bool
 	applied         atomic.Int64
 	calls           room.Calls
+	holdings        recorders.Holdings
 	// meanwhile, if set, runs once between a confirmation and its answer.
 	meanwhile func()
 }
@@ -77,7 +79,9 @@ func (c *fakeCluster) Stats(context.Context, room.Room) ([]PersonStats, error) {
 
 func (c *fakeCluster) Stays(_ context.Context, r room.Room) []room.Stay { return r.Attendance.Stays }
 
-func (c *fakeCluster) ClaimUnrecorded(int) ([]room.Room, []string) {
+func (c *fakeCluster) Holdings() *recorders.Holdings { return &c.holdings }
+
+func (c *fakeCluster) ClaimUnrecorded(string, int) ([]room.Room, []string) {
 	return []room.Room{{ID: "a", Rules: room.Rules{Record: true}}}, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/control/signal"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
@@ -72,7 +73,8 @@ type Cluster struct {
 	applying   roomLocks
 	departures departures
 	controls   controls
-	claims     claims
+	claims     recorders.Claims
+	holdings   recorders.Holdings
 	ports      portCheck // for checkPorts alone
 	// portsSilent says that no witness reached this relay in the last round.
 	portsSilent, keysDisputed atomic.Bool
@@ -114,7 +116,6 @@ func New(config Config) *Cluster {
 		outlet:     newOutlet(config.Heartbeats),
 		peerHTTP:   newPeerClient(config.Keys),
 		parties:    parties{last: map[string]*party{}},
-		claims:     claims{at: map[string]time.Time{}},
 		departures: departures{words: map[leaver]heldWord{}},
 		joined:     make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{}, desertions: map[string]desertion{},

@@ -1,56 +1,55 @@
 package cluster
 
 import (
-	"maps"
-	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// claimLasts is a recorder's time to join. After it the lesson is offered again, and the later recorder replaces the earlier.
-const claimLasts = 2 * time.Second
-
-// claims holds when each of this relay's lessons was last given to a recorder.
-type claims struct {
-	mu sync.Mutex
-	at map[string]time.Time
-}
-
-func (c *Cluster) toRecord() []string {
-	now := c.config.Clock.Now()
-	return c.heldRooms(func(r *room.Room) bool { return r.Owner == c.name && r.NeedsRecorder(now) })
+// toRecord returns the running take of each of this relay's lessons that is to be recorded.
+func (c *Cluster) toRecord() map[string]room.Millis {
+	now, takes := c.config.Clock.Now(), map[string]room.Millis{}
+	c.heldRooms(func(r *room.Room) bool {
+		if r.Owner == c.name && r.NeedsRecorder(now) {
+			takes[r.ID] = r.Take.Running()
+		}
+		return false
+	})
+	return takes
 }
 
 // ClaimUnrecorded implements api.Cluster.
-func (c *Cluster) ClaimUnrecorded(limit int) (rooms []room.Room, relays []string) {
+func (c *Cluster) ClaimUnrecorded(recorder string, limit int) (rooms []room.Room, relays []string) {
 	c.with(func(p *plan.Planner, _ time.Duration) {
 		for _, relay := range p.Relays() {
 			relays = append(relays, relay.URL)
 		}
 	})
-	c.claims.mu.Lock()
-	defer c.claims.mu.Unlock()
-	maps.DeleteFunc(c.claims.at, func(_ string, at time.Time) bool { return time.Since(at) > claimLasts })
-	for _, id := range c.toRecord() {
-		if _, claimed := c.claims.at[id]; claimed || len(rooms) >= limit || !c.config.Hub.Recording(id).LacksRecorder {
-			continue
-		}
+	var lessons []recorders.Lesson
+	for id, take := range c.toRecord() {
+		lessons = append(lessons, recorders.Lesson{Room: id, Take: int64(take), LacksRecorder: c.config.Hub.Recording(id).LacksRecorder})
+	}
+	for _, id := range c.claims.Claim(recorder, limit, lessons) {
 		if r := c.ownedRecord(id); r.Record && !r.Closed {
-			c.claims.at[id], rooms = time.Now(), append(rooms, r)
+			rooms = append(rooms, r)
 		}
 	}
 	return rooms, relays
 }
 
-// Unrecorded counts this relay's lessons that lack their recorder, and the members of recorded ones who have not been told.
-func (c *Cluster) Unrecorded() (lessons, untold int) {
-	for _, id := range c.toRecord() {
+// Holdings implements api.Cluster.
+func (c *Cluster) Holdings() *recorders.Holdings { return &c.holdings }
+
+// Unrecorded counts this relay's lessons that lack their recorder, the members of recorded ones who have not been told,
+// and the whole cluster's takes whose files do not reach the archive.
+func (c *Cluster) Unrecorded() (lessons, untold, unstored int) {
+	for id := range c.toRecord() {
 		recording := c.config.Hub.Recording(id)
 		if untold += recording.Untold; recording.LacksRecorder {
 			lessons++
 		}
 	}
-	return lessons, untold
+	return lessons, untold, c.holdings.Unstored()
 }

@@ -33,7 +33,7 @@ func (l *Lesson) enforceAccess() {
 
 func (l *Lesson) limit(s *Session) {
 	member := l.memberOf(s)
-	access := media.Access{Denied: s.deniedTracks(member), Watcher: member.Role.Watches()}
+	access := media.Access{Denied: s.deniedTracks(member), Watcher: member.Role.Watches(), Recorder: member.Role == room.Recorder}
 	for _, from := range l.record.Members {
 		if from.ID != member.ID && !l.mayReach(from, member) {
 			access.Hidden = append(access.Hidden, from.ID)

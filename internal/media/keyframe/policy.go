@@ -38,6 +38,8 @@ const (
 	rationBurst, keptForJoins, rationPerSecond = 5, 3, 0.1
 	// A costly one counts for more, since a screen's text then takes seconds to turn sharp again.
 	costlyRations = 3
+	// A recorder has a ration of its own, and so waits at most 3 s for a keyframe, or 6 s for a costly one.
+	recorderBurst, recorderPerSecond, costlyForRecorder = 6, 1.0 / 3, 2
 	// One who has the small picture meanwhile waits until the class has had no keyframe for so long.
 	coveredWait = time.Minute
 
@@ -88,6 +90,8 @@ type Need struct {
 	Rationed, Costly bool
 	// Covered says that such a viewer has the small encoding to show meanwhile.
 	Covered bool
+	// Recorder says that such a viewer is one.
+	Recorder bool
 }
 
 // canWait reports a viewer's picture that has only just broken, or has yet to.
@@ -118,6 +122,7 @@ type Policy struct {
 	reserve   meter.Allowance // for rescues
 	words     meter.Allowance // of needs that are Unconfirmed
 	ration    meter.Allowance // of those that are Rationed
+	recorded  meter.Allowance // of a Recorder's
 
 	lastGranted, newest Viewer
 }
@@ -164,19 +169,38 @@ func (p *Policy) weighRationed(now time.Duration, need Need) Answer {
 	if need.Risk < Certain {
 		return Needless
 	}
-	if need.Covered && need.Viewer != 0 && now-p.arrivedAt < coveredWait {
+	pay := p.payRation
+	if need.Recorder {
+		pay = p.payForRecorder
+	}
+	if !pay(now, need) {
 		return Refused
 	}
+	p.wanted, p.prepaid, p.nextAt = true, true, max(p.nextAt, now)
+	return Granted
+}
+
+func (p *Policy) payRation(now time.Duration, need Need) bool {
+	if need.Covered && need.Viewer != 0 && now-p.arrivedAt < coveredWait {
+		return false
+	}
 	if p.ration.Refill(now, rationPerSecond, rationBurst); p.ration.Left() < 1 || need.Viewer != 0 && p.ration.Left() < keptForJoins+1 {
-		return Refused
+		return false
 	}
 	if need.Costly && need.Viewer != 0 {
 		p.ration.Charge(costlyRations)
 	} else {
 		p.ration.Charge(1)
 	}
-	p.wanted, p.prepaid, p.nextAt = true, true, max(p.nextAt, now)
-	return Granted
+	return true
+}
+
+func (p *Policy) payForRecorder(now time.Duration, need Need) bool {
+	price := 1.0
+	if need.Costly && need.Viewer != 0 {
+		price = costlyForRecorder
+	}
+	return p.recorded.Take(now, price, recorderPerSecond, recorderBurst)
 }
 
 // rescue pays from the reserve, if the picture has stood long enough for what is left of it.

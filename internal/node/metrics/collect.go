@@ -29,7 +29,7 @@ type Sources struct {
 	// Awaited counts the rooms that wait for each silent relay.
 	Awaited func() map[string]int
 	// Unrecorded counts what should be recorded and is not.
-	Unrecorded func() (lessons, untold int)
+	Unrecorded func() (lessons, untold, unstored int)
 	// TURN is nil on a node without it.
 	TURN func() turn.Stats
 }
@@ -48,9 +48,10 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.store(c.Store())
 	out.load(c.Load())
 	out.standing(c.Standing())
-	unrecorded, untold := c.Unrecorded()
+	unrecorded, untold, unstored := c.Unrecorded()
 	out.gauge("lessons_unrecorded", "Lessons that should be recorded, and have no recorder.", float64(unrecorded))
 	out.gauge("people_unrecorded", "Members of recorded rooms whose clients have not confirmed that they were told.", float64(untold))
+	out.gauge("recordings_unstored", "Recordings in the whole cluster whose files do not reach the archive.", float64(unstored))
 	for event, n := range c.Cluster() {
 		out.counter("cluster_events_total", "Takeovers, drains and other events between relays.", n, "event", event)
 	}

@@ -100,6 +100,8 @@ type Room struct {
 	// Attendance and Outbox follow every change: see Track.
 	Attendance Attendance `json:"attendance,omitzero"`
 	Outbox     Outbox     `json:"outbox,omitzero"`
+	// Take is the running one, or else the last: see TrackTake.
+	Take Take `json:"take,omitzero"`
 	// Booked is when the last long-lived token ends. The room is kept until then.
 	Booked time.Time `json:"booked,omitzero"`
 	// Identity is drawn when the record is made. An ID can be used again, and its epochs then start

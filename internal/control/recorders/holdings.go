@@ -1,0 +1,98 @@
+// Package recorders is what one relay knows of the recorders: which has been given each lesson, and what each has yet to store.
+// It is all in memory, since recorders repeat it. See journal/recording.md.
+package recorders
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+)
+
+const (
+	// ReportEvery is how often a recorder repeats its holdings to each relay.
+	ReportEvery = 2 * time.Second
+	// heardAllAfter is the time in which a relay that hears one recorder has heard them all.
+	heardAllAfter = 3 * ReportEvery
+	// A silent recorder is taken for dead after goneAfter. One with files in its spool gets the time for a reboot.
+	goneAfter, goneWithFilesAfter = 30 * time.Second, 15 * time.Minute
+	// maxRecorders is ten times what the peak needs.
+	maxRecorders = 4096
+)
+
+// Holdings has each recorder's last report. The zero value is ready, and any goroutine may call it.
+type Holdings struct {
+	mu      sync.Mutex
+	reports map[string]report
+	// Reports have come without a break from since until last.
+	since, last time.Time
+}
+
+type report struct {
+	takes    map[string][]int64 // by room
+	unstored int
+	lapses   time.Time
+}
+
+// Report takes a recorder's word, unless there are too many recorders.
+func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken bool) {
+	now := time.Now()
+	fresh := report{takes: map[string][]int64{}, lapses: now.Add(goneAfter)}
+	for _, held := range holdings.Takes {
+		if fresh.takes[held.Room] = append(fresh.takes[held.Room], held.Take); held.Unstored {
+			fresh.unstored, fresh.lapses = fresh.unstored+1, now.Add(goneWithFilesAfter)
+		}
+	}
+	defer h.lock()()
+	for _, earlier := range holdings.Replaces {
+		delete(h.reports, earlier)
+	}
+	if delete(h.reports, recorder); len(h.reports) >= maxRecorders {
+		return false
+	}
+	if now.Sub(h.last) > heardAllAfter {
+		h.since = now
+	}
+	h.reports[recorder], h.last = fresh, now
+	return true
+}
+
+// lock also forgets the reports that have lapsed.
+func (h *Holdings) lock() (unlock func()) {
+	h.mu.Lock()
+	if h.reports == nil {
+		h.reports = map[string]report{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(h.reports, func(_ string, r report) bool { return now.After(r.lapses) })
+	return h.mu.Unlock
+}
+
+// Held reports whether a recorder has said that it may add files to a take. Zero, on either side, is any of the room's.
+func (h *Holdings) Held(room string, take int64) bool {
+	defer h.lock()()
+	for _, r := range h.reports {
+		for _, held := range r.takes[room] {
+			if held == take || held == 0 || take == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Complete reports whether every recorder has had time to report, since this relay started, woke or was cut off.
+func (h *Holdings) Complete() bool {
+	defer h.lock()()
+	return h.last.Sub(h.since) >= heardAllAfter && time.Since(h.last) <= heardAllAfter
+}
+
+// Unstored counts the takes whose files do not reach the archive.
+func (h *Holdings) Unstored() (takes int) {
+	defer h.lock()()
+	for _, r := range h.reports {
+		takes += r.unstored
+	}
+	return takes
+}

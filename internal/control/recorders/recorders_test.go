@@ -1,0 +1,83 @@
+package recorders
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+)
+
+const poll = 250 * time.Millisecond
+
+func TestALessonGoesRoundUntilARecorderCanJoin(t *testing.T) {
+	for _, order := range [][]string{{"deaf", "sound"}, {"sound", "deaf"}, {"deaf", "mute", "sound"}, {"deaf", "mute", "blind", "sound"}} {
+		synctest.Test(t, func(t *testing.T) {
+			var claims Claims
+			lesson := []Lesson{{Room: "maths", Take: 1, LacksRecorder: true}}
+			given := 0
+			for round := range 200 {
+				time.Sleep(poll)
+				for _, recorder := range order {
+					if recorder == "sound" && round < 100 || claims.Claim(recorder, 1, lesson) == nil {
+						continue
+					}
+					if given++; recorder == "sound" {
+						if waited := time.Duration(round-100) * poll; waited > claimLasts+poll || given < 5 {
+							t.Errorf("%v: it waited %v, and the others had %d tries", order, waited, given-1)
+						}
+						return
+					}
+				}
+			}
+			t.Errorf("%v: the sound one never got the lesson", order)
+		})
+	}
+}
+
+func TestANewTakeIsOfferedOnceThoughARecorderHasStayed(t *testing.T) {
+	var claims Claims
+	var got []int
+	for _, take := range []int64{1, 1, 2, 2, 1} {
+		got = append(got, len(claims.Claim("one", 1, []Lesson{{Room: "maths", Take: take}})))
+	}
+	if !slices.Equal(got, []int{0, 0, 1, 0, 0}) {
+		t.Error(got)
+	}
+}
+
+func TestATakeIsHeldUntilItsRecorderLetsGoOrIsLongSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h Holdings
+		holds := func(recorder string, unstored bool) {
+			h.Report(recorder, apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: recorder, Take: 7, Unstored: unstored}}})
+		}
+		want := func(when string, complete bool, unstored int, rooms ...string) {
+			t.Helper()
+			held := slices.DeleteFunc([]string{"dead", "spooling", "restarted"}, func(room string) bool { return !h.Held(room, 7) })
+			if !slices.Equal(held, rooms) || h.Complete() != complete || h.Unstored() != unstored || h.Held("dead", 8) {
+				t.Errorf("%s: %v are held, %d unstored, and complete is %v", when, held, h.Unstored(), h.Complete())
+			}
+		}
+		pass := func(d time.Duration) {
+			for range d / ReportEvery {
+				time.Sleep(ReportEvery)
+				h.Report("idle", apiclient.Holdings{Replaces: []string{"restarted"}})
+			}
+		}
+		holds("dead", false)
+		holds("spooling", true)
+		holds("restarted", true)
+		want("at first", false, 2, "dead", "spooling", "restarted")
+		pass(goneAfter)
+		want("after a restart", true, 1, "dead", "spooling")
+		pass(ReportEvery)
+		want("after a death", true, 1, "spooling")
+		time.Sleep(time.Minute)
+		pass(ReportEvery)
+		want("after the relay's pause", false, 1, "spooling")
+		pass(goneWithFilesAfter)
+		want("in the end", true, 0)
+	})
+}

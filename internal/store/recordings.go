@@ -1,0 +1,79 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// takes are kept only once every node does so. An older one would pause a recording, and leave its take running.
+var takes = compat.Feature{Name: "takes", Since: 3}
+
+// takeKept bounds the takes that no recorder announces.
+const takeKept = 7 * 24 * time.Hour
+
+func takeKey(id string, started room.Millis) string {
+	return fmt.Sprintf("%s%016d/%s", layout.Takes, started, id)
+}
+
+// trackTake gives an ended take a key of its own, since a recorder may ask after the next has begun, or the room has gone.
+func (s *Store) trackTake(before, after *room.Room) []*pb.RequestOp {
+	if s.Version() < takes.Since && after.Take.Started == 0 {
+		return nil
+	}
+	ended := after.TrackTake(before, s.now())
+	if ended.Started == 0 {
+		return nil
+	}
+	value, _ := json.Marshal(ended) // it has only plain fields
+	return []*pb.RequestOp{putOp(takeKey(after.ID, ended.Started), value)}
+}
+
+// TakeEnded says when a take that is over ended, or zero if that is no longer known.
+func (s *Store) TakeEnded(ctx context.Context, id string, started room.Millis) (room.Millis, error) {
+	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(takeKey(id, started))})
+	if err != nil || len(found.Kvs) == 0 {
+		return 0, err
+	}
+	var take room.Take
+	if err := unmarshal(found.Kvs[0], func(value []byte) error { return json.Unmarshal(value, &take) }); errors.Is(err, ErrUnreadable) {
+		s.noteUnreadable(err) // its recording must still be announced
+	}
+	return take.Ended, nil
+}
+
+// AnnounceTake stores a batch with a take's event, and forgets the take.
+func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Batch) error {
+	_, err := s.transact(ctx, &pb.TxnRequest{Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)))})
+	return err
+}
+
+func (s *Store) dropTakes(ctx context.Context) error {
+	return s.dropRange(ctx, layout.Takes, takeKey("", room.Millis(s.now().Add(-takeKept).UnixMilli())))
+}
+
+func archiveKey(location string) string {
+	return fmt.Sprintf("%s%.16x", layout.Archives, sha256.Sum256([]byte(location)))
+}
+
+// NoteArchive remembers that a recorder has used the archive at a location.
+func (s *Store) NoteArchive(ctx context.Context, location string) error {
+	value, _ := json.Marshal(map[string]string{"location": location})
+	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(archiveKey(location), value)}})
+	return err
+}
+
+// KnowsArchive reports whether NoteArchive has been called for a location.
+func (s *Store) KnowsArchive(ctx context.Context, location string) (bool, error) {
+	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(archiveKey(location))})
+	return len(found.GetKvs()) > 0, err
+}

@@ -1,0 +1,52 @@
+package room
+
+import (
+	"slices"
+	"time"
+)
+
+// Take is an unbroken stretch of one lesson with Record set. Its start names it. See journal/recording.md.
+type Take struct {
+	Started Millis `json:"started"`
+	Ended   Millis `json:"ended,omitempty"`
+}
+
+// Running returns the take's name, or zero once it has ended.
+func (t Take) Running() Millis {
+	if t.Ended != 0 {
+		return 0
+	}
+	return t.Started
+}
+
+// TrackTake must follow Track. It returns the take that the change has ended, if any.
+func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
+	lesson := r.Attendance.Started
+	recorded, sameLesson := r.Record && !r.Closed && lesson != 0, lesson == before.Attendance.Started
+	if r.Take.Running() != 0 && (!recorded || !sameLesson) {
+		r.Take.Ended = max(r.Take.Started, r.endOfTake(before.Attendance.Started, at))
+		ended = r.Take
+	}
+	if r.Take.Running() == 0 && recorded {
+		started := lesson
+		if sameLesson && !before.Record {
+			started = millis(at)
+		}
+		r.Take = Take{Started: max(started, r.Take.Ended, r.Take.Started+1)}
+	}
+	return ended
+}
+
+// endOfTake is now, unless the last of that lesson's members has gone earlier.
+func (r *Room) endOfTake(lesson Millis, at time.Time) (end Millis) {
+	a := r.Attendance
+	if a.Started == lesson && a.AnyoneThere() {
+		return millis(at)
+	}
+	for _, s := range slices.Concat(slices.Concat(a.NewPages...), a.Stays) {
+		if s.Final || a.Started == lesson {
+			end = max(end, s.Until)
+		}
+	}
+	return min(end, millis(at))
+}
