@@ -160,3 +160,26 @@ func (c *client) checkOffer(before []transport.Slot, publishers map[string]*clie
 		}
 	}
 }
+
+// Chromium plays nothing of an SSRC that returns to an m-line which was emptied.
+func TestATrackKeepsItsLineForAsLongAsItsConnectionLasts(t *testing.T) {
+	for _, layout := range []track.Layout{track.Plain, track.None} {
+		r := &rig{T: t}
+		ann := r.enter("ann", everything)
+		ann.SetScreen(Stopped)
+		bob := r.enter("bob", layout)
+		before := bob.offer.Slots
+		ann.SetScreen(NeverSent)
+		r.enter("cat", everything)
+		for _, members := range [][]string{nil, {"bob"}, {"ann", "bob"}} {
+			if bob.agree(members); !slices.Equal(bob.offer.Slots, before) {
+				t.Errorf("among %v, %+v became %+v", members, before, bob.offer.Slots)
+			}
+		}
+		ann.Leave(true)
+		r.enter("ann", everything)
+		if bob.agree(nil); len(bob.named()) > 0 {
+			t.Errorf("one who may be offered nobody has %+v", bob.offer.Slots)
+		}
+	}
+}

@@ -102,6 +102,20 @@ func (p *Party) wantedSeats(members []string) (seats []seat) {
 			seats = from.appendEncodings(seats)
 		}
 	}
+	return p.appendHeld(seats)
+}
+
+// appendHeld adds the seats that are taken already, for as long as their publishers' connections last. Chromium plays nothing
+// of an SSRC that returns to an m-line which was emptied. So only the packet path withholds a track that may come back.
+func (p *Party) appendHeld(seats []seat) []seat {
+	for _, s := range p.seats {
+		if s.holder == (holder{}) || slices.ContainsFunc(seats, func(wanted seat) bool { return wanted.holder == s.holder }) {
+			continue
+		}
+		if from := p.room.partyOf(s.holder.member); from != nil && slices.ContainsFunc(from.offeredLines, func(l line) bool { return l.SSRC == s.holder.ssrc }) {
+			seats = append(seats, s)
+		}
+	}
 	return seats
 }
 
