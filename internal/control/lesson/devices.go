@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -78,7 +79,8 @@ func (l *Lesson) takeChallenge(pinged *Channel, id uint64, answered bool) {
 }
 
 // evictFor checks a new session's token, and ends the member's present session, unless that is
-// the newer one. Age is the client's when it dialled.
+// the newer one. Age is the client's when it dialled. A client that replaces its own connection has not left,
+// so the caller tells everyone, once it has tried to open the new session.
 func (l *Lesson) evictFor(s *Session, age time.Duration) *protocol.Error {
 	if _, refusal := membership(l.record, s.claims); refusal != nil {
 		return refusal
@@ -88,7 +90,7 @@ func (l *Lesson) evictFor(s *Session, age time.Duration) *protocol.Error {
 	case old.client == s.client && old.channel != nil && age < old.channel.Join.Age:
 		return protocol.NewError(protocol.CodeReconnect, "a later connection of this client got here first")
 	case old.client == s.client:
-		l.end(old, nil)
+		l.makeWay(old, s)
 	case s.began.Before(old.began):
 		return errReplaced
 	default:
@@ -96,6 +98,22 @@ func (l *Lesson) evictFor(s *Session, age time.Duration) *protocol.Error {
 		l.end(old, errReplaced)
 	}
 	return nil
+}
+
+// makeWay ends a session for the next of the same client, with no roster that lacks its member.
+func (l *Lesson) makeWay(old, next *Session) {
+	l.endEach(nil, func(s *Session) bool { return s == old })
+	for _, viewer := range l.sessions {
+		for _, video := range slices.Clone(viewer.paused) {
+			if video.member == old.member() {
+				l.VideoResumed(viewer, video.member, video.track)
+			}
+		}
+	}
+	if next.features.SaysAll { // any other client leaves out a state that has become empty
+		next.state = old.state
+		l.announceSoon(offersDue)
+	}
 }
 
 // device is the record's, unless this owner knows better.

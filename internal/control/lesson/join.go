@@ -151,7 +151,9 @@ func (l *Lesson) enter(c *Channel) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {
-		s, refusal = l.openFor(c, s)
+		if s, refusal = l.openFor(c, s); refusal != nil {
+			l.tellEveryone()
+		}
 	}
 	if refusal != nil {
 		l.refuse(c, refusal)

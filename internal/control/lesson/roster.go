@@ -1,7 +1,6 @@
 package lesson
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
@@ -28,13 +27,8 @@ func (l *Lesson) tellEveryone() {
 }
 
 func (l *Lesson) sendRoster() {
-	var roster protocol.Message
-	differs := l.awaitsTutor() || slices.ContainsFunc(l.sessions, func(s *Session) bool { return l.memberOf(s).Waiting })
-	for i, s := range l.sessions {
-		if i == 0 || differs {
-			roster = l.rosterFor(s)
-		}
-		l.send(s, roster)
+	for _, s := range l.sessions {
+		l.send(s, l.rosterFor(s))
 	}
 	l.updateMessages()
 }

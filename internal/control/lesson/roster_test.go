@@ -46,3 +46,25 @@ func TestStandbysAreToldOnlyTheViewsThatNameSomething(t *testing.T) {
 		t.Errorf("%+v of %+v", got, s.views)
 	}
 }
+
+func TestNobodyGetsTheRecordersRoster(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, room.RecorderID, "ann", "tom")
+	if !c.roster(room.RecorderID).People[0].State.VideoMuted || c.roster("tom").People[0].State.VideoMuted {
+		t.Errorf("Ann has not been told. The recorder is shown %+v, and Tom %+v", c.roster(room.RecorderID).People, c.roster("tom").People)
+	}
+}
+
+func TestAClientThatReplacesItsConnectionStaysInEveryRoster(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "tom")
+	c.a.VideoPaused(c.a.sessionOf("tom"), "ann", track.Camera)
+	old := c.a.sessionOf("ann")
+	c.enter("ann")
+	for _, roster := range c.a.sent(c.channels["tom"], protocol.TypeRoster) {
+		if len(roster.People) != 2 {
+			t.Errorf("Tom is shown %v", idsOf(roster.People))
+		}
+	}
+	if resumed := c.a.sent(c.channels["tom"], protocol.TypeResumed); old.stage != ended || len(resumed) != 1 {
+		t.Errorf("the pause of her old camera ended with %+v", resumed)
+	}
+}
