@@ -1,6 +1,7 @@
 package media
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ func (p *Peer) SetAccess(now time.Duration, access Access) {
 	if p.room == nil {
 		return
 	}
+	p.noteUnhidden(now, access)
 	p.access = access
 	p.applyOff(now)
 	for _, s := range p.up.streams {
@@ -44,6 +46,20 @@ func (p *Peer) SetAccess(now time.Duration, access Access) {
 				c.withdraw(now, sub)
 			}
 		}
+	}
+}
+
+// noteUnhidden keeps when each publisher became visible, for as long as a stream might start at a packet from before that.
+func (p *Peer) noteUnhidden(now time.Duration, next Access) {
+	maps.DeleteFunc(p.unhiddenAt, func(_ string, at time.Duration) bool { return now-at > freshKeyframe })
+	for _, id := range p.access.Hidden {
+		if slices.Contains(next.Hidden, id) {
+			continue
+		}
+		if p.unhiddenAt == nil {
+			p.unhiddenAt = map[string]time.Duration{}
+		}
+		p.unhiddenAt[id] = now
 	}
 }
 

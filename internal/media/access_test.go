@@ -53,3 +53,23 @@ func TestNothingIsResentOnceAccessHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyStartsAtAKeyframeFromWhileItsPublisherWasHidden(t *testing.T) {
+	p := newPresentation(t)
+	p.viewer.SetAccess(p.now, Access{Hidden: []string{""}})
+	p.play()
+	p.seq++
+	p.publish(largeCamera, true)
+	p.now += 100 * ms
+	p.viewer.SetAccess(p.now, Access{})
+	p.view(track.Camera, track.Large)
+	for until := p.now + 100*ms; p.now < until; p.now += TickInterval {
+		p.room.Tick(p.now)
+	}
+	if len(p.seen.packets) > 0 {
+		t.Errorf("the viewer got %v", p.seen.packets)
+	}
+	if _, seen := p.play(); !slices.Contains(seen, largeCamera) {
+		t.Error("the camera never started")
+	}
+}

@@ -90,6 +90,7 @@ type Peer struct {
 	reports reports
 
 	access      Access
+	unhiddenAt  map[string]time.Duration // by publisher: see noteUnhidden
 	switchedOff track.SourceSet
 }
 

@@ -195,9 +195,11 @@ func (sub *subscription) hasKeyframe(now time.Duration) bool {
 
 // mayStartAt rules out a packet from before the peer joined: the same person's
 // last connection may have had it, which would make this copy a resend.
+// It also rules out one from while its publisher was hidden from the peer.
 func (sub *subscription) mayStartAt(now time.Duration, seq int64) bool {
-	packets := &sub.stream.packets
-	return sub.stream.sentWhileOn(seq) && packets.Has(seq) && packets.At(seq).Born() >= max(now-freshKeyframe, sub.down.peer.joinedAt)
+	packets, peer := &sub.stream.packets, sub.down.peer
+	return sub.stream.sentWhileOn(seq) && packets.Has(seq) &&
+		packets.At(seq).Born() >= max(now-freshKeyframe, peer.joinedAt, peer.unhiddenAt[sub.claim.from.config.ID])
 }
 
 // skipTo makes seq the next packet to forward.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 )
 
@@ -39,12 +40,32 @@ func (b *Carriers) Send(m Message) {
 		return
 	}
 	if b.sent++; !b.forgotten {
-		b.kept = append(b.kept, m)
+		b.keep(m)
 	}
 	b.sendOnChannel(b.sent, m)
 	if b.webSocket != nil {
 		b.webSocket(m)
 	}
+}
+
+// keep blanks what the earlier messages show of the lesson, once their member may see it no more.
+// A pong takes the place of each, since a WebSocket's messages are numbered by their count.
+func (b *Carriers) keep(m Message) {
+	if m.Type == TypeError || m.SendsToWait(b.kept) {
+		for i, earlier := range b.kept {
+			if earlier.Type != TypeRoute && earlier.Type != TypeWelcome {
+				b.kept[i] = Message{Type: TypePong}
+			}
+		}
+	}
+	b.kept = append(b.kept, m)
+}
+
+// SendsToWait reports a roster for someone who waits, and whom one of the earlier messages has shown the lesson.
+func (m *Message) SendsToWait(earlier []Message) bool {
+	// One who waits is alone among their roster's people.
+	waits := func(m Message) bool { return m.Type == TypeRoster && len(m.People) == 1 && m.People[0].Waiting }
+	return waits(*m) && slices.ContainsFunc(earlier, func(m Message) bool { return m.Type == TypeRoster && len(m.People) > 0 && !waits(m) })
 }
 
 func (b *Carriers) sendOnChannel(number uint32, m Message) {

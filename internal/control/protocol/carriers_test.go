@@ -30,3 +30,17 @@ func TestEachMessageIsTakenOnceAndInOrder(t *testing.T) {
 		t.Errorf("took %v", taken)
 	}
 }
+
+func TestALateCarrierShowsNothingThatItsMemberMayNoLongerSee(t *testing.T) {
+	waits := Message{Type: TypeRoster, People: []Person{{Member: "bob", Waiting: true}}}
+	for _, last := range []Message{waits, {Type: TypeError}} {
+		var c Carriers
+		for _, m := range []Message{{Type: TypeWelcome}, {Type: TypeRoster, People: []Person{{Member: "ann"}, {Member: "bob"}}}, {Type: TypeOffer}, last} {
+			c.Send(m)
+		}
+		var got []Type
+		if c.AddWebSocket(func(m Message) { got = append(got, m.Type) }); !slices.Equal(got, []Type{TypeWelcome, TypePong, TypePong, last.Type}) {
+			t.Errorf("it got %v", got)
+		}
+	}
+}
