@@ -26,7 +26,11 @@ func (s *server) attendance(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return apiclient.AttendanceOf(append(earlier, s.Cluster.Stays(r.Context(), record)...)), nil
+	latest, err := s.Cluster.Stays(r.Context(), record)
+	if err != nil {
+		return nil, err
+	}
+	return apiclient.AttendanceOf(append(earlier, latest...)), nil
 }
 
 // addEarlierStays completes a backup's rooms, and names the attendance that cannot be read.

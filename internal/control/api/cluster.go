@@ -32,7 +32,7 @@ type Cluster interface {
 	// Holdings is what the recorders have told this relay.
 	Holdings() *recorders.Holdings
 	// Stays returns those in a room's record, with the open ones brought up to now.
-	Stays(ctx context.Context, r room.Room) []room.Stay
+	Stays(ctx context.Context, r room.Room) ([]room.Stay, error)
 	// Stats asks the room's owner for its people's samples. Only the ID of each
 	// Member need be set, and people who never joined may be left out.
 	Stats(ctx context.Context, r room.Room) ([]PersonStats, error)

@@ -77,7 +77,9 @@ func (c *fakeCluster) Stats(context.Context, room.Room) ([]PersonStats, error) {
 	return []PersonStats{{Member: Member{ID: "pupil"}, Connected: true, Samples: []Sample{{Time: time.Now(), Loss: 0.1}}}}, nil
 }
 
-func (c *fakeCluster) Stays(_ context.Context, r room.Room) []room.Stay { return r.Attendance.Stays }
+func (c *fakeCluster) Stays(_ context.Context, r room.Room) ([]room.Stay, error) {
+	return r.Attendance.Stays, nil
+}
 
 func (c *fakeCluster) Holdings() *recorders.Holdings { return &c.holdings }
 

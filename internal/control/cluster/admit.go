@@ -97,6 +97,7 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 		if len(clients) == 0 {
 			return party[0].refusal
 		}
+		c.observeBeforeJoin(r)
 		plan.ReleaseOrphan(r, orphan)
 		err := ask(c, func(p *plan.Planner, now time.Duration) error {
 			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)

@@ -2,15 +2,34 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
+// staysWithin is how long a call of the API waits for an owner's word on attendance.
+const staysWithin = time.Second
+
+var errStaysUnknown error = store.UnavailableError("the room is moving or its relay does not answer, so its attendance is not known now")
+
 // observes reports whether a presence speaks for a record. An owner with no lesson has the zero presence, and nobody there.
 func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
 	return r.Owner == c.name && (present.Epoch == r.Epoch || present.Epoch == 0) && c.config.Store.Version() >= store.Attendance.Since
+}
+
+// observeBeforeJoin lets a join go on with a stay that an outage of the store has kept out of the record.
+func (c *Cluster) observeBeforeJoin(r *room.Room) {
+	if r.Owner != c.name || r.Attendance.Started == 0 && len(r.Clients) == 0 {
+		return
+	}
+	now := c.config.Clock.Now()
+	if present := c.config.Hub.Presence(r.ID); c.observes(r, present) {
+		r.Observe(present, now)
+	}
 }
 
 // toObserve lists the rooms whose attendance needs a write, apart from those that get one anyway.
@@ -36,31 +55,120 @@ type staysRequest struct {
 	Room record `json:"room"`
 }
 
-// Stays implements api.Cluster.
-func (c *Cluster) Stays(ctx context.Context, r room.Room) []room.Stay {
+// Stays implements api.Cluster. Only the owner knows them, so it estimates only once all of the room's relays are dead.
+func (c *Cluster) Stays(ctx context.Context, r room.Room) ([]room.Stay, error) {
 	request := staysRequest{addressee{r.Owner}, record{r, r.Revision}}
-	if r.Attendance.AnyoneThere() && r.Owner != c.name {
-		ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	if r.Owner == c.name {
+		return c.onStays(request)
+	}
+	if len(r.Clients) > 0 {
+		asking, cancel := context.WithTimeout(ctx, staysWithin)
 		defer cancel()
-		if stays, err := call[[]room.Stay](ctx, c, staysPath, request); err == nil {
-			return stays
+		if stays, err := call[[]room.Stay](asking, c, staysPath, request); err == nil {
+			return stays, nil
+		}
+		if !c.hasJoined() || !c.orphaned(ctx, r) {
+			return nil, errStaysUnknown
 		}
 	}
-	stays, _ := c.onStays(request)
-	return stays
+	return staysAt(r, room.Presence{}, c.config.Clock.Now()), nil
 }
 
-// onStays estimates the open stays of a room that another relay owns.
 func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
+	if !c.hasJoined() {
+		return nil, errStarting
+	}
 	r := request.Room.room()
-	if own := c.ownedRecord(r.ID); own.Revision > r.Revision && own.Attendance.Pages == r.Attendance.Pages && own.Created.Equal(r.Created) {
+	if own, _ := c.apply(r); own.Attendance.Pages == r.Attendance.Pages && own.Created.Equal(r.Created) {
 		r = own
 	}
+	now := c.config.Clock.Now()
 	present := c.config.Hub.Presence(r.ID)
-	if !c.observes(&r, present) {
-		present = room.Presence{}
+	if len(r.Clients) > 0 && (!c.observes(&r, present) || c.ownedRecord(r.ID).Tenure() != r.Tenure()) {
+		return nil, errStaysUnknown
 	}
+	return staysAt(r, present, now), nil
+}
+
+func staysAt(r room.Room, present room.Presence, at time.Time) []room.Stay {
 	r = r.Clone()
-	r.Observe(present, c.config.Clock.Now())
-	return r.Attendance.Stays, nil
+	r.Observe(present, at)
+	return r.Attendance.Stays
+}
+
+// awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must estimate them.
+func (c *Cluster) awaitBill(ctx context.Context, r room.Room) {
+	ctx, cancel := context.WithTimeout(ctx, staysWithin)
+	defer cancel()
+	for r.Closed && r.Attendance.AnyoneThere() && wait.Sleep(ctx, checkAgainAfter) {
+		r, _ = c.config.Store.Get(ctx, r.ID) // the deletion stands, so an error only ends the wait
+	}
+}
+
+// lateVisits is what this relay heard in a room that it has lost, and that the store may lack.
+type lateVisits struct {
+	of    room.Room
+	spans []room.Span
+}
+
+// keepUnbilled comes before a record is applied. A relay that was cut off may have served a room long after it moved.
+func (c *Cluster) keepUnbilled(next room.Room) {
+	owned := c.ownedRecord(next.ID)
+	if len(owned.Attendance.Stays) == 0 || owned.Tenure() == next.Tenure() {
+		return
+	}
+	spans := owned.Unstored(c.config.Hub.Presence(next.ID).Hearing)
+	if next = next.Clone(); next.AddLate(spans, nil) {
+		c.unbilled.Store(&lateVisits{owned, spans}, nil)
+	}
+}
+
+// billLate stores what keepUnbilled has kept. What fails waits for the next round.
+func (c *Cluster) billLate(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	var all []*lateVisits
+	for late := range c.unbilled.Range {
+		all = append(all, late.(*lateVisits))
+	}
+	inParallel(all, func(late *lateVisits) {
+		_, err := c.config.Store.Update(ctx, late.of.ID, func(r *room.Room) error {
+			if !r.IsSame(late.of) {
+				return store.ErrNotFound
+			}
+			earlier, err := c.config.Store.EarlierStays(ctx, *r, 0)
+			r.AddLate(late.spans, earlier)
+			return err
+		})
+		if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) {
+			c.unbilled.Delete(late)
+		}
+		if err != nil {
+			c.count("writes_failed", 1)
+		}
+	})
+}
+
+// endStranded ends the lessons among some rooms that no owner will end. Dead remembers the verdicts on relays.
+func (c *Cluster) endStranded(ctx context.Context, rooms []room.Room, dead map[string]bool) {
+	isAlive := func(relay string) bool {
+		if _, judged := dead[relay]; !judged {
+			dead[relay] = c.orphaned(ctx, room.Room{Owner: relay})
+		}
+		return !dead[relay]
+	}
+	stranded := slices.DeleteFunc(slices.Clone(rooms), func(r room.Room) bool {
+		return r.Attendance.Started == 0 || r.Owner != "" && (isAlive(r.Owner) || slices.ContainsFunc(r.Standbys(), isAlive))
+	})
+	inParallel(stranded, func(seen room.Room) {
+		_, err := c.config.Store.Update(ctx, seen.ID, func(r *room.Room) error {
+			if r.Revision == seen.Revision {
+				r.NoteStranded(c.config.Clock.Now())
+			}
+			return nil
+		})
+		if err != nil {
+			c.count("writes_failed", 1)
+		}
+	})
 }

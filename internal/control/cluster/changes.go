@@ -67,6 +67,7 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 	for latest := r; ; {
 		waiting := plan.Unconfirmed(latest, func(relay string) bool { return confirmed[relay] })
 		if len(waiting) == 0 {
+			c.awaitBill(ctx, latest)
 			return nil
 		}
 		for _, relay := range waiting {

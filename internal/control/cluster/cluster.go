@@ -84,6 +84,8 @@ type Cluster struct {
 	mirrorThrottles sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
+	// unbilled is a set of *lateVisits.
+	unbilled sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
 	emptyInOutage sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
@@ -170,7 +172,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.noteKeysInUse) })
 		tasks.Go(func() { c.logTakeovers(ctx) })
 		tasks.Go(func() { c.logStanding(ctx) })
-		tasks.Go(func() { c.expireRooms(ctx) })
+		tasks.Go(func() { c.sweepRooms(ctx) })
 	}
 	tasks.Wait()
 	c.peerHTTP.CloseIdleConnections()

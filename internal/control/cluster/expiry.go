@@ -33,14 +33,15 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 	})
 }
 
-// expireRooms deletes the rooms that nobody has used for RoomExpiry, and the records of deleted ones.
+// sweepRooms deletes the rooms that nobody has used for RoomExpiry and the records of deleted ones, and ends stranded lessons.
 // No relay watches those, so one node pages through the store now and then.
-func (c *Cluster) expireRooms(ctx context.Context) {
+func (c *Cluster) sweepRooms(ctx context.Context) {
 	// A tenth of the expiry is precise enough.
 	every(ctx, min(cmp.Or(c.config.RoomExpiry/10, time.Minute), time.Minute), func(ctx context.Context) {
 		if !c.Sweeps(ctx) || !c.sureOfTime() {
 			return
 		}
+		dead := map[string]bool{}
 		for after := ""; ; {
 			page, err := c.config.Store.List(ctx, after, sweepPage, 0)
 			var ids []string
@@ -49,6 +50,7 @@ func (c *Cluster) expireRooms(ctx context.Context) {
 					ids = append(ids, r.ID)
 				}
 			}
+			c.endStranded(ctx, page.Rooms, dead)
 			c.deleteExpired(ctx, ids)
 			if err != nil || !page.More || !wait.Sleep(ctx, sweepPageEvery) {
 				return

@@ -4,59 +4,97 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// hearing is what the owner knows of attendance. It is all that there is during an outage of the store.
+// mirrorHearingEvery is for members whom no standby hears. With a cold move, it makes a gap that is no leave.
+const mirrorHearingEvery = room.LeaveAfter / 2
+
+// hearing is what this relay knows of attendance. It outlasts moves, and is all that there is during an outage of the store.
 type hearing struct {
-	since time.Time // the start of this tenure
-	spans []span    // the earliest first
+	room.Hearing
+	listened, mirrored room.Millis // when it was last brought up to date, and sent
+
+	since time.Time            // the start of this tenure
+	last  map[string]time.Time // each member's latest packet in it
 }
 
-// span is a time in which a member was never silent for room.LeaveAfter.
-type span struct {
-	member      string
-	from, until time.Time
+// hear notes a session's latest packet.
+func (l *Lesson) hear(s *Session) { l.notePacket(s, false) }
+
+// hearLast is hear for a session that is about to end. A standby's may end while its member stays.
+func (l *Lesson) hearLast(s *Session, reason *protocol.Error) {
+	l.notePacket(s, l.owned() || reason == nil && s.mirrored())
 }
 
-// attends leaves out a session that never got a media connection, so that nobody is billed for trying.
-func (l *Lesson) attends(s *Session) bool {
-	return s != nil && s.role == Active && s.stage == connected && l.owned()
-}
-
-// hear must be called every few seconds, and before a session ends.
-func (l *Lesson) hear(s *Session) {
-	if member, _ := l.record.Member(s.member()); !l.attends(s) || member.Waiting {
+// notePacket leaves out a session that never got a media connection, so that nobody is billed for trying.
+func (l *Lesson) notePacket(s *Session, ended bool) {
+	if !l.record.HasLetIn(s.member()) {
+		s.waitedAt = l.now
 		return
 	}
-	h, at := &l.hearing, l.now.Add(-min(s.media.Silence(), l.since(s.heardAt)))
-	for i, last := range slices.Backward(h.spans) {
-		if last.member == s.member() && at.Sub(last.until) <= room.LeaveAfter {
-			h.spans[i].until = at
-			return
+	if s.stage != connected || s.role == Spare {
+		return
+	}
+	h, now, ago := &l.hearing, l.config.TimeOfDay(), s.media.Silence()
+	if ended && s.hasPath() && s.heardAt.Equal(l.now) { // an idle client's "leave" is more exact than its last check
+		ago = 0
+	}
+	if ago > l.since(s.waitedAt) {
+		return
+	}
+	heard := room.MillisOf(now.Add(-ago))
+	h.Hear(room.Span{Member: s.member(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
+	if h.last == nil {
+		h.last = map[string]time.Time{}
+	}
+	h.last[s.member()] = l.now.Add(-ago)
+}
+
+// listen must be called every few seconds.
+func (l *Lesson) listen() {
+	h, now := &l.hearing, room.MillisOf(l.config.TimeOfDay())
+	for _, s := range l.sessions {
+		l.hear(s)
+	}
+	if l.owned() {
+		h.Watch(h.listened, now)
+	}
+	h.listened = now
+}
+
+// listenBefore notes what was heard under the record that another is about to replace.
+func (l *Lesson) listenBefore(next room.Room) {
+	l.listen()
+	for _, s := range l.sessions {
+		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting {
+			l.notePacket(s, true)
 		}
 	}
-	if observed := l.record.Attendance.Observed; observed != 0 {
-		stored := l.now.Add(observed.Time().Sub(l.config.TimeOfDay()))
-		h.spans = slices.DeleteFunc(h.spans, func(old span) bool { return stored.Sub(old.until) > time.Minute })
+	if !next.IsSame(l.record) {
+		l.hearing.Hearing = room.Hearing{}
 	}
-	h.spans = append(h.spans, span{s.member(), at, at})
+}
+
+func (l *Lesson) heard() room.Hearing {
+	l.listen()
+	return l.hearing.Clone()
+}
+
+// reviewHearing tells the standbys who has come or gone, since the store may be unable to.
+func (l *Lesson) reviewHearing() {
+	h := &l.hearing
+	l.listen()
+	h.DropStored(l.record.Attendance)
+	heardOnlyHere := slices.ContainsFunc(l.sessions, func(s *Session) bool { return !s.mirrored() && l.record.HasLetIn(s.member()) })
+	due := h.ChangedBetween(h.mirrored, h.listened) || heardOnlyHere && h.listened.Time().Sub(h.mirrored.Time()) > mirrorHearingEvery
+	if due && l.owned() {
+		l.mirror()
+	}
 }
 
 // holdsAttendance reports whether a leave has yet to be stored.
 func (l *Lesson) holdsAttendance() bool {
-	return len(l.hearing.spans) > 0 && l.record.Attendance.AnyoneThere()
-}
-
-func (l *Lesson) addHearing(p *room.Presence) {
-	if !l.owned() {
-		return
-	}
-	for _, s := range l.sessions {
-		l.hear(s)
-	}
-	p.Owned, p.Heard = l.since(l.hearing.since), make([]room.Heard, len(l.hearing.spans))
-	for i, s := range l.hearing.spans {
-		p.Heard[i] = room.Heard{Member: s.member, First: l.since(s.from), Last: l.since(s.until), Connected: l.attends(l.sessionOf(s.member))}
-	}
+	return len(l.hearing.Spans) > 0 && l.record.Attendance.AnyoneThere()
 }

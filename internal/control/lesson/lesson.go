@@ -35,7 +35,7 @@ type Config struct {
 	Random      *rand.Rand
 	// Version returns the cluster's.
 	Version func() compat.Version
-	// TimeOfDay returns the cluster's. It is asked only for a room that has hours.
+	// TimeOfDay returns the cluster's.
 	TimeOfDay func() time.Time
 	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left it.
 	MediaLifetime time.Duration
@@ -80,8 +80,8 @@ type Lesson struct {
 	exchange *message.Exchange // nil until a member sends a message
 
 	mirroring              mirroring // on the owner
-	hearing                hearing   // likewise
 	hosting                hosting   // on a standby
+	hearing                hearing
 	withoutRED, withoutAV1 formatBar
 	vp8                    vp8Demand
 	announcement           announcement

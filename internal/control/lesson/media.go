@@ -66,6 +66,7 @@ func (l *Lesson) Connected(s *Session) {
 	l.confirm(s)
 	l.reportJoin(s)
 	s.stage = connected
+	l.hear(s)
 	delete(l.misfits, s.member())
 	delete(l.pathless, s.member())
 	l.settleJoin(s)

@@ -94,13 +94,12 @@ func (l *Lesson) isGone(member string) bool {
 	if slices.ContainsFunc(l.record.Attendance.Stays, func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }) {
 		heard = l.hearing.since // they may be on their way from the last owner
 	}
-	for _, s := range l.hearing.spans {
-		if s.member == member && s.until.After(heard) {
-			heard = s.until
-		}
+	if last := l.hearing.last[member]; last.After(heard) {
+		heard = last
 	}
-	return l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.spans, func(other span) bool {
-		return min(other.until.Sub(other.from), other.until.Sub(heard)) > awaitFor
+	return l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.Spans, func(other room.Span) bool {
+		until := other.Until.Time()
+		return min(until.Sub(other.From.Time()), l.since(heard)-l.config.TimeOfDay().Sub(until)) > awaitFor
 	})
 }
 

@@ -56,11 +56,14 @@ type call struct {
 
 // Remirror tells the standbys of the room's clients again, if this relay owns it.
 func (l *Lesson) Remirror() {
-	m := &l.mirroring
 	// Standbys that have been told of some clients must also learn that they have left.
-	if !l.owned() || len(m.standbys) == 0 && !slices.ContainsFunc(l.sessions, (*Session).mirrored) {
-		return
+	if l.owned() && (len(l.mirroring.standbys) > 0 || slices.ContainsFunc(l.sessions, (*Session).mirrored)) {
+		l.mirror()
 	}
+}
+
+func (l *Lesson) mirror() {
+	m := &l.mirroring
 	m.standbys = slices.DeleteFunc(m.standbys, func(s *standby) bool { return !l.record.Serves(s.name) })
 	for _, name := range l.record.Standbys() {
 		i := slices.IndexFunc(m.standbys, func(s *standby) bool { return s.name == name })
@@ -170,6 +173,8 @@ func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 	allowed := l.allowedFormats()
 	m := Mirror{Room: l.config.Room, Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
 	m.Tutors, m.KeptAV1 = l.presentTutors(), l.keptAV1(allowed)
+	m.Hearing = l.heard()
+	l.hearing.mirrored = l.hearing.listened
 	for _, s := range l.sessions {
 		if s.mirrored() {
 			wantsOffer := slices.ContainsFunc(offers, func(o *heldOffer) bool { return o.channel.session == s })

@@ -53,7 +53,9 @@ func (l *Lesson) Presence() room.Presence {
 	if l.media != nil {
 		p.Shard = l.media.Shard()
 	}
-	l.addHearing(&p)
+	if l.owned() {
+		p.Hearing = l.heard()
+	}
 	slices.Sort(p.Complaining)
 	slices.Sort(p.Clients)
 	p.Clients = slices.Compact(p.Clients)

@@ -28,6 +28,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 	}
 	old, rerouted, wasOwned := l.record, !sameRelays(route, l.route), l.owned()
 	awaitedTutor := l.awaitsTutor()
+	l.listenBefore(record)
 	l.record, l.route = record, route
 	if record.Tenure() != old.Tenure() {
 		l.forgetTenure()
@@ -109,7 +110,7 @@ func (l *Lesson) Drop(revision int64) {
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
 	clear(l.reservations)
-	l.hearing, l.deafness = hearing{since: l.now}, deafness{}
+	l.hearing.since, l.hearing.last, l.deafness = l.now, nil, deafness{}
 	for _, s := range l.sessions {
 		s.evidence.media, s.evidence.newConnection = reach.Witness{}, reach.Comparison{}
 	}

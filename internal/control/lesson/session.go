@@ -70,6 +70,7 @@ type Session struct {
 	joinedBy     *Channel  // until it is Settled
 	detachedAt   time.Time // when it last lost its channel, or became active
 	heardAt      time.Time // on any of its channels
+	waitedAt     time.Time // when its member was last seen not to count
 	dialledOwner time.Time // when a channel of the client last reached the owner
 
 	media       Peer
@@ -202,7 +203,7 @@ func (l *Lesson) EndAll(reason *protocol.Error) {
 
 func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.notePathless(s, reason)
-	l.hear(s)
+	l.hearLast(s, reason)
 	l.reportEnd(s, reason)
 	s.stage, l.busyAt = ended, l.now
 	l.settleJoin(s)

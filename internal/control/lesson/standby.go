@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -31,6 +32,8 @@ type Mirror struct {
 	KeptAV1 map[string]track.Needs `json:"kept_av1,omitempty"`
 	// Tutors count as present. It is nil unless the room needs one.
 	Tutors []string `json:"tutors,omitzero"`
+	// Hearing lets the standby bill what the owner has not stored.
+	Hearing room.Hearing `json:"hearing,omitzero"`
 }
 
 // Guest is one of those clients.
@@ -94,6 +97,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
 	l.withoutRED.onOwner, l.withoutAV1.onOwner, l.vp8.keptOnOwner = m.NoRED, m.NoAV1, m.KeptAV1
+	l.hearing.Merge(m.Hearing)
 	l.reviewFormats()
 	l.followTutors(m.Tutors)
 	for _, s := range slices.Clone(l.sessions) {

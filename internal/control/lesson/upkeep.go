@@ -37,6 +37,7 @@ func (l *Lesson) upkeep() {
 	for _, s := range l.sessions {
 		l.sendQuality(s)
 	}
+	l.reviewHearing()
 	l.reviewFormats()
 	l.measureLinks()
 	l.reviewTutors()

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,10 +9,14 @@ import (
 
 // Attendance rides on the writes that joins and leaves already make. The record alone says when a member
 // comes (Track). Only the owner knows when they were last heard (Observe). See journal/attendance.md.
+//
+// Invariant: only packets lengthen a stay or bridge a gap in it. Time that no relay watched is estimated, and stays marked.
 
 const (
 	// LeaveAfter is the longest absence that is no leave. It spans a reload, a cold failover and a change of network.
 	LeaveAfter = 15 * time.Second
+	// accuracy is that of a stay's ends. It spans the pause between two checks of an idle connection.
+	accuracy = 3 * time.Second
 	// MaxStays bounds the record. A lesson with that many is ended, and goes on as a new one.
 	MaxStays = 200
 	// An open stay is stored again this often. That bounds the estimate if all of a room's relays are lost.
@@ -27,7 +32,8 @@ func (m Millis) Time() time.Time { return time.UnixMilli(int64(m)).UTC() }
 
 func (m Millis) add(d time.Duration) Millis { return m + Millis(d.Milliseconds()) }
 
-func millis(t time.Time) Millis { return Millis(t.UnixMilli()) }
+// MillisOf drops what is finer.
+func MillisOf(t time.Time) Millis { return Millis(t.UnixMilli()) }
 
 // Stay is a time that a member spent in the lesson.
 type Stay struct {
@@ -38,7 +44,9 @@ type Stay struct {
 	Estimated bool   `json:"estimated,omitempty"`
 	// Opened is when they last came. It is zero once they have gone.
 	Opened Millis `json:"opened,omitempty"`
-	// Barred is when the record ended an open stay, which now waits for the owner to say when they were last heard.
+	// Due, unless zero, is when the first packet must have come if that is sooner than LeaveAfter. A later one begins another stay.
+	Due Millis `json:"due,omitempty"`
+	// Barred is when it was cut short. If it is open, it waits for the owner to say when the member was last heard.
 	Barred Millis `json:"barred,omitempty"`
 	// Final says that it cannot go on.
 	Final bool `json:"final,omitempty"`
@@ -47,6 +55,24 @@ type Stay struct {
 // Open reports whether the member is there, as far as the record knows.
 func (s Stay) Open() bool { return s.Opened != 0 }
 
+func (s Stay) empty() bool { return s.Until == s.From }
+
+// due is the latest time at which a packet continues the stay.
+func (s Stay) due() Millis {
+	if s.empty() && s.Due != 0 {
+		return s.Due
+	}
+	return s.Until.add(LeaveAfter)
+}
+
+// leftAt is when a stay that is not open could no longer go on.
+func (s Stay) leftAt() Millis {
+	if s.empty() && s.Barred != 0 {
+		return s.Barred
+	}
+	return min(s.Until.add(LeaveAfter), cmp.Or(s.Barred, never))
+}
+
 // Attendance is that of the running lesson, or else of the last one.
 type Attendance struct {
 	// Started is zero between lessons.
@@ -54,6 +80,8 @@ type Attendance struct {
 	Stays   []Stay `json:"stays,omitempty"`
 	// Observed is when the owner last stored what it knew.
 	Observed Millis `json:"observed,omitempty"`
+	// Lost, unless zero, is when all of the room's relays were found dead.
+	Lost Millis `json:"lost,omitempty"`
 	// Pages counts the earlier lessons, which each have a key of their own.
 	Pages int `json:"pages,omitempty"`
 	// NewPages are the last of those, which the change in hand has taken out of the record. The store writes them with it.
@@ -67,113 +95,61 @@ type Attendance struct {
 // AnyoneThere reports whether a stay is open.
 func (a Attendance) AnyoneThere() bool { return slices.ContainsFunc(a.Stays, Stay.Open) }
 
-// Includes reports whether a member is there, or has not been away for long enough to have left.
-func (a Attendance) Includes(member string) bool { return a.current(member) != nil }
-
 // NeedsRecorder reports whether a lesson is to be recorded, and is not over.
 func (r Room) NeedsRecorder(at time.Time) bool {
 	return r.Record && !r.Closed && !r.ClosedBy(at) && slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return !s.Final && !r.hasLeft(s, at) })
 }
 
-// current returns the member's stay that is not final, or nil.
-func (a Attendance) current(member string) *Stay {
-	if i := slices.IndexFunc(a.Stays, func(s Stay) bool { return s.Member == member && !s.Final }); i >= 0 {
-		return &a.Stays[i]
-	}
-	return nil
-}
-
-// Track brings the attendance into line with a change of the record.
-func (r *Room) Track(before *Room, at time.Time) {
-	now, a := millis(at), &r.Attendance
-	reopened := !r.Created.Equal(before.Created) || before.Closed && !r.Closed
-	for i := range a.Stays {
-		s := &a.Stays[i]
-		if !s.Open() {
-			continue
-		}
-		counts := r.counts(s.Member, at)
-		switch {
-		case s.Barred != 0:
-		case before.ClosedBy(at):
-			s.Barred = millis(before.Closes)
-		case !counts || reopened:
-			s.Barred = now
-		}
-		kept := func(client string) bool {
-			return memberOf(client) == s.Member && slices.Contains(before.Clients, client)
-		}
-		vanished := a.Observed == before.Attendance.Observed && !slices.ContainsFunc(r.Clients, kept)
-		if reopened || vanished || s.Barred != 0 && counts {
-			s.Until, s.Estimated, s.Opened = r.estimate(*s, now), true, 0
-		}
-	}
-	r.settle(at, reopened)
-	if restored := a.restored; reopened && a.Pages+len(a.Stays)+len(restored) > 0 {
-		*a = Attendance{Observed: now} // the owner may still remember the earlier room
-		a.addPage(restored)
-	}
-	for _, client := range r.Clients {
-		if member := memberOf(client); r.counts(member, at) && (!slices.Contains(before.Clients, client) || r.admitted(before, member, at)) {
-			r.arrive(Stay{Member: member, From: now, Until: now, Opened: now})
-		}
-	}
-}
-
-// admitted reports whether a member who did not count is still the same one. A new one's ID may have an earlier one's client listed.
-func (r *Room) admitted(before *Room, id string, at time.Time) bool {
-	member, _ := r.Member(id)
-	_, same := before.Admit(id, member.Incarnation)
-	return same && !before.counts(id, at)
-}
-
-// counts reports whether a member's time is attendance.
-func (r *Room) counts(id string, at time.Time) bool {
-	i := r.indexOf(id)
-	return i >= 0 && !r.Members[i].Waiting && !r.ClosedBy(at)
-}
-
-// arrive goes on with a member's stay, or begins one, and perhaps a lesson.
-func (r *Room) arrive(fresh Stay) {
+// begin stores a new stay.
+func (r *Room) begin(s Stay) {
 	a := &r.Attendance
-	if s := a.current(fresh.Member); s != nil {
-		s.Opened = fresh.Opened
+	if a.Started != 0 && len(a.Stays) >= MaxStays {
+		r.endLesson(s.From)
+	}
+	r.startLesson(s.From)
+	a.Stays = append(a.Stays, s)
+	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member})
+}
+
+// startLesson does nothing if one is running.
+func (r *Room) startLesson(at Millis) {
+	a := &r.Attendance
+	if a.Started != 0 {
 		return
 	}
-	if a.Started != 0 && len(a.Stays) >= MaxStays {
-		r.endLesson(fresh.From)
+	a.addPage(a.finished())
+	a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
+	a.Started = at
+	if r.Outbox.add(Event{Type: LessonStarted, At: at}); r.Outbox.On {
+		r.Outbox.Lesson = r.Outbox.Last
 	}
-	if a.Started == 0 {
-		a.addPage(a.finished())
-		a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
-		a.Started = fresh.From
-		if r.Outbox.add(Event{Type: LessonStarted, At: fresh.From}); r.Outbox.On {
-			r.Outbox.Lesson = r.Outbox.Last
-		}
-	}
-	a.Stays = append(a.Stays, fresh)
-	r.Outbox.add(Event{Type: MemberJoined, At: fresh.From, Member: fresh.Member})
 }
 
-// settle makes final the stays that cannot go on, and ends the lesson with the last.
-func (r *Room) settle(at time.Time, all bool) {
+// settle makes final the stays that are over. It ends the lesson with the last of those that began before a time.
+func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
-	ended, over := a.Started, a.Started != 0
+	ended, anyLeft, anyStays := a.Started, false, false
 	for i := range a.Stays {
 		s := &a.Stays[i]
-		if !s.Final && (all || r.hasLeft(*s, at)) {
-			s.Barred, s.Final = 0, true
+		if !s.Final && isOver(*s) {
+			s.Due, s.Barred, s.Final, anyLeft = 0, 0, true, true
 			r.Outbox.addEnding(fmt.Sprint(i, "_", s.From), Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{*s}})
 		}
-		ended, over = max(ended, s.Until), over && s.Final
+		if s.Final {
+			ended = max(ended, s.Until)
+		} else if s.From < before {
+			anyStays = true
+		}
 	}
-	if over {
+	if a.Started != 0 && anyLeft && !anyStays {
 		r.endLesson(ended)
 	}
 }
 
+func (r *Room) settleAll() { r.settle(never, func(Stay) bool { return true }) }
+
 func (r *Room) hasLeft(s Stay, at time.Time) bool {
-	return !s.Open() && (s.Barred != 0 || millis(at) > s.Until.add(LeaveAfter) || !r.counts(s.Member, at))
+	return !s.Open() && (r.barred(s, at).Barred != 0 || MillisOf(at) > s.leftAt())
 }
 
 func (r *Room) endLesson(at Millis) {
@@ -201,12 +177,6 @@ func (r *Room) checkpointEvery() time.Duration {
 
 // estimate is the latest that a stay can have ended, if nobody who knows is left at a time.
 func (r *Room) estimate(s Stay, noticed Millis) Millis {
-	return s.bounded(min(noticed, max(s.Until, s.Opened).add(r.checkpointEvery()+checkpointSlack)))
-}
-
-func (s Stay) bounded(until Millis) Millis {
-	if s.Barred != 0 {
-		until = min(until, s.Barred)
-	}
-	return max(until, s.Until)
+	latest := min(noticed, s.Until.add(r.checkpointEvery()+checkpointSlack), cmp.Or(r.Attendance.Lost, never), cmp.Or(s.Barred, never))
+	return max(latest, s.Until)
 }

@@ -13,7 +13,7 @@ func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 	r.Attendance.Stays, r.Attendance.Pages, r.Attendance.Earlier = slices.Concat(earlier, r.Attendance.Stays), 0, len(earlier)
 	for i, s := range r.Attendance.Stays {
 		if s.Open() {
-			r.Attendance.Stays[i].Until = r.estimate(s, millis(at))
+			r.Attendance.Stays[i].Until = r.estimate(s, MillisOf(at))
 		}
 	}
 	return r
@@ -42,14 +42,14 @@ func (a Attendance) toRestore() (stays []Stay) {
 func (a Attendance) latest() []Stay { return a.Stays[min(max(a.Earlier, 0), len(a.Stays)):] }
 
 // lastEvents returns what a backup's room had yet to deliver, and the end of its lesson.
-func (r Room) lastEvents(now time.Time) Batch {
+func (r Room) lastEvents() Batch {
 	r = r.Clone()
 	r.Attendance.Stays = r.Attendance.latest()
 	for i, s := range r.Attendance.Stays {
 		r.Attendance.Stays[i].Estimated, r.Attendance.Stays[i].Opened = s.Estimated || s.Open(), 0
 	}
 	if r.Outbox.Lesson != 0 { // otherwise a second end would have another ID
-		r.settle(now, true)
+		r.settleAll()
 	}
 	return Batch{r.ID, r.OutboxName(), r.Outbox.Events}
 }

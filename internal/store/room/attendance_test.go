@@ -12,17 +12,16 @@ import (
 type class struct {
 	room       Room
 	start, now time.Time
-	owned      time.Time
 	clients    []string        // connected to the owner
 	silent     map[string]bool // members
-	heard      []Heard
+	heard      Hearing
 	storeless  bool
 	writes     int
 }
 
 func newClass() *class {
 	start := time.Unix(1_900_000_000, 0)
-	c := &class{room: New("maths", start), start: start, now: start, owned: start, silent: map[string]bool{}}
+	c := &class{room: New("maths", start), start: start, now: start, silent: map[string]bool{}}
 	c.room.Members = []Member{{ID: "ann", Incarnation: "1"}, {ID: "bob", Incarnation: "1"}}
 	c.room.Owner, c.room.Outbox.On = "r1", true
 	return c
@@ -33,6 +32,7 @@ func (c *class) write(change func(*Room)) {
 	change(&c.room)
 	c.room.Track(&before, c.now)
 	c.writes++
+	c.listen()
 }
 
 func (c *class) join(client string) {
@@ -41,29 +41,50 @@ func (c *class) join(client string) {
 }
 
 func (c *class) leave(client string) {
+	c.hear(memberOf(client), true)
 	c.clients = slices.DeleteFunc(c.clients, func(other string) bool { return other == client })
 }
 
 // move gives the room an owner that knows nothing of the past.
-func (c *class) move() { c.owned, c.heard = c.now, nil }
+func (c *class) move() { c.heard = Hearing{} }
 
-func (c *class) presence() Presence {
-	c.heard = slices.DeleteFunc(c.heard, func(h Heard) bool { return h.Last > 2*time.Minute })
-	for i, h := range c.heard {
-		connected := slices.ContainsFunc(c.clients, func(client string) bool { return memberOf(client) == h.Member })
-		c.heard[i] = Heard{h.Member, h.First + time.Second/4, h.Last + time.Second/4, connected}
-	}
-	for _, client := range c.clients {
-		member := memberOf(client)
-		switch i := slices.IndexFunc(c.heard, func(h Heard) bool { return h.Member == member && h.Last <= LeaveAfter }); {
-		case c.silent[member]:
-		case i >= 0:
-			c.heard[i].Last = 0
-		default:
-			c.heard = append(c.heard, Heard{Member: member, Connected: true})
+// failOver gives it one that has heard the same clients, and nothing from the last owner.
+func (c *class) failOver() { c.heard.Watched = nil }
+
+func (c *class) hear(member string, ends bool) {
+	now := MillisOf(c.now)
+	last := Span{Member: member}
+	for _, s := range c.heard.Spans {
+		if s.Member == member && !s.Ended {
+			last = s
 		}
 	}
-	return Presence{Clients: c.clients, Owned: c.now.Sub(c.owned), Heard: c.heard}
+	if !c.silent[member] && c.room.HasLetIn(member) {
+		last.From, last.Until = now, now
+	}
+	if last.Listened, last.Ended = now, ends || !c.room.HasLetIn(member); last.From != 0 {
+		c.heard.Hear(last)
+	}
+}
+
+func (c *class) listen() {
+	for _, client := range c.clients {
+		c.hear(memberOf(client), false)
+	}
+}
+
+func (c *class) presence() Presence {
+	c.listen()
+	c.heard.Watch(MillisOf(c.now.Add(-time.Second/4)), MillisOf(c.now))
+	c.heard.DropStored(c.room.Attendance)
+	return Presence{Clients: c.clients, Hearing: c.heard}
+}
+
+// quiet lets time pass in which a member is not heard.
+func (c *class) quiet(member string, seconds int) {
+	c.silent[member] = true
+	c.pass(seconds)
+	clear(c.silent)
 }
 
 func (c *class) pass(seconds int) {
@@ -108,10 +129,10 @@ func TestAttendance(t *testing.T) {
 		"a plain lesson":  {func(*class) {}, unbroken},
 		"a reload":        {func(c *class) { c.leave("ann/1"); c.pass(5); c.join("ann/2") }, unbroken},
 		"a short outage":  {func(c *class) { c.silent["ann"] = true; c.pass(14); clear(c.silent) }, unbroken},
-		"a warm failover": {(*class).move, unbroken},
+		"a warm failover": {(*class).failOver, unbroken},
 		"a cold failover": {func(c *class) { c.move(); c.leave("ann/1"); c.pass(3); c.join("ann/1") }, "ann left 200, ended 200 [ann 0-200~]"},
 		"a cold failover with a quick dial": {
-			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, unbroken,
+			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, "ann left 200, ended 200 [ann 0-200~]",
 		},
 		"a long outage that the connection survives": {
 			func(c *class) { c.silent["ann"] = true; c.pass(25); clear(c.silent) },
@@ -159,6 +180,67 @@ func TestAttendance(t *testing.T) {
 			},
 			"ann left 100, ended 100 [ann 0-100~]",
 		},
+		"a slow first join": {
+			func(c *class) { c.silent["bob"] = true; c.join("bob/1"); c.quiet("bob", 8) },
+			"bob joined 100, ann left 200, bob left 200, ended 200 [ann 0-200] [bob 100-200]",
+		},
+		"a join that fails, and one that works": {
+			func(c *class) {
+				c.silent["bob"] = true
+				c.join("bob/1")
+				c.pass(9)
+				c.leave("bob/1")
+				c.join("bob/2")
+				clear(c.silent)
+			},
+			"bob joined 100, bob joined 109, bob left 100, ann left 200, bob left 200, ended 200 [ann 0-200] [bob 100-100] [bob 109-200]",
+		},
+		"an admission while the link is down": {
+			func(c *class) {
+				c.room.Members[1].Waiting, c.silent["bob"] = true, true
+				c.join("bob/1")
+				c.write(func(r *Room) { r.Members[1].Waiting = false })
+				c.quiet("bob", 11)
+			},
+			"bob joined 100, bob joined 111, bob left 100, ann left 200, bob left 200, ended 200 [ann 0-200] [bob 100-100] [bob 111-200]",
+		},
+		"the admission of a shut laptop to an empty room": {
+			func(c *class) {
+				c.room.Members[1].Waiting, c.silent["bob"] = true, true
+				c.leave("ann/1")
+				c.join("bob/1")
+				c.pass(20)
+				c.write(func(r *Room) { r.Members[1].Waiting = false })
+			},
+			"ann left 100, ended 100 [ann 0-100]",
+		},
+		"a failover late in an absence": {
+			func(c *class) { c.quiet("ann", 14); c.failOver(); c.quiet("ann", 6) },
+			"ann left 100, ended 100 [ann 0-100], started 120, ann joined 120, ann left 200, ended 200 [ann 120-200]",
+		},
+		"a removal and an addition before the owner writes": {
+			func(c *class) {
+				c.silent["ann"] = true
+				c.pass(12)
+				c.write(func(r *Room) { r.RemoveMember("ann") })
+				c.leave("ann/1")
+				c.write(func(r *Room) { _ = r.SetMember("ann", "", Student) })
+			},
+			"ann left 100, ended 100 [ann 0-100]",
+		},
+		"the next hours and a join before the owner writes": {
+			func(c *class) {
+				c.room.Closes = c.now
+				c.leave("ann/1")
+				c.now = c.now.Add(time.Millisecond)
+				c.write(func(r *Room) { r.Opens, r.Closes = r.Closes, c.now.Add(time.Hour) })
+				c.join("bob/1")
+			},
+			"bob joined 100, ann left 100, ended 100 [ann 0-100], started 100, bob left 200, ended 200 [bob 100-200]",
+		},
+		"next week's hours in mid-lesson": {
+			func(c *class) { c.write(func(r *Room) { r.Opens = c.now.AddDate(0, 0, 7) }); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]",
+		},
 		"dials that never connect": {
 			func(c *class) {
 				c.silent["bob"] = true
@@ -204,6 +286,54 @@ func TestARoomThatLostAllItsRelaysIsNotBilledUntilNextWeek(t *testing.T) {
 	c.now = c.now.Add(7 * 24 * time.Hour)
 	c.write(func(r *Room) { r.Release(); r.Owner = "r2"; r.AddClients([]string{"ann/2"}) })
 	if got := c.events(); !strings.Contains(got, "ended 1860 [ann 0-1860~], started 605800") {
+		t.Error(got)
+	}
+}
+
+func TestAStrandedLessonEndsWhereItsRelaysWereFoundDead(t *testing.T) {
+	for name, test := range map[string]struct {
+		then func(*class)
+		want string
+	}{
+		"they stay dead": {func(c *class) {
+			c.now = c.now.Add(strandedFor)
+			c.write(func(r *Room) { r.NoteStranded(c.now) })
+		}, "ended 160 [ann 0-160~]"},
+		"they were only cut off": {func(c *class) {
+			c.storeless = false
+			c.pass(40)
+			c.leave("ann/1")
+			c.move()
+			c.pass(20)
+		}, "ended 200 [ann 0-200~]"},
+	} {
+		c := newClass()
+		c.join("ann/1")
+		c.storeless = true
+		c.pass(160)
+		c.write(func(r *Room) { r.NoteStranded(c.now) })
+		if test.then(c); !strings.HasSuffix(c.events(), test.want) || strings.Count(c.events(), "ended") != 1 {
+			t.Errorf("%s: %s", name, c.events())
+		}
+	}
+}
+
+func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(100)
+	heard := []Span{{Member: "ann", From: MillisOf(c.start), Until: MillisOf(c.start.Add(300 * time.Second))}}
+	c.leave("ann/1")
+	c.move()
+	c.pass(201)
+	c.join("ann/2")
+	for range 2 {
+		c.write(func(r *Room) { r.AddLate(heard, slices.Concat(r.Attendance.NewPages...)) })
+		c.pass(10)
+	}
+	c.leave("ann/2")
+	c.pass(20)
+	if got := c.events(); !strings.Contains(got, "ended 100 [ann 0-100~]") || !strings.HasSuffix(got, "ended 321 [ann 301-321] [ann 100-300]") {
 		t.Error(got)
 	}
 }

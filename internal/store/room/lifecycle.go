@@ -33,7 +33,7 @@ func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 	r.Region, r.Rules = saved.Region, saved.Rules
 	r.Attendance.restored = saved.Attendance.toRestore()
 	if r.Outbox.On {
-		r.Outbox.Restored = saved.lastEvents(now)
+		r.Outbox.Restored = saved.lastEvents()
 	}
 	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, epoch)
 	for _, m := range saved.Members {

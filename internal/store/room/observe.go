@@ -1,86 +1,194 @@
 package room
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
-// Observe adds to the attendance what the owner knows. The presence must be newer than the record.
+const (
+	// believedFor is the longest silence for which a standby's word is taken. An owner would have reported a longer
+	// absence, so it may be only the connection with the standby that has failed.
+	believedFor = LeaveAfter + 2*accuracy
+
+	never Millis = math.MaxInt64
+)
+
+// Observe adds to the attendance what the owner knows. The presence must be newer than the record, and than at.
 func (r *Room) Observe(p Presence, at time.Time) {
-	now, a := millis(at), &r.Attendance
-	r.judgeAll(p, at)
-	for _, heard := range p.Heard {
-		if stay, missing := r.missing(heard, p, now); missing {
-			r.arrive(stay)
-			r.judgeAll(p, at)
-		}
+	a, stays := &r.Attendance, r.review(p, at)
+	stored := copy(a.Stays, stays)
+	if r.replay(stays[stored:], at); len(a.Stays) > 0 {
+		a.Observed = MillisOf(at)
 	}
-	if len(a.Stays) > 0 {
-		a.Observed = now
-	}
+	a.Lost = 0
 }
 
 // NeedsObserving reports whether Observe has something to store that cannot wait for the next write.
 func (r *Room) NeedsObserving(p Presence, at time.Time) bool {
-	now := millis(at)
-	for _, s := range r.Attendance.Stays {
-		stale := now > max(s.Until, s.Opened).add(r.checkpointEvery())
-		if s.Open() && (stale || !r.counts(s.Member, at) || !r.judge(s, p, now).Open()) {
+	a, stays := r.Attendance, r.review(p, at)
+	for i, s := range a.Stays {
+		stale := s.Open() && MillisOf(at) > max(s.Until, a.Observed).add(r.checkpointEvery())
+		cameOrWent := s.Open() != stays[i].Open() || !s.Open() && stays[i].Until > s.Until.add(accuracy)
+		// Only a write can rule out that someone who has left is back elsewhere.
+		if stale || cameOrWent || r.Outbox.On && !s.Final && r.hasLeft(stays[i], at) {
 			return true
 		}
-		if r.Outbox.On && !s.Final && r.hasLeft(s, at) { // only a write can rule out that they are back elsewhere
-			return true
-		}
 	}
-	return slices.ContainsFunc(p.Heard, func(heard Heard) bool { _, missing := r.missing(heard, p, now); return missing })
+	return len(stays) > len(a.Stays) || a.Lost != 0
 }
 
-func (r *Room) judgeAll(p Presence, at time.Time) {
-	for i, s := range r.Attendance.Stays {
-		if s.Open() {
-			r.Attendance.Stays[i] = r.judge(s, p, millis(at))
+// review returns the record's stays as the owner sees them, and then those that no join has stored.
+func (r *Room) review(p Presence, at time.Time) []Stay {
+	stays := slices.Clone(r.Attendance.Stays)
+	for i, s := range stays {
+		if !s.Final {
+			stays[i] = r.follow(s, stays, p, at)
 		}
 	}
-	r.settle(at, false)
+	for _, span := range p.Hearing.Spans {
+		for _, part := range unbilled(span, stays) {
+			if s, begins := r.stayFrom(span, part, stays, at); begins {
+				stays = append(stays, r.follow(s, stays, p, at))
+			}
+		}
+	}
+	return stays
 }
 
-// judge returns an open stay as the owner sees it.
-func (r *Room) judge(s Stay, p Presence, now Millis) Stay {
-	until, guessed := s.Until, false
-	if began := now.add(-p.Owned); s.Until < began {
-		until, guessed = r.estimate(s, began), true
-	}
-	for _, heard := range p.Heard {
-		first, last := now.add(-heard.First), now.add(-heard.Last)
-		if heard.Member == s.Member && last >= until && first <= max(until, s.Opened).add(LeaveAfter) {
-			until, guessed = s.bounded(last), false
+// follow takes a stay as far as the evidence goes, but not into a later one among the others, and closes it if the member has gone.
+func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
+	now, next, stored := MillisOf(at), never, s.Until
+	for _, other := range others {
+		if other.Member == s.Member && other.From > s.From {
+			next = min(next, other.From)
 		}
 	}
+	s = r.barred(s, at)
+	s, resumed := r.extend(s, p.Hearing, min(next, cmp.Or(s.Barred, never)), now)
+	next = min(next, resumed)
+
 	connected := slices.ContainsFunc(p.Clients, func(client string) bool { return memberOf(client) == s.Member })
-	if s.Barred != 0 || !connected || now > max(until, s.Opened).add(LeaveAfter) {
-		s.Until, s.Estimated, s.Opened = until, s.Estimated || guessed, 0
-	} else if !guessed {
-		s.Until = until
+	heard := s.Until
+	if s.empty() { // a dial holds it open, so that someone who keeps trying causes no events
+		heard = max(heard, s.Opened)
+	}
+	switch {
+	case s.Barred != 0 || next != never || !connected || now > heard.add(LeaveAfter):
+		if s.empty() && s.Open() && (next != never || now > s.From.add(LeaveAfter)) {
+			s.Barred = min(cmp.Or(s.Barred, now), next, heard.add(LeaveAfter))
+		}
+		s.Opened = 0
+	case s.Until > stored:
+		s.Opened = cmp.Or(s.Opened, s.Until)
 	}
 	return s
 }
 
-// missing returns a stay that no join has stored: the store was down, or the connection outlasted a long outage.
-func (r *Room) missing(heard Heard, p Presence, now Millis) (Stay, bool) {
-	a, first, last := r.Attendance, now.add(-heard.First), now.add(-heard.Last)
-	known := a.Observed
-	for _, s := range a.Stays {
-		if s.Member == heard.Member && s.Open() {
-			return Stay{}, false
-		} else if s.Member == heard.Member {
-			known = max(known, s.Until)
+// extend adds to a stay the spans that continue it, up to a limit. It also returns the start of the first that comes too late, or never.
+func (r *Room) extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
+	var last Span
+	for _, span := range h.Spans {
+		if span.Member != s.Member || span.Until < s.From || span.From >= limit {
+			continue
+		}
+		if span.From > s.due() {
+			if s = r.guess(s, last, h.unwatched(s.Until, span.From)); span.From > s.due() {
+				return s, span.From
+			}
+		}
+		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
+	}
+	return r.guess(s, last, h.unwatched(s.Until, min(limit, now))), never
+}
+
+// guess extends a stay, as an estimate, over the gaps in which the member may have been there unheard. Last is their latest span, if any.
+func (r *Room) guess(s Stay, last Span, gaps []Span) Stay {
+	for _, gap := range gaps {
+		cameBack := last.Listened < s.Opened && s.Opened < gap.Until
+		gone := !s.Open() || gap.From > s.due() || last.Ended && !cameBack
+		knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
+		if !gone && !knownSilent && gap.Until > gap.From.add(accuracy) {
+			s.Until, s.Estimated = r.estimate(s, gap.Until), true
 		}
 	}
-	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
-	stay := Stay{Member: heard.Member, From: first, Until: last, Opened: last, Estimated: known == 0}
-	if first > known && heard.Last < p.Owned && r.counts(heard.Member, first.Time()) {
-		return stay, true
-	}
-	stay.From = last
-	return stay, heard.Connected && heard.Last < LeaveAfter/2 && r.counts(heard.Member, now.Time())
+	return s
 }
+
+// unbilled returns the parts of a span that are in none of the stays.
+func unbilled(span Span, stays []Stay) []Span {
+	parts := []Span{span}
+	for _, s := range stays {
+		if s.Member == span.Member && s.Open() {
+			parts = cut(parts, s.From, never)
+		} else if s.Member == span.Member {
+			parts = cut(parts, s.From, s.Until)
+		}
+	}
+	return parts
+}
+
+// stayFrom returns the stay that an unbilled part of a span begins: the store was down, or the connection outlasted a long outage.
+// It reports false for what the record has barred or taken in, and for what clocks and delays leave over at a stay's edges.
+func (r *Room) stayFrom(span, part Span, stays []Stay, at time.Time) (Stay, bool) {
+	a := r.Attendance
+	var earlier Stay
+	for _, s := range a.Stays {
+		if s.Member == span.Member && earlier.From <= s.From && s.From <= part.From {
+			earlier = s
+		}
+	}
+	early := slices.ContainsFunc(stays, func(s Stay) bool {
+		return s.Member == span.Member && part.From < s.From && s.From <= part.From.add(accuracy)
+	})
+	if early || part.From >= cmp.Or(earlier.Barred, never) || part.Until <= a.Observed || r.ClosedBy(part.From.Time()) {
+		return Stay{}, false
+	}
+	from := max(part.From, a.Observed)
+	if part.From == span.From { // its stay may be in an earlier lesson's page
+		part.From = from
+	}
+	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
+	s := Stay{Member: span.Member, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
+	return s, from == span.From || part.Until > part.From.add(accuracy) && r.counts(span.Member, at)
+}
+
+// replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
+func (r *Room) replay(unstored []Stay, at time.Time) {
+	a := &r.Attendance
+	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return s.Final || s.From <= max(a.Started, a.Observed) })
+	arrivals = append(arrivals, unstored...)
+	slices.SortStableFunc(arrivals, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range arrivals {
+		r.settle(s.From, func(other Stay) bool { return !other.Open() && other.leftAt() < s.From })
+		if slices.Contains(unstored, s) {
+			r.begin(s)
+		} else {
+			r.startLesson(s.From)
+		}
+	}
+	r.settle(never, func(s Stay) bool { return r.hasLeft(s, at) })
+}
+
+// AddLate bills what a former owner heard while it was cut off, and reports whether there was any.
+// Earlier are the stays of the room's pages. A client's connection outlasts a move by some seconds, so only longer times count.
+func (r *Room) AddLate(spans []Span, earlier []Stay) (added bool) {
+	var visits Hearing
+	for _, span := range spans {
+		visits.Hear(Span{Member: span.Member, From: span.From, Until: span.Until})
+	}
+	for _, span := range visits.Spans {
+		for _, part := range unbilled(span, slices.Concat(earlier, r.Attendance.Stays)) {
+			if part.Until > part.From.add(LeaveAfter) {
+				r.begin(Stay{Member: span.Member, From: part.From, Until: part.Until, Barred: part.Until})
+				added = true
+			}
+		}
+	}
+	r.settle(never, func(s Stay) bool { return added && !s.Open() && s.Barred != 0 })
+	return added
+}
+
+// Unstored returns what an owner has heard since its last write.
+func (r Room) Unstored(h Hearing) []Span { return cut(h.Spans, 0, r.Attendance.Observed) }

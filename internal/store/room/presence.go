@@ -1,7 +1,5 @@
 package room
 
-import "time"
-
 // Presence is what a relay knows of a room's clients, beside the record.
 type Presence struct {
 	Epoch uint64
@@ -29,14 +27,6 @@ type Presence struct {
 	Links map[string]Link
 	// Shard carries the room's media, if it has any.
 	Shard int
-	// Owned is how long this process has owned the room. Heard has who was there meanwhile, the earliest first.
-	Owned time.Duration
-	Heard []Heard
-}
-
-// Heard is a time in which a member was never silent for LeaveAfter. It says how long ago they were first and last heard, and whether they are connected now.
-type Heard struct {
-	Member      string
-	First, Last time.Duration
-	Connected   bool
+	// Hearing is empty unless this relay is the owner.
+	Hearing Hearing
 }

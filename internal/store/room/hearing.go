@@ -1,0 +1,114 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxSpans is where a Hearing stops telling a member's sessions apart, so that it grows by one span in LeaveAfter at most.
+const maxSpans = 256
+
+// Hearing is a relay's evidence of attendance. Owners and standbys keep it in memory, and owners mirror it.
+// Its times are the cluster's time of day, so evidence that comes twice changes nothing.
+type Hearing struct {
+	// Spans are sorted by their starts.
+	Spans []Span `json:"spans,omitempty"`
+	// Watched has the times for which Spans holds all that the room's owner heard.
+	Watched []Span `json:"watched,omitempty"`
+}
+
+// Span is a time in which a member counted, and was never silent for LeaveAfter. It runs from one packet to another.
+type Span struct {
+	Member string `json:"m,omitempty"`
+	From   Millis `json:"from"`
+	Until  Millis `json:"until"`
+	// Listened is when the member last had a connection on which they could have been heard.
+	Listened Millis `json:"listened,omitempty"`
+	// Ended says that they then left, or ceased to count.
+	Ended bool `json:"ended,omitempty"`
+}
+
+// Hear adds a span.
+func (h *Hearing) Hear(s Span) { h.Spans = addSpan(h.Spans, s) }
+
+// Watch adds a time in which this relay owned the room.
+func (h *Hearing) Watch(from, until Millis) {
+	h.Watched = addSpan(h.Watched, Span{From: min(from, until), Until: until, Listened: until, Ended: true})
+}
+
+// Merge adds another relay's evidence.
+func (h *Hearing) Merge(other Hearing) {
+	for _, s := range other.Spans {
+		h.Hear(s)
+	}
+	for _, w := range other.Watched {
+		h.Watch(w.From, w.Until)
+	}
+}
+
+// Clone returns a copy that shares no memory with h.
+func (h Hearing) Clone() Hearing { return Hearing{slices.Clone(h.Spans), slices.Clone(h.Watched)} }
+
+// DropStored drops what can no longer change a record's attendance.
+func (h *Hearing) DropStored(a Attendance) {
+	stored := a.Observed
+	for _, s := range a.Stays {
+		if s.Open() {
+			stored = min(stored, s.Until)
+		}
+	}
+	isOld := func(s Span) bool { return s.Until.add(LeaveAfter) < stored }
+	h.Spans, h.Watched = slices.DeleteFunc(h.Spans, isOld), slices.DeleteFunc(h.Watched, isOld)
+}
+
+// ChangedBetween reports whether a member came, or turned out to have left, in a time.
+func (h Hearing) ChangedBetween(from, until Millis) bool {
+	return slices.ContainsFunc(h.Spans, func(s Span) bool {
+		gone := s.Until.add(LeaveAfter)
+		if s.Ended {
+			gone = s.Listened
+		}
+		return s.From >= from || from <= gone && gone < until
+	})
+}
+
+// unwatched returns the parts of a time of which an owner's evidence is missing.
+func (h Hearing) unwatched(from, until Millis) []Span {
+	gaps := []Span{{From: from, Until: until}}
+	for _, w := range h.Watched {
+		gaps = cut(gaps, w.From, w.Until)
+	}
+	return gaps
+}
+
+func addSpan(spans []Span, s Span) []Span {
+	joins := func(other Span) bool {
+		first, second := other, s
+		if s.From < other.From {
+			first, second = s, other
+		}
+		goesOn := !first.Ended || len(spans) >= maxSpans
+		return other.Member == s.Member && (second.From <= first.Until || goesOn && second.From <= first.Until.add(LeaveAfter))
+	}
+	for i := slices.IndexFunc(spans, joins); i >= 0; i = slices.IndexFunc(spans, joins) {
+		other, until := spans[i], max(s.Until, spans[i].Until)
+		ended := s.Ended && s.Listened >= until || other.Ended && other.Listened >= until
+		s = Span{s.Member, min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
+		spans = slices.Delete(spans, i, i+1)
+	}
+	i, _ := slices.BinarySearchFunc(spans, s, func(a, b Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Member, b.Member)) })
+	return slices.Insert(spans, i, s)
+}
+
+// cut returns what is left of spans without a time.
+func cut(spans []Span, from, until Millis) (rest []Span) {
+	for _, s := range spans {
+		if s.From < from {
+			rest = append(rest, Span{Member: s.Member, From: s.From, Until: min(s.Until, from)})
+		}
+		if s.Until > until {
+			rest = append(rest, Span{Member: s.Member, From: max(s.From, until), Until: s.Until})
+		}
+	}
+	return rest
+}

@@ -1,0 +1,141 @@
+package room
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxAwaited stays may wait for an owner's word. One that has let more gather is not writing, and the record must stay bounded.
+	maxAwaited = MaxStays / 2
+	// strandedFor is how long a lesson outlasts all of its relays. They may only be cut off, and still be carrying it.
+	strandedFor = 15 * time.Minute
+)
+
+// Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
+func (r *Room) Track(before *Room, at time.Time) {
+	now, a := MillisOf(at), &r.Attendance
+	reopened := !r.Created.Equal(before.Created) || before.Closed && !r.Closed
+	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
+	for i, s := range a.Stays {
+		if s.Final {
+			continue
+		}
+		if s = r.barred(before.barred(s, at), at); deserted || overrun && s.Barred != 0 {
+			s = r.closedByEstimate(s, now)
+		}
+		a.Stays[i] = s
+	}
+	if reopened {
+		r.settleAll()
+	} else if deserted || overrun {
+		r.replay(nil, at)
+	}
+	if !a.AnyoneThere() {
+		a.Lost = 0
+	}
+	if restored := a.restored; reopened && a.Pages+len(a.Stays)+len(restored) > 0 {
+		*a = Attendance{Observed: now} // the owner may still remember the earlier room
+		a.addPage(restored)
+	}
+	for _, client := range r.Clients {
+		switch member := memberOf(client); {
+		case !r.counts(member, at):
+		case !slices.Contains(before.Clients, client):
+			r.trackJoin(member, before.Devices[member].Client != client, now)
+		case r.wasWaiting(before, member):
+			r.trackAdmission(member, now)
+		}
+	}
+}
+
+// NoteStranded is for a room that has no live relay. That bounds the estimate of its open stays, and in time ends its lesson.
+func (r *Room) NoteStranded(at time.Time) {
+	now, a := MillisOf(at), &r.Attendance
+	if a.Lost = cmp.Or(a.Lost, now); a.AnyoneThere() && now < a.Lost.add(strandedFor) {
+		return
+	}
+	for i, s := range a.Stays {
+		a.Stays[i] = r.closedByEstimate(r.barred(s, at), now)
+	}
+	r.replay(nil, at)
+}
+
+// IsSame reports whether two records are of one room, and not only of one ID.
+func (r Room) IsSame(other Room) bool {
+	return r.Identity == other.Identity && r.Created.Equal(other.Created)
+}
+
+// releasedSince reports whether the room has been without an owner, if only within one change.
+func (r *Room) releasedSince(before *Room) bool {
+	kept := slices.ContainsFunc(r.Clients, func(client string) bool { return slices.Contains(before.Clients, client) })
+	return r.Owner == "" || before.Owner == "" || r.Epoch != before.Epoch && len(before.Clients) > 0 && !kept
+}
+
+func (r *Room) closedByEstimate(s Stay, now Millis) Stay {
+	if s.Open() {
+		s.Until, s.Estimated, s.Opened = r.estimate(s, now), true, 0
+	}
+	return s
+}
+
+// barred cuts a stay short if its member does not count.
+func (r *Room) barred(s Stay, at time.Time) Stay {
+	switch {
+	case s.Final || s.Barred != 0:
+	case r.ClosedBy(at):
+		s.Barred = MillisOf(r.Closes)
+	case !r.counts(s.Member, at):
+		s.Barred = MillisOf(at)
+	}
+	return s
+}
+
+// counts reports whether a member's time is attendance.
+func (r *Room) counts(id string, at time.Time) bool {
+	return r.HasLetIn(id) && !r.ClosedBy(at) && !r.OpensAfter(at.Add(MaxSkew))
+}
+
+// HasLetIn reports whether someone is a member, and does not wait.
+func (r *Room) HasLetIn(id string) bool {
+	i := r.indexOf(id)
+	return i >= 0 && !r.Members[i].Waiting
+}
+
+// wasWaiting is false for a new member whose ID has an earlier one's client listed.
+func (r *Room) wasWaiting(before *Room, id string) bool {
+	member, _ := r.Member(id)
+	was, _ := before.Admit(id, member.Incarnation)
+	return was.Waiting
+}
+
+// current returns the member's stay that can go on, or nil.
+func (a Attendance) current(member string, now Millis) *Stay {
+	for i, s := range slices.Backward(a.Stays) {
+		if s.Member == member && !s.Final && s.Barred == 0 && (s.Open() || now <= s.leftAt()) {
+			return &a.Stays[i]
+		}
+	}
+	return nil
+}
+
+// trackJoin holds a member's stay open, or begins an empty one.
+func (r *Room) trackJoin(member string, newClient bool, now Millis) {
+	s := r.Attendance.current(member, now)
+	if s == nil {
+		r.begin(Stay{Member: member, From: now, Until: now, Opened: now})
+	} else if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
+		s.Due = max(now, s.From.add(accuracy))
+	}
+}
+
+// trackAdmission begins an empty stay. Unlike a join, it is no sign that the member is there, so only their packet can start a lesson afresh.
+func (r *Room) trackAdmission(member string, now Millis) {
+	a := &r.Attendance
+	if !slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() || now <= s.Until.add(LeaveAfter) }) {
+		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or the stay would seem older than the cluster's attendance
+	} else if a.current(member, now) == nil {
+		r.begin(Stay{Member: member, From: now, Until: now, Opened: now, Due: now.add(accuracy)})
+	}
+}
