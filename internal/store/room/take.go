@@ -30,7 +30,7 @@ func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
 	if r.Take.Running() == 0 && recorded {
 		started := lesson
 		if sameLesson && !before.Record {
-			started = millis(at)
+			started = MillisOf(at)
 		}
 		r.Take = Take{Started: max(started, r.Take.Ended, r.Take.Started+1)}
 	}
@@ -41,12 +41,12 @@ func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
 func (r *Room) endOfTake(lesson Millis, at time.Time) (end Millis) {
 	a := r.Attendance
 	if a.Started == lesson && a.AnyoneThere() {
-		return millis(at)
+		return MillisOf(at)
 	}
 	for _, s := range slices.Concat(slices.Concat(a.NewPages...), a.Stays) {
 		if s.Final || a.Started == lesson {
 			end = max(end, s.Until)
 		}
 	}
-	return min(end, millis(at))
+	return min(end, MillisOf(at))
 }
