@@ -43,13 +43,34 @@ In a bucket that keeps versions, a plain delete only hides a file, so each versi
 | Rooms are hashed over a list of recorders | It needs a second failure detector, and a recorder can be alive and yet not reach one relay. |
 | Each recorder asks each relay, four times a second | Chosen. The owner already knows whether it hears a recorder. It offers a lesson after 1 s of silence, and to one recorder each 2 s. If two come, the rule for a member's devices keeps the later. |
 
-A recorder that can store nothing leaves its lessons. Then one gauge on the relays covers every cause, and recorders need no metrics of their own.
+A recorder that can store nothing leaves its lessons. It also tells the relays of files that wait. So the relays' gauges cover every cause, and recorders need no metrics of their own.
 
 No change waits for a recorder to leave a former owner, since it publishes nothing. One that shared a dead relay's machine would have kept every mute in its rooms pending.
 
-`recording.ready` must outlive the recorder, and the room. So its debt is a mark in the archive, which any recorder may settle once the cluster says that the lesson is over.
+`recording.ready` must outlive the recorder, and the room. So its debt is a mark in the archive, which any recorder may settle once the cluster says that the take is over and that nobody holds it.
 
 `--keep-days` is off by default, because it deletes what cannot be replaced.
+
+## Takes
+
+Outside tests found a dozen ways in which `recording.ready` came early, once for two lessons, or never. Each came of announcing a room, which has no end, by the knowledge of one recorder.
+A take has an end. The store sets it in the write that ends the lesson or clears `record`, under a key that outlives the room. Its start names its mark, its folders and its event.
+An older recorder reads such a mark as one of its own, and so gives the event the same ID.
+
+Who knows that all of a take's files are stored? These options were reasoned about, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for each session's last note | A dead recorder never writes it. |
+| A seal in each folder, and another's seal once the holder is silent | A recorder that never reached the archive has no folder there, so nobody waits for it. |
+| Each recorder tells each relay which takes it holds | Chosen. It needs no write, and the same report feeds the alert. A relay that has just started or woken says "held" for 6 s. |
+
+A recorder that is cut off from everything cannot be told from a dead one. So the closing note counts the segments, and a later count that is higher gives a second event.
+
+A first plan began a new folder after an erasure, and voided the old one. That loses all of an outage in which the erasure went unnoticed, so each file goes by its own capture time.
+The look for an erasure is one listing for each lesson and 2 s, which adds a quarter to a pair's requests. One after each file would have doubled them.
+
+`TestRecordingsMatchAModelThroughFaults` plays two real services in virtual time, through outages, hung writes, crashes, rolling restarts and erasures. It compares the archive with a list of the captured frames at each event, and at rest.
 
 ## Who has been told
 

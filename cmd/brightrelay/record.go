@@ -10,16 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
-	"github.com/brightbay/brightrelay/internal/platform/durable"
 )
 
 // lessonsPerCore is half of what a core records of pairs, which leaves room for classes.
@@ -45,51 +41,46 @@ func (c *recordCommand) Run() error {
 		return err
 	}
 	s := &recording.Service{
-		API: c.Admin.client, TLS: c.Admin.tls, Location: cmp.Or(c.Archive, cluster.Archive), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
+		Credentials: recording.Credentials{API: c.Admin.client, TLS: c.Admin.tls}, Reread: c.reread,
+		Location: cmp.Or(c.Archive, cluster.Archive), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
 		MaxLessons: cmp.Or(int(c.MaxLessons), lessonsPerCore*runtime.GOMAXPROCS(0)), Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if s.Location == "" {
 		return errors.New("give --archive here, or to the nodes")
 	}
-	if absolute, err := filepath.Abs(s.Location); err == nil && !strings.Contains(s.Location, "://") {
-		s.Location = absolute
-	}
+	s.Location = fullLocation(s.Location)
 	if s.Archive, err = archive.Open(s.Location); err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	lock, err := c.lockSpool(s.Location)
+	spool, err := c.spools(s.Location)
 	if err == nil {
-		defer lock.Close()
-		s.Spool, err = archive.NewSpool(s.Archive, filepath.Dir(lock.Name()), int64(c.SpoolMB)*1e6, s.Log)
+		spool, err = s.Open(spool, int64(c.SpoolMB)*1e6)
 	}
 	if err != nil {
 		return fmt.Errorf("--spool: %w", err)
 	}
-	s.Log.Info("started", "archive", s.Location, "spool", filepath.Dir(lock.Name()), "max_lessons", s.MaxLessons)
-	s.Run(untilSignal())
-	if left := s.Spool.Bytes(); left > 0 {
-		s.Log.Warn("the spool is not empty: the next recorder on this machine uploads it", "bytes", left)
-	}
-	return nil
+	ctx := untilSignal()
+	s.Log.Info("started", "archive", s.Location, "spool", spool, "max_lessons", s.MaxLessons)
+	return s.Run(ctx)
 }
 
-// lockSpool takes the first folder that no recorder is using. So several can share a machine, and a restart finds what the last one left.
-func (c *recordCommand) lockSpool(location string) (*fileutil.LockedFile, error) {
-	if c.Spool == "" {
-		cache, err := os.UserCacheDir()
-		if err != nil {
-			return nil, err
-		}
-		// One archive's leftovers must not be uploaded to another.
-		c.Spool = filepath.Join(cache, "brightrelay", fmt.Sprintf("spool-%.8x", sha256.Sum256([]byte(location))))
+func fullLocation(location string) string {
+	if absolute, err := filepath.Abs(location); err == nil && !strings.Contains(location, "://") {
+		return absolute
 	}
-	for i := 0; ; i++ {
-		dir := filepath.Join(c.Spool, strconv.Itoa(i))
-		if err := durable.MkdirPrivate(dir); err != nil {
-			return nil, err
-		}
-		if lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_WRONLY, fileutil.PrivateFileMode); !errors.Is(err, fileutil.ErrLocked) {
-			return lock, err
-		}
+	return location
+}
+
+func (c *recordCommand) reread() (recording.Credentials, error) {
+	fresh := admin{URL: c.Admin.URL, Keys: c.Admin.Keys, APIKey: c.Admin.APIKey}
+	err := fresh.connect()
+	return recording.Credentials{API: fresh.client, TLS: fresh.tls}, err
+}
+
+func (c *recordCommand) spools(location string) (string, error) {
+	if c.Spool != "" {
+		return c.Spool, nil
 	}
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "brightrelay", fmt.Sprintf("spool-%.8x", sha256.Sum256([]byte(location)))), err
 }

@@ -176,6 +176,10 @@ type eraseRecordings struct {
 	Admin   admin  `embed:""`
 	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
 	Room    string `arg:""`
+
+	// What the cluster has said: how far its clock is ahead of this one, and whether a recorder has used the archive.
+	ahead time.Duration
+	used  bool
 }
 
 // Run erases all that it can reach, whatever else fails.
@@ -190,6 +194,7 @@ func (c *eraseRecordings) Run() error {
 	_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
 		cluster, err := api.ClaimLessons(ctx, 0)
 		if c.Archive = cmp.Or(c.Archive, cluster.Archive); err == nil {
+			c.learn(ctx, api, cluster)
 			err = api.EraseReport(ctx, c.Room)
 		}
 		return cluster, err
@@ -205,13 +210,27 @@ func (c *eraseRecordings) Run() error {
 	return err
 }
 
+// learn does without an answer, as an erasure that is given no cluster does.
+func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, cluster apiclient.Claims) {
+	if !cluster.Time.IsZero() {
+		c.ahead = time.Until(cluster.Time).Truncate(time.Second)
+	}
+	if c.Archive != "" {
+		use, _ := api.UseArchive(ctx, apiclient.ArchiveUse{Location: fullLocation(c.Archive)})
+		c.used = c.used || use.Used
+	}
+}
+
 func (c *eraseRecordings) eraseArchive() error {
 	a, err := (&inArchive{c.Archive}).openRoom(c.Room)
 	if err != nil {
 		return err
 	}
-	files, err := archive.Erase(untilSignal(), a, c.Room)
-	reports, failed := report.Erase(untilSignal(), a, c.Room, time.Now())
+	if c.used {
+		archive.RequireMarker(a)
+	}
+	files, err := archive.EraseAt(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
+	reports, failed := report.Erase(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
 	files, err = files+reports, errors.Join(err, failed)
 	if err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)

@@ -53,6 +53,9 @@ type HeldTake struct {
 	Unstored bool `json:"unstored,omitempty"`
 }
 
+// Covers reports whether this may be a take of its room. Zero, on either side, is any.
+func (h HeldTake) Covers(take int64) bool { return h.Take == take || h.Take == 0 || take == 0 }
+
 // TakeState is what one relay knows of a take.
 type TakeState struct {
 	Over bool `json:"over"`

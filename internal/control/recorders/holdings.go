@@ -30,7 +30,7 @@ type Holdings struct {
 }
 
 type report struct {
-	takes    map[string][]int64 // by room
+	takes    map[string][]apiclient.HeldTake // by room
 	unstored int
 	lapses   time.Time
 }
@@ -38,9 +38,9 @@ type report struct {
 // Report takes a recorder's word, unless there are too many recorders.
 func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken bool) {
 	now := time.Now()
-	fresh := report{takes: map[string][]int64{}, lapses: now.Add(goneAfter)}
+	fresh := report{takes: map[string][]apiclient.HeldTake{}, lapses: now.Add(goneAfter)}
 	for _, held := range holdings.Takes {
-		if fresh.takes[held.Room] = append(fresh.takes[held.Room], held.Take); held.Unstored {
+		if fresh.takes[held.Room] = append(fresh.takes[held.Room], held); held.Unstored {
 			fresh.unstored, fresh.lapses = fresh.unstored+1, now.Add(goneWithFilesAfter)
 		}
 	}
@@ -69,12 +69,12 @@ func (h *Holdings) lock() (unlock func()) {
 	return h.mu.Unlock
 }
 
-// Held reports whether a recorder has said that it may add files to a take. Zero, on either side, is any of the room's.
+// Held reports whether a recorder has said that it may add files to a take.
 func (h *Holdings) Held(room string, take int64) bool {
 	defer h.lock()()
 	for _, r := range h.reports {
 		for _, held := range r.takes[room] {
-			if held == take || held == 0 || take == 0 {
+			if held.Covers(take) {
 				return true
 			}
 		}

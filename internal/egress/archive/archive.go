@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -24,6 +23,8 @@ type Archive interface {
 	Folders(ctx context.Context, folder string) ([]string, error)
 	// Remove deletes a file or a whole folder for good, if it is there, and counts the files.
 	Remove(ctx context.Context, name string) (int, error)
+	// Withdraw takes a file out of the listings, even where it cannot be deleted for good.
+	Withdraw(ctx context.Context, name string) error
 }
 
 // File is one entry of a listing.
@@ -41,12 +42,8 @@ func Open(location string) (Archive, error) {
 	return openDirectory(location)
 }
 
-const (
-	// Rooms holds a folder for each room.
-	Rooms = "rooms/"
-	// erasures holds an empty file for each Erase, named by its room and its time.
-	erasures = "erased/"
-)
+// Rooms holds a folder for each room.
+const Rooms = "rooms/"
 
 // Escape turns any text into one part of a name, which means nothing to a path, a shell or a URL.
 func Escape(text string) string {
@@ -74,33 +71,10 @@ func RoomOf(name string) string {
 	return Unescape(part)
 }
 
-// Erase removes all of a room's files, and counts them. It leaves a note, by which each Spool drops those that it still holds.
-func Erase(ctx context.Context, a Archive, room string) (int, error) {
-	return WithNote(ctx, a, erasures+Escape(room)+"/", time.Now(), func() (int, error) { return a.Remove(ctx, RoomFolder(room)) })
-}
-
-func erasedAt(ctx context.Context, a Archive, room string) (time.Time, error) {
-	return LastNote(ctx, a, erasures+Escape(room)+"/")
-}
-
-// WithNote leaves a note of a time in a folder, and then erases.
-func WithNote(ctx context.Context, a Archive, folder string, at time.Time, erase func() (files int, err error)) (int, error) {
-	note := folder + strconv.FormatInt(at.UnixMilli()+1, 10)
-	if err := a.Create(ctx, note, nil); err != nil && !errors.Is(err, fs.ErrExist) {
-		// A full archive must still be erasable, and that may make space for the note.
-		count, failed := erase()
-		return count, errors.Join(failed, a.Create(ctx, note, nil))
+// Ensure is Create for a name that only this data can have. A file that exists is then from an earlier try.
+func Ensure(ctx context.Context, a Archive, name string, data []byte) error {
+	if err := a.Create(ctx, name, data); !errors.Is(err, fs.ErrExist) {
+		return err
 	}
-	return erase()
-}
-
-// LastNote is the latest time that is noted in a folder, or zero.
-func LastNote(ctx context.Context, a Archive, folder string) (last time.Time, err error) {
-	notes, err := a.Files(ctx, folder)
-	for _, note := range notes {
-		if ms, err := strconv.ParseInt(strings.TrimPrefix(note.Name, folder), 10, 64); err == nil && time.UnixMilli(ms).After(last) {
-			last = time.UnixMilli(ms)
-		}
-	}
-	return last, err
+	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 )
@@ -143,6 +144,20 @@ func TestABucket(t *testing.T) {
 		writers.Wait()
 		if listed, erased := len(names(a, "rooms/long/")), must(Erase(ctx, a, "long")); listed != 1100 || erased != 1100 || names(a, "rooms/long/") != nil {
 			t.Errorf("%d listed and %d erased", listed, erased)
+		}
+	})
+	t.Run("erases the files that its pages of versions leave out", func(t *testing.T) {
+		a := must(Open("s3://plain"))
+		var writers errgroup.Group
+		writers.SetLimit(11)
+		for i := range 1100 {
+			writers.Go(func() error {
+				return a.Create(ctx, fmt.Sprint("rooms/paged/", []string{"sam/", "sam.lee/"}[i/1050], i), nil)
+			})
+		}
+		check(t, writers.Wait())
+		if erased, left := must(Erase(ctx, a, "paged")), names(a, "rooms/paged/"); erased != 1100 || left != nil {
+			t.Errorf("%d were erased, and %d are left", erased, len(left))
 		}
 	})
 	t.Run("that is missing or refuses the key is no empty archive", func(t *testing.T) {

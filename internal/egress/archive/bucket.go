@@ -13,13 +13,19 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// bucketTries rides out a dropped connection, and leaves an outage to the Spool or the user.
-const bucketTries = 3
+const (
+	// bucketTries rides out a dropped connection, and leaves an outage to the Spool or the user.
+	bucketTries = 3
+	// removeRounds bounds the removal of a folder whose listings leave files out.
+	removeRounds     = 20
+	endpointVariable = "AWS_ENDPOINT_URL"
+)
 
 type bucket struct {
 	client       *minio.Client
@@ -36,7 +42,7 @@ func openBucket(location string) (*bucket, error) {
 	if id == "" || secret == "" {
 		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	server, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	server, err := url.Parse(cmp.Or(os.Getenv(endpointVariable), "https://s3.amazonaws.com"))
 	if err != nil || server.Host == "" || strings.Trim(server.Path, "/") != "" || server.Scheme != "http" && server.Scheme != "https" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
 	}
@@ -116,20 +122,56 @@ func (b *bucket) Folders(ctx context.Context, folder string) (folders []string, 
 }
 
 // Remove names each version, since a bucket that keeps them would otherwise only hide the file.
-func (b *bucket) Remove(ctx context.Context, name string) (int, error) {
-	objects, err := b.list(ctx, name, minio.ListObjectsOptions{Recursive: true, WithVersions: true})
-	if !strings.HasSuffix(name, "/") {
-		objects = slices.DeleteFunc(objects, func(o minio.ObjectInfo) bool { return o.Key != b.prefix+name })
+// A listing of versions may leave some out between its pages. So a folder is listed in both ways, until all that it had at first is gone.
+func (b *bucket) Remove(ctx context.Context, name string) (removed int, err error) {
+	var newest time.Time
+	for round := range removeRounds {
+		versions, err := b.list(ctx, name, minio.ListObjectsOptions{Recursive: true, WithVersions: true})
+		if err != nil {
+			return removed, err
+		}
+		if !strings.HasSuffix(name, "/") {
+			versions = slices.DeleteFunc(versions, func(o minio.ObjectInfo) bool { return o.Key != b.prefix+name })
+			return len(versions), b.removeVersions(ctx, name, versions)
+		}
+		files, err := b.list(ctx, name, minio.ListObjectsOptions{Recursive: true})
+		left := false
+		for _, o := range slices.Concat(versions, files) {
+			if round == 0 && o.LastModified.After(newest) {
+				newest = o.LastModified
+			}
+			left = left || !o.LastModified.After(newest) && (round == 0 || !strings.HasSuffix(o.Key, "/"))
+		}
+		if err != nil || !left {
+			return removed, err
+		}
+		versions = slices.DeleteFunc(versions, func(o minio.ObjectInfo) bool { return o.LastModified.After(newest) })
+		removed += len(versions)
+		if err := b.removeVersions(ctx, name, versions); err != nil {
+			return removed, err
+		}
 	}
-	if err != nil || len(objects) == 0 {
-		return 0, err
+	return removed, b.failure(name, errors.New("the server still lists files that were to be removed"))
+}
+
+func (b *bucket) removeVersions(ctx context.Context, name string, versions []minio.ObjectInfo) error {
+	if len(versions) == 0 {
+		return nil
 	}
-	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(versions), minio.RemoveObjectsOptions{})
 	if err != nil {
-		return 0, b.failure(name, err)
+		return b.failure(name, err)
 	}
 	for result := range results {
 		err = cmp.Or(err, result.Err)
 	}
-	return len(objects), b.failure(name, cmp.Or(err, ctx.Err()))
+	return b.failure(name, cmp.Or(err, ctx.Err()))
+}
+
+// Withdraw hides a file whose versions cannot be removed, as under Object Lock.
+func (b *bucket) Withdraw(ctx context.Context, name string) error {
+	if _, err := b.Remove(ctx, name); err == nil {
+		return nil
+	}
+	return b.failure(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/brightbay/brightrelay/internal/platform/durable"
@@ -16,36 +18,47 @@ import (
 // partial begins the name of a file that is being written. No escaped name begins so.
 const partial = ".partial-"
 
-type directory string
+type directory struct {
+	root        string
+	needsMarker atomic.Bool
+}
 
-func openDirectory(path string) (directory, error) {
-	d := directory(path)
+func openDirectory(path string) (*directory, error) {
+	d := &directory{root: path}
 	return d, d.check()
 }
 
 // check keeps a volume that has gone from passing for an empty archive, or being made afresh on the disk beneath.
-func (d directory) check() error {
-	if info, err := os.Stat(string(d)); err != nil || !info.IsDir() {
-		return fmt.Errorf("the archive %q is not a directory: make or mount it, or give s3://BUCKET", string(d))
+func (d *directory) check() error {
+	_, unmarked := os.Stat(filepath.Join(d.root, marker))
+	if unmarked == nil {
+		d.needsMarker.Store(true)
+		return nil
 	}
-	return nil
+	switch info, err := os.Stat(d.root); {
+	case err != nil || !info.IsDir():
+		return fmt.Errorf("the archive %q is not a directory: make or mount it, or give s3://BUCKET", d.root)
+	case errors.Is(unmarked, fs.ErrNotExist) && d.needsMarker.Load():
+		return d.notMounted()
+	}
+	return unlessMissing(unmarked)
 }
 
-func (d directory) path(name string) (string, error) {
+func (d *directory) path(name string) (string, error) {
 	local, err := filepath.Localize(strings.TrimSuffix(name, "/"))
 	if err != nil || local == "." {
 		return "", fmt.Errorf("%q is not a name in an archive", name)
 	}
-	return filepath.Join(string(d), local), d.check()
+	return filepath.Join(d.root, local), d.check()
 }
 
-func (d directory) Create(_ context.Context, name string, data []byte) error {
+func (d *directory) Create(_ context.Context, name string, data []byte) error {
 	path, err := d.path(name)
 	if err != nil {
 		return err
 	}
 	dir := filepath.Dir(path)
-	if err := durable.MkdirPrivate(dir); err != nil {
+	if err := d.mkdir(dir); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(dir, partial)
@@ -54,16 +67,46 @@ func (d directory) Create(_ context.Context, name string, data []byte) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(0o400), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(0o400), d.handOver(file.Name()), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Link(file.Name(), path); err != nil { // unlike a rename, it replaces nothing
 		return err
 	}
-	return durable.SyncDirs(dir)
+	return errors.Join(durable.SyncDirs(dir), d.check()) // the volume may have gone just before the write
 }
 
-func (d directory) Read(_ context.Context, name string) ([]byte, error) {
+func (d *directory) mkdir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Clean(d.root) {
+		return err
+	}
+	if err := d.mkdir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	return cmp.Or(durable.MkdirPrivate(dir), d.handOver(dir))
+}
+
+// handOver gives what root has made to the archive's user, who could not read it otherwise. Root may own the top of a volume, so there the marker tells.
+func (d *directory) handOver(path string) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	like := []string{filepath.Dir(path)}
+	if like[0] == filepath.Clean(d.root) {
+		like = append(like, filepath.Join(d.root, marker), filepath.Join(d.root, Rooms))
+	}
+	for _, other := range like {
+		var owner syscall.Stat_t
+		if syscall.Stat(other, &owner) == nil && owner.Uid != 0 {
+			if err := os.Lchown(path, int(owner.Uid), int(owner.Gid)); !errors.Is(err, fs.ErrPermission) { // a file server may map all users to one
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *directory) Read(_ context.Context, name string) ([]byte, error) {
 	path, err := d.path(name)
 	if err != nil {
 		return nil, err
@@ -71,11 +114,11 @@ func (d directory) Read(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (d directory) Files(_ context.Context, folder string) (files []File, err error) {
+func (d *directory) Files(_ context.Context, folder string) (files []File, err error) {
 	if _, err := d.path(folder); err != nil {
 		return nil, err
 	}
-	err = fs.WalkDir(os.DirFS(string(d)), strings.TrimSuffix(folder, "/"), func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(os.DirFS(d.root), strings.TrimSuffix(folder, "/"), func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
 			info, err = entry.Info()
@@ -88,7 +131,7 @@ func (d directory) Files(_ context.Context, folder string) (files []File, err er
 	return files, err
 }
 
-func (d directory) Folders(_ context.Context, folder string) (folders []string, err error) {
+func (d *directory) Folders(_ context.Context, folder string) (folders []string, err error) {
 	path, err := d.path(folder)
 	if err != nil {
 		return nil, err
@@ -103,7 +146,7 @@ func (d directory) Folders(_ context.Context, folder string) (folders []string, 
 }
 
 // Remove refuses a link, since taking that away would leave the files, and hide them.
-func (d directory) Remove(_ context.Context, name string) (files int, err error) {
+func (d *directory) Remove(_ context.Context, name string) (files int, err error) {
 	path, err := d.path(name)
 	if err != nil {
 		return 0, err
@@ -125,16 +168,18 @@ func (d directory) Remove(_ context.Context, name string) (files int, err error)
 	return files, unlessMissing(durable.SyncDirs(d.prune(path)))
 }
 
+func (d *directory) Withdraw(_ context.Context, name string) error { return d.removeFile(name) }
+
 // prune removes the empty folders above a path, as a bucket has none either. It returns the first that stays.
-func (d directory) prune(path string) string {
-	for path = filepath.Dir(path); path != filepath.Clean(string(d)) && unlessMissing(syscall.Rmdir(path)) == nil; { // os.Remove would take a link
+func (d *directory) prune(path string) string {
+	for path = filepath.Dir(path); path != filepath.Clean(d.root) && unlessMissing(syscall.Rmdir(path)) == nil; { // os.Remove would take a link
 		path = filepath.Dir(path)
 	}
 	return path
 }
 
 // removeFile is Remove for a file that may come back after a power loss.
-func (d directory) removeFile(name string) error {
+func (d *directory) removeFile(name string) error {
 	path, err := d.path(name)
 	if err != nil {
 		return err
@@ -144,8 +189,8 @@ func (d directory) removeFile(name string) error {
 }
 
 // removePartial removes what a dead process was writing.
-func (d directory) removePartial() error {
-	return filepath.WalkDir(filepath.Join(string(d), Rooms), func(path string, entry fs.DirEntry, err error) error {
+func (d *directory) removePartial() error {
+	return filepath.WalkDir(filepath.Join(d.root, Rooms), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && strings.HasPrefix(entry.Name(), partial) {
 			return os.Remove(path)
 		}
@@ -153,9 +198,14 @@ func (d directory) removePartial() error {
 	})
 }
 
-func (d directory) is(other directory) bool {
-	one, _ := os.Stat(string(d))
-	two, _ := os.Stat(string(other))
+// IsDirectory reports whether an archive is the directory at a path.
+func IsDirectory(a Archive, path string) bool {
+	d, ok := a.(*directory)
+	if !ok {
+		return false
+	}
+	one, _ := os.Stat(d.root)
+	two, _ := os.Stat(path)
 	return os.SameFile(one, two)
 }
 

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,11 +32,14 @@ const (
 // ErrSpoolFull means that a file was not kept.
 var ErrSpoolFull = errors.New("the spool is full")
 
+// ErrOwnSpool refuses a spool that would remove each file that it uploads.
+var ErrOwnSpool = errors.New("the spool and the archive must be different directories")
+
 // Spool writes to an archive, and keeps files on a local disk while that is down, slow or full.
 // One process at a time may use its directory. Any goroutine may call it.
 type Spool struct {
 	archive Archive
-	disk    directory
+	disk    *directory
 	limit   int64
 	log     *slog.Logger
 	warn    rate.Sometimes
@@ -47,11 +51,11 @@ type Spool struct {
 // NewSpool takes over whatever an earlier process left in dir. It holds up to limit bytes.
 func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spool, error) {
 	s := &Spool{
-		archive: archive, disk: directory(dir), limit: limit, log: cmp.Or(log, slog.New(slog.DiscardHandler)),
+		archive: archive, disk: &directory{root: dir}, limit: limit, log: cmp.Or(log, slog.New(slog.DiscardHandler)),
 		warn: rate.Sometimes{Interval: time.Minute}, direct: make(chan struct{}, maxDirect),
 	}
-	if same, ok := archive.(directory); ok && same.is(s.disk) {
-		return nil, errors.New("the spool and the archive must be different directories")
+	if IsDirectory(archive, dir) {
+		return nil, ErrOwnSpool
 	}
 	if err := errors.Join(durable.MkdirPrivate(dir), s.disk.removePartial()); err != nil {
 		return nil, err
@@ -66,10 +70,22 @@ func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spoo
 // Bytes is the size of what waits on the disk.
 func (s *Spool) Bytes() int64 { return s.bytes.Load() }
 
-// Holds reports whether any of a room's files wait there.
-func (s *Spool) Holds(ctx context.Context, room string) bool {
-	files, err := s.disk.Files(ctx, RoomFolder(room))
-	return err != nil || len(files) > 0
+// Folders lists those on the disk that are right inside a folder.
+func (s *Spool) Folders(ctx context.Context, folder string) ([]string, error) {
+	return s.disk.Folders(ctx, folder)
+}
+
+// takeFrom moves a file here from another spool on the same disk.
+func (s *Spool) takeFrom(other *directory, file File) error {
+	s.folders.RLock()
+	defer s.folders.RUnlock()
+	from, to := filepath.Join(other.root, file.Name), filepath.Join(s.disk.root, file.Name)
+	if err := cmp.Or(s.disk.mkdir(filepath.Dir(to)), os.Rename(from, to)); err != nil {
+		return err
+	}
+	s.bytes.Add(file.Size)
+	other.prune(from)
+	return nil
 }
 
 // Put returns once a file under Rooms is in the archive, or on the disk. No other data may ever have its name.
@@ -105,7 +121,7 @@ func (s *Spool) putDirectly(name string, data []byte) error {
 	defer cancel()
 	done := make(chan error, 1)
 	go func() { // a network file system heeds no context
-		done <- s.upload(ctx, name, data)
+		done <- Ensure(ctx, s.archive, name, data)
 		<-s.direct
 	}()
 	select {
@@ -114,14 +130,6 @@ func (s *Spool) putDirectly(name string, data []byte) error {
 	case <-ctx.Done():
 		return fmt.Errorf("no answer in %v", directWithin)
 	}
-}
-
-// upload takes a file that exists for an earlier try whose answer was lost.
-func (s *Spool) upload(ctx context.Context, name string, data []byte) error {
-	if err := s.archive.Create(ctx, name, data); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
 }
 
 // Run moves what waits on the disk to the archive, until ctx ends.
@@ -140,15 +148,26 @@ func (s *Spool) Run(ctx context.Context) {
 func (s *Spool) drain(ctx context.Context, folder string) error {
 	ctx, cancel := context.WithTimeout(ctx, drainWithin)
 	defer cancel()
-	erased, err := erasedAt(ctx, s.archive, RoomOf(folder))
-	if err != nil {
-		return err
-	}
 	files, err := s.disk.Files(ctx, folder)
+	if err != nil || len(files) == 0 {
+		return cmp.Or(err, s.removeEmpty(ctx, folder))
+	}
+	erased, err := ErasedAt(ctx, s.archive, RoomOf(folder))
 	for batch := range slices.Chunk(files, 16*drainers) {
 		if err == nil {
 			erased, err = s.move(ctx, batch, erased)
 		}
+	}
+	return err
+}
+
+// removeEmpty removes the folders that a failed write has left, which would pass for files that wait.
+func (s *Spool) removeEmpty(ctx context.Context, folder string) error {
+	s.folders.Lock()
+	defer s.folders.Unlock()
+	files, err := s.disk.Files(ctx, folder)
+	if err == nil && len(files) == 0 {
+		_, err = s.disk.Remove(ctx, folder)
 	}
 	return err
 }
@@ -163,7 +182,7 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 			uploads.Go(func() error {
 				data, err := s.disk.Read(ctx, file.Name)
 				if err == nil {
-					err = s.upload(ctx, file.Name, data)
+					err = Ensure(ctx, s.archive, file.Name, data)
 				}
 				failed[i] = err
 				return err
@@ -173,7 +192,7 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 	firstFailure := uploads.Wait()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*directWithin)
 	defer cancel()
-	if erasedNow, err = erasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
+	if erasedNow, err = ErasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
 		return erased, err
 	}
 	for i, file := range files {

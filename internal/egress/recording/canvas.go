@@ -61,7 +61,7 @@ func newCanvas(e *Exporter, r Recording) *canvas {
 			cameras = append(cameras, each)
 		}
 	}
-	left, columns := 0, int(math.Ceil(math.Sqrt(float64(len(cameras)))))
+	left, columns := 0, columnsFor(len(cameras))
 	if len(cameras) < len(c.tiles) {
 		left, size, columns = large.Dx(), size.Div(2), (len(cameras)+3)/4
 	} else if len(cameras) == 1 {
@@ -78,7 +78,9 @@ func newCanvas(e *Exporter, r Recording) *canvas {
 	return c
 }
 
-// paint writes each picture of the recording.
+func columnsFor(tiles int) int { return int(math.Ceil(math.Sqrt(float64(tiles)))) }
+
+// paint writes each picture of the recording. Screens that are shown at once form a grid within their area.
 func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 	defer func() {
 		for _, t := range c.tiles {
@@ -91,12 +93,18 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 	picture := make([]byte, len(blank))
 	for n := range c.lengthMS*framesPerSecond/1000 + 1 {
 		copy(picture, blank)
+		var screens []*tile
 		for _, t := range c.tiles {
 			if err := c.advance(ctx, t, n); err != nil {
 				return err
+			} else if t.shown && t.Source == track.Screen {
+				screens = append(screens, t)
 			} else if t.shown {
-				c.draw(picture, t)
+				c.draw(picture, t, 0, 1)
 			}
+		}
+		for cell, t := range screens {
+			c.draw(picture, t, cell, columnsFor(len(screens)))
 		}
 		if _, err := w.Write(picture); err != nil {
 			return cmp.Or(ctx.Err(), errFFmpegEnded)
@@ -148,14 +156,33 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 	return nil
 }
 
-func (c *canvas) draw(picture []byte, t *tile) {
-	from := t.picture
+// draw puts a tile's picture in one cell of a square grid over its area.
+func (c *canvas) draw(picture []byte, t *tile, cell, columns int) {
+	from, size := t.picture, t.area.Size().Div(2*columns).Mul(2)
+	area := image.Rectangle{Max: size}.Add(t.area.Min).Add(image.Pt(cell%columns*size.X, cell/columns*size.Y))
 	for _, scale := range []int{1, 2, 2} {
-		plane, area := c.size.Div(scale), image.Rectangle{t.area.Min.Div(scale), t.area.Max.Div(scale)}
-		for y := area.Min.Y; y < area.Max.Y; y++ {
-			from = from[copy(picture[y*plane.X+area.Min.X:][:area.Dx()], from):]
+		plane, source, area := c.size.Div(scale), t.area.Size().Div(scale), image.Rectangle{area.Min.Div(scale), area.Max.Div(scale)}
+		for y := range area.Dy() {
+			shrink(picture[(area.Min.Y+y)*plane.X+area.Min.X:][:area.Dx()], from[y*columns*source.X:], source.X, columns)
 		}
-		picture = picture[plane.X*plane.Y:]
+		picture, from = picture[plane.X*plane.Y:], from[source.X*source.Y:]
+	}
+}
+
+// shrink fills a row with the means of squares of so many pixels a side.
+func shrink(row, from []byte, stride, by int) {
+	if by == 1 {
+		copy(row, from)
+		return
+	}
+	for x := range row {
+		sum := 0
+		for y := range by {
+			for _, value := range from[y*stride+x*by:][:by] {
+				sum += int(value)
+			}
+		}
+		row[x] = byte(sum / (by * by))
 	}
 }
 

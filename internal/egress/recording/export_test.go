@@ -118,6 +118,19 @@ func TestAnExportKeepsItsTimesThroughChangesOfCodecAndSizeALossAMuteAndAStillScr
 	}
 }
 
+func TestAnExportShowsTwoScreensAtOnce(t *testing.T) {
+	a := newArchive(t)
+	e, s := exporter(t, a), newScript(t, a, 0, sending("ann", track.Screen))
+	s.send("ann", track.Screen, track.VP8, 0, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 2)))
+	s.roster(1000, sending("ann", track.Screen), sending("bob", track.Screen))
+	s.send("bob", track.Screen, track.VP8, 1000, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 1)))
+	s.finish(1990)
+	file := filepath.Join(t.TempDir(), "lesson.mp4")
+	check(t, e.Export(t.Context(), recordings(a)[0], file))
+	wantPicture(t, file, 320, 180, "dim", 0, "bright", 480)
+	wantPicture(t, file, 960, 180, "dim", 0, "bright", 480, "dim", 1000, "bright", 1480)
+}
+
 func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
 	a, dir := newArchive(t), t.TempDir()
 	e := exporter(t, a)

@@ -16,7 +16,7 @@ type Cause string
 
 // The causes.
 const (
-	Absent     Cause = "absent"   // the member was not there, or had not been told of the recording
+	Absent     Cause = "absent"   // the member was not there or had not been told, or the recording was paused
 	Muted      Cause = "muted"    // the track was off
 	NoRelay    Cause = "relay"    // the recorder was cut off from the lesson, as in a failover
 	NoRecorder Cause = "recorder" // none was running, or it died before it had stored this
@@ -41,6 +41,7 @@ type history struct {
 	id       trackID
 	sessions []*stored
 	missing  []Span
+	pauses   []Span // between takes
 }
 
 func (h history) gaps(whole Span, segments []Segment) []Gap {
@@ -128,6 +129,11 @@ func (h history) causeAt(at int64) (cause Cause, until int64) {
 	for _, span := range h.missing {
 		if within(span) && cause == Loss {
 			cause = NoFile
+		}
+	}
+	for _, pause := range h.pauses {
+		if within(pause) {
+			cause = Absent
 		}
 	}
 	return cause, until

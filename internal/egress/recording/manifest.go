@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"regexp"
 	"slices"
@@ -18,8 +20,10 @@ import (
 )
 
 const (
-	// apartMS with no recorder in a room begins another Recording, as when the room is used each week.
+	// apartMS with nothing to record in a room begins another Recording, as when the room is used each week.
 	apartMS = 10 * 60_000
+	// A take's first joinMS and last skewMS are not listed as lost, since a recorder cannot be there at once.
+	joinMS = 3000
 	// readers hide a bucket's round trips.
 	readers = 16
 )
@@ -66,32 +70,73 @@ type stored struct {
 	corrections []trackCorrection
 }
 
+// stretch is a take with its sessions, or one session that has none.
+type stretch struct {
+	Span
+	take     int64
+	sessions []*stored
+}
+
 // ReadManifest lists no Recordings for a room that has none.
 func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest, error) {
 	manifest := Manifest{Room: room, Recordings: []Recording{}}
-	folders, err := a.Folders(ctx, recordingsFolder(room))
+	stretches, err := readStretches(ctx, a, room)
+	for len(stretches) > 0 {
+		whole, pauses := *stretches[0], []Span{}
+		for stretches = stretches[1:]; len(stretches) > 0 && stretches[0].From-whole.Until < apartMS; stretches = stretches[1:] {
+			next := stretches[0]
+			if whole.take != 0 && next.take != 0 {
+				pauses = append(pauses, Span{whole.Until, min(next.From, next.take+joinMS)})
+			}
+			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, slices.Concat(whole.sessions, next.sessions)}
+		}
+		slices.SortFunc(whole.sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
+		if r := newRecording(whole.Span, whole.sessions, pauses); len(r.Tracks) > 0 || whole.take == 0 {
+			manifest.Recordings = append(manifest.Recordings, r)
+		}
+	}
+	return manifest, err
+}
+
+// readStretches returns a room's, the oldest first.
+func readStretches(ctx context.Context, a archive.Archive, room string) (stretches []*stretch, err error) {
+	names, err := a.Folders(ctx, recordingsFolder(room))
 	if err != nil {
-		return manifest, err
+		return nil, err
 	}
-	var sessions []*stored
-	for _, folder := range folders {
-		s, err := readSession(ctx, a, folder)
+	takes := map[takeID]*stretch{}
+	for _, name := range names {
+		s, err := readSession(ctx, a, name)
 		if err != nil {
-			return manifest, err
-		} else if s.Until != 0 {
-			sessions = append(sessions, s)
+			return nil, err
+		} else if s.Until == 0 {
+			continue
+		}
+		f, _ := folderOf(name)
+		if takes[f.takeID] == nil || f.take == 0 {
+			takes[f.takeID] = &stretch{take: f.take}
+			stretches = append(stretches, takes[f.takeID])
+		}
+		takes[f.takeID].extend(s.Span)
+		takes[f.takeID].sessions = append(takes[f.takeID].sessions, s)
+	}
+	delete(takes, takeID{room: room})
+	for id, each := range takes {
+		note, err := id.readClosing(ctx, a)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if each.From-note.From > joinMS {
+			each.From = note.From
+		}
+		if note.Until-each.Until > skewMS {
+			each.Until = note.Until
 		}
 	}
-	slices.SortFunc(sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
-	for len(sessions) > 0 {
-		whole, count := sessions[0].Span, 1
-		for ; count < len(sessions) && sessions[count].From-whole.Until < apartMS; count++ {
-			whole.Until = max(whole.Until, sessions[count].Until)
-		}
-		manifest.Recordings = append(manifest.Recordings, newRecording(whole, sessions[:count]))
-		sessions = sessions[count:]
-	}
-	return manifest, nil
+	slices.SortFunc(stretches, func(a, b *stretch) int { return cmp.Compare(a.From, b.From) })
+	return stretches, nil
 }
 
 var notesName = regexp.MustCompile(`^\d+\.json$`)
@@ -152,11 +197,11 @@ func damaged(name string, err error) error {
 	return fmt.Errorf("%s is damaged (%w): move it out of the archive to go on without it", name, err)
 }
 
-func (s *stored) extend(span Span) {
+func (s *Span) extend(span Span) {
 	s.From, s.Until = min(cmp.Or(s.From, span.From), span.From), max(s.Until, span.Until)
 }
 
-func newRecording(whole Span, sessions []*stored) Recording {
+func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
 	r := Recording{Start: time.UnixMilli(whole.From).UTC(), LengthMS: whole.Until - whole.From, Tracks: []Track{}}
 	ids, names := map[trackID]bool{}, map[string]string{}
 	for _, s := range sessions {
@@ -177,7 +222,7 @@ func newRecording(whole Span, sessions []*stored) Recording {
 	}) {
 		segments, missing := decodable(id, sessions)
 		t := Track{Member: id.member, Name: names[id.member], Source: id.source, Segments: segments}
-		t.Gaps = history{id, sessions, missing}.gaps(whole, segments)
+		t.Gaps = history{id, sessions, missing, pauses}.gaps(whole, segments)
 		for i := range t.Segments {
 			t.Segments[i].shift(-whole.From)
 		}

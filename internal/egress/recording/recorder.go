@@ -20,7 +20,9 @@ const (
 	// flushEvery is the most that is only in memory. It leaves 3 s of the 5 that a death may lose to the upload and the successor.
 	flushEvery = 2 * time.Second
 	// maxStoring bounds the memory of a lesson whose archive and disk both hang: over 10 s of a full room's files.
-	maxStoring = 256
+	maxStoring = 64 << 20
+	// fileWeight is what any file that waits takes beside its data.
+	fileWeight = 16 << 10
 	// aloneFor is just over the time after which a lesson has ended.
 	aloneFor = room.LeaveAfter + time.Second/2
 )
@@ -38,14 +40,18 @@ type Config struct {
 	// OnLoss, unless nil, is called for each file that could not be kept. It must not block.
 	OnLoss func()
 	Log    *slog.Logger
+
+	// A Service gives these.
+	folder folder
+	risk   func() risk
 }
 
 // Stats counts what one session did.
 type Stats struct {
 	Files, Bytes uint64 // that the archive or the spool took
 	FilesLost    uint64 // that neither did
-	// Frames that were dropped: of those who had not been told, and of a video that waited for a keyframe.
-	FramesNotTold, FramesUnusable uint64
+	// Frames that were dropped: of those who had not been told, of a video that waited for a keyframe, and of a track that made too many files.
+	FramesNotTold, FramesUnusable, FramesOverLimit uint64
 }
 
 type recorder struct {
@@ -56,7 +62,8 @@ type recorder struct {
 
 	mu      sync.Mutex
 	session session
-	pending int
+	pending int // bytes
+	flushed time.Time
 	stats   Stats
 }
 
@@ -65,10 +72,7 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	if config.Room == "" || config.Spool == nil || config.Told == nil {
 		return Stats{}, errors.New("a recorder needs a Room, a Spool and Told")
 	}
-	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}}
-	r.session = newSession(config.Room, time.Now())
-	r.session.store = r.store
+	r := newRecorder(config)
 	sockets := &network{}
 	lesson, err := client.New(client.Config{
 		URLs: config.URLs, Token: config.Token, TLS: config.TLS,
@@ -80,28 +84,43 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	}
 	r.session.askForKeyframe = func(id trackID) { _ = lesson.RequestKeyframe(id.member, id.source) } // it is a video
 	defer context.AfterFunc(ctx, lesson.Leave)()
-	for flushed, accompanied := time.Now(), time.Now(); lesson.Status() != client.Closed; {
+	for accompanied := time.Now(); lesson.Status() != client.Closed; {
 		if r.company && lesson.Status() == client.Connected {
 			accompanied = time.Now()
 		} else if time.Since(accompanied) > aloneFor {
 			lesson.Leave()
 		}
 		sockets.poll(lesson)
-		r.locked(func(now time.Time) {
-			if now.Sub(flushed) >= flushEvery-pollEvery {
-				flushed = now
-				r.session.flush(now)
-			}
-		})
+		r.locked(r.flushIfDue)
 	}
 	r.locked(r.session.end)
 	lesson.Close()
 	r.storing.Wait()
-	r.stats.FramesNotTold, r.stats.FramesUnusable = r.session.notTold, r.session.unusable
+	r.stats.FramesNotTold, r.stats.FramesUnusable, r.stats.FramesOverLimit = r.session.notTold, r.session.unusable, r.session.overLimit
 	if lesson.Err() == nil && r.session.notes == 0 {
 		return r.stats, errors.New("the recorder reached no relay")
 	}
 	return r.stats, lesson.Err()
+}
+
+func newRecorder(config Config) *recorder {
+	now := time.Now()
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.risk == nil {
+		config.folder, config.risk = newFolder(takeID{room: config.Room}, now), func() risk { return risk{} }
+	}
+	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now}
+	r.session.store = r.store
+	return r
+}
+
+// flushIfDue does not wait after an erasure, which voids the open segments.
+func (r *recorder) flushIfDue(now time.Time) {
+	if risk := r.risk(); now.Sub(r.flushed) >= flushEvery-pollEvery || risk.erased != r.session.erased && r.session.joined() {
+		r.flushed = now
+		r.session.flush(now)
+		r.session.guard(now, risk)
+	}
 }
 
 func (r *recorder) locked(do func(now time.Time)) {
@@ -141,14 +160,14 @@ func (r *recorder) store(f file) {
 		r.lose(f, errors.New("too many files wait for the archive and the disk"))
 		return
 	}
-	r.pending++
+	r.pending += f.size + fileWeight
 	r.storing.Go(func() {
 		data, err := f.encode()
 		if err == nil {
 			err = r.Spool.Put(f.name, data)
 		}
 		r.locked(func(time.Time) {
-			if r.pending--; err != nil {
+			if r.pending -= f.size + fileWeight; err != nil {
 				r.lose(f, err)
 			} else {
 				r.stats.Files, r.stats.Bytes = r.stats.Files+1, r.stats.Bytes+uint64(len(data))

@@ -6,30 +6,13 @@
 package recording
 
 import (
-	"crypto/rand"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/track"
 )
-
-const sessionTimeLayout = "20060102T150405.000Z"
-
-func recordingsFolder(room string) string { return archive.RoomFolder(room) + "recordings/" }
-
-func newSessionFolder(room string, began time.Time) string {
-	return recordingsFolder(room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8] + "/"
-}
-
-func sessionBegan(folder string) (time.Time, bool) {
-	text, _, _ := strings.Cut(path.Base(folder), "-")
-	began, err := time.Parse(sessionTimeLayout, text)
-	return began, err == nil
-}
 
 // Format is what a decoder is set up for. Audio has no size.
 type Format struct {

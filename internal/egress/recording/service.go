@@ -2,10 +2,14 @@ package recording
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,141 +21,237 @@ import (
 )
 
 const (
-	// Each relay is asked for claimAtOnce lessons each claimEvery. So few spread a dead recorder's lessons over the others.
-	claimEvery, claimAtOnce = 250 * time.Millisecond, 25
-	callWithin              = 3 * time.Second
 	// restAfterLoss leaves lessons to recorders that can store them. If there is none, the relays raise their alert.
 	restAfterLoss = 15 * time.Second
+	spoolsEvery   = time.Second
 	expireEvery   = time.Hour
+	// farewellWithin bounds what a recorder still does once it has been stopped, and its files are stored.
+	farewellWithin = 2 * time.Second
 )
 
 // Service records the lessons that relays offer it. Any number may serve one cluster. See journal/recording.md.
 type Service struct {
-	API *apiclient.Client
-	TLS *tls.Config
+	Credentials
+	// Reread returns the credentials as they now are. Any goroutine may call it.
+	Reread func() (Credentials, error)
 	// Location is where Archive was opened.
 	Location   string
 	Archive    archive.Archive
-	Spool      *archive.Spool
 	MaxLessons int
 	// Keep, unless zero, is the age at which recordings are removed.
 	Keep time.Duration
 	Log  *slog.Logger
 
-	tasks sync.WaitGroup
+	name     string // of this process
+	ledger   *ledger
+	record   func(context.Context, Config) (Stats, error)
+	tasks    sync.WaitGroup
+	stop     context.CancelFunc
+	holdings atomic.Pointer[apiclient.Holdings] // another only when they have changed
 
-	mu      sync.Mutex
-	relays  []string        // as a relay last listed them
-	asked   map[string]bool // by URL
-	lessons map[string]bool // by room
-	lostAt  time.Time
+	spoolsMu sync.Mutex
+	spools   *archive.Spools
+
+	mu                 sync.Mutex
+	listed             []string                     // relays' URLs, as one last gave them
+	relays             map[string]*apiclient.Client // that are asked, by URL; nil while one does not answer
+	lessons            map[string]*lessonInHand     // by room
+	prompt             map[takeID]time.Time
+	replaced           []string
+	answeredAt, lostAt time.Time
+	failure            error
 }
 
-// Run returns once ctx has ended, and all that was recorded is in the archive or the spool.
-func (s *Service) Run(ctx context.Context) {
-	s.asked, s.lessons = map[string]bool{}, map[string]bool{}
-	s.tasks.Go(func() { s.Spool.Run(ctx) })
-	s.tasks.Go(func() { s.announceLeftovers(ctx) })
-	if s.Keep > 0 {
-		s.tasks.Go(func() { s.expire(ctx) })
+type lessonInHand struct {
+	take int64
+	stop context.CancelFunc
+}
+
+// Open must come before Run. It locks one of the spools in a directory, and returns that one's.
+func (s *Service) Open(spools string, limit int64) (dir string, err error) {
+	s.name, s.ledger, s.record = rand.Text(), newLedger(s.Archive), Record
+	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
+	id, _ := s.identify(context.Background()) // Run goes on trying, and tells
+	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id}
+	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
+		return "", err
 	}
+	if archive.IsDirectory(s.Archive, s.spools.Dir()) {
+		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
+	}
+	return s.spools.Dir(), nil
+}
+
+// Run returns once ctx has ended or the cluster refuses this recorder, and all that was recorded is in the archive or the spool.
+func (s *Service) Run(ctx context.Context) error {
+	ctx, s.stop = context.WithCancel(ctx)
+	defer s.stop()
+	_ = s.tendSpools(ctx) // before any announcement; its chore tells
+	s.tasks.Go(func() { s.spools.Run(ctx) })
 	s.follow(ctx, nil)
+	s.keepIdentifying(ctx)
+	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
+	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
+	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
+	s.chore(ctx, leftoversEvery, s.announceLeftovers, "a recording will be announced later")
+	if s.Keep > 0 {
+		s.chore(ctx, expireEvery, s.expire, "not all old recordings could be removed")
+	}
 	s.tasks.Wait()
+	s.farewell(context.WithoutCancel(ctx))
+	return errors.Join(s.failure, s.spools.Close())
 }
 
-// follow starts asking the relays that are new. Those that the operator named are always asked, as they lead to the others.
-func (s *Service) follow(ctx context.Context, relays []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.relays = slices.Concat(relays, []string{s.API.URL}, s.API.Others)
-	for _, url := range s.relays {
-		if !s.asked[url] {
-			s.asked[url] = true
-			s.tasks.Go(func() { s.keepAsking(ctx, url) })
-		}
-	}
-}
-
-// wanted returns how many lessons to ask a relay for, and whether it is still listed.
-func (s *Service) wanted(url string) (lessons int, listed bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if listed = slices.Contains(s.relays, url); !listed {
-		delete(s.asked, url)
-	}
-	if time.Since(s.lostAt) < restAfterLoss {
-		return 0, listed
-	}
-	return min(s.MaxLessons-len(s.lessons), claimAtOnce), listed
-}
-
-func (s *Service) keepAsking(ctx context.Context, url string) {
-	relay, warn := &apiclient.Client{URL: url, Key: s.API.Key, HTTP: s.API.HTTP, Timeout: callWithin}, rate.Sometimes{Interval: time.Minute}
-	for ok := true; ok; ok = wait.Sleep(ctx, claimEvery) {
-		limit, listed := s.wanted(url)
-		if !listed {
-			return
-		}
-		claims, err := relay.ClaimLessons(ctx, limit)
-		if err != nil && ctx.Err() == nil {
-			warn.Do(func() { s.Log.Warn("a relay cannot be asked for lessons", "url", url, "error", err) })
-		}
-		if len(claims.Relays) > 0 {
-			s.follow(ctx, claims.Relays)
-		}
-		for _, claim := range claims.Lessons {
-			s.start(ctx, claim)
-		}
-	}
-}
-
-// start leaves alone a lesson that it has. Its client is then on its way back.
-func (s *Service) start(ctx context.Context, claim apiclient.Claim) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.lessons[claim.Room] && len(s.lessons) < s.MaxLessons {
-		s.lessons[claim.Room] = true
-		s.tasks.Go(func() { s.record(ctx, claim) })
-	}
-}
-
-func (s *Service) record(ctx context.Context, claim apiclient.Claim) {
-	recording, stop := context.WithCancel(ctx)
-	defer stop()
-	var marking sync.WaitGroup
-	mark := sync.OnceFunc(func() { marking.Go(func() { s.mark(ctx, claim.Room, time.Now()) }) })
-	s.Log.Info("recording", "room", claim.Room)
-	stats, err := Record(recording, Config{
-		Room: claim.Room, URLs: claim.URLs, Token: claim.Token, TLS: s.TLS, Spool: s.Spool, Log: s.Log, OnLoss: stop,
-		Told: func(p client.Person) bool {
-			if p.State.Told {
-				mark()
+// chore does something at once, and then again after each pause, until ctx ends.
+func (s *Service) chore(ctx context.Context, pause time.Duration, do func(context.Context) error, failure string) {
+	s.tasks.Go(func() {
+		warn := rate.Sometimes{Interval: time.Minute}
+		for ok := true; ok; ok = wait.Sleep(ctx, pause) {
+			if err := do(ctx); err != nil && ctx.Err() == nil {
+				warn.Do(func() { s.Log.Warn(failure, "error", err) })
 			}
-			return p.State.Told
-		},
+		}
 	})
-	s.Log.Info("stopped recording", "room", claim.Room, "files", stats.Files, "files_lost", stats.FilesLost, "reason", err)
-	s.mu.Lock()
-	if delete(s.lessons, claim.Room); stats.FilesLost > 0 {
-		s.lostAt = time.Now()
-	}
-	s.mu.Unlock()
-	marking.Wait()
-	s.announce(ctx, claim.Room)
 }
 
-func (s *Service) records(room string) bool {
+// farewell tells the relays what this recorder leaves in its spool, so that they wait for that and for nothing else.
+func (s *Service) farewell(ctx context.Context) {
+	reviewing, cancel := context.WithTimeout(ctx, farewellWithin/2)
+	defer cancel()
+	_, _ = s.ledger.reviewAll(reviewing), s.takeStock(ctx) // whoever announces a take checks it again
+	ctx, cancel = context.WithTimeout(ctx, farewellWithin/2)
+	defer cancel()
+	for _, relay := range s.answering() {
+		s.tasks.Go(func() { _ = relay.ReportHoldings(ctx, s.name, *s.holdings.Load()) }) // or else the last report lapses
+	}
+	s.tasks.Wait()
+	if left := s.spools.Bytes(); left > 0 {
+		s.Log.Warn("the spool is not empty: another recorder on this machine uploads it", "bytes", left)
+	}
+}
+
+func (s *Service) identify(ctx context.Context) (string, error) {
+	reading, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	return archive.Identify(reading, s.Archive, func() (bool, error) {
+		used, err := s.useArchive(ctx, false)
+		return used, unlessOlder(err)
+	})
+}
+
+func (s *Service) useArchive(ctx context.Context, uses bool) (used bool, err error) {
+	err = s.askRelays(func(relay *apiclient.Client) (bool, error) {
+		answer, err := relay.UseArchive(ctx, apiclient.ArchiveUse{Location: s.Location, Used: uses})
+		used = answer.Used
+		return err == nil, err
+	})
+	return used, err
+}
+
+// keepIdentifying goes on until the spool has the archive's ID, and the cluster knows that the archive is in use.
+func (s *Service) keepIdentifying(ctx context.Context) {
+	ctx, done := context.WithCancel(ctx)
+	s.chore(ctx, spoolsEvery, func(ctx context.Context) error {
+		id, err := s.identify(ctx)
+		if err != nil {
+			return err
+		}
+		s.spoolsMu.Lock()
+		unlabelled := s.spools.Identified(id)
+		s.spoolsMu.Unlock()
+		if _, err = s.useArchive(ctx, true); err == nil && unlabelled == nil {
+			done()
+		}
+		return errors.Join(unlabelled, unlessOlder(err))
+	}, "the archive cannot be identified")
+}
+
+func (s *Service) tendSpools(ctx context.Context) error {
+	s.spoolsMu.Lock()
+	defer s.spoolsMu.Unlock()
+	return errors.Join(s.spools.Adopt(), s.takeStock(ctx))
+}
+
+// takeStock works out the holdings from what is in the spool. It needs spoolsMu held.
+func (s *Service) takeStock(ctx context.Context) error {
+	listedAt := time.Now()
+	rooms, err := s.spools.Folders(ctx, archive.Rooms)
+	var spooled []string
+	for _, room := range rooms {
+		some, failed := s.spools.Folders(ctx, recordingsFolder(archive.RoomOf(room)))
+		spooled, err = append(spooled, some...), errors.Join(err, failed)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.lessons[room]
+	if err == nil {
+		for _, f := range s.ledger.release(spooled, listedAt) {
+			s.prompt[f.takeID] = time.Now().Add(promptFor)
+		}
+		s.replaced = slices.Clone(s.spools.Replaced)
+	}
+	s.publish()
+	return err
 }
 
-func (s *Service) expire(ctx context.Context) {
-	for ok := true; ok; ok = wait.Sleep(ctx, expireEvery) {
-		if files, err := Expire(ctx, s.Archive, time.Now().Add(-s.Keep)); err != nil && ctx.Err() == nil {
-			s.Log.Error("not all old recordings could be removed", "error", err)
-		} else if files > 0 {
-			s.Log.Info("removed old recordings", "files", files)
-		}
+// publish has the relays told of a change in the holdings. It needs mu held.
+func (s *Service) publish() {
+	if now := (&apiclient.Holdings{Takes: s.ledger.held(), Replaces: s.replaced}); !reflect.DeepEqual(now, s.holdings.Load()) {
+		s.holdings.Store(now)
 	}
+}
+
+// start leaves alone a take that it has. Its client is then on its way back.
+func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.Config) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch earlier := s.lessons[claim.Room]; {
+	case earlier != nil && claim.Take > earlier.take:
+		earlier.stop()
+	case earlier != nil || len(s.lessons) >= s.MaxLessons:
+		return
+	}
+	ctx, stop := context.WithCancel(ctx)
+	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, time.Now())
+	s.lessons[claim.Room] = lesson
+	s.ledger.setLive(f, true)
+	s.publish()
+	s.tasks.Go(func() {
+		defer stop()
+		s.Log.Info("recording", "room", claim.Room)
+		stats, err := s.record(ctx, Config{
+			Room: claim.Room, URLs: claim.URLs, Token: claim.Token, TLS: trust, Spool: s.spools.Spool, Log: s.Log, OnLoss: stop,
+			Told:   func(p client.Person) bool { return p.State.Told },
+			folder: f, risk: func() risk { return s.ledger.risk(f) },
+		})
+		s.Log.Info("stopped recording", "room", claim.Room, "files", stats.Files, "files_lost", stats.FilesLost, "frames_over_limit", stats.FramesOverLimit, "reason", err)
+		s.ledger.setLive(f, false)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.lessons[claim.Room] == lesson {
+			delete(s.lessons, claim.Room)
+		}
+		if stats.FilesLost > 0 {
+			s.lostAt = time.Now()
+		}
+	})
+}
+
+// expire goes by the earliest of this machine's clock and some relays', so that no one clock can remove a recording early.
+func (s *Service) expire(ctx context.Context) error {
+	times := []time.Time{time.Now()}
+	err := s.askRelays(func(relay *apiclient.Client) (bool, error) {
+		claims, err := relay.ClaimLessons(ctx, 0)
+		if !claims.Time.IsZero() {
+			times = append(times, claims.Time)
+		}
+		return len(times) > witnesses, err
+	})
+	if len(times) == 1 {
+		return errors.Join(errors.New("no relay has confirmed the time"), err)
+	}
+	files, err := Expire(ctx, s.Archive, slices.MinFunc(times, time.Time.Compare).Add(-s.Keep))
+	if files > 0 {
+		s.Log.Info("removed old recordings", "files", files)
+	}
+	return err
 }

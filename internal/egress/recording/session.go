@@ -22,6 +22,11 @@ const (
 	// A missing segment spoils its video until the next keyframe. Browsers send one only when asked, and every viewer pays for it.
 	keyframeEveryMS = 60_000
 	askAgainMS      = 1000
+	// While an erasure may take the last keyframe, they come more often. A screen's text takes seconds to turn sharp after one.
+	waryCameraMS, waryScreenMS = 4000, 10_000
+	// Between two flushes a track begins at most so many segments, so that no member's files can crowd out the others'.
+	// Each break begins one: sound at 15% of loss with no repair has half as many.
+	maxVideoSegments, maxSoundSegments = 12, 32
 	// aliveEveryMS bounds how much of a silent lesson a dead recorder's gap may take in.
 	aliveEveryMS = 30_000
 	// longestStall is what the sockets hold, so a shorter one loses nothing.
@@ -46,11 +51,21 @@ type session struct {
 	cutters      map[trackID]*cutter
 	notTold      uint64 // frames of those who may not be recorded
 	unusable     uint64 // video frames with no keyframe before them in the archive
+	overLimit    uint64 // frames that would have begun a segment too many
+	erased       int64  // as of the last guard
+}
+
+// risk is what an erasure has done, or may yet do, to the files that a session has stored.
+type risk struct {
+	erased int64
+	// wary says that one is under way, or would go unnoticed.
+	wary bool
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
 type file struct {
 	name   string
+	size   int // roughly
 	encode func() ([]byte, error)
 	// lost tells the session that it was not stored.
 	lost func()
@@ -62,6 +77,7 @@ type cutter struct {
 	segment Segment
 	frames  []frame
 	next    int  // the number of the next segment
+	begun   int  // segments since the last flush
 	broken  bool // a frame is missing before the next one
 	// When its last keyframe was captured, and one was last asked for.
 	keyframeAt, askedAt int64
@@ -70,8 +86,8 @@ type cutter struct {
 	settledAt   int64
 }
 
-func newSession(room string, began time.Time) session {
-	return session{folder: newSessionFolder(room, began), began: began, cutters: map[trackID]*cutter{}}
+func newSession(f folder, began time.Time) session {
+	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}}
 }
 
 // millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
@@ -143,6 +159,11 @@ func (s *session) add(f *client.Frame) {
 		s.cut(id, c)
 	}
 	if len(c.frames) == 0 {
+		if c.begun++; c.begun > maxSoundSegments || id.source.Video() && c.begun > maxVideoSegments {
+			s.overLimit++
+			c.broken = true
+			return
+		}
 		c.header, c.segment = header, Segment{Span: Span{at, at}, Format: header.Format, Key: f.Keyframe, Follows: !c.broken, number: c.next}
 		c.next++
 	} else {
@@ -188,14 +209,14 @@ func (s *session) cut(id trackID, c *cutter) {
 	}
 	header, segment, frames := c.header, c.segment, c.frames
 	c.frames = make([]frame, 0, len(frames)+len(frames)/4)
+	const headerSize, blockSize = 512, 16
+	size := headerSize
+	for _, f := range frames {
+		size += blockSize + len(f.data)
+	}
 	s.store(file{
-		name: segment.name(s.folder, id),
+		name: segment.name(s.folder, id), size: size,
 		encode: func() ([]byte, error) {
-			const headerSize, blockSize = 512, 16
-			size := headerSize
-			for _, f := range frames {
-				size += blockSize + len(f.data)
-			}
 			data := bytes.NewBuffer(make([]byte, 0, size))
 			if err := header.write(data, segment.Until-segment.From); err != nil {
 				return nil, err
@@ -211,10 +232,30 @@ func (s *session) cut(id trackID, c *cutter) {
 	})
 }
 
+// guard must follow each flush. What comes after an erasure needs the names and the keyframes again, since those went with it.
+func (s *session) guard(now time.Time, r risk) {
+	if !s.joined() || !r.wary && r.erased == s.erased {
+		return
+	}
+	s.mark(now)
+	for id, c := range s.cutters {
+		every := int64(waryCameraMS)
+		if id.source == track.Screen {
+			every = waryScreenMS
+		}
+		if id.source.Video() && s.state.sends(id) && (r.erased != s.erased || s.millis(now.Add(flushEvery/2))-c.keyframeAt >= every) {
+			c.askedAt = s.millis(now)
+			s.askForKeyframe(id)
+		}
+	}
+	s.erased = r.erased
+}
+
 // flush stores all that it holds.
 func (s *session) flush(now time.Time) {
 	var provisional []trackCorrection
 	for id, c := range s.cutters {
+		c.begun = 0
 		if s.cut(id, c); c.provisional.LaterMS > 0 {
 			provisional = append(provisional, trackCorrection{id.member, id.source, c.provisional})
 		}

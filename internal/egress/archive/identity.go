@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// marker is a file of random text at the top of an archive. It tells one archive from another, and a volume from its empty mount point.
+const marker = ".brightrelay-archive"
+
+// Identify returns an archive's ID, and gives it one at its first use. From now on, a directory counts as down while it lacks its marker.
+// Only someone else can know whether a directory without one is new, so used is asked whether this location has had one.
+func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string, error) {
+	d, isDirectory := a.(*directory)
+	if isDirectory {
+		d.needsMarker.Store(true)
+		a = &directory{root: d.root}
+	}
+	text, err := a.Read(ctx, marker)
+	if errors.Is(err, fs.ErrNotExist) && isDirectory {
+		if was, err := used(); err != nil {
+			return "", fmt.Errorf("the cluster cannot say whether the archive is new: %w", err)
+		} else if was {
+			return "", d.notMounted()
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = Ensure(ctx, a, marker, []byte(rand.Text())); err == nil {
+			text, err = a.Read(ctx, marker)
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256(text)), nil
+}
+
+// RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.
+func RequireMarker(a Archive) {
+	if d, ok := a.(*directory); ok {
+		d.needsMarker.Store(true)
+	}
+}
+
+func (d *directory) notMounted() error {
+	return fmt.Errorf("the archive %q has been used, and now lacks its file %s: mount it, or make that file to start a new archive there", d.root, marker)
+}

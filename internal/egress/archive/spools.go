@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+)
+
+const (
+	lockFile, labelFile = "lock", "label"
+	// maxReplaced is far more recorders than end on one machine while relays remember them.
+	maxReplaced = 64
+)
+
+// Label says who fills a spool's folder, and for which archive.
+type Label struct {
+	Recorder string `json:"recorder"`
+	Place    string `json:"place"`
+	// Archive is what Identify returned, if it has answered.
+	Archive string `json:"archive,omitempty"`
+}
+
+// PlaceOf adds a bucket's server to its location.
+func PlaceOf(location string) string {
+	if server := os.Getenv(endpointVariable); server != "" && strings.Contains(location, "://") {
+		return location + " at " + strings.TrimSuffix(server, "/")
+	}
+	return location
+}
+
+// takes reports whether files with the other label are for this one's archive. Earlier releases wrote no label.
+func (l Label) takes(other Label) bool {
+	if l.Archive != "" && other.Archive != "" {
+		return l.Archive == other.Archive
+	}
+	return other.Place == "" || other.Place == l.Place
+}
+
+// Spools is a recorder's Spool among a machine's others, which are numbered folders in one directory. Each recorder locks one.
+// The methods that it adds to Spool are for one goroutine at a time.
+type Spools struct {
+	*Spool
+	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
+	Replaced []string
+	label    Label
+	own      *lockedFolder
+}
+
+type lockedFolder struct {
+	*directory
+	lock  *fileutil.LockedFile
+	label Label
+	files []File
+}
+
+func lockFolder(dir string) (*lockedFolder, error) {
+	if err := durable.MkdirPrivate(dir); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_WRONLY, fileutil.PrivateFileMode)
+	if err != nil {
+		return nil, err
+	}
+	f := &lockedFolder{directory: &directory{root: dir}, lock: lock}
+	text, err := f.Read(context.Background(), labelFile)
+	if err == nil && json.Unmarshal(text, &f.label) != nil {
+		f.label.Place = "an archive that its damaged label does not name"
+	}
+	if err = unlessMissing(err); err == nil {
+		f.files, err = f.Files(context.Background(), Rooms)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return f, nil
+}
+
+// OpenSpools locks the first folder in dir that no recorder is using, and that has no files for another archive.
+func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog.Logger) (*Spools, error) {
+	for i := 0; ; i++ {
+		f, err := lockFolder(filepath.Join(dir, strconv.Itoa(i)))
+		if errors.Is(err, fileutil.ErrLocked) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if len(f.files) > 0 && !label.takes(f.label) {
+			_ = f.lock.Close() // it is empty
+			continue
+		}
+		if len(f.files) > 0 && label.Archive == "" {
+			label.Archive = f.label.Archive
+		}
+		s := &Spools{label: label, own: f}
+		s.replace(f)
+		if s.Spool, err = NewSpool(archive, f.root, limit, log); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		if err := s.Identified(label.Archive); err != nil && len(f.files) == 0 { // a spool that has filled its disk must still be emptied
+			return nil, errors.Join(err, s.Close())
+		}
+		return s, nil
+	}
+}
+
+// Dir is the folder that this recorder has locked.
+func (s *Spools) Dir() string { return s.own.root }
+
+// Close leaves the folder to the machine's other recorders.
+func (s *Spools) Close() error { return s.own.lock.Close() }
+
+// Identified adds the archive's ID to the label.
+func (s *Spools) Identified(id string) error {
+	if s.label.Archive = id; s.own.label == s.label {
+		return nil
+	}
+	text, _ := json.Marshal(s.label) // it has only strings
+	if err := durable.WritePrivate(filepath.Join(s.Dir(), labelFile), text); err != nil {
+		return err
+	}
+	s.own.label = s.label
+	return nil
+}
+
+// Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
+func (s *Spools) Adopt() error {
+	entries, err := os.ReadDir(filepath.Dir(s.Dir()))
+	for _, entry := range entries {
+		if _, other := strconv.Atoi(entry.Name()); other == nil && entry.IsDir() {
+			if failed := s.adopt(filepath.Join(filepath.Dir(s.Dir()), entry.Name())); !errors.Is(failed, fileutil.ErrLocked) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
+}
+
+func (s *Spools) adopt(dir string) error {
+	f, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer f.lock.Close()
+	if len(f.files) > 0 && !s.label.takes(f.label) {
+		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or remove the file %q there to have them uploaded here", dir, f.label.Place, labelFile)
+	}
+	for _, file := range f.files {
+		if s.Bytes() > 0 && s.Bytes()+file.Size > s.limit/2 { // running lessons need the rest
+			return nil
+		}
+		if err := s.takeFrom(f.directory, file); err != nil {
+			return err
+		}
+	}
+	s.replace(f)
+	return errors.Join(f.removePartial(), f.removeFile(labelFile))
+}
+
+func (s *Spools) replace(f *lockedFolder) {
+	if f.label.Recorder != "" {
+		s.Replaced = append(s.Replaced[max(0, len(s.Replaced)-maxReplaced):], f.label.Recorder)
+	}
+}

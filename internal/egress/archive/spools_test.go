@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.T) {
+	a, dir := &flaky{Archive: must(Open(t.TempDir()))}, t.TempDir()
+	a.set(full)
+	others := map[string]*Spools{}
+	for _, label := range []Label{
+		{"another-place", "/b", ""}, {"another-archive", "/a", "2"}, {"unidentified", "/a", ""}, {"by-another-name", "/b", "1"}, {"running", "/a", "1"},
+	} {
+		others[label.Recorder] = must(OpenSpools(a, dir, label, 100, nil))
+		check(t, others[label.Recorder].Put(RoomFolder(label.Recorder)+"1", []byte("x")))
+	}
+	defer others["running"].Close()
+	check(t, others["another-place"].Close())
+	s := must(OpenSpools(a, dir, Label{"next", "/a", "1"}, 100, nil))
+	defer s.Close()
+	for _, name := range []string{"another-archive", "unidentified", "by-another-name"} {
+		check(t, others[name].Close())
+	}
+	err := s.Adopt()
+	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/by-another-name/1", "rooms/unidentified/1"}) || s.Bytes() != 2 ||
+		!slices.Equal(s.Replaced, []string{"unidentified", "by-another-name"}) || strings.Count(fmt.Sprint(err), "for another archive") != 2 {
+		t.Errorf("it took %q in place of %q, and said %v", got, s.Replaced, err)
+	}
+}
+
+func TestAnEmptyMountPointIsNoArchive(t *testing.T) {
+	point, volume, ctx := t.TempDir(), filepath.Join(t.TempDir(), "volume"), t.Context()
+	used := func(was bool) func() (bool, error) { return func() (bool, error) { return was, nil } }
+	running := must(Open(point))
+	id := must(Identify(ctx, running, used(false)))
+	reader := must(Open(point))
+	check(t, os.Rename(point, volume))
+	check(t, os.Mkdir(point, 0o700))
+	newMachine := must(Open(point))
+	_, err := Identify(ctx, newMachine, used(true))
+	_, erasure := Erase(ctx, reader, "a")
+	for i, err := range []error{err, erasure, running.Create(ctx, "rooms/a/1", nil), newMachine.Create(ctx, "rooms/a/2", nil)} {
+		if !strings.Contains(fmt.Sprint(err), "mount it") {
+			t.Errorf("call %d got %v", i, err)
+		}
+	}
+	check(t, os.Remove(point))
+	check(t, os.Rename(volume, point))
+	if check(t, running.Create(ctx, "rooms/a/1", nil)); must(Identify(ctx, newMachine, used(true))) != id {
+		t.Error("the archive has another ID")
+	}
+}
+
+func TestWhatRootWritesBelongsToTheArchivesUser(t *testing.T) {
+	const user = 61002
+	dir := t.TempDir()
+	if err := os.Chown(dir, user, user); err != nil {
+		t.Skip("it needs root:", err)
+	}
+	must(Erase(t.Context(), must(Open(dir)), "a"))
+	var owners []uint32
+	check(t, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		owners = append(owners, info.Sys().(*syscall.Stat_t).Uid)
+		return err
+	}))
+	if !slices.Equal(owners, []uint32{user, user, user, user}) {
+		t.Error(owners)
+	}
+}
+
+func TestAnErasureByAFastClockVoidsNoLaterLesson(t *testing.T) {
+	a := must(Open(t.TempDir()))
+	before := time.Now()
+	must(EraseAt(t.Context(), a, "a", before.Add(24*time.Hour)))
+	if at := must(ErasedAt(t.Context(), a, "a")); at.Before(before) || time.Until(at) > time.Second {
+		t.Errorf("an erasure at %v counts from %v", before, at)
+	}
+}

@@ -1,0 +1,17 @@
+# A spool was uploaded to another archive than its own
+
+**State:** fixed, for spools that this release writes.
+
+**Found by:** a model tester.
+
+**How it showed:** files that were spooled for one archive went to the one that the next recorder was given.
+
+**Cause:** only the default spool's path told archives apart, and not by a bucket's server. `--spool` did not at all.
+
+**Fix:** each folder has a label with its archive's ID, location and server. The IDs decide if both are known, so one bucket under two addresses is still one. Other folders are left, and named in the log.
+
+**Test:** `TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone` in `internal/egress/archive`.
+
+**Cost:** one small file in each archive.
+
+**What failed:** a spool of an earlier release has no label, and nothing else says where it belongs. It is uploaded as before.
