@@ -10,6 +10,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,6 +37,8 @@ const leaveWait = time.Second
 const longestJoinSleep = 20 * time.Second
 
 var errSlept = errors.New("join: the machine slept before any relay had answered")
+
+var errJoinGivenUp = errors.New("join: this client has given up; make a new one")
 
 // Now reads the monotonic clock that this package's times are on.
 func Now() time.Duration { return udp.Now() }
@@ -118,7 +121,7 @@ func (c *Client) awaitJoined(ctx context.Context) (*Client, error) {
 	case <-c.joined:
 		return c, nil
 	case <-c.done:
-		return nil, c.err
+		return nil, cmp.Or(c.err, errJoinGivenUp)
 	case <-ctx.Done():
 		c.Close()
 		if last := c.lastErr.Load(); last != nil {

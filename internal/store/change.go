@@ -59,18 +59,14 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	defer cancel()
 	queued, stopQueueing := context.WithTimeout(ctx, maxQueueWait)
 	defer stopQueueing()
-	turn := s.turns.of(id)
-	if !turn.take(queued.Done()) {
-		return room.Room{}, s.giveUp()
+	pass, ok := s.turns.take(id, queued.Done())
+	if !ok {
+		return room.Room{}, s.giveUpQueueing(errRoomBusy)
 	}
-	defer turn.pass()
+	defer pass()
 	// A join at the room's owner is a lesson's last step. Were it to queue as a newcomer does, most earlier steps would be in vain.
 	if urgent := e.upsert || known.Revision != 0; !s.changes.enter(urgent, queued.Done()) {
-		err := s.giveUp()
-		if ago, ok := s.confirmedAgo(); ok && ago < maxQueueWait { // others were answered meanwhile
-			err = errOverloaded
-		}
-		return room.Room{}, err
+		return room.Room{}, s.giveUpQueueing(errOverloaded)
 	}
 	began := time.Now()
 	defer func() { s.changes.leave(time.Since(began), isOverdue(ctx)) }()
@@ -99,6 +95,15 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		changed.Revision = revision
 	}
 	return changed, refusal
+}
+
+// giveUpQueueing blames the queue if the store has answered others meanwhile.
+func (s *Store) giveUpQueueing(full error) error {
+	err := s.giveUp()
+	if ago, ok := s.confirmedAgo(); ok && ago < maxQueueWait {
+		return full
+	}
+	return err
 }
 
 // edit is a Change, and whether Update's rules or Upsert's apply to it.

@@ -125,7 +125,6 @@ func Open(c Config) (*Store, error) {
 		changes:    newWindow(len(c.External) > 0),
 		identified: make(chan struct{}), doubts: make(chan struct{}, 1),
 		roster:  strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
-		turns:   newTurns(),
 		outage:  outage{began: make(chan struct{}, 1)},
 		failed:  make(chan error, 1),
 		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),

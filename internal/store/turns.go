@@ -1,13 +1,14 @@
 package store
 
 import (
-	"hash/crc32"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 )
 
 const (
-	// turnCount is far above the changes in flight, so that rooms seldom share a turn.
-	turnCount = 4096
+	// maxInLine is more changes of one room than get their turn within maxQueueWait. It leaves most of a node's calls to other rooms.
+	maxInLine = 1024
 	// A node near the store's leader can write a room again before another has heard of the last
 	// write, and so would win every swap. After maxStreak changes in a row, which is more than a
 	// class makes, it rests for as long as restChanges take. A far node needs four for two tries.
@@ -24,17 +25,22 @@ type turn struct {
 	streak int
 }
 
-type turns []turn
+const errRoomBusy UnavailableError = "this room has more changes than it can take"
 
-func newTurns() turns {
-	t := make(turns, turnCount)
-	for i := range t {
-		t[i].gate = make(chan struct{}, 1)
+type turns struct{ byRoom perkey.Shared[string, *turn] }
+
+// take waits for a room's turn, unless its line is full or giveUp is closed. Pass must follow.
+func (ts *turns) take(id string, giveUp <-chan struct{}) (pass func(), ok bool) {
+	t, done, ok := ts.byRoom.Use(id, &turn{gate: make(chan struct{}, 1)}, maxInLine)
+	if !ok {
+		return nil, false
 	}
-	return t
+	if !t.take(giveUp) {
+		done()
+		return nil, false
+	}
+	return func() { t.pass(done) }, true
 }
-
-func (t turns) of(id string) *turn { return &t[crc32.ChecksumIEEE([]byte(id))%turnCount] }
 
 // take reports whether the turn came before giveUp was closed.
 func (t *turn) take(giveUp <-chan struct{}) bool {
@@ -53,13 +59,14 @@ func (t *turn) take(giveUp <-chan struct{}) bool {
 	return true
 }
 
-func (t *turn) pass() {
+func (t *turn) pass(done func()) {
+	free := func() { <-t.gate; done() }
 	if t.streak < maxStreak {
-		<-t.gate
+		free()
 		return
 	}
 	t.streak = 0
-	time.AfterFunc(min(time.Since(t.since)/maxStreak*restChanges, maxQueueWait/2), func() { <-t.gate })
+	time.AfterFunc(min(time.Since(t.since)/maxStreak*restChanges, maxQueueWait/2), free)
 }
 
 func enter(gate chan<- struct{}, giveUp <-chan struct{}) bool {

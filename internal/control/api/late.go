@@ -112,9 +112,17 @@ func whileWanted(r *http.Request) (context.Context, context.CancelFunc) {
 }
 
 // upsert stores a change to the room that the path names, unless it is late. Adds are the members that it may add.
-func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (room.Room, error) {
+func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (stored room.Room, err error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
+	err = s.inMembersTurn(ctx, r, func() (err error) {
+		stored, err = s.storeCall(ctx, r, edit, adds)
+		return err
+	})
+	return stored, err
+}
+
+func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Change, adds []Member) (room.Room, error) {
 	c := callOf(r)
 	var refusal error
 	stored, err := s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {

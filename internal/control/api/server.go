@@ -15,8 +15,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -52,6 +55,7 @@ type server struct {
 	calls      chan struct{}
 	deadlines  deadlineClock
 	tokenCalls callCounts
+	tokenTurns perkey.Shared[token.Claims, *semaphore.Weighted]
 }
 
 // handler returns the body of a success, which is nil for 204.

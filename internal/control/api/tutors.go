@@ -2,13 +2,17 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -21,6 +25,8 @@ var tutorRoutes = []string{"PATCH /v1/rooms/{room}/members/{member}", "DELETE /v
 const tokenCallsPerSecond = 32
 
 var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this, to another member of their room, while it is open"}
+
+var errTooManyCalls = &Error{Code: CodeBusy, Message: "this member makes too many calls"}
 
 type claimsKey struct{}
 
@@ -36,10 +42,40 @@ func (s *server) asMember(r *http.Request, route string) (_ *http.Request, isMem
 	case err != nil || !slices.Contains(tutorRoutes, route):
 		return r, false, nil
 	case !s.tokenCalls.allow(claims):
-		return r, true, &Error{Code: CodeBusy, Message: "this member makes too many calls"}
+		return r, true, errTooManyCalls
 	default:
 		return r.WithContext(context.WithValue(r.Context(), claimsKey{}, claims)), true, nil
 	}
+}
+
+// inMembersTurn keeps a token from filling a room's line of changes. A member has one call in it at a time, and only a tutor has any.
+func (s *server) inMembersTurn(ctx context.Context, r *http.Request, change func() error) error {
+	claims, isMember := r.Context().Value(claimsKey{}).(token.Claims)
+	if !isMember {
+		return change()
+	} else if claims.Room != r.PathValue("room") {
+		return errNoTutor
+	}
+	claims.Expires = time.Time{} // all of a member's tokens share one turn
+	turn, done, ok := s.tokenTurns.Use(claims, semaphore.NewWeighted(1), tokenCallsPerSecond)
+	if !ok {
+		return errTooManyCalls
+	}
+	defer done()
+	queued, cancel := context.WithTimeout(ctx, store.CallTimeout)
+	defer cancel()
+	if turn.Acquire(queued, 1) != nil {
+		return errTooManyCalls
+	}
+	defer turn.Release(1)
+	record, err := s.Store.Get(queued, claims.Room)
+	if err == nil || errors.Is(err, store.ErrNotFound) {
+		err = refuseUnlessTutor(r, record, s.Clock.Now())
+	}
+	if err != nil {
+		return err
+	}
+	return change()
 }
 
 // refuseUnlessTutor judges a member's call by the very record that it would change, so a tutor's removal ends their say at once.

@@ -118,7 +118,7 @@ func New(config Config) *Cluster {
 		outlet:     newOutlet(config.Heartbeats),
 		peerHTTP:   newPeerClient(config.Keys),
 		parties:    parties{last: map[string]*party{}},
-		departures: departures{words: map[leaver]heldWord{}},
+		departures: departures{words: map[leaver]heldWord{}, counts: map[leaver]int{}},
 		joined:     make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{}, desertions: map[string]desertion{},
 	}
@@ -131,7 +131,7 @@ func New(config Config) *Cluster {
 	}
 	for _, name := range []string{
 		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
-		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "mirrors_throttled",
+		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped", "mirrors_throttled",
 	} {
 		c.counters[name] = 0
 	}

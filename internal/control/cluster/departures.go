@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,15 +19,24 @@ const (
 	departureAgainAfter = time.Second
 	// departuresWithin is how long a relay that is stopping stays for the words that it holds.
 	departuresWithin = signal.MediaLifetime + writeWithin
+	// maxUnprovenWords is how many a member may have here before one that came by no session is dropped. Any token can name
+	// any client, and without a quorum no word is settled. A room lists far fewer of one member's clients.
+	maxUnprovenWords = 128
 )
 
 // departures are the clients' words that no owner will store. This relay may be none of their rooms'.
 type departures struct {
-	mu    sync.Mutex
-	words map[leaver]heldWord
+	mu     sync.Mutex
+	words  map[leaver]heldWord
+	counts map[leaver]int // by member
 }
 
 type leaver struct{ room, client string }
+
+func (l leaver) member() leaver {
+	l.client, _, _ = strings.Cut(l.client, "/")
+	return l
+}
 
 type heldWord struct {
 	room.Departure
@@ -37,15 +47,35 @@ type heldWord struct {
 
 // Left implements signal.Directory.
 func (c *Cluster) Left(d room.Departure, delay time.Duration) {
-	c.departures.hold(heldWord{d, time.Now().Add(delay), d.Below == room.EveryEpoch && delay > 0})
+	if word := (heldWord{d, time.Now().Add(delay), d.Below == room.EveryEpoch && delay > 0}); delay > 0 {
+		c.holdUnproven(word)
+	} else {
+		c.departures.hold(word)
+	}
+}
+
+func (c *Cluster) holdUnproven(word heldWord) {
+	if c.departures.full(word.Departure) {
+		c.count("leaves_dropped", 1)
+	} else {
+		c.departures.hold(word)
+	}
+}
+
+func (ds *departures) full(d room.Departure) bool {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	return ds.counts[leaver{d.Room, d.Client}.member()] >= maxUnprovenWords
 }
 
 func (ds *departures) hold(d heldWord) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	who := leaver{d.Room, d.Client}
-	if held := ds.words[who]; held.Below < d.Below || held.Below != room.EveryEpoch && held.Identity != d.Identity {
-		ds.words[who] = d
+	if held, known := ds.words[who]; held.Below < d.Below || held.Below != room.EveryEpoch && held.Identity != d.Identity {
+		if ds.words[who] = d; !known {
+			ds.counts[who.member()]++
+		}
 	}
 }
 
@@ -77,7 +107,7 @@ func (c *Cluster) copyLeaves(leaves []room.Departure) {
 // holdCopies counts their time from now, which is later than they were said.
 func (c *Cluster) holdCopies(leaves []room.Departure) {
 	for _, d := range leaves {
-		c.departures.hold(heldWord{Departure: d, due: time.Now().Add(signal.MediaLifetime)})
+		c.holdUnproven(heldWord{Departure: d, due: time.Now().Add(signal.MediaLifetime)})
 	}
 }
 
@@ -102,6 +132,9 @@ func (ds *departures) settle(d room.Departure, result store.Result) {
 	case ds.words[who].Departure != d: // the client has said more since
 	case result.Err == nil && !d.Matters(result.Room), errors.Is(result.Err, store.ErrNotFound), errors.Is(result.Err, store.ErrUnreadable):
 		delete(ds.words, who)
+		if ds.counts[who.member()]--; ds.counts[who.member()] == 0 {
+			delete(ds.counts, who.member())
+		}
 	default:
 		ds.words[who] = heldWord{Departure: d, due: time.Now().Add(departureAgainAfter)}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
 )
 
 // Dial is a client's request for a channel, by any Carrier.
@@ -26,7 +27,7 @@ type Dial struct {
 func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	var roomID string // all who will be refused share a place
 	if claims, err := h.config.Tokens.Verify(dial.Join.Token, h.config.Clock.Now()); err == nil {
-		if leave, ok := h.door.enter(dialler{claims.Room, claims.Member, claims.Incarnation}); ok {
+		if leave, ok := h.door.enter(diallerOf(claims)); ok {
 			defer leave()
 			if roomID = claims.Room; dial.Verified != nil {
 				dial.Verified()
@@ -54,7 +55,11 @@ func (h *Hub) serveWebSocket(ctx context.Context, dial Dial) (accepted bool) {
 	if err != nil {
 		return h.Serve(ctx, dial)
 	}
-	b, isNew := h.bondOf(dial.Join, true)
+	b, isNew := h.bondFor(dial.Join, claims)
+	if b == nil {
+		dial.Refusal = errDialsTooOften
+		return h.Serve(ctx, dial)
+	}
 	open := dial.Open
 	if !isNew {
 		h.noteDial(claims.Room)
@@ -69,6 +74,16 @@ func (h *Hub) serveWebSocket(ctx context.Context, dial Dial) (accepted bool) {
 		return b, err
 	}
 	return h.serveBond(ctx, b, dial)
+}
+
+var errDialsTooOften = protocol.NewError(protocol.CodeUnavailable, "this member dials too often")
+
+// bondFor is bondOf for a dial. It returns nil if that is new, and its member has made too many.
+func (h *Hub) bondFor(join protocol.Join, claims token.Claims) (b *bond, isNew bool) {
+	if b, _ = h.bondOf(join, false); b != nil {
+		return b, false
+	}
+	return h.bondOf(join, h.newBonds.Allow(diallerOf(claims)))
 }
 
 // serveBond ends the bond if its dial is never opened.

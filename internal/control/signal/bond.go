@@ -52,26 +52,43 @@ func (h *Hub) bondOf(join protocol.Join, create bool) (b *bond, isNew bool) {
 	key := bondKey{join.Token, join.Client, join.Socket}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if b = h.bonds[key]; b != nil || !create {
+	b, known := h.bonds[key]
+	if b != nil || !known && !create {
 		return b, false
 	}
-	b = &bond{
-		hub: h, messages: protocol.Carriers{Socket: join.Socket}, hasWebSocket: make(chan struct{}),
+	if b = newBond(h, join.Socket); known {
+		b.settle()
+		return b, false
+	}
+	h.bonds[key] = b
+	context.AfterFunc(b.ctx, func() {
+		b.finish()
+		time.AfterFunc(protocol.BondWithin, func() { h.retireBond(key) })
+	})
+	return b, true
+}
+
+func newBond(h *Hub, socket uint32) *bond {
+	b := &bond{
+		hub: h, messages: protocol.Carriers{Socket: socket}, hasWebSocket: make(chan struct{}),
 		fromWebSocket: make(chan protocol.Envelope), fromChannel: make(chan protocol.Envelope, maxUnread), awaited: map[uint32]func(){},
 	}
 	b.ctx, b.end = context.WithCancel(context.Background())
 	b.ticket.complete = make(chan struct{})
 	b.readLimit.Store(protocol.MaxMessageBytes)
-	h.bonds[key] = b
-	context.AfterFunc(b.ctx, func() {
-		b.finish()
-		time.AfterFunc(rememberBondFor, func() {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			delete(h.bonds, key)
-		})
+	return b
+}
+
+// retireBond keeps only the key of an ended bond, which by now has no message for a late carrier.
+func (h *Hub) retireBond(key bondKey) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.bonds[key] = nil
+	time.AfterFunc(rememberBondFor, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.bonds, key)
 	})
-	return b, true
 }
 
 // settle stops waiting for more carriers, and ends a bond that has none.

@@ -2,13 +2,14 @@ package signal
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 )
 
 // pacer is a shard.Pacer.
@@ -21,33 +22,27 @@ type pacer interface {
 // handshake, so one that gives up has cost next to nothing.
 type door struct {
 	newLessons, running, leaving pacer
-	parties                      singleflight.Group // by room
+	parties                      singleflight.Group               // by room
+	dials                        perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
+}
 
-	mu    sync.Mutex
-	dials map[dialler]int // that are waiting, or being admitted
+// newMemberLimiter bounds what a relay queues or keeps for a token, which may be a removed member's.
+// It allows twice as much as a member may join, so a sound client never meets it.
+func newMemberLimiter() *perkey.Limiter[dialler] {
+	return perkey.NewLimiter[dialler](time.Second/opensPerSecond/2, 2*lesson.JoinBurst)
 }
 
 // dialler is whom a token stands for.
 type dialler struct{ room, member, incarnation string }
 
+func diallerOf(claims token.Claims) dialler {
+	return dialler{claims.Room, claims.Member, claims.Incarnation}
+}
+
 // enter counts a member's dial until leave, unless they have as many under way as they may make at once.
 func (d *door) enter(who dialler) (leave func(), ok bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.dials[who] >= lesson.JoinBurst {
-		return nil, false
-	}
-	if d.dials == nil {
-		d.dials = map[dialler]int{}
-	}
-	d.dials[who]++
-	return func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.dials[who]--; d.dials[who] == 0 {
-			delete(d.dials, who)
-		}
-	}, true
+	_, leave, ok = d.dials.Use(who, struct{}{}, lesson.JoinBurst)
+	return leave, ok
 }
 
 // pass runs admit once a dial may go on, or returns false if its client has gone. The members of a lesson

@@ -20,6 +20,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -86,6 +87,8 @@ type Hub struct {
 	door   door
 	turns  turns
 
+	newBonds, leaves *perkey.Limiter[dialler]
+
 	connections atomic.Int64 // open channels that have not been refused
 	closed      atomic.Bool
 	signalled   moment
@@ -106,7 +109,7 @@ func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	counters := map[string]uint64{
 		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0,
-		"dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0,
+		"dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0, "leaves_refused": 0,
 	}
 	for _, name := range lesson.Counts {
 		counters[string(name)] = 0
@@ -118,6 +121,7 @@ func NewHub(config Config) *Hub {
 		config: config, turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
 		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
 		runners: map[string]*runner{}, active: map[*peer]struct{}{}, bonds: map[bondKey]*bond{}, counters: counters,
+		newBonds: newMemberLimiter(), leaves: newMemberLimiter(),
 	}
 	h.signalled.mark()
 	return h

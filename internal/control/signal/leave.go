@@ -28,7 +28,11 @@ func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusUnauthorized)
 		return
 	}
-	h.door.leave()
+	if !h.awaitLeaving(claims) {
+		h.count("leaves_refused")
+		http.Error(w, "this member leaves too often", http.StatusTooManyRequests)
+		return
+	}
 	client := room.ClientKey(claims.Member, id)
 	epoch, _ := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64) // most have none
 	vacated := false
@@ -41,6 +45,19 @@ func (h *Hub) ServeLeave(w http.ResponseWriter, r *http.Request) {
 		h.left(claims, client)
 	}
 	w.WriteHeader(http.StatusNoContent)
+}
+
+// awaitLeaving waits in the line that all rooms' leaves share, unless the member has had their part of it.
+func (h *Hub) awaitLeaving(claims token.Claims) (ok bool) {
+	done, ok := h.door.enter(dialler{claims.Room, claims.Member, claims.Incarnation + "/leaves"})
+	if !ok {
+		return false
+	}
+	defer done()
+	if ok = h.leaves.Allow(diallerOf(claims)); ok {
+		h.door.leave()
+	}
+	return ok
 }
 
 // left takes a "leave" that came by no session.

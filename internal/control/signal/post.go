@@ -46,8 +46,7 @@ func (h *Hub) readPost(w http.ResponseWriter, r *http.Request) (p post, ok bool)
 	}
 	p.w = w
 	if refusal := h.parsePost(&p, r); refusal != nil {
-		w.WriteHeader(http.StatusBadRequest)
-		p.reply(protocol.Message{Type: protocol.TypeError, Error: refusal})
+		p.refuse(refusal)
 		return p, false
 	}
 	connlimit.Keep(connlimit.Conn(r.Context()))
@@ -74,6 +73,11 @@ func (h *Hub) parsePost(p *post, r *http.Request) (refusal *protocol.Error) {
 		return protocol.NewError(protocol.CodeUnavailable, "this member has too many requests under way")
 	}
 	return nil
+}
+
+func (p post) refuse(reason *protocol.Error) {
+	p.w.WriteHeader(http.StatusBadRequest)
+	p.reply(protocol.Message{Type: protocol.TypeError, Error: reason})
 }
 
 // hold tells the client that the wait is the relay's, so that further requests would only add to it.

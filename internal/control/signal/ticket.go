@@ -65,7 +65,11 @@ func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer p.leave()
-	b, isNew := h.bondOf(p.join, true)
+	b, isNew := h.bondFor(p.join, p.claims)
+	if b == nil {
+		p.refuse(errDialsTooOften)
+		return
+	}
 	if isNew {
 		h.count("dials_by_ticket")
 		go h.serveBond(r.Context(), b, Dial{Join: p.join, Unusable: true, Open: func() (Carrier, error) { return b, nil }})

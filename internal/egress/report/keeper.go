@@ -18,6 +18,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -53,6 +54,7 @@ type Keeper struct {
 	config Config
 	// Anybody can be refused, and must not fill the log or the disk by that.
 	refusals, strangers *rate.Limiter
+	eachRefused         *perkey.Limiter[refused] // so that none uses up the others' share
 	reading             chan struct{}
 	warn                rate.Sometimes
 	dropped, failed     atomic.Uint64
@@ -67,11 +69,14 @@ type Keeper struct {
 
 type source struct{ room, relay string }
 
+type refused struct{ room, member, reason string }
+
 // NewKeeper returns one that writes and copies nothing until Run.
 func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, refusals: rate.NewLimiter(200, 4000), strangers: rate.NewLimiter(1, 20), reading: make(chan struct{}, maxReading),
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
+		eachRefused: perkey.NewLimiter[refused](time.Second, 100),
 	}
 }
 
@@ -80,7 +85,7 @@ func (k *Keeper) Add(e quality.Entry) {
 	now := k.config.Now().UTC().Truncate(time.Millisecond)
 	if s := e.Sample; s != nil {
 		s.Time, s.Relay, s.Loss, s.UplinkLoss = now, k.config.Relay, quality.Round(s.Loss), quality.Round(s.UplinkLoss)
-	} else if e.Room == "" && !k.strangers.Allow() || e.Event.Type == quality.Refused && !k.refusals.Allow() {
+	} else if e.Room == "" && !k.strangers.Allow() || e.Event.Type == quality.Refused && !k.notesRefusal(e) {
 		return
 	} else {
 		e.Event.Time, e.Event.Relay = now, cmp.Or(e.Event.Relay, k.config.Relay)
@@ -95,6 +100,10 @@ func (k *Keeper) Add(e quality.Entry) {
 	if len(k.unsent.Entries) < maxUnsent {
 		k.unsent.Entries = append(k.unsent.Entries, e)
 	}
+}
+
+func (k *Keeper) notesRefusal(e quality.Entry) bool {
+	return (e.Room == "" || k.eachRefused.Allow(refused{e.Room, e.Person.ID, e.Event.Reason})) && k.refusals.Allow()
 }
 
 var messages = map[quality.EventType]string{
