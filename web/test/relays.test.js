@@ -327,3 +327,24 @@ for (const [name, { online, silent, again }] of Object.entries({
     assert.deepEqual([connection.connectionState === "closed", world.socket("a") !== socket], [again, again]);
   });
 }
+
+test("a member who has joined without a revision goes on dialling, unless the device sleeps", async (t) => {
+  let ofDay = 1e12;
+  t.mock.method(Date, "now", () => ofDay);
+  const world = new World(t);
+  const welcome = [{ ...ROUTE, route: { ...ROUTE.route, revision: 0, standbys: [] } }, WELCOME];
+  await world.socket("a").say(...welcome, { type: "offer", id: 1, sdp: "a" });
+  const redial = async () => {
+    await world.tick(10);
+    world.socket("a").dispatchEvent(new Event("close"));
+    await world.tick(10);
+  };
+  while (world.now < 30_000) {
+    await redial();
+    await world.socket("a").say(...welcome);
+  }
+  assert.deepEqual([world.relays.flowing, world.refusals.length], [true, 0]);
+  ofDay += 3_600_000;
+  await redial();
+  assert.equal(world.refusals[0], "unreachable");
+});

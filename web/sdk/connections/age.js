@@ -3,6 +3,8 @@
  * still while the device sleeps, and the time of day may be set back, so each step takes the one that moved further.
  */
 export class Age {
+  /** How much of it the device has slept. */
+  sleptMs = 0;
   #ms = 0;
   #last = [performance.now(), Date.now()];
 
@@ -16,7 +18,9 @@ export class Age {
     const JUMP_MS = 1000;
     const now = [performance.now(), Date.now()];
     const [own, ofDay] = now.map((time, i) => time - this.#last[i]);
-    this.#ms += ofDay > own + JUMP_MS ? ofDay : own;
+    const slept = ofDay > own + JUMP_MS ? ofDay - own : 0;
+    this.sleptMs += slept;
+    this.#ms += own + slept;
     this.#last = now;
   }
 }

@@ -79,6 +79,8 @@ export class Relays {
   #age = new Age();
   #dials = 0;
   #flowing = false;
+  /** Media has flowed in this stay. */
+  #joined = false;
   /** @type {Set<string>} standbys whose connections were given up with the owner's, and who do not know that */
   #givenUp = new Set();
   /** @type {Relay[]} those of the latest route to arrive */
@@ -294,6 +296,7 @@ export class Relays {
       case "flowing":
       case "interrupted":
         this.#flowing = action.kind === "flowing";
+        this.#joined ||= this.#flowing;
         break;
       case "end":
         if (error) this.#hooks.refused(error);
@@ -306,7 +309,8 @@ export class Relays {
     const [age, keeps, id] = [String(this.#age.ms), this.#keeps ? "1" : "", String(++this.#dials)];
     const { seen } = this.#machine;
     // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
-    if ((!seen || seen.endsWith(".0")) && this.#age.ms - this.answeringMs > JOIN_TIMEOUT_MS) {
+    // An owner without its store gives no revision even to a page that has joined, and then only a sleep counts.
+    if ((!seen || seen.endsWith(".0")) && (this.#joined ? this.#age.sleptMs : this.#age.ms - this.answeringMs) > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
     const prepared = url === this.#preparation?.url ? this.#preparation.connection : undefined;
