@@ -22,7 +22,7 @@ These come from reading its code. Only the chosen ones were built and run.
 
 ## The design
 
-The version has no key of its own. It is the highest `v` in the registry, which every node watches already, and a damaged entry loses nothing.
+The version is the highest `v` in the registry, which every node watches already. A note under `versions/` [keeps it when the last entry goes](bugs/restart-lowers-version.md).
 
 - **The rise** is a transaction that rewrites the entries, if no key under `relays/` was written since they were checked. So an older node registers before it and refuses it, or after it and is evicted.
 - **A relay that is down or cut off** is judged by its entry. The entry's `supports` names the process, because 9cdb8be writes unknown fields back after a roll back.

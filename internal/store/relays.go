@@ -82,7 +82,7 @@ func (s *Store) UpdateRelay(ctx context.Context, name string, change func(*Relay
 		if err != nil {
 			return nil, err
 		}
-		return []*pb.RequestOp{putOp(key, value)}, nil
+		return []*pb.RequestOp{putOp(key, value), noteVersionOp(relay.Version)}, nil
 	})
 	return relay, err
 }
@@ -96,14 +96,16 @@ func (s *Store) DeleteRelay(ctx context.Context, name string) error {
 func (s *Store) DeleteRelayIf(ctx context.Context, name string, check func(Relay) error) error {
 	key := layout.Relays + name
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		writes := []*pb.RequestOp{deleteOp(key), fenceOp(key)}
 		if current[0] != nil {
 			if entry, err := s.noteRelay(current[0]); err == nil {
 				if err := check(entry); err != nil {
 					return nil, err
 				}
+				writes = append(writes, noteVersionOp(entry.Version))
 			}
 		}
-		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
+		return writes, nil
 	})
 	return err
 }

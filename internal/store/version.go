@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,15 @@ import (
 
 // The cluster's version is the highest in which any entry of the registry is written. So nodes learn it
 // from the watch that they have anyway, and an older program cannot read its relay's entry to register.
+// Entries come and go, so each write or deletion of one also notes its version under layout.Versions.
+
+// firstToDeregister is the version of the only release whose relays left the registry without such a note.
+const firstToDeregister compat.Version = 2
+
+func noteVersionOp(v compat.Version) *pb.RequestOp {
+	v = max(v, compat.Oldest)
+	return putOp(fmt.Sprint(layout.Versions, v), fmt.Appendf(nil, `{"v":%d}`, v))
+}
 
 // raiseAtOnce entries fit a transaction.
 const raiseAtOnce = 100
@@ -57,13 +67,19 @@ func (s *Store) VersionToJoin(ctx context.Context) (compat.Version, error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(registry.Kvs) == 0 {
+	notes, err := s.readPrefix(ctx, layout.Versions) // second, since an entry may go meanwhile
+	if err != nil {
+		return 0, err
+	}
+	evidence := slices.Concat(registry.Kvs, notes.Kvs)
+	if len(evidence) == 0 {
 		rooms, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Rooms), RangeEnd: prefixEnd(layout.Rooms), Limit: 1})
 		if err != nil || len(rooms.Kvs) == 0 {
 			return compat.Newest, err
 		}
+		return firstToDeregister, nil
 	}
-	for _, kv := range registry.Kvs {
+	for _, kv := range evidence {
 		if _, err := s.noteRelay(kv); errors.As(err, new(compat.Error)) {
 			return 0, err
 		}
@@ -84,6 +100,7 @@ func (s *Store) RaiseVersion(ctx context.Context, to compat.Version) error {
 		if err != nil || len(raising.Success) == 0 {
 			return err
 		}
+		raising.Success = append(raising.Success, noteVersionOp(to))
 		if _, err := s.transact(ctx, raising); err != nil { // the next read shows whether it won
 			return err
 		}

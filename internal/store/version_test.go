@@ -43,7 +43,7 @@ func TestOnlyAnEmptyStoreStartsAtTheNewestVersion(t *testing.T) {
 		want       compat.Version
 	}{
 		{"barrier", `{"v":1}`, compat.Newest},
-		{"rooms/a", `{"v":1}`, 1},
+		{"rooms/a", `{"v":1}`, 2}, // only relays of version 2 leave no trace
 		{"relays/a", `{"v":1}`, 1},
 		{"relays/b", `{"v":2}`, 2},
 	} {
@@ -55,6 +55,20 @@ func TestOnlyAnEmptyStoreStartsAtTheNewestVersion(t *testing.T) {
 	raw.put("relays/c", `{"v":99}`)
 	_, err := s.VersionToJoin(t.Context())
 	wantRefusal(t, err, "upgrade it")
+}
+
+func TestTheVersionOutlastsEveryRelay(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	for want := compat.Oldest; want <= compat.Newest; want++ {
+		raw.put("relays/last", fmt.Sprintf(`{"v":%d}`, want))
+		patiently(t, func() (any, error) { return nil, s.DeleteRelay(t.Context(), "last") })
+		put(t, s, "a", "", "")
+		s.ForgetVersion()
+		if got := patiently(t, func() (compat.Version, error) { return s.VersionToJoin(t.Context()) }); got != want {
+			t.Errorf("version %d became %d", want, got)
+		}
+	}
 }
 
 func TestTheVersionRisesOnlyOnceEveryRelayHasIt(t *testing.T) {

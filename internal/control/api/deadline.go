@@ -13,12 +13,7 @@ const deadlineHeader, timeHeader = apiclient.DeadlineHeader, apiclient.TimeHeade
 var errStarting = &Error{Code: CodeUnavailable, Message: "this node is starting"}
 
 // getTime is the cheapest call that is answered with timeHeader.
-func (s *server) getTime(*http.Request) (any, error) {
-	if !s.Clock.Settled() {
-		return nil, errStarting
-	}
-	return nil, nil
-}
+func (s *server) getTime(*http.Request) (any, error) { return nil, nil }
 
 func (s *server) stampTime(w http.ResponseWriter) {
 	if s.Clock.Settled() {

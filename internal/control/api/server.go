@@ -186,7 +186,7 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 	if err := validatePath(r); err != nil {
 		return nil, err
 	}
-	if r.Method != http.MethodGet && !s.Clock.Settled() {
+	if !s.Clock.Settled() { // by then the node also knows the cluster's version, on which answers depend
 		return nil, errStarting
 	}
 	return s.byDeadline(r, handle)

@@ -26,6 +26,10 @@ const (
 	Archives = root + "archives/" // + hash
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
+	// Versions has each cluster version that a relay's entry has had. None is ever deleted.
+	Versions = root + "versions/" // + version
+	// Ages says how long the store has run since some of its revisions.
+	Ages = root + "ages"
 	// BackupMarks shows which backups are of this store's past.
 	BackupMarks = root + "backup-marks"
 	// Label is written once, before a node makes any other call.
