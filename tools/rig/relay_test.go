@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,6 +58,23 @@ func TestBuiltRelay(t *testing.T) {
 			})
 		})
 	}
+	t.Run("gives root's store none of the dropped capabilities", func(t *testing.T) {
+		r := serveAs(t, 0, program, nil)
+		r.await(`brightrelay_deadline_filter 1`)
+		var held [2]unix.CapUserData
+		eventually(t, "the store's process ran", func() bool {
+			lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", r.pid))
+			return slices.ContainsFunc(lists, func(list string) bool {
+				header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+				children, _ := os.ReadFile(list)
+				_, err := fmt.Sscan(string(children), &header.Pid)
+				return err == nil && unix.Capget(&header, &held[0]) == nil
+			})
+		})
+		if permitted := uint64(held[1].Permitted)<<32 | uint64(held[0].Permitted); permitted&(1<<unix.CAP_BPF|1<<unix.CAP_NET_ADMIN|1<<unix.CAP_NET_RAW) != 0 {
+			t.Errorf("it has %#x", permitted)
+		}
+	})
 	t.Run("closes its sockets at once when killed", func(t *testing.T) {
 		r := serve(t, program, []uintptr{unix.CAP_BPF, unix.CAP_NET_ADMIN})
 		r.await(`brightrelay_deadline_filter 1`)
@@ -98,8 +116,12 @@ type relay struct {
 	key string
 }
 
-// serve moves the test's thread into a network of its own, and starts a relay there.
 func serve(t *testing.T, program string, capabilities []uintptr, flags ...string) relay {
+	return serveAs(t, nobody, program, capabilities, flags...)
+}
+
+// serveAs moves the test's thread into a network of its own, and starts a relay there.
+func serveAs(t *testing.T, user uint32, program string, capabilities []uintptr, flags ...string) relay {
 	runtime.LockOSThread() // for good, so that the thread ends with the test
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skip("the kernel refuses a network namespace:", err)
@@ -109,7 +131,7 @@ func serve(t *testing.T, program string, capabilities []uintptr, flags ...string
 	command := func(args ...string) *exec.Cmd {
 		c := exec.Command(program, args...)
 		c.Stderr, c.Dir = t.Output(), filepath.Dir(program)
-		c.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, AmbientCaps: capabilities}
+		c.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user}, AmbientCaps: capabilities}
 		return c
 	}
 	name := filepath.Base(t.Name())

@@ -54,8 +54,8 @@ func (n needs) check(release string, held uint64) error {
 	return nil
 }
 
-// DropPrivileges takes the capabilities that OpenFilter and OpenFastPath need from every thread, and so from the children of a
-// process that is not root's. What is open works on without them. It fails in a program that was built with cgo.
+// DropPrivileges takes the capabilities that OpenFilter and OpenFastPath need from every thread, and from later children.
+// What is open works on without them. It fails in a program that was built with cgo.
 func DropPrivileges() error {
 	header, held := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, new([2]unix.CapUserData)
 	if err := unix.Capget(header, &held[0]); err != nil {
@@ -70,6 +70,10 @@ func DropPrivileges() error {
 	}
 	if *held == before {
 		return nil
+	}
+	// Otherwise a child gets them back, if its user is root or the program's file grants them.
+	if _, _, errno := syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0, 0); errno != 0 {
+		return errno
 	}
 	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_CAPSET, uintptr(unsafe.Pointer(header)), uintptr(unsafe.Pointer(held)), 0); errno != 0 {
 		return errno
