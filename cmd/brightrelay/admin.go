@@ -18,7 +18,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
@@ -94,9 +93,10 @@ func askQuietly[T any](a *admin, call func(context.Context, *api.Client) (T, err
 		if err := a.connect(); err != nil {
 			return answer, err
 		}
+		a.client.Choose(context.Background())
 	}
 	var lone error
-	err = apiclient.Repeat(context.Background(), a.Wait, func() error {
+	err = a.client.Repeat(context.Background(), a.Wait, func() error {
 		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" && len(a.client.Others) == 0 {
 			lone = err
 			return nil

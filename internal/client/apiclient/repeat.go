@@ -3,6 +3,7 @@ package apiclient
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // retryPause is short because the server has already waited before it refused.
 const retryPause = 100 * time.Millisecond
+
+// promptly spans a handshake with a far node.
+const promptly = 2 * time.Second
 
 // unsettledError is a change that got no answer, and may still take effect until its deadline.
 type unsettledError struct {
@@ -43,8 +47,29 @@ func Retry(ctx context.Context, call func() error) error {
 // Repeat is Retry for so long. It returns only once no try that went unanswered can still undo
 // the caller's next change, unless ctx ends first: then it fails, whatever a later try said.
 func Repeat(ctx context.Context, patience time.Duration, call func() error) error {
-	repeating, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	return repeat(ctx, patience, 1, call)
+}
+
+// Repeat is the function of that name, but however short the patience, it gives up on no node's word until all have had a try.
+func (c *Client) Repeat(ctx context.Context, patience time.Duration, call func() error) error {
+	return repeat(ctx, patience, 1+len(c.Others), call)
+}
+
+// Choose passes over the nodes that do not answer promptly. A paused one would hold up a call for its whole timeout.
+func (c *Client) Choose(ctx context.Context) {
+	for range c.Others {
+		asking, cancel := context.WithTimeout(ctx, promptly)
+		err := c.do(asking, http.MethodGet, "/v1/time", nil, nil)
+		if cancel(); !repeatable(err) {
+			return
+		}
+	}
+}
+
+func repeat(ctx context.Context, patience time.Duration, untried int, call func() error) error {
+	repeating, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	lastTry := time.Now().Add(patience - retryPause)
 	var settled time.Time
 	var pending error
 	err := Retry(repeating, func() error {
@@ -53,6 +78,9 @@ func Repeat(ctx context.Context, patience time.Duration, call func() error) erro
 			settled = unsettled.until
 		} else if CodeOf(err) == CodePending {
 			pending = err
+		}
+		if untried--; time.Now().After(lastTry) && (untried <= 0 || pending != nil) {
+			giveUp()
 		}
 		return err
 	})
