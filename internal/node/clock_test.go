@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 func TestOneWrongClockLosesNoRoomAndRefusesNoToken(t *testing.T) {
@@ -92,4 +95,60 @@ func TestTheLastOfThreeNodesStartsWithoutTheOthers(t *testing.T) {
 	s.start("third").stop()
 	first.stop()
 	makeRoom(t, s.start("first", "--data-dir", dir).api, "a", "ann")
+}
+
+func TestALoneNodeWhoseClockJumpsExpiresNoRoomEarly(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	var years atomic.Int64
+	s.clock = func() time.Time { return time.Now().AddDate(int(years.Load()), 0, 0) }
+	n := s.start("first", "--room-expiry", "1s")
+	put := func(id string, change api.RoomChange) {
+		eventually(t, "make a room", func(ctx context.Context) error { _, err := n.api.PutRoom(ctx, id, change); return err })
+	}
+	put("booked", api.RoomChange{Closes: new(time.Now().Add(time.Hour))})
+	years.Store(1)
+	for _, id := range []string{"unused", "unused-too"} { // so a whole sweep has run since the jump
+		put(id, api.RoomChange{})
+		eventually(t, "expire", func(ctx context.Context) error {
+			if _, err := n.api.Room(ctx, id); api.CodeOf(err) != api.CodeNotFound {
+				return errors.Join(errors.New("it is still there"), err)
+			}
+			return nil
+		})
+	}
+	if _, err := answerTo(t, func(ctx context.Context) (api.Room, error) { return n.api.Room(ctx, "booked") }); err != nil {
+		t.Error("the room whose lesson is still to come:", err)
+	}
+}
+
+func TestANodeThatStartsAloneBeforeTheStoresLastTimeSignsNothing(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t), t.TempDir()
+	first := s.start("first", "--data-dir", dir)
+	makeRoom(t, first.api, "a", "ann")
+	s.registerIn(compat.Newest, "third", time.Now()) // so that the second waits for the first's clock
+	second := s.start("second")
+	s.deleteRelay("third")
+	second.stop()
+	first.stop()
+
+	var hoursBehind atomic.Int64
+	hoursBehind.Store(20)
+	s.clock = func() time.Time { return time.Now().Add(-time.Duration(hoursBehind.Load()) * time.Hour) }
+	first = s.launch("first", "--data-dir", dir)
+	eventually(t, "listen", func(context.Context) error { return expectStatus(s.http, first.url+"/healthz", http.StatusOK) })
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(20 * time.Millisecond) {
+		if token, err := first.api.Token(t.Context(), "a", "ann", 0); err == nil {
+			t.Fatalf("it signed a token that expires in %v", time.Until(token.Expires))
+		}
+	}
+	hoursBehind.Store(0)
+	makeRoom(t, first.api, "a", "ann")
+}
+
+func (s *site) deleteRelay(name string) {
+	registry := s.openStore()
+	defer registry.Close()
+	eventually(s.t, "delete a relay", func(ctx context.Context) error { return registry.DeleteRelay(ctx, name) })
 }

@@ -21,6 +21,10 @@ func (s *site) registerIn(v compat.Version, name string, started time.Time) {
 	s.put(string(key), string(checksum.Add(key, entry)))
 }
 
+func (s *site) openStore() *store.Store {
+	return must(store.Open(store.Config{Members: map[string]string{"first": strings.TrimPrefix(s.store, "first=")}, Keys: s.keys}))
+}
+
 func (n *local) awaitVersion(t *testing.T, want compat.Version) {
 	t.Helper()
 	eventually(t, "show the version", func(ctx context.Context) error {
@@ -58,7 +62,7 @@ func TestAnOlderProgramThatRegistersAfterTheRiseIsEvicted(t *testing.T) {
 	s, started := newSite(t), time.Now()
 	s.start("first")
 	s.registerIn(1, "old", started)
-	registry := must(store.Open(store.Config{Members: map[string]string{"first": strings.TrimPrefix(s.store, "first=")}, Keys: s.keys}))
+	registry := s.openStore()
 	defer registry.Close()
 	eventually(t, "evict it", func(ctx context.Context) error {
 		entries, err := registry.Relays(ctx)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,8 @@ import (
 // StoredBatch is a batch of events in the backlog. It never changes.
 type StoredBatch struct {
 	Key string `json:"-"`
+	// Age is the least time that it has been stored.
+	Age time.Duration `json:"-"`
 	room.Batch
 }
 
@@ -50,7 +53,7 @@ func (s *Store) Backlog(ctx context.Context, from string, limit int) (page Backl
 		return page, err
 	}
 	page.Batches, _ = decodeAll(found.Kvs, func(kv *mvccpb.KeyValue) (StoredBatch, error) {
-		b := StoredBatch{Key: string(kv.Key)}
+		b := StoredBatch{Key: string(kv.Key), Age: s.AgeOf(kv.ModRevision)}
 		err := unmarshal(kv, func(value []byte) error { return json.Unmarshal(value, &b) })
 		return b, err
 	}, s.noteUnreadable)

@@ -20,13 +20,8 @@ type backupMarks struct {
 }
 
 // decodeBackupMarks begins anew if the record is missing or cannot be read.
-func (s *Store) decodeBackupMarks(kv *mvccpb.KeyValue) (record backupMarks) {
-	if kv != nil {
-		if err := unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &record) }); err != nil {
-			s.noteUnreadable(err)
-		}
-	}
-	return record
+func (s *Store) decodeBackupMarks(kv *mvccpb.KeyValue) backupMarks {
+	return decodeOrZero[backupMarks](kv, s.noteUnreadable)
 }
 
 // HasMark reports whether a backup is of an earlier state of this store.

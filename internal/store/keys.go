@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -87,6 +88,24 @@ func unmarshal(kv *mvccpb.KeyValue, into func([]byte) error) error {
 		return fmt.Errorf("%w: %s: %w", ErrUnreadable, kv.Key, err)
 	}
 	return nil
+}
+
+func decodeJSON[T any](kv *mvccpb.KeyValue) (value T, err error) {
+	err = unmarshal(kv, func(data []byte) error { return json.Unmarshal(data, &value) })
+	return value, err
+}
+
+// decodeOrZero is for a record that may be missing, and whose loss is harmless.
+func decodeOrZero[T any](kv *mvccpb.KeyValue, note func(error)) (zero T) {
+	if kv == nil {
+		return zero
+	}
+	value, err := decodeJSON[T](kv)
+	if err != nil {
+		note(err)
+		return zero
+	}
+	return value
 }
 
 // decodeAll passes over a record that cannot be read, so that it costs only itself, and returns its key.

@@ -81,6 +81,7 @@ type Store struct {
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
 	version           atomic.Int64 // the cluster's
+	ages              atomic.Pointer[seenAges]
 	identity          atomic.Pointer[identity]
 	membership        atomic.Pointer[membership] // of an external etcd, as it was last known
 	outsiderAt        atomic.Pointer[time.Time]  // when an answer was last refused for its list of members

@@ -37,7 +37,7 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: s.Archive, Time: s.Clock.Now().UTC()}
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
-		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Now().Add(DefaultTokenTTL)})
+		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})
 		if err != nil {
 			return nil, err
 		}

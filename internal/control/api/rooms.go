@@ -180,7 +180,7 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 		}
 		ttl = time.Duration(*seconds) * time.Second
 	}
-	expires := s.Clock.Now().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
+	expires := s.Clock.Foremost().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
 	var m room.Member
 	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
 		var ok bool

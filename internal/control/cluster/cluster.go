@@ -156,6 +156,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 	}
 	if received(ctx, roomsKnown) && c.settleClock(ctx) {
+		c.noteStart(ctx)
 		c.yieldLessons(ctx)
 		c.awaitKeysJudged(ctx)
 		close(c.joined)
@@ -166,6 +167,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.upkeep) })
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.storeDepartures) })
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })
+		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

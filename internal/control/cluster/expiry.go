@@ -18,7 +18,7 @@ const (
 
 func (c *Cluster) expired(r room.Room) bool {
 	return ask(c, func(p *plan.Planner, _ time.Duration) bool {
-		return p.Expired(r, c.config.Clock.Now(), c.config.RoomExpiry)
+		return p.Expired(r, c.provenTime(r), c.config.RoomExpiry)
 	})
 }
 

@@ -18,6 +18,12 @@ const (
 // settleClock waits until the peers could outvote this node's clock, which a restart
 // may have reset. It returns false if ctx ends first.
 func (c *Cluster) settleClock(ctx context.Context) bool {
+	var agreed time.Time
+	until(ctx, func() bool {
+		var err error
+		agreed, err = c.config.Store.AgreedTime(ctx)
+		return err == nil || c.config.Clock.Corroborated()
+	})
 	clock, began := c.config.Clock, c.now()
 	lastStoreless, warnAt := began, began+plan.YieldWithin
 	settled := until(ctx, func() bool {
@@ -30,10 +36,14 @@ func (c *Cluster) settleClock(ctx context.Context) bool {
 		if now > warnAt {
 			warnAt = now + warnOfClockEvery
 			c.config.Log.Warn("waiting for another node to confirm the time; check this clock, the other nodes, their peer ports, and that all have the same cluster.key",
-				"hears_a_peer", !clock.Alone())
+				"hears_a_peer", !clock.Alone(), "last_agreed_time", agreed)
 		}
 		switch {
-		case nodes <= 1 || clock.Corroborated():
+		case clock.Corroborated():
+			return true
+		case clock.Behind(agreed):
+			return false
+		case nodes <= 1:
 			return true
 		case nodes == 2: // neither can outvote the other
 			return !clock.Alone() || now-began > detect.DeadAfter

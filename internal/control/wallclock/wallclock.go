@@ -157,6 +157,21 @@ func (c *Clock) Corroborated() bool {
 	return len(votes) > 2 || len(votes) == 2 && votes[1].Sub(votes[0]) <= roughly
 }
 
+// Behind reports whether Now is clearly before a time that has passed.
+func (c *Clock) Behind(past time.Time) bool { return past.Sub(c.Now()) > roughly }
+
+// Foremost is the latest that Now is at any node, so a token that is dated from it has expired at none.
+// It differs from Now only between two clocks that have never agreed.
+func (c *Clock) Foremost() time.Time {
+	now := c.Now()
+	if c != nil {
+		if _, high := c.medians(c.votes(c.System())); high.Sub(now) > roughly {
+			return high
+		}
+	}
+	return now
+}
+
 // Settle says that Now is corroborated, or that no node is there to do so.
 func (c *Clock) Settle() { c.settled.Store(true) }
 

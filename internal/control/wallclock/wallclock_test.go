@@ -136,3 +136,24 @@ func TestAJumpOfTheOwnClockCountsForDeadlinesUntilAPeerHasExplainedIt(t *testing
 		})
 	}
 }
+
+func TestATokenIsDatedByTheLaterOfTwoClocksThatNothingDecidesBetween(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers []time.Duration
+		want  time.Duration
+	}{
+		"the peer is ahead":    {[]time.Duration{time.Hour}, time.Hour},
+		"the peer is behind":   {[]time.Duration{-time.Hour}, 0},
+		"the peer is outvoted": {[]time.Duration{time.Hour, 0}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			clock := New(time.Now)
+			for i, lead := range c.peers {
+				clock.Observe(fmt.Sprint(i), time.Now().Add(lead), 0)
+			}
+			if got := time.Until(clock.Foremost()); got != c.want {
+				t.Errorf("%s: it is dated %v ahead", name, got)
+			}
+		})
+	}
+}

@@ -66,7 +66,7 @@ func (d *Dispatcher) drainBacklog(ctx context.Context, from Sources) {
 // take offers a batch or gives it up, and reports false if there is no room for it.
 func (d *Dispatcher) take(stored store.StoredBatch, excess bool) bool {
 	// Whatever its age, an event is not given up while the receiver may be up: the cluster may have been down.
-	hopeless := excess || d.sender.Stats().ReceiverDown && d.now().Sub(stored.Events[len(stored.Events)-1].At.Time()) > webhook.GiveUpAfter
+	hopeless := excess || d.sender.Stats().ReceiverDown && stored.Age > webhook.GiveUpAfter
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	b := d.batches[stored.Key]
@@ -88,6 +88,7 @@ func (d *Dispatcher) take(stored store.StoredBatch, excess bool) bool {
 			d.dropped.Add(1)
 			d.log.Error("dropped an event from the backlog", "id", event.ID(), "type", event.Type, "timestamp", event.Timestamp, "data", string(event.Data))
 		} else {
+			event.Kept = stored.Age
 			d.awaited[eventID{b.outbox, e.Number}] = b // each time, since two restores can bring back one event
 			_ = d.sender.Offer(event)                  // the next round offers it again
 		}

@@ -23,7 +23,8 @@ const secret = "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIz"
 type world struct {
 	mu       sync.Mutex
 	batches  []store.StoredBatch
-	unlisted int // further batches, which only count
+	added    []time.Time // by number
+	unlisted int         // further batches, which only count
 	down     bool
 	accepted map[string]int
 }
@@ -31,6 +32,7 @@ type world struct {
 func (w *world) add(id string, count int) {
 	for range count {
 		number := uint64(len(w.batches) + 1)
+		w.added = append(w.added, time.Now())
 		w.batches = append(w.batches, store.StoredBatch{Key: fmt.Sprintf("%08d", number), Batch: room.Batch{
 			Room: id, Outbox: id, Events: []room.Event{{Number: number, Type: room.LessonEnded, At: room.Millis(time.Now().UnixMilli())}},
 		}})
@@ -41,6 +43,9 @@ func (w *world) Backlog(_ context.Context, from string, limit int) (store.Backlo
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	rest := slices.DeleteFunc(slices.Clone(w.batches), func(b store.StoredBatch) bool { return b.Key < from })
+	for i, b := range rest {
+		rest[i].Age = time.Since(w.added[b.Events[0].Number-1])
+	}
 	page := store.BacklogPage{Batches: rest, Remaining: len(rest) + w.unlisted}
 	if len(rest) > limit {
 		page.Batches, page.Next = rest[:limit], rest[limit].Key
@@ -116,6 +121,18 @@ func TestTheBacklogKeepsToItsLimits(t *testing.T) {
 		time.Sleep(webhook.GiveUpAfter)
 		if w.run(t, time.Minute, true); len(w.batches) != 0 {
 			t.Errorf("it kept %v", w.batches)
+		}
+	})
+}
+
+func TestAnEventThatOnlyTheWallClockCallsOldIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{}
+		w.add("maths", 1)
+		w.batches[0].Events[0].At = room.Millis(time.Now().AddDate(-1, 0, 0).UnixMilli())
+		w.run(t, time.Hour, true)
+		if w.run(t, time.Minute, false); len(w.accepted) != 1 {
+			t.Error("the event was lost")
 		}
 	})
 }

@@ -38,7 +38,6 @@ type Sources struct {
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
 	sender *webhook.Sender
-	now    func() time.Time
 	log    *slog.Logger
 
 	stored  atomic.Int64  // batches, if this node leads
@@ -64,11 +63,8 @@ type eventID struct {
 
 // New returns a Dispatcher that delivers nothing until Run. It sets config.Done.
 func New(config webhook.Config) (d *Dispatcher, err error) {
-	if config.Now == nil {
-		config.Now = time.Now
-	}
 	d = &Dispatcher{
-		now: config.Now, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{},
 	}
 	config.Done = d.done

@@ -20,6 +20,8 @@ type Event struct {
 	Number uint64 `json:"-"`
 	// Name, if set, takes Number's place in the ID. It has no dot.
 	Name string `json:"-"`
+	// Kept is how long it is known to have waited before it is offered, by monotonic clocks.
+	Kept time.Duration `json:"-"`
 
 	Type      string          `json:"type"`
 	Timestamp time.Time       `json:"timestamp"`

@@ -25,7 +25,7 @@ const (
 	MaxBacklog = 250_000
 	// MaxBacklogBytes limits their bodies.
 	MaxBacklogBytes = 128 << 20
-	// GiveUpAfter counts from an event's Timestamp, so that it holds through failovers. It outlasts a weekend.
+	// GiveUpAfter outlasts a weekend. It does not count from an event's Timestamp, as a clock that jumps would then lose it.
 	GiveUpAfter = 72 * time.Hour
 
 	// maxInFlight carries 6,000 events a second to a receiver that takes 80 ms for each.
@@ -75,7 +75,8 @@ type Sender struct {
 }
 
 type delivery struct {
-	event Event // without its Data
+	since time.Time // when it began to wait
+	event Event     // without its Data
 	body  []byte
 	due   time.Time
 	tries int
@@ -144,7 +145,7 @@ func (s *Sender) Offer(event Event) error {
 	if s.outboxes[event.Outbox] == nil {
 		s.outboxes[event.Outbox] = map[uint64]*delivery{}
 	}
-	d := &delivery{event: event, body: body, due: time.Now()}
+	d := &delivery{event: event, body: body, due: time.Now(), since: time.Now().Add(-event.Kept)}
 	s.outboxes[event.Outbox][event.Number] = d
 	s.stats.Backlog++
 	s.stats.BacklogBytes += len(body)
@@ -228,7 +229,7 @@ func (s *Sender) try(ctx context.Context, d *delivery, probe bool) {
 	if result.err != nil && ctx.Err() != nil {
 		return
 	}
-	expired := result.err != nil && s.config.Now().Sub(d.event.Timestamp) > GiveUpAfter
+	expired := result.err != nil && time.Since(d.since) > GiveUpAfter
 	done := s.settle(d, result, probe, expired)
 	s.wake()
 	if expired {

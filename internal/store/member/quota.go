@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // QuotaBytes is etcd's suggested maximum, and several times what 300,000 rooms need.
@@ -15,14 +17,14 @@ import (
 const QuotaBytes = 8 << 30
 
 // creates reports whether a request puts a record under a key that it expects to be missing.
-// The mark that a sweep needs has no value.
+// The mark that a sweep needs has no value, and no room expires without the record of ages.
 func creates(request any) bool {
 	txn, _ := request.(*pb.TxnRequest)
 	if slices.ContainsFunc(txn.GetSuccess(), func(op *pb.RequestOp) bool { return creates(op.GetRequestTxn()) }) {
 		return true
 	}
 	return slices.ContainsFunc(txn.GetCompare(), func(c *pb.Compare) bool {
-		return c.Result == pb.Compare_EQUAL && c.GetModRevision() == 0 &&
+		return c.Result == pb.Compare_EQUAL && c.GetModRevision() == 0 && string(c.Key) != layout.Ages &&
 			slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool {
 				return slices.Equal(op.GetRequestPut().GetKey(), c.Key) && len(op.GetRequestPut().GetValue()) > 0
 			})
