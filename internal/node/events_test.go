@@ -121,9 +121,6 @@ func TestARestoreEndsALessonUnderTheIDsThatItsFirstClusterUses(t *testing.T) {
 	}
 	old, oldApp, oldAppUp := start()
 	rebuilt, app, appUp := start()
-	for _, n := range []*local{old, rebuilt} {
-		eventually(t, "raise the version", func(ctx context.Context) error { return n.api.RaiseVersion(ctx, compat.Newest) })
-	}
 	tokens := makeRoom(t, old.api, "maths", "ann")
 	t.Cleanup(must(client.Join(t.Context(), client.Config{URLs: []string{old.url}, Token: tokens["ann"], Audio: true})).Close)
 	backup := old.backUp(t)

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -36,8 +35,7 @@ func (c *Cluster) deleteExpired(ctx context.Context, ids []string) {
 // sweepRooms deletes the rooms that nobody has used for RoomExpiry and the records of deleted ones, and ends stranded lessons.
 // No relay watches those, so one node pages through the store now and then.
 func (c *Cluster) sweepRooms(ctx context.Context) {
-	// A tenth of the expiry is precise enough.
-	every(ctx, min(cmp.Or(c.config.RoomExpiry/10, time.Minute), time.Minute), func(ctx context.Context) {
+	every(ctx, c.sweepEvery(), func(ctx context.Context) {
 		if !c.Sweeps(ctx) || !c.sureOfTime() {
 			return
 		}
