@@ -2,12 +2,19 @@ package media
 
 import "time"
 
-// ReceiveHeldRTP is ReceiveRTP for a packet that the relay's kernel may have held for so long before its arrival,
-// as TCP does behind a lost segment. That time counts towards the age limit of resends, and towards nothing else.
-func (p *Peer) ReceiveHeldRTP(arrival, held time.Duration, packet []byte) {
+// Held is how long the relay's kernel may have kept packets back by the time that one arrives, as TCP does behind
+// a lost segment. That time counts towards the age limit of resends, and towards nothing else.
+type Held struct {
+	Itself time.Duration
+	// Others are those that it shows to be missing, and its own first copy. They may wait on another connection.
+	Others time.Duration
+}
+
+// ReceiveHeldRTP is ReceiveRTP for a packet that came by TCP.
+func (p *Peer) ReceiveHeldRTP(arrival time.Duration, held Held, packet []byte) {
 	p.up.held = held
 	p.ReceiveRTP(arrival, packet)
-	p.up.held = 0
+	p.up.held = Held{}
 }
 
 // SetBackdating says how long before they were read the next packets are said to have arrived. That errs on the early

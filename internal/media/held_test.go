@@ -14,7 +14,7 @@ func TestAPacketThatIsReadAfterALaterOneAgesFromItsOwnArrival(t *testing.T) {
 	p.play(3 * time.Second)
 	receive := func(arrival time.Duration, seq uint16) {
 		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, SSRC: videoSSRC})
-		p.publisher.ReceiveHeldRTP(arrival, 0, append(header, 0x10, 1)[:payloadSize])
+		p.publisher.ReceiveHeldRTP(arrival, Held{}, append(header, 0x10, 1)[:payloadSize])
 	}
 	seq, arrival := p.seq, p.now-50*ms
 	receive(p.now, seq+1)
@@ -52,7 +52,7 @@ func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {
 		p.play(3 * time.Second)
 		seq, arrival := p.seq, p.now
 		header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq, SSRC: videoSSRC})
-		p.publisher.ReceiveHeldRTP(arrival, held, append(header, 0x10, 1)[:payloadSize])
+		p.publisher.ReceiveHeldRTP(arrival, Held{Itself: held}, append(header, 0x10, 1)[:payloadSize])
 		p.seq++
 		p.play(200 * ms)
 		p.nack(seq)
@@ -61,6 +61,29 @@ func TestTimeHeldInTheKernelAgesAResendAndBarsNoFirstSend(t *testing.T) {
 			counted[counter.DroppedQueued] != 0 || p.viewed.latestExpiry > max(0, arrival-held+DefaultBudget.MaxAge) {
 			t.Errorf("held for %v: %d resends that expire %v after the arrival, and %d late NACKs",
 				held, p.viewed.resends, p.viewed.latestExpiry-arrival, counted[counter.RefusedLate])
+		}
+	}
+}
+
+func TestWhatMayWaitOnAnotherConnectionAgesFromThatStall(t *testing.T) {
+	const stall = 100 * ms
+	for name, c := range map[string]struct {
+		asked uint16
+		older time.Duration
+	}{"before the gap": {0, 0}, "in the gap": {1, stall}, "after the gap": {2, 0}} {
+		p := newPair(t, DefaultBudget)
+		p.play(3 * time.Second)
+		seq, arrival := p.seq, p.now
+		for _, n := range []uint16{0, 2, 1} {
+			header := wire.AppendRTPHeader(p.buffer, wire.RTP{PayloadType: codec.VP8.PayloadType, Marker: true, Seq: seq + n, SSRC: videoSSRC})
+			p.publisher.ReceiveHeldRTP(arrival, Held{Others: stall}, append(header, 0x10, 1)[:payloadSize])
+		}
+		p.seq += 3
+		p.play(200 * ms)
+		p.nack(seq + c.asked)
+		p.play(10 * ms)
+		if older := arrival + DefaultBudget.MaxAge - p.viewed.latestExpiry; p.viewed.resends != 1 || older < c.older || older > c.older+ms {
+			t.Errorf("%s: %d resends, dated %v before the arrival", name, p.viewed.resends, older)
 		}
 	}
 }

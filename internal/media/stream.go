@@ -100,13 +100,13 @@ func (s *stream) receive(now time.Duration, bytes []byte, h *wire.RTP, keep, res
 		return
 	case s.packets.At(seq).State() == history.Held:
 		core.count(counter.DroppedDuplicate)
-		s.packets.Backdate(seq, now-s.up.held)
+		s.packets.Backdate(seq, now-s.up.held.Itself)
 		return
 	case keep:
 		s.fill(now, seq)
 	}
 	// On bonded TURN, a later packet may have been read first.
-	if s.packets.Backdate(seq, now-s.up.held); !keep {
+	if s.packets.Backdate(seq, now-s.up.held.Itself); !keep {
 		core.count(counter.DroppedOverRate)
 		s.skipped++ // Its viewers see a gap all the same.
 		s.abandon(now, seq)
@@ -193,6 +193,11 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 	}
 	s.reception.expected += uint32(skipped) + 1
 	s.packets.Advance(now, seq, gap, max(s.up.core.overflowedAt, s.droppedUntil), resent)
+	if held := s.up.held.Others; held > 0 {
+		if s.packets.BackdateRange(seq-int64(skipped), seq-1, now-held); resent {
+			s.packets.BackdateRange(seq, seq, now-held)
+		}
+	}
 	s.up.advancedAt = max(s.up.advancedAt, s.packets.AdvancedAt())
 }
 

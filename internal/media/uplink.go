@@ -35,7 +35,7 @@ type uplink struct {
 
 	advancedAt time.Duration // when the newest packet of any stream came
 	backdating time.Duration // see SetBackdating
-	held       time.Duration // during ReceiveHeldRTP
+	held       Held          // during ReceiveHeldRTP
 }
 
 func (u *uplink) init(p *Peer) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 )
@@ -20,7 +22,14 @@ func (s *Session) SetAccess(access media.Access) {
 		s.peer.SetAccess(udp.Now(), access)
 		r.countStreams()
 		for _, publisher := range r.open {
-			s.view(publisher)
+			if s.view(publisher); slices.Contains(access.Hidden, publisher.ID()) {
+				s.voidWaiting(publisher.offered...)
+			}
+		}
+		for _, own := range s.offered {
+			if access.Denied.Has(own.Source) {
+				r.recall(own)
+			}
 		}
 	})
 }

@@ -64,11 +64,13 @@ func (s *shard) handle(p *udp.Packet, place *arrival, now time.Duration) {
 	case now-p.Arrival > maxWait:
 		s.count(DroppedStale)
 		s.core.Overflowed(p.Arrival)
+		s.countLateNACKs(p, kind)
 	case now-entered.At > maxWait: // it waited in its sender's own connection to TURN
 		s.count(DroppedStale)
 		if session := s.byAddr[p.From].session; session != nil {
 			session.noteDropped(p.Arrival)
 		}
+		s.countLateNACKs(p, kind)
 	case len(p.Data) > udp.MaxDatagram:
 		s.count(DroppedOversized)
 	case kind == transport.Unknown:
@@ -97,6 +99,19 @@ func (s *shard) handle(p *udp.Packet, place *arrival, now time.Duration) {
 			} else {
 				session.handleMedia(p, kind, entered)
 			}
+		}
+	}
+}
+
+// countLateNACKs takes a packet that is too old to act on.
+func (s *shard) countLateNACKs(p *udp.Packet, kind transport.Kind) {
+	if kind != transport.RTCP || len(p.Data) > udp.MaxDatagram {
+		return
+	}
+	if session := s.byAddr[p.From].session; session != nil && session.peer != nil {
+		session.room.deliver() // or earlier packets could pass for replays
+		if compound, err := session.unprotect(p, kind); err == nil {
+			s.core.RefuseLate(compound)
 		}
 	}
 }
@@ -235,7 +250,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		if s.leg != nil {
 			s.peer.SetBackdating(p.Arrival - entered.At)
 		}
-		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
+		s.peer.ReceiveHeldRTP(entered.At, media.Held{Itself: entered.Held, Others: entered.OthersHeld}, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {

@@ -111,7 +111,7 @@ func (r *Room) SetBudget(b media.Budget) {
 			r.media.SetBudget(b)
 		}
 		for _, session := range r.open {
-			session.voidResends()
+			session.voidWaiting()
 		}
 	})
 }

@@ -258,6 +258,7 @@ func (s *Session) close() {
 	s.cutLegs()
 	if s.peer != nil {
 		s.peer.Leave()
+		s.room.recall(s.offered...)
 		s.room.addPeers(-1)
 	}
 	for _, ssrc := range s.ssrcs {

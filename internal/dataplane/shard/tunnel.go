@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -33,7 +34,8 @@ func (s *shard) unstamp(p *udp.Packet) (entered tunnel.Arrival, viaTURN bool) {
 		return tunnel.Arrival{At: p.Arrival}, false
 	}
 	p.Data = packet
-	return tunnel.Arrival{At: min(arrival.At, p.Arrival), Held: arrival.Held}, true
+	arrival.At = min(arrival.At, p.Arrival)
+	return arrival, true
 }
 
 // stamp returns an RTP packet as it goes to TURN, or nil if it must not.
@@ -58,6 +60,7 @@ func (s *Session) noteAddress() {
 		return
 	}
 	s.provenWide.Store(false)
+	s.leaveLeg()
 	if s.leg, s.legAt = s.shard.engine.tunnels.Leg(to), to; s.leg != nil && !slices.Contains(s.legs, s.leg) {
 		if s.legs = append(s.legs, s.leg); len(s.legs) > maxLegs {
 			s.legs[0].Cut()
@@ -108,7 +111,7 @@ func (s *Session) dropClosedLeg() {
 	}
 	s.path.Forget(s.legAt)
 	reset := s.leg.WasReset()
-	s.leg, s.legAt = nil, netip.AddrPort{}
+	s.leaveLeg()
 	if reset && s.peer != nil && udp.Now()-s.path.Heard() < resetWithin {
 		s.shard.chores.after(resetGrace, func() {
 			if !s.path.Current().IsValid() {
@@ -118,10 +121,25 @@ func (s *Session) dropClosedLeg() {
 	}
 }
 
-// voidResends keeps resends that wait in TURN from leaving under a budget that has changed.
-func (s *Session) voidResends() {
+// leaveLeg takes back the tokens of all that still waits in the leg, since nothing will tell whether it left.
+func (s *Session) leaveLeg() {
+	if s.leg != nil {
+		s.unsent(s.leg.Settle())
+	}
+	s.leg, s.legAt = nil, netip.AddrPort{}
+}
+
+// voidWaiting stops the resends that wait in TURN, and all that waits there of those tracks.
+func (s *Session) voidWaiting(tracks ...track.Track) {
 	for _, leg := range s.legs {
-		leg.VoidResends()
+		leg.Void(track.SSRCs(tracks)...)
+	}
+}
+
+// recall stops what waits in TURN of those tracks, for every viewer.
+func (r *Room) recall(tracks ...track.Track) {
+	for _, viewer := range r.open {
+		viewer.voidWaiting(tracks...)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
 		for _, p := range b.conn.Receive(r.inbox) {
 			if transport.Classify(p.Data) == transport.RTP {
 				first = leg.Unpack(bytes.Clone(p.Data))
-				leg.Sent(first)
+				leg.Release(first)
 			}
 		}
 		return first.SendBy != 0
@@ -63,12 +63,12 @@ func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {
 	expires := udp.Now() + time.Millisecond
 	r.until("a resend that is paid for", func() bool {
 		r.engine.shards[0].call(func() { resend = leg.Unpack(b.session.stamp([]byte("again"), expires)) })
-		return resend.Resend && !leg.Void(resend)
+		return resend.Resend && leg.Release(resend)
 	})
 	if resend.SendBy > expires {
 		t.Errorf("a resend that expires at %v has the limits %+v", expires, resend.Limits)
 	}
-	if room.SetBudget(media.DefaultBudget); !leg.Void(resend) {
+	if room.SetBudget(media.DefaultBudget); leg.Release(resend) {
 		t.Error("a resend may leave under a budget that has changed")
 	}
 	if b.session.Close(); len(cuts) != 1 {

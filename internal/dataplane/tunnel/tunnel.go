@@ -29,6 +29,8 @@ type Arrival struct {
 	At time.Duration
 	// Held is the longest that it may have waited in the kernel before that, behind a lost segment.
 	Held time.Duration
+	// OthersHeld is the longest that the client's other packets may have waited by then, on the other connections of a bond.
+	OthersHeld time.Duration
 }
 
 // StampArrival appends a packet's Arrival.
@@ -36,16 +38,19 @@ func (h *Hub) StampArrival(packet []byte, arrival Arrival) []byte {
 	if h == nil {
 		return packet
 	}
-	return order.AppendUint64(order.AppendUint64(order.AppendUint64(packet, uint64(arrival.At)), uint64(arrival.Held)), h.key)
+	for _, field := range [...]time.Duration{arrival.At, arrival.Held, arrival.OthersHeld} {
+		packet = order.AppendUint64(packet, uint64(field))
+	}
+	return order.AppendUint64(packet, h.key)
 }
 
 // Arrival undoes StampArrival, if the packet has a stamp.
 func (h *Hub) Arrival(stamped []byte) (packet []byte, arrival Arrival, ok bool) {
-	packet, stamp := h.split(stamped, 8+8)
+	packet, stamp := h.split(stamped, 8+8+8)
 	if stamp == nil {
 		return packet, arrival, false
 	}
-	return packet, Arrival{At: time.Duration(order.Uint64(stamp)), Held: time.Duration(order.Uint64(stamp[8:]))}, true
+	return packet, Arrival{At: time.Duration(order.Uint64(stamp)), Held: time.Duration(order.Uint64(stamp[8:])), OthersHeld: time.Duration(order.Uint64(stamp[16:]))}, true
 }
 
 var order = binary.LittleEndian
@@ -69,11 +74,7 @@ type Leg struct {
 	addr   netip.AddrPort
 	id     uint32 // since a later leg may have the same address
 	closed atomic.Bool
-	// A resend leaves only under the terms that it was paid for on.
-	terms  atomic.Uint32
-	unsent atomic.Int64 // bytes of first sends that never left, and still have their tokens
-	// Bytes of first sends, which may wrap. The shard counts the one, and TURN the other.
-	stamped, accounted uint32
+	ledger ledger
 
 	spread, stalled, wantsBond, reset atomic.Bool
 	repeated                          atomic.Uint64
@@ -120,21 +121,26 @@ type Limits struct {
 const limitsSize = 8 + 8 + 4 + 4 + 4 + 1
 
 // Address marks a packet that has no limits as this leg's.
-func (l *Leg) Address(packet []byte) []byte { return l.appendStamp(packet, Limits{}) }
+func (l *Leg) Address(packet []byte) []byte {
+	l.ledger.mu.Lock()
+	defer l.ledger.mu.Unlock()
+	return l.appendStamp(packet, Limits{})
+}
 
 // Stamp appends a packet's limits. It also returns the bytes of first sends that have been lost in the node since
 // the last call. They earn no tokens, so a resend must then not be sent. Only the session's shard may call it.
 func (l *Leg) Stamp(packet []byte, limits Limits) (stamped []byte, unsent int) {
-	stamped = l.appendStamp(packet, limits) // first: a loss that is found later then voids this packet too
-	if !limits.Resend {
-		l.stamped += uint32(len(packet))
+	l.ledger.mu.Lock()
+	defer l.ledger.mu.Unlock()
+	if stamped = l.appendStamp(packet, limits); !limits.Resend {
+		l.ledger.stamped += uint32(len(packet))
 	}
-	return stamped, int(l.unsent.Swap(0))
+	return stamped, l.ledger.takeUnsent()
 }
 
 func (l *Leg) appendStamp(packet []byte, limits Limits) []byte {
 	stamped := order.AppendUint64(order.AppendUint64(packet, uint64(limits.SendBy)), uint64(limits.GoneBy))
-	stamped = order.AppendUint32(order.AppendUint32(order.AppendUint32(stamped, l.terms.Load()), l.stamped), l.id)
+	stamped = order.AppendUint32(order.AppendUint32(order.AppendUint32(stamped, l.ledger.terms), l.ledger.stamped), l.id)
 	var resend byte
 	if limits.Resend {
 		resend = 1
@@ -142,19 +148,17 @@ func (l *Leg) appendStamp(packet []byte, limits Limits) []byte {
 	return order.AppendUint64(append(stamped, resend), l.hub.key)
 }
 
-// VoidResends stops the resends that have been stamped so far, as when the budget has changed.
-func (l *Leg) VoidResends() { l.terms.Add(1) }
-
 // Parcel is a packet on its way out.
 type Parcel struct {
 	Packet []byte
 	Limits // zero for all but RTP
 	// Stray says that it is not for this leg, and must not leave.
 	Stray bool
-	terms uint32
+	// The ledger's terms, and its bytes of first sends, when this was stamped.
+	terms, after uint32
 }
 
-// Unpack undoes Stamp. Only the allocation's reader may call it, and then Sent if the packet leaves.
+// Unpack undoes Stamp. Only the allocation's reader may call it, and then Release before the packet leaves.
 func (l *Leg) Unpack(stamped []byte) Parcel {
 	packet, stamp := l.hub.split(stamped, limitsSize)
 	if stamp == nil {
@@ -164,22 +168,8 @@ func (l *Leg) Unpack(stamped []byte) Parcel {
 	if order.Uint32(stamp[24:]) != l.id {
 		return Parcel{Stray: true}
 	}
-	// This finds the packets that a full socket dropped, as well as those that were too late.
-	if lost := int32(order.Uint32(stamp[20:]) - l.accounted); lost > 0 {
-		l.accounted += uint32(lost)
-		l.unsent.Add(int64(lost))
-		l.VoidResends()
-	}
 	limits := Limits{SendBy: time.Duration(order.Uint64(stamp)), GoneBy: time.Duration(order.Uint64(stamp[8:])), Resend: stamp[28] == 1}
-	return Parcel{Packet: packet, Limits: limits, terms: order.Uint32(stamp[16:])}
-}
-
-// Void reports whether a parcel is a resend that the budget no longer covers.
-func (l *Leg) Void(p Parcel) bool { return p.Resend && p.terms != l.terms.Load() }
-
-// Sent notes that a parcel has left.
-func (l *Leg) Sent(p Parcel) {
-	if p.SendBy != 0 && !p.Resend {
-		l.accounted += uint32(len(p.Packet))
-	}
+	parcel := Parcel{Packet: packet, Limits: limits, terms: order.Uint32(stamp[16:]), after: order.Uint32(stamp[20:])}
+	l.ledger.reach(parcel)
+	return parcel
 }

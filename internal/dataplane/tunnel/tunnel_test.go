@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 func TestOnlyTheNodesOwnStampIsRead(t *testing.T) {
@@ -28,18 +30,18 @@ func TestAFirstSendThatNeverLeavesPaysForNoResend(t *testing.T) {
 		return stamped
 	}
 	sent, covered, late, _, uncovered := stamp(100, false), stamp(50, true), stamp(200, false), stamp(400, false), stamp(50, true)
-	leg.Sent(leg.Unpack(sent))
-	if leg.Void(leg.Unpack(covered)) {
+	leg.Release(leg.Unpack(sent))
+	if !leg.Release(leg.Unpack(covered)) {
 		t.Error("a resend is void though all before it has left")
 	}
 	leg.Unpack(late)
-	if !leg.Void(leg.Unpack(uncovered)) {
+	if leg.Release(leg.Unpack(uncovered)) {
 		t.Error("a resend may leave on the tokens of packets that did not")
 	}
 	if stamp(10, false); unsent != 600 {
 		t.Errorf("the shard takes back the tokens of %d bytes, want 600", unsent)
 	}
-	if !leg.Void(leg.Unpack(stamp(50, true))) {
+	if leg.Release(leg.Unpack(stamp(50, true))) {
 		t.Error("the last first send was never seen, and a resend after it may leave")
 	}
 }
@@ -59,5 +61,39 @@ func TestALegTakesNothingThatWasMeantForTheLastAtItsAddress(t *testing.T) {
 	own := later.Unpack(later.Address([]byte("a report")))
 	if _, unsent := later.Stamp(rtp, Limits{SendBy: 1}); own.Stray || string(own.Packet) != "a report" || unsent != 0 {
 		t.Errorf("its own packet is %+v, and it owes for %d bytes", own, unsent)
+	}
+}
+
+func TestASessionThatLeavesKeepsNoTokensOfWhatWaits(t *testing.T) {
+	leg := NewHub().Open(netip.AddrPort{}, netip.AddrPort{}, nil)
+	sent, _ := leg.Stamp(make([]byte, 100), Limits{SendBy: 1})
+	waiting, _ := leg.Stamp(make([]byte, 200), Limits{SendBy: 1})
+	resend, _ := leg.Stamp(make([]byte, 50), Limits{SendBy: 1, Resend: true})
+	leg.Release(leg.Unpack(sent))
+	if unsent := leg.Settle(); unsent != 200 {
+		t.Errorf("the tokens of %d bytes are taken back, want 200", unsent)
+	}
+	if leg.Release(leg.Unpack(waiting)); leg.Release(leg.Unpack(resend)) {
+		t.Error("a resend leaves on tokens that were taken back")
+	}
+	if unsent := leg.Settle(); unsent != 0 {
+		t.Errorf("%d bytes are taken back twice", unsent)
+	}
+}
+
+func TestVoidingAStreamStopsOnlyWhatWaitsOfIt(t *testing.T) {
+	leg := NewHub().Open(netip.AddrPort{}, netip.AddrPort{}, nil)
+	stamp := func(ssrc uint32) []byte {
+		stamped, _ := leg.Stamp(wire.AppendRTPHeader(nil, wire.RTP{SSRC: ssrc}), Limits{SendBy: 1})
+		return stamped
+	}
+	waiting := [][]byte{stamp(1), stamp(2), stamp(1)}
+	leg.Void(1)
+	var left []bool
+	for _, stamped := range append(waiting, stamp(1)) {
+		left = append(left, leg.Release(leg.Unpack(stamped)))
+	}
+	if want := []bool{false, true, false, true}; !slices.Equal(left, want) {
+		t.Errorf("these left: %v, want %v", left, want)
 	}
 }

@@ -234,8 +234,20 @@ func (m *member) WriteTo(packet []byte, to net.Addr) (int, error) {
 		}
 		b.checks = append(b.checks, openCheck{id, m, network})
 	}
+	heldSince := m.othersHeldSince()
 	b.mu.Unlock()
-	return m.relaySocket.WriteTo(packet, to)
+	return m.forward(packet, to, heldSince)
+}
+
+// othersHeldSince needs b.mu.
+func (m *member) othersHeldSince() time.Duration {
+	since := nothingHeld
+	for _, other := range m.bond.members {
+		if client := other.client.Load(); other != m && client != nil {
+			since = min(since, client.heldSince())
+		}
+	}
+	return since
 }
 
 // inspect is asked only of a member whose check has been forwarded, which therefore has its client.

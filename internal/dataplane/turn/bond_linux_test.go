@@ -174,3 +174,40 @@ func TestTheShardIsToldOfAResetAndNotOfAClose(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketOnABondSaysHowLongTheOtherConnectionsHaveHeldTheirs(t *testing.T) {
+	hub, shard := tunnel.NewHub(), closeAtEnd(t, must(net.ListenPacket("udp", "127.0.0.1:0")))
+	b := &bond{outlet: &outlet{
+		PacketConn: closeAtEnd(t, must(net.ListenPacket("udp", "127.0.0.1:0"))),
+		ports:      []MediaPort{{Advertised: addrPort(shard.LocalAddr()), Local: addrPort(shard.LocalAddr())}},
+		all:        &mediaPorts{tunnels: hub},
+	}}
+	_, quick := acceptOne(t)
+	client, stalled := acceptOne(t)
+	for _, conn := range []*connection{quick, stalled} {
+		joined := &member{relaySocket: &relaySocket{outlet: b.outlet}, bond: b}
+		joined.client.Store(conn)
+		b.members = append(b.members, joined)
+	}
+	othersHeldSince := func() time.Duration {
+		time.Sleep(2 * sweepEvery)
+		quick.arrival.At = udp.Now()
+		must(b.members[0].WriteTo([]byte("media"), shard.LocalAddr()))
+		packet := make([]byte, udp.MaxDatagram)
+		n, _, _ := shard.ReadFrom(packet)
+		_, arrival, _ := hub.Arrival(packet[:n])
+		return arrival.At - arrival.OthersHeld
+	}
+	must(client.Write([]byte("held")))
+	stalled.awaitBytes()
+	cameBy := udp.Now()
+	if stalled.readerWaits.Store(true); othersHeldSince() > cameBy { // as it does behind a lost segment
+		t.Error("what the kernel holds is dated after it came")
+	}
+	if must(stalled.Read(make([]byte, 10))); othersHeldSince() > cameBy {
+		t.Error("what the reader holds is dated after it came")
+	}
+	if stalled.readerWaits.Store(true); othersHeldSince() < cameBy {
+		t.Error("an empty connection ages the others' packets")
+	}
+}

@@ -66,11 +66,13 @@ type connection struct {
 	blockedSince time.Duration
 	drained      drain
 
-	// The limits of the packet that pion has been given. Only a resend expires.
+	// The limits of the packet that pion has been given.
 	goneBy, expires atomic.Int64
 	flight          flight
 	// readInOrder is the kernel's count of segments out of order, when the reader last found none of them waiting.
 	readInOrder atomic.Uint32
+	readerWaits atomic.Bool
+	passedOnAt  atomic.Int64 // when neither the kernel nor the reader last held anything
 }
 
 func newConnections(grace time.Duration, maxChannels int) (*connections, error) {
@@ -92,6 +94,7 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	conn.order.keptAt = conn.emptyAt
+	conn.passedOnAt.Store(int64(conn.emptyAt))
 	conn.configure()
 	conn.closer = time.AfterFunc(c.grace, func() { _ = conn.Close() })
 	c.open[conn.route()], c.locals[conn.route().to] = conn, true

@@ -74,7 +74,7 @@ func (c *connection) serve(leg *tunnel.Leg) {
 // expect gives Write the limits of the next packet.
 func (c *connection) expect(limits tunnel.Limits) {
 	if !limits.Resend {
-		limits.SendBy = 0
+		limits.SendBy = limits.GoneBy
 	}
 	c.goneBy.Store(int64(limits.GoneBy))
 	c.expires.Store(int64(limits.SendBy))
@@ -83,7 +83,7 @@ func (c *connection) expect(limits tunnel.Limits) {
 // Write notes how long the kernel may hold the packet that pion is writing.
 func (c *connection) Write(b []byte) (int, error) {
 	if expires := time.Duration(c.expires.Load()); expires != 0 && udp.Now()+udp.ExpiryMargin > expires {
-		// TLS cannot leave out a record, so a resend that has expired since clear takes the connection with it.
+		// TLS cannot leave out a record, so a packet that has expired since clear takes the connection with it.
 		c.owner.stalled.Add(1)
 		c.cut()
 		return 0, os.ErrDeadlineExceeded

@@ -259,13 +259,15 @@ func TestBytesAgeWhileOnlyTheirReaderIsHeldUp(t *testing.T) {
 	}
 }
 
-func TestAResendThatExpiresOnItsWayThroughTLSIsNotWritten(t *testing.T) {
-	client, conn := acceptOne(t)
-	conn.serve(&tunnel.Leg{})
-	conn.expect(tunnel.Limits{SendBy: udp.Now(), GoneBy: udp.Now() + time.Minute, Resend: true})
-	_, _ = conn.Write([]byte("late"))
-	if n, err := client.Read(make([]byte, 10)); n > 0 || err == nil {
-		t.Errorf("the client read %d bytes, and %v", n, err)
+func TestAPacketThatExpiresOnItsWayThroughTLSIsNotWritten(t *testing.T) {
+	for _, limits := range []tunnel.Limits{{SendBy: udp.Now(), GoneBy: udp.Now() + time.Minute, Resend: true}, {SendBy: udp.Now(), GoneBy: udp.Now()}} {
+		client, conn := acceptOne(t)
+		conn.serve(&tunnel.Leg{})
+		conn.expect(limits)
+		_, _ = conn.Write([]byte("late"))
+		if n, err := client.Read(make([]byte, 10)); n > 0 || err == nil {
+			t.Errorf("%+v: the client read %d bytes, and %v", limits, n, err)
+		}
 	}
 }
 

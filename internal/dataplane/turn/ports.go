@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pion "github.com/pion/turn/v5"
 
@@ -166,9 +167,16 @@ func (r *relaySocket) open(o *outlet) {
 
 // WriteTo is called by the goroutine that has just read the packet from the client.
 func (r *relaySocket) WriteTo(packet []byte, to net.Addr) (int, error) {
+	return r.forward(packet, to, nothingHeld)
+}
+
+// forward takes the time since when the client's other connections may have held packets.
+func (r *relaySocket) forward(packet []byte, to net.Addr, othersHeldSince time.Duration) (int, error) {
 	for _, port := range r.ports {
 		if client := r.client.Load(); client != nil && port.Advertised == addrPort(to) {
-			_, err := r.PacketConn.WriteTo(r.all.tunnels.StampArrival(slices.Clip(packet), client.arrival), net.UDPAddrFromAddrPort(port.Local))
+			arrival := client.arrival
+			arrival.OthersHeld = max(0, arrival.At-othersHeldSince)
+			_, err := r.PacketConn.WriteTo(r.all.tunnels.StampArrival(slices.Clip(packet), arrival), net.UDPAddrFromAddrPort(port.Local))
 			return len(packet), err
 		}
 	}
@@ -197,11 +205,10 @@ func (r *relaySocket) release(parcel tunnel.Parcel) bool {
 		r.all.refused.Add(1)
 		return false
 	}
-	if !client.clear(parcel) || r.leg.Void(parcel) {
+	if !client.clear(parcel) || !r.leg.Release(parcel) {
 		r.all.late.Add(1)
 		return false
 	}
-	r.leg.Sent(parcel)
 	client.expect(parcel.Limits)
 	return true
 }

@@ -110,6 +110,8 @@ func (c *connection) holdsNothing() (empty bool) {
 
 // awaitBytes returns once there is something to read, and reports whether it had to wait.
 func (c *connection) awaitBytes() (waited bool) {
+	c.readerWaits.Store(true)
+	defer c.readerWaits.Store(false)
 	_ = c.raw.Read(func(fd uintptr) bool {
 		some := ready(fd, unix.POLLIN)
 		waited = waited || !some

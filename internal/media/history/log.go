@@ -107,10 +107,13 @@ func (l *Log) Advance(now time.Duration, seq int64, skipped State, droppedUntil 
 }
 
 // Backdate says that a known number may have been in the node since then. No lower one is younger than that.
-func (l *Log) Backdate(seq int64, since time.Duration) {
-	for ; l.Has(seq) && l.At(seq).AgedFrom() > since; seq-- {
+func (l *Log) Backdate(seq int64, since time.Duration) { l.BackdateRange(l.First(), seq, since) }
+
+// BackdateRange is Backdate for the numbers from first to last alone.
+func (l *Log) BackdateRange(first, last int64, since time.Duration) {
+	for seq := last; seq >= first && l.Has(seq) && l.At(seq).born > since; seq-- {
 		p := l.At(seq)
-		p.heldMillis = uint16(min((p.born-since).Milliseconds()+1, math.MaxUint16))
+		p.heldMillis = max(p.heldMillis, uint16(min((p.born-since).Milliseconds()+1, math.MaxUint16)))
 	}
 }
 
