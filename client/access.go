@@ -69,6 +69,7 @@ func (c *Client) asTutor(ctx context.Context, call func(api *API, room string) e
 	if err != nil {
 		return err
 	}
+	api.calls.ByToken = true
 	return call(api, room)
 }
 

@@ -22,7 +22,8 @@ type (
 	// RoomChange has Members, which unless nil is the whole list, and a BudgetChange as its Budget.
 	// Region, Opens, Closes, NeedsTutor and Record are pointers, and nil keeps the value. The zero time lifts a bound.
 	RoomChange = apiclient.RoomChange
-	// Member has an ID, a Name and a Role, which is Student if it is empty. It also has the fields of Permissions.
+	// Member has an ID, a Name, a Role and the fields of Permissions. In a change, an empty one keeps its value, but a
+	// tutor needs their Role, and ClearName empties the name. One that is read has a Version, which guards against a stale write.
 	Member = apiclient.Member
 	// Permissions has MayPublish, a list of sources, and Waiting, a pointer. Nil keeps the value.
 	Permissions = apiclient.Permissions
@@ -110,9 +111,9 @@ func checkURLs(urls []string) error {
 	return nil
 }
 
-func repeat[T any](ctx context.Context, a *API, call func() (T, error)) (answer T, err error) {
-	err = apiclient.Repeat(ctx, a.wait, func() (err error) {
-		answer, err = call()
+func repeat[T any](ctx context.Context, a *API, call func(context.Context) (T, error)) (answer T, err error) {
+	err = apiclient.Once(ctx, a.wait, func(ctx context.Context) (err error) {
+		answer, err = call(ctx)
 		return err
 	})
 	return answer, err
@@ -120,19 +121,19 @@ func repeat[T any](ctx context.Context, a *API, call func() (T, error)) (answer 
 
 // PutRoom creates a room, or changes what is named of one.
 func (a *API) PutRoom(ctx context.Context, room string, change RoomChange) (Room, error) {
-	return repeat(ctx, a, func() (Room, error) { return a.calls.PutRoom(ctx, room, change) })
+	return repeat(ctx, a, func(ctx context.Context) (Room, error) { return a.calls.PutRoom(ctx, room, change) })
 }
 
 // Room returns one room.
 func (a *API) Room(ctx context.Context, room string) (Room, error) {
-	return repeat(ctx, a, func() (Room, error) { return a.calls.Room(ctx, room) })
+	return repeat(ctx, a, func(ctx context.Context) (Room, error) { return a.calls.Room(ctx, room) })
 }
 
 // Rooms yields every room, in the order of their IDs. An error ends it.
 func (a *API) Rooms(ctx context.Context) iter.Seq2[Room, error] {
 	return func(yield func(Room, error) bool) {
 		for after, more := "", true; more; {
-			page, err := repeat(ctx, a, func() (apiclient.RoomPage, error) { return a.calls.Rooms(ctx, after, roomsPage) })
+			page, err := repeat(ctx, a, func(ctx context.Context) (apiclient.RoomPage, error) { return a.calls.Rooms(ctx, after, roomsPage) })
 			if err != nil {
 				yield(Room{}, err)
 				return
@@ -149,45 +150,45 @@ func (a *API) Rooms(ctx context.Context) iter.Seq2[Room, error] {
 
 // DeleteRoom ends a lesson. It succeeds if there is no such room.
 func (a *API) DeleteRoom(ctx context.Context, room string) error {
-	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.DeleteRoom(ctx, room) })
+	return apiclient.Once(ctx, a.wait, func(ctx context.Context) error { return a.calls.DeleteRoom(ctx, room) })
 }
 
-// PutMember adds a member, or replaces their name and role.
+// PutMember adds a member, or changes what is set of one.
 func (a *API) PutMember(ctx context.Context, room string, member Member) (Member, error) {
-	return repeat(ctx, a, func() (Member, error) { return a.calls.PutMember(ctx, room, member) })
+	return repeat(ctx, a, func(ctx context.Context) (Member, error) { return a.calls.PutMember(ctx, room, member) })
 }
 
 // SetPermissions mutes a member, or lets one in who waits.
 func (a *API) SetPermissions(ctx context.Context, room, member string, change Permissions) (Member, error) {
-	return repeat(ctx, a, func() (Member, error) { return a.calls.SetPermissions(ctx, room, member, change) })
+	return repeat(ctx, a, func(ctx context.Context) (Member, error) { return a.calls.SetPermissions(ctx, room, member, change) })
 }
 
 // RemoveMember ends a member's media, and voids their tokens.
 func (a *API) RemoveMember(ctx context.Context, room, member string) error {
-	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.RemoveMember(ctx, room, member) })
+	return apiclient.Once(ctx, a.wait, func(ctx context.Context) error { return a.calls.RemoveMember(ctx, room, member) })
 }
 
 // Token makes what a member needs to join. With a ttl of zero it lasts 6 hours.
 func (a *API) Token(ctx context.Context, room, member string, ttl time.Duration) (Token, error) {
-	return repeat(ctx, a, func() (Token, error) { return a.calls.Token(ctx, room, member, ttl) })
+	return repeat(ctx, a, func(ctx context.Context) (Token, error) { return a.calls.Token(ctx, room, member, ttl) })
 }
 
 // SetBudget changes a room's budget, and returns the values in force.
 func (a *API) SetBudget(ctx context.Context, room string, change BudgetChange) (Budget, error) {
-	return repeat(ctx, a, func() (Budget, error) { return a.calls.SetBudget(ctx, room, change) })
+	return repeat(ctx, a, func(ctx context.Context) (Budget, error) { return a.calls.SetBudget(ctx, room, change) })
 }
 
 // Stats returns the recent state of each person's link.
 func (a *API) Stats(ctx context.Context, room string) (LessonStats, error) {
-	return repeat(ctx, a, func() (LessonStats, error) { return a.calls.Stats(ctx, room) })
+	return repeat(ctx, a, func(ctx context.Context) (LessonStats, error) { return a.calls.Stats(ctx, room) })
 }
 
 // Relays lists the cluster's nodes.
 func (a *API) Relays(ctx context.Context) ([]Relay, error) {
-	return repeat(ctx, a, func() ([]Relay, error) { return a.calls.Relays(ctx) })
+	return repeat(ctx, a, func(ctx context.Context) ([]Relay, error) { return a.calls.Relays(ctx) })
 }
 
 // Drain starts moving a relay's rooms away, or with false lets it take rooms again.
 func (a *API) Drain(ctx context.Context, relay string, drain bool) error {
-	return apiclient.Repeat(ctx, a.wait, func() error { return a.calls.Drain(ctx, relay, drain) })
+	return apiclient.Once(ctx, a.wait, func(ctx context.Context) error { return a.calls.Drain(ctx, relay, drain) })
 }

@@ -56,7 +56,7 @@ func TestEachCallOfTheAPIWorksWhileItsFirstNodeIsDead(t *testing.T) {
 		}
 	}
 	all := []client.Source{client.Microphone, client.Camera, client.Screen}
-	if len(rooms) != 2 || !reflect.DeepEqual(rooms[1].Members, []client.Member{{ID: "s", Name: "Zoë", Role: client.Student, MayPublish: all, Waiting: new(false)}}) {
+	if len(rooms) != 2 || rooms[1].Members[0].Version == "" || !reflect.DeepEqual(rooms[1].Members, []client.Member{{ID: "s", Name: "Zoë", Role: client.Student, MayPublish: all, Waiting: new(false), Version: rooms[1].Members[0].Version}}) {
 		t.Errorf("the rooms are %+v", rooms)
 	}
 	if _, err := api.PutRoom(ctx, "b", client.RoomChange{Members: []client.Member{{ID: "s", Name: "Zo\xeb"}}}); codeOf(err) != "invalid" {

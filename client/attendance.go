@@ -19,5 +19,5 @@ type (
 
 // Attendance returns who has been in a room, and when, over all of its lessons.
 func (a *API) Attendance(ctx context.Context, room string) (Attendance, error) {
-	return repeat(ctx, a, func() (Attendance, error) { return a.calls.Attendance(ctx, room) })
+	return repeat(ctx, a, func(ctx context.Context) (Attendance, error) { return a.calls.Attendance(ctx, room) })
 }

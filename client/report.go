@@ -25,11 +25,13 @@ func (a *API) Report(ctx context.Context, room string) (Report, error) {
 
 // ReportBetween is Report for a period of up to 12 hours.
 func (a *API) ReportBetween(ctx context.Context, room string, from, until time.Time) (Report, error) {
-	return repeat(ctx, a, func() (Report, error) { return a.calls.Report(ctx, room, quality.Period{From: from, Until: until}) })
+	return repeat(ctx, a, func(ctx context.Context) (Report, error) {
+		return a.calls.Report(ctx, room, quality.Period{From: from, Until: until})
+	})
 }
 
 // EraseReport removes all of a room's reports for good.
 func (a *API) EraseReport(ctx context.Context, room string) error {
-	_, err := repeat(ctx, a, func() (struct{}, error) { return struct{}{}, a.calls.EraseReport(ctx, room) })
+	_, err := repeat(ctx, a, func(ctx context.Context) (struct{}, error) { return struct{}{}, a.calls.EraseReport(ctx, room) })
 	return err
 }

@@ -96,8 +96,8 @@ func askQuietly[T any](a *admin, call func(context.Context, *api.Client) (T, err
 		a.client.Choose(context.Background())
 	}
 	var lone error
-	err = a.client.Repeat(context.Background(), a.Wait, func() error {
-		if answer, err = call(context.Background(), a.client); api.CodeOf(err) == "" && len(a.client.Others) == 0 {
+	err = a.client.Once(context.Background(), a.Wait, func(ctx context.Context) error {
+		if answer, err = call(ctx, a.client); api.CodeOf(err) == "" && len(a.client.Others) == 0 {
 			lone = err
 			return nil
 		}

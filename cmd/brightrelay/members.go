@@ -18,7 +18,7 @@ import (
 type membersCommand struct {
 	Admin admin `embed:""`
 
-	Add    membersAdd    `cmd:"" help:"Add a member, or replace their name and role."`
+	Add    membersAdd    `cmd:"" help:"Add a member, or change what the flags name."`
 	Allow  membersAllow  `cmd:"" help:"Say what a member may publish."`
 	Admit  membersAdmit  `cmd:"" help:"Let in a member who waits."`
 	Remove membersRemove `cmd:"" help:"End a member's media and void their tokens."`
@@ -32,8 +32,8 @@ type memberArgs struct {
 
 type membersAdd struct {
 	memberArgs
-	Name       string      `help:"The name that others see."`
-	Role       *room.Role  `enum:"tutor,student,observer" help:"One of tutor, student and observer. Without it an observer stays one, and anybody else is a student."`
+	Name       *string     `help:"The name that others see."`
+	Role       *room.Role  `enum:"tutor,student,observer" help:"One of tutor, student and observer. A new member is a student. A change to a tutor needs it."`
 	MayPublish *sourceList `placeholder:"SOURCES" help:"Some of microphone,camera,screen, or none. A new member may publish all three."`
 	Waiting    *bool       `negatable:"" help:"Keep them in the waiting room."`
 }
@@ -41,7 +41,9 @@ type membersAdd struct {
 func (m membersAdd) Run(parent *membersCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Member, error) {
 		role := *cmp.Or(m.Role, new(room.Role))
-		return c.PutMember(ctx, m.Room, api.Member{ID: m.Member, Name: m.Name, Role: role, MayPublish: m.MayPublish.sources(), Waiting: m.Waiting})
+		return c.PutMember(ctx, m.Room, api.Member{
+			ID: m.Member, Name: *cmp.Or(m.Name, new("")), ClearName: m.Name != nil, Role: role, MayPublish: m.MayPublish.sources(), Waiting: m.Waiting,
+		})
 	}, printMember)
 }
 

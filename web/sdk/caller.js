@@ -1,8 +1,16 @@
 // How the HTTP API is called, from a server and from a tutor's page. internal/client/apiclient is its twin in Go.
 
+import { Age } from "./connections/age.js";
+
 /**
- * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
+ * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "stale" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
  *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
+ */
+/** @typedef {{url: string, time?: {said: number, at: number, takesNames: boolean}}} Node */
+/**
+ * @typedef {object} CallHooks
+ * @property {() => void} [stored] the change is stored, and no try of it can undo a later one
+ * @property {() => boolean} [awaited] whether a later change waits for that
  */
 
 /** A node answers within 5.5 s. */
@@ -19,10 +27,10 @@ const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(
 /** A refusal. The code `no_answer` says that no node answered, and `bad_answer` that something else did, such as a proxy. */
 export class APIError extends Error {
   /**
-   * @param {{code: ErrorCode, message: string, field?: string, relays?: string[]}} refusal
+   * @param {{code: ErrorCode, message: string, field?: string, relays?: string[], unstored?: boolean, spent?: boolean}} refusal
    * @param {ErrorOptions} [options]
    */
-  constructor({ code, message, field, relays }, options) {
+  constructor({ code, message, field, relays, unstored, spent }, options) {
     super(field ? `${field}: ${message}` : message, options);
     this.name = "APIError";
     this.code = code;
@@ -30,6 +38,8 @@ export class APIError extends Error {
     this.field = field;
     /** Those that a `pending` change waits for. */
     this.relays = relays;
+    /** What the node said of one try, which only its repeats go by. */
+    this.lastTry = { unstored, spent };
   }
 }
 
@@ -62,22 +72,55 @@ function unchanged(field, value) {
 export const roomPath = (/** @type {string} */ room) => `rooms/${segment("room", room)}`;
 export const memberPath = (/** @type {string} */ room, /** @type {string} */ member) => `${roomPath(room)}/members/${segment("member", member)}`;
 
+/** All the tries of a change have one name, so that at most one takes effect. See docs/late-calls.md. */
+class Tries {
+  stored = false;
+  #name = newName();
+  /** The earliest date, by its node's clock, of one that may be stored. */
+  #since = Infinity;
+  #latest = Infinity;
+
+  /**
+   * @param {number} now by the node's clock
+   * @param {boolean} [brief]
+   */
+  begin(now, brief) {
+    this.#latest = Math.min(this.#since, now);
+    return `${this.#name} ${this.stored ? "stored" : new Date(this.#latest).toISOString()}${brief ? " brief" : ""}`;
+  }
+
+  /**
+   * Takes the failure of the one that began last, and says whether another can succeed.
+   * @param {APIError} error
+   */
+  end({ code, cause, lastTry: { unstored, spent } }) {
+    if (!unstored && !neverConnected(cause)) [this.#since, this.stored] = [this.#latest, this.stored || code === "pending"];
+    if (spent) this.#name = newName();
+    return !spent || this.#since === Infinity;
+  }
+}
+
+const newName = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** Repeats a call at the next node while it is pending, unavailable or unanswered, and settles only once no try of it can still take effect. */
 export class Caller {
-  /** @type {{url: string, time?: {said: number, at: number}}[]} */
+  /** @type {Node[]} */
   #nodes;
   #current = 0;
   #key;
   #waitMs;
   #fetch;
+  #byToken;
 
   /**
    * @param {string[]} urls
    * @param {string} key
    * @param {number} waitMs
    * @param {typeof globalThis.fetch} fetch
+   * @param {boolean} [byToken] a node from before tutors' controls refuses a token, so every node is asked
    */
-  constructor(urls, key, waitMs, fetch) {
+  constructor(urls, key, waitMs, fetch, byToken) {
+    this.#byToken = byToken;
     this.#nodes = urls.map((url) => ({ url: url.replace(/\/+$/, "") }));
     this.#key = key;
     this.#waitMs = waitMs;
@@ -88,33 +131,51 @@ export class Caller {
    * @param {string} method
    * @param {string} path
    * @param {object} [body]
+   * @param {CallHooks} [hooks]
+   * @param {Age} [age] since the call was made
    * @returns {Promise<any>}
    */
-  async call(method, path, body) {
-    const [text, giveUpAt] = [JSON.stringify(body, unchanged), performance.now() + this.#waitMs];
+  async call(method, path, body, hooks = {}, age = new Age()) {
+    const [text, tries] = [JSON.stringify(body, unchanged), new Tries()];
     // The one POST makes a token, which does no harm if it is late.
     const isChange = method !== "GET" && method !== "POST";
-    let settlesAt = 0;
+    let [settlesAt, unnamedUntil, unauthorized] = [0, 0, 0];
     /** @type {APIError | undefined} */
     let failure;
+    const noteStored = () => performance.now() >= (tries.stored ? unnamedUntil : settlesAt) && hooks.stored?.();
     try {
       for (; ; await sleep(PAUSE_MS)) {
         const index = this.#current;
         const node = this.#nodes[index];
-        let deadline = 0;
+        let [deadline, name] = [0, ""];
         try {
           if (method !== "GET" && !(node.time && performance.now() - node.time.at < TRUST_TIME_MS)) await this.#try(node, "GET", "time");
           deadline = method !== "GET" ? performance.now() + TRY_MS : 0;
-          return await this.#try(node, method, path, text, deadline);
+          // The device may have slept. This follows the deadline, which a sleep from here on cannot move.
+          if (isChange && age.ms > Math.max(this.#waitMs, TRY_MS)) break;
+          if (tries.stored && !node.time?.takesNames) throw failure; // an older node would make the change again
+          if (isChange && this.#waitMs > 0 && node.time?.takesNames) name = tries.begin(node.time.said + performance.now() - node.time.at, hooks.awaited?.());
+          const answer = await this.#try(node, method, path, text, deadline, name);
+          tries.stored = Boolean(name);
+          noteStored();
+          return answer;
         } catch (error) {
-          if (!(error instanceof APIError && REPEATED.includes(error.code))) throw error;
-          if (isChange && error.code === "no_answer" && !neverConnected(error.cause)) settlesAt = Math.max(settlesAt, deadline);
-          // That a change is stored says more than a later silence.
-          if (failure?.code !== "pending" || error.code === "pending") failure = error;
+          if (!(error instanceof APIError)) throw error;
+          if (error.code !== "no_answer") unauthorized = error.code === "unauthorized" ? unauthorized + 1 : 0;
+          const repeated = REPEATED.includes(error.code) || (this.#byToken && error.code === "unauthorized" && unauthorized < this.#nodes.length);
+          if (isChange && error.code === "no_answer" && !neverConnected(error.cause)) {
+            settlesAt = Math.max(settlesAt, deadline);
+            if (!name) unnamedUntil = Math.max(unnamedUntil, deadline);
+          }
+          // That a change is stored says more than a later silence, or than a tutor's loss of their say.
+          if (failure?.code !== "pending" || error.code === "pending" || !(repeated || tries.stored)) failure = error;
+          if (!repeated || (name && !tries.end(error))) break;
+          if (tries.stored) noteStored();
           if (index === this.#current) this.#current = (index + 1) % this.#nodes.length;
-          if (performance.now() >= giveUpAt) throw failure;
+          if (age.ms >= this.#waitMs) break;
         }
       }
+      throw failure ?? new APIError({ code: "no_answer", message: "the call's time ran out before it could be sent" });
     } finally {
       // Until its deadline, a try that got no answer could undo the caller's next change.
       while (settlesAt > performance.now()) await sleep(Math.ceil(settlesAt - performance.now()));
@@ -122,13 +183,14 @@ export class Caller {
   }
 
   /**
-   * @param {{url: string, time?: {said: number, at: number}}} node
+   * @param {Node} node
    * @param {string} method
    * @param {string} path
    * @param {string} [body]
    * @param {number} [deadline] by `performance.now`
+   * @param {string} [name] for Brightrelay-Call
    */
-  async #try(node, method, path, body, deadline) {
+  async #try(node, method, path, body, deadline, name) {
     const url = `${node.url}/v1/${path}`;
     const bad = (/** @type {string} */ what) => new APIError({ code: "bad_answer", message: `${method} ${url}: ${what}` });
     /** @type {Record<string, string>} */
@@ -138,6 +200,7 @@ export class Caller {
       // The reading was already old when it came, so the node gives up first.
       headers["Brightrelay-Deadline"] = new Date(node.time.said + deadline - node.time.at).toISOString();
     }
+    if (name) headers["Brightrelay-Call"] = name;
     const timeout = new AbortController();
     const timer = setTimeout(() => timeout.abort(new Error(`no answer in ${TRY_MS} ms`)), TRY_MS);
     let response, text;
@@ -145,7 +208,7 @@ export class Caller {
       // A redirect may turn a change into a GET, whose success would pass for the change's.
       response = await this.#fetch.call(undefined, url, { method, headers, body, redirect: "manual", signal: timeout.signal });
       const said = Date.parse(response.headers.get("Brightrelay-Time") ?? "");
-      if (said) node.time = { said, at: performance.now() };
+      if (said) node.time = { said, at: performance.now(), takesNames: response.headers.has("Brightrelay-Version") };
       text = await response.text();
     } catch (error) {
       const cause = /** @type {Error} */ (/** @type {Error} */ (error).cause ?? error);

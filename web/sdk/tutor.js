@@ -1,3 +1,4 @@
+import { Age } from "./connections/age.js";
 import { APIError, Caller, memberPath } from "./caller.js";
 import { LessonError } from "./errors.js";
 
@@ -9,7 +10,7 @@ const CODES = { unauthorized: "bad_token", no_answer: "unreachable", bad_answer:
 
 /** A tutor's changes to other members. They are calls of the HTTP API, with the join token as the key. */
 export class TutorCalls {
-  /** @type {Map<string, Promise<unknown>>} the last call about each member */
+  /** @type {Map<string, Promise<unknown>>} settles once the last call about each member is stored, or has failed */
   #last = new Map();
   #standing;
 
@@ -19,16 +20,20 @@ export class TutorCalls {
   }
 
   /**
-   * Calls about one member take turns, so the last one wins even if the page awaits none.
+   * Calls about one member take turns, so the last one wins even if the page awaits none. The wait for a turn counts towards a call's time.
    * @param {"PATCH" | "DELETE"} method
    * @param {string} member
    * @param {object} [body]
    */
   make(method, member, body) {
     // A page may leave right after a call, which must still be made.
-    const known = this.#standing();
-    const call = Promise.resolve(this.#last.get(member)).then(() => send(this.#standing() ?? known, method, member, body));
-    this.#last.set(member, call.catch(() => {}));
+    const [known, age, earlier] = [this.#standing(), new Age(), this.#last.get(member)];
+    let stored = () => {};
+    const turn = new Promise((resolve) => (stored = () => resolve(undefined)));
+    this.#last.set(member, turn);
+    const hooks = { stored, awaited: () => this.#last.get(member) !== turn };
+    const call = Promise.resolve(earlier).then(() => send(this.#standing() ?? known, method, member, body, hooks, age));
+    call.then(stored, stored);
     return call;
   }
 }
@@ -37,12 +42,14 @@ export class TutorCalls {
  * @param {Standing | undefined} standing
  * @param {string} method
  * @param {string} member
- * @param {object} [body]
+ * @param {object | undefined} body
+ * @param {import("./caller.js").CallHooks} hooks
+ * @param {Age} age
  */
-async function send(standing, method, member, body) {
+async function send(standing, method, member, body, hooks, age) {
   if (!standing) throw new LessonError("not_joined", "this needs a Lesson that has joined, and has not ended");
   try {
-    await new Caller(standing.urls, standing.token, WAIT_MS, fetch).call(method, memberPath(standing.room, member), body);
+    await new Caller(standing.urls, standing.token, WAIT_MS, fetch, true).call(method, memberPath(standing.room, member), body, hooks, age);
   } catch (cause) {
     throw cause instanceof APIError ? new LessonError(CODES[cause.code] ?? cause.code, cause.message, { cause }) : cause;
   }

@@ -16,12 +16,20 @@ import (
 
 // PutRoom creates a room, or changes the one that exists.
 func (c *Client) PutRoom(ctx context.Context, id string, change RoomChange) (Room, error) {
+	body := struct {
+		RoomChange
+		Members []MemberChange `json:"members,omitzero"`
+	}{RoomChange: change}
+	if change.Members != nil {
+		body.Members = make([]MemberChange, len(change.Members))
+	}
 	for i, m := range change.Members {
+		body.Members[i] = m.change()
 		if err := checkName(fmt.Sprintf("members[%d].name", i), m); err != nil {
 			return Room{}, err
 		}
 	}
-	return request[Room](ctx, c, http.MethodPut, roomPath(id), change)
+	return request[Room](ctx, c, http.MethodPut, roomPath(id), body)
 }
 
 // Room returns one room.
@@ -40,12 +48,12 @@ func (c *Client) Rooms(ctx context.Context, after string, limit int) (RoomPage, 
 	return request[RoomPage](ctx, c, http.MethodGet, "/v1/rooms?"+query.Encode(), nil)
 }
 
-// PutMember adds a member, or changes their name and role.
+// PutMember adds a member, or changes what is set of one.
 func (c *Client) PutMember(ctx context.Context, roomID string, m Member) (Member, error) {
 	if err := checkName("name", m); err != nil {
 		return Member{}, err
 	}
-	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m)
+	return request[Member](ctx, c, http.MethodPut, memberPath(roomID, m.ID), m.change())
 }
 
 // SetPermissions changes those of a member who exists.

@@ -44,13 +44,19 @@ type Client struct {
 	Key     string        // the API key
 	HTTP    *http.Client  // nil means http.DefaultClient
 	Timeout time.Duration // of one try; zero means HTTP's, or else DefaultTimeout
+	// ByToken says that Key is a tutor's token. A node from before tutors' controls refuses those, so every node is asked.
+	ByToken bool
 
-	turn  atomic.Uint64
-	times sync.Map // a timeReading by node
+	unauthorized atomic.Int64 // answers in a row
+	turn         atomic.Uint64
+	times        sync.Map // a timeReading by node
 }
 
 // timeReading is what a node said, and when that arrived by the monotonic clock.
-type timeReading struct{ said, at time.Time }
+type timeReading struct {
+	said, at   time.Time
+	takesNames bool
+}
 
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
 	node, turn := c.URL, c.turn.Load()
@@ -58,13 +64,18 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 		node = c.Others[i-1]
 	}
 	err := c.try(ctx, method, strings.TrimSuffix(node, "/"), path, body, answer)
+	if code := CodeOf(err); code != CodeUnauthorized && code != "" {
+		c.unauthorized.Store(0)
+	} else if code != "" && c.ByToken && c.unauthorized.Add(1) <= int64(len(c.Others)) {
+		err = &url.Error{Op: method, URL: node, Err: err}
+	}
 	if repeatable(err) {
 		c.turn.CompareAndSwap(turn, turn+1) // calls that fail together move on by one
 	}
 	return err
 }
 
-func (c *Client) try(ctx context.Context, method, node, path string, body, answer any) error {
+func (c *Client) try(ctx context.Context, method, node, path string, body, answer any) (err error) {
 	client := *cmp.Or(c.HTTP, http.DefaultClient)
 	client.CheckRedirect = keepMethod
 	ctx, progress, cancel := limitCall(ctx, method, cmp.Or(c.Timeout, client.Timeout, DefaultTimeout))
@@ -83,16 +94,24 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Key)
 	req.Header.Set("Content-Type", "application/json")
+	var reading timeReading
 	if method != http.MethodGet {
-		if err := c.setDeadline(ctx, node, req.Header); err != nil {
+		if reading, err = c.setDeadline(ctx, node, req.Header); err != nil {
 			return err
 		}
+	}
+	if tries := triesOf(ctx, method); tries != nil {
+		end, refusal := tries.begin(reading, req.Header)
+		if refusal != nil {
+			return refusal
+		}
+		defer func() { end(err) }()
 	}
 	resp, err := client.Do(req)
 	if err == nil {
 		defer resp.Body.Close()
 		if said, err := time.Parse(time.RFC3339, resp.Header.Get(TimeHeader)); err == nil {
-			c.times.Store(node, timeReading{said, time.Now()})
+			c.times.Store(node, timeReading{said, time.Now(), resp.Header.Get(VersionHeader) != ""})
 		}
 		err = read(req, resp, progress, answer)
 	}
@@ -106,20 +125,20 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 
 // setDeadline puts the end of a context in the node's time. The reading
 // was already old when it arrived, so the node gives up before the caller does.
-func (c *Client) setDeadline(ctx context.Context, node string, header http.Header) error {
+func (c *Client) setDeadline(ctx context.Context, node string, header http.Header) (timeReading, error) {
 	if known, ok := c.times.Load(node); !ok || time.Since(known.(timeReading).at) > trustTimeFor {
 		if err := c.try(ctx, http.MethodGet, node, "/v1/time", nil, nil); err != nil {
-			return err
+			return timeReading{}, err
 		}
 	}
 	known, ok := c.times.Load(node)
 	if !ok {
-		return fmt.Errorf("%s answered without a %s header; a proxy must pass it on", node, TimeHeader)
+		return timeReading{}, fmt.Errorf("%s answered without a %s header; a proxy must pass it on", node, TimeHeader)
 	}
 	end, _ := ctx.Deadline()
 	reading := known.(timeReading)
 	header.Set(DeadlineHeader, reading.said.Add(end.Sub(reading.at)).Format(time.RFC3339Nano))
-	return nil
+	return reading, nil
 }
 
 func read(req *http.Request, resp *http.Response, progress io.Writer, answer any) error {

@@ -13,6 +13,7 @@ const (
 	CodeNotFound     Code = "not_found"
 	CodeMethod       Code = "method_not_allowed"
 	CodeRoomFull     Code = "room_full"
+	CodeStale        Code = "stale"
 	CodeRelayAlive   Code = "relay_alive"
 	CodeRelayAwaited Code = "relay_awaited"
 	CodeVersion      Code = "cluster_version"
@@ -28,6 +29,9 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Field   string `json:"field,omitempty"`
+	// Unstored says that this try has changed nothing. Spent says that no further try under its name can.
+	Unstored bool `json:"unstored,omitempty"`
+	Spent    bool `json:"spent,omitempty"`
 	// Stored is what a pending restore has done. A repeat counts those rooms as kept, unless it names the same run.
 	Stored *RestoreResult `json:"stored,omitempty"`
 	// Relays are those that a pending change waits for.

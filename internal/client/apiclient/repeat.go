@@ -31,6 +31,9 @@ func unanswered(err error) bool {
 
 // repeatable reports a failure that time may mend: pending, unavailable, busy, or no answer.
 func repeatable(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Spent {
+		return false
+	}
 	code := CodeOf(err)
 	return unanswered(err) || code == CodePending || code == CodeUnavailable || code == CodeBusy
 }

@@ -26,7 +26,7 @@ type Room struct {
 	Record     bool      `json:"record"`
 }
 
-// Member is someone who may join a room. In a request, Role defaults to student, but an observer stays one.
+// Member is someone who may join a room. In a request, an empty field keeps its value, but a tutor needs their Role.
 type Member struct {
 	ID   string    `json:"id"`
 	Name string    `json:"name"`
@@ -34,6 +34,28 @@ type Member struct {
 	// These are as in Permissions.
 	MayPublish []track.Source `json:"may_publish,omitzero"`
 	Waiting    *bool          `json:"waiting,omitempty"`
+	// Version is set in a Room. A write that bears it is refused if it would undo a change made since.
+	Version string `json:"version,omitempty"`
+	// ClearName, in a request, has an empty Name replace the member's.
+	ClearName bool `json:"-"`
+}
+
+// MemberChange is a Member as a request has it.
+type MemberChange struct {
+	ID         string         `json:"id"`
+	Name       *string        `json:"name,omitempty"`
+	Role       room.Role      `json:"role,omitempty"`
+	MayPublish []track.Source `json:"may_publish,omitzero"`
+	Waiting    *bool          `json:"waiting,omitempty"`
+	Version    string         `json:"version,omitempty"`
+}
+
+func (m Member) change() MemberChange {
+	change := MemberChange{ID: m.ID, Role: m.Role, MayPublish: m.MayPublish, Waiting: m.Waiting, Version: m.Version}
+	if m.Name != "" || m.ClearName || m.Version != "" {
+		change.Name = &m.Name
+	}
+	return change
 }
 
 // Permissions changes those of a member's that are not nil.

@@ -15,8 +15,9 @@ import (
 // roomBody is a RoomChange as it is read. Its times stay undecoded, since null clears one and absence keeps it.
 type roomBody struct {
 	RoomChange
-	Opens  json.RawMessage `json:"opens"`
-	Closes json.RawMessage `json:"closes"`
+	Members []MemberChange  `json:"members"`
+	Opens   json.RawMessage `json:"opens"`
+	Closes  json.RawMessage `json:"closes"`
 }
 
 func (b roomBody) applyRules(rules *room.Rules) error {
@@ -46,17 +47,15 @@ func applyTime(field string, given json.RawMessage, to *time.Time) error {
 	return nil
 }
 
-// applyMember adds a member or replaces one. It leaves the room's size unchecked, since two may be trading roles.
-func applyMember(m Member, record *room.Room) error {
-	permissions := Permissions{MayPublish: m.MayPublish, Waiting: m.Waiting}
-	next, exists := record.Member(m.ID)
-	if onlyPermissions := m.Name == "" && m.Role == "" && (m.MayPublish != nil || m.Waiting != nil); !exists || !onlyPermissions {
-		if m.Role != "" || next.Role != room.Observer { // a rename must not let an observer publish
-			next.Role = cmp.Or(m.Role, room.Student)
-		}
-		next.ID, next.Name = m.ID, m.Name
+// applyMember adds a member, or changes what is named of one. It leaves the room's size unchecked, since two may be trading roles.
+func applyMember(m MemberChange, record *room.Room) error {
+	next, _ := record.Member(m.ID)
+	// Earlier releases took this for a demotion, and a caller who still means one must not leave a tutor their powers.
+	if onlyPermissions := m.Name == nil && (m.MayPublish != nil || m.Waiting != nil); next.Role == room.Tutor && m.Role == "" && !onlyPermissions {
+		return &room.FieldError{Field: "role", Problem: `is needed, since ` + m.ID + ` is a tutor: send "tutor" to keep that, or "student" to end it`}
 	}
-	if err := applyPermissions(permissions, &next); err != nil {
+	next.ID, next.Name, next.Role = m.ID, *cmp.Or(m.Name, &next.Name), cmp.Or(m.Role, next.Role, room.Student)
+	if err := applyPermissions(Permissions{MayPublish: m.MayPublish, Waiting: m.Waiting}, &next); err != nil {
 		return err
 	}
 	return record.PutMember(next)
@@ -91,6 +90,8 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 	_, err = s.update(r, func(record *room.Room) error {
 		var exists bool
 		if m, exists = record.Member(r.PathValue("member")); !exists {
+			m = room.Member{ID: r.PathValue("member"), Role: room.Student} // for the answer to a repeat
+			_ = applyPermissions(permissions, &m)
 			return room.ErrNoMember
 		}
 		if err := applyPermissions(permissions, &m); err != nil {

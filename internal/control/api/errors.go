@@ -19,6 +19,7 @@ var statusOf = map[Code]int{
 	CodeRoomFull:     http.StatusConflict,
 	CodeRelayAlive:   http.StatusConflict,
 	CodeRelayAwaited: http.StatusConflict,
+	CodeStale:        http.StatusConflict,
 	CodeVersion:      http.StatusConflict,
 	CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	CodeInternal:     http.StatusInternalServerError,

@@ -57,12 +57,20 @@ type call struct {
 	// id is a digest of the request with its deadline, so a proxy's copies share it.
 	id string
 	// part is the path below the room's.
-	part string
+	part, body string
+
+	name naming
+	// done says that an earlier try has made the change. MayBeStored says that this one or that may have.
+	done, mayBeStored bool
 }
 
 // noted is the call as a room remembers it, by the cluster's clock. It has the latest date, so it bars any call that may be earlier.
 func (c *call) noted(now time.Time) room.Call {
-	return room.Call{ID: c.id, Part: c.part, Sent: now.Add(-time.Since(c.arrived))}
+	noted := room.Call{ID: cmp.Or(c.name.id, c.id), Part: c.part, Sent: now.Add(-time.Since(c.arrived))}
+	if noted.Sent.Before(c.name.since) { // a later try goes by that to tell whether this one is forgotten
+		noted.Sent = c.name.since
+	}
+	return noted
 }
 
 type callKey struct{}
@@ -92,7 +100,8 @@ func change(bodyLimit int, handle handler) handler {
 		if !c.hasDeadline && (socketOf(r).unreadFor() > maxSocketWait || time.Since(c.sent) >= store.CallTimeout) {
 			return nil, errStale
 		}
-		c.id = digest(r.Method, r.URL.Path, r.Header.Get(deadlineHeader), string(body))
+		c.body = string(body)
+		c.id = digest(r.Method, r.URL.Path, r.Header.Get(deadlineHeader), c.body)
 		_, c.part, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/rooms/"), "/")
 		return handle(r)
 	}
@@ -112,7 +121,7 @@ func whileWanted(r *http.Request) (context.Context, context.CancelFunc) {
 }
 
 // upsert stores a change to the room that the path names, unless it is late. Adds are the members that it may add.
-func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (stored room.Room, err error) {
+func (s *server) upsert(r *http.Request, edit store.Change, adds ...MemberChange) (stored room.Room, err error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
 	err = s.inMembersTurn(ctx, r, func() (err error) {
@@ -122,34 +131,63 @@ func (s *server) upsert(r *http.Request, edit store.Change, adds ...Member) (sto
 	return stored, err
 }
 
-func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Change, adds []Member) (room.Room, error) {
-	c := callOf(r)
+func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Change, adds []MemberChange) (room.Room, error) {
+	c, isRemoval := callOf(r), r.Method == http.MethodDelete
 	var refusal error
 	stored, err := s.Store.Upsert(ctx, r.PathValue("room"), func(record *room.Room) error {
 		now := s.Clock.Now()
-		if refusal = cmp.Or(refuseUnlessTutor(r, *record, now), c.refuseIfLate(*record, now, adds)); refusal != nil {
+		c.mayBeStored = false // this runs again only if the last write has lost
+		if refusal = refuseUnlessTutor(r, *record, now); refusal != nil {
 			return refusal
 		}
-		edited, noted := record.Clone(), c.noted(now)
-		if refusal = edit(&edited); refusal == nil {
-			*record = edited
+		if recalled := c.recall(record.Calls, now); !c.done { // a repeat still writes, which shows that the record is the latest
+			if refusal = c.refuseIfLate(*record, now, adds); refusal != nil {
+				return refusal
+			}
+			edited := record.Clone()
+			refusal = edit(&edited)
+			if refusal = verdict(recalled, refusal, isRemoval, *record, edited); errors.Is(refusal, errForgotten) {
+				return refusal
+			} else if refusal == nil {
+				*record, c.mayBeStored = edited, true
+			}
+			record.Calls.Note(c.outcome(refusal, isRemoval, now), now)
 		}
-		// A refusal is stored too, or a copy of the call could pass once the room has changed.
-		noted.Refused = refusal != nil && !errors.Is(refusal, store.ErrNotFound) // deleting a missing room succeeds
-		if record.Calls.Note(noted, now); refusal != nil && record.Revision == 0 {
+		if record.Revision == 0 && (c.done || refusal != nil) {
 			return store.ErrNotFound
 		}
 		return nil
 	})
-	if refusal != nil && (err == nil || errors.Is(err, store.ErrNotFound)) {
+	if (c.done || refusal != nil) && (err == nil || errors.Is(err, store.ErrNotFound)) {
 		err = refusal
 	}
 	return stored, err
 }
 
+// outcome is noted for a refusal too, or a copy of the call could pass once the room has changed.
+func (c *call) outcome(refusal error, isRemoval bool, now time.Time) room.Call {
+	noted := c.noted(now)
+	if errors.Is(refusal, store.ErrNotFound) && (isRemoval || c.name.id == "") {
+		noted.ID = c.id // it bars earlier calls as a change does, but a restore may yet bring the room for its next try
+	} else {
+		noted.Refused = refusal != nil
+	}
+	return noted
+}
+
+// noteCall is storeCall's part for a relay.
+func (c *call) noteCall(calls *room.Calls, now time.Time) error {
+	if err := cmp.Or(c.recall(*calls, now), c.refuseIfUndoing(*calls, now)); err != nil {
+		return err
+	}
+	c.mayBeStored = true
+	calls.Note(c.noted(now), now)
+	return nil
+}
+
 // refuseIfLate keeps a call from undoing one that may have been sent after it. A caller
 // who is still waiting repeats it, and the repeat is known to be later.
-func (c *call) refuseIfLate(record room.Room, now time.Time, adds []Member) error {
+func (c *call) refuseIfLate(record room.Room, now time.Time, adds []MemberChange) error {
 	if err := c.refuseIfUndoing(record.Calls, now); err != nil || c.hasDeadline {
 		return err
 	}

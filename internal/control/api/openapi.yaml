@@ -59,8 +59,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/room"}, {$ref: "#/components/parameters/member"}]
     put:
       operationId: putMember
-      summary: Add a member, or replace their name and role
-      description: "`may_publish`, `waiting` and the role `observer` keep their values if they are left out. A body with only the first two keeps the name and role."
+      summary: Add a member, or change one
+      description: A field that is left out keeps its value.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}
       responses:
@@ -331,7 +331,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
-    Role: {type: string, enum: [tutor, student, observer], description: "An observer publishes nothing, and takes none of the eight seats. If absent, an observer stays one, and anybody else is a student."}
+    Role: {type: string, enum: [tutor, student, observer], description: "An observer publishes nothing, and takes none of the eight seats. If absent, a new member is a student, and any other keeps their role. A write to a tutor needs it, unless it has only permissions."}
     MayPublish:
       description: All that a member may send. A new member may send all three, and an observer nothing.
       type: array
@@ -352,6 +352,7 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         may_publish: {$ref: "#/components/schemas/MayPublish"}
         waiting: {$ref: "#/components/schemas/Waiting"}
+        version: {type: string, description: "Each member of a room that is read has one. A write that bears it gets `stale` if it would undo a change made since."}
     BudgetChange:
       type: object
       additionalProperties: false
@@ -653,10 +654,12 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, relay_alive, relay_awaited, cluster_version, too_large,
+          enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, room_full, stale, relay_alive, relay_awaited, cluster_version, too_large,
             internal, busy, unavailable, pending]
         message: {type: string}
         field: {type: string, description: "The input that is wrong, such as members[1].role."}
+        unstored: {type: boolean, description: This try has changed nothing.}
+        spent: {type: boolean, description: "No further try with this `Brightrelay-Call` can make the change."}
         relays: {type: array, items: {type: string}, description: The relays that a pending change waits for.}
         started: {type: object, additionalProperties: {type: string}, description: "The process of each of those relays, which a forget must name."}
         stored:

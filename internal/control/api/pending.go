@@ -11,12 +11,19 @@ import (
 const (
 	// applyTimeout spans a takeover, so that a call made during one is usually acknowledged.
 	applyTimeout = 3 * time.Second
+	// briefTimeout is for a caller whose next change waits until this one is stored.
+	briefTimeout = 250 * time.Millisecond
 	// waitsPause is between a pending change's looks at the waits of restores.
 	waitsPause = 250 * time.Millisecond
 )
 
 // awaitApplied returns nil once no relay can serve the room by an older record, and otherwise Pending.
 func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
+	if c, ok := ctx.Value(callKey{}).(*call); ok && c.name.brief {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, briefTimeout)
+		defer cancel()
+	}
 	earlier := make(chan error, 1)
 	go func() { earlier <- s.awaitEarlierStores(ctx) }()
 	if pending := JoinPending(s.awaitRoomsRelays(ctx, record), <-earlier); pending != nil {

@@ -29,7 +29,7 @@ func applyRoomChange(c roomBody, record *room.Room) error {
 		return room.ErrFull
 	}
 	indexOf := func(id string) int {
-		return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
+		return slices.IndexFunc(c.Members, func(m MemberChange) bool { return m.ID == id })
 	}
 	record.Members = slices.DeleteFunc(record.Members, func(m room.Member) bool { return indexOf(m.ID) < 0 })
 	for i, m := range c.Members {
@@ -69,7 +69,9 @@ func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
-		members[i] = s.memberOf(m)
+		if members[i] = s.memberOf(m); versions.Check(s.Store.Version()) == nil {
+			members[i].Version = versionOf(record, m).String()
+		}
 	}
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -39,15 +40,13 @@ func (s *server) listRelays(r *http.Request) (any, error) {
 func (s *server) drain(r *http.Request) (any, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	c := callOf(r)
-	return nil, s.Cluster.Drain(ctx, r.PathValue("relay"), r.Method == http.MethodPut, func(calls *room.Calls) error {
-		now := s.Clock.Now()
-		if err := c.refuseIfUndoing(*calls, now); err != nil {
-			return err
-		}
-		calls.Note(c.noted(now), now)
-		return nil
+	err := s.Cluster.Drain(ctx, r.PathValue("relay"), r.Method == http.MethodPut, func(calls *room.Calls) error {
+		return callOf(r).noteCall(calls, s.Clock.Now())
 	})
+	if errors.Is(err, errDone) {
+		err = nil
+	}
+	return nil, err
 }
 
 func (s *server) forgetRelay(r *http.Request) (any, error) {
@@ -75,6 +74,7 @@ func (s *server) lessonStats(r *http.Request) (any, error) {
 	shown := s.roomOf(record)
 	stats := LessonStats{Room: record.ID, Relay: shown.Owner, People: []PersonStats{}}
 	for _, m := range shown.Members {
+		m.Version = ""
 		person := PersonStats{Member: m, Samples: []Sample{}}
 		if i := slices.IndexFunc(known, func(p PersonStats) bool { return p.ID == m.ID }); i >= 0 {
 			person.Connected, person.Samples = known[i].Connected, append(person.Samples, known[i].Samples...)

@@ -70,23 +70,37 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
 			record.Reopen(s.Clock.Now())
 		}
+		before := record.Clone()
 		if err := applyRoomChange(change, record); err != nil {
 			return err
 		}
-		if change.Members != nil && !isNew {
-			record.NoteRemoval(room.AnyoneElse, s.Clock.Now())
+		if s.touch(record); change.Members == nil || isNew {
+			return nil
 		}
-		s.touch(record)
-		return nil
+		record.NoteRemoval(room.AnyoneElse, s.Clock.Now())
+		return refuseStaleList(change.Members, before, *record, s.Clock.Now())
 	}
 	record, err := s.upsert(r, put, change.Members...)
 	if err != nil {
 		return nil, err
 	}
+	answer := s.roomOf(s.toAnswer(r, record, put))
 	if isNew {
-		return created{s.roomOf(record)}, s.awaitApplied(r.Context(), record)
+		return created{answer}, s.awaitApplied(r.Context(), record)
 	}
-	return s.roomOf(record), s.awaitApplied(r.Context(), record)
+	return answer, s.awaitApplied(r.Context(), record)
+}
+
+// toAnswer shows a repeat the change that its earlier try made, though others may have followed.
+func (s *server) toAnswer(r *http.Request, record room.Room, change store.Change) room.Room {
+	if !callOf(r).done {
+		return record
+	}
+	if record = record.Clone(); record.ID == "" {
+		record = room.New(r.PathValue("room"), s.Clock.Now())
+	}
+	_ = change(&record) // it passed when it was made
+	return record
 }
 
 // deleteAnyRoom also deletes a room whose record cannot be read. No other call can change that one.
@@ -96,7 +110,9 @@ func (s *server) deleteAnyRoom(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	unlessLate := func(calls room.Calls) error { return callOf(r).refuseIfUndoing(calls, s.Clock.Now()) }
+	c := callOf(r)
+	c.mayBeStored = true
+	unlessLate := func(calls room.Calls) error { return c.refuseIfUndoing(calls, s.Clock.Now()) }
 	if err := s.Store.CloseUnreadable(ctx, r.PathValue("room"), unlessLate); err != nil {
 		return nil, err
 	}
@@ -126,7 +142,7 @@ func (s *server) deleteRoom(r *http.Request) (any, error) {
 }
 
 func (s *server) putMember(r *http.Request) (any, error) {
-	m, err := readBody[Member](r, maxBody)
+	m, err := readBody[MemberChange](r, maxBody)
 	if err != nil {
 		return nil, err
 	}
@@ -137,11 +153,12 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	m.ID = id
 	var existed bool
 	record, err := s.update(r, func(record *room.Room) error {
+		before := record.Clone()
 		_, existed = record.Member(id)
 		if err := applyMember(m, record); err != nil {
 			return err
 		}
-		return record.CheckSize()
+		return cmp.Or(refuseIfStale(m, false, before, *record, s.Clock.Now()), record.CheckSize())
 	}, m)
 	stored, _ := record.Member(id)
 	if existed {
@@ -215,7 +232,7 @@ func (s *server) openRoom(r *http.Request) (room.Room, error) {
 
 // update changes the room that the path names, and waits until that is in force.
 // Nothing is stored for a room that is closed or missing, so that is never pending.
-func (s *server) update(r *http.Request, change store.Change, adds ...Member) (room.Room, error) {
+func (s *server) update(r *http.Request, change store.Change, adds ...MemberChange) (room.Room, error) {
 	record, isMissing, err := s.changeExisting(r, func(record *room.Room) error {
 		if record.Closed {
 			return store.ErrNotFound
@@ -226,7 +243,7 @@ func (s *server) update(r *http.Request, change store.Change, adds ...Member) (r
 	if pending := JoinPending(err); isMissing && pending != nil {
 		err = mayBeCarried(pending.Relays)
 	}
-	return record, err
+	return s.toAnswer(r, record, change), err
 }
 
 // remove is update for a change that a room's absence fulfils. Callers take "not found"
@@ -248,7 +265,7 @@ func (s *server) remove(r *http.Request, change store.Change) (room.Room, error)
 
 // changeExisting waits even if nothing changed, as the call may repeat one that was pending.
 // It waits for a missing room too, since an earlier store may have had it.
-func (s *server) changeExisting(r *http.Request, change store.Change, adds ...Member) (_ room.Room, isMissing bool, _ error) {
+func (s *server) changeExisting(r *http.Request, change store.Change, adds ...MemberChange) (_ room.Room, isMissing bool, _ error) {
 	record, err := s.upsert(r, func(record *room.Room) error {
 		if record.Revision == 0 {
 			return store.ErrNotFound

@@ -67,15 +67,15 @@ type created struct{ body any }
 func (s *server) routes() map[string]handler {
 	return map[string]handler{
 		"GET /v1/rooms":                                s.listRooms,
-		"PUT /v1/rooms/{room}":                         change(maxBody, s.putRoom),
+		"PUT /v1/rooms/{room}":                         change(maxBody, s.once(s.putRoom)),
 		"GET /v1/rooms/{room}":                         s.getRoom,
-		"DELETE /v1/rooms/{room}":                      plainChange(s.deleteAnyRoom),
-		"PUT /v1/rooms/{room}/members/{member}":        change(maxBody, s.putMember),
-		"PATCH /v1/rooms/{room}/members/{member}":      change(maxBody, s.setPermissions),
-		"DELETE /v1/rooms/{room}/members/{member}":     plainChange(s.removeMember),
+		"DELETE /v1/rooms/{room}":                      plainChange(s.once(s.deleteAnyRoom)),
+		"PUT /v1/rooms/{room}/members/{member}":        change(maxBody, s.once(s.putMember)),
+		"PATCH /v1/rooms/{room}/members/{member}":      change(maxBody, s.once(s.setPermissions)),
+		"DELETE /v1/rooms/{room}/members/{member}":     plainChange(s.once(s.removeMember)),
 		"POST /v1/rooms/{room}/members/{member}/token": s.makeToken,
 		"GET /v1/rooms/{room}/budget":                  s.getBudget,
-		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.setBudget),
+		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.once(s.setBudget)),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
 		"GET /v1/rooms/{room}/report":                  s.report,
@@ -87,8 +87,8 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
 		"GET /v1/relays":                               s.listRelays,
 		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
-		"PUT /v1/relays/{relay}/drain":                 plainChange(s.drain),
-		"DELETE /v1/relays/{relay}/drain":              plainChange(s.drain),
+		"PUT /v1/relays/{relay}/drain":                 plainChange(s.once(s.drain)),
+		"DELETE /v1/relays/{relay}/drain":              plainChange(s.once(s.drain)),
 		"PUT /v1/version":                              change(maxBody, s.raiseVersion),
 		"GET /v1/backup":                               s.backup,
 		"POST /v1/restore":                             change(maxRestoreBody, s.restore),
@@ -180,7 +180,7 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 		case s.calls <- struct{}{}:
 			defer func() { <-s.calls }()
 		default:
-			return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node"}
+			return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node", Unstored: true}
 		}
 	}
 	if err := validatePath(r); err != nil {

@@ -26,7 +26,7 @@ const tokenCallsPerSecond = 32
 
 var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this, to another member of their room, while it is open"}
 
-var errTooManyCalls = &Error{Code: CodeBusy, Message: "this member makes too many calls"}
+var errTooManyCalls = &Error{Code: CodeBusy, Message: "this member makes too many calls", Unstored: true}
 
 type claimsKey struct{}
 
@@ -95,14 +95,14 @@ func refuseUnlessTutor(r *http.Request, record room.Room, now time.Time) error {
 func allowAnyOrigin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Expose-Headers", timeHeader)
+		w.Header().Set("Access-Control-Expose-Headers", timeHeader+", "+versionHeader)
 		next(w, r)
 	}
 }
 
 func preflight(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Access-Control-Allow-Methods", "PATCH, DELETE")
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+deadlineHeader)
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+deadlineHeader+", "+callHeader)
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)
 }

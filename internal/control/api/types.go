@@ -16,6 +16,7 @@ type (
 	Error         = apiclient.Error
 	LessonStats   = apiclient.LessonStats
 	Member        = apiclient.Member
+	MemberChange  = apiclient.MemberChange
 	Move          = apiclient.Move
 	Permissions   = apiclient.Permissions
 	PersonStats   = apiclient.PersonStats
@@ -40,6 +41,7 @@ const (
 	CodeRoomFull     = apiclient.CodeRoomFull
 	CodeRelayAlive   = apiclient.CodeRelayAlive
 	CodeRelayAwaited = apiclient.CodeRelayAwaited
+	CodeStale        = apiclient.CodeStale
 	CodeVersion      = apiclient.CodeVersion
 	CodeTooLarge     = apiclient.CodeTooLarge
 	CodeInternal     = apiclient.CodeInternal

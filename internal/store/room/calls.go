@@ -10,6 +10,8 @@ const (
 	maxCalls = 2 * MaxMembers
 	// MaxSkew is how far the nodes' clocks differ. A date further ahead went by a clock that has been corrected.
 	MaxSkew = 500 * time.Millisecond
+	// surelyKeptFor is under the time for which the store keeps a deleted room's calls.
+	surelyKeptFor = 150 * time.Second
 )
 
 // Call is a recent call of the API that was to change a room or a relay.
@@ -63,7 +65,26 @@ func (calls Calls) forgottenUntil() time.Time {
 
 // Has reports whether a call with this ID is remembered.
 func (calls Calls) Has(id string) bool {
-	return slices.ContainsFunc(calls, func(c Call) bool { return c.ID == id })
+	_, known := calls.Find(id)
+	return known
+}
+
+// Find returns the call with this ID, if it is remembered.
+func (calls Calls) Find(id string) (Call, bool) {
+	if i := slices.IndexFunc(calls, func(c Call) bool { return c.ID == id }); i >= 0 {
+		return calls[i], true
+	}
+	return Call{}, false
+}
+
+// MayHaveForgotten reports whether a change of that date or later may be missing.
+func (calls Calls) MayHaveForgotten(since, now time.Time) bool {
+	return !calls.forgottenUntil().Before(since) || now.Sub(since) > surelyKeptFor
+}
+
+// Changed reports whether a recent call has changed that part alone.
+func (calls Calls) Changed(part string, now time.Time) bool {
+	return slices.ContainsFunc(calls, func(c Call) bool { return c.Part == part && c.changed() && now.Sub(c.Sent) <= keepRemovalsFor })
 }
 
 // RivalBetween reports whether a call that this one may undo was sent in that time. Any forgotten change may have been one.

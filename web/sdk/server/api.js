@@ -10,7 +10,7 @@ import { Caller, memberPath, roomPath, segment } from "../caller.js";
  * @property {typeof fetch} [fetch] in place of the global one
  */
 /** @typedef {{may_publish: ("microphone" | "camera" | "screen")[], waiting: boolean}} Permissions */
-/** @typedef {{id: string, name: string, role: "tutor" | "student" | "observer"} & Partial<Permissions>} Member */
+/** @typedef {{id: string, name: string, role: "tutor" | "student" | "observer", version?: string} & Partial<Permissions>} Member */
 /**
  * What is left out keeps its value, and a time of `null` lifts that bound.
  * @typedef {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string,
@@ -95,7 +95,7 @@ export class API {
   }
 
   /**
-   * Adds a member, or replaces their name and role.
+   * Adds a member, or changes what is named of one. A tutor needs their `role`.
    * @param {string} room
    * @param {Partial<Member> & {id: string}} member
    * @returns {Promise<Member>}

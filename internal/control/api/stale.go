@@ -1,0 +1,80 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Each member of a room that is read has a version. Writing them back must not undo what has changed since.
+
+// versions waits for the cluster, since an older node refuses a member who has one.
+var versions = compat.Feature{Name: "a member's version", Since: 3}
+
+// version has a digest of each thing that was read, so that only a write which would undo something is refused.
+type version struct{ room, list, member, permissions string }
+
+func versionOf(record room.Room, m room.Member) version {
+	const length = 6
+	var list []string
+	for _, other := range record.Members {
+		list = append(list, other.ID, other.Name, string(other.Role))
+	}
+	return version{
+		digest(record.ID)[:length], digest(list...)[:length],
+		digest(m.ID, m.Name, string(m.Role))[:length], digest(fmt.Sprint(m.Denied, m.Waiting))[:length],
+	}
+}
+
+func (v version) String() string {
+	return strings.Join([]string{v.room, v.list, v.member, v.permissions}, ".")
+}
+
+func parseVersion(text string) (version, error) {
+	if parts := strings.Split(text, "."); len(parts) == 4 {
+		return version{parts[0], parts[1], parts[2], parts[3]}, nil
+	}
+	return version{}, invalid("version", "must be as it was read, or be left out")
+}
+
+// refuseIfStale judges one member of a write, which may be of the whole list, by the room before and after it.
+func refuseIfStale(given MemberChange, inList bool, before, after room.Room, now time.Time) error {
+	was, existed := before.Member(given.ID)
+	will, _ := after.Member(given.ID)
+	present, next := versionOf(before, was), versionOf(after, will)
+	if given.Version == "" {
+		// A caller whose types lack the version drops it, and sends every other field of a read.
+		looksRead := inList && given.Name != nil && given.Role != "" && given.MayPublish != nil && given.Waiting != nil
+		if looksRead && (!existed || present.permissions != next.permissions) && before.Calls.Changed("members/"+given.ID, now) {
+			return &Error{Code: CodeStale, Field: "members", Message: "the list would undo a recent change to " + given.ID +
+				"; send each member's version as you read it, or change that member by their own path"}
+		}
+		return nil
+	}
+	read, err := parseVersion(given.Version)
+	if err != nil || read.room != present.room { // a member may be copied from another room
+		return err
+	}
+	undoes := func(read, present, next string) bool { return read != present && next != present }
+	if inList && undoes(read.list, present.list, next.list) || !inList && undoes(read.member, present.member, next.member) ||
+		existed && undoes(read.permissions, present.permissions, next.permissions) {
+		return &Error{Code: CodeStale, Field: "version", Message: "the members have changed since " + given.ID +
+			" was read, and this would undo that; read the room again"}
+	}
+	return nil
+}
+
+// refuseStaleList goes by the members that have a version, if any has.
+func refuseStaleList(list []MemberChange, before, after room.Room, now time.Time) error {
+	hasVersions := slices.ContainsFunc(list, func(m MemberChange) bool { return m.Version != "" })
+	for _, m := range list {
+		if err := refuseIfStale(m, true, before, after, now); err != nil && hasVersions == (m.Version != "") {
+			return err
+		}
+	}
+	return nil
+}
