@@ -61,14 +61,14 @@ func (h *Hearing) DropStored(a Attendance) {
 	h.Spans, h.Watched = slices.DeleteFunc(h.Spans, isOld), slices.DeleteFunc(h.Watched, isOld)
 }
 
-// ChangedBetween reports whether a member came, or turned out to have left, in a time.
+// ChangedBetween reports whether a member came, fell silent or turned out to have left in a time.
 func (h Hearing) ChangedBetween(from, until Millis) bool {
+	within := func(at Millis) bool { return from <= at && at < until }
 	return slices.ContainsFunc(h.Spans, func(s Span) bool {
-		gone := s.Until.add(LeaveAfter)
 		if s.Ended {
-			gone = s.Listened
+			return within(s.Listened)
 		}
-		return s.From >= from || from <= gone && gone < until
+		return s.From >= from || within(s.Until.add(accuracy)) || within(s.Until.add(LeaveAfter))
 	})
 }
 
