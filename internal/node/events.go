@@ -45,5 +45,5 @@ func (n *node) deliverEvents(ctx context.Context) {
 			return
 		}
 	}
-	n.events.Run(ctx, events.Sources{Owned: n.cluster.RoomsWithEvents, Leads: n.cluster.Sweeps, Store: n.store})
+	n.events.Run(ctx, events.Sources{Owned: n.cluster.RoomsWithEvents, Leads: n.cluster.DeliversBacklog, Store: n.store})
 }

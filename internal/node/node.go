@@ -225,7 +225,7 @@ func (n *node) startCluster(sockets *sockets) {
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
 	}
 	if n.events != nil {
-		config.OfferEvents = n.events.Offer
+		config.OfferEvents, config.ReachesReceiver = n.events.Offer, n.events.Reaches
 	}
 	n.cluster = cluster.New(config)
 	n.hub.Directory, n.reports.Cluster = n.cluster, n.cluster

@@ -11,13 +11,15 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // StoredBatch is a batch of events in the backlog. It never changes.
 type StoredBatch struct {
-	Key string `json:"-"`
+	Key      string `json:"-"`
+	Revision int64  `json:"-"`
 	// Age is the least time that it has been stored.
 	Age time.Duration `json:"-"`
 	room.Batch
@@ -28,8 +30,9 @@ type BacklogPage struct {
 	Batches []StoredBatch
 	// Next, unless empty, is where the next page starts.
 	Next string
-	// Remaining counts the batches from this page to the end.
-	Remaining int
+	// Damaged has, by key, the values that are past repair.
+	Damaged  map[string][]byte
+	Revision int64
 }
 
 func batchOps(b room.Batch) []*pb.RequestOp {
@@ -52,15 +55,35 @@ func (s *Store) Backlog(ctx context.Context, from string, limit int) (page Backl
 	if err != nil {
 		return page, err
 	}
+	page.Revision, page.Damaged = found.Header.Revision, map[string][]byte{}
 	page.Batches, _ = decodeAll(found.Kvs, func(kv *mvccpb.KeyValue) (StoredBatch, error) {
-		b := StoredBatch{Key: string(kv.Key), Age: s.AgeOf(kv.ModRevision)}
-		err := unmarshal(kv, func(value []byte) error { return json.Unmarshal(value, &b) })
+		b, err := decodeBatch(kv)
+		b.Age = s.AgeOf(kv.ModRevision)
+		if err != nil && verify(kv) != nil { // or a later version can read it
+			page.Damaged[b.Key] = kv.Value
+		}
 		return b, err
 	}, s.noteUnreadable)
-	if page.Remaining = int(found.Count); found.More {
+	if found.More {
 		page.Next = string(found.Kvs[len(found.Kvs)-1].Key) + "\x00"
 	}
 	return page, nil
+}
+
+// decodeBatch corrects a flipped bit, since nothing can make a lost event again.
+func decodeBatch(kv *mvccpb.KeyValue) (StoredBatch, error) {
+	b := StoredBatch{Key: string(kv.Key), Revision: kv.ModRevision}
+	err := unmarshal(&mvccpb.KeyValue{Key: kv.Key, Value: checksum.Correct(kv.Key, kv.Value)}, func(value []byte) error { return json.Unmarshal(value, &b) })
+	return b, err
+}
+
+// BacklogFrom is where the batches start whose first event is no older than a time.
+func BacklogFrom(at time.Time) string { return fmt.Sprintf("%s%016d", layout.Backlog, at.UnixMilli()) }
+
+// CountBacklog counts the batches. The store visits each of their keys for it.
+func (s *Store) CountBacklog(ctx context.Context) (int, error) {
+	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Backlog), RangeEnd: prefixEnd(layout.Backlog), CountOnly: true})
+	return int(found.GetCount()), err
 }
 
 // DropFromBacklog deletes batches.

@@ -54,6 +54,8 @@ type Config struct {
 	Calls      net.Listener
 	// OfferEvents, unless nil, gets each record of this relay's own rooms. It must not wait.
 	OfferEvents func(room.Room)
+	// ReachesReceiver, unless nil, reports whether this node can deliver them. It must not wait.
+	ReachesReceiver func() bool
 	// Reports is told of each move, and answers other nodes' keepers.
 	Reports *report.Keeper
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.

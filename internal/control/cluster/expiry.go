@@ -64,20 +64,3 @@ func (c *Cluster) sureOfTime() bool {
 	defer c.mu.Unlock()
 	return agreeing >= min(2, len(c.planner.Relays()))
 }
-
-// Sweeps reports whether this is the first relay on the ring that answers.
-// Two nodes that both think so only repeat each other's work.
-func (c *Cluster) Sweeps(ctx context.Context) bool {
-	c.mu.Lock()
-	relays := c.planner.Relays()
-	c.mu.Unlock()
-	for _, relay := range relays {
-		if relay.Name == c.name {
-			return true
-		}
-		if len(c.reports(ctx, relay.Name)) > 0 {
-			break
-		}
-	}
-	return false
-}

@@ -27,6 +27,7 @@ func (c *Cluster) health() plan.Health {
 	}
 	_, h.People = c.config.Hub.Sessions()
 	h.Congested = c.config.Hub.Congested()
+	h.Delivers = c.config.ReachesReceiver != nil && c.config.ReachesReceiver()
 	return h
 }
 

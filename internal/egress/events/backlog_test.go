@@ -1,6 +1,7 @@
 package events
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,19 +22,26 @@ const secret = "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIz"
 
 // world is a backlog and a receiver, in virtual time. The receiver always refuses the room "poison".
 type world struct {
-	mu       sync.Mutex
-	batches  []store.StoredBatch
-	added    []time.Time // by number
-	unlisted int         // further batches, which only count
-	down     bool
-	accepted map[string]int
+	mu         sync.Mutex
+	batches    []store.StoredBatch
+	added      []time.Time // by number
+	unlisted   int         // further batches, which only count
+	damaged    map[string][]byte
+	revision   int64
+	maxOffered int
+	down       bool
+	refused    int
+	accepted   map[string]int
 }
 
 func (w *world) add(id string, count int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for range count {
-		number := uint64(len(w.batches) + 1)
+		w.revision++
+		number := uint64(w.revision)
 		w.added = append(w.added, time.Now())
-		w.batches = append(w.batches, store.StoredBatch{Key: fmt.Sprintf("%08d", number), Batch: room.Batch{
+		w.batches = append(w.batches, store.StoredBatch{Key: fmt.Sprintf("%08d", number), Revision: w.revision, Batch: room.Batch{
 			Room: id, Outbox: id, Events: []room.Event{{Number: number, Type: room.LessonEnded, At: room.Millis(time.Now().UnixMilli())}},
 		}})
 	}
@@ -46,17 +54,26 @@ func (w *world) Backlog(_ context.Context, from string, limit int) (store.Backlo
 	for i, b := range rest {
 		rest[i].Age = time.Since(w.added[b.Events[0].Number-1])
 	}
-	page := store.BacklogPage{Batches: rest, Remaining: len(rest) + w.unlisted}
+	page := store.BacklogPage{Batches: rest, Revision: w.revision, Damaged: w.damaged}
 	if len(rest) > limit {
 		page.Batches, page.Next = rest[:limit], rest[limit].Key
 	}
 	return page, nil
 }
 
+func (w *world) CountBacklog(context.Context) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.batches) + w.unlisted, nil
+}
+
 func (w *world) DropFromBacklog(_ context.Context, keys []string) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.batches = slices.DeleteFunc(w.batches, func(b store.StoredBatch) bool { return slices.Contains(keys, b.Key) })
+	for _, key := range keys {
+		delete(w.damaged, key)
+	}
 	return nil
 }
 
@@ -68,6 +85,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		status = http.StatusServiceUnavailable
 	} else if strings.Contains(string(body), "poison") {
 		status = http.StatusBadRequest
+		w.refused++
 	} else {
 		w.accepted[r.Header.Get("Webhook-Id")]++
 	}
@@ -81,6 +99,7 @@ func (w *world) run(t *testing.T, length time.Duration, down bool, owned ...room
 	if err != nil {
 		t.Fatal(err)
 	}
+	d.maxOffered = cmp.Or(w.maxOffered, d.maxOffered)
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	d.Run(ctx, Sources{Owned: func() []room.Room { return owned }, Leads: func(context.Context) bool { return true }, Store: w})
@@ -107,6 +126,28 @@ func TestEventsThatAreAlwaysRefusedHoldUpNoOthers(t *testing.T) {
 		w.add("maths", 1)
 		if w.run(t, 2*time.Second, false); len(w.accepted) != 1 || len(w.batches) != pageSize+1 {
 			t.Errorf("%d were accepted, and %d are left", len(w.accepted), len(w.batches))
+		}
+	})
+}
+
+func TestMoreRefusedEventsThanTheSenderTakesHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{maxOffered: 10}
+		w.add("poison", 25)
+		w.add("maths", 1)
+		time.AfterFunc(3*time.Minute, func() { w.add("maths", 1) })
+		// Each refused one gets a turn, in which it is tried less and less often.
+		if w.run(t, 3*time.Minute+2*time.Second, false); len(w.accepted) != 2 || len(w.batches) != 25 || w.refused > 25*10 {
+			t.Errorf("%d were accepted, %d are left, and %d requests were refused", len(w.accepted), len(w.batches), w.refused)
+		}
+	})
+}
+
+func TestABatchThatIsPastRepairCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{damaged: map[string][]byte{"a": nil}}
+		if d := w.run(t, time.Minute, false); d.dropped.Load() != 1 || len(w.damaged) != 0 {
+			t.Errorf("%d count as dropped, and %d are left", d.dropped.Load(), len(w.damaged))
 		}
 	})
 }

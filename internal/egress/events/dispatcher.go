@@ -29,16 +29,21 @@ type Sources struct {
 	Owned func() []room.Room
 	// Leads reports whether this node should deliver the backlog. Two that both think so only cause repeats.
 	Leads func(context.Context) bool
-	Store interface {
-		Backlog(ctx context.Context, from string, limit int) (store.BacklogPage, error)
-		DropFromBacklog(ctx context.Context, keys []string) error
-	}
+	Store Backlog
+}
+
+// Backlog is the store's.
+type Backlog interface {
+	Backlog(ctx context.Context, from string, limit int) (store.BacklogPage, error)
+	CountBacklog(ctx context.Context) (int, error)
+	DropFromBacklog(ctx context.Context, keys []string) error
 }
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
-	sender *webhook.Sender
-	log    *slog.Logger
+	sender     *webhook.Sender
+	log        *slog.Logger
+	maxOffered int // events of the backlog
 
 	stored  atomic.Int64  // batches, if this node leads
 	dropped atomic.Uint64 // events
@@ -46,6 +51,7 @@ type Dispatcher struct {
 	mu      sync.Mutex
 	rooms   map[string]*outbox // by name
 	batches map[string]*batch  // by key
+	turns   []*batch           // the same, in the order in which they were offered
 	awaited map[eventID]*batch
 }
 
@@ -64,7 +70,7 @@ type eventID struct {
 // New returns a Dispatcher that delivers nothing until Run. It sets config.Done.
 func New(config webhook.Config) (d *Dispatcher, err error) {
 	d = &Dispatcher{
-		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), maxOffered: maxOffered,
 		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{},
 	}
 	config.Done = d.done
@@ -126,6 +132,9 @@ func (d *Dispatcher) review(owned []room.Room) {
 		o.missed = true
 	}
 }
+
+// Reaches is false while this node cannot connect to the receiver.
+func (d *Dispatcher) Reaches() bool { return d.sender.Reaches() }
 
 // Delivered reports whether a room's record may drop an event.
 func (d *Dispatcher) Delivered(name string, number uint64) bool {

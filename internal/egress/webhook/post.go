@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -25,14 +27,16 @@ const (
 // outcome is what one try came to.
 type outcome struct {
 	err error // nil if it was delivered
-	// down says that the failure tells of the receiver, and not of this event.
-	down       bool
-	retryAfter time.Duration
+	// down says that the failure may tell of the receiver, and unreached that there was no connection.
+	down, unreached bool
+	retryAfter      time.Duration
 }
 
 func (s *Sender) post(ctx context.Context, id string, body []byte) outcome {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
+	var reached atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.config.URL, bytes.NewReader(body))
 	if err != nil {
 		return outcome{err: err}
@@ -54,16 +58,17 @@ func (s *Sender) post(ctx context.Context, id string, body []byte) outcome {
 
 	answer, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return outcome{err: failure.Err, down: true} // the URL may hold a secret
+		return outcome{err: failure.Err, down: true, unreached: !reached.Load()} // the URL may hold a secret
 	}
 	defer answer.Body.Close()
-	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)
+	if answer.StatusCode != http.StatusSwitchingProtocols { // whose body is the connection, which no context ends
+		_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)
+	}
 	if answer.StatusCode/100 == 2 {
 		return outcome{}
 	}
 	failed := outcome{err: fmt.Errorf("the receiver answered %d", answer.StatusCode)}
-	switch answer.StatusCode {
-	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	if answer.StatusCode == http.StatusTooManyRequests || answer.StatusCode >= http.StatusInternalServerError {
 		seconds, _ := strconv.ParseUint(answer.Header.Get("Retry-After"), 10, 16)
 		failed.down, failed.retryAfter = true, time.Duration(seconds)*time.Second
 	}

@@ -2,16 +2,15 @@ package webhook
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -27,14 +26,8 @@ const (
 	MaxBacklogBytes = 128 << 20
 	// GiveUpAfter outlasts a weekend. It does not count from an event's Timestamp, as a clock that jumps would then lose it.
 	GiveUpAfter = 72 * time.Hour
-
-	// maxInFlight carries 6,000 events a second to a receiver that takes 80 ms for each.
-	maxInFlight = 512
-	// An event that failed waits from firstRetry to lastRetry, twice as long each time.
-	firstRetry, lastRetry = time.Second, 10 * time.Minute
-	// After downAfter failures in a row the receiver is down, and gets one try at a time, firstProbe to lastProbe apart.
-	downAfter             = 3
-	firstProbe, lastProbe = 250 * time.Millisecond, 30 * time.Second
+	// unreachableFor spans the time between two probes.
+	unreachableFor = 2 * time.Minute
 )
 
 // ErrFull leaves an event in its outbox, to be offered again.
@@ -62,31 +55,26 @@ type Sender struct {
 	work    chan struct{}
 	wake    func()
 	warn    rate.Sometimes
+	// unreachedAt is nil unless the last few tries have failed, and the latest got no connection.
+	unreachedAt atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
-	outboxes map[string]map[uint64]*delivery
-	queue    queue // those that are not in flight
-	inFlight int
+	outboxes map[string]*outbox
+	schedule schedule
 	stats    Stats
-
-	failures  int // in a row, of the receiver
-	probes    int // that have failed since it went down
-	nextProbe time.Time
 }
 
-type delivery struct {
-	since time.Time // when it began to wait
-	event Event     // without its Data
-	body  []byte
-	due   time.Time
-	tries int
-	index int // in the queue, or -1
+// outbox has one room's events, by number.
+type outbox struct {
+	record
+	events map[uint64]*delivery
 }
 
 // Stats has the gauges of the backlog, and counts since the start.
 type Stats struct {
 	Backlog, BacklogBytes int
-	ReceiverDown          bool
+	// ReceiverDown says that the last few tries have failed.
+	ReceiverDown bool
 
 	Delivered, FailedTries uint64
 	GivenUp                uint64 // after GiveUpAfter
@@ -108,11 +96,13 @@ func New(config Config) (*Sender, error) {
 		config.Transport = &http.Transport{
 			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
 			MaxConnsPerHost: maxInFlight, MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: answerWithin,
+			// All requests share one such connection, and their timeouts do not close it.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: answerWithin, PingTimeout: answerWithin / 3},
 		}
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	s := &Sender{config: config, work: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}, outboxes: map[string]map[uint64]*delivery{}}
-	s.wake = mailbox.Ring(s.work)
+	s := &Sender{config: config, work: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}, outboxes: map[string]*outbox{}}
+	s.wake, s.schedule.types = mailbox.Ring(s.work), map[string]*lane{}
 	// A redirect may turn the request into a GET, whose success would pass for a delivery.
 	s.client = http.Client{Transport: config.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	for i, secret := range config.Secrets {
@@ -135,21 +125,23 @@ func (s *Sender) Offer(event Event) error {
 	event.Data = nil
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.outboxes[event.Outbox][event.Number] != nil {
+	if s.find(event.Outbox, event.Number) != nil {
 		return nil
 	}
 	if s.stats.Backlog >= MaxBacklog || s.stats.BacklogBytes+len(body) > MaxBacklogBytes {
 		s.stats.Refused++
 		return ErrFull
 	}
-	if s.outboxes[event.Outbox] == nil {
-		s.outboxes[event.Outbox] = map[uint64]*delivery{}
+	o := s.outboxes[event.Outbox]
+	if o == nil {
+		o = &outbox{events: map[uint64]*delivery{}}
+		s.outboxes[event.Outbox] = o
 	}
-	d := &delivery{event: event, body: body, due: time.Now(), since: time.Now().Add(-event.Kept)}
-	s.outboxes[event.Outbox][event.Number] = d
+	d := &delivery{event: event, body: body, room: &o.record, since: time.Now().Add(-event.Kept)}
+	o.events[event.Number] = d
 	s.stats.Backlog++
 	s.stats.BacklogBytes += len(body)
-	heap.Push(&s.queue, d)
+	s.schedule.add(d)
 	s.wake()
 	return nil
 }
@@ -158,17 +150,22 @@ func (s *Sender) Offer(event Event) error {
 func (s *Sender) Withdraw(outbox string, number uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if d := s.outboxes[outbox][number]; d != nil {
+	if d := s.find(outbox, number); d != nil {
 		s.remove(d)
 	}
 }
 
-func (s *Sender) remove(d *delivery) {
-	if d.index >= 0 {
-		heap.Remove(&s.queue, d.index)
+func (s *Sender) find(outbox string, number uint64) *delivery {
+	if o := s.outboxes[outbox]; o != nil {
+		return o.events[number]
 	}
-	outbox := s.outboxes[d.event.Outbox]
-	if delete(outbox, d.event.Number); len(outbox) == 0 {
+	return nil
+}
+
+func (s *Sender) remove(d *delivery) {
+	d.unqueue()
+	events := s.outboxes[d.event.Outbox].events
+	if delete(events, d.event.Number); len(events) == 0 {
 		delete(s.outboxes, d.event.Outbox)
 	}
 	s.stats.Backlog--
@@ -180,11 +177,15 @@ func (s *Sender) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := s.stats
-	stats.ReceiverDown = s.down()
+	stats.ReceiverDown = s.schedule.trouble.failing()
 	return stats
 }
 
-func (s *Sender) down() bool { return s.failures >= downAfter }
+// Reaches is false while no connection to the receiver can be made. It never waits.
+func (s *Sender) Reaches() bool {
+	at := s.unreachedAt.Load()
+	return at == nil || time.Since(*at) > unreachableFor
+}
 
 // Run delivers until ctx ends. It calls Done no more once it has returned.
 func (s *Sender) Run(ctx context.Context) {
@@ -193,9 +194,9 @@ func (s *Sender) Run(ctx context.Context) {
 	defer tries.Wait()
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
-		d, probe, wait := s.next()
+		d, wait := s.next()
 		if d != nil {
-			tries.Go(func() { s.try(ctx, d, probe) })
+			tries.Go(func() { s.try(ctx, d) })
 			continue
 		}
 		timer.Reset(wait)
@@ -208,29 +209,20 @@ func (s *Sender) Run(ctx context.Context) {
 }
 
 // next takes the event to try now, or says how long to wait.
-func (s *Sender) next() (d *delivery, probe bool, wait time.Duration) {
+func (s *Sender) next() (d *delivery, wait time.Duration) {
+	now, timeOfDay := time.Now(), s.config.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.queue) == 0 || s.inFlight >= maxInFlight || s.down() && s.inFlight > 0 {
-		return nil, false, lastRetry
-	}
-	if wait = time.Until(s.queue[0].due); s.down() {
-		wait = max(wait, time.Until(s.nextProbe))
-	}
-	if wait > 0 {
-		return nil, false, wait
-	}
-	s.inFlight++
-	return heap.Pop(&s.queue).(*delivery), s.down(), 0
+	return s.schedule.next(now, timeOfDay), s.schedule.idleFor(now)
 }
 
-func (s *Sender) try(ctx context.Context, d *delivery, probe bool) {
+func (s *Sender) try(ctx context.Context, d *delivery) {
 	result := s.post(ctx, d.event.ID(), d.body)
 	if result.err != nil && ctx.Err() != nil {
 		return
 	}
 	expired := result.err != nil && time.Since(d.since) > GiveUpAfter
-	done := s.settle(d, result, probe, expired)
+	done := s.settle(d, result, expired)
 	s.wake()
 	if expired {
 		s.config.Log.Error("gave up on a webhook", "id", d.event.ID(), "body", string(d.body), "error", result.err)
@@ -245,17 +237,15 @@ func (s *Sender) try(ctx context.Context, d *delivery, probe bool) {
 }
 
 // settle reports whether the event is done.
-func (s *Sender) settle(d *delivery, result outcome, probe, expired bool) bool {
+func (s *Sender) settle(d *delivery, result outcome, expired bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.inFlight--
-	if result.down {
-		if s.failures++; probe {
-			s.probes++
-		}
-		s.nextProbe = time.Now().Add(backOff(firstProbe, lastProbe, s.probes, result.retryAfter))
+	now := time.Now()
+	s.schedule.ended(d, result, now)
+	if result.unreached && s.schedule.trouble.failing() {
+		s.unreachedAt.Store(&now)
 	} else {
-		s.failures, s.probes = 0, 0
+		s.unreachedAt.Store(nil)
 	}
 	if result.err == nil {
 		s.stats.Delivered++
@@ -263,46 +253,14 @@ func (s *Sender) settle(d *delivery, result outcome, probe, expired bool) bool {
 		s.stats.FailedTries++
 	}
 	switch {
-	case s.outboxes[d.event.Outbox][d.event.Number] != d: // withdrawn
+	case s.find(d.event.Outbox, d.event.Number) != d: // withdrawn
 		return false
 	case expired:
 		s.stats.GivenUp++
 	case result.err != nil:
-		d.due = time.Now().Add(backOff(firstRetry, lastRetry, d.tries, result.retryAfter))
-		d.tries++
-		heap.Push(&s.queue, d)
+		s.schedule.retry(d, result.retryAfter, now)
 		return false
 	}
 	s.remove(d)
 	return true
-}
-
-// backOff is spread, so that a cluster's relays do not all come back at once.
-func backOff(first, last time.Duration, failures int, asked time.Duration) time.Duration {
-	const mostDoublings = 20
-	wait := min(first<<min(failures, mostDoublings), last)
-	return max(wait/2+rand.N(wait/2), min(asked, last))
-}
-
-// queue is a heap, with the delivery that is due first on top.
-type queue []*delivery
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].due.Before(q[j].due) }
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *queue) Push(x any) {
-	d := x.(*delivery)
-	d.index, *q = len(*q), append(*q, d)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	d := (*q)[last]
-	d.index, (*q)[last], *q = -1, nil, (*q)[:last]
-	return d
 }

@@ -14,6 +14,8 @@ const (
 	opening  = `,"crc":"`
 	closing  = `"}`
 	tailSize = len(opening) + 2*crc32.Size + len(closing)
+	// maxCorrected bytes take about a second to search. Worse damage then passes for one bit less than once in 8,000 times.
+	maxCorrected = 64 << 10
 )
 
 // Add returns a copy of an object, which must have a field, with its sum.
@@ -26,6 +28,21 @@ func Add(key, object []byte) []byte {
 func Holds(key, record []byte) bool {
 	fields, summed := split(record)
 	return len(record) == 0 || summed && bytes.Equal(record[len(fields):], appendTail(make([]byte, 0, tailSize), key, fields))
+}
+
+// Correct returns a record with one flipped bit put right. Any other comes back as it is.
+func Correct(key, record []byte) []byte {
+	if Holds(key, record) || len(record) > maxCorrected {
+		return record
+	}
+	trial := slices.Clone(record)
+	for bit := range 8 * len(trial) {
+		if trial[bit/8] ^= 1 << (bit % 8); Holds(key, trial) {
+			return trial
+		}
+		trial[bit/8] = record[bit/8]
+	}
+	return record
 }
 
 // Remove undoes Add.

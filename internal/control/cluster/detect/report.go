@@ -42,6 +42,8 @@ type Report struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// StaysLossy says that this has lasted for seconds, so that its rooms should go.
 	StaysLossy bool `json:"stays_lossy,omitempty"`
+	// Delivers says that it sends webhooks, and has not lately failed to connect to their receiver.
+	Delivers bool `json:"delivers,omitempty"`
 	// NextRegion is the nearest to its own that takes lessons.
 	NextRegion string `json:"next_region,omitempty"`
 	// Crowded names a room that it would give away, to relieve a shard that sheds video or is far busier than its others.

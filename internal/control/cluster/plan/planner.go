@@ -45,6 +45,8 @@ type Health struct {
 	Busy            []float64
 	Shed            []int
 	Streams, People int
+	// Delivers is as in a report.
+	Delivers bool
 }
 
 // Planner is one relay's view of the cluster. It is not safe for concurrent use.
@@ -170,7 +172,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Stopping: p.stopping, Deaf: p.deaf, Crowded: p.crowded,
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
-		Lagging: p.shortage.lagging(now), Congested: p.health.Congested,
+		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Delivers: p.health.Delivers,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,

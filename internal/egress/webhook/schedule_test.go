@@ -1,0 +1,91 @@
+package webhook
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func offerLesson(t *testing.T, s *Sender, room string) {
+	for n, kind := range []string{"lesson.started", "member.joined", "member.left", "lesson.ended", "report.ready"} {
+		e := event(room, n, kind)
+		e.Data = json.RawMessage(`"` + room + `"`)
+		offer(t, s, e)
+	}
+}
+
+func TestAReceiverThatFailsSomeTypesOrRoomsGetsTheRestAtOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		fails func(body string) bool
+		want  int
+	}{
+		"one type":    {func(body string) bool { return strings.Contains(body, "report.ready") }, 4},
+		"all but one": {func(body string) bool { return !strings.Contains(body, "lesson.ended") }, 1},
+		"some rooms":  {func(body string) bool { return strings.Contains(body, "early") }, 5},
+	} {
+		for _, failure := range []int{-1, http.StatusBadGateway, http.StatusInternalServerError} {
+			for _, lessons := range []int{1, 20, 600} {
+				synctest.Test(t, func(t *testing.T) {
+					r := newReceiver(t, func(body string) int { return map[bool]int{true: failure, false: http.StatusOK}[test.fails(body)] })
+					s := r.sender(t.Context())
+					for n := range lessons {
+						offerLesson(t, s, fmt.Sprint("early", n))
+					}
+					time.Sleep(3 * time.Minute)
+					offerLesson(t, s, "later")
+					time.Sleep(time.Second)
+					synctest.Wait()
+					r.mu.Lock()
+					defer r.mu.Unlock()
+					if got := strings.Count(fmt.Sprint(r.bodies), "later"); got != test.want {
+						t.Errorf("%s, failure %d, after %d lessons: %d of %d events came", name, failure, lessons, got, test.want)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAReceiverThatFailsEverythingGetsOnlyProbes(t *testing.T) {
+	for _, failure := range []int{0, -1, http.StatusTooManyRequests, http.StatusInternalServerError} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReceiver(t, func(string) int { return failure })
+			s := r.sender(t.Context())
+			requestsAfter := func(phase string) int {
+				for n := range 60 {
+					offerLesson(t, s, fmt.Sprint(phase, n))
+					time.Sleep(5 * time.Second)
+				}
+				requests, _, _ := r.counts()
+				return requests
+			}
+			before := requestsAfter("first")
+			if got, due := requestsAfter("then")-before, int(5*time.Minute/lastProbe); got < due-1 || got > 2*due+1 {
+				t.Errorf("failure %d: %d requests in five minutes", failure, got)
+			}
+		})
+	}
+}
+
+func TestAReceiverThatIsDownHalfOfTheTimeGetsEventsWhenItIsNextUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period, lessons = 8 * time.Second, 100
+		began := time.Now()
+		r := newReceiver(t, func(string) int {
+			return map[bool]int{true: http.StatusServiceUnavailable, false: http.StatusOK}[time.Since(began)%period < period/2]
+		})
+		s := r.sender(t.Context())
+		for n := range lessons {
+			offerLesson(t, s, fmt.Sprint(n))
+			time.Sleep(period - time.Millisecond)
+			if s.Stats().ReceiverDown {
+				t.Fatalf("it was not found up in period %d", n)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
