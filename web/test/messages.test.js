@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { Lane } from "../sdk/connections/lane.js";
 import { Endpoint } from "../sdk/messages/endpoint.js";
 import { Pace } from "../sdk/messages/pace.js";
-import { DELIVERY, OUTCOME, POST, REPOST, write } from "../sdk/messages/wire.js";
+import { AUDIENCE, DELIVERY, OUTCOME, POST, REPOST, RESUME, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { Messenger } from "./lib/messenger.js";
@@ -55,6 +55,17 @@ test("a page drops repeats, cancelled values and a former owner's, and posts aga
   assert.equal(state.sent.filter(([kind]) => kind === POST).length, 2);
   endpoint.receive(uplink, 1, write(OUTCOME, 2 ** 40, 2, 1, "", []));
   await sent;
+});
+
+test("a page tells each new relay its messages' audience and what it has, before it posts again", () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  endpoint.send("x");
+  endpoint.receive(uplink, 1, write(AUDIENCE, 1, 0, Uint8Array.of(1, 0)));
+  endpoint.receive(uplink, 1, write(DELIVERY, "ann", 1, 1, 7, 9, "", 1, "hello"));
+  endpoint.flush(uplink);
+  state.sent.length = 0;
+  endpoint.flush({ ...uplink });
+  assert.deepEqual(state.sent, [write(RESUME, Uint8Array.of(1, 0), "ann", 7, 9), write(POST, 1, 0, [], "", 1, "x")]);
 });
 
 /**

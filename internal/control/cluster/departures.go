@@ -108,6 +108,7 @@ func (c *Cluster) copyLeaves(leaves []room.Departure) {
 func (c *Cluster) holdCopies(leaves []room.Departure) {
 	for _, d := range leaves {
 		c.holdUnproven(heldWord{Departure: d, due: time.Now().Add(signal.MediaLifetime)})
+		c.config.Hub.Leave(d)
 	}
 }
 
@@ -147,7 +148,9 @@ func (ds *departures) any() bool {
 }
 
 func (c *Cluster) storeDepartures(ctx context.Context) {
-	if leaves := append(c.config.Hub.LeavesToCopy(), c.departures.toCopy()...); len(leaves) > 0 {
+	said := c.departures.toCopy()
+	c.forwardLeaves(ctx, said)
+	if leaves := append(c.config.Hub.LeavesToCopy(), said...); len(leaves) > 0 {
 		go c.copyLeaves(leaves)
 	}
 	ripe := c.departures.ripe()
@@ -170,6 +173,7 @@ func (c *Cluster) storeDepartures(ctx context.Context) {
 			// What still matters is a word on the owner's own list.
 			if result.Err == nil && slices.ContainsFunc(ripe[result.ID], func(d room.Departure) bool { return d.Matters(result.Room) }) {
 				go c.releaseIfOrphaned(ctx, result.Room)
+				go c.tellOwnerOfLeaves(result.Room, ripe[result.ID])
 			}
 		}
 	})

@@ -169,7 +169,11 @@ func TestAJoinThatRacesAChangeOfHoursIsRefused(t *testing.T) {
 
 func TestStudentsReachEachOtherOnlyWithATutor(t *testing.T) {
 	for name, goes := range map[string]func(*class){
-		"leaves":       func(c *class) { c.a.Receive(c.channels["tom"], protocol.Message{Type: protocol.TypeLeave}) },
+		"leaves": func(c *class) { c.a.Receive(c.channels["tom"], protocol.Message{Type: protocol.TypeLeave}) },
+		"leaves once his session has ended": func(c *class) {
+			c.a.end(c.a.sessionOf("tom"), nil)
+			c.a.Leave("tom", "tom/laptop")
+		},
 		"is removed":   func(c *class) { c.write(func(r *room.Room) { r.RemoveMember("tom") }) },
 		"only watches": func(c *class) { c.change("tom", func(m *room.Member) { m.Role = room.Observer }) },
 		"waits":        func(c *class) { c.change("tom", func(m *room.Member) { m.Waiting = true }) },
@@ -210,5 +214,19 @@ func TestAFailoverDoesNotBringBackASilentTutor(t *testing.T) {
 	apart := !reaches(c.a, "ann", "bob")
 	if c.write(func(r *room.Room) { r.Promote("b", 2) }); !apart || reaches(c.b, "ann", "bob") {
 		t.Errorf("before the failover they were apart: %v", apart)
+	}
+}
+
+func TestAStandbyForwardsOnlyALeaveThatTheOwnerHasMissed(t *testing.T) {
+	for _, ownerHears := range []bool{false, true} {
+		c, leave := newClass(t, room.Rules{NeedsTutor: true}, "ann", "tom"), protocol.Message{Type: protocol.TypeLeave}
+		c.b.Receive(&Channel{session: c.b.sessionOf("tom")}, leave)
+		if ownerHears {
+			c.a.Receive(c.channels["tom"], leave)
+			c.mirror()
+		}
+		if c.b.wait(time.Second); (len(emitted[ForwardLeave](c.b)) == 0) != ownerHears {
+			t.Errorf("the owner has heard: %v, and the standby forwards %v", ownerHears, emitted[ForwardLeave](c.b))
+		}
 	}
 }

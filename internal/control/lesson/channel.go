@@ -89,6 +89,7 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		if !l.Vacate(s.member(), s.client, m.Epoch) {
 			l.departed(s, room.EveryEpoch)
 			l.leave(s)
+			l.forwardLeaveSoon(s)
 		}
 	default: // from a newer client
 	}

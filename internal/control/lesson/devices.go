@@ -147,13 +147,37 @@ func (l *Lesson) claimDevice(s *Session) {
 func (l *Lesson) Leave(member, client string) {
 	if s := l.sessionOf(member); s != nil && s.client == client {
 		l.leave(s)
+	} else if s == nil && l.device(member).Client == client { // its session may have ended with its socket
+		l.releaseDevice(member, client)
+		l.reviewTutors(member)
+		l.updateMessages()
 	}
 }
 
 func (l *Lesson) leave(s *Session) {
-	if device := l.device(s.member()); l.owned() && device.Client == s.client {
-		l.devices[s.member()] = device.Leave(s.client)
-	}
+	l.releaseDevice(s.member(), s.client)
 	l.end(s, nil)
 	l.reviewTutors(s.member())
+}
+
+func (l *Lesson) releaseDevice(member, client string) {
+	delete(l.expectedTutors, client)
+	if device := l.device(member); l.owned() && device.Client == client {
+		l.devices[member] = device.Leave(client)
+	}
+}
+
+// ForwardLeave has the room's owner told of a "leave" that it seems to have missed.
+type ForwardLeave struct{ Departure room.Departure }
+
+func (ForwardLeave) action() {}
+
+// forwardLeaveSoon is for a standby. An owner that has heard the same sends a Mirror without that client.
+func (l *Lesson) forwardLeaveSoon(left *Session) {
+	lastMirror := l.hosting
+	l.after(ownerStoresWithin, func() {
+		if s := l.sessionOf(left.member()); l.standsBy() && (l.hosting == lastMirror || s != nil && s.client == left.client) {
+			l.emit(ForwardLeave{l.departure(left.client, room.EveryEpoch)})
+		}
+	})
 }

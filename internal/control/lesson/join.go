@@ -200,6 +200,7 @@ func (l *Lesson) reattach(s *Session, c *Channel) {
 		return
 	}
 	s.claims = c.Claims
+	s.learnFeatures(c.Join.Features)
 	l.attach(s, c)
 	l.send(s, l.rosterFor(s))
 	l.updateMessages()

@@ -77,7 +77,10 @@ type Lesson struct {
 	reservations map[string]reservation
 	tutors       supervision
 
-	exchange *message.Exchange // nil until a member sends a message
+	expectedTutors map[string]string // see expectTutors
+
+	exchange  *message.Exchange           // nil until a member sends a message
+	audiences map[string]message.Audience // the owner's, on a standby
 
 	mirroring              mirroring // on the owner
 	hosting                hosting   // on a standby

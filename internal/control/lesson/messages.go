@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,8 @@ func (l *Lesson) ReceiveMessageValue(s *Session, value []byte) {
 		return
 	}
 	if l.exchange == nil {
-		l.exchange = &message.Exchange{Epoch: l.record.Epoch, Rules: messageRules{l}, Count: l.countMessage}
+		rules := messageRules{l}
+		l.exchange = &message.Exchange{Epoch: l.record.Epoch, Rules: rules, Undecided: rules.undecided, Count: l.countMessage, Audiences: l.audiences}
 		l.updateMessages()
 	}
 	if err := l.exchange.Receive(l.now, s.member(), value); err != nil {
@@ -53,7 +55,7 @@ func (l *Lesson) updateMessages() {
 	moved := l.exchange != nil && (!l.owned() || l.exchange.Epoch != l.record.Epoch)
 	if moved {
 		l.exchange.Close()
-		l.exchange = nil
+		l.exchange, l.audiences = nil, l.exchange.Audiences
 	}
 	for _, s := range l.sessions {
 		m := &s.messaging
@@ -66,8 +68,17 @@ func (l *Lesson) updateMessages() {
 		}
 	}
 	if l.exchange != nil {
+		l.exchange.Isolated = l.since(l.isolatedAt) <= isolatedFor
 		l.exchange.Update(l.now, l.parties())
 	}
+}
+
+// knownAudiences is for a Mirror.
+func (l *Lesson) knownAudiences() map[string]message.Audience {
+	if l.exchange == nil {
+		return l.audiences
+	}
+	return maps.Clone(l.exchange.Audiences)
 }
 
 func (l *Lesson) parties() (parties []message.Party) {
@@ -78,20 +89,32 @@ func (l *Lesson) parties() (parties []message.Party) {
 		s, client := l.sessionOf(member.ID), l.device(member.ID).Client
 		switch {
 		case s != nil && s.features.Messages:
-			parties = append(parties, message.Party{Member: member.ID, Client: s.client, Link: l.downlink(s), Gone: s.stage == connected && l.isGone(member.ID)})
+			parties = append(parties, l.partyOf(s))
 		case s == nil && client != "":
-			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID)})
+			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID, time.Time{})})
 		}
 	}
 	return parties
 }
 
+func (l *Lesson) partyOf(s *Session) message.Party {
+	party := message.Party{Member: s.member(), Client: s.client, Link: l.downlink(s)}
+	if silence := s.media.Silence(); s.stage == connected {
+		party.Gone, party.Heard = l.isGone(s.member(), l.now.Add(-silence)), silence < upkeepEvery
+	} else {
+		// A first try to connect is waited for. The tries after a failed one do not end an absence.
+		party.Gone = l.pathless[s.member()] && l.isGone(s.member(), s.began)
+	}
+	return party
+}
+
 // isGone reports whether others have been heard without a member for so long that messages no longer wait for them.
-func (l *Lesson) isGone(member string) bool {
-	var heard time.Time
+// Their absence began no earlier than heard.
+func (l *Lesson) isGone(member string, heard time.Time) bool {
 	// The last owner may still have been waiting for them, and its senders post those messages again.
 	lately := l.config.TimeOfDay().Add(-l.since(l.hearing.since) - message.Lifetime)
-	if slices.ContainsFunc(l.record.Attendance.Stays, func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }) {
+	wasThere := func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }
+	if l.hearing.since.After(heard) && slices.ContainsFunc(l.record.Attendance.Stays, wasThere) {
 		heard = l.hearing.since // they may be on their way from the last owner
 	}
 	if last := l.hearing.last[member]; last.After(heard) {
@@ -118,7 +141,14 @@ func (r messageRules) Refusal(id string) message.Code {
 func (r messageRules) MayReach(from, to string) bool {
 	sender, _ := r.record.Member(from)
 	recipient, _ := r.record.Member(to)
-	return r.mayReach(sender, recipient)
+	return r.record.MayReach(sender, recipient, r.expectsTutor() || r.tutorPresent())
+}
+
+// undecided reports whether MayReach counts on a tutor who is only expected.
+func (r messageRules) undecided(from, to string) bool {
+	sender, _ := r.record.Member(from)
+	recipient, _ := r.record.Member(to)
+	return !r.mayReach(sender, recipient)
 }
 
 func (l *Lesson) downlink(s *Session) message.Downlink {

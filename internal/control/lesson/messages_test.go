@@ -67,6 +67,15 @@ func (c *chat) cutOff(ids ...string) {
 	}
 }
 
+// restart gives the room to a new process, which the students reach first.
+func (c *chat) restart() {
+	c.a, c.calls = newRig("a", room.Room{}), 0
+	c.used = c.a
+	c.write(func(r *room.Room) { r.Clients, r.Attendance.Stays = nil, []room.Stay{{Member: "tom"}} })
+	c.enter("ann")
+	c.enter("bob")
+}
+
 func (c *chat) useStandby() {
 	c.used = c.b
 	for _, s := range c.b.sessions {
@@ -128,6 +137,46 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.useStandby()
 			c.cutOff("bob")
 			c.write(promote)
+			c.send("ann")
+		}},
+		{"across a takeover, past one who was let in since", "[mum] pending", func(c *chat) {
+			c.change("bob", wait)
+			c.cutOff("ann")
+			c.send("tom")
+			c.change("bob", func(m *room.Member) { m.Waiting = false })
+			c.mirror()
+			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "ann"}} })
+			c.useStandby()
+			c.write(promote)
+		}},
+		{"after a restart, before the tutor is back", "[bob tom] ok", func(c *chat) {
+			c.restart()
+			c.send("ann", "bob", "tom")
+			c.run(5 * time.Second)
+			c.enter("tom")
+		}},
+		{"after a restart, while the tutor may come back", "[] pending", func(c *chat) { c.restart(); c.send("ann", "bob") }},
+		{"after a restart that the tutor does not outlast", "[] undelivered bob", func(c *chat) {
+			c.restart()
+			c.send("ann", "bob")
+			c.run(tutorGrace + upkeepEvery)
+		}},
+		{"past one who keeps dialling and never connects", "[mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.run(23 * time.Second)
+			s := c.a.put("bob", mirrored)
+			s.features.Messages, c.a.pathless["bob"] = true, true
+			c.a.updateMessages()
+			c.send("ann")
+		}},
+		{"to one whom an older owner has mirrored", "[bob mum tom] ok", func(c *chat) {
+			c.useStandby()
+			s := c.b.sessionOf("bob")
+			s.features.Messages = false
+			c.write(promote)
+			dial := &Channel{Join: c.channels["bob"].Join, Claims: s.claims}
+			dial.Join.Connection = s.id
+			c.b.Resume(dial)
 			c.send("ann")
 		}},
 	} {

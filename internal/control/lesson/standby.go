@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -34,6 +35,8 @@ type Mirror struct {
 	Tutors []string `json:"tutors,omitzero"`
 	// Hearing lets the standby bill what the owner has not stored.
 	Hearing room.Hearing `json:"hearing,omitzero"`
+	// Audiences say, by client, whom its messages so far are for.
+	Audiences map[string]message.Audience `json:"audiences,omitempty"`
 }
 
 // Guest is one of those clients.
@@ -100,6 +103,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.hearing.Merge(m.Hearing)
 	l.reviewFormats()
 	l.followTutors(m.Tutors)
+	l.audiences = m.Audiences
 	for _, s := range slices.Clone(l.sessions) {
 		if s.mirrored() && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)
@@ -140,6 +144,7 @@ func (l *Lesson) hostGuest(guest Guest) {
 		}
 		l.tellEveryone()
 	}
+	s.learnFeatures(guest.Features)
 	s.dialledOwner = l.now.Add(-guest.Dialled)
 	if s.uplinkBps != guest.UplinkBps || s.downlink.Bps != guest.Downlink.Bps || !slices.Equal(s.downlink.Held, guest.Downlink.Held) {
 		s.uplinkBps, s.downlink = guest.UplinkBps, guest.Downlink
@@ -151,6 +156,12 @@ func (l *Lesson) hostGuest(guest Guest) {
 	}
 	l.takeOwnersReports(s, guest)
 	l.followOwner(s, ownersSession{guest.Connection, l.record.Epoch})
+}
+
+// learnFeatures adds those that no offer depends on. A session that began with an older owner's Mirror lacks the ones which that did not know.
+func (s *Session) learnFeatures(said protocol.Features) {
+	s.features.Messages = s.features.Messages || said.Messages
+	s.features.SaysAll = s.features.SaysAll || said.SaysAll
 }
 
 // ownersSession names a guest's session on the owner.

@@ -90,5 +90,33 @@ func (l *Lesson) inheritTutors() {
 			}
 		}
 	}
+	l.expectTutors()
 	l.takeTutors(present)
+}
+
+// expectTutors notes the tutors' clients, with their members, that may have been present without a new owner's knowing.
+// A list from the last owner can lack only one that was connecting. After a restart, only the stored devices are left.
+func (l *Lesson) expectTutors() {
+	l.expectedTutors = map[string]string{}
+	for _, member := range l.record.Members {
+		clients := slices.Clone(l.record.Clients)
+		if l.tutors == nil {
+			clients = append(clients, l.device(member.ID).Client)
+		}
+		for _, client := range clients {
+			if member.Moderates() && strings.HasPrefix(client, room.ClientKey(member.ID, "")) {
+				l.expectedTutors[client] = member.ID
+			}
+		}
+	}
+}
+
+// expectsTutor reports whether one of those may still be on its way here. Students get nothing of each other meanwhile, but their messages wait.
+func (l *Lesson) expectsTutor() bool {
+	maps.DeleteFunc(l.expectedTutors, func(client, id string) bool {
+		member, _ := l.record.Member(id)
+		s := l.sessionOf(id)
+		return !member.Moderates() || l.since(l.hearing.since) > tutorGrace || s != nil && (s.client != client || s.stage == connected && l.tutorPresent())
+	})
+	return len(l.expectedTutors) > 0
 }

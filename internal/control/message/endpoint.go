@@ -22,11 +22,13 @@ type Endpoint struct {
 	seq          uint64
 	uplink       Uplink
 	posted       uint64 // the last seq that the uplink has taken
+	resumed      bool   // it has taken the value of resume
+	audience     []byte // as a relay last gave it
 
-	epoch    uint64            // the highest heard of
-	received map[stream]uint64 // the last seq
-	receipt  []byte            // that is due
-	sentBy   Uplink            // to which it is due
+	epoch    uint64             // the highest heard of
+	received map[stream]arrival // the last
+	receipt  []byte             // that is due
+	sentBy   Uplink             // to which it is due
 }
 
 type pending struct {
@@ -41,6 +43,11 @@ type pending struct {
 type stream struct {
 	member string
 	client uint64
+}
+
+type arrival struct {
+	seq uint64
+	at  time.Duration
 }
 
 // Send queues a message for the members in to, or for the room if that is nil. It calls done once: with nil if all have it.
@@ -66,9 +73,12 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 		e.receipt, e.sentBy = nil, nil
 	}
 	if owner != e.uplink {
-		e.uplink, e.posted = owner, 0
+		e.uplink, e.posted, e.resumed = owner, 0, false
 	}
-	for i, _ := e.find(e.posted + 1); owner != nil && i < len(e.pending); i++ {
+	if e.resumed = owner != nil && (e.resumed || e.resume(now)); !e.resumed {
+		return
+	}
+	for i, _ := e.find(e.posted + 1); i < len(e.pending); i++ {
 		var after uint64
 		if i > 0 {
 			after = e.pending[i-1].seq
@@ -78,6 +88,20 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 		}
 		e.posted = e.pending[i].seq
 	}
+}
+
+// resume tells the uplink's relay whom the pending messages are for, and which of the others' it need not send again.
+func (e *Endpoint) resume(now time.Duration) (done bool) {
+	var has writer
+	for from, last := range e.received {
+		if now-last.at < Lifetime {
+			has = has.text(from.member).number(from.client).number(last.seq)
+		}
+	}
+	if len(e.pending) == 0 {
+		e.audience = nil
+	}
+	return has == nil && e.audience == nil || e.uplink.Send(append(writer{kindResume}.bytes(e.audience), has...))
 }
 
 // Receive takes a value from any relay. The epoch is the highest in any route that the client has read.
@@ -94,7 +118,7 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 	case kindDelivery:
 		sender.client = r.number()
 		seq, content := r.number(), r.content()
-		take = func() { e.deliver(sender, seq, content) }
+		take = func() { e.deliver(now, sender, seq, content) }
 	case kindOutcome:
 		seq, failure := r.number(), &Error{Code(r.text()), r.list()}
 		if failure.Code == "" {
@@ -102,7 +126,10 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 		}
 		take = func() { e.settle(seq, failure) }
 	case kindRepost:
-		take = func() { e.posted = 0 }
+		take = func() { e.posted, e.resumed = 0, false }
+	case kindAudience:
+		audience := r.bytes()
+		take = func() { e.audience = slices.Clone(audience) }
 	}
 	// A former owner may not have heard of a removal.
 	if take == nil || r.short || sentAt < max(epoch, e.epoch) {
@@ -122,14 +149,14 @@ func (e *Endpoint) Close() {
 	}
 }
 
-func (e *Endpoint) deliver(sender stream, seq uint64, content Content) {
-	if seq <= e.received[sender] {
+func (e *Endpoint) deliver(now time.Duration, sender stream, seq uint64, content Content) {
+	if seq <= e.received[sender].seq {
 		return
 	}
 	if e.received == nil {
-		e.received = map[stream]uint64{}
+		e.received = map[stream]arrival{}
 	}
-	e.received[sender] = seq
+	e.received[sender] = arrival{seq, now}
 	e.OnMessage(sender.member, content)
 }
 

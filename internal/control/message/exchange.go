@@ -20,6 +20,8 @@ type Party struct {
 	Link Downlink
 	// Gone says that they have been away for too long to be waited for.
 	Gone bool
+	// Heard says that their packets are arriving, and so should their receipts.
+	Heard bool
 }
 
 // Rules says who may send what now. Call Update after any change.
@@ -35,6 +37,12 @@ type Exchange struct {
 	Rules Rules
 	// Count gets each message's outcome. The code is empty if it was delivered.
 	Count func(Code)
+	// Undecided, unless nil, reports that the Rules let one member reach another only for now. Such messages wait.
+	Undecided func(from, to string) bool
+	// Isolated says that the room may have moved without this relay's knowing.
+	Isolated bool
+	// Audiences are by the sending Party.Client. Start it with the last owner's.
+	Audiences map[string]Audience
 
 	now       time.Time
 	mailboxes []*mailbox
@@ -57,14 +65,17 @@ type post struct {
 // Update takes the parties as they are now. On return nothing more is sent that the Rules forbid. Call it every second too.
 func (x *Exchange) Update(now time.Time, parties []Party) {
 	x.now = now
-	before := x.mailboxes
-	x.mailboxes = nil
+	before, audiences := x.mailboxes, x.Audiences
+	x.mailboxes, x.Audiences = nil, map[string]Audience{}
 	for _, party := range parties {
 		box := &mailbox{client: uint64(crc32.ChecksumIEEE([]byte(party.Client))), untold: map[string]int{}}
 		if i := slices.IndexFunc(before, func(b *mailbox) bool { return b.Client == party.Client }); i >= 0 {
 			box, before = before[i], slices.Delete(slices.Clone(before), i, i+1)
 		}
-		box.follow(party)
+		box.follow(party, now)
+		if audience, fixed := audiences[party.Client]; fixed {
+			x.Audiences[party.Client] = audience
+		}
 		x.mailboxes = append(x.mailboxes, box)
 	}
 	for _, left := range before {
@@ -73,6 +84,7 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 	}
 	for _, box := range x.mailboxes {
 		x.review(box)
+		x.reviewAudience(box)
 	}
 	x.flush()
 }
@@ -81,17 +93,26 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 func (x *Exchange) review(box *mailbox) {
 	box.drop(func(p *post) bool { return p.settled || !x.now.Before(p.expires) }, x.abandon)
 	box.expireOutcomes(x.now)
-	for _, from := range box.senders() {
-		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
-		if refusal == "" && reaches && !box.Gone {
+	for _, q := range box.queues {
+		from := q.from
+		if from == outcomes {
 			continue
 		}
-		box.cancel(from, x.now)
+		q.held = x.undecided(from, box.Member)
+		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
+		if refusal == "" && reaches && !box.Gone && !box.deaf() {
+			continue
+		}
+		box.cancel(from)
 		box.drop(func(p *post) bool { return p.from.Member == from }, func(p *post) {
 			p.refusal = refusal
 			x.pass(p, box.Member, refusal == "" && (p.named || reaches))
 		})
 	}
+}
+
+func (x *Exchange) undecided(from, to string) bool {
+	return x.Undecided != nil && x.Undecided(from, to)
 }
 
 // Close sends no more.
@@ -125,15 +146,36 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 		}
 	case kindReceipt:
 		if epoch, number := r.number(), r.number(); epoch == x.Epoch {
-			box.confirm(number, func(p *post) { x.pass(p, member, false) })
+			box.confirm(number, now, func(p *post) { x.pass(p, member, false) })
 		}
+	case kindResume:
+		x.resume(box, &r)
 	}
 	x.flush()
 	return nil
 }
 
+// resume takes what a client knows from earlier relays. Repeats would hold up new messages for seconds on a thin link.
+func (x *Exchange) resume(box *mailbox, r *reader) {
+	noted := reader{rest: r.bytes()}
+	if audience := noted.audience(); !noted.short {
+		x.Audiences[box.Client] = x.Audiences[box.Client].Narrow(audience)
+	}
+	box.has = map[stream]uint64{}
+	for len(r.rest) > 0 {
+		from, seq := stream{r.text(), r.number()}, r.number()
+		if sender := x.mailboxOf(from.member); sender != nil && sender.client == from.client {
+			box.has[from] = seq
+		}
+	}
+	box.drop(box.hasHad, func(p *post) { x.pass(p, box.Member, false) })
+}
+
 func (x *Exchange) accept(p *post, to []string) {
 	from := p.from
+	if x.audienceGrows(from) {
+		x.reviewAudience(from)
+	}
 	from.accepted, from.posts, from.postBytes = p.seq, append(from.posts, p), from.postBytes+len(p.Data)
 	// A sender that keeps to the limits has given these up.
 	for len(from.posts) > MaxPending || from.postBytes > MaxPendingBytes {
@@ -146,14 +188,14 @@ func (x *Exchange) accept(p *post, to []string) {
 	}
 	slices.Sort(to)
 	to = slices.Compact(to)
+	audience := x.Audiences[from.Client]
 	for _, box := range x.mailboxes {
 		i, isNamed := slices.BinarySearch(to, box.Member)
 		if box != from {
-			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) {
+			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) || p.seq <= audience.after(box.client) {
 				continue
 			}
-			p.awaited++
-			box.add(from.Member, &item{post: p})
+			x.address(p, box)
 		}
 		if isNamed {
 			to = slices.Delete(to, i, i+1)
@@ -161,6 +203,17 @@ func (x *Exchange) accept(p *post, to []string) {
 	}
 	for _, absent := range to {
 		p.miss(absent)
+	}
+}
+
+func (x *Exchange) address(p *post, box *mailbox) {
+	switch from := p.from.Member; {
+	case box.hasHad(p):
+	case box.deaf():
+		p.miss(box.Member)
+	default:
+		p.awaited++
+		box.add(from, &item{post: p}).held = x.undecided(from, box.Member)
 	}
 }
 

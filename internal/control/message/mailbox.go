@@ -12,6 +12,10 @@ const (
 	valueCost = 128
 	// outcomes names their queue, and everyone stands for all recipients. No member has that ID.
 	outcomes, everyone = "", ""
+	// deafAfter is how long a client may be heard and confirm nothing. Waiting on would use up its senders' MaxPending.
+	deafAfter = 20 * time.Second
+	// longestUpdate is the most that one Update counts towards that, since this relay may have been paused.
+	longestUpdate = 3 * time.Second
 )
 
 // mailbox is what an Exchange keeps for one client. It outlasts the client's connections.
@@ -28,19 +32,28 @@ type mailbox struct {
 	doubts map[string]*item
 	// untold counts, by recipient, the misses whose outcomes still wait for other recipients. They hold back later messages too.
 	untold map[string]int
+	// reached is the Audience.After of its messages since the last Update.
+	reached   map[uint64]uint64
+	fixedHere bool     // this relay has added to its Audience
+	toldBy    Downlink // which has been given that
 
 	// As a recipient.
 	queues     []*queue
 	served     int // that of the queue which last had its turn
 	flight     []*item
 	flightCost int
+	has        map[stream]uint64 // the last seq that it had from earlier relays
+	nudgeDue   bool              // see next
+	unanswered time.Duration     // for how long it has been heard while it owed a receipt, up to counted
+	counted    time.Time
 }
 
 // queue is what waits from one sender.
 type queue struct {
 	from   string
 	items  []*item
-	served int // the cost of its turns so far
+	served int  // the cost of its turns so far
+	held   bool // see Exchange.Undecided
 }
 
 // item is a delivery, or an outcome. One that is dropped in flight is neither, and only takes up the window.
@@ -50,6 +63,8 @@ type item struct {
 	expires time.Time // of an outcome
 	number  uint64
 	cost    int
+	onLink  string // the sender of a delivery that the link may still be sending, even if it is dropped
+	nudge   bool
 }
 
 func (it *item) sender() string {
@@ -62,24 +77,29 @@ func (it *item) sender() string {
 func (it *item) live() bool { return it.outcome != nil || it.post != nil && !it.post.settled }
 
 // follow puts back in line what an earlier link may have lost.
-func (b *mailbox) follow(party Party) {
+func (b *mailbox) follow(party Party, now time.Time) {
+	if party.Heard && len(b.flight) > 0 {
+		b.unanswered += min(now.Sub(b.counted), longestUpdate)
+	}
+	b.counted = now
 	if party.Link != b.Link {
 		for _, q := range b.queues {
 			unconfirmed := slices.DeleteFunc(slices.Clone(b.flight), func(it *item) bool { return it.sender() != q.from })
 			q.items = append(unconfirmed, q.items...)
 		}
-		b.flight, b.flightCost = nil, 0
+		b.flight, b.flightCost, b.unanswered, b.nudgeDue = nil, 0, 0, false
 	}
 	b.Party = party
 }
 
-func (b *mailbox) add(from string, it *item) {
+func (b *mailbox) add(from string, it *item) *queue {
 	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.from == from })
 	if i < 0 {
 		i, b.queues = len(b.queues), append(b.queues, &queue{from: from})
 	}
 	q := b.queues[i]
 	q.items, q.served = append(q.items, it), max(q.served, b.served)
+	return q
 }
 
 // tell queues the outcome of one of the client's own messages.
@@ -107,6 +127,11 @@ func (b *mailbox) holdsBackFrom(recipient string) bool {
 
 // next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.
 func (b *mailbox) next() *item {
+	// Cancelled values draw no receipt. An empty outcome does, and it must not wait for the window that they fill.
+	if b.nudgeDue && !slices.ContainsFunc(b.flight, func(it *item) bool { return it.nudge }) {
+		b.nudgeDue = false
+		return &item{outcome: writer{}.number(0).text("").list(nil), nudge: true}
+	}
 	if b.Link == nil || b.flightCost >= window {
 		return nil
 	}
@@ -115,7 +140,7 @@ func (b *mailbox) next() *item {
 		for len(q.items) > 0 && !q.items[0].live() {
 			q.items = deleteEarly(q.items, 0)
 		}
-		if len(q.items) == 0 || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
+		if len(q.items) == 0 || q.held || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
 			continue
 		}
 		if best == nil || q.served < best.served {
@@ -137,6 +162,7 @@ func (b *mailbox) next() *item {
 func (b *mailbox) send(it *item, epoch, number uint64) {
 	it.number, b.flight, b.flightCost = number, append(b.flight, it), b.flightCost+it.cost
 	if p := it.post; p != nil {
+		it.onLink = p.from.Member
 		b.Link.Send(deliveryFrom(p.from.Member, it.cost).number(epoch).number(number).number(p.from.client).number(p.seq).content(p.Content))
 	} else {
 		b.Link.Send(append(writer{kindOutcome}.number(epoch).number(number), it.outcome...))
@@ -148,9 +174,10 @@ func deliveryFrom(member string, capacity int) writer {
 }
 
 // confirm takes a receipt for all values up to a number.
-func (b *mailbox) confirm(number uint64, delivered func(*post)) {
+func (b *mailbox) confirm(number uint64, now time.Time, delivered func(*post)) {
 	for len(b.flight) > 0 && b.flight[0].number <= number {
 		it := b.flight[0]
+		b.unanswered, b.counted = 0, now
 		b.flight, b.flightCost, it.outcome = deleteEarly(b.flight, 0), b.flightCost-it.cost, nil
 		if it.post != nil {
 			delivered(it.post)
@@ -158,20 +185,22 @@ func (b *mailbox) confirm(number uint64, delivered func(*post)) {
 	}
 }
 
-func (b *mailbox) senders() (members []string) {
-	for _, q := range b.queues {
-		if q.from != outcomes {
-			members = append(members, q.from)
-		}
-	}
-	return members
-}
+// deaf reports whether messages miss the client at once. Its next receipt ends that.
+func (b *mailbox) deaf() bool { return b.unanswered > deafAfter }
+
+func (b *mailbox) hasHad(p *post) bool { return p.seq <= b.has[stream{p.from.Member, p.from.client}] }
 
 // cancel takes one sender's messages back from the link.
-func (b *mailbox) cancel(from string, now time.Time) {
-	if slices.ContainsFunc(b.flight, func(it *item) bool { return it.sender() == from }) {
+func (b *mailbox) cancel(from string) {
+	sending := false
+	for _, it := range b.flight {
+		if it.onLink == from {
+			it.onLink, sending = "", true
+		}
+	}
+	if sending {
 		b.Link.Cancel(deliveryFrom(from, 0))
-		b.tell(0, Error{}, now) // draws the receipt that frees their part of the window
+		b.nudgeDue = true
 	}
 }
 

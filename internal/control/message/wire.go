@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -92,6 +93,8 @@ const (
 	kindDelivery
 	kindOutcome
 	kindRepost
+	kindAudience
+	kindResume
 )
 
 var errMalformed = errors.New("a malformed value on the lane of messages")
@@ -102,6 +105,16 @@ type writer []byte
 func (w writer) number(n uint64) writer { return binary.AppendUvarint(w, n) }
 
 func (w writer) text(s string) writer { return append(w.number(uint64(len(s))), s...) }
+
+func (w writer) bytes(b []byte) writer { return append(w.number(uint64(len(b))), b...) }
+
+func (w writer) audience(a Audience) writer {
+	w = w.number(a.Through).number(uint64(len(a.After)))
+	for _, client := range slices.Sorted(maps.Keys(a.After)) {
+		w = w.number(client).number(a.After[client])
+	}
+	return w
+}
 
 func (w writer) list(names []string) writer {
 	w = w.number(uint64(len(names)))
@@ -116,7 +129,7 @@ func (w writer) content(c Content) writer {
 	if c.Text {
 		text = 1
 	}
-	return append(w.text(c.Topic).number(text).number(uint64(len(c.Data))), c.Data...)
+	return w.text(c.Topic).number(text).bytes(c.Data)
 }
 
 // reader gives zeros once a value has proved too short.
@@ -157,6 +170,15 @@ func (r *reader) list() (names []string) {
 		names = append(names, r.text())
 	}
 	return names
+}
+
+func (r *reader) audience() Audience {
+	a := Audience{r.number(), map[uint64]uint64{}}
+	for range min(r.length(), MaxRecipients) {
+		client := r.number()
+		a.After[client] = r.number()
+	}
+	return a
 }
 
 func (r *reader) content() Content {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -63,4 +64,10 @@ func (h *Hub) awaitLeaving(claims token.Claims) (ok bool) {
 // left takes a "leave" that came by no session.
 func (h *Hub) left(claims token.Claims, client string) {
 	h.Directory.Left(room.Departure{Room: claims.Room, Client: client, Below: room.EveryEpoch}, MediaLifetime)
+}
+
+// Leave takes one that a client has said to another node.
+func (h *Hub) Leave(d room.Departure) {
+	member, _, _ := strings.Cut(d.Client, "/")
+	h.with(d.Room, func(l *lesson.Lesson) { l.Leave(member, d.Client) })
 }

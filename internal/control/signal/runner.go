@@ -91,6 +91,8 @@ func (r *runner) do(action lesson.Action) {
 		h.Directory.Searched(r.room)
 	case lesson.StoreDeparture:
 		h.Directory.Left(a.Departure, 0)
+	case lesson.ForwardLeave:
+		h.Directory.Left(a.Departure, MediaLifetime)
 	case lesson.RoleChanged:
 		if h.tally(a); a.To == lesson.NoRole && h.config.ICEServers != nil {
 			h.config.RevokeTURN(a.SessionID)

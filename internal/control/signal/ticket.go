@@ -2,7 +2,6 @@ package signal
 
 import (
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
@@ -19,7 +18,7 @@ type ticket struct {
 }
 
 func (t *ticket) note(m protocol.Message) {
-	if showsWaiting(m) && slices.ContainsFunc(t.messages, showsLesson) {
+	if m.SendsToWait(t.messages) {
 		t.void()
 	}
 	select {
@@ -35,15 +34,6 @@ func (t *ticket) note(m protocol.Message) {
 			close(t.complete)
 		}
 	}
-}
-
-// showsWaiting reports a roster for someone who waits. Only they are ever among its people.
-func showsWaiting(m protocol.Message) bool {
-	return m.Type == protocol.TypeRoster && len(m.People) == 1 && m.People[0].Waiting
-}
-
-func showsLesson(m protocol.Message) bool {
-	return m.Type == protocol.TypeRoster && len(m.People) > 0 && !showsWaiting(m)
 }
 
 // void makes it empty for good.

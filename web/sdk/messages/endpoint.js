@@ -1,7 +1,7 @@
 // The page's part in lessons' messages. internal/control/message explains the protocol, and has this file's twin.
 
 import { LessonError } from "../errors.js";
-import { DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, toBytes, write } from "./wire.js";
+import { AUDIENCE, DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, RESUME, toBytes, write } from "./wire.js";
 
 /** @typedef {{from: string, topic: string, data: string | Uint8Array<ArrayBuffer>}} LessonMessage `from` is a member's id */
 /** @typedef {string | ArrayBuffer | ArrayBufferView} MessageData */
@@ -43,9 +43,13 @@ export class Endpoint {
   #uplink;
   /** The last seq that the uplink has taken. */
   #posted = 0;
+  /** It has taken the value of `#resume`. */
+  #resumed = false;
+  /** As a relay last gave it. */
+  #audience = new Uint8Array();
   /** The highest heard of. */
   #epoch = 0;
-  /** @type {Map<string, number>} the last seq of each client of each member */
+  /** @type {Map<string, {from: string, client: number, seq: number, at: number}>} the last of each client of each member */
   #received = new Map();
   /** @type {{value: Uint8Array, to: Uplink} | undefined} */
   #receipt;
@@ -83,8 +87,9 @@ export class Endpoint {
   flush(owner) {
     this.#expire();
     if (this.#receipt?.to.send(this.#receipt.value)) this.#receipt = undefined;
-    if (owner !== this.#uplink) [this.#uplink, this.#posted] = [owner, 0];
-    for (let i = this.#pending.findLastIndex(({ seq }) => seq <= this.#posted) + 1; owner && i < this.#pending.length; i++) {
+    if (owner !== this.#uplink) [this.#uplink, this.#posted, this.#resumed] = [owner, 0, false];
+    if (!owner || !(this.#resumed ||= this.#resume(owner))) return;
+    for (let i = this.#pending.findLastIndex(({ seq }) => seq <= this.#posted) + 1; i < this.#pending.length; i++) {
       const { seq, body } = this.#pending[i];
       if (!owner.send(write(POST, seq, this.#pending[i - 1]?.seq ?? 0, ...body))) return;
       this.#posted = seq;
@@ -116,6 +121,16 @@ export class Endpoint {
   }
 
   /**
+   * Tells a relay whom the pending messages are for, and which of the others' it need not send again.
+   * @param {Uplink} owner
+   */
+  #resume(owner) {
+    const has = [...this.#received.values()].flatMap(({ from, client, seq, at }) => (this.#clock() - at < LIFETIME_MS ? [from, client, seq] : []));
+    if (this.#pending.length === 0) this.#audience = new Uint8Array();
+    return has.length + this.#audience.length === 0 || owner.send(write(RESUME, this.#audience, ...has));
+  }
+
+  /**
    * @param {number} kind
    * @param {string} from
    * @param {Reader} reader
@@ -124,11 +139,12 @@ export class Endpoint {
   #read(kind, from, reader) {
     switch (kind) {
       case DELIVERY: {
-        const [stream, seq, topic] = [`${from}/${reader.number()}`, reader.number(), reader.text()];
+        const [client, seq, topic] = [reader.number(), reader.number(), reader.text()];
         const data = reader.number() ? reader.text() : reader.bytes();
         return () => {
-          if (seq <= (this.#received.get(stream) ?? 0)) return;
-          this.#received.set(stream, seq);
+          const stream = `${from}/${client}`;
+          if (seq <= (this.#received.get(stream)?.seq ?? 0)) return;
+          this.#received.set(stream, { from, client, seq, at: this.#clock() });
           this.#deliver({ from, topic, data });
         };
       }
@@ -137,7 +153,11 @@ export class Endpoint {
         return () => this.#settle(seq, code ? failure(code, members) : undefined);
       }
       case REPOST:
-        return () => (this.#posted = 0);
+        return () => ([this.#posted, this.#resumed] = [0, false]);
+      case AUDIENCE: {
+        const audience = reader.bytes();
+        return () => (this.#audience = audience);
+      }
     }
   }
 
