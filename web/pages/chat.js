@@ -76,7 +76,10 @@ export function setUpChat(lesson) {
     const line = addLine(lesson.me.id, text);
     line.classList.add("sending");
     line.scrollIntoView({ block: "nearest" });
-    await lesson.send(text, { topic: "chat" }).catch((error) => {
+    const readers = lesson.people.filter(({ waiting }) => !waiting);
+    await lesson.send(text, { topic: "chat" }).then(() => {
+      if (!readers.some((reader) => lesson.people.includes(reader) && !reader.waiting)) line.append(element("small", {}, "Nobody else was here to read this."));
+    }, (error) => {
       const missed = error instanceof LessonError && error.members?.map((id) => `\u2068${names.get(id) ?? "a guest"}\u2069`).join(", ");
       line.append(element("small", {}, `This may not have reached ${missed || "everyone"}.`));
     });

@@ -11,6 +11,8 @@ import { callProblem } from "./messages.js";
 
 const LABELS = { microphone: "Microphone", camera: "Camera", screen: "Screen" };
 const ENDS_SOON_MINUTES = 5;
+/** Longer than a double click, and than it takes to see that a button has moved. */
+const SETTLE_MS = 700;
 
 export const nameOf = (/** @type {Person} */ person) => person.name || "Guest";
 
@@ -35,6 +37,9 @@ class Row {
   #allowed = element("span", { className: "allowed" });
   #remove = element("button", { type: "button", className: "remove" }, "Remove");
   #lower = element("button", { type: "button", className: "lower" }, "Lower hand");
+  #admit = element("button", { className: "primary" }, "Let in");
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #settling;
   #calls = 0;
   #hands;
   #lesson;
@@ -50,11 +55,11 @@ class Row {
     this.#lesson = lesson;
     this.#person = person;
     for (const [i, box] of this.#boxes.entries()) this.#allowed.append(element("label", {}, box, LABELS[SOURCES[i]]));
-    const admit = element("button", { className: "primary" }, "Let in");
-    this.knock = element("p", {}, element("span", {}, this.#names[1], " is waiting."), admit);
+    this.knock = element("p", {}, element("span", {}, this.#names[1], " is waiting."), this.#admit);
     this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#lower, this.#remove, this.#allowed);
     this.root.dataset.member = this.knock.dataset.member = person.id;
-    admit.addEventListener("click", () => report(person, lesson.admit(person.id)));
+    this.knock.hidden = !person.waiting;
+    this.#admit.addEventListener("click", () => this.#admit.ariaDisabled || report(person, lesson.admit(person.id)));
     this.#lower.addEventListener("click", () => hands.lower(person.id));
     this.#remove.addEventListener("click", () => {
       if (confirm(`Remove ${nameOf(person)}? Their link will stop working.`)) report(person, lesson.remove(person.id));
@@ -66,6 +71,13 @@ class Row {
       this.#calls--;
       this.update();
     });
+  }
+
+  /** Ignores "Let in" for a moment, since it may have moved under a pointer that was aimed at someone else's. */
+  settle() {
+    this.#admit.ariaDisabled = "true";
+    clearTimeout(this.#settling);
+    this.#settling = setTimeout(() => (this.#admit.ariaDisabled = null), SETTLE_MS);
   }
 
   update() {
@@ -122,8 +134,13 @@ export function setUpPeople(lesson, hands) {
     rows.get(person)?.knock.remove();
     rows.delete(person);
   });
+  /** @type {Row[]} */
+  let knocking = [];
   const update = () => {
     for (const row of rows.values()) row.update();
+    const before = knocking;
+    knocking = [...rows.values()].filter(({ knock }) => !knock.hidden);
+    for (const [place, row] of knocking.entries()) if (before[place] && before[place] !== row) row.settle();
     showSigns(lesson, hands);
   };
   hands.addEventListener("change", update);

@@ -74,6 +74,36 @@ test("who may do what", async (t) => {
     await closeWithoutErrors([tutor, student]);
   });
 
+  await t.test("chat that nobody could read says so, and a double click lets in one student", async () => {
+    const { id, members } = await cluster.room({}, {}, {});
+    for (const member of ["m1", "m2"]) await cluster.api("PATCH", `rooms/${id}/members/${member}`, { waiting: true });
+    const tabs = await Promise.all(members.map((member) => Tab.join(browser, api, member, [withoutCamera])));
+    const [tutor] = tabs;
+    await tutor.shows(/is waiting[^]*is waiting/);
+    await tutor.page.$eval("#chat input", (input) => {
+      input.value = "Hello?";
+      input.form?.requestSubmit();
+    });
+    await until("the chat's note", () => tutor.page.$eval("#chat ol", (list) => list.textContent?.includes("Nobody else was here")));
+
+    const admitted = await tutor.page.evaluateHandle(async (sdk) => {
+      const { prototype } = (await import(sdk)).Lesson;
+      const [{ admit }, ids] = [prototype, new Set()];
+      prototype.admit = function (/** @type {string} */ id) {
+        ids.add(id);
+        return admit.call(this, id);
+      };
+      const knocks = () => /** @type {HTMLElement[]} */ ([...document.querySelectorAll("#knocks p:not([hidden]) button")]);
+      // The second click comes as soon as the next button has taken the place of the first.
+      const observer = new MutationObserver(() => ids.size > 0 && knocks().length === 1 && (knocks()[0].click(), observer.disconnect()));
+      observer.observe(document.body, { subtree: true, attributeFilter: ["hidden"] });
+      return { ids, knocks };
+    }, `${api}/sdk/index.js`);
+    await until("one admission", () => admitted.evaluate(({ ids, knocks }) => (ids.size === 0 && knocks()[0]?.click(), ids.size > 0 && knocks().length < 2)));
+    assert.equal(await admitted.evaluate(({ ids }) => ids.size), 1);
+    await closeWithoutErrors(tabs);
+  });
+
   await t.test("a page that ignores its mute is not heard, also after a failover", async () => {
     const { id, members } = await cluster.room({ link: { name: "clean" } }, {});
     const tutor = await Tab.join(browser, api, members[0], [withoutCamera]);
