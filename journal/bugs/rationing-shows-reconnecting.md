@@ -1,6 +1,8 @@
 # Rationing shows a false "Reconnecting"
 
-A model tester forced rationing on in a scratch build, and ran `dev` with real browsers on four busy cores. These are the times that the SDK's state became `reconnecting` with no fault.
+**State:** fixed
+
+**Found by:** A model tester forced rationing on in a scratch build, and ran `dev` with real browsers on four busy cores. These are the times that the SDK's state became `reconnecting` with no fault.
 
 | Case | Rationed | Normal |
 | --- | --- | --- |
@@ -12,4 +14,12 @@ A model tester forced rationing on in a scratch build, and ran `dev` with real b
 
 Each lasted 0.1 to 1.1 s. None came while media was arriving, and no room moved.
 
-One comes about a second after a join to an empty room, or after the others' media stops, even with no loss. Its cause was not traced. A rationed relay sends keepalives 220 ms apart, and the SDK reports 600 ms of silence, so two lost in a row would explain some of the rest.
+**Cause:** A rationed relay sends keepalives 220 ms apart, and the SDK reported 600 ms of silence, so two lost in a row were enough. By the code, the SDK also discounts bytes that follow a quiet reading within 500 ms of the control channel's use. With sparse keepalives that is all of them, which explains the cases with no loss.
+
+**Fix:** While the roster shows nobody else sending, the state changes only after 2 s of silence. Failover itself keeps its times.
+
+**Test:** `web/test/relays.test.js`: "a short silence interrupts only a lesson in which someone else sends". The table was not measured again.
+
+**Cost:** Such a member learns of a real outage 1.4 s later.
+
+**What failed:** Nothing.

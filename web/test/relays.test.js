@@ -348,3 +348,17 @@ test("a member who has joined without a revision goes on dialling, unless the de
   await redial();
   assert.equal(world.refusals[0], "unreachable");
 });
+
+test("a short silence interrupts only a lesson in which someone else sends", async (t) => {
+  for (const sending of [true, false]) {
+    await t.test(`sending: ${sending}`, async (t) => {
+      const world = await joined(t);
+      await world.socket("a").say({ type: "roster", people: [{ member: "me" }, { member: "ann", tracks: [{ id: "microphone", sending }] }] });
+      world.connection("a").silent = true;
+      await world.tick(12);
+      assert.equal(world.relays.flowing, !sending);
+      await world.tick(10);
+      assert.equal(world.relays.flowing, false);
+    });
+  }
+});

@@ -230,3 +230,16 @@ func TestAStandbyForwardsOnlyALeaveThatTheOwnerHasMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedMemberIsToldWhyWhileTheirConnectionIsOpen(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann")
+	peer, told := peerOf(c.a, "ann"), false
+	c.a.config.Emit = func(a Action) {
+		if end, ok := a.(HangUp); ok {
+			told = end.Reason.Code == protocol.CodeRemoved && !peer.closed
+		}
+	}
+	if c.write(func(r *room.Room) { r.RemoveMember("ann") }); !told || !peer.closed {
+		t.Errorf("told in time: %v, and closed: %v", told, peer.closed)
+	}
+}

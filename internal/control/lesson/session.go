@@ -207,10 +207,17 @@ func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.reportEnd(s, reason)
 	s.stage, l.busyAt = ended, l.now
 	l.settleJoin(s)
+	if reason != nil && reason.Final { // the control channel may be the only way left, and it ends with the media
+		l.hangUp(s, reason)
+	}
 	s.media.Close()
 	l.emit(RoleChanged{SessionID: s.id, Peer: s.media, From: s.role, To: NoRole, Reason: reason})
 	_, carried := s.media.Contact()
 	s.party.Leave(carried || s.stepDowns > 0)
+	l.hangUp(s, reason)
+}
+
+func (l *Lesson) hangUp(s *Session, reason *protocol.Error) {
 	if s.channel != nil {
 		l.emit(HangUp{s.channel, reason})
 		s.channel = nil

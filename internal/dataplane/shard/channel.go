@@ -185,6 +185,13 @@ func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	return max(now+media.TickInterval/2, min(c.due(channel.Control), c.due(channel.Messages)))
 }
 
+// sendLastValues gives the signalling that is still due one datagram, since it may say why the session ends.
+func (s *Session) sendLastValues() {
+	if now := udp.Now(); s.channel != nil && s.channel.Err() == nil && s.channel.Due(channel.Control) <= now {
+		s.sendOnChannel(s.channel.Poll(now, channel.Control, s.shard.outbox.Buffer()))
+	}
+}
+
 func (s *Session) sendOnChannel(datagram []byte) {
 	if len(datagram) == 0 {
 		return

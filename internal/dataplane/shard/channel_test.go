@@ -65,3 +65,13 @@ func TestAChannelKeepsToItsShareOfAThinLink(t *testing.T) {
 		t.Errorf("it sent %d bytes in a time that allows %.0f", c.channelBytes, most)
 	}
 }
+
+func TestTheLastValueLeavesBeforeItsSessionCloses(t *testing.T) {
+	r, c := openWithChannel(t, false)
+	c.connect()
+	c.session.SendValue(channel.Control, []byte("welcome"))
+	r.until("the first value", func() bool { return len(c.values) == 1 })
+	c.session.SendValue(channel.Control, []byte("removed"))
+	c.session.Close()
+	r.until("the last value", func() bool { return len(c.values) == 2 })
+}

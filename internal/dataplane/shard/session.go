@@ -166,6 +166,7 @@ func (s *Session) Close() {
 	r.sessions = remove(r.sessions, s)
 	r.reweigh()
 	s.shard.call(func() {
+		s.sendLastValues()
 		s.close()
 		s.shard.flush() // a handshake's datagram may be waiting
 	})

@@ -31,6 +31,8 @@ const READ_STANDBYS_EVERY_MS = 250;
 const LONGEST_ANSWER_MS = 10_000;
 /** A prepared connection needs no answer, and has about this long for its first m-lines and its sound. */
 const FIRST_SOUND_MS = 200;
+/** While nobody sends media, a silence costs nothing, and a busy relay's signs of life are few. */
+const IDLE_SILENCE_MS = 2000;
 /** Long enough to fall back to TURN on a lossy link. */
 export const JOIN_TIMEOUT_MS = 20_000;
 
@@ -112,7 +114,10 @@ export class Relays {
 
   /** Whether the owner's packets are arriving. */
   get flowing() {
-    return this.#flowing && Boolean(this.owner?.beating);
+    const { owner } = this;
+    if (!owner?.beating) return false;
+    const idle = () => owner.roster?.every(({ member, tracks = [] }) => member === this.member || !tracks.some(({ sending }) => sending));
+    return this.#flowing || (this.#joined && owner.up && owner.silentMs < IDLE_SILENCE_MS && Boolean(idle()));
   }
 
   /** For calls of the HTTP API, once a relay has welcomed us. */
