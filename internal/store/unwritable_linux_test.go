@@ -130,13 +130,45 @@ func hangWrites(t *testing.T, dir string) (mend func()) {
 
 func TestAStoreIsFoundedThoughTheFirstDiskTakesNoWrites(t *testing.T) {
 	t.Parallel()
+	foundBeside(t, func(c *storetest.Cluster) func() {
+		defer c.Start(0)
+		return hangWrites(t, c.Dir(0))
+	})
+}
+
+func TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog(t *testing.T) {
+	t.Parallel()
+	if withOwnMounts(t) {
+		foundBeside(t, func(c *storetest.Cluster) func() {
+			mount(t, c.Dir(0), "tmpfs", "size=40m", 0)
+			c.Start(0)
+			return func() { must(t, unix.Mount("", c.Dir(0), "", unix.MS_REMOUNT, "size=512m")) }
+		})
+	}
+}
+
+func TestAStoreIsFoundedThoughTheFirstDiskFailsWhileItsMemberWaits(t *testing.T) {
+	t.Parallel()
+	if withOwnMounts(t) {
+		foundBeside(t, func(c *storetest.Cluster) func() {
+			c.Start(0)
+			awaitWaiting(t, c.Stores[0], "to compare disks")
+			mount(t, c.Dir(0), "", "", unix.MS_BIND, unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY)
+			return func() { must(t, unix.Mount("", c.Dir(0), "", unix.MS_BIND|unix.MS_REMOUNT, "")) }
+		})
+	}
+}
+
+// foundBeside founds a store while the first disk has a fault. That starts the first member.
+func foundBeside(t *testing.T, fault func(*storetest.Cluster) (mend func())) {
 	c := storetest.NewCluster(t, 3)
 	stopAll(c)
 	for i := range c.Stores {
 		must(t, os.RemoveAll(filepath.Join(c.Dir(i), "store", "etcd")))
 	}
-	mend := hangWrites(t, c.Dir(0))
-	startAll(c)
+	mend := fault(c)
+	c.Start(1)
+	c.Start(2)
 	storetest.AwaitReady(t, c.Stores[1])
 	saved := put(t, c.Stores[1], "saved", "", "")
 

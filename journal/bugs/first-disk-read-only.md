@@ -19,5 +19,5 @@ A member of an earlier release never says that it cannot write, and is not passe
 
 **What failed:** only passing over the first member. Without the second survey, the test's member founds a store beside another.
 
-**Still open, with no test:** a model-run outside test of the fix found two more ways, which 1fc6ab4 has too (2 of 2 each). With 40 MB free, the first disk passes the probe of 16 MB, and its member then fails again and again to make a log of 64 MB.
-A disk that freezes while its member waits for the others still founds, and hangs. No data is at risk, and the store is founded within 5 s of the mend. Untried: probing again, for the log's size, just before founding.
+**Also fixed:** a model-run outside test of the fix found two more ways (2 of 2 each). With 40 MB free, the first disk passed the probe of 16 MB, and its member then failed again and again to make a log of 64 MB. And a disk that froze while its member waited for the others still founded, and hung.
+An empty disk is now probed for the log's size too, and again just before founding. The tests are `TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog` and `TestAStoreIsFoundedThoughTheFirstDiskFailsWhileItsMemberWaits` in `internal/store`.

@@ -24,7 +24,7 @@ A member whose sync takes over 11 s is now always killed, where it took up to 20
 **What failed:** a reader without the copy. It could not get the lock, called the sound disk damaged, and the test lost its room to an old disk.
 Read, and not played: a copy that the member had begun to serve as it hung holds up the asker for a minute, and a disk that freezes in the moment in which etcd starts on it is still waited for.
 
-**Still open, with no test:** a model-run outside test of the fix found that a quiet store takes 62 to 64 s in place of 12 (4 of 5). With no write, the frozen member does not stall, so it is chosen as the donor. The copy makes it hang, and the asker waits out `donorPatience`.
-Nothing is lost. Untried: the short patience for a donor that runs.
+**Also fixed:** a model-run outside test of the fix found that a quiet store took 62 to 64 s in place of 12 (4 of 5). With no write, the frozen member does not stall, so it is chosen as the donor. The copy makes it hang, and the asker waited a minute.
+A donor that runs now gets 5 s, and twice that at each further try. `TestADonorThatRunsAndSendsNothingIsGivenUpSoonAndThenLater` in `internal/store/member` checks that.
 
 That test also saw one member of three killed when every sync took 3 s, which is less than the 11 s above. The store is down at that speed anyway. The likely cause is several writes in a row with no tick between them.

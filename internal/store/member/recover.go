@@ -27,6 +27,8 @@ const (
 	surveyPause = 50 * time.Millisecond
 	// electionPatience allows for two elections. To start during one is safe, but may cost another.
 	electionPatience = 4 * electionTimeout
+	// runningDonorSpeed is how many times sooner a donor must answer if it runs, and so need not check its disk first.
+	runningDonorSpeed = 12
 	// waitLogInterval repeats the reason for a wait, which may need an operator.
 	waitLogInterval = 5 * time.Second
 )
@@ -66,11 +68,17 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			d, err = decideByDisks(m.config.Name, m.names(), answers) // they may reach each other only through this one
 		}
 		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
-		if founds := err == nil && d.donor == ""; !m.founding.Swap(founds) && founds {
+		founds := err == nil && d.donor == ""
+		if founds && !m.founding.Load() {
+			if err := m.awaitWritable(ctx); err != nil { // its disk may have failed while it waited for the others
+				return err
+			}
+		}
+		if !m.founding.Swap(founds) && founds {
 			continue
 		}
 		if err == nil && d.donor != "" {
-			err = m.stage(ctx, d, answers[d.donor].State)
+			err = m.stage(ctx, d, answers[d.donor])
 			// A running member's list may be damaged, so it takes two of them to show that this one's is wrong.
 			if d.live && errors.Is(err, errMisconfigured) && (misfitDonor == "" || misfitDonor == d.donor) {
 				misfitDonor, err = d.donor, fmt.Errorf("%w of %s: %s", errBadCopy, d.donor, err.Error())
@@ -109,7 +117,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 func (m *server) startAgain(ctx context.Context) (started bool, err error) {
 	if m.othersHaveQuorum(ctx) {
 		answers, _ := m.survey(ctx, "")
-		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d, answers[d.donor].State) == nil {
+		if d, _ := decide(m.config.Name, m.names(), answers); d.live && m.stage(ctx, d, answers[d.donor]) == nil {
 			return true, m.startFrom(d, answers)
 		}
 	}
@@ -239,7 +247,7 @@ func (m *server) finishReplacing() error {
 }
 
 // stage builds this member's next directory from the donor's state, which must hold all that it did in the survey.
-func (m *server) stage(ctx context.Context, d decision, surveyed disk.State) (err error) {
+func (m *server) stage(ctx context.Context, d decision, surveyed status) (err error) {
 	dir := m.stagingDir()
 	defer func() {
 		if err != nil {
@@ -249,7 +257,7 @@ func (m *server) stage(ctx context.Context, d decision, surveyed disk.State) (er
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(datadir.ToSnapDir(dir), 0o700)); err != nil {
 		return err
 	}
-	log, err := m.download(ctx, d, datadir.ToBackendFileName(dir))
+	log, err := m.download(ctx, d, surveyed.Running, datadir.ToBackendFileName(dir))
 	if err != nil {
 		return fmt.Errorf("copying the state of %s: %w", d.donor, err)
 	}
@@ -283,12 +291,14 @@ func (m *server) stage(ctx context.Context, d decision, surveyed disk.State) (er
 	return durable.SyncDirs(datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir)
 }
 
-func (m *server) download(ctx context.Context, d decision, database string) (*disk.Log, error) {
+func (m *server) download(ctx context.Context, d decision, runs bool, database string) (*disk.Log, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	path, patience := imagePath, m.donorPatience
 	if d.live {
 		path, patience = imagePath+"?live", barrierTimeout+stallTimeout
+	} else if runs {
+		patience /= runningDonorSpeed
 	}
 	stall := time.AfterFunc(patience, cancel)
 	defer stall.Stop()

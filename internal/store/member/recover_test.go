@@ -93,7 +93,7 @@ func TestADonorThatIsSlowToCheckItsDiskIsGivenLonger(t *testing.T) {
 	m.donorPatience = 50 * time.Millisecond
 	m.peers.Transport = slowToAnswer{m.peers.Transport, 3 * m.donorPatience}
 	eventually(t, "a copy", func() bool {
-		_, err := m.download(t.Context(), decision{donor: members[1].config.Name}, filepath.Join(m.config.Dir, "copy"))
+		_, err := m.download(t.Context(), decision{donor: members[1].config.Name}, false, filepath.Join(m.config.Dir, "copy"))
 		return err == nil
 	})
 }

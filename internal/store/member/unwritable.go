@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/platform/wait"
@@ -128,15 +129,22 @@ func (r *running) lastTick() time.Time {
 	return *private[time.Time](r.EtcdServer, "r", "latestTickTs")
 }
 
-// awaitWritable makes the child's first writes.
+// awaitWritable returns once the disk has taken some writes. The others hear of it if that fails or hangs.
 func (m *server) awaitWritable(ctx context.Context) error {
 	m.waiting.Store(new("trying a write to its disk"))
 	defer m.waiting.Store(new("starting"))
 	warning := rate.Sometimes{Interval: waitLogInterval}
 	for began := time.Now(); ; {
-		err := m.prepareDisk()
-		if err == nil {
-			m.writable.Store(true)
+		prepared := make(chan error, 1)
+		go func() { prepared <- m.prepareDisk() }()
+		var err error
+		select {
+		case err = <-prepared:
+		case <-time.After(diskPause):
+			m.writable.Store(false)
+			err = <-prepared
+		}
+		if m.writable.Store(err == nil); err == nil {
 			if time.Since(began) >= diskPause {
 				m.inspection.forget() // a failing disk loses data without changing a file's date
 			}
@@ -177,11 +185,15 @@ func (m *server) prepareDisk() error {
 // would take part in the quorum for a moment after each start, and then fail again.
 func checkSpace(dir string) error {
 	const growthStep = 16 << 20 // of the database
+	needed := int64(growthStep)
+	if holdsNoStore(dir) {
+		needed += wal.SegmentSizeBytes
+	}
 	file, err := os.Create(filepath.Join(dir, "probe"))
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(file.Name()), fileutil.Preallocate(file, growthStep, true), file.Close())
+	return errors.Join(os.Remove(file.Name()), fileutil.Preallocate(file, needed, true), file.Close())
 }
 
 // checkOwnAccess passes a disk that can be read without the file that it may not open.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
@@ -77,4 +79,24 @@ func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
 	if must(m.status()).Founding {
 		t.Error("it would keep the first member waiting too")
 	}
+}
+
+// hanging stands in for a donor whose disk is frozen.
+type hanging struct{}
+
+func (hanging) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestADonorThatRunsAndSendsNothingIsGivenUpSoonAndThenLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &server{config: orders{Config: Config{Members: map[string]string{"a": "a.example:1"}}}, peers: &http.Client{Transport: hanging{}}, donorPatience: time.Minute}
+		for _, want := range []time.Duration{5 * time.Second, 10 * time.Second} {
+			began := time.Now()
+			if _, err := m.download(t.Context(), decision{donor: "a"}, true, ""); err == nil || time.Since(began) != want {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+	})
 }
