@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +12,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 // incompleteSuffix names the file that takes the other rooms when a record cannot be read.
 // The last complete backup may be the only sound copy of that record.
 const incompleteSuffix = ".incomplete"
+
+const firstWithWholeBackups compat.Version = 3
 
 type backupCommand struct {
 	Admin    admin      `embed:""`
@@ -33,12 +36,18 @@ func (c *backupCommand) Run() error {
 	path := string(c.File)
 	var incomplete error
 	if len(found.Unreadable) > 0 {
-		path += incompleteSuffix
-		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read, so their rooms may be missing from %s, or out of date: "+
+		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read or are half restored, so their rooms may be missing from %s, or out of date: "+
 			"a removed member or a deleted room may be back",
-			c.File, found.Unreadable, path)
+			c.File, found.Unreadable, path+incompleteSuffix)
 	}
-	backup := recovery.File[room.Room]{Version: recovery.Version, Taken: taken, Origin: found.Origin, Rooms: found.Rooms}
+	if found.Version < firstWithWholeBackups {
+		incomplete = errors.Join(incomplete, fmt.Errorf("%s was not written: the node runs an earlier release, which leaves out undelivered events "+
+			"and may leave out attendance: give --url an upgraded node", c.File))
+	}
+	if incomplete != nil {
+		path += incompleteSuffix
+	}
+	backup := recovery.File[json.RawMessage]{Version: recovery.Version, Taken: taken, Origin: found.Origin, Rooms: found.Rooms, Backlog: found.Backlog}
 	if len(found.Marks) > 0 {
 		backup.Mark = found.Marks[len(found.Marks)-1]
 	}
@@ -55,22 +64,31 @@ func (c *backupCommand) Run() error {
 	}))
 }
 
-// read returns all the pages as one.
-func (c *backupCommand) read() (api.BackupPage, error) {
-	if c.FromDisk != "" {
-		found, badKeys, err := store.Salvage(context.Background(), c.FromDisk)
-		return api.BackupPage{Rooms: found.Rooms, Origin: found.Origin, Unreadable: badKeys}, err
-	}
-	var all api.BackupPage
-	for next, more := "", true; more; more = next != "" {
-		page, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.BackupPage, error) {
-			return client.Backup(ctx, next)
-		})
+// read returns all the pages as one, with the lowest of their versions.
+func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
+	all.Version = compat.Newest
+	for more := true; more; more = all.Next != "" {
+		page, err := c.readPage(all.Next)
 		if err != nil {
-			return api.BackupPage{}, err
+			return all, err
 		}
-		all.Rooms, all.Origin, next = append(all.Rooms, page.Rooms...), page.Origin, page.Next
+		all.Version, all.Origin, all.Next = min(all.Version, page.Version), page.Origin, page.Next
+		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)
 		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)
 	}
 	return all, nil
+}
+
+// readPage gives a disk as one page.
+func (c *backupCommand) readPage(next string) (page api.RawBackupPage, _ error) {
+	if c.FromDisk == "" {
+		return ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RawBackupPage, error) {
+			return client.RawBackup(ctx, next)
+		})
+	}
+	found, err := store.Salvage(context.Background(), c.FromDisk)
+	if err != nil {
+		return page, err
+	}
+	return api.PageOf(found).Raw()
 }

@@ -1,15 +1,13 @@
 package main
 
 import (
-	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
-	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
 func TestTheBackupOfEachReleaseIsRestoredWhole(t *testing.T) {
@@ -19,11 +17,8 @@ func TestTheBackupOfEachReleaseIsRestoredWhole(t *testing.T) {
 	}
 	captureOutput(t)
 	for _, file := range files {
-		c := storetest.NewCluster(t, 1)
-		s := c.Stores[0]
-		node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: c.Keys.APIKeys}))
-		t.Cleanup(node.Close)
-		flags := admin{URL: node.URL, APIKey: c.Keys.APIKeys[0], Wait: time.Minute}
+		s := emptyStore(t, compat.Newest)
+		flags := serveAPI(t, s)
 		must(t, (&restoreCommand{Admin: flags, File: file, EarlierNodesStopped: true}).Run())
 
 		restored, err := s.List(t.Context(), "", 10, 0)

@@ -11,14 +11,15 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // smallPageRooms are for a store too slow to take a full page in the time of one call.
 const smallPageRooms = 50
 
-// pageStays take under half of what a call may send.
-const pageStays = 4 * room.MaxRestoredStays
+// pageBytes of attendance and events take under half of what a call may send.
+const pageBytes = 4 * room.RestoreBytes
 
 type restoreCommand struct {
 	Admin admin  `embed:""`
@@ -34,37 +35,85 @@ func (c *restoreCommand) Run() error {
 	}
 	var total api.RestoreResult
 	var unconfirmed []pendingPage
-	run := rand.Text()
-	for done, size, more := 0, api.MaxRestoreRooms, true; more; {
-		rooms := room.FitStays(saved.Rooms[done:min(done+size, len(saved.Rooms))], pageStays)
-		page := api.BackupPage{
-			Rooms: rooms, Origin: saved.Origin, Marks: saved.Marks, EarlierNodesStopped: c.EarlierNodesStopped,
-			Run: fmt.Sprint(run, done/api.MaxRestoreRooms),
-			// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
-			NoWait: len(unconfirmed) > 0,
-		}
+	rest := newPager(saved)
+	for more := true; more; {
+		page := rest.next()
+		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
+		page.EarlierNodesStopped, page.NoWait = c.EarlierNodesStopped, len(unconfirmed) > 0
 		result, pending, err := c.storePage(page)
-		if api.CodeOf(err) == api.CodeUnavailable && len(rooms) > smallPageRooms {
-			size = smallPageRooms
+		if api.CodeOf(err) == api.CodeUnavailable && rest.shrink(page) {
 			continue
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "version" {
+			err = fmt.Errorf("the node runs an earlier release, which may drop attendance and events: upgrade it (%w)", err)
 		}
 		if err != nil {
 			return c.Admin.report(fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err))
 		}
-		done += len(rooms)
-		more = done < len(saved.Rooms)
+		more = rest.pass(page)
 		unconfirmed = append(unconfirmed, pending...)
 		total.Restored, total.Kept = total.Restored+result.Restored, total.Kept+result.Kept
-		total.Unreadable = append(total.Unreadable, result.Unreadable...)
+		total.Unreadable, total.Displaced = slices.Compact(append(total.Unreadable, result.Unreadable...)), append(total.Displaced, result.Displaced...)
 	}
 	pending := c.confirm(unconfirmed)
 	if len(total.Unreadable) > 0 {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
 			"the rooms %q were not restored, because their records in the store cannot be read: delete them, and restore again", total.Unreadable))
 	}
+	if len(total.Displaced) > 0 {
+		unreadable = errors.Join(unreadable, fmt.Errorf(
+			"the attendance of %q was not restored, because other rooms now have those IDs: delete them and restore again, or give the saved ones other IDs", total.Displaced))
+	}
 	return errors.Join(pending, unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)
 	}))
+}
+
+// pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog.
+type pager struct {
+	rest api.BackupPage
+	run  string
+	done int // parts
+	// These bound a page.
+	rooms, bytes int
+}
+
+func newPager(saved api.BackupPage) *pager {
+	var parts []room.Room
+	for _, r := range saved.Rooms {
+		parts = append(parts, r.Parts()...)
+	}
+	saved.Rooms = parts
+	return &pager{rest: saved, run: rand.Text(), rooms: api.MaxRestoreRooms, bytes: pageBytes}
+}
+
+func (p *pager) next() api.BackupPage {
+	page := p.rest
+	// A room's run goes by its place alone, so that a smaller page counts what a failed one has stored.
+	page.Run = fmt.Sprint(p.run, p.done/api.MaxRestoreRooms)
+	most := min(len(page.Rooms), p.rooms, api.MaxRestoreRooms-p.done%api.MaxRestoreRooms)
+	page.Rooms, page.Backlog = append([]room.Room{}, room.FitParts(page.Rooms[:most], p.bytes)...), nil
+	if most == 0 {
+		page.Backlog = room.Fit(p.rest.Backlog, p.bytes, room.Batch.Bytes)
+	}
+	if page.HasBills() {
+		page.Version = compat.Newest
+	}
+	return page
+}
+
+// shrink makes the pages small, and reports whether the next is then smaller than this one.
+func (p *pager) shrink(page api.BackupPage) bool {
+	p.rooms, p.bytes = smallPageRooms, room.RestoreBytes
+	small := p.next()
+	return len(small.Rooms)+len(small.Backlog) < len(page.Rooms)+len(page.Backlog)
+}
+
+// pass goes past a page that is stored, and reports whether another follows.
+func (p *pager) pass(page api.BackupPage) bool {
+	p.done += len(page.Rooms)
+	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
+	return len(p.rest.Rooms)+len(p.rest.Backlog) > 0
 }
 
 // pendingPage is stored, and was answered as pending on some relays.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -23,6 +24,11 @@ func pagesOf(id string) string { return layout.Attendance + id + "/" }
 
 func pageKey(id string, number int) string { return fmt.Sprintf("%s%08d", pagesOf(id), number) }
 
+func pageOp(id string, number int, stays []room.Stay) *pb.RequestOp {
+	value, _ := json.Marshal(attendancePage{stays}) // it has only plain fields
+	return putOp(pageKey(id, number), value)
+}
+
 func dropPagesOp(id string, from int) *pb.RequestOp {
 	return deleteRangeOp(pageKey(id, from), string(prefixEnd(pagesOf(id))))
 }
@@ -40,11 +46,13 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 		writes = append(writes, dropPagesOp(after.ID, a.Pages))
 	}
 	for i, stays := range a.NewPages {
-		value, _ := json.Marshal(attendancePage{stays}) // it has only plain fields
-		writes = append(writes, putOp(pageKey(after.ID, a.Pages-len(a.NewPages)+i), value))
+		writes = append(writes, pageOp(after.ID, a.Pages-len(a.NewPages)+i, stays))
+	}
+	for number, stays := range a.Mended {
+		writes = append(writes, pageOp(after.ID, number, stays))
 	}
 	writes = append(writes, batchOps(after.Outbox.Restored)...)
-	a.NewPages, after.Outbox.Restored = nil, room.Batch{}
+	a.NewPages, a.Mended, after.Outbox.Restored = nil, nil, room.Batch{}
 	return append(writes, batchOps(after.Spill(s.delivered))...)
 }
 
@@ -61,24 +69,38 @@ func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
 }
 
 // EarlierStays returns those of a room's lessons that have left its record. A revision of zero is the present.
-func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) (stays []room.Stay, err error) {
+func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) ([]room.Stay, error) {
+	pages, err := s.reader().pages(ctx, r, revision)
+	return slices.Concat(pages...), err
+}
+
+// pages returns a room's pages of attendance. With ErrUnreadable, it returns the sound ones.
+func (from reader) pages(ctx context.Context, r room.Room, revision int64) (pages [][]room.Stay, _ error) {
 	const step = 500 // pages, so that no one read holds up the store
-	for from := 0; from < r.Attendance.Pages; from += step {
-		to := min(from+step, r.Attendance.Pages)
-		found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, from)), RangeEnd: []byte(pageKey(r.ID, to)), Revision: revision})
+	for first := 0; first < r.Attendance.Pages; first += step {
+		end := pageKey(r.ID, min(first+step, r.Attendance.Pages))
+		found, err := from.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, first)), RangeEnd: []byte(end), Revision: revision})
 		if err != nil {
 			return nil, err
 		}
-		if len(found.Kvs) != to-from {
-			return nil, fmt.Errorf("%w: some of %s is missing, or has just been deleted", ErrUnreadable, pagesOf(r.ID))
-		}
-		for _, kv := range found.Kvs {
-			var page attendancePage
-			if err := unmarshal(kv, func(value []byte) error { return json.Unmarshal(value, &page) }); err != nil {
-				return nil, err
-			}
-			stays = append(stays, page.Stays...)
+		sound, _ := decodeAll(found.Kvs, decodeJSON[attendancePage], from.note)
+		for _, page := range sound {
+			pages = append(pages, page.Stays)
 		}
 	}
-	return stays, nil
+	if len(pages) != r.Attendance.Pages {
+		return pages, fmt.Errorf("%w: some of %s is damaged or missing, or has just been deleted", ErrUnreadable, pagesOf(r.ID))
+	}
+	return pages, nil
+}
+
+// AddPart is room.AddPart. It does nothing unless the stored room is the one that was backed up, or was restored from it.
+func (s *Store) AddPart(ctx context.Context, part room.Room) error {
+	_, err := s.Update(ctx, part.ID, func(r *room.Room) error {
+		if r.Closed || !r.Created.Equal(part.Created) {
+			return nil
+		}
+		return r.AddPart(part, func() ([][]room.Stay, error) { return s.reader().pages(ctx, *r, 0) })
+	})
+	return err
 }

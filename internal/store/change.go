@@ -163,7 +163,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	if err != nil {
 		return before, nil, err
 	}
-	if !e.upsert && stored.handover == nil { // not against the stored bytes, whose fields another program may order differently
+	if !e.upsert && stored.handover == nil && len(overflow) == 0 { // not against the stored bytes, whose fields another program may order differently
 		if unchanged, err := before.MarshalJSON(); err != nil || bytes.Equal(value, unchanged) {
 			return before, nil, err
 		}

@@ -100,9 +100,9 @@ func TestALiveBackupAndOneFromTheDiskNameTheStoreAndItsRelays(t *testing.T) {
 	wait := beginRestore(t, s, store.Origin{Store: "earlier", URLs: map[string]string{"a": "https://earlier-a", "b": "https://b"}}, "")
 	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
 	c.Stop(0)
-	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
+	salvaged, err := store.Salvage(ctx, c.Dir(0))
 	must(t, err)
-	for _, origin := range []store.Origin{live, *salvaged.Origin} {
+	for _, origin := range []store.Origin{live, salvaged.Origin} {
 		if origin.Store != s.Identity() || origin.Revision == 0 || origin.URLs["a"] != "https://a" {
 			t.Errorf("a backup has %+v", origin)
 		}
@@ -130,7 +130,7 @@ func TestABackupIsMadeBesideUnreadableRecordsOfRelays(t *testing.T) {
 	}
 	live := patiently(t, func() (store.Origin, error) { return s.Origin(ctx, 1) })
 	c.Stop(0)
-	salvaged, _, err := store.Salvage(ctx, c.Dir(0))
+	salvaged, err := store.Salvage(ctx, c.Dir(0))
 	must(t, err)
 	if live.URLs["a"] != "https://a" || salvaged.Origin.URLs["a"] != "https://a" {
 		t.Errorf("the backups have %+v and %+v", live, salvaged.Origin)

@@ -37,25 +37,35 @@ type Page struct {
 // List returns up to limit rooms whose IDs sort after the given one. It reads the
 // present if revision is zero, and otherwise that revision, or gives ErrCompacted.
 func (s *Store) List(ctx context.Context, after string, limit int, revision int64) (Page, error) {
+	return s.reader().list(ctx, after, limit, revision)
+}
+
+func (from reader) list(ctx context.Context, after string, limit int, revision int64) (Page, error) {
 	page := Page{More: true, Revision: revision}
 	for last := layout.Rooms + after; page.More && len(page.Rooms) == 0; {
-		response, err := s.read(ctx, &pb.RangeRequest{
+		response, err := from.read(ctx, &pb.RangeRequest{
 			Key: []byte(last + "\x00"), RangeEnd: prefixEnd(layout.Rooms), Limit: int64(limit), Revision: page.Revision,
 		})
 		if err != nil {
 			return Page{}, err
 		}
-		rooms, unreadable := decodeAll(response.Kvs, decodeRoom, s.noteUnreadable)
+		rooms, unreadable := decodeAll(response.Kvs, decodeRoom, from.note)
 		page = Page{rooms, append(page.Unreadable, unreadable...), response.More, cmp.Or(page.Revision, response.Header.Revision)}
 		if page.More {
 			last = string(response.Kvs[len(response.Kvs)-1].Key)
 		}
 	}
-	if page.More { // the next page meets these again
-		last := layout.Rooms + page.Rooms[len(page.Rooms)-1].ID
-		page.Unreadable = slices.DeleteFunc(page.Unreadable, func(key string) bool { return key > last })
+	if page.More {
+		page.endAfter(len(page.Rooms))
 	}
 	return page, nil
+}
+
+// endAfter leaves to the next page all that follows so many rooms.
+func (p *Page) endAfter(rooms int) {
+	last := layout.Rooms + p.Rooms[rooms-1].ID
+	p.Rooms, p.More = p.Rooms[:rooms], true
+	p.Unreadable = slices.DeleteFunc(p.Unreadable, func(key string) bool { return key > last })
 }
 
 // Assigned returns the rooms that name a relay as owner, standby or former owner.

@@ -2,39 +2,50 @@ package store
 
 import (
 	"context"
-	"slices"
+	"math"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/member"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Backup is what a store is rebuilt from.
-type Backup struct {
-	Rooms  []room.Room
-	Origin *Origin
+// Salvage returns the backup of one stopped member's disk, for when the quorum is lost for good.
+// It may lack the last acknowledged changes. A room with a record under Unreadable may be missing or out of date.
+func Salvage(ctx context.Context, dir string) (Backup, error) {
+	var b backupReading
+	ignore := func(error) {} // badKeys has them
+	badKeys, err := member.Salvage(ctx, memberDir(dir), func(disk etcdserver.RaftKV) error {
+		lastRoom := prefixOp(layout.Rooms)
+		last := lastRoom.GetRequestRange()
+		last.SortTarget, last.SortOrder, last.Limit = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND, 1
+		found, err := disk.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
+			lastRoom, getOp(layout.Pulse), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
+		}})
+		if err != nil {
+			return err
+		}
+		latest, _ := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
+		registry, waits := found.Responses[2].GetResponseRange().Kvs, decodeWaits(firstIn(found.Responses[3]), ignore).open()
+		b.reader, b.at = reader{disk.Range, ignore}, lostBy(decodeOrZero[pulse](firstIn(found.Responses[1]), ignore), latest)
+		b.Origin = originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, waits)
+		return b.fill(ctx, math.MaxInt64)
+	})
+	b.Unreadable = sortedSet(badKeys, b.Unreadable)
+	return b.Backup, err
 }
 
-// Salvage returns the rooms on the disk of one stopped member, for when the quorum is lost for good.
-// They may lack the last acknowledged changes. A room with a record under badKeys may be missing or out of date.
-func Salvage(ctx context.Context, dir string) (_ Backup, badKeys []string, _ error) {
-	found, badKeys, err := member.Salvage(ctx, memberDir(dir), &pb.TxnRequest{Success: []*pb.RequestOp{
-		prefixOp(layout.Rooms), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
-	}})
-	if err != nil {
-		return Backup{}, nil, err
+// lostBy is when the pulse was due that a lost store never got. A file's date would not do, as a member outlives its quorum.
+func lostBy(p pulse, lastWritten []room.Room) time.Time {
+	last := room.MillisOf(p.At)
+	for _, r := range lastWritten {
+		last = max(last, room.MillisOf(r.Used), r.Attendance.Observed)
+		for _, s := range r.Attendance.Stays {
+			last = max(last, s.Opened)
+		}
 	}
-	ignore := func(error) {} // badKeys has them
-	rooms, unreadable := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
-	registry := found.Responses[1].GetResponseRange().Kvs
-	var waits []Wait
-	for _, kv := range found.Responses[2].GetResponseRange().Kvs {
-		waits = decodeWaits(kv, ignore).open()
-	}
-	return Backup{
-		Rooms:  slices.DeleteFunc(rooms, func(r room.Room) bool { return r.Closed }),
-		Origin: new(originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, waits)),
-	}, sortedSet(badKeys, unreadable), nil
+	return last.Time().Add(PulseEvery)
 }

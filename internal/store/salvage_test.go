@@ -151,6 +151,6 @@ func TestSalvageGetsPastADamagedPage(t *testing.T) {
 }
 
 func salvage(t *testing.T, dir string) (_ []room.Room, badKeys []string, _ error) {
-	backup, badKeys, err := store.Salvage(t.Context(), dir)
-	return backup.Rooms, badKeys, err
+	backup, err := store.Salvage(t.Context(), dir)
+	return backup.Rooms, backup.Unreadable, err
 }

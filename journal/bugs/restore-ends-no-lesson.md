@@ -20,9 +20,9 @@ Such a repeat can have another body than the first, with shorter stays that are 
 The audit demands equal bodies, and now excepts an ending that is dated before a rebuild and comes after it.
 A store that goes back to a snapshot also ends its running lessons under their earlier IDs, where it used to bill them twice.
 
-What is left: the backlog itself is in no backup, so a lesson that had ended while the receiver was down loses its events with the store. `GET /attendance` has its stays.
+[Backups now hold the backlog](backups-drop-bills.md) too.
 
 ## Two faults beside it, also fixed
 
-- A stay of 32 s that was open at the backup came back as 0 s, since open stays are seldom stored. A live backup now extends them to its own time. Asking each owner would be exact for a silent member too, but would make a backup wait for dead relays. `--from-disk` still ends them where they were last stored.
+- A stay of 32 s that was open at the backup came back as 0 s, since open stays are seldom stored. A live backup now extends them to its own time. Asking each owner would be exact for a silent member too, but would make a backup wait for dead relays.
 - When the version rose during a lesson, each stay began at the room's last move, and only the first member's was marked `estimated`. Now all are.

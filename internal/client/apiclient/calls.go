@@ -122,8 +122,15 @@ func (c *Client) ForgetProcess(ctx context.Context, relay, process string) error
 
 // Backup returns the first page of a backup, or the one after a page's Next.
 func (c *Client) Backup(ctx context.Context, next string) (BackupPage, error) {
-	return request[BackupPage](ctx, c, http.MethodGet, "/v1/backup?mark=true&after="+url.QueryEscape(next), nil)
+	return request[BackupPage](ctx, c, http.MethodGet, backupPath(next), nil)
 }
+
+// RawBackup is Backup without the cost of decoding the rooms.
+func (c *Client) RawBackup(ctx context.Context, next string) (RawBackupPage, error) {
+	return request[RawBackupPage](ctx, c, http.MethodGet, backupPath(next), nil)
+}
+
+func backupPath(next string) string { return "/v1/backup?mark=true&after=" + url.QueryEscape(next) }
 
 // Restore adds those of the page's rooms that do not exist. It takes api.MaxRestoreRooms at most.
 func (c *Client) Restore(ctx context.Context, page BackupPage) (RestoreResult, error) {

@@ -1,6 +1,8 @@
 package apiclient
 
 import (
+	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
@@ -194,8 +196,12 @@ type Sample = quality.Sample
 // BackupPage is part of a backup, in the stored form. All pages of one backup are
 // read at the same instant.
 type BackupPage struct {
-	Rooms []room.Room `json:"rooms"`
-	Next  string      `json:"next,omitempty"`
+	// Version is the newest cluster version of the program that made the page. Earlier releases leave it out, and refuse a page that has it.
+	Version compat.Version `json:"version,omitempty"`
+	Rooms   []room.Room    `json:"rooms"`
+	// Backlog has the undelivered events that are in no room's record. It follows the last room.
+	Backlog []room.Batch `json:"backlog,omitempty"`
+	Next    string       `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Origin is on every page. It tells a restore which pages are of one backup.
@@ -210,6 +216,26 @@ type BackupPage struct {
 	Stored bool `json:"-"`
 	// NoWait has the answer be pending as soon as the rooms are stored.
 	NoWait bool `json:"-"`
+}
+
+// RawBackupPage has its rooms undecoded, for a caller that only saves them.
+type RawBackupPage struct {
+	BackupPage
+	Rooms []json.RawMessage `json:"rooms"`
+}
+
+// Raw encodes the page's rooms.
+func (page BackupPage) Raw() (raw RawBackupPage, err error) {
+	raw = RawBackupPage{page, make([]json.RawMessage, len(page.Rooms))}
+	for i := 0; i < len(page.Rooms) && err == nil; i++ {
+		raw.Rooms[i], err = page.Rooms[i].MarshalJSON()
+	}
+	return raw, err
+}
+
+// HasBills reports whether the page has any attendance or event.
+func (page BackupPage) HasBills() bool {
+	return len(page.Backlog) > 0 || slices.ContainsFunc(page.Rooms, func(r room.Room) bool { return r.BillBytes() > 0 })
 }
 
 // Mark is the backup's own, if this page has it.
@@ -227,4 +253,6 @@ type RestoreResult struct {
 	Kept     int `json:"kept"`
 	// Unreadable holds the IDs of rooms that were not restored, because the store has a record of each that cannot be read.
 	Unreadable []string `json:"unreadable,omitempty"`
+	// Displaced holds the IDs of rooms whose attendance was not restored, because another room has taken the ID.
+	Displaced []string `json:"displaced,omitempty"`
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
-	const rooms, stays = 6, room.MaxRestoredStays / 2
+	const rooms, stays = 6, 4000
 	r, ctx := newRaisedRig(t), t.Context()
 	backup, err := r.Backup(ctx, "")
 	must(t, err)

@@ -626,6 +626,8 @@ components:
       required: [rooms]
       properties:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
+        backlog: {type: array, items: {type: object}, description: Undelivered events. They follow the last room. Keep them as they are.}
+        version: {type: integer, description: The newest cluster version of the program that made the page. A page without it is of an earlier release and lacks the backlog.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}
         marks: {type: array, items: {type: string}, description: "The last is this backup's. An earlier backup whose mark is not here may have what this one lacks, so keep it."}
@@ -645,8 +647,9 @@ components:
       required: [restored, kept]
       properties:
         restored: {type: integer}
-        kept: {type: integer, description: Rooms that exist and were left as they are.}
+        kept: {type: integer, description: Rooms that exist. They gained only the visits that they lacked.}
         unreadable: {type: array, items: {type: string}, description: The IDs of rooms that were not restored because their stored records cannot be read. Delete them and restore again.}
+        displaced: {type: array, items: {type: string}, description: The IDs of another store's rooms whose attendance was not restored because a different room has the ID.}
     Error:
       type: object
       additionalProperties: false

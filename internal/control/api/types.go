@@ -20,6 +20,7 @@ type (
 	Move          = apiclient.Move
 	Permissions   = apiclient.Permissions
 	PersonStats   = apiclient.PersonStats
+	RawBackupPage = apiclient.RawBackupPage
 	Relay         = apiclient.Relay
 	RelayList     = apiclient.RelayList
 	RestoreResult = apiclient.RestoreResult

@@ -23,11 +23,22 @@ func (c *Cluster) keepTime(ctx context.Context) error {
 	return c.config.Store.KeepTime(ctx, now)
 }
 
-// noteStart is the first keepTime. Without it, a cluster that runs only briefly would leave no time to check a clock against.
+// noteStart learns when the cluster resumed. It keeps time too, or one that runs only briefly would leave none to check a clock against.
 func (c *Cluster) noteStart(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*writeWithin)
 	defer cancel()
-	until(ctx, func() bool { return c.keepTime(ctx) == nil })
+	until(ctx, func() bool {
+		var err error
+		c.resumed, err = c.config.Store.Resume(ctx)
+		return err == nil && c.keepTime(ctx) == nil
+	})
+}
+
+// pulse tells the store that lessons are running, so that its disk can show until when they did.
+func (c *Cluster) pulse(ctx context.Context) {
+	if len(c.heldRooms(func(r *room.Room) bool { return r.Owner == c.name && r.Attendance.AnyoneThere() })) > 0 {
+		_ = c.config.Store.Pulse(ctx) // the next is as good
+	}
 }
 
 // provenTime is the time of day, but no later after a room's last use than the store has run since.

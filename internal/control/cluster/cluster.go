@@ -96,6 +96,8 @@ type Cluster struct {
 	inCompanyUntil atomic.Int64
 	// yielding is held while the store is asked to yield to another.
 	yielding sync.Mutex
+	// resumed is what Store.Resume said. It is set before joined is closed.
+	resumed time.Time
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.
@@ -170,6 +172,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.storeDepartures) })
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
+		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -12,10 +13,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/durable"
 	"github.com/brightbay/brightrelay/internal/platform/textfile"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Version is that of the file's form.
 const Version = 1
+
+// versionWithBacklog is written only where it is needed. It keeps out the earlier releases, which would drop those events.
+const versionWithBacklog = 2
 
 // File is one JSON value, so a file that was cut short does not parse.
 type File[Room any] struct {
@@ -23,17 +28,38 @@ type File[Room any] struct {
 	Taken   time.Time     `json:"taken"`
 	Origin  *store.Origin `json:"origin,omitempty"`
 	// Mark is known to the store from this backup on.
-	Mark  string `json:"mark,omitempty"`
+	Mark    string       `json:"mark,omitempty"`
+	Backlog []room.Batch `json:"backlog,omitempty"`
+	// Rooms must come last, for Write.
 	Rooms []Room `json:"rooms"`
 }
 
 // Write leaves a file that only its owner can read, since it holds children's names.
 func (b File[Room]) Write(path string) error {
-	data, err := json.Marshal(b)
+	if len(b.Backlog) > 0 {
+		b.Version = versionWithBacklog
+	}
+	rooms := b.Rooms // they may take gigabytes, so they are not joined in memory
+	b.Rooms = []Room{}
+	head, err := json.Marshal(b)
 	if err != nil {
 		return err
 	}
-	return durable.WritePrivate(path, append(data, '\n'))
+	const tail = "]}"
+	pieces := [][]byte{bytes.TrimSuffix(head, []byte(tail))}
+	for i, r := range rooms {
+		encoded, isEncoded := any(r).(json.RawMessage)
+		if !isEncoded {
+			if encoded, err = json.Marshal(r); err != nil {
+				return err
+			}
+		}
+		if i > 0 {
+			pieces = append(pieces, []byte(","))
+		}
+		pieces = append(pieces, encoded)
+	}
+	return durable.WritePrivate(path, append(pieces, []byte(tail+"\n"))...)
 }
 
 // roomKey tells a room from a later one with its ID. It takes any value, as a file may have been edited.
@@ -44,7 +70,7 @@ type roomKey struct {
 
 // supersedes reports whether a backup is of a later state of the earlier one's store.
 // If neither has a mark, as with nodes of earlier releases, a room that is gone may have been lost as well as deleted.
-func supersedes(backup api.BackupPage, earlier File[roomKey]) bool {
+func supersedes(backup api.RawBackupPage, earlier File[roomKey]) bool {
 	now, then := cmp.Or(backup.Origin, &store.Origin{}), cmp.Or(earlier.Origin, &store.Origin{})
 	if now.Store != then.Store || now.Revision < then.Revision {
 		return false
@@ -52,17 +78,19 @@ func supersedes(backup api.BackupPage, earlier File[roomKey]) bool {
 	if earlier.Mark != "" || len(backup.Marks) > 0 {
 		return slices.Contains(backup.Marks, earlier.Mark)
 	}
-	created := map[string]string{}
-	for _, r := range backup.Rooms {
-		created[r.ID] = r.Created.Format(time.RFC3339Nano)
+	present := map[string]bool{}
+	for _, record := range backup.Rooms {
+		var r roomKey
+		_ = json.Unmarshal(record, &r) // or it counts as gone
+		present[fmt.Sprint(r)] = true
 	}
-	return !slices.ContainsFunc(earlier.Rooms, func(r roomKey) bool { return created[fmt.Sprint(r.ID)] != fmt.Sprint(r.Created) })
+	return !slices.ContainsFunc(earlier.Rooms, func(r roomKey) bool { return !present[fmt.Sprint(r)] })
 }
 
 // KeepUnlessSuperseded copies a backup that is about to be replaced. A store that was
 // founded after a loss is empty, and this file may be all that is left of the one before.
 // It returns the path of the copy, if it made one.
-func KeepUnlessSuperseded(path string, backup api.BackupPage) (aside string, _ error) {
+func KeepUnlessSuperseded(path string, backup api.RawBackupPage) (aside string, _ error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return "", nil //nolint:nilerr // the write says what is wrong, if anything
 	}
@@ -71,7 +99,7 @@ func KeepUnlessSuperseded(path string, backup api.BackupPage) (aside string, _ e
 		return "", err
 	}
 	var earlier File[roomKey]
-	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms) == 0 || supersedes(backup, earlier) {
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms)+len(earlier.Backlog) == 0 || supersedes(backup, earlier) {
 		return "", nil //nolint:nilerr // nothing could be restored from it
 	}
 	aside = path + earlier.Taken.UTC().Format(".20060102T150405.000Z")

@@ -35,8 +35,9 @@ func TestABackupIsKeptUnlessTheNextIsKnownToFollowIt(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "rooms.json")
 		written := File[room.Room]{Version: Version, Origin: c.earlier, Mark: c.mark, Rooms: []room.Room{a}}.Write(path)
-		if _, err := KeepUnlessSuperseded(path, api.BackupPage{Origin: c.next, Marks: c.marks, Rooms: c.rooms}); err != nil || written != nil {
-			t.Fatal(written, err)
+		next, encoded := api.BackupPage{Origin: c.next, Marks: c.marks, Rooms: c.rooms}.Raw()
+		if _, err := KeepUnlessSuperseded(path, next); err != nil || written != nil || encoded != nil {
+			t.Fatal(written, encoded, err)
 		}
 		if kept, _ := filepath.Glob(path + ".*"); len(kept) != c.copies {
 			t.Errorf("%s: it kept %v", name, kept)

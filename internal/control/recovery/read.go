@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/platform/textfile"
@@ -31,8 +34,8 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 	if err := json.Unmarshal(data, &backup); err != nil {
 		return saved, nil, err
 	}
-	if backup.Version != Version {
-		return saved, nil, fmt.Errorf("it has version %d, and this program reads version %d", backup.Version, Version)
+	if backup.Version != Version && backup.Version != versionWithBacklog {
+		return saved, nil, fmt.Errorf("it has version %d, and this program reads versions up to %d", backup.Version, versionWithBacklog)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
 		if fieldsOf(data)["rooms"] == nil {
@@ -44,15 +47,13 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 	}
 	var problems []error
 	firsts := map[string]json.RawMessage{}
+	rooms, failures := decodeRooms(backup.Rooms)
 	for i, record := range backup.Rooms {
-		var r room.Room
-		err := json.Unmarshal(record, &r)
-		fields := fieldsOf(record)
-		err = cmp.Or(err, fields.need("ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
-		if err == nil && len(r.Members) == 0 {
-			err = fields.checkEmpty()
-		}
-		if first, twice := firsts[r.ID]; err == nil && twice && !bytes.Equal(first, record) {
+		r, err := rooms[i], failures[i]
+		if first, twice := firsts[r.ID]; err == nil && twice {
+			if bytes.Equal(first, record) {
+				continue
+			}
 			err = errors.New("an earlier room has the same ID")
 		}
 		if err != nil {
@@ -63,8 +64,40 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 			saved.Rooms, firsts[r.ID] = append(saved.Rooms, r), record
 		}
 	}
+	for i, batch := range backup.Backlog {
+		if err := batch.Validate(); err != nil {
+			problems = append(problems, fmt.Errorf("batch %d of the backup's backlog was not restored: %w", i+1, err))
+		} else {
+			saved.Backlog = append(saved.Backlog, batch)
+		}
+	}
 	saved.Origin = cmp.Or(backup.Origin, store.OriginOfRooms(saved.Rooms))
 	return saved, errors.Join(problems...), nil
+}
+
+// decodeRooms uses every core, since a year's attendance takes a minute on one.
+func decodeRooms(records []json.RawMessage) ([]room.Room, []error) {
+	rooms, failures := make([]room.Room, len(records)), make([]error, len(records))
+	var decoding errgroup.Group
+	decoding.SetLimit(runtime.GOMAXPROCS(0))
+	for i, record := range records {
+		decoding.Go(func() error {
+			rooms[i], failures[i] = decodeRoom(record)
+			return nil
+		})
+	}
+	_ = decoding.Wait()
+	return rooms, failures
+}
+
+func decodeRoom(record []byte) (r room.Room, err error) {
+	err = r.UnmarshalJSON(record)
+	fields := fieldsOf(record)
+	err = cmp.Or(err, fields.need("ratio", "burst_bytes"), r.Validate()) // zero is a valid value of both
+	if err == nil && len(r.Members) == 0 {
+		err = fields.checkEmpty()
+	}
+	return r, err
 }
 
 // jsonFields are those of an object, as the file spells them.

@@ -40,18 +40,18 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	for _, node := range nodes {
 		replace(node, present)
 	}
-	s.expect("relays list", "cluster version 1; once you need no roll back")
+	s.expect("relays list", "cluster version 2; once you need no roll back")
 	last := nodes[2]
 	replace(last, *previous)
-	s.expect("relays list", "still to upgrade to 2: "+last.Name)
-	refused("relays raise-version 2", last.Name)
+	s.expect("relays list", "still to upgrade to 3: "+last.Name)
+	refused("relays raise-version 3", last.Name)
 	replace(last, present)
 
 	heal := last.Isolate()
-	s.expect("relays raise-version 2", "has version 2")
+	s.expect("relays raise-version 3", "has version 3")
 	heal()
 	s.awaitReady()
-	s.expect("relays list --url "+last.URL, "cluster version 2\n")
+	s.expect("relays list --url "+last.URL, "cluster version 3\n")
 	backup := filepath.Join(t.TempDir(), "backup.json")
 	if _, err := s.tryWith(*previous, "backup "+backup); err != nil {
 		t.Error("rooms that use no new feature should stay readable: ", err)
@@ -60,7 +60,7 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	restart(last, *previous)
 	brief, cancel := context.WithTimeout(t.Context(), 15*time.Second) // longer than a node waits before it starts alone
 	defer cancel()
-	if last.AwaitReady(brief) == nil || !strings.Contains(last.LogTail(), "has version 2, and this program reads version 1") {
+	if last.AwaitReady(brief) == nil || !strings.Contains(last.LogTail(), "upgrade it") {
 		t.Errorf("the previous program is ready, or does not say why not:\n%s", last.LogTail())
 	}
 	s.call("after").end()
@@ -71,7 +71,7 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	defer cancel()
 	said, _ := exec.CommandContext(limited, *previous, "serve", "--name", "stranger", "--url", "http://"+freeAddress(t), "--keys", s.local.Keys.Dir,
 		"--peer-listen", freeAddress(t), "--media-port", "0", "--store-members", args[slices.Index(args, "--store-members")+1]).CombinedOutput()
-	if !strings.Contains(string(said), "too old for; upgrade it") || strings.Contains(string(said), "joined the cluster") {
+	if !strings.Contains(string(said), "upgrade it") || strings.Contains(string(said), "joined the cluster") {
 		t.Errorf("under a new name, the previous program said:\n%s", said)
 	}
 	replace(last, present)

@@ -14,7 +14,7 @@ import (
 
 // WritePrivate replaces a file whole or not at all, with one that only its owner can read.
 // It writes through a symbolic link, and keeps the owner of a file that root replaces. A file that was shared with its group alone stays so.
-func WritePrivate(path string, data []byte) error {
+func WritePrivate(path string, data ...[]byte) error {
 	old, err := os.Stat(path)
 	switch _, noLink := os.Lstat(path); {
 	case err == nil && !old.Mode().IsRegular():
@@ -29,7 +29,7 @@ func WritePrivate(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return write(path, old, data)
+	return write(path, old, data...)
 }
 
 // WritePrivateLike makes a file that those who can read another one can read too.
@@ -41,7 +41,7 @@ func WritePrivateLike(path, other string, data []byte) error {
 	return write(path, like, data)
 }
 
-func write(path string, old fs.FileInfo, data []byte) error {
+func write(path string, old fs.FileInfo, data ...[]byte) error {
 	dir := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
 	if err != nil {
@@ -53,8 +53,10 @@ func write(path string, old fs.FileInfo, data []byte) error {
 			return err
 		}
 	}
-	if _, err := file.Write(data); err != nil {
-		return err
+	for _, piece := range data {
+		if _, err := file.Write(piece); err != nil {
+			return err
+		}
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err

@@ -30,6 +30,8 @@ const (
 	Versions = root + "versions/" // + version
 	// Ages says how long the store has run since some of its revisions.
 	Ages = root + "ages"
+	// Pulse says when a lesson was last running.
+	Pulse = root + "pulse"
 	// BackupMarks shows which backups are of this store's past.
 	BackupMarks = root + "backup-marks"
 	// Label is written once, before a node makes any other call.

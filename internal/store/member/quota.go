@@ -17,14 +17,14 @@ import (
 const QuotaBytes = 8 << 30
 
 // creates reports whether a request puts a record under a key that it expects to be missing.
-// The mark that a sweep needs has no value, and no room expires without the record of ages.
+// The mark that a sweep needs has no value, and the records of time are let in, since no room expires without them.
 func creates(request any) bool {
 	txn, _ := request.(*pb.TxnRequest)
 	if slices.ContainsFunc(txn.GetSuccess(), func(op *pb.RequestOp) bool { return creates(op.GetRequestTxn()) }) {
 		return true
 	}
 	return slices.ContainsFunc(txn.GetCompare(), func(c *pb.Compare) bool {
-		return c.Result == pb.Compare_EQUAL && c.GetModRevision() == 0 && string(c.Key) != layout.Ages &&
+		return c.Result == pb.Compare_EQUAL && c.GetModRevision() == 0 && !slices.Contains([]string{layout.Ages, layout.Pulse}, string(c.Key)) &&
 			slices.ContainsFunc(txn.Success, func(op *pb.RequestOp) bool {
 				return slices.Equal(op.GetRequestPut().GetKey(), c.Key) && len(op.GetRequestPut().GetValue()) > 0
 			})

@@ -10,52 +10,50 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/store/disk"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
 // Salvage reads from the disk of one stopped member, without a quorum and without
 // changing the disk. It counts the whole log as committed: a follower learns only
 // afterwards that a write was acknowledged. It names every record that fails its checksum, old ones too.
-func Salvage(ctx context.Context, dir string, reads *pb.TxnRequest) (_ *pb.TxnResponse, badKeys []string, _ error) {
+func Salvage(ctx context.Context, dir string, read func(etcdserver.RaftKV) error) (badKeys []string, _ error) {
 	source := currentDir(dir)
 	if _, err := os.Stat(source); err != nil {
-		return nil, nil, fmt.Errorf("%s holds no store: %w", dir, err)
+		return nil, fmt.Errorf("%s holds no store: %w", dir, err)
 	}
 	switch lock, err := lockDir(dir); {
 	case err == nil:
 		defer lock.Close()
 	case !errors.Is(err, syscall.EROFS): // no member can run on that
-		return nil, nil, err
+		return nil, err
 	}
 	scratch, err := os.MkdirTemp("", "brightrelay-salvage")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer os.RemoveAll(scratch)
 	bad, err := disk.Salvage(dataDir(scratch), source, scratch)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 
 	// It has no certificate, so the old members, if any still run, will not listen to it.
 	const name = "salvage"
 	config, err := etcdConfig(name, map[string]string{name: "127.0.0.1:0"}, scratch, newZap(slog.New(slog.DiscardHandler)))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	config.ForceNewCluster = true
 	etcd, err := etcdserver.NewServer(config)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	etcd.Start()
 	defer etcd.HardStop()
 	select {
 	case <-etcd.ReadyNotify():
-		response, err := etcd.Txn(ctx, reads)
-		return response, bad, err
+		return bad, read(etcd)
 	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+		return nil, ctx.Err()
 	}
 }

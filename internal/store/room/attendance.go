@@ -86,6 +86,8 @@ type Attendance struct {
 	Pages int `json:"pages,omitempty"`
 	// NewPages are the last of those, which the change in hand has taken out of the record. The store writes them with it.
 	NewPages [][]Stay `json:"-"`
+	// Mended are the pages that a restore has corrected, by number. The store writes them likewise.
+	Mended map[int][]Stay `json:"-"`
 	// Earlier counts the leading Stays that a backup has taken from pages.
 	Earlier int `json:"earlier,omitempty"`
 

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// MaxRestoredStays fit one transaction. A room with more gets back its latest.
-const MaxRestoredStays = 8000
-
 // ForBackup returns the room with all of its attendance in the record. Open stays are seldom stored, so it extends them to the backup's time.
 func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 	r.Attendance.Stays, r.Attendance.Pages, r.Attendance.Earlier = slices.Concat(earlier, r.Attendance.Stays), 0, len(earlier)
@@ -19,32 +16,92 @@ func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 	return r
 }
 
-// FitStays returns the longest run of rooms from the first that has at most so many stays to restore.
-func FitStays(rooms []Room, most int) []Room {
-	for i, r := range rooms {
-		const inEvents = 4 // a stay's events are that many times its own size
-		if most -= min(len(r.Attendance.Stays)+inEvents*len(r.Attendance.latest()), MaxRestoredStays); most < 0 {
-			return rooms[:i]
-		}
-	}
-	return rooms
-}
-
 // toRestore ends the stays that were open at the backup.
-func (a Attendance) toRestore() (stays []Stay) {
-	for _, s := range a.Stays[max(0, len(a.Stays)-MaxRestoredStays):] {
-		stays = append(stays, Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), Final: true})
+func toRestore(saved []Stay) []Stay {
+	stays := make([]Stay, len(saved))
+	for i, s := range saved {
+		stays[i] = s.restored()
 	}
 	return stays
+}
+
+func (s Stay) restored() Stay {
+	return Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), Final: true}
+}
+
+// AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.
+func (r *Room) AddPart(part Room, readPages func() ([][]Stay, error)) error {
+	a, stays, next := &r.Attendance, part.Attendance.Stays, part.progress()
+	switch done := r.Restoring.Done; {
+	case r.Restoring.Backup != part.backupName():
+		pages, err := readPages()
+		if err != nil {
+			return err
+		}
+		if stays, next.Backup = a.mend(pages, stays), ""; done+len(stays)+len(a.Mended) == 0 {
+			return nil
+		}
+	case done >= part.Part.From+len(stays):
+		return nil
+	case done != part.Part.From:
+		return &FieldError{"part", "must follow the one before"}
+	}
+	a.addPage(toRestore(stays))
+	r.notePart(part, next)
+	return nil
+}
+
+// notePart brings back the events with the last part, unless this very record will end their lesson.
+func (r *Room) notePart(part Room, progress Restoring) {
+	running := r.Identity == part.Identity && r.Outbox.Lesson != 0 && r.Outbox.Lesson == part.Outbox.Lesson
+	if r.Restoring = progress; part.IsLastPart() && !running {
+		r.Outbox.Restored = part.LastEvents()
+	}
+}
+
+// mend corrects the finished stays of which a backup knows more, and returns those of its stays that are new.
+func (a *Attendance) mend(pages [][]Stay, saved []Stay) (missing []Stay) {
+	type place struct{ page, i int }
+	places, lists := map[Stay][]place{}, slices.Concat(pages, [][]Stay{a.Stays})
+	start := func(s Stay) Stay { return Stay{Member: s.Member, From: s.From} }
+	for page, stays := range lists {
+		for i, s := range stays {
+			places[start(s)] = append(places[start(s)], place{page, i})
+		}
+	}
+	a.Mended = map[int][]Stay{}
+	for _, s := range saved {
+		found := places[start(s)]
+		if len(found) == 0 {
+			missing = append(missing, s)
+			continue
+		}
+		at := found[0]
+		places[start(s)] = found[1:]
+		if stored := &lists[at.page][at.i]; stored.Final && s.knowsMoreThan(*stored) {
+			if *stored = s.restored(); at.page < len(pages) {
+				a.Mended[at.page] = pages[at.page]
+			}
+		}
+	}
+	return missing
+}
+
+// knowsMoreThan compares a backup's stay with the same one as it is stored. Either may be the later.
+func (s Stay) knowsMoreThan(stored Stay) bool {
+	if s.Until <= stored.Until {
+		return s.Final && !s.Estimated && stored.Estimated
+	}
+	return stored.Estimated || !s.restored().Estimated || s.Opened > stored.Until
 }
 
 // latest returns those of a backup's stays that were in the record.
 func (a Attendance) latest() []Stay { return a.Stays[min(max(a.Earlier, 0), len(a.Stays)):] }
 
-// lastEvents returns what a backup's room had yet to deliver, and the end of its lesson.
-func (r Room) lastEvents() Batch {
-	r = r.Clone()
+// LastEvents returns what a backup's room had yet to deliver, and the end of its lesson.
+func (r Room) LastEvents() Batch {
 	r.Attendance.Stays = r.Attendance.latest()
+	r = r.Clone()
 	for i, s := range r.Attendance.Stays {
 		r.Attendance.Stays[i].Estimated, r.Attendance.Stays[i].Opened = s.Estimated || s.Open(), 0
 	}

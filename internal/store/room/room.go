@@ -102,6 +102,9 @@ type Room struct {
 	Outbox     Outbox     `json:"outbox,omitzero"`
 	// Take is the running one, or else the last: see TrackTake.
 	Take Take `json:"take,omitzero"`
+	// Part is set only on the way from a backup to the store, and Restoring only between a room's first part and its last.
+	Part      Part      `json:"part,omitzero"`
+	Restoring Restoring `json:"restoring,omitzero"`
 	// Booked is when the last long-lived token ends. The room is kept until then.
 	Booked time.Time `json:"booked,omitzero"`
 	// Identity is drawn when the record is made. An ID can be used again, and its epochs then start

@@ -75,3 +75,11 @@ func (r Room) Validate() error {
 	}
 	return r.Budget.Validate()
 }
+
+// Validate checks a batch that comes from a backup.
+func (b Batch) Validate() error {
+	if len(b.Events) == 0 || b.Outbox == "" {
+		return &FieldError{"events", "must not be empty, and nor must outbox"}
+	}
+	return ValidateID("room", b.Room)
+}

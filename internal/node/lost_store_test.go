@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// awaitPulse returns once the store knows that a lesson ran after a time.
+func (s *site) awaitPulse(after time.Time) {
+	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
+	defer conn.Close()
+	eventually(s.t, "get a pulse", func(ctx context.Context) error {
+		var pulse struct{ At time.Time }
+		found, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(layout.Pulse)})
+		if len(found.GetKvs()) == 0 || json.Unmarshal(found.Kvs[0].Value, &pulse) != nil || pulse.At.Before(after) {
+			return fmt.Errorf("the last was at %v, %w", pulse.At, err)
+		}
+		return nil
+	})
+}
+
+// The only node has nowhere to hand its lesson, so its disk is left as a crash or a snapshot would show it.
+func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t), t.TempDir()
+	first := s.start("first", "--data-dir", dir, "--drain-timeout", "1s")
+	tokens := makeRoom(t, first.api, "maths", "ann", "bob")
+	join := func(n *local, member string) {
+		eventually(t, "join", func(context.Context) error {
+			joined, err := client.Join(t.Context(), client.Config{URLs: []string{n.url}, Token: tokens[member], Audio: true})
+			if err == nil {
+				t.Cleanup(joined.Close)
+			}
+			return err
+		})
+	}
+	join(first, "ann")
+	running := time.Now().Add(3 * time.Second)
+	s.awaitPulse(running)
+	first.stop()
+	latest := time.Now().Add(store.PulseEvery)
+
+	saved := must(store.Salvage(t.Context(), dir)).Rooms[0].Attendance
+	if until := saved.Stays[len(saved.Stays)-1].Until.Time(); until.Before(running) || until.After(latest) {
+		t.Errorf("a visit that ended between %v and %v is salvaged as %+v", running, latest, saved)
+	}
+
+	s.clock = func() time.Time { return time.Now().Add(time.Minute) }
+	join(s.start("first", "--data-dir", dir), "bob")
+	records := s.openStore()
+	defer records.Close()
+	var now room.Room
+	eventually(t, "read the room", func(ctx context.Context) (err error) { now, err = records.Get(ctx, "maths"); return err })
+	if saved.Started == 0 || now.Attendance.Started <= saved.Started {
+		t.Errorf("%+v would be billed under the ID of %+v", now.Attendance, saved)
+	}
+}

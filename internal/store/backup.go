@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+const (
+	// backupPageBytes ends a page. The rooms that are being read by then still go into it, each of them whole.
+	backupPageBytes = 2 << 20
+	// recordBytes is what a room counts for, apart from its attendance.
+	recordBytes = 2 << 10
+	// RoomsAtOnce have their attendance read or written side by side.
+	RoomsAtOnce = 16
+	// inBacklog begins a cursor that is past the rooms. No ID has it.
+	inBacklog = "/"
+)
+
+// reader reads a running store, or the disk of a stopped member.
+type reader struct {
+	read func(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error)
+	note func(unreadable error)
+}
+
+func (s *Store) reader() reader { return reader{s.read, s.noteUnreadable} }
+
+// Backup is what a store is rebuilt from, or a page of that.
+type Backup struct {
+	Rooms   []room.Room
+	Backlog []room.Batch
+	// Unreadable has the keys of what it lacks.
+	Unreadable []string
+	Origin     Origin
+	// Next, unless empty, is where the next page starts.
+	Next string
+}
+
+// Backup returns the first page of the present, or the one at a page's Next and revision. Open stays end at the given time.
+func (s *Store) Backup(ctx context.Context, next string, revision int64, at time.Time) (Backup, error) {
+	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, at: at}
+	err := b.fill(ctx, backupPageBytes)
+	if err == nil {
+		b.Origin, err = s.Origin(ctx, b.revision)
+	}
+	return b.Backup, err
+}
+
+// backupReading is a page that is being filled.
+type backupReading struct {
+	reader
+	Backup
+	revision int64
+	at       time.Time
+	space    atomic.Int64 // in bytes
+}
+
+func (b *backupReading) fill(ctx context.Context, bytes int64) error {
+	const longestStep = 512
+	b.space.Store(bytes)
+	for step := 2 * RoomsAtOnce; ; step = min(2*step, longestStep) { // a few rooms may fill the page
+		add := b.addRooms
+		if strings.HasPrefix(b.Next, inBacklog) {
+			add = b.addBacklog
+		}
+		if err := add(ctx, step); err != nil || b.Next == "" || b.space.Load() <= 0 {
+			return err
+		}
+	}
+}
+
+func (b *backupReading) addRooms(ctx context.Context, limit int) error {
+	page, err := b.list(ctx, b.Next, limit, b.revision)
+	if err != nil {
+		return err
+	}
+	b.revision = page.Revision
+	rooms, lacking := page.Rooms, make([]bool, len(page.Rooms))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(RoomsAtOnce)
+	for i, r := range rooms {
+		if b.space.Load() <= 0 {
+			page.endAfter(i)
+			break
+		}
+		reads.Go(func() error {
+			pages, err := b.pages(ctx, r, b.revision)
+			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
+				lacking[i], err = true, nil
+			}
+			rooms[i] = r.ForBackup(slices.Concat(pages...), b.at)
+			b.space.Add(-int64(recordBytes + rooms[i].BillBytes()))
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for i, r := range page.Rooms {
+		if b.Next = r.ID; r.Closed { // its record may still hold its last bill
+			if last := r.LastEvents(); len(last.Events) > 0 {
+				b.Backlog = append(b.Backlog, last)
+			}
+			continue
+		}
+		if b.Rooms = append(b.Rooms, r); lacking[i] {
+			b.Unreadable = append(b.Unreadable, layout.Attendance+r.ID)
+		}
+	}
+	if b.Unreadable = append(b.Unreadable, page.Unreadable...); !page.More {
+		b.Next = inBacklog
+	}
+	return nil
+}
+
+func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
+	after := layout.Backlog + strings.TrimPrefix(b.Next, inBacklog)
+	found, err := b.read(ctx, &pb.RangeRequest{Key: []byte(after + "\x00"), RangeEnd: prefixEnd(layout.Backlog), Limit: int64(limit), Revision: b.revision})
+	if err != nil {
+		return err
+	}
+	batches, unreadable := decodeAll(found.Kvs, decodeJSON[room.Batch], b.note)
+	b.Backlog, b.Unreadable = append(b.Backlog, batches...), append(b.Unreadable, unreadable...)
+	for _, kv := range found.Kvs {
+		b.Next = inBacklog + strings.TrimPrefix(string(kv.Key), layout.Backlog)
+		b.space.Add(-int64(len(kv.Value)))
+	}
+	if !found.More {
+		b.Next = ""
+	}
+	return nil
+}
+
+// RestoreBacklog stores a backup's batches. Each gets the key that it had, so a repeat adds none.
+func (s *Store) RestoreBacklog(ctx context.Context, batches []room.Batch) error {
+	for len(batches) > 0 {
+		some := room.Fit(batches[:min(len(batches), maxOps)], room.RestoreBytes, room.Batch.Bytes)
+		var writes []*pb.RequestOp
+		for _, b := range some {
+			writes = append(writes, batchOps(b)...)
+		}
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
+			return err
+		}
+		batches = batches[len(some):]
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// PulseEvery is how often the store is told that lessons are running. Their records are written too seldom to show that.
+const PulseEvery = 2 * time.Second
+
+// pulse is the record under layout.Pulse.
+type pulse struct {
+	At time.Time `json:"at"`
+	// Resumed is when a starting node last found that the pulse had stopped.
+	Resumed time.Time `json:"resumed,omitzero"`
+}
+
+// Pulse notes that lessons are running, unless another node has just done so.
+func (s *Store) Pulse(ctx context.Context) error {
+	_, err := s.beat(ctx, false)
+	return err
+}
+
+// Resume is Pulse for a node that starts. It returns when the cluster last began again after a stop
+// that outlasted every visit. The store may since be a snapshot, whose lessons have ended elsewhere.
+func (s *Store) Resume(ctx context.Context) (time.Time, error) {
+	p, err := s.beat(ctx, true)
+	return p.Resumed, err
+}
+
+func (s *Store) beat(ctx context.Context, starting bool) (p pulse, err error) {
+	_, err = s.swap(ctx, []string{layout.Pulse}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		p = decodeOrZero[pulse](current[0], s.noteUnreadable)
+		now := s.now().UTC()
+		switch silence := now.Sub(p.At).Abs(); {
+		case silence < PulseEvery/2:
+			return nil, nil
+		case starting && silence > room.LeaveAfter:
+			p.Resumed = now
+		}
+		p.At = now
+		value, err := json.Marshal(p)
+		return []*pb.RequestOp{putOp(layout.Pulse, value)}, err
+	})
+	return p, err
+}

@@ -1,0 +1,144 @@
+package room
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+)
+
+// restoredRoom keeps its pages as the store would.
+type restoredRoom struct {
+	Room
+	pages  [][]Stay
+	events []Event
+}
+
+func (r *restoredRoom) take(t *testing.T, parts ...Room) {
+	t.Helper()
+	for _, part := range parts {
+		before := r.Clone()
+		if r.Created.IsZero() {
+			r.Restore(part, part.Created, 1)
+		} else if err := r.AddPart(part, func() (pages [][]Stay, _ error) {
+			for _, page := range r.pages {
+				pages = append(pages, slices.Clone(page))
+			}
+			return pages, nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		r.Track(&before, part.Created)
+		a := &r.Attendance
+		for number, page := range a.Mended {
+			r.pages[number] = page
+		}
+		r.pages, r.events = append(r.pages, a.NewPages...), append(r.events, r.Outbox.Restored.Events...)
+		a.NewPages, a.Mended, r.Outbox.Restored = nil, nil, Batch{}
+	}
+}
+
+func (r *restoredRoom) expect(t *testing.T, saved Room) {
+	t.Helper()
+	if got := slices.Concat(r.pages...); r.Restoring.Done > 0 || !slices.Equal(got, toRestore(saved.Attendance.Stays)) {
+		t.Fatalf("it has %d stays for %d, beginning %+v, and is at %+v", len(got), len(saved.Attendance.Stays), got[0], r.Restoring)
+	}
+}
+
+func TestARestoreThatStopsAnywhereShowsItAndAnyLaterBackupCompletesIt(t *testing.T) {
+	later := New("busy", time.Unix(1e9, 0))
+	for i := range Millis(12_000) {
+		later.Attendance.Stays = append(later.Attendance.Stays, Stay{Member: fmt.Sprintf("%040d", i%8), From: 1e12 + i, Until: 2e12, Final: true})
+	}
+	earlier := later
+	earlier.Attendance.Stays = later.Attendance.Stays[:10_000]
+	parts := earlier.Parts()
+	if len(parts) < 3 || slices.ContainsFunc(parts, func(part Room) bool { return part.BillBytes() > RestoreBytes }) {
+		t.Fatalf("it has %d parts, or one is too large", len(parts))
+	}
+	for stop := 1; stop < len(parts); stop++ {
+		for _, second := range []Room{earlier, later} {
+			var r restoredRoom
+			if r.take(t, parts[:stop]...); r.Restoring.Done == 0 {
+				t.Errorf("%d parts pass for the whole", stop)
+			}
+			for _, part := range second.Parts() {
+				r.take(t, part, part) // as after a lost answer
+			}
+			r.expect(t, second)
+		}
+	}
+}
+
+func TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder(t *testing.T) {
+	c := newClass()
+	var backups []Room
+	backUp := func(after int) {
+		c.pass(after)
+		backups = append(backups, c.room.Clone().ForBackup(nil, c.now))
+	}
+	c.join("ann/1")
+	backUp(5)
+	c.leave("ann/1")
+	backUp(5)
+	c.join("ann/2")
+	c.join("bob/1")
+	c.pass(30)
+	c.silent["bob"] = true
+	backUp(10) // it overestimates bob's visit
+	c.leave("ann/2")
+	c.leave("bob/1")
+	backUp(30)
+	for _, order := range [][]int{{0, 3}, {3, 0}, {1, 2}, {2, 1}, {2, 3}, {3, 2}, {1, 3, 1}} {
+		var r restoredRoom
+		for _, i := range order {
+			r.take(t, backups[i])
+		}
+		r.expect(t, backups[slices.Max(order)])
+		if !slices.ContainsFunc(r.events, func(e Event) bool { return e.Type == MemberLeft && e.Member == "bob" }) {
+			t.Errorf("in the order %v, the later visit has no event", order)
+		}
+	}
+}
+
+func TestALessonFromBeforeAStopTakesInNoNewOne(t *testing.T) {
+	for client, bills := range map[string]int{"ann/1": 1, "ann/2": 2, "bob/1": 2} {
+		c := newClass()
+		c.join("ann/1")
+		c.pass(10)
+		c.now, c.clients = c.now.Add(time.Minute), nil
+		c.move()
+		c.room.EndStoppedLesson(c.room.Clone(), Presence{}, []string{client}, c.now)
+		c.join(client)
+		c.pass(10)
+		c.leave(client)
+		c.pass(20)
+		names := map[string]bool{}
+		for _, e := range c.room.Outbox.Events {
+			if strings.HasSuffix(e.Name, "_end") {
+				names[e.Name] = true
+			}
+		}
+		if len(names) != bills {
+			t.Errorf("with %s back, the bills have %d IDs: %s", client, len(names), c.events())
+		}
+	}
+}
+
+func TestARestoreRepeatsABillAsItWas(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(5)
+	repeated := c.room.Clone().ForBackup(nil, c.now).LastEvents().Events
+	c.pass(25)
+	c.leave("ann/1")
+	c.pass(20)
+	knownbug.Expect(t, "restore-shortens-bill", func(t testing.TB) {
+		if sent := c.room.Outbox.Events; repeated[len(repeated)-1].At != sent[len(sent)-1].At {
+			t.Errorf("%+v is repeated as %+v", sent, repeated)
+		}
+	})
+}
