@@ -13,6 +13,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -20,7 +21,7 @@ import (
 func (s *site) registerElder(url string) (process string) {
 	const key = "brightrelay/relays/elder"
 	process = api.ProcessName(time.Now())
-	s.put(key, string(checksum.Add([]byte(key), fmt.Appendf(nil, `{"v":2,"name":"elder","url":%q,"started":%q}`, url, process))))
+	s.put(key, string(checksum.Add([]byte(key), fmt.Appendf(nil, `{"v":%d,"name":"elder","url":%q,"started":%q}`, compat.Newest, url, process))))
 	return process
 }
 

@@ -25,6 +25,13 @@ func TestClientsThatAllLieKeepOnlyTheirSessionsOnTheCutOffRelayAndOnlyWhileItIsC
 	if m := dial(t, l.owner.URL, again).next(protocol.TypeWelcome); m.Error == nil {
 		t.Error("the cut-off relay let in another client of his")
 	}
+	t.Run("the removal waits for that relay", func(t *testing.T) {
+		knownbug.Tolerate(t, "removal-beside-liars-or-a-copy", func(t testing.TB) {
+			if l.removeBob(t.Context()) == nil {
+				t.Error("it is acknowledged while he has a session there")
+			}
+		})
+	})
 	heal()
 	l.atOwner["bob"].next(protocol.TypeError)
 }

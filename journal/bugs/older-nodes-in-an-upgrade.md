@@ -1,0 +1,18 @@
+# In an upgrade, a node of 9cdb8be deletes idle rooms, and a rebuild evicts older nodes
+
+**State:** open. Both are decided where this program has no say.
+
+**Found by:** a model-run outside test of the operator's tools.
+
+**How it showed:** the last node of 9cdb8be deleted a room that had been idle for its `room-expiry`, which is seven days by default. And a store that was rebuilt in mid-upgrade began at the newest version, so the relay that was still to upgrade was evicted.
+
+**Cause:** the older program sweeps by its own setting, through its own member of the store. And an empty store cannot tell a rebuild from a new cluster, which must start at the newest version.
+
+**Fix:** none. A rolling upgrade to this release starts from a952c4fe, which expires no room by default. An evicted relay loses nothing, says why it exits, and rejoins once it is upgraded.
+If an older node comes first, the rebuilt cluster has its version. A restore then [no longer drops attendance](backups-drop-bills.md).
+
+**Test:** `TestAnOlderProgramThatRegistersAfterTheRiseIsEvicted` in `internal/node` shows the eviction. The deletion has no test, since it takes the program of 9cdb8be.
+
+**Cost:** none.
+
+**What failed:** on paper, [booking every room far ahead](../room-expiry.md), and starting new clusters at the oldest version. Each new cluster would then bill nothing until it was raised.
