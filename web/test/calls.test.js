@@ -7,7 +7,7 @@ import { TutorCalls } from "../sdk/tutor.js";
 
 /** @typedef {{node: string, at: number, method: string, name: string, since: string, brief: boolean}} Try */
 
-const headers = () => ({ "Brightrelay-Time": new Date().toISOString(), "Brightrelay-Version": "3" });
+const headers = () => ({ "Brightrelay-Time": new Date(Date.now() + 1000).toISOString(), "Brightrelay-Version": "3" });
 const done = () => new Response(null, { status: 204, headers: headers() });
 const refuse = (/** @type {string} */ code, more = {}) => Response.json({ code, message: code, ...more }, { status: 503, headers: headers() });
 const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -43,7 +43,7 @@ test("all tries have one name, and the date of the first that may be stored", as
   const answers = [() => refuse("busy", { unstored: true }), () => refuse("unavailable"), () => refuse("pending"), done];
   const { calls, tries, outcome } = play(t, (_, count) => answers[count - 1]());
   assert.equal(await outcome(calls.make("DELETE", "ann")), "ok");
-  assert.deepEqual(tries.map(({ name, since }) => [name, Date.parse(since) >= 0 ? Date.parse(since) : since]), [0, 100, 100, "stored"].map((since) => [tries[0].name, since]));
+  assert.deepEqual(tries.map(({ name, since }) => [name, Date.parse(since) >= 0 ? Date.parse(since) : since]), [1000, 1100, 1100, "stored"].map((since) => [tries[0].name, since]));
 });
 
 test("a call that the room has forgotten fails only if a try may be stored", async (t) => {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/platform/wait"
@@ -53,11 +54,6 @@ func Repeat(ctx context.Context, patience time.Duration, call func() error) erro
 	return repeat(ctx, patience, 1, call)
 }
 
-// Repeat is the function of that name, but however short the patience, it gives up on no node's word until all have had a try.
-func (c *Client) Repeat(ctx context.Context, patience time.Duration, call func() error) error {
-	return repeat(ctx, patience, 1+len(c.Others), call)
-}
-
 // Choose passes over the nodes that do not answer promptly. A paused one would hold up a call for its whole timeout.
 func (c *Client) Choose(ctx context.Context) {
 	for range c.Others {
@@ -72,7 +68,9 @@ func (c *Client) Choose(ctx context.Context) {
 func repeat(ctx context.Context, patience time.Duration, untried int, call func() error) error {
 	repeating, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	lastTry := time.Now().Add(patience - retryPause)
+	patient, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	giveUpInTime := sync.OnceFunc(func() { context.AfterFunc(patient, giveUp) })
 	var settled time.Time
 	var pending error
 	err := Retry(repeating, func() error {
@@ -82,8 +80,8 @@ func repeat(ctx context.Context, patience time.Duration, untried int, call func(
 		} else if CodeOf(err) == CodePending {
 			pending = err
 		}
-		if untried--; time.Now().After(lastTry) && (untried <= 0 || pending != nil) {
-			giveUp()
+		if untried--; untried <= 0 || pending != nil {
+			giveUpInTime()
 		}
 		return err
 	})

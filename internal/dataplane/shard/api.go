@@ -50,7 +50,7 @@ type SessionConfig struct {
 	// Prepared, with Early, waits for Connect for as long as the client is there, and weighs nothing until then.
 	Prepared bool
 	// OnEvent is called in order, off the packet path, on a goroutine that the
-	// shard's sessions share. It may call the Engine, but should not wait long.
+	// room's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)
 	// OnValue takes what the client sends on the control channel. It is called as OnEvent is, and may keep the value.
 	OnValue func(channel.Lane, []byte)

@@ -140,7 +140,7 @@ func (s *Session) deliverValue(lane channel.Lane, value []byte) {
 	case !s.mayUse(lane):
 		s.shard.count(DroppedChannel)
 	case s.config.OnValue != nil:
-		s.shard.events.Post(func() { s.config.OnValue(lane, kept) })
+		s.room.events.Post(func() { s.config.OnValue(lane, kept) })
 	}
 }
 

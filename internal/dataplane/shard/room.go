@@ -7,12 +7,15 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // Room is one lesson on this relay.
 type Room struct {
 	shard *shard
+	// events come from the thread. Each room has its own, so one that is slow to take them delays no other.
+	events mailbox.Mailbox
 
 	// mu guards the fields below it. It is held while commands
 	// are sent, which keeps them in order; the shard's thread never takes it.
@@ -36,6 +39,7 @@ type Room struct {
 
 func newRoom(s *shard, config RoomConfig) *Room {
 	r := &Room{shard: s, members: config.Members, watchers: config.Watchers, standby: config.Standby, behind: config.Behind, budget: config.Budget}
+	r.events.RunOnDemand()
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {

@@ -280,6 +280,6 @@ func (s *Session) close() {
 
 func (s *Session) emit(event Event) {
 	if s.config.OnEvent != nil {
-		s.shard.events.Post(func() { s.config.OnEvent(event) })
+		s.room.events.Post(func() { s.config.OnEvent(event) })
 	}
 }

@@ -36,9 +36,7 @@ type shard struct {
 	candidates  atomic.Pointer[[]netip.AddrPort]
 	connectedAt atomic.Int64    // see Port
 	commands    mailbox.Mailbox // to the thread
-	events      mailbox.Mailbox // from it
 	chores      chores
-	newEvents   chan struct{}
 	stopped     chan struct{}
 	shared      shared
 
@@ -91,7 +89,6 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 	s := &shard{
 		engine:    e,
 		index:     len(e.shards),
-		newEvents: make(chan struct{}, 1),
 		stopped:   make(chan struct{}),
 		conn:      conn,
 		waiter:    waiter,
@@ -106,7 +103,6 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 	s.shared.due.Store(int64(s.lastSweep))
 	s.outbox.Dropped = func(to netip.AddrPort, size int) { s.byAddr[to].session.unsent(size) }
 	s.commands.Wake = waiter.Wake
-	s.events.Wake = mailbox.Ring(s.newEvents)
 	return s, nil
 }
 
@@ -127,11 +123,6 @@ func (s *shard) run() {
 	s.meter.clocks = openCPUClocks()
 	defer s.meter.clocks.close()
 	s.meter.from, s.meter.used = udp.Now(), s.meter.clocks.read()
-	go func() {
-		for range s.newEvents {
-			s.events.Run()
-		}
-	}()
 	for !s.stopping {
 		s.sleep()
 		s.step()
@@ -143,7 +134,6 @@ func (s *shard) run() {
 		session.close()
 	}
 	s.release()
-	close(s.newEvents)
 	close(s.stopped)
 }
 

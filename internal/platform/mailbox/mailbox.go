@@ -32,6 +32,18 @@ func Ring(bell chan<- struct{}) func() {
 	}
 }
 
+// RunOnDemand sets a Wake that does the work, in order, on a goroutine that lasts no longer than the work.
+func (m *Mailbox) RunOnDemand() {
+	var running sync.Mutex
+	m.Wake = func() {
+		go func() {
+			running.Lock()
+			defer running.Unlock()
+			m.Run()
+		}()
+	}
+}
+
 // Post queues work, unless the mailbox is closed.
 func (m *Mailbox) Post(work func()) bool {
 	m.mu.Lock()
