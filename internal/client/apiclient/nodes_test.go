@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -32,11 +33,11 @@ func TestEveryNodeGetsATryHoweverLongTheOthersTake(t *testing.T) {
 			if chooses {
 				c.Choose(t.Context())
 			}
-			read := func() error { _, err := c.Room(t.Context(), "maths"); return err }
-			if err := c.Repeat(t.Context(), time.Second, read); err != nil || time.Since(began) > most {
+			read := func(context.Context) error { _, err := c.Room(t.Context(), "maths"); return err }
+			if err := c.Once(t.Context(), time.Second, read); err != nil || time.Since(began) > most {
 				t.Errorf("after %v: %v", time.Since(began), err)
 			}
-			if c.Others[1] = "http://dead"; c.Repeat(t.Context(), 0, read) == nil {
+			if c.Others[1] = "http://dead"; c.Once(t.Context(), 0, read) == nil {
 				t.Error("it succeeded with no node alive")
 			}
 		})
