@@ -78,7 +78,9 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		return errNoRelay
 	}
 	self := candidates[:0]
-	if candidates[0].reached {
+	// A lesson in progress stays where it is, but the next one goes to the room's region, however soon it follows.
+	betweenLessons := r.Region != "" && r.Attendance.Started == 0 && len(r.Attendance.Stays) > 0
+	if candidates[0].reached && (!betweenLessons || nearestWithSpace(candidates, cost(*r))[0].reached) {
 		self = candidates[:1]
 	}
 	var owner string
