@@ -17,10 +17,21 @@ until its connection times out, and a tutor who then ends the lesson would be bi
 
 A deletion in mid-lesson therefore leaves the record to the owner for one more round.
 
-The first `Observe` knew only when each member was last heard. Once members could return while the store is down, that billed a five-minute absence in an outage as presence.
-The owner now keeps spans, and the record says up to when it has taken them in. A room that is deleted and made again at once needs that mark too, or it inherits the spans.
+## Evidence
 
-A join that never connects must not be billed, though it redials for minutes. So a dial only holds a stay open, and packets alone lengthen it.
+The first `Observe` knew only when each member was last heard, and billed a five-minute absence in an outage of the store. The second kept spans, but only for one tenure,
+and took joins and moves for presence. That [billed absences too](bugs/absences-billed-as-exact.md).
+
+| Question | Answer | Why not otherwise |
+| --- | --- | --- |
+| Who keeps spans? | The owner and the standbys, across moves. The owner mirrors its own, with the times that it has watched. | The store may be down just when they are needed. |
+| On which clock? | The cluster's time of day. | Ages come out a little different each time, so evidence that came twice looked new. |
+| What if nobody watched? | A standby is believed for 21 s of silence. Otherwise the visit is estimated. | A longer silence may be only the standby's connection. |
+| When does a slow join's visit begin? | At the join, if that client's first packet comes within 15 s. | With 3 s, a slow join makes an empty visit and a second one. Moving the start would rename its events. |
+| And after an admission, or a failed join? | The empty visit stays, and a later packet begins another. | Neither shows that anyone is there. |
+| Who ends a visit? | The owner, unless the room has none or 100 visits are waiting for it. | Another node cannot know who came back in an outage. |
+
+The record says up to when it has taken the spans in. A room that is deleted and made again at once needs that mark too, or it inherits them.
 
 ## What needs a write
 

@@ -22,11 +22,21 @@ and the event stays where it was. The limit is 250,000 events or 128 MiB.
 My first sketch sent each room's events in order. Then one event that the receiver always refuses, such as a type that it does not know,
 would hold back that lesson's bill for three days. Eight joins at 300 ms each would also pass the goal of 2 s. Standard Webhooks promises no order, and each event has its time.
 
-## Two kinds of failure
+## Whose failure it is
 
-With only a back-off for each event, a full backlog makes 550 requests a second of a receiver that is trying to start. With only one for the receiver,
-a few events that it always refuses make all others wait. So there are both. No answer, 429, 502, 503 and 504 tell of the receiver: after three in a row it gets one
-request at a time, up to 30 s apart. Every failure also puts off its own event, for up to 10 minutes. A redirect is a failure, since a login page answers 200.
+With only a back-off for each event, a full backlog makes 550 requests a second of a receiver that is trying to start. With one verdict on the whole receiver,
+[a type or a room that always fails makes all others wait](bugs/failing-webhooks-hold-up-others.md). So no answer, a 429 or a 5xx holds back only what is like it.
+
+| After | What waits |
+| --- | --- |
+| Any failure | That event, for up to 10 minutes |
+| Three in a row | All retries |
+| Those of three rooms in a row | New events of each type whose last try failed |
+
+What waits goes as probes, a quarter of the trouble's length apart, and at most 30 s. They take turns at blaming the rooms and the types. A new event of an untroubled room
+may take two probes early, so it seldom waits, and the rate stays the same. Any other answer releases everything.
+
+Each type has its own queue, with the newest event first, and eight requests in reserve for new events. So tries that hang cannot take all 512. A redirect is a failure, since a login page answers 200.
 
 In virtual time, every event came through a day of each of five kinds of failure, within 11 minutes of its end.
 
