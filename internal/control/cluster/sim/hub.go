@@ -53,7 +53,8 @@ func (p *process) open(id string) *host {
 	if p.hosts[id] == nil {
 		h := &host{p: p, class: p.w.byID[id]}
 		h.lesson = lesson.New(lesson.Config{
-			Room: id, Relay: p.name, Emit: h.do, OpenMedia: h.openMedia, Credentials: credentials{p.w},
+			TimeOfDay: func() time.Time { return dawn.Add(p.w.now) },
+			Room:      id, Relay: p.name, Emit: h.do, OpenMedia: h.openMedia, Credentials: credentials{p.w},
 			Random: rand.New(rand.NewPCG(p.w.random.Uint64(), 0)), MediaLifetime: signal.MediaLifetime,
 			Version: func() compat.Version { return compat.Newest },
 		}, dawn.Add(p.now()))
