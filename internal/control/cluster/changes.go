@@ -46,6 +46,9 @@ func (c *Cluster) tellOnce(t tell) {
 
 func (c *Cluster) onTell(t tell) ([]api.PersonStats, error) {
 	c.holdCopies(t.Leaves)
+	for _, d := range t.Leaves {
+		c.config.Hub.Leave(d)
+	}
 	if len(t.Faint) > 0 {
 		c.config.Hub.TellFaint(t.From, t.Faint)
 	}

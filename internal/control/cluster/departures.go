@@ -108,7 +108,6 @@ func (c *Cluster) copyLeaves(leaves []room.Departure) {
 func (c *Cluster) holdCopies(leaves []room.Departure) {
 	for _, d := range leaves {
 		c.holdUnproven(heldWord{Departure: d, due: time.Now().Add(signal.MediaLifetime)})
-		c.config.Hub.Leave(d)
 	}
 }
 
