@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -84,7 +85,16 @@ func (c *Client) showLesson(state LessonState) {
 
 // obeyPermissions switches off what a new roster denies this client, so that it stays off when the permission returns.
 func (c *Client) obeyPermissions(roster []Person) {
-	denied := c.deniedIn(roster) &^ c.deniedIn(c.people)
+	me, listed := c.ownEntry(roster)
+	if !listed {
+		return
+	}
+	// The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
+	was, _ := c.ownEntry(c.people)
+	heeded := *cmp.Or(c.denials, &me.Denials)
+	denied := me.Denied&^was.Denied | me.Denials.Above(heeded)
+	c.denials = new(heeded.RaisedTo(me.Denials, track.AllSources))
+	defer c.sayWishes()
 	if denied == 0 {
 		return
 	}
@@ -96,12 +106,11 @@ func (c *Client) obeyPermissions(roster []Person) {
 	o.state = o.state.Without(denied)
 	c.state = new(o.state)
 	o.mu.Unlock()
-	c.sayWishes()
 }
 
-func (c *Client) deniedIn(roster []Person) track.SourceSet {
+func (c *Client) ownEntry(roster []Person) (Person, bool) {
 	if i := slices.IndexFunc(roster, func(p Person) bool { return p.Member == c.member }); i >= 0 {
-		return roster[i].Denied
+		return roster[i], true
 	}
-	return 0
+	return Person{}, false
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // leaveWait is how long Close waits for the relays to hear that the client left.
@@ -73,6 +74,7 @@ type Client struct {
 	room, member string      // once a relay has said
 	lesson       LessonState
 	people       []Person
+	denials      *track.Denials // its own, once a roster has shown them
 	paused       []pausedVideo
 	views        []protocol.View // all that are not Large; a sent message may share them
 	said         said

@@ -15,7 +15,7 @@ func (c *Client) join() protocol.Join {
 	return protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
 		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Hello: !c.conduct.NoChannel,
-		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Messages: true, AV1: c.config.playsAV1()},
+		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Messages: true, Denials: true, AV1: c.config.playsAV1()},
 	}
 }
 

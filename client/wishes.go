@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // sayPerView keeps even the longest list of views under half of the bytes that a relay takes.
@@ -35,13 +37,14 @@ func (c *Client) sayWishes() {
 	}
 }
 
-// stateToSay adds that the program has been told of a recording, which is not the program's to say.
+// stateToSay adds what the client has been told of a recording and of its denials, which is not the program's to say.
 func (c *Client) stateToSay() (state TrackState, known bool) {
 	if c.state != nil {
 		state = *c.state
 	}
 	state.Told = c.lesson.Recording
-	return state, c.state != nil || c.said.state != nil || state.Told
+	state.Denials = *cmp.Or(c.denials, &track.Denials{})
+	return state, c.state != nil || c.said.state != nil || state != TrackState{}
 }
 
 // sendState and sendViews give every socket the same, so that a change that is taken back leaves none behind.

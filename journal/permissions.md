@@ -24,7 +24,7 @@ and one who has been silent for 20 s still is. That is now only the fallback for
 
 The recorder is not among the members. The record answers for its id while `record` is set, so it needs no write, and no list can remove it by accident.
 
-The relay does not keep a device off after a permission returns: the SDK and the Go client do. A latch in the relay would silence for good a plain client, which never sends its state.
+The relay does not keep a device off after a permission returns: the SDK and the Go client do. A latch in the relay would silence for good a plain client, which never sends its state. It [has since been added](bugs/missed-mute-leaves-devices-on.md) for all others.
 
 ## A tutor's calls
 

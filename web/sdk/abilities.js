@@ -27,7 +27,7 @@ export function features(transforms) {
   // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
   const able = {
-    adaptive: true, says_all: true, messages: true, red: PLAYS_RED, copies: transforms, strips_red: transforms && !PLAYS_RED, reports: USES_LIBWEBRTC_SESSIONS,
+    adaptive: true, says_all: true, messages: true, denials: true, red: PLAYS_RED, copies: transforms, strips_red: transforms && !PLAYS_RED, reports: USES_LIBWEBRTC_SESSIONS,
     av1: hasCodec(globalThis.RTCRtpReceiver, "video/AV1"), av1_camera: sendsAV1 && isComputer(),
     av1_screen: sendsAV1 && USES_LIBWEBRTC_SESSIONS, // Gecko obeys the level in the offer, and would shrink a large screen's text
   };

@@ -80,6 +80,8 @@ export class Lesson extends Emitter {
   #allDevices = [this.#microphone, this.#camera, this.#screen];
   /** @type {readonly TrackSource[]} as the devices last followed it */
   #mayPublish = SOURCES;
+  /** @type {number[] | undefined} likewise */
+  #denials;
   /** @type {RosterLesson} as the page was last told */
   #told = {};
   #tutorCalls = new TutorCalls(() => this.#relays?.standing);
@@ -298,15 +300,21 @@ export class Lesson extends Emitter {
 
   /** A device that is no longer allowed is switched off, so that only its owner can switch it on again. */
   #followPermissions() {
-    const before = this.#mayPublish;
-    this.#mayPublish = this.me.mayPublish;
-    for (const kind of before.filter((kind) => !this.#mayPublish.includes(kind))) {
-      const device = this.#allDevices[SOURCES.indexOf(kind)];
+    const counts = this.#people.denials;
+    if (!counts) return;
+    const [before, heeded] = [this.#mayPublish, this.#denials];
+    const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
+    [this.#mayPublish, this.#denials] = [this.me.mayPublish, denials];
+    for (const [i, kind] of SOURCES.entries()) {
+      // The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
+      if (!(heeded && denials[i] > heeded[i]) && (this.#mayPublish.includes(kind) || !before.includes(kind))) continue;
+      const device = this.#allDevices[i];
       const wasOn = device.track;
       device.set(false);
       device.release();
       if (wasOn) this.emit("deviceerror", forbidden(kind));
     }
+    if (denials.some((count, i) => count > (heeded?.[i] ?? 0))) this.#relays?.confirmDenials(denials);
   }
 
   #tellOfLesson() {

@@ -11,7 +11,16 @@ const MARKUP = "<img src=x>Ada";
 /** Runs in a page, which then never learns what it is denied, and goes on sending. */
 function ignorePermissions() {
   const { parse } = JSON;
-  JSON.parse = (text) => parse(text, (key, value) => (key === "denied" ? undefined : value));
+  JSON.parse = (text) => parse(text, (key, value) => (key === "denied" || key === "denials" ? undefined : value));
+}
+
+/** Runs in a page, which then misses each roster that shows a member without the name "Back" after a denial, as in an outage. */
+function missRosters() {
+  const { parse } = JSON;
+  JSON.parse = (text) => {
+    const message = parse(text);
+    return message?.people?.some((/** @type {any} */ person) => person.denials && person.name !== "Back") ? { type: "missed" } : message;
+  };
 }
 
 /** Runs in a page. Each camera costs a core. */
@@ -119,6 +128,24 @@ test("who may do what", async (t) => {
     await Promise.all([tutor.isWarm(), student.isWarm()]);
     await isUnheard(student, tutor);
     await closeWithoutErrors([tutor, student]);
+  });
+
+  await t.test("a page that missed a mute and its lifting is not heard until its user switches on, and the next page is", async () => {
+    const { id, members } = await cluster.room({ link: { name: "clean" } }, {});
+    const tutor = await Tab.join(browser, api, members[0], [withoutCamera]);
+    const student = await Tab.join(browser, api, members[1], [missRosters]);
+    await tutor.plays(1);
+    for (const may_publish of [["camera"], ["camera", "microphone"]]) await cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish });
+    await until("the relay to show the student as muted", () => tutor.page.$(".tile.silent:not(.self)"));
+    await cluster.api("PUT", `rooms/${id}/members/m1`, { name: "Back" });
+    await student.shows(/Unmute\s+Stop video/);
+    await student.click("#microphone");
+    await tutor.plays(1);
+    await closeWithoutErrors([student]);
+    const next = await Tab.join(browser, api, members[1]);
+    await next.isWarm();
+    await tutor.plays(1);
+    await closeWithoutErrors([tutor, next]);
   });
 
   await t.test("students hear each other only while a tutor is there, and cannot act as one", async () => {

@@ -149,6 +149,9 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			if refusal = verdict(recalled, refusal, isRemoval, *record, edited); errors.Is(refusal, errForgotten) {
 				return refusal
 			} else if refusal == nil {
+				if room.Denials.Check(s.Store.Version()) == nil {
+					edited.CountDenials(*record)
+				}
 				*record, c.mayBeStored = edited, true
 			}
 			record.Calls.Note(c.outcome(refusal, isRemoval, now), now)

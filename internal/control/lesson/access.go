@@ -33,6 +33,7 @@ func (l *Lesson) enforceAccess() {
 
 func (l *Lesson) limit(s *Session) {
 	member := l.memberOf(s)
+	l.reviewDenials(s, member)
 	access := media.Access{Denied: s.deniedTracks(member), Watcher: member.Role.Watches(), Recorder: member.Role == room.Recorder}
 	for _, from := range l.record.Members {
 		if from.ID != member.ID && !l.mayReach(from, member) {
@@ -51,7 +52,7 @@ func (l *Lesson) limit(s *Session) {
 
 // deniedTracks has a client without a screen track need both permissions to show a screen in its camera's place.
 func (s *Session) deniedTracks(member room.Member) track.SourceSet {
-	denied := track.AllSources &^ member.MayPublish()
+	denied := track.AllSources&^member.MayPublish() | s.unheeded
 	switch {
 	case member.Waiting:
 		return track.AllSources

@@ -74,6 +74,7 @@ type Lesson struct {
 	histories    map[string]*quality.History
 	pathless     map[string]bool // their last connection here failed
 	misfits      misfits
+	heeded       map[string]*heed
 	reservations map[string]reservation
 	tutors       supervision
 
@@ -112,6 +113,7 @@ func New(config Config, now time.Time) *Lesson {
 		pathless:     map[string]bool{},
 		reservations: map[string]reservation{},
 		misfits:      misfits{},
+		heeded:       map[string]*heed{},
 		mirroring:    mirroring{run: config.Random.Uint64()},
 	}
 	l.after(upkeepEvery, l.upkeep)

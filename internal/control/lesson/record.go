@@ -110,6 +110,7 @@ func (l *Lesson) Drop(revision int64) {
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
 	clear(l.reservations)
+	l.forgetHeeds()
 	l.hearing.since, l.hearing.last, l.deafness = l.now, nil, deafness{}
 	for _, s := range l.sessions {
 		s.evidence.media, s.evidence.newConnection = reach.Witness{}, reach.Comparison{}
@@ -126,6 +127,7 @@ func (l *Lesson) forgetSince(old room.Room) {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)
 			delete(l.pathless, was.ID)
+			delete(l.heeded, was.ID)
 			delete(l.devices, was.ID)
 			delete(l.tutors, was.ID)
 		}

@@ -36,6 +36,7 @@ type StateReport struct {
 
 func (l *Lesson) takeState(s *Session, state protocol.State) {
 	s.channel.reports.states++
+	l.heedOf(s).binds = true
 	s.channel.reports.state, s.reported.state = state, l.now
 	l.setState(s, state)
 	l.passUpSoon(s)
@@ -54,6 +55,7 @@ func (l *Lesson) takeOwnersReports(s *Session, guest Guest) {
 		l.setState(s, guest.State)
 		l.askAgainSoon(s)
 	}
+	l.takeOwnersHeed(s, guest.Heeded)
 	if l.takeLater(&s.reported.views, guest.ViewsAge) || s.channel == nil || s.channel.reports.viewLists == 0 {
 		l.setViews(s, guest.Views)
 	}

@@ -54,12 +54,14 @@ func (l *Lesson) rosterFor(to *Session) protocol.Message {
 func (s *Session) describe(member room.Member, reaches bool) protocol.Person {
 	person := protocol.Person{
 		Member: member.ID, Name: member.Name, Role: string(member.Role), Denied: track.AllSources &^ member.MayPublish(), Waiting: member.Waiting,
+		Denials: member.Denials,
 	}
 	off := track.AllSources
 	if reaches {
 		off, person.SmallOffset = s.deniedTracks(member), s.smallOffset
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
+	person.State.Denials = track.Denials{}
 	return person
 }
 

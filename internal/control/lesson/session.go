@@ -74,7 +74,8 @@ type Session struct {
 	dialledOwner time.Time // when a channel of the client last reached the owner
 
 	media       Peer
-	access      media.Access // that its media has
+	access      media.Access    // that its media has
+	unheeded    track.SourceSet // see denials.go
 	party       *negotiate.Party
 	negotiation negotiation
 	state       protocol.State

@@ -24,6 +24,8 @@ type Features struct {
 	SaysAll bool `json:"says_all,omitempty"`
 	// Messages says that it takes the application's messages, and confirms them.
 	Messages bool `json:"messages,omitempty"`
+	// Denials says that its state has those of the roster.
+	Denials bool `json:"denials,omitempty"`
 	// AV1 says that it plays that codec. The next two say that it also sends its screen or its camera in it, if asked.
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
@@ -44,12 +46,14 @@ func (f *Features) byName() map[string]*bool {
 	return map[string]*bool{
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
 		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
-		"says_all": &f.SaysAll, "messages": &f.Messages,
+		"says_all": &f.SaysAll, "messages": &f.Messages, "denials": &f.Denials,
 	}
 }
 
 // plays is the part that a plain client may have too: what it receives.
-func (f Features) plays() Features { return Features{RED: f.RED, AV1: f.AV1, Messages: f.Messages} }
+func (f Features) plays() Features {
+	return Features{RED: f.RED, AV1: f.AV1, Messages: f.Messages, Denials: f.Denials}
+}
 
 func (f Features) addTo(query url.Values, parameter string) {
 	var names []string

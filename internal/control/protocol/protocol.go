@@ -161,6 +161,8 @@ type Person struct {
 	Tracks TrackStatuses `json:"tracks"`
 	// Denied is what they may not publish.
 	Denied track.SourceSet `json:"denied,omitempty"`
+	// Denials counts how often each source has been denied to them.
+	Denials track.Denials `json:"denials,omitzero"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
@@ -176,6 +178,8 @@ type State struct {
 	SmallCamera bool `json:"small_camera,omitempty"`
 	// Told says that the client knows that the lesson is recorded. The recorder gets nothing of any other.
 	Told bool `json:"told,omitempty"`
+	// Denials repeats the roster's, once the client has switched off each source whose count has risen.
+	Denials track.Denials `json:"denials,omitzero"`
 }
 
 // Quality describes the receiver's own link. Counts run from the session's start.

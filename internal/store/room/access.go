@@ -37,6 +37,15 @@ func (m Member) MayPublish() track.SourceSet {
 	return track.AllSources &^ m.Denied
 }
 
+// CountDenials must follow a change of the members.
+func (r *Room) CountDenials(before Room) {
+	for i, m := range r.Members {
+		if was, existed := before.Admit(m.ID, m.Incarnation); existed {
+			r.Members[i].Denials = was.Denials.Plus(was.MayPublish() &^ m.MayPublish())
+		}
+	}
+}
+
 // TakesPart reports whether the member is one of the class, and has been let in.
 func (m Member) TakesPart() bool { return !m.Role.Watches() && !m.Waiting }
 

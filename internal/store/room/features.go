@@ -9,6 +9,9 @@ import (
 // Permissions is the feature of a member's Denied and Waiting.
 var Permissions = compat.Feature{Name: "a member's may_publish or waiting", Since: 2}
 
+// Denials is the feature of a member's Denials. A client that came from an older relay would take a count for a new mute.
+var Denials = compat.Feature{Name: "counting denials", Since: 3}
+
 // feature is something in a room's record that an older relay would ignore or misread.
 // A plain new field is none, since every node writes back those that it does not know.
 type feature struct {

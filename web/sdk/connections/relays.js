@@ -68,6 +68,8 @@ export class Relays {
   /** @type {View[]} */
   #views = [];
   #toldOfRecording = false;
+  /** @type {number[] | undefined} */
+  #denials;
   /** @type {(() => void) | undefined} */
   #stopTicker;
   /** Offers are answered strictly in order. */
@@ -170,6 +172,12 @@ export class Relays {
     this.#tell();
   }
 
+  /** @param {number[]} denials those for which the devices have been switched off. Until then the relays forward nothing of those. */
+  confirmDenials(denials) {
+    this.#denials = denials;
+    this.#tell();
+  }
+
   leave() {
     this.#stopTicker?.();
     this.#network.close();
@@ -205,7 +213,7 @@ export class Relays {
   #tell() {
     for (const socket of this.#sockets.values()) {
       if (!this.#connections.has(socket.relay ?? "")) continue;
-      socket.tell({ type: "state", state: { ...stateOf(this.#devices), told: this.#toldOfRecording || undefined } });
+      socket.tell({ type: "state", state: { ...stateOf(this.#devices), told: this.#toldOfRecording || undefined, denials: this.#denials } });
       socket.tell({ type: "view", views: this.#views });
     }
   }

@@ -26,6 +26,8 @@ const RETELL_MS = 1000;
 export class People {
   /** @type {RosterLesson} by the same roster as the people */
   lesson = {};
+  /** @type {number[] | undefined} how often each of our own sources has been denied, once a roster has said */
+  denials;
   /** @type {Map<string, Seat>} everyone else, by member id */
   #others = new Map();
   #me;
@@ -99,6 +101,7 @@ export class People {
     const mine = owner.roster?.find(({ member }) => member === myID);
     if (mine && (!outdated || !this.me.id)) {
       this.lesson = owner.lesson;
+      this.denials = mine.denials ?? [];
       if (mine.waiting) this.#awaited.clear();
       if (this.#me.identify(mine)) this.#emit("changed", this.me);
     }

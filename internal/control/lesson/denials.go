@@ -1,0 +1,70 @@
+package lesson
+
+import (
+	"github.com/brightbay/brightrelay/internal/control/negotiate"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// Invariant: a source that was denied stays blocked until its client has switched it off, so only its user puts it back on the air.
+
+// heed is the denials for which a member's client has done that. It outlasts the client's sessions.
+type heed struct {
+	client string
+	counts track.Denials
+	// binds is false for a client that has never said its state. It has no way to switch a source off, or on again.
+	binds bool
+}
+
+func (l *Lesson) heedOf(s *Session) *heed {
+	if h := l.heeded[s.member()]; h != nil && h.client == s.client {
+		return h
+	}
+	h := &heed{client: s.client, binds: s.features.Denials}
+	if !h.binds { // it cannot say which denials came before its stay
+		h.counts = l.memberOf(s).Denials
+	}
+	l.heeded[s.member()] = h
+	return h
+}
+
+// reviewDenials must follow a change of a session's state, or of its member.
+func (l *Lesson) reviewDenials(s *Session, member room.Member) {
+	h := l.heedOf(s)
+	switch h.counts = h.counts.RaisedTo(s.state.Denials, track.AllSources); {
+	case s.features.Denials:
+	case h.binds:
+		h.counts = h.counts.RaisedTo(member.Denials, track.SetOf(negotiate.SwitchedOff(s.state)...))
+	default:
+		h.counts = member.Denials
+	}
+	s.unheeded = member.Denials.Above(h.counts)
+}
+
+// heededBy is for a Guest.
+func (l *Lesson) heededBy(s *Session) *track.Denials {
+	if h := l.heedOf(s); h.binds {
+		return new(h.counts)
+	}
+	return nil
+}
+
+func (l *Lesson) takeOwnersHeed(s *Session, heeded *track.Denials) {
+	switch h := l.heedOf(s); {
+	case heeded == nil:
+	case h.binds:
+		h.counts = h.counts.RaisedTo(*heeded, track.AllSources)
+	default:
+		h.counts, h.binds = *heeded, true
+	}
+	l.limit(s)
+}
+
+// forgetHeeds drops those of clients that are not here, and may switch off and on at another relay.
+func (l *Lesson) forgetHeeds() {
+	for member := range l.heeded {
+		if l.sessionOf(member) == nil {
+			delete(l.heeded, member)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package track
+
+// Denials counts, in the order of Sources, how often a member has lost the permission for each. Unlike
+// the permission itself, a count still shows a mute to a client that was away until after it was lifted.
+type Denials [3]uint32
+
+// Plus counts one more for each source of a set.
+func (d Denials) Plus(denied SourceSet) Denials {
+	for i, source := range Sources {
+		if denied.Has(source) {
+			d[i]++
+		}
+	}
+	return d
+}
+
+// Above returns the sources whose counts are higher than the other's.
+func (d Denials) Above(other Denials) (set SourceSet) {
+	for i, source := range Sources {
+		if d[i] > other[i] {
+			set |= SetOf(source)
+		}
+	}
+	return set
+}
+
+// RaisedTo takes the other's counts of some sources, where they are higher.
+func (d Denials) RaisedTo(other Denials, of SourceSet) Denials {
+	for i, source := range Sources {
+		if of.Has(source) {
+			d[i] = max(d[i], other[i])
+		}
+	}
+	return d
+}
