@@ -175,6 +175,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [The outside audit](audit.md)
 - [The audit's runs on earlier builds](audit-runs.md)
 - [The final check](final-check.md)
+- [A model tester on the clients and connectors](testers-of-0.5-clients.md)
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [The builds behind the figures](figures-by-build.md)

@@ -299,6 +299,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Devices, muting and audio
 
+- [After a lock, a filtered microphone shows as on and is silent](filtered-microphone-silent-after-lock.md)
 - [Sound stayed paused after its element was moved](audio-stays-paused.md)
 - [A wrong argument switched a device on, or looped the join](bad-source-switches-on.md)
 - [The manual's steps for a blur after a mute gave a black picture](blur-black-after-a-mute.md)
@@ -328,6 +329,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## The Go client
 
+- [The API clients' list of rooms leaves out a damaged room in silence](rooms-hides-damaged.md)
+- [A Go member's locked microphone goes live when the lock is lifted](go-lock-lifts-itself.md)
+- [A Go member's slide that is lost on the uplink is not repaired](go-slide-lost-for-good.md)
 - [A change of network cost the Go client 4 s](go-client-changed-network.md)
 - [The Go client started a video with delta frames if its first keyframe was lost](go-client-first-keyframe-lost.md)
 - [The Go client forgot that a track was off once 256 later views were set](go-client-forgets-a-view.md)
@@ -338,6 +342,13 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Messages and recordings
 
+- [A Go member's last slide is listed as lost, and is blank in the export](last-slide-exported-blank.md)
+- [A paused recorder's old roster blanks what its successor recorded](paused-recorder-spoils-export.md)
+- [A spool that is copied brings back an erased recording](copied-spool-undoes-erasure.md)
+- [A room's export shows the people of a deleted room with the same ID](remade-room-exports-earlier-class.md)
+- [After the cache directory is cleared, a recorder has no spool](cleared-cache-loses-media.md)
+- [A recorder whose log is not read takes lessons and records none](recorder-waits-for-its-log.md)
+- [What is said during a stall of the uplink is left out of the export](stalled-speech-not-exported.md)
 - [Many messages can cost sound on a thin link](messages-on-thin-links.md)
 - [With all cameras off, messages can stay slow](messages-without-video.md)
 - [A paused recorder's gap is put down to the network](paused-recorder-gap-cause.md)
