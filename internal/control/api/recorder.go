@@ -108,7 +108,7 @@ func (s *server) announceRecording(r *http.Request) (any, error) {
 	if ready.LateFiles > 0 {
 		outbox += fmt.Sprint("/", ready.LateFiles)
 	}
-	return apiclient.Announcement{Announced: true}, s.Store.AnnounceTake(r.Context(), room.Millis(started), room.Batch{Room: id, Outbox: outbox, Events: []room.Event{{
+	return apiclient.Announcement{Announced: true}, s.Store.AnnounceTake(r.Context(), room.Millis(take), room.Batch{Room: id, Outbox: outbox, Events: []room.Event{{
 		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(s.Clock.Now().UnixMilli()), Started: room.Millis(started), Location: ready.Location,
 	}}})
 }

@@ -145,7 +145,6 @@ func (b *bucket) Remove(ctx context.Context, name string) (removed int, err erro
 		if err != nil || !left {
 			return removed, err
 		}
-		versions = slices.DeleteFunc(versions, func(o minio.ObjectInfo) bool { return o.LastModified.After(newest) })
 		removed += len(versions)
 		if err := b.removeVersions(ctx, name, versions); err != nil {
 			return removed, err

@@ -38,10 +38,12 @@ func (d *directory) check() error {
 	switch info, err := os.Stat(d.root); {
 	case err != nil || !info.IsDir():
 		return fmt.Errorf("the archive %q is not a directory: make or mount it, or give s3://BUCKET", d.root)
-	case errors.Is(unmarked, fs.ErrNotExist) && d.needsMarker.Load():
+	case !d.needsMarker.Load():
+		return nil
+	case errors.Is(unmarked, fs.ErrNotExist):
 		return d.notMounted()
 	}
-	return unlessMissing(unmarked)
+	return unmarked
 }
 
 func (d *directory) path(name string) (string, error) {
