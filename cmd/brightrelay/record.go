@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
@@ -48,7 +47,7 @@ func (c *recordCommand) Run() error {
 	if s.Location == "" {
 		return errors.New("give --archive here, or to the nodes")
 	}
-	s.Location = fullLocation(s.Location)
+	s.Location = archive.FullLocation(s.Location)
 	if s.Archive, err = archive.Open(s.Location); err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
@@ -62,13 +61,6 @@ func (c *recordCommand) Run() error {
 	ctx := untilSignal()
 	s.Log.Info("started", "archive", s.Location, "spool", spool, "max_lessons", s.MaxLessons)
 	return s.Run(ctx)
-}
-
-func fullLocation(location string) string {
-	if absolute, err := filepath.Abs(location); err == nil && !strings.Contains(location, "://") {
-		return absolute
-	}
-	return location
 }
 
 func (c *recordCommand) reread() (recording.Credentials, error) {

@@ -216,7 +216,7 @@ func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, clus
 		c.ahead = time.Until(cluster.Time).Truncate(time.Second)
 	}
 	if c.Archive != "" {
-		use, _ := api.UseArchive(ctx, apiclient.ArchiveUse{Location: fullLocation(c.Archive)})
+		use, _ := api.UseArchive(ctx, apiclient.ArchiveUse{Location: archive.FullLocation(c.Archive)})
 		c.used = c.used || use.Used
 	}
 }
@@ -231,7 +231,7 @@ func (c *eraseRecordings) eraseArchive() error {
 	}
 	files, err := archive.EraseAt(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
 	reports, failed := report.Erase(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
-	files, err = files+reports, errors.Join(err, failed)
+	files, err = files+reports, cmp.Or(err, failed)
 	if err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/events"
 	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/lab/gate"
@@ -47,6 +48,7 @@ type node struct {
 	cluster         *cluster.Cluster
 	events          *events.Dispatcher // may be nil
 	reports         *report.Keeper
+	archive         archive.Archive // may be nil
 
 	failed   chan error
 	cleanups []func() // run last to first
@@ -172,6 +174,7 @@ func (n *node) start() (err error) {
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Report: n.reports.Add, Log: n.log,
 	})
 	n.startCluster(sockets)
+	n.identifyArchive()
 	n.untilEnd(n.reports.Run)
 	n.atEnd(func() {
 		n.hub.Close()

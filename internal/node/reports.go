@@ -1,14 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 func (n *node) prepareReports() (err error) {
@@ -22,6 +25,7 @@ func (n *node) prepareReports() (err error) {
 		if config.Archive, err = archive.Open(n.Archive); err != nil {
 			return wrong("archive", "%w", err)
 		}
+		n.archive = config.Archive
 	}
 	if n.DataDir != "" && n.ReportDiskMB > 0 {
 		var volume unix.Statfs_t
@@ -36,4 +40,25 @@ func (n *node) prepareReports() (err error) {
 	n.reports = report.NewKeeper(config)
 	n.metrics.Register(n.reports)
 	return nil
+}
+
+// identifyArchive keeps reports from an empty mount point. The node's end does not wait for it, since a file system may hang.
+func (n *node) identifyArchive() {
+	if !archive.IsDirectory(n.archive, n.Archive) {
+		return
+	}
+	archive.RequireMarker(n.archive)
+	ctx, cancel := context.WithCancel(context.Background())
+	n.atEnd(cancel)
+	go func() {
+		location, warn := archive.FullLocation(n.Archive), rate.Sometimes{Interval: time.Minute}
+		for ok := true; ok; ok = wait.Sleep(ctx, time.Second) {
+			_, err := archive.Identify(ctx, n.archive, func() (bool, error) { return n.store.KnowsArchive(ctx, location) })
+			if err == nil && n.store.NoteArchive(ctx, location) == nil {
+				return
+			} else if err != nil && ctx.Err() == nil {
+				warn.Do(func() { n.log.Warn("the archive cannot be used yet", "error", err) })
+			}
+		}
+	}()
 }

@@ -2,14 +2,19 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
@@ -65,4 +70,27 @@ func TestAReportOutlastsTheRelayAndTheRoomWithNoArchive(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestANodeTakesNoEmptyMountPointForTheArchive(t *testing.T) {
+	t.Parallel()
+	point := t.TempDir()
+	n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
+	eventually(t, "note the archive", func(ctx context.Context) error {
+		if use, err := n.API().UseArchive(ctx, apiclient.ArchiveUse{Location: point}); !use.Used {
+			return fmt.Errorf("it is not noted: %w", err)
+		}
+		return nil
+	})
+	n.Kill()
+	must(0, errors.Join(os.RemoveAll(point), os.Mkdir(point, 0o700), n.Restart(harness.KeptDisk)))
+	eventually(t, "refuse the mount point", func(context.Context) error {
+		if !strings.Contains(string(must(os.ReadFile(n.DataDir()+".log"))), "mount it") {
+			return errors.New("its log does not say so")
+		}
+		return nil
+	})
+	if left := must(os.ReadDir(point)); len(left) > 0 {
+		t.Errorf("it wrote %v beneath the mount", left)
+	}
 }

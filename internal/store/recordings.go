@@ -65,7 +65,7 @@ func archiveKey(location string) string {
 	return fmt.Sprintf("%s%.16x", layout.Archives, sha256.Sum256([]byte(location)))
 }
 
-// NoteArchive remembers that a recorder has used the archive at a location.
+// NoteArchive remembers that a node or a recorder has used the archive at a location.
 func (s *Store) NoteArchive(ctx context.Context, location string) error {
 	value, _ := json.Marshal(map[string]string{"location": location})
 	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(archiveKey(location), value)}})

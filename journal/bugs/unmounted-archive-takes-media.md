@@ -8,10 +8,10 @@
 
 **Cause:** any directory counted as the archive.
 
-**Fix:** an archive has a marker file, and a process that has seen it requires it before each call and after each write. The cluster remembers each location that a recorder has used, so a new machine writes no second marker.
+**Fix:** an archive has a marker file, and a process that has seen it requires it before each call and after each write. The cluster remembers each location that a node or a recorder has used, so a new machine writes no second marker.
 
-**Test:** `TestAnEmptyMountPointIsNoArchive` in `internal/egress/archive`. `TestTheClusterRemembersThatAnArchiveWasUsed` in `internal/control/api`.
+**Test:** `TestAnEmptyMountPointIsNoArchive` in `internal/egress/archive`. `TestTheClusterRemembersThatAnArchiveWasUsed` in `internal/control/api`. `TestANodeTakesNoEmptyMountPointForTheArchive` in `internal/node`.
 
 **Cost:** an empty archive at a used path needs its marker made by hand.
 
-**What failed:** a marker alone cannot tell a new machine from a first use. A store that is restored from a backup knows no locations until a recorder starts.
+**What failed:** a marker alone cannot tell a new machine from a first use. The first process of a new or restored store is believed, since nothing else is known then.

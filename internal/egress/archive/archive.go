@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -40,6 +41,14 @@ func Open(location string) (Archive, error) {
 		return openBucket(location)
 	}
 	return openDirectory(location)
+}
+
+// FullLocation makes a directory's path absolute.
+func FullLocation(location string) string {
+	if absolute, err := filepath.Abs(location); err == nil && !strings.Contains(location, "://") {
+		return absolute
+	}
+	return location
 }
 
 // Rooms holds a folder for each room.

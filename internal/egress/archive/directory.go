@@ -68,8 +68,12 @@ func (d *directory) Create(_ context.Context, name string, data []byte) error {
 		return err
 	}
 	defer os.Remove(file.Name())
+	mode := fs.FileMode(0o400)
+	if name == marker {
+		mode = 0o444 // nodes and recorders may be different users
+	}
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(0o400), d.handOver(file.Name()), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(mode), d.handOver(file.Name()), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Link(file.Name(), path); err != nil { // unlike a rename, it replaces nothing
@@ -88,14 +92,14 @@ func (d *directory) mkdir(dir string) error {
 	return cmp.Or(durable.MkdirPrivate(dir), d.handOver(dir))
 }
 
-// handOver gives what root has made to the archive's user, who could not read it otherwise. Root may own the top of a volume, so there the marker tells.
+// handOver gives what root has made to the archive's user, who could not read it otherwise. Root may own the top of a volume, so there its contents tell.
 func (d *directory) handOver(path string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
 	like := []string{filepath.Dir(path)}
 	if like[0] == filepath.Clean(d.root) {
-		like = append(like, filepath.Join(d.root, marker), filepath.Join(d.root, Rooms))
+		like = append(like, filepath.Join(d.root, Rooms), filepath.Join(d.root, marker))
 	}
 	for _, other := range like {
 		var owner syscall.Stat_t

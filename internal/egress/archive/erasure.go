@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -54,7 +55,7 @@ func WithNote(ctx context.Context, a Archive, folder string, at time.Time, erase
 	if err := Ensure(ctx, a, note, nil); err != nil {
 		// A full archive must still be erasable, and that may make space for the note.
 		count, failed := erase()
-		return count, errors.Join(failed, Ensure(ctx, a, note, nil))
+		return count, cmp.Or(failed, Ensure(ctx, a, note, nil))
 	}
 	return erase()
 }

@@ -21,7 +21,7 @@ const (
 	// Attendance holds the lessons before a room's last, and Backlog the events that no room's owner will deliver.
 	Attendance = root + "attendance/" // + room + "/" + page
 	Backlog    = root + "backlog/"    // + first event's number + "/" + outbox
-	// Takes holds the ends of recordings that have yet to be announced, and Archives the places that recorders have used.
+	// Takes holds the ends of recordings that have yet to be announced, and Archives the archives in use.
 	Takes    = root + "takes/"    // + start + "/" + room
 	Archives = root + "archives/" // + hash
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
