@@ -129,9 +129,10 @@ func (a *API) Room(ctx context.Context, room string) (Room, error) {
 	return repeat(ctx, a, func(ctx context.Context) (Room, error) { return a.calls.Room(ctx, room) })
 }
 
-// Rooms yields every room, in the order of their IDs. An error ends it.
+// Rooms yields every room, in the order of their IDs. An error ends it. If the records of some rooms are damaged, the last item is an error that names them.
 func (a *API) Rooms(ctx context.Context) iter.Seq2[Room, error] {
 	return func(yield func(Room, error) bool) {
+		var unreadable []string
 		for after, more := "", true; more; {
 			page, err := repeat(ctx, a, func(ctx context.Context) (apiclient.RoomPage, error) { return a.calls.Rooms(ctx, after, roomsPage) })
 			if err != nil {
@@ -143,7 +144,10 @@ func (a *API) Rooms(ctx context.Context) iter.Seq2[Room, error] {
 					return
 				}
 			}
-			after, more = page.Next, page.Next != ""
+			after, more, unreadable = page.Next, page.Next != "", append(unreadable, page.Unreadable...)
+		}
+		if len(unreadable) > 0 {
+			yield(Room{}, &APIError{Code: apiclient.CodeInternal, Message: "the list leaves out these rooms, whose records cannot be read: " + strings.Join(unreadable, ", ")})
 		}
 	}
 }

@@ -181,3 +181,19 @@ func TestVerifyWebhookRefusesASecretThatAnyoneCouldGuess(t *testing.T) {
 		t.Error("it was taken")
 	}
 }
+
+func TestAListOfRoomsEndsByNamingTheDamagedOnes(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"rooms": [{"id": "art"}], "unreadable": ["maths"]}`)
+	}))
+	defer node.Close()
+	api, _ := client.NewAPI(client.APIConfig{URLs: []string{node.URL}, Key: "key"})
+	var ids string
+	var last error
+	for room, err := range api.Rooms(t.Context()) {
+		ids, last = ids+room.ID, err
+	}
+	if ids != "art" || last == nil || !strings.Contains(last.Error(), "maths") {
+		t.Errorf("got %q, and then %v", ids, last)
+	}
+}

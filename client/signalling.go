@@ -23,6 +23,7 @@ func (c *Client) dial(dial failover.Action) {
 	s, join := newSocket(dial.URL), c.join()
 	c.sockets[s.url] = s
 	join.Connection, join.Unreached, join.Seen = dial.Connection, dial.Unreached, c.machine.Seen()
+	join.Seen.First = join.Seen.Revision != 0 && c.room == "" && join.Age < longestJoinSleep
 	owner := c.machine.Route().Owner
 	if c.conduct.Lies && s.url != owner.URL {
 		join.Unreached = owner.ID

@@ -38,8 +38,7 @@ All were reasoned through; only the last was built.
 
 ## What is left
 
-- Of two devices that are both in their first join, the one that the store has first may stay, whichever began first.
-- A route that lacks a standby's address is sent with its revision less one. A page that gets such a route in the 250 ms after the page before it was let in would be refused. This was not seen, and needs a node that has yet to learn of a standby.
+Of two devices that were both in their first join, the older could stay. That is [fixed for clients that say so](bugs/older-joining-device-stays.md).
 
 ## Tests
 

@@ -51,13 +51,16 @@ func (m membersAdd) Run(parent *membersCommand) error {
 type sourceList string
 
 func (l *sourceList) sources() []track.Source {
-	switch {
-	case l == nil:
+	if l == nil {
 		return nil
-	case *l == "" || *l == "none":
-		return []track.Source{}
 	}
-	return track.Layout(strings.ReplaceAll(string(*l), " ", "")).Sources()
+	list := []track.Source{}
+	if text := strings.TrimSpace(string(*l)); text != "" && text != "none" {
+		for name := range strings.SplitSeq(text, ",") {
+			list = append(list, track.Source(strings.TrimSpace(name)))
+		}
+	}
+	return list
 }
 
 type membersAllow struct {

@@ -1,7 +1,7 @@
 package track
 
-// Denials counts, in the order of Sources, how often a member has lost the permission for each. Unlike
-// the permission itself, a count still shows a mute to a client that was away until after it was lifted.
+// Denials counts, in the order of Sources, how often a member has lost or regained the permission for each. The source must be off
+// at both. Unlike the permission itself, a count still shows a mute to a client that was away until after it was lifted.
 type Denials [3]uint32
 
 // Plus counts one more for each source of a set.

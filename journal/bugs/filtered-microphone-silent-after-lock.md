@@ -1,11 +1,17 @@
-# After a lock, a filtered microphone shows as on and is silent
+# A filtered microphone was silent after a tutor's mute
 
-**State:** open
+**State.** Fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by.** A model tester.
 
-**How it showed:** In Chromium, `setMicrophone(true)` resolved, both pages showed the student as unmuted, and no error came. The tutor heard nothing, also after another mute and unmute (2 runs of 2). After the student's own mute, the sound came back.
+**How it showed.** A page sent its microphone through Web Audio. After a mute and its lifting, the student unmuted with no error, and sent silence.
 
-**To repeat it:** Pass `lesson.devices.microphone` through Web Audio, and give the result to `setMicrophone`. Have the tutor forbid the microphone and allow it again. Unmute.
+**Cause.** The SDK closed the microphone under the page's track, and the unmute sent that track again. By reading, unplugging did the same.
 
-**Cause,** by reading: `#followPermissions` in `web/sdk/lesson.js` releases the device under the page's track, which a mute does not. That track stays live, so `Device.#start` sends it again and opens nothing.
+**Fix.** The microphone stays open under such a track, as in the member's own mute. Once it is unplugged, an unmute opens a microphone.
+
+**Test.** `web/test/forbidden.test.js`.
+
+**Cost.** The browser's microphone indicator stays on for such a page while it is muted.
+
+**What failed.** Nothing.

@@ -4,14 +4,14 @@
 
 **Found by.** Model-run outside tests of the clients and of permissions.
 
-**How it showed.** A tutor locked and unlocked a student's devices during an outage of 8 s. When the link returned, camera and microphone were live with no act of the student. Clients of 0.4 were heard as soon as any mute was lifted.
+**How it showed.** A tutor locked and unlocked a student's devices during an outage of 8 s. When the link returned, camera and microphone were live with no act of the student. Clients of 0.4 were heard as soon as any mute was lifted. A model tester then found that a Go member who began a share during a mute was heard when it was lifted, since `SetTrackState` sets all three sources.
 
 **Cause.** Only clients kept a device off, and only when they saw one roster differ from the last.
 
-**Fix.** The API counts each source's denials in the member's record. A client switches off when a count rises, and repeats the counts in its state. Relays block the source until then, so nothing leaks before the roster arrives. For an earlier client, a state with the source off does the same, and the owner passes that on to its standbys.
+**Fix.** The API counts each loss and each return of a source in the member's record. A client switches off when a count rises, and repeats the counts in its state. Relays block the source until then, so nothing leaks before the roster arrives. For an earlier client, a state with the source off does the same, and the owner passes that on to its standbys.
 
-**Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachLossOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
+**Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
 
 **Cost.** It needs cluster version 3. An earlier client that missed the mute shows its device as on while the relay blocks it, until its user switches it off and on.
 
-**What failed.** A latch in the relay was once rejected, since it would silence a client that never sends its state. Such a client is now the one exception, so the audit's members still send through every mute. Having the Go client ignore `SetTrackState` under a lock was rejected, as tests use that to try the relay.
+**What failed.** The first fix counted only losses, and missed that Go member. A latch in the relay was once rejected, since it would silence a client that never sends its state. Such a client is now the one exception, so the audit's members still send through every mute. Having the Go client ignore `SetTrackState` under a lock was rejected, as tests use that to try the relay.

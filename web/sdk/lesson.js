@@ -307,11 +307,11 @@ export class Lesson extends Emitter {
     [this.#mayPublish, this.#denials] = [this.me.mayPublish, denials];
     for (const [i, kind] of SOURCES.entries()) {
       // The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
-      if (!(heeded && denials[i] > heeded[i]) && (this.#mayPublish.includes(kind) || !before.includes(kind))) continue;
+      const denied = !this.#mayPublish.includes(kind) || (heeded && denials[i] > heeded[i]);
+      if (!denied || !before.includes(kind)) continue;
       const device = this.#allDevices[i];
       const wasOn = device.track;
-      device.set(false);
-      device.release();
+      device.forbid();
       if (wasOn) this.emit("deviceerror", forbidden(kind));
     }
     if (denials.some((count, i) => count > (heeded?.[i] ?? 0))) this.#relays?.confirmDenials(denials);

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
+import { API } from "../sdk/server/index.js";
 import { TutorCalls } from "../sdk/tutor.js";
 
 /** @typedef {{node: string, at: number, method: string, name: string, since: string, brief: boolean}} Try */
@@ -72,4 +73,10 @@ test("a removal follows pending mutes within seconds, and fails after 30 s of it
 test("a token is bad only if every node refuses it", async (t) => {
   const { calls, tries, outcome } = play(t, ({ node, method }) => (node === "b" && method === "DELETE" ? done() : refuse("unauthorized")));
   assert.deepEqual([await outcome(calls.make("DELETE", "ann")), await outcome(calls.make("PATCH", "ann", {})), tries.length], ["ok", "bad_token", 4]);
+});
+
+test("a list of rooms ends by naming the damaged ones", async () => {
+  const rooms = new API({ urls: ["http://a"], key: "key", fetch: async () => Response.json({ rooms: [{ id: "art" }], unreadable: ["maths"] }) }).rooms();
+  assert.deepEqual((await rooms.next()).value, { id: "art" });
+  await assert.rejects(rooms.next(), { code: "internal", message: /maths/ });
 });

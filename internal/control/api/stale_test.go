@@ -63,14 +63,14 @@ func TestAWriteToAMemberChangesOnlyWhatItNames(t *testing.T) {
 	}
 }
 
-func TestEachLossOfAPermissionIsCountedOnce(t *testing.T) {
+func TestEachChangeOfAPermissionIsCountedOnce(t *testing.T) {
 	r := newNewestRig(t)
 	for _, kind := range []string{"list", "mute", "mute", "unmute", "list"} {
 		must(t, r.make(modelCall{kind, "ann"}, r.Client))
 	}
 	must(t, errOf(r.putMember(Member{ID: "ann", Role: room.Observer})))
 	backup, err := surely(r, func(ctx context.Context) (BackupPage, error) { return r.Backup(ctx, "") })
-	if must(t, err); backup.Rooms[0].Members[0].Denials != [3]uint32{2, 2, 2} {
+	if must(t, err); backup.Rooms[0].Members[0].Denials != [3]uint32{3, 3, 3} {
 		t.Errorf("the store has %+v", backup.Rooms[0].Members)
 	}
 }

@@ -39,7 +39,7 @@ func (l *Lesson) weighDevices(c *Channel) {
 	switch {
 	case old != nil && old.client == c.Client():
 		l.enter(c)
-	case l.device(c.Claims.Member).Replaces(c.Client(), c.Join.Seen.Revision):
+	case l.device(c.Claims.Member).Replaces(c.Client(), c.Join.Seen.AmongDevices()):
 		l.refuse(c, errReplaced)
 	case old == nil:
 		l.enter(c)

@@ -81,3 +81,25 @@ func TestAStaleRevisionKeepsNobodyOutWhileAnOlderRelayMayHaveSentIt(t *testing.T
 		}
 	}
 }
+
+func TestOfTwoDevicesInTheirFirstJoinTheYoungerStaysThoughItHadItsRouteFirst(t *testing.T) {
+	p := newPair(t)
+	dial := protocol.Join{Token: "token", Client: "phone-01", Seen: protocol.Seen{Epoch: p.stored.Epoch, Revision: p.stored.Revision, First: true}}
+	laptop := p.connect()
+	p.write(func(r *room.Room) { r.SetDevices(p.a.Presence().Devices) })
+	phone := p.channel(dial.Client, time.Second)
+	dial, _ = protocol.ParseOpening(dial.Opening())
+	phone.Join.Seen = dial.Seen
+	if refusal := Admissible(p.stored, phone.Claims, phone.Client(), dial.Seen); refusal != nil {
+		t.Fatal(refusal)
+	}
+	p.a.Join(phone)
+	p.write(func(r *room.Room) { r.AddClients([]string{phone.Client()}) })
+	p.a.Admitted(phone, Admission{Record: p.stored.Clone(), Route: p.route()})
+	for _, ping := range emitted[Ping](p.a) {
+		p.a.Pong(ping.Channel, ping.ID, true)
+	}
+	if p.a.verdict(phone) != "accepted" || p.a.verdict(laptop) != protocol.CodeReplaced {
+		t.Errorf("the younger is %q, and the older %q", p.a.verdict(phone), p.a.verdict(laptop))
+	}
+}

@@ -69,6 +69,17 @@ type Join struct {
 type Seen struct {
 	Epoch    uint64
 	Revision int64
+	// First says that the stay has just begun, and no relay has welcomed it yet.
+	First bool
+}
+
+// AmongDevices is the revision by which the client may be an earlier device than its member's last.
+// Two that are joining get their routes in any order, so their ages must decide.
+func (s Seen) AmongDevices() int64 {
+	if s.First {
+		return 0
+	}
+	return s.Revision
 }
 
 // After reports whether a client that has seen this ignores a route.
@@ -80,7 +91,7 @@ func parseSeen(text string) (Seen, error) {
 	before, after, _ := strings.Cut(cmp.Or(text, "0.0"), ".")
 	epoch, badEpoch := strconv.ParseUint(before, 10, 64)
 	revision, badRevision := strconv.ParseInt(after, 10, 64)
-	return Seen{epoch, revision}, cmp.Or(badEpoch, badRevision)
+	return Seen{Epoch: epoch, Revision: revision}, cmp.Or(badEpoch, badRevision)
 }
 
 // URL returns the address to dial at the node with the given http or https base URL.
@@ -137,6 +148,9 @@ func (j Join) query() string {
 	}
 	if j.Seen != (Seen{}) {
 		query.Set("seen", fmt.Sprintf("%d.%d", j.Seen.Epoch, j.Seen.Revision))
+	}
+	if j.Seen.First {
+		query.Set("first", "1")
 	}
 	if j.Socket != 0 {
 		query.Set("socket", strconv.FormatUint(uint64(j.Socket), 10))
@@ -195,6 +209,7 @@ func parseJoin(token string, query url.Values) (Join, *Error) {
 	if join.Seen, err = parseSeen(query.Get("seen")); err != nil {
 		return Join{}, NewError(CodeBadMessage, "seen must be a route's epoch and revision, such as 3.120")
 	}
+	join.Seen.First = query.Get("first") == "1"
 	socket, err := strconv.ParseUint(cmp.Or(query.Get("socket"), "0"), 10, 32)
 	if join.Socket = uint32(socket); err != nil || socket != 0 && !join.Standbys {
 		return Join{}, NewError(CodeBadMessage, "socket must be a whole number, and needs standbys=1")

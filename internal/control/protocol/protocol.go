@@ -161,7 +161,7 @@ type Person struct {
 	Tracks TrackStatuses `json:"tracks"`
 	// Denied is what they may not publish.
 	Denied track.SourceSet `json:"denied,omitempty"`
-	// Denials counts how often each source has been denied to them.
+	// Denials counts how often each source has been denied to them, or allowed again.
 	Denials track.Denials `json:"denials,omitzero"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`

@@ -16,7 +16,7 @@ func handshake(query, subprotocols string) *http.Request {
 }
 
 func TestAJoinSurvivesTheHandshake(t *testing.T) {
-	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera", Features: Features{Adaptive: true, Copies: true}, Seen: Seen{3, 120}}
+	want := Join{Token: "a.b-c_d", Client: "client-01", Age: 1500 * time.Millisecond, Tracks: "camera,screen,camera", Features: Features{Adaptive: true, Copies: true}, Seen: Seen{Epoch: 3, Revision: 120, First: true}}
 	address, query, _ := strings.Cut(want.URL("https://relay.example.com/"), "?")
 	if address != "wss://relay.example.com/v1/signal" {
 		t.Errorf("address = %s", address)

@@ -41,7 +41,7 @@ func (m Member) MayPublish() track.SourceSet {
 func (r *Room) CountDenials(before Room) {
 	for i, m := range r.Members {
 		if was, existed := before.Admit(m.ID, m.Incarnation); existed {
-			r.Members[i].Denials = was.Denials.Plus(was.MayPublish() &^ m.MayPublish())
+			r.Members[i].Denials = was.Denials.Plus(was.MayPublish() ^ m.MayPublish())
 		}
 	}
 }

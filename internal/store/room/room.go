@@ -48,7 +48,7 @@ type Member struct {
 	Incarnation string `json:"incarnation"`
 	// Denied is what they may not publish.
 	Denied track.SourceSet `json:"denied,omitempty"`
-	// Denials counts how often they have lost each source.
+	// Denials counts how often they have lost or regained each source.
 	Denials track.Denials `json:"denials,omitzero"`
 	// Waiting lets them join, but neither send nor receive.
 	Waiting bool `json:"waiting,omitempty"`

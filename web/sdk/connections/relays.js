@@ -327,7 +327,8 @@ export class Relays {
       return this.#hooks.refused(this.failure);
     }
     const prepared = url === this.#preparation?.url ? this.#preparation.connection : undefined;
-    const query = queryOf({ client: this.#client, age, keeps, socket: id, connection, prepared: prepared?.id, unreached, seen });
+    const first = seen && !this.#room && this.#age.ms < JOIN_TIMEOUT_MS ? "1" : "";
+    const query = queryOf({ client: this.#client, age, keeps, socket: id, connection, prepared: prepared?.id, unreached, seen, first });
     try {
       const socket = new Socket(url, { token: this.#token, query }, {
         message: (message) => this.#receive(socket, message),

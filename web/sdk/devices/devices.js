@@ -106,6 +106,12 @@ export class Device {
     if (this.track?.readyState === "ended") this.#lose();
   }
 
+  /** Switches off and closes the device. But a microphone stays open under the page's track, as in a mute, since that may be made from it. */
+  forbid() {
+    this.set(false);
+    if (this.#kind !== "microphone" || this.#choice.own?.readyState !== "live") this.release();
+  }
+
   release() {
     this.#request++;
     this.#stop();
@@ -138,6 +144,7 @@ export class Device {
 
   /** The device that we opened was unplugged. A track that the page makes from it may not end, but has nothing more to show. */
   #unplugged() {
+    if (this.#kind === "microphone") this.#choice = { id: this.#choice.id }; // an unmute must not send silence
     if (this.track) this.#lose();
     else if (this.#working?.own) this.#working.sourceLost = true;
   }

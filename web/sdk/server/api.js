@@ -1,6 +1,6 @@
 // The HTTP API.
 
-import { Caller, memberPath, roomPath, segment } from "../caller.js";
+import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
 
 /**
  * @typedef {object} APIOptions
@@ -75,15 +75,18 @@ export class API {
   }
 
   /**
-   * Every room, in the order of their IDs.
+   * Every room, in the order of their IDs. If the records of some are damaged, it fails after the others, and names them.
    * @returns {AsyncGenerator<Room>}
    */
   async *rooms() {
+    const unreadable = [];
     for (let after = ""; after !== undefined; ) {
       const page = await this.#call("GET", `rooms?${new URLSearchParams({ after, limit: String(PAGE) })}`);
       yield* page.rooms;
+      unreadable.push(...(page.unreadable ?? []));
       after = page.next;
     }
+    if (unreadable.length > 0) throw new APIError({ code: "internal", message: `the list leaves out these rooms, whose records cannot be read: ${unreadable.join(", ")}` });
   }
 
   /**
