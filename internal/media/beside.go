@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -16,11 +17,14 @@ func (p *Peer) RateBesideAudio(now time.Duration) (rate unit.Rate, limited bool)
 	if !d.estimator.LimitedLately(now) {
 		return 0, false
 	}
-	rate = d.estimator.Pace()
+	// Only video makes the estimate grow. Without any, the rest looks for the limit itself, and the audio's delay shows when it is met.
+	rate, untested := d.estimator.Pace(), d.estimator.Untested(now)
 	for _, sub := range d.subscriptions {
 		if !sub.stream.video {
 			rate -= sub.stream.source.Demand()
+		} else if sub.role > idle && sub.stream.source.Sending() || sub.claim.viewed() && sub.claim.Allowed() == allocate.Paused {
+			untested = 0
 		}
 	}
-	return max(rate, 0), true
+	return max(rate+untested, 0), true
 }

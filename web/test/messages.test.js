@@ -6,6 +6,7 @@ import { Pace } from "../sdk/messages/pace.js";
 import { AUDIENCE, DELIVERY, OUTCOME, POST, REPOST, RESUME, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { Messenger } from "./lib/messenger.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -140,6 +141,12 @@ test("messages between browsers, of which one has no control channel", async (t)
     await sending;
     for (const one of all) for (const other of all) if (other !== one) await one.hasAllOf(other);
     assert.equal(tutor.sent, 210);
+  });
+
+  await t.test("large messages cross a lossy link within 600 ms", knownBug("messages-miss-600-ms"), async () => {
+    await tutor.send({ count: 3, perSecond: 1, bytes: 16 * 1024 });
+    const took = (await student.hasAllOf(tutor)).slice(-3);
+    assert.ok(Math.max(...took) <= 600, `they took ${took} ms`);
   });
   await closeWithoutErrors(all.map(({ tab }) => tab));
 });

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // page is one client of a member, with what it has got.
@@ -32,7 +34,7 @@ type letter struct {
 
 // school is a lesson whose members reload, wait and stall while its relays change, beside the model of its messages.
 type school struct {
-	t       *testing.T
+	t       testing.TB
 	now     time.Duration
 	x       *Exchange
 	pages   []*page
@@ -44,7 +46,7 @@ type school struct {
 func (s *school) MayReach(from, to string) bool { return !s.waiting[from] && !s.waiting[to] }
 func (*school) Refusal(string) Code             { return "" }
 
-func newSchool(t *testing.T, size int) *school {
+func newSchool(t testing.TB, size int) *school {
 	s := &school{t: t, pages: make([]*page, size), waiting: map[string]bool{}}
 	s.x = &Exchange{Epoch: 1, Rules: s, Count: func(Code) {}}
 	for i := range size {
@@ -262,4 +264,18 @@ func TestTheNextRelaySendsNobodyWhatTheyHave(t *testing.T) {
 	if s.run(step); len(reader.got) != 100 || len(reader.down.values) != 1 {
 		t.Errorf("it had %d messages, and is sent %d values for one more", len(reader.got), len(reader.down.values))
 	}
+}
+
+func TestAMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
+	knownbug.Expect(t, "last-messages-reach-newcomers", func(t testing.TB) {
+		s := newSchool(t, 3)
+		s.pages[1].stalled, s.waiting["m2"] = true, true
+		s.update()
+		s.send(s.pages[0], 1)
+		s.run(step)
+		s.move(true)
+		clear(s.waiting)
+		s.update()
+		s.run(time.Second)
+	})
 }

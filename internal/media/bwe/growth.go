@@ -51,6 +51,15 @@ func (e *Estimator) LimitedLately(now time.Duration) bool {
 	return e.limitedAt != 0 && now-e.limitedAt < limitMemory
 }
 
+// Untested is what a link is likely to carry beyond the estimate, if its media is too thin to make that grow again after a limit.
+func (e *Estimator) Untested(now time.Duration) unit.Rate {
+	if !e.clear() {
+		return 0
+	}
+	since := (now - e.limitedAt).Seconds()
+	return evenGrowth.Times(since * since / growthRamp.Seconds()) // slowly at first, so that a thin link seldom overflows
+}
+
 // growth is how much the estimate rises in a second with no queue.
 func (e *Estimator) growth(now time.Duration, demand unit.Rate) unit.Rate {
 	since := now - e.limitedAt

@@ -1,0 +1,17 @@
+# A dead relay's last messages can reach someone who came just after them
+
+**State:** open
+
+**Found by:** A model, by reasoning about [the fix for audiences](admitted-member-gets-earlier-chat.md).
+
+**How it showed:** In a test of the state machines only. A relay takes a message and dies within 4 s, before its outcome. Someone is let in or reloads on the next relay before the sender gets there, and receives it.
+
+**Cause:** The relay had not yet noted that message's audience, so the next cannot tell it from one that was still on its way.
+
+**Fix:** None yet. To try: have a repost say its age, and leave out only clients that came well after that.
+
+**Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` in `internal/control/message`, which is expected to fail.
+
+**Cost:** None.
+
+**What failed:** Noting each audience at once was ruled out by reasoning. A former owner that has not heard of the move knows too few clients, and its note would have a message confirmed that a newcomer was owed.
