@@ -44,9 +44,8 @@ The record says up to when it has taken the spans in. A room that is deleted and
 I wanted `member.left` with no write: the owner would send it once 15 s had passed. But an owner that is cut off would then report the leave of someone who has rejoined elsewhere.
 A read first does not cure that, since a join's write may land after it.
 
-The checkpoint is for a room that loses all of its relays. Nothing notices that until the next join, which for a weekly room is a week later. "Until it was noticed" would bill the week,
-and "until last stored" nothing of a lesson that had a cold failover. A pulse for each relay in the store would give seconds in place of minutes, but costs every cluster writes at rest,
-and reads within a mass takeover. It was not built.
+The checkpoint is for a room that loses all of its relays. Nothing noticed that until the next join, which for a weekly room is a week later. "Until it was noticed" would bill the week,
+and "until last stored" nothing of a lesson that had a cold failover. The sweep and the cluster's pulse now [give a nearer bound](bugs/outage-billed-until-restart.md).
 
 15 s is a judgement: a reload or a cold failover on a bad link takes up to 10 s, and each second more can be billed for an absence.
 

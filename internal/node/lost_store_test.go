@@ -59,12 +59,18 @@ func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
 	}
 
 	s.clock = func() time.Time { return time.Now().Add(time.Minute) }
-	join(s.start("first", "--data-dir", dir), "bob")
+	first = s.start("first", "--data-dir", dir)
+	join(first, "bob")
 	records := s.openStore()
 	defer records.Close()
 	var now room.Room
 	eventually(t, "read the room", func(ctx context.Context) (err error) { now, err = records.Get(ctx, "maths"); return err })
 	if saved.Started == 0 || now.Attendance.Started <= saved.Started {
 		t.Errorf("%+v would be billed under the ID of %+v", now.Attendance, saved)
+	}
+	var read client.Attendance
+	eventually(t, "read the attendance", func(ctx context.Context) (err error) { read, err = first.api.Attendance(ctx, "maths"); return err })
+	if visits := read.Members[0].Stays; visits[len(visits)-1].Until.After(latest) {
+		t.Errorf("the cluster had stopped by %v, and the visits are %+v", latest, visits)
 	}
 }

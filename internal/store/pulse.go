@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -18,9 +19,17 @@ const PulseEvery = 2 * time.Second
 // pulse is the record under layout.Pulse.
 type pulse struct {
 	At time.Time `json:"at"`
-	// Resumed is when a starting node last found that the pulse had stopped.
+	Stop
+}
+
+// Stop is the last time for which a starting node found that the pulse had ceased.
+type Stop struct {
+	Stopped time.Time `json:"stopped,omitzero"`
 	Resumed time.Time `json:"resumed,omitzero"`
 }
+
+// everyOwnerPulses lets a stop show that no lesson ran.
+var everyOwnerPulses = compat.Feature{Name: "the pulse", Since: 3}
 
 // Pulse notes that lessons are running, unless another node has just done so.
 func (s *Store) Pulse(ctx context.Context) error {
@@ -28,11 +37,11 @@ func (s *Store) Pulse(ctx context.Context) error {
 	return err
 }
 
-// Resume is Pulse for a node that starts. It returns when the cluster last began again after a stop
+// Resume is Pulse for a node that starts. It returns the cluster's last stop
 // that outlasted every visit. The store may since be a snapshot, whose lessons have ended elsewhere.
-func (s *Store) Resume(ctx context.Context) (time.Time, error) {
+func (s *Store) Resume(ctx context.Context) (Stop, error) {
 	p, err := s.beat(ctx, true)
-	return p.Resumed, err
+	return p.Stop, err
 }
 
 func (s *Store) beat(ctx context.Context, starting bool) (p pulse, err error) {
@@ -43,7 +52,9 @@ func (s *Store) beat(ctx context.Context, starting bool) (p pulse, err error) {
 		case silence < PulseEvery/2:
 			return nil, nil
 		case starting && silence > room.LeaveAfter:
-			p.Resumed = now
+			if p.Stop = (Stop{Resumed: now}); s.Version() >= everyOwnerPulses.Since {
+				p.Stopped = p.At
+			}
 		}
 		p.At = now
 		value, err := json.Marshal(p)

@@ -103,8 +103,8 @@ func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (
 		err := ask(c, func(p *plan.Planner, now time.Duration) error {
 			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
 		})
-		if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.resumed) {
-			r.EndStoppedLesson(before, c.config.Hub.Presence(r.ID), clients, c.resumed)
+		if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.stop.Resumed) {
+			r.EndStoppedLesson(before, c.config.Hub.Presence(r.ID), clients, c.stop.Resumed)
 		}
 		if full = errors.Is(err, plan.ErrFull); full {
 			return nil // the refusal is stored

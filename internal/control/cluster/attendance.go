@@ -16,6 +16,15 @@ const staysWithin = time.Second
 
 var errStaysUnknown error = store.UnavailableError("the room is moving or its relay does not answer, so its attendance is not known now")
 
+// presence adds to the hub's that nobody was there while the whole cluster stood still.
+func (c *Cluster) presence(id string) room.Presence {
+	present := c.config.Hub.Presence(id)
+	if c.hasJoined() && !c.stop.Stopped.IsZero() {
+		present.Hearing.Watch(room.MillisOf(c.stop.Stopped.Add(store.PulseEvery)), room.MillisOf(c.stop.Resumed))
+	}
+	return present
+}
+
 // observes reports whether a presence speaks for a record. An owner with no lesson has the zero presence, and nobody there.
 func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
 	return r.Owner == c.name && (present.Epoch == r.Epoch || present.Epoch == 0) && c.config.Store.Version() >= store.Attendance.Since
@@ -27,7 +36,7 @@ func (c *Cluster) observeBeforeJoin(r *room.Room) {
 		return
 	}
 	now := c.config.Clock.Now()
-	if present := c.config.Hub.Presence(r.ID); c.observes(r, present) {
+	if present := c.presence(r.ID); c.observes(r, present) {
 		r.Observe(present, now)
 	}
 }
@@ -83,17 +92,18 @@ func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
 		r = own
 	}
 	now := c.config.Clock.Now()
-	present := c.config.Hub.Presence(r.ID)
+	present := c.presence(r.ID)
 	if len(r.Clients) > 0 && (!c.observes(&r, present) || c.ownedRecord(r.ID).Tenure() != r.Tenure()) {
 		return nil, errStaysUnknown
 	}
 	return staysAt(r, present, now), nil
 }
 
+// staysAt includes a lesson that the owner's next write will move to a page.
 func staysAt(r room.Room, present room.Presence, at time.Time) []room.Stay {
 	r = r.Clone()
 	r.Observe(present, at)
-	return r.Attendance.Stays
+	return append(slices.Concat(r.Attendance.NewPages...), r.Attendance.Stays...)
 }
 
 // awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must estimate them.

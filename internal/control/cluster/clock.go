@@ -29,7 +29,7 @@ func (c *Cluster) noteStart(ctx context.Context) {
 	defer cancel()
 	until(ctx, func() bool {
 		var err error
-		c.resumed, err = c.config.Store.Resume(ctx)
+		c.stop, err = c.config.Store.Resume(ctx)
 		return err == nil && c.keepTime(ctx) == nil
 	})
 }

@@ -96,8 +96,8 @@ type Cluster struct {
 	inCompanyUntil atomic.Int64
 	// yielding is held while the store is asked to yield to another.
 	yielding sync.Mutex
-	// resumed is what Store.Resume said. It is set before joined is closed.
-	resumed time.Time
+	// stop is what Store.Resume said. It is set before joined is closed.
+	stop store.Stop
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.

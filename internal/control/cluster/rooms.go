@@ -151,7 +151,7 @@ func (c *Cluster) write(ctx context.Context, ids []string, change func(*room.Roo
 func (c *Cluster) presenceOf(ids []string) map[string]room.Presence {
 	presence := make(map[string]room.Presence, len(ids))
 	for _, id := range ids {
-		presence[id] = c.config.Hub.Presence(id)
+		presence[id] = c.presence(id)
 	}
 	return presence
 }

@@ -22,7 +22,7 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	c.billLate(ctx) // first, since a deleted room goes with its last former owner
 	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
 		now := c.config.Clock.Now()
-		present := c.config.Hub.Presence(r.ID)
+		present := c.presence(r.ID)
 		tended := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Tend(now, r, chores, present) })
 		if c.observes(r, present) && (tended || r.NeedsObserving(present, now)) {
 			r.Observe(present, now)

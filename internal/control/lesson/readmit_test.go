@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -49,4 +50,15 @@ func TestAReloadWithoutTheStoreGetsItsRevisionOnceItIsListed(t *testing.T) {
 	if got := p.a.lastRevision(reloaded); got != p.stored.Revision || p.a.verdict(reloaded) != "accepted" {
 		t.Errorf("it is %q, with revision %d of %d", p.a.verdict(reloaded), got, p.stored.Revision)
 	}
+}
+
+func TestOneWhoLeavesJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "bob")
+	c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeLeave})
+	c.a.Isolated()
+	knownbug.Expect(t, "early-outage-cannot-return", func(t testing.TB) {
+		if !c.a.readmits(c.channel("reloaded", 0)) {
+			t.Error("no place is kept for her")
+		}
+	})
 }

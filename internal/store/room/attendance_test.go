@@ -408,3 +408,18 @@ func TestARestoreEndsOnlyTheLessonThatWasRunning(t *testing.T) {
 		t.Errorf("it bills %+v", bill)
 	}
 }
+
+func TestAFirstJoinThatIsRepeatedIsNoEstimate(t *testing.T) {
+	c := newClass()
+	c.silent["ann"] = true
+	c.join("ann/1")
+	c.now = c.now.Add(time.Second / 4) // until the owner has the record
+	c.leave("ann/1")
+	c.quiet("ann", 1)
+	c.join("ann/2")
+	c.pass(10)
+	c.leave("ann/2")
+	if c.pass(20); !strings.HasSuffix(c.events(), "ended 11 [ann 0-11]") {
+		t.Error(c.events())
+	}
+}

@@ -243,13 +243,16 @@ func TestAChangeAfterACrashEndsOnceItsClientsHaveMovedOrTheRelayIsForgotten(t *t
 
 func TestLessonsResumeInTimeWhenTheLeaderOfAStoreOnFailingDisksIsPaused(t *testing.T) {
 	knownbug.Expect(t, "slow-disks", func(t testing.TB) {
-		w := worldOf(1, 3)
-		w.fill(0.1, time.Second)
-		w.run(4 * time.Second)
-		w.store.sync = 600 * ms
-		w.inflict(pause, w.store.leader)
-		if w.run(6 * time.Second); len(w.violations) > 0 {
-			t.Error(w.violations[0])
+		for seed := range uint64(12) { // about half of them show it
+			w := worldOf(1+seed, 3)
+			w.fill(0.1, time.Second)
+			w.run(4 * time.Second)
+			w.store.sync = 600 * ms
+			w.inflict(pause, w.store.leader)
+			if w.run(6 * time.Second); len(w.violations) > 0 {
+				t.Error(w.violations[0])
+				return
+			}
 		}
 	})
 }
