@@ -68,13 +68,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			d, err = decideByDisks(m.config.Name, m.names(), answers) // they may reach each other only through this one
 		}
 		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
-		founds := err == nil && d.donor == ""
-		if founds && !m.founding.Load() {
-			if err := m.awaitWritable(ctx); err != nil { // its disk may have failed while it waited for the others
-				return err
-			}
-		}
-		if !m.founding.Swap(founds) && founds {
+		if m.declareFounding(ctx, err == nil && d.donor == "") {
 			continue
 		}
 		if err == nil && d.donor != "" {
@@ -110,6 +104,13 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// declareFounding reports whether this member has only now become the founder. Its disk may have failed while it waited for the others, so it tries that first.
+func (m *server) declareFounding(ctx context.Context, founds bool) (isNew bool) {
+	isNew = founds && !m.founding.Load()
+	m.founding.Store(founds && (!isNew || m.awaitWritable(ctx) == nil))
+	return isNew
 }
 
 // startAgain is for a disk that the parent vouches for, which needs no other member. A copy is
