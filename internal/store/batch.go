@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -15,6 +16,8 @@ import (
 const (
 	// batchRooms share a transaction. It is about 125 writes in a takeover, during which all others wait.
 	batchRooms = 25
+	// batchBytes ends a transaction sooner. etcd takes 1.5 MiB, and a room is written once more for each of its relays.
+	batchBytes = 1 << 20
 	// parallelBatches move a full relay's rooms in one round.
 	parallelBatches = 32
 )
@@ -154,7 +157,7 @@ func (b *batch) fail(err error) (results []Result) {
 	return results
 }
 
-// playRound makes one transaction, in which each room has its own compare-and-swap. It leaves those that lost in the batch.
+// playRound makes one transaction, in which each room has its own compare-and-swap. It leaves in the batch those that lost, or did not fit.
 func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Result) {
 	if b.readAt == 0 {
 		if err := b.read(ctx, s); err != nil {
@@ -163,8 +166,13 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 	}
 	var swaps []*pb.TxnRequest
 	var planned []Result
-	var guessed []batchRoom
+	var guessed, postponed []batchRoom
+	space, readAt := batchBytes, b.readAt
 	b.rooms = slices.DeleteFunc(b.rooms, func(r batchRoom) bool {
+		if space < 0 {
+			postponed = append(postponed, r)
+			return true
+		}
 		changed, writes, err := s.planEdit(ctx, e, r.id, r.current)
 		switch {
 		case err == nil && len(writes) > maxOps-batchRooms:
@@ -173,6 +181,10 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 			swap := r.swap(b.readAt, writes)
 			if e.promotes && r.current.handover == nil {
 				swap.Failure = slices.Insert(swap.Failure, 0, handoverOp(r.id, r.current, changed))
+			}
+			if space -= proto.Size(swap); space < 0 && len(swaps) > 0 {
+				postponed = append(postponed, r)
+				return true
 			}
 			swaps, planned = append(swaps, swap), append(planned, Result{ID: r.id, Room: changed})
 			return false
@@ -201,6 +213,9 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 				}
 			}
 		}
+	}
+	if len(postponed) > 0 {
+		b.rooms, b.readAt = append(postponed, b.rooms...), readAt
 	}
 	if len(guessed) > 0 {
 		b.rooms, b.readAt = append(b.rooms, guessed...), 0
