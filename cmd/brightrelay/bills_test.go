@@ -115,9 +115,12 @@ func TestALaterBackupCorrectsAVisitAndAHalfRestoredRoomSaysSo(t *testing.T) {
 		t.Errorf("it has %+v, %v", got, err)
 	}
 
-	later.Created = later.Created.Add(time.Hour)
-	if err := restoreTo(t, node, api.BackupPage{Rooms: []room.Room{later}}); !strings.Contains(fmt.Sprint(err), `attendance of ["a"]`) {
-		t.Errorf("over another room with its ID: %v", err)
+	billed, booked := visitedRoom("a", 1), room.New("a", time.Unix(2e9, 0))
+	billed.Created, booked.NeedsTutor = booked.Created, true
+	for _, other := range []room.Room{billed, booked} {
+		if err := restoreTo(t, node, api.BackupPage{Rooms: []room.Room{other}}); !strings.Contains(fmt.Sprint(err), `["a"] were not restored`) {
+			t.Errorf("over another room with its ID: %v", err)
+		}
 	}
 
 	half := visitedRoom("half", 1)
@@ -132,6 +135,22 @@ func TestALaterBackupCorrectsAVisitAndAHalfRestoredRoomSaysSo(t *testing.T) {
 	node.Wait = 0
 	if got, err := attendanceAt(node, "half"); err == nil {
 		t.Errorf("it reads as %+v", got)
+	}
+}
+
+func TestARoomKeepsItsRunWhenThePagesShrink(t *testing.T) {
+	var saved api.BackupPage
+	for i := range 2 * api.MaxRestoreRooms {
+		saved.Rooms = append(saved.Rooms, visitedRoom(fmt.Sprint(i), 60))
+	}
+	for rest, more := newPager(saved), true; more; {
+		large, small := rest.next(), *rest
+		small.shrink(large)
+		for more = rest.pass(large); small.done < rest.done; small.pass(small.next()) {
+			if small.next().Run != large.Run {
+				t.Fatalf("room %d would count as kept", small.done)
+			}
+		}
 	}
 }
 

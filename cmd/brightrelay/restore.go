@@ -62,7 +62,7 @@ func (c *restoreCommand) Run() error {
 	}
 	if len(total.Displaced) > 0 {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
-			"the attendance of %q was not restored, because other rooms now have those IDs: delete them and restore again, or give the saved ones other IDs", total.Displaced))
+			"the rooms %q were not restored, because other rooms now have those IDs: delete them and restore again, or give the saved ones other IDs", total.Displaced))
 	}
 	return errors.Join(pending, unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)

@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -62,15 +64,26 @@ func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
 	gone.Close()
 	gone.Release()
 	writes := s.track(&r, &gone)
-	if gone.Attendance.Pages > 0 {
+	if gone.Attendance.Pages > 0 { // etcd refuses to put and delete one key at once
+		writes = slices.DeleteFunc(writes, func(op *pb.RequestOp) bool {
+			return strings.HasPrefix(string(op.GetRequestPut().GetKey()), pagesOf(r.ID))
+		})
 		writes = append(writes, dropPagesOp(r.ID, 0))
 	}
 	return writes
 }
 
 // EarlierStays returns those of a room's lessons that have left its record. A revision of zero is the present.
+// It gives ErrNotFound if the room has been deleted since it was read.
 func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) ([]room.Stay, error) {
 	pages, err := s.reader().pages(ctx, r, revision)
+	if errors.Is(err, ErrUnreadable) {
+		if now, err := s.Get(ctx, r.ID); err != nil {
+			return nil, err
+		} else if !now.IsSame(r) || now.Attendance.Pages < r.Attendance.Pages {
+			return nil, ErrNotFound
+		}
+	}
 	return slices.Concat(pages...), err
 }
 
@@ -89,7 +102,7 @@ func (from reader) pages(ctx context.Context, r room.Room, revision int64) (page
 		}
 	}
 	if len(pages) != r.Attendance.Pages {
-		return pages, fmt.Errorf("%w: some of %s is damaged or missing, or has just been deleted", ErrUnreadable, pagesOf(r.ID))
+		return pages, fmt.Errorf("%w: some of %s is damaged or missing", ErrUnreadable, pagesOf(r.ID))
 	}
 	return pages, nil
 }

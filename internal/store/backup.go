@@ -128,8 +128,11 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 	if err != nil {
 		return err
 	}
-	batches, unreadable := decodeAll(found.Kvs, decodeJSON[room.Batch], b.note)
-	b.Backlog, b.Unreadable = append(b.Backlog, batches...), append(b.Unreadable, unreadable...)
+	batches, unreadable := decodeAll(found.Kvs, decodeBatch, b.note)
+	b.Unreadable = append(b.Unreadable, unreadable...)
+	for _, stored := range batches {
+		b.Backlog = append(b.Backlog, stored.Batch)
+	}
 	for _, kv := range found.Kvs {
 		b.Next = inBacklog + strings.TrimPrefix(string(kv.Key), layout.Backlog)
 		b.space.Add(-int64(len(kv.Value)))

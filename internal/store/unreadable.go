@@ -49,8 +49,9 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string, admit func(room.
 			return nil, err
 		}
 		closed.Close()
+		closed.Attendance.Pages = 0 // they go now, since nothing may show how many there are
 		value, err := closed.MarshalJSON()
-		writes := []*pb.RequestOp{putOp(key, value), deleteOp(layout.Handovers + id)}
+		writes := []*pb.RequestOp{putOp(key, value), deleteOp(layout.Handovers + id), dropPagesOp(id, 0)}
 		for _, held := range copies {
 			if slices.Contains(closed.Relays(), holderOf(held)) {
 				writes = append(writes, putOp(string(held.Key), value))

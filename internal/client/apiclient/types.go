@@ -253,6 +253,6 @@ type RestoreResult struct {
 	Kept     int `json:"kept"`
 	// Unreadable holds the IDs of rooms that were not restored, because the store has a record of each that cannot be read.
 	Unreadable []string `json:"unreadable,omitempty"`
-	// Displaced holds the IDs of rooms whose attendance was not restored, because another room has taken the ID.
+	// Displaced holds the IDs of rooms that were not restored, because a room that lacks their bills, members or rules has taken the ID.
 	Displaced []string `json:"displaced,omitempty"`
 }

@@ -649,7 +649,7 @@ components:
         restored: {type: integer}
         kept: {type: integer, description: Rooms that exist. They gained only the visits that they lacked.}
         unreadable: {type: array, items: {type: string}, description: The IDs of rooms that were not restored because their stored records cannot be read. Delete them and restore again.}
-        displaced: {type: array, items: {type: string}, description: The IDs of another store's rooms whose attendance was not restored because a different room has the ID.}
+        displaced: {type: array, items: {type: string}, description: The IDs of another store's rooms that were not restored because a different room has the ID and lacks their attendance or members or rules.}
     Error:
       type: object
       additionalProperties: false

@@ -92,7 +92,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 			return nil, outcome.Err
 		case first.Part.From > 0: // an earlier call has counted it
 		case kept[first.ID]:
-			if result.Kept++; !isOwn && first.BillBytes() > 0 && !outcome.Room.Created.Equal(first.Created) {
+			if result.Kept++; !isOwn && displaces(outcome.Room, first) {
 				result.Displaced = append(result.Displaced, first.ID)
 			}
 		default:
@@ -165,6 +165,14 @@ func (s *server) addParts(ctx context.Context, outcomes []store.Result, parts ma
 		})
 	}
 	_ = adding.Wait()
+}
+
+// displaces reports whether a different room has taken a saved one's ID, and lacks its bills, members or safeguards.
+// Any change of a missing room makes such a one.
+func displaces(present, saved room.Room) bool {
+	lacks := saved.BillBytes() > 0 || len(saved.Members) > 0 && len(present.Members) == 0 ||
+		saved.NeedsTutor && !present.NeedsTutor || saved.Record && !present.Record
+	return lacks && !present.Created.Equal(saved.Created)
 }
 
 // displacedEvents returns the events of saved rooms whose IDs other rooms have taken. They need no room.

@@ -1,0 +1,17 @@
+# Pages of attendance were lost with a neighbour, or outlasted their room
+
+**State:** fixed. a952c4fe has it.
+
+**Found by:** two model testers.
+
+**How it showed:** one damaged page kept all of a room's sound ones out of a backup. The deletion of a damaged room left its pages in the store. And a read of attendance that crossed a deletion got 500.
+
+**Cause:** the reader stopped at the first page that was bad or missing, and called that damage. The stand-in for a damaged record had no count of pages.
+
+**Fix:** the reader returns the sound pages with its error, and checks that the room still exists before it blames the store. A damaged room's pages go when it is closed.
+
+**Test:** `TestADamagedPageCostsOnlyItselfAndNoPageOutlastsADamagedRoom` in `internal/store`.
+
+**Cost:** none.
+
+**What failed:** nothing.
