@@ -17,4 +17,4 @@ That happens to a room once in a node's run, so a liar cannot keep it moving. A 
 
 **Cost.** One more query parameter, which older relays ignore. A member who lies can make their own lesson reconnect once after each start of a node.
 
-**What failed.** The first test took only the revision back, on one node, and passed without the fix: a client does accept a welcome from the owner that it expects. Judging by a stay's `age` would need no change to clients, but a rolling restart looks the same, and would interrupt lessons.
+**What failed.** The first test took only the revision back, on one node, and passed without the fix: a client does accept a welcome from the owner that it expects. Judging by a stay's `age` would need no change to clients, but a rolling restart looks the same, and would interrupt lessons. Narrowing that to clients whom the record does not list was reasoned through, and not built: it misses a snapshot taken during the lesson, and still matches a first join that spans a restart.

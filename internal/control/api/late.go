@@ -124,7 +124,7 @@ func whileWanted(r *http.Request) (context.Context, context.CancelFunc) {
 func (s *server) upsert(r *http.Request, edit store.Change, adds ...MemberChange) (stored room.Room, err error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	err = s.inMembersTurn(ctx, r, func() (err error) {
+	err = s.inMembersTurn(ctx, r, func(ctx context.Context) (err error) {
 		stored, err = s.storeCall(ctx, r, edit, adds)
 		return err
 	})

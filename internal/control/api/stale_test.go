@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -73,4 +74,18 @@ func TestEachChangeOfAPermissionIsCountedOnce(t *testing.T) {
 	if must(t, err); backup.Rooms[0].Members[0].Denials != [3]uint32{3, 3, 3} {
 		t.Errorf("the store has %+v", backup.Rooms[0].Members)
 	}
+}
+
+func TestAHeldCallWithNoDeadlineUndoesNoMute(t *testing.T) {
+	r := newNewestRig(t)
+	must(t, r.make(modelCall{"list", "ann"}, r.Client))
+	held := func() { r.raw("PATCH /v1/rooms/a/members/ann", `{"may_publish":["microphone"]}`) }
+	must(t, r.make(modelCall{"mute", "ann"}, r.Client))
+	held()
+	muted := r.model()["ann"]
+	knownbug.Tolerate(t, "held-call-without-deadline", func(t testing.TB) { // a slow store refuses it
+		if !muted {
+			t.Error("the mute is undone")
+		}
+	})
 }

@@ -49,10 +49,10 @@ func (s *server) asMember(r *http.Request, route string) (_ *http.Request, isMem
 }
 
 // inMembersTurn keeps a token from filling a room's line of changes. A member has one call in it at a time, and only a tutor has any.
-func (s *server) inMembersTurn(ctx context.Context, r *http.Request, change func() error) error {
+func (s *server) inMembersTurn(ctx context.Context, r *http.Request, change func(context.Context) error) error {
 	claims, isMember := r.Context().Value(claimsKey{}).(token.Claims)
 	if !isMember {
-		return change()
+		return change(ctx)
 	} else if claims.Room != r.PathValue("room") {
 		return errNoTutor
 	}
@@ -62,20 +62,20 @@ func (s *server) inMembersTurn(ctx context.Context, r *http.Request, change func
 		return errTooManyCalls
 	}
 	defer done()
-	queued, cancel := context.WithTimeout(ctx, store.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, store.CallTimeout)
 	defer cancel()
-	if turn.Acquire(queued, 1) != nil {
+	if turn.Acquire(ctx, 1) != nil {
 		return errTooManyCalls
 	}
 	defer turn.Release(1)
-	record, err := s.Store.Get(queued, claims.Room)
+	record, err := s.Store.Get(ctx, claims.Room)
 	if err == nil || errors.Is(err, store.ErrNotFound) {
 		err = refuseUnlessTutor(r, record, s.Clock.Now())
 	}
 	if err != nil {
 		return err
 	}
-	return change()
+	return change(ctx)
 }
 
 // refuseUnlessTutor judges a member's call by the very record that it would change, so a tutor's removal ends their say at once.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/mutation"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -174,4 +175,24 @@ func TestAStaleOwner(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARoomTakesChangesThoughItsOwnerDiedWithTheOnlyCopyOfALeave(t *testing.T) {
+	w, l, owner := settledLesson(1, 3)
+	s := stage{world: w, class: l, owner: owner}
+	s.loseStore()
+	s.clients[0].leave()
+	s.run(time.Second)
+	owner.kill()
+	s.store.down = false
+	s.tryChange()
+	s.run(10 * time.Second)
+	if former := s.record().Former; len(former) > 0 && !slices.Equal(former[0].Clients, []string{s.clients[0].key()}) {
+		t.Fatalf("the room waits for others too: %+v", former)
+	}
+	knownbug.Expect(t, "leave-lost-with-isolated-owner", func(t testing.TB) {
+		if s.acknowledged == 0 {
+			t.Errorf("the change waits for %+v", s.record().Former)
+		}
+	})
 }
