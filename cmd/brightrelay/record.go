@@ -12,9 +12,12 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
+	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 )
 
 // lessonsPerCore is half of what a core records of pairs, which leaves room for classes.
@@ -39,15 +42,30 @@ func (c *recordCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	s := &recording.Service{
-		Credentials: recording.Credentials{API: c.Admin.client, TLS: c.Admin.tls}, Reread: c.reread,
-		Location: cmp.Or(c.Archive, cluster.Archive), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
-		MaxLessons: cmp.Or(int(c.MaxLessons), lessonsPerCore*runtime.GOMAXPROCS(0)), Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
-	}
-	if s.Location == "" {
+	location := cmp.Or(c.Archive, cluster.Archive)
+	if location == "" {
 		return errors.New("give --archive here, or to the nodes")
 	}
-	s.Location = archive.FullLocation(s.Location)
+	defer logqueue.Stderr().Flush()
+	services, ctx := errgroup.WithContext(untilSignal())
+	if err := c.serve(ctx, services, location); err != nil {
+		return err
+	}
+	return services.Wait()
+}
+
+// serve starts recording to an archive.
+func (c *recordCommand) serve(ctx context.Context, services *errgroup.Group, location string) (err error) {
+	s := &recording.Service{
+		Reread: c.reread, Location: archive.FullLocation(location), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
+		MaxLessons: cmp.Or(int(c.MaxLessons), lessonsPerCore*runtime.GOMAXPROCS(0)), Log: slog.New(slog.NewJSONHandler(logqueue.Stderr(), nil)),
+	}
+	if c.Archive == "" {
+		s.Succeed = func(location string) error { return c.serve(ctx, services, location) }
+	}
+	if s.Credentials, err = c.reread(); err != nil {
+		return err
+	}
 	if s.Archive, err = archive.Open(s.Location); err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
@@ -58,9 +76,9 @@ func (c *recordCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("--spool: %w", err)
 	}
-	ctx := untilSignal()
 	s.Log.Info("started", "archive", s.Location, "spool", spool, "max_lessons", s.MaxLessons)
-	return s.Run(ctx)
+	services.Go(func() error { return s.Run(ctx) })
+	return nil
 }
 
 func (c *recordCommand) reread() (recording.Credentials, error) {

@@ -1,11 +1,17 @@
-# A spool that is copied brings back an erased recording
+# A copied spool brought back an erased room
 
-**State:** open
+**State:** fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by:** a model tester.
 
-**How it showed:** `erase` exited 0, and the archive then got 22 or 23 of the room's files (2 runs of 2). After `cp -rp` it got none.
+**How it showed:** a spool that was moved with `cp -r` after an erasure was uploaded whole.
 
-**To repeat it:** Take the archive away during a recorded lesson, end the lesson and stop the recorder. Bring the archive back, and erase the room. Copy the spool with `cp -r`, and start a recorder on the copy.
+**Cause:** it went by each file's time of modification.
 
-**Cause,** by reading: `Spool.move` in `archive/spool.go` compares the erasure's time with each file's time of modification. The time of capture is in the name.
+**Fix:** each upload goes by [its capture time](erase-leaves-last-seconds.md), which is in the file's name or text.
+
+**Test:** `TestAnErasureInAnOutageCostsOnlySecondsOfWhatFollows` in `internal/egress/recording`. Its clock is virtual, so every spooled file seems newer than the erasure.
+
+**Cost:** none.
+
+**What failed:** nothing.

@@ -1,11 +1,17 @@
-# A recorder goes on writing to the nodes' former archive
+# A recorder kept the archive that the nodes had left
 
-**State.** Open.
+**State:** fixed.
 
-**Found by.** A model tester of the operator's tools, at a952c4fe.
+**Found by:** a model tester of the operator's tools.
 
-**How it showed.** A later lesson's 10 files went to the old archive. `recordings erase` looked in the new one, exited 0 with "Nothing was erased here", and left them. 3 of 3 runs. It was seen again at 0c340462.
+**How it showed:** after the nodes got a new `archive`, later lessons still went to the old one, where `erase` did not look.
 
-**To repeat it.** Start a recorder with no `--archive`. Restart the nodes one at a time with another `archive`. Record a lesson, and erase it.
+**Cause:** the recorder read the setting once.
 
-**Cause.** `recordCommand.Run` in `cmd/brightrelay/record.go` reads the setting once. The manual does not say to restart recorders.
+**Fix:** once all the relays that answer name another archive, new lessons go there. Running lessons, the spool and the announcements of the old one are finished beside them.
+
+**Test:** `TestARecorderMakesWayOnceAllRelaysNameAnotherArchive` in `internal/egress/recording`.
+
+**Cost:** until its restart, that recorder polls the relays once for each archive.
+
+**What failed:** nothing.

@@ -1,11 +1,17 @@
-# A recorder whose log is not read takes lessons and records none
+# A recorder whose log had stalled recorded nothing
 
-**State:** open
+**State:** fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by:** a model tester.
 
-**How it showed:** It recorded none of six new lessons. Twenty seconds after a sound recorder had started, none had a file (3 runs of 3). `brightrelay_lessons_unrecorded` rightly showed 6. With room in the pipe, all six were recorded.
+**How it showed:** with a full pipe as its log, it claimed lessons and never joined them.
 
-**To repeat it:** Start `record` with its standard error on a pipe. Fill the pipe, and do not read it. Start recorded lessons, and then a second recorder.
+**Cause:** it wrote to standard error directly, before each join.
 
-**Cause,** by reading: `cmd/brightrelay/record.go` logs straight to standard error, without the `logqueue` that [nodes have](stalled-log.md). `Service.record` blocks on its first line, with the lesson noted as its own. `keepAsking` goes on claiming that lesson, and `start` drops each claim. By reading, a closed log ends the recorder with SIGPIPE.
+**Fix:** it logs through the queue that nodes use.
+
+**Test:** `TestARecorderWaitsForNoReaderOfItsLog` in `internal/egress/recording`.
+
+**Cost:** lines are dropped while the reader is stalled.
+
+**What failed:** nothing.

@@ -1,11 +1,17 @@
-# A room's export shows the people of a deleted room with the same ID
+# An export showed a deleted room's child
 
-**State:** open
+**State:** fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by:** a model tester.
 
-**How it showed:** Each room had its own `recording.ready`, but the archive listed one recording. The export for the second child showed the first for 6 to 9.5 s (2 runs of 2). With another ID it did not. The manual does say that ten minutes separate recordings, but not that this spans a deletion.
+**How it showed:** a room was deleted, and made again for other people within ten minutes. The second room's export began with the first one's lesson.
 
-**To repeat it:** Record a lesson, delete its room, and wait for `recording.ready`. Within ten minutes, do the same under that ID with other members. Export the latest recording.
+**Cause:** sessions were grouped by time alone.
 
-**Cause,** by reading: `ReadManifest` in `recording/manifest.go` groups sessions by time alone. A session does not hold its room's identity.
+**Fix:** a folder's name has its room's time of creation, and two rooms never share a recording.
+
+**Test:** `TestARoomThatIsMadeAgainHasARecordingOfItsOwn` in `internal/egress/recording`.
+
+**Cost:** it needs cluster version 3. Earlier folders are grouped as before.
+
+**What failed:** nothing.

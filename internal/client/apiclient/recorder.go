@@ -33,6 +33,8 @@ type Claim struct {
 	Take  int64    `json:"take,omitempty"`
 	Token string   `json:"token"`
 	URLs  []string `json:"urls"`
+	// Created, in Unix milliseconds, tells the room from another that has had its ID.
+	Created int64 `json:"created,omitempty"`
 }
 
 // MaxHeldTakes bounds one recorder's Holdings.

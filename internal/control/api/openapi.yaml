@@ -169,7 +169,7 @@ paths:
                 properties:
                   lessons:
                     type: array
-                    items: {type: object, properties: {room: {type: string}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
+                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: The relay's setting.}
                   time: {type: string, format: date-time, description: The cluster's.}
@@ -206,7 +206,7 @@ paths:
     get:
       operationId: getTake
       summary: For `brightrelay record`, ask whether a take has ended and is stored
-      parameters: [{name: take, in: query, required: true, schema: {type: integer, minimum: 0}, description: "That of a claim, or 0 for all of the room's."}]
+      parameters: [{name: take, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "That of a claim, or 0 for all of the room's."}]
       responses:
         "200":
           description: It is held while a recorder may still add files. The end is in Unix milliseconds.

@@ -41,7 +41,9 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		claims.Lessons = append(claims.Lessons, apiclient.Claim{Room: record.ID, Take: int64(record.Take.Running()), Token: signed, URLs: s.Cluster.JoinURLs(record)})
+		claims.Lessons = append(claims.Lessons, apiclient.Claim{
+			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Token: signed, URLs: s.Cluster.JoinURLs(record),
+		})
 	}
 	return claims, nil
 }
@@ -70,7 +72,7 @@ func (s *server) isOver(r *http.Request, take int64) (bool, error) {
 }
 
 func (s *server) getTake(r *http.Request) (any, error) {
-	take, err := strconv.ParseInt(r.URL.Query().Get("take"), 10, 64)
+	take, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("take"), "0"), 10, 64)
 	if err != nil || take < 0 {
 		return nil, invalid("take", "must be that of a claim, or 0")
 	}

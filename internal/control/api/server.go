@@ -99,7 +99,7 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
-	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report",
+	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings",
 }
 
 // NewHandler returns the handler for every path under /v1/.

@@ -60,11 +60,19 @@ func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spoo
 	if err := errors.Join(durable.MkdirPrivate(dir), s.disk.removePartial()); err != nil {
 		return nil, err
 	}
+	return s, s.count()
+}
+
+func (s *Spool) count() error {
+	s.folders.Lock()
+	defer s.folders.Unlock()
 	files, err := s.disk.Files(context.Background(), Rooms)
+	var bytes int64
 	for _, file := range files {
-		s.bytes.Add(file.Size)
+		bytes += file.Size
 	}
-	return s, err
+	s.bytes.Store(bytes)
+	return err
 }
 
 // Bytes is the size of what waits on the disk.
@@ -98,11 +106,11 @@ func (s *Spool) Put(name string, data []byte) error {
 	s.warn.Do(func() {
 		s.log.Warn("the archive takes no files, so they wait in the spool", "error", cause, "bytes", s.Bytes())
 	})
+	s.folders.RLock()
+	defer s.folders.RUnlock()
 	err := ErrSpoolFull
 	if s.bytes.Add(int64(len(data))) <= s.limit {
-		s.folders.RLock()
-		err = s.disk.Create(context.Background(), name, data)
-		s.folders.RUnlock()
+		err = cmp.Or(durable.MkdirPrivate(s.disk.root), s.disk.Create(context.Background(), name, data)) // a cache may be cleared at any time
 	}
 	if err != nil {
 		s.bytes.Add(-int64(len(data)))

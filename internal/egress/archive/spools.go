@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -134,6 +135,9 @@ func (s *Spools) Identified(id string) error {
 
 // Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
 func (s *Spools) Adopt() error {
+	if err := s.relock(); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(filepath.Dir(s.Dir()))
 	for _, entry := range entries {
 		if _, other := strconv.Atoi(entry.Name()); other == nil && entry.IsDir() {
@@ -143,6 +147,19 @@ func (s *Spools) Adopt() error {
 		}
 	}
 	return err
+}
+
+// relock makes the folder this recorder's again, if someone has cleared it.
+func (s *Spools) relock() error {
+	if _, err := os.Stat(s.own.lock.Name()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f, err := lockFolder(s.Dir())
+	if err != nil {
+		return err
+	}
+	err, s.own = s.Close(), f
+	return errors.Join(err, s.count(), s.Identified(s.label.Archive))
 }
 
 func (s *Spools) adopt(dir string) error {

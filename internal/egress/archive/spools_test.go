@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -82,5 +83,18 @@ func TestAnErasureByAFastClockVoidsNoLaterLesson(t *testing.T) {
 	must(EraseAt(t.Context(), a, "a", before.Add(24*time.Hour)))
 	if at := must(ErasedAt(t.Context(), a, "a")); at.Before(before) || time.Until(at) > time.Second {
 		t.Errorf("an erasure at %v counts from %v", before, at)
+	}
+}
+
+func TestASpoolOutlastsTheClearingOfItsDirectory(t *testing.T) {
+	a, dir := &flaky{Archive: must(Open(t.TempDir()))}, t.TempDir()
+	a.set(full)
+	s := must(OpenSpools(a, dir, Label{"one", "/a", "1"}, 100, nil))
+	defer s.Close()
+	check(t, errors.Join(s.Put("rooms/a/1", []byte("lost")), os.RemoveAll(dir), s.Put("rooms/a/2", []byte("x")), s.Adopt()))
+	other := must(OpenSpools(a, dir, Label{"two", "/a", "1"}, 100, nil))
+	defer other.Close()
+	if s.Bytes() != 1 || other.Dir() == s.Dir() {
+		t.Errorf("it counts %d bytes, and another recorder got %s", s.Bytes(), other.Dir())
 	}
 }

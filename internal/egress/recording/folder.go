@@ -24,21 +24,27 @@ type takeID struct {
 	take int64
 }
 
-// folder is a session's. Its name is TIME-RANDOM, and then -TAKE if it has one, so no lost file can part it from its take.
+// folder is a session's. Its name is TIME-RANDOM, and then -TAKE-CREATED if it has a take, so no lost file can part it from that.
 type folder struct {
 	takeID
 	name  string
 	began int64
+	// created is when its room was. It is zero where take is.
+	created int64
 }
+
+// inOneRoom reports whether two folders' creations may be the same room's, and not of two that had one ID.
+func inOneRoom(created, other int64) bool { return created == other || created == 0 || other == 0 }
 
 func recordingsFolder(room string) string { return archive.RoomFolder(room) + "recordings/" }
 
-func newFolder(id takeID, began time.Time) folder {
+func newFolder(id takeID, created int64, began time.Time) folder {
 	name := recordingsFolder(id.room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8]
 	if id.take != 0 {
-		name += fmt.Sprint("-", id.take)
+		name += fmt.Sprintf("-%d-%d", id.take, max(0, created))
 	}
-	return folder{id, name + "/", began.UnixMilli()}
+	f, _ := folderOf(name + "/")
+	return f
 }
 
 // folderOf takes the name of a session's folder, or of a file in it.
@@ -48,8 +54,9 @@ func folderOf(name string) (f folder, ok bool) {
 	session, _, isFolder := strings.Cut(within, "/")
 	parts := strings.Split(session, "-")
 	began, err := time.Parse(sessionTimeLayout, parts[0])
-	if f.name, f.began = recordingsFolder(f.room)+session+"/", began.UnixMilli(); len(parts) == 3 {
+	if f.name, f.began = recordingsFolder(f.room)+session+"/", began.UnixMilli(); len(parts) == 4 {
 		f.take, _ = strconv.ParseInt(parts[2], 10, 64)
+		f.created, _ = strconv.ParseInt(parts[3], 10, 64)
 	}
 	return f, isRecording && isFolder && err == nil
 }

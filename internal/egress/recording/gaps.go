@@ -3,6 +3,8 @@ package recording
 import (
 	"slices"
 	"sort"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Gap is a time of which a track has nothing.
@@ -42,18 +44,44 @@ type history struct {
 	sessions []*stored
 	missing  []Span
 	pauses   []Span // between takes
+	troubles []Span // in which the member's other tracks are lost
 }
+
+// troubleMS of another track's loss says that the member's link was down, and not just lossy.
+const troubleMS = 3000
 
 func (h history) gaps(whole Span, segments []Segment) []Gap {
 	gaps, covered := []Gap{}, whole.From
 	for _, segment := range segments {
 		between := Span{covered, segment.From}
 		// With no packet missing, nothing was lost: a still picture needs no frames, and a pause no sound.
-		gaps = append(gaps, slices.DeleteFunc(h.explain(between), func(g Gap) bool { return segment.Follows && g.Cause.Lost() })...)
+		gaps = append(gaps, slices.DeleteFunc(h.afterSegment(between, whole, true), func(g Gap) bool { return segment.Follows && g.Cause.Lost() })...)
 		covered = max(covered, segment.Until)
 	}
 	if whole.Until-covered > pauseMS {
-		gaps = append(gaps, h.explain(Span{covered, whole.Until})...)
+		gaps = append(gaps, h.afterSegment(Span{covered, whole.Until}, whole, false)...)
+	}
+	return gaps
+}
+
+// afterSegment is explain, less the time for which a slide stood. A still screen sends nothing, so its silence
+// is loss only once the member's link shows trouble, or just before frames that are known to follow a break.
+func (h history) afterSegment(span, whole Span, broken bool) []Gap {
+	gaps := h.explain(span)
+	if h.id.source != track.Screen || span.From == whole.From || len(gaps) == 0 || gaps[0].Cause != Loss {
+		return gaps
+	}
+	stood := gaps[0].Until
+	if broken && len(gaps) == 1 {
+		stood -= Loss.reachMS()
+	}
+	for _, trouble := range h.troubles {
+		if trouble.Until > span.From {
+			stood = min(stood, trouble.From)
+		}
+	}
+	if gaps[0].From = max(span.From, stood); stood == gaps[0].Until {
+		return gaps[1:]
 	}
 	return gaps
 }
@@ -112,8 +140,8 @@ func (h history) causeAt(at int64) (cause Cause, until int64) {
 		}
 		return span.From <= at && at < span.Until
 	}
-	// Of two recorders at once, the one that was better placed knows more.
-	ranks, cause := []Cause{NoRecorder, NoRelay, Loss, Absent, Muted}, NoRecorder
+	// Of two recorders at once, the later has replaced the earlier, whose roster may be stale. So it is believed if it has one.
+	cause = NoRecorder
 	for _, s := range h.sessions {
 		if !within(s.Span) {
 			continue
@@ -122,7 +150,7 @@ func (h history) causeAt(at int64) (cause Cause, until int64) {
 		if next < len(s.states) {
 			until = min(until, s.states[next].At)
 		}
-		if own := h.causeIn(s.states[:next]); slices.Index(ranks, own) > slices.Index(ranks, cause) {
+		if own := h.causeIn(s.states[:next]); cause == NoRecorder || own != NoRecorder && own != NoRelay {
 			cause = own
 		}
 	}

@@ -105,7 +105,7 @@ func goesOn(ctx context.Context, a archive.Archive, earlier, later folder) bool 
 	}
 	one, err := readSession(ctx, a, earlier.name)
 	next, failed := readSession(ctx, a, later.name)
-	if err != nil || failed != nil || len(one.states) == 0 || next.From-one.Until >= apartMS {
+	if err != nil || failed != nil || len(one.states) == 0 || next.From-one.Until >= apartMS || !inOneRoom(earlier.created, later.created) {
 		return false
 	}
 	// A roster fills as each member is heard to have been told.

@@ -73,8 +73,8 @@ type stored struct {
 // stretch is a take with its sessions, or one session that has none.
 type stretch struct {
 	Span
-	take     int64
-	sessions []*stored
+	take, created int64
+	sessions      []*stored
 }
 
 // ReadManifest lists no Recordings for a room that has none.
@@ -83,12 +83,12 @@ func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest
 	stretches, err := readStretches(ctx, a, room)
 	for len(stretches) > 0 {
 		whole, pauses := *stretches[0], []Span{}
-		for stretches = stretches[1:]; len(stretches) > 0 && stretches[0].From-whole.Until < apartMS; stretches = stretches[1:] {
+		for stretches = stretches[1:]; len(stretches) > 0 && stretches[0].From-whole.Until < apartMS && inOneRoom(whole.created, stretches[0].created); stretches = stretches[1:] {
 			next := stretches[0]
 			if whole.take != 0 && next.take != 0 {
 				pauses = append(pauses, Span{whole.Until, min(next.From, next.take+joinMS)})
 			}
-			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, slices.Concat(whole.sessions, next.sessions)}
+			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, cmp.Or(next.created, whole.created), slices.Concat(whole.sessions, next.sessions)}
 		}
 		slices.SortFunc(whole.sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
 		if r := newRecording(whole.Span, whole.sessions, pauses); len(r.Tracks) > 0 || whole.take == 0 {
@@ -114,7 +114,7 @@ func readStretches(ctx context.Context, a archive.Archive, room string) (stretch
 		}
 		f, _ := folderOf(name)
 		if takes[f.takeID] == nil || f.take == 0 {
-			takes[f.takeID] = &stretch{take: f.take}
+			takes[f.takeID] = &stretch{take: f.take, created: f.created}
 			stretches = append(stretches, takes[f.takeID])
 		}
 		takes[f.takeID].extend(s.Span)
@@ -217,12 +217,18 @@ func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
 			}
 		}
 	}
+	troubles := map[string][]Span{} // by member, whose screen comes last
 	for _, id := range slices.SortedFunc(maps.Keys(ids), func(a, b trackID) int {
 		return cmp.Or(cmp.Compare(a.member, b.member), slices.Index(track.Sources, a.source)-slices.Index(track.Sources, b.source))
 	}) {
 		segments, missing := decodable(id, sessions)
 		t := Track{Member: id.member, Name: names[id.member], Source: id.source, Segments: segments}
-		t.Gaps = history{id, sessions, missing, pauses}.gaps(whole, segments)
+		t.Gaps = history{id, sessions, missing, pauses, troubles[id.member]}.gaps(whole, segments)
+		for _, gap := range t.Gaps {
+			if gap.Cause.Lost() && gap.Until-gap.From > troubleMS {
+				troubles[id.member] = append(troubles[id.member], gap.Span)
+			}
+		}
 		for i := range t.Segments {
 			t.Segments[i].shift(-whole.From)
 		}

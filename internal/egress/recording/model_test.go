@@ -89,7 +89,8 @@ func playFaults(t *testing.T, random *rand.Rand) (frames int) {
 	var erased, wiped int64 // by the last erasure's note, and when it removed the files
 	hasMedia := func(take int64) bool {
 		return slices.ContainsFunc(must(w.archive.Files(t.Context(), archive.Rooms)), func(f archive.File) bool {
-			return strings.Contains(f.Name, fmt.Sprint("-", take, "/ann/"))
+			folder, _ := folderOf(f.Name)
+			return folder.take == take && strings.HasSuffix(f.Name, ".webm")
 		})
 	}
 	w.onEvent = func(ready apiclient.RecordingReady) {
@@ -247,6 +248,21 @@ func TestALessonThatSpansAnUpgradeHasOneEvent(t *testing.T) {
 	})
 }
 
+func TestARecorderMakesWayOnceAllRelaysNameAnotherArchive(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		m := w.start(t.TempDir(), sound)
+		for _, relay := range []string{"a", "b"} {
+			w.locked(func() { w.archives[relay] = "/new" })
+			time.Sleep(5 * time.Second)
+			w.lesson(5 * time.Second)
+		}
+		time.Sleep(10 * time.Second)
+		if m.kill(); len(w.announced()) != 1 || !slices.Equal(m.successors, []string{"/new"}) {
+			t.Errorf("it announced %v, and made way for %q", w.announced(), m.successors)
+		}
+	})
+}
+
 func TestNoOneClockExpiresARecording(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, c := range []struct {
@@ -255,7 +271,7 @@ func TestNoOneClockExpiresARecording(t *testing.T) {
 	}{{30 * day, 30 * day, 1}, {0, -30 * day, 1}, {30 * day, 0, 0}} {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.keep, w.behind = 7*day, c.clusterBehind
-			check(t, w.archive.Create(t.Context(), newFolder(takeID{room: "maths"}, time.Now().Add(-c.age)).name+"000001.json", nil))
+			check(t, w.archive.Create(t.Context(), newFolder(takeID{room: "maths"}, 0, time.Now().Add(-c.age)).name+"000001.json", nil))
 			w.start(t.TempDir(), sound)
 			if time.Sleep(time.Second); len(must(w.archive.Files(t.Context(), archive.Rooms))) != c.left {
 				t.Errorf("%+v went wrong", c)

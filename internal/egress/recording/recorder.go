@@ -107,7 +107,7 @@ func newRecorder(config Config) *recorder {
 	now := time.Now()
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.risk == nil {
-		config.folder, config.risk = newFolder(takeID{room: config.Room}, now), func() risk { return risk{} }
+		config.folder, config.risk = newFolder(takeID{room: config.Room}, 0, now), func() risk { return risk{} }
 	}
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now}
 	r.session.store = r.store

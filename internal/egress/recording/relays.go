@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
@@ -53,8 +55,9 @@ func (s *Service) wanted(url string) (lessons int, listed bool) {
 	defer s.mu.Unlock()
 	if listed = slices.Contains(s.listed, url); !listed {
 		delete(s.relays, url)
+		delete(s.archives, url)
 	}
-	if time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
+	if s.succeeded || time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
 		return 0, listed
 	}
 	return min(s.MaxLessons-len(s.lessons), claimAtOnce), listed
@@ -123,8 +126,9 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 		return ctx.Err()
 	}
 	s.mu.Lock()
+	delete(s.archives, relay.API.URL)
 	if s.relays[relay.API.URL] = nil; err == nil {
-		s.relays[relay.API.URL], s.answeredAt = relay.API, time.Now()
+		s.relays[relay.API.URL], s.archives[relay.API.URL], s.answeredAt = relay.API, claims.Archive, time.Now()
 	}
 	s.mu.Unlock()
 	if len(claims.Relays) > 0 {
@@ -133,6 +137,21 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 	for _, claim := range claims.Lessons {
 		s.start(ctx, claim, relay.TLS)
 	}
+	return err
+}
+
+// followArchive waits until all the relays that answer agree, so that a rolling restart moves the recorder once.
+func (s *Service) followArchive(context.Context) error {
+	s.mu.Lock()
+	named, succeeded := slices.Compact(slices.Collect(maps.Values(s.archives))), s.succeeded
+	s.mu.Unlock()
+	if succeeded || len(named) != 1 || named[0] == "" || archive.FullLocation(named[0]) == s.Location {
+		return nil
+	}
+	err := s.Succeed(named[0])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.succeeded = err == nil
 	return err
 }
 

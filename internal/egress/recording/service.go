@@ -34,6 +34,8 @@ type Service struct {
 	Credentials
 	// Reread returns the credentials as they now are. Any goroutine may call it.
 	Reread func() (Credentials, error)
+	// Succeed, unless nil, starts another Service for the archive that the relays have come to name. This one then only finishes its work.
+	Succeed func(location string) error
 	// Location is where Archive was opened.
 	Location   string
 	Archive    archive.Archive
@@ -55,7 +57,9 @@ type Service struct {
 	mu                 sync.Mutex
 	listed             []string                     // relays' URLs, as one last gave them
 	relays             map[string]*apiclient.Client // that are asked, by URL; nil while one does not answer
-	lessons            map[string]*lessonInHand     // by room
+	archives           map[string]string            // that those name
+	succeeded          bool
+	lessons            map[string]*lessonInHand // by room
 	prompt             map[takeID]time.Time
 	replaced           []string
 	answeredAt, lostAt time.Time
@@ -71,6 +75,7 @@ type lessonInHand struct {
 func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	s.name, s.ledger, s.record = rand.Text(), newLedger(s.Archive), Record
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
+	s.archives = map[string]string{}
 	id, _ := s.identify(context.Background()) // Run goes on trying, and tells
 	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id}
 	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
@@ -94,6 +99,9 @@ func (s *Service) Run(ctx context.Context) error {
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
 	s.chore(ctx, leftoversEvery, s.announceLeftovers, "a recording will be announced later")
+	if s.Succeed != nil {
+		s.chore(ctx, time.Second, s.followArchive, "the cluster names another archive, which cannot be used, so lessons still go to the old one")
+	}
 	if s.Keep > 0 {
 		s.chore(ctx, expireEvery, s.expire, "not all old recordings could be removed")
 	}
@@ -211,7 +219,7 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
-	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, time.Now())
+	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, claim.Created, time.Now())
 	s.lessons[claim.Room] = lesson
 	s.ledger.setLive(f, true)
 	s.publish()

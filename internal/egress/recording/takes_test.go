@@ -12,7 +12,7 @@ import (
 
 // speak plays a session of the take that began at a time.
 func speak(t *testing.T, a archive.Archive, member string, take, from, until int64) {
-	s := newScriptOf(t, a, at(take).UnixMilli(), from, sending(member, track.Microphone))
+	s := newScriptOf(t, a, at(take).UnixMilli(), 1, from, sending(member, track.Microphone))
 	s.sound(member, from, until, false)
 	s.finish(until)
 }
@@ -61,4 +61,29 @@ func TestAVideoWhoseSizeKeepsChangingMakesFewFilesAndCostsNoOtherTrack(t *testin
 	if video := tracks[1].Segments; len(video) != 2*maxVideoSegments+1 || !strings.Contains(video[len(video)-1].File, "_1980ms_") || s.overLimit == 0 {
 		t.Errorf("the video has %d segments, and %d frames were dropped", len(video), s.overLimit)
 	}
+}
+
+func TestARoomThatIsMadeAgainHasARecordingOfItsOwn(t *testing.T) {
+	a := newArchive(t)
+	speak(t, a, "ann", 0, 0, 2000)
+	s := newScriptOf(t, a, at(5000).UnixMilli(), at(4000).UnixMilli(), 5000, sending("bob", track.Microphone))
+	s.sound("bob", 5000, 6000, false)
+	s.finish(6000)
+	if all := recordings(a); len(all) != 2 || len(all[1].Tracks) != 1 {
+		t.Errorf("got %+v", all)
+	}
+}
+
+func TestASlideStandsUntilSomethingShowsALoss(t *testing.T) {
+	a := newArchive(t)
+	replaced := newScript(t, a, 0, sending("ann", track.Microphone)) // it sleeps through the share
+	replaced.finish(60_000)
+	s := newScript(t, a, 10, sending("ann", track.Microphone, track.Screen))
+	for _, ms := range []int64{20, 10_000, 20_000, 40_000} {
+		s.send("ann", track.Screen, track.VP8, ms, 1, ms == 10_000, []frame{{key: true, data: keyframe}})
+	}
+	s.sound("ann", 20, 30_000, false)
+	s.sound("ann", 40_000, 60_000, false)
+	s.finish(60_000)
+	wantGaps(t, recordings(a)[0].Tracks[1], "loss 15.0-20.0, loss 30.0-40.0")
 }

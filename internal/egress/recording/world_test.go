@@ -40,8 +40,9 @@ type world struct {
 	key       string // that the relays take
 	keyOnDisk string
 	deadRelay string
-	behind    time.Duration // the cluster's clock, of the recorders'
-	noTakes   bool          // as before cluster version 3
+	archives  map[string]string // that each relay names
+	behind    time.Duration     // the cluster's clock, of the recorders'
+	noTakes   bool              // as before cluster version 3
 	running   int64
 	ended     map[int64]int64
 	captured  map[int64][]int64 // by take, the frames that a recorder has had time to store
@@ -51,7 +52,8 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	return &world{
 		t: t, archive: &memory{files: map[string][]byte{}}, relays: map[string]*recorders.Holdings{"a": {}, "b": {}}, key: "first", keyOnDisk: "first",
-		ended: map[int64]int64{}, captured: map[int64][]int64{}, events: map[apiclient.RecordingReady]bool{},
+		archives: map[string]string{"a": "/archive", "b": "/archive"},
+		ended:    map[int64]int64{}, captured: map[int64][]int64{}, events: map[apiclient.RecordingReady]bool{},
 	}
 }
 
@@ -90,7 +92,7 @@ func (w *world) answer(r *http.Request) any {
 	case "POST /v1/recordings":
 		var asked apiclient.ClaimRequest
 		read(&asked)
-		claims, take := apiclient.Claims{Relays: []string{"http://a", "http://b"}, Time: time.Now().Add(-w.behind)}, w.running
+		claims, take := apiclient.Claims{Relays: []string{"http://a", "http://b"}, Archive: w.archives[r.URL.Host], Time: time.Now().Add(-w.behind)}, w.running
 		if w.noTakes {
 			take = 0
 		}
@@ -134,7 +136,9 @@ type machine struct {
 	way    atomic.Int32
 	cancel context.CancelFunc
 	done   sync.WaitGroup
-	err    error
+	// These may be read once it is done.
+	err        error
+	successors []string
 }
 
 func (w *world) start(spools string, way int32) *machine {
@@ -147,6 +151,7 @@ func (w *world) start(spools string, way int32) *machine {
 	s := &Service{Credentials: must(read()), Reread: read, Location: "/archive", Archive: m, MaxLessons: 5, Keep: w.keep, Log: slog.New(slog.DiscardHandler)}
 	must(s.Open(spools, 1<<30))
 	s.record = m.record
+	s.Succeed = func(location string) error { m.successors = append(m.successors, location); return nil }
 	var ctx context.Context
 	ctx, m.cancel = context.WithCancel(w.t.Context())
 	m.done.Go(func() { m.err = s.Run(ctx) })
