@@ -4,13 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -20,11 +17,10 @@ import (
 
 // awaitPulse returns once the store knows that a lesson ran after a time.
 func (s *site) awaitPulse(after time.Time) {
-	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
-	defer conn.Close()
+	etcd := s.etcd()
 	eventually(s.t, "get a pulse", func(ctx context.Context) error {
 		var pulse struct{ At time.Time }
-		found, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(layout.Pulse)})
+		found, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Pulse)})
 		if len(found.GetKvs()) == 0 || json.Unmarshal(found.Kvs[0].Value, &pulse) != nil || pulse.At.Before(after) {
 			return fmt.Errorf("the last was at %v, %w", pulse.At, err)
 		}

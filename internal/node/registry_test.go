@@ -15,10 +15,15 @@ import (
 // garble stores a record that cannot be read.
 func (s *site) garble(key string) { s.put(key, `{"v":1,"na`) }
 
-func (s *site) put(key, value string) {
+func (s *site) put(key, value string, atOnce ...*pb.RequestOp) {
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
+	must(s.etcd().Txn(s.t.Context(), &pb.TxnRequest{Success: append(atOnce, put)}))
+}
+
+func (s *site) etcd() pb.KVClient {
 	conn := must(grpc.NewClient("passthrough:///"+strings.TrimPrefix(s.store, "first="), grpc.WithTransportCredentials(credentials.NewTLS(s.keys.ClientTLS()))))
-	defer conn.Close()
-	must(pb.NewKVClient(conn).Put(s.t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}))
+	s.t.Cleanup(func() { conn.Close() })
+	return pb.NewKVClient(conn)
 }
 
 func TestARelayWhoseEntryCannotBeReadJoinsOrIsForgotten(t *testing.T) {

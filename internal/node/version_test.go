@@ -8,17 +8,20 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // registerIn stores the entry of a program whose newest version is that of the entry.
-func (s *site) registerIn(v compat.Version, name string, started time.Time) {
+func (s *site) registerIn(v compat.Version, name string, started time.Time, atOnce ...*pb.RequestOp) {
 	key := []byte("brightrelay/relays/" + name)
 	entry := fmt.Appendf(nil, `{"v":%d,"name":%q,"url":"http://%s","started":%q}`, v, name, freeAddress(s.t), started.Format(time.RFC3339Nano))
-	s.put(string(key), string(checksum.Add(key, entry)))
+	s.put(string(key), string(checksum.Add(key, entry)), atOnce...)
 }
 
 func (s *site) openStore() *store.Store {
@@ -41,7 +44,8 @@ func TestAnUpgradedClusterRisesOnlyOnCommand(t *testing.T) {
 	s, dir := newSite(t), t.TempDir()
 	first := s.start("first", "--data-dir", dir)
 	first.awaitVersion(t, compat.Newest)
-	s.registerIn(1, "first", time.Now()) // as the last release left it
+	note := &pb.DeleteRangeRequest{Key: fmt.Append(nil, layout.Versions, compat.Newest)}
+	s.registerIn(1, "first", time.Now(), &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: note}}) // as the last release left it
 	<-first.done
 
 	first = s.start("first", "--data-dir", dir)
