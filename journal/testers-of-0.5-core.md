@@ -15,6 +15,8 @@ Each repeated, and passed once with its trigger left out. The worst come first. 
 - [An early reload marks a room's first visit as estimated](bugs/first-reload-estimated.md)
 - [A read of attendance gets 500 while the room is deleted](bugs/attendance-read-crosses-a-deletion.md)
 
+For the first, build 44 rooms as for the second, add six pairs, and kill their relay. No lesson reconnected in under 14 s, and in one run of two, 14 had not after 60 s.
+
 ## The rounds
 
 Three rounds of 100 to 120 s had 2,285 clients and 28 faults of single nodes: kills, pauses, cuts, drains, restarts and an old disk.
