@@ -73,19 +73,21 @@ func TestAReceiverThatFailsEverythingGetsOnlyProbes(t *testing.T) {
 
 func TestAReceiverThatIsDownHalfOfTheTimeGetsEventsWhenItIsNextUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const period, lessons = 8 * time.Second, 100
+		const period, lessons = 8 * time.Second, 1000
 		began := time.Now()
 		r := newReceiver(t, func(string) int {
 			return map[bool]int{true: http.StatusServiceUnavailable, false: http.StatusOK}[time.Since(began)%period < period/2]
 		})
 		s := r.sender(t.Context())
 		for n := range lessons {
-			offerLesson(t, s, fmt.Sprint(n))
-			time.Sleep(period - time.Millisecond)
-			if s.Stats().ReceiverDown {
-				t.Fatalf("it was not found up in period %d", n)
+			for number := range 1 + n%2*4 {
+				offer(t, s, event(fmt.Sprint(n), number, "member.left"))
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(period - time.Nanosecond)
+			if synctest.Wait(); s.Stats().Backlog > 0 {
+				t.Fatalf("events still wait after period %d", n)
+			}
+			time.Sleep(time.Nanosecond)
 		}
 	})
 }
