@@ -3,8 +3,6 @@ package turn
 import (
 	"math"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 )
 
 // The kernel's own stamps do not say when a TCP stream's bytes came: segments that wait together get the time of the last.
@@ -37,12 +35,3 @@ func (o *order) earliest(began time.Duration, segments uint32, holdsNothing func
 
 // nothingHeld is later than any heldSince.
 const nothingHeld = time.Duration(math.MaxInt64)
-
-// heldSince returns a time after which all came that the connection has yet to pass on, in order or not. Any goroutine may call it.
-func (c *connection) heldSince() time.Duration {
-	// The kernel is asked first, since bytes go from there to the reader.
-	if now := udp.Now(); now-time.Duration(c.passedOnAt.Load()) > sweepEvery && c.holdsNothing() && c.readerWaits.Load() {
-		c.passedOnAt.Store(int64(now))
-	}
-	return time.Duration(c.passedOnAt.Load())
-}

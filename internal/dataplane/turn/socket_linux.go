@@ -108,6 +108,15 @@ func (c *connection) holdsNothing() (empty bool) {
 	return empty
 }
 
+// heldSince returns a time after which all came that the connection has yet to pass on, in order or not. Any goroutine may call it.
+func (c *connection) heldSince() time.Duration {
+	// The kernel is asked first, since bytes go from there to the reader.
+	if now := udp.Now(); now-time.Duration(c.passedOnAt.Load()) > sweepEvery && c.holdsNothing() && c.readerWaits.Load() {
+		c.passedOnAt.Store(int64(now))
+	}
+	return time.Duration(c.passedOnAt.Load())
+}
+
 // awaitBytes returns once there is something to read, and reports whether it had to wait.
 func (c *connection) awaitBytes() (waited bool) {
 	c.readerWaits.Store(true)

@@ -40,3 +40,5 @@ func (c *connection) readDated(b []byte) (int, error) {
 func CheckKernel() error { return nil }
 
 func (*connection) aborted() bool { return false }
+
+func (*connection) heldSince() time.Duration { return nothingHeld }
