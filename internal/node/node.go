@@ -114,7 +114,9 @@ func (n *node) deregister() {
 		return
 	}
 	n.closeMedia()
-	if err := n.cluster.Deregister(context.Background()); err != nil {
+	if n.reports.LeftReports() {
+		n.log.Warn("this relay stays on the list until it returns or is forgotten", "reason", "its disk still holds reports")
+	} else if err := n.cluster.Deregister(context.Background()); err != nil {
 		n.log.Warn("this relay stays on the list until it returns or is forgotten", "reason", err)
 	}
 }
@@ -231,7 +233,7 @@ func (n *node) startCluster(sockets *sockets) {
 		config.OfferEvents, config.ReachesReceiver = n.events.Offer, n.events.Reaches
 	}
 	n.cluster = cluster.New(config)
-	n.hub.Directory, n.reports.Cluster = n.cluster, n.cluster
+	n.hub.Directory, n.reports.Cluster, n.reports.Erasures = n.cluster, n.cluster, n.store
 	n.untilEnd(func(ctx context.Context) {
 		if err := n.cluster.Run(ctx); err != nil {
 			n.fail(err)

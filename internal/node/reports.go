@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,13 +23,15 @@ func (n *node) prepareReports() (err error) {
 	config := report.Config{
 		Relay: n.Name, DiskBytes: int64(n.ReportDiskMB) * 1e6, Keep: time.Duration(n.ReportDays) * 24 * time.Hour, Now: n.clock.Now, Log: n.log,
 	}
+	_, isMember := n.members[n.Name]
+	config.Leaves = !n.staysListed && !isMember && len(n.members)+len(n.StoreEndpoints) > 0
 	if n.Archive != "" {
 		if config.Archive, err = archive.Open(n.Archive); err != nil {
 			return wrong("archive", "%w", err)
 		}
 		n.archive = config.Archive
 	}
-	if n.DataDir != "" && n.ReportDiskMB > 0 {
+	if n.hasReportDisk() {
 		var volume unix.Statfs_t
 		if err = errors.Join(durable.MkdirPrivate(n.DataDir), unix.Statfs(n.DataDir, &volume)); err == nil {
 			config.DiskBytes = min(config.DiskBytes, int64(volume.Blocks*uint64(volume.Bsize)/2)) // the store needs the rest
@@ -40,6 +44,14 @@ func (n *node) prepareReports() (err error) {
 	n.reports = report.NewKeeper(config)
 	n.metrics.Register(n.reports)
 	return nil
+}
+
+// hasReportDisk is false where the data directory's reports are the archive's own files. A disk that takes no more counts while it has earlier ones.
+func (n *node) hasReportDisk() bool {
+	own, err := os.Stat(filepath.Join(n.DataDir, report.Folder))
+	archived, _ := os.Stat(filepath.Join(n.Archive, report.Folder))
+	isArchive := n.Archive != "" && (archive.IsDirectory(n.archive, n.DataDir) || os.SameFile(own, archived))
+	return n.DataDir != "" && !isArchive && (n.ReportDiskMB > 0 || err == nil)
 }
 
 // identifyArchive keeps reports from an empty mount point. The node's end does not wait for it, since a file system may hang.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
@@ -92,5 +94,24 @@ func TestANodeTakesNoEmptyMountPointForTheArchive(t *testing.T) {
 	})
 	if left := must(os.ReadDir(point)); len(left) > 0 {
 		t.Errorf("it wrote %v beneath the mount", left)
+	}
+}
+
+func TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn(t *testing.T) {
+	t.Parallel()
+	used, empty, linked := t.TempDir(), t.TempDir(), t.TempDir()
+	must(0, errors.Join(os.Mkdir(filepath.Join(used, "reports"), 0o700), os.Symlink(filepath.Join(used, "reports"), filepath.Join(linked, "reports"))))
+	for name, test := range map[string]struct {
+		dataDir, archive string
+		megabytes        uint32
+		want             bool
+	}{
+		"apart": {empty, used, 1, true}, "the archive": {empty, empty + "/.", 1, false}, "a link into the archive": {linked, used, 1, false},
+		"off": {empty, used, 0, false}, "off, with earlier reports": {used, empty, 0, true},
+	} {
+		n := &node{plan: &plan{}, archive: must(archive.Open(test.archive))}
+		if n.DataDir, n.Archive, n.ReportDiskMB = test.dataDir, test.archive, test.megabytes; n.hasReportDisk() != test.want {
+			t.Errorf("%s: want %v", name, test.want)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 # Deleting one lesson's report erases all of the room's
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model tester of the operator's tools, at a952c4fe.
 
@@ -9,3 +9,9 @@
 **To repeat it.** Hold two lessons in one room, 25 s apart. Send `DELETE` to the `location` of the first `report.ready`. Read the second one's.
 
 **Cause.** The route in `internal/control/api/server.go` lacks `plainChange`, which refuses a query or a body on every other deletion.
+
+**Fix.** The route refuses a query or a body with 400.
+
+**Test.** `TestAnErasureThatIsMeantForLessThanTheRoomIsRefused`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An erasure that lay in a paused node erases a later lesson's report
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model tester of the operator's tools, at a952c4fe.
 
@@ -9,3 +9,9 @@
 **To repeat it.** Open a connection to a node, and pause the node. Send `DELETE /v1/rooms/ROOM/report` with no deadline, and hang up after 3 s. Hold a lesson on the other nodes. Let the node go on, and read the report.
 
 **Cause.** The route in `internal/control/api/server.go` lacks `change`, which refuses late calls. `Keeper.Erase` dates the erasure when it runs.
+
+**Fix.** The route refuses a late call, as other changes do. The call from node to node had the same fault, since a paused relay dropped all that it had once it went on. A relay now erases only up to the erasure's time.
+
+**Test.** `TestAnErasureThatReachesARelayLateTakesNoLaterLesson`. `TestAnErasureThatIsMeantForLessThanTheRoomIsRefused` shows that the route has the wrapper.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # With `report-disk-mb: 0`, earlier reports can be neither read nor erased
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model tester of the operator's tools, at a952c4fe.
 
@@ -9,3 +9,9 @@
 **To repeat it.** Hold a lesson with no `archive`, and wait for its report's files. Restart each node with an `archive` and `report-disk-mb: 0`. Read the report, erase it, and look in the data directories.
 
 **Cause.** `prepareReports` in `internal/node/reports.go` opens no disk at 0, so reading, uploading, expiry and erasure all pass it by.
+
+**Fix.** A data directory that has a `reports` folder is always read, erased and expired. With 0 it takes no new part, and its files move to the archive or to other nodes.
+
+**Test.** `TestADiskThatTakesNoMoreReportsIsReadAndThenEmptied`, `TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn`.
+
+**Cost.** None.

@@ -140,6 +140,7 @@ paths:
       parameters:
         - {name: from, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, schema: {type: string, format: date-time}}
+        - {name: lesson, in: query, schema: {type: boolean, enum: [true]}, description: "As in the path of `report.ready`. It leaves out the lessons just before and after."}
       responses:
         "200":
           description: The report. It has no members if nobody came.
@@ -550,7 +551,9 @@ components:
         keyframe_requests: {type: integer}
         paused_streams: {type: integer}
         silent_ms: {type: integer, description: "The time in which nothing came from them, though something should have."}
-        sends_video: {type: boolean}
+        sends_video: {type: boolean, description: "In a report, only if someone shows it."}
+        waiting: {type: boolean, description: They were in the waiting room.}
+        not_sent_to: {type: string, description: "In a report's samples of silence or heavy uplink loss, the members who got no media of theirs anyway, with spaces between the IDs."}
         transport: {type: string, enum: [udp, turn]}
         relay: {type: string, description: Only in a report.}
         freezes: {type: integer, description: "The times that any camera stood still, by their own browser's count."}

@@ -15,6 +15,7 @@ const reportWithin = 10 * time.Second
 // Reports is the cluster's reports. report.Keeper documents its methods.
 type Reports interface {
 	Report(ctx context.Context, room string, period quality.Period) (quality.Report, error)
+	LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error)
 	Erase(ctx context.Context, room string) error
 }
 
@@ -24,9 +25,15 @@ func (s *server) report(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	read := s.Reports.Report
+	if query := r.URL.Query(); query.Get("lesson") == "true" && !period.From.IsZero() {
+		read = s.Reports.LessonReport
+	} else if query.Has("lesson") {
+		return nil, invalid("lesson", "must be true, beside the from and until that report.ready gives")
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
 	defer cancel()
-	report, err := s.Reports.Report(ctx, r.PathValue("room"), period)
+	report, err := read(ctx, r.PathValue("room"), period)
 	if err != nil || len(report.Lessons) > 0 {
 		return report, err
 	}

@@ -14,6 +14,10 @@ type fakeReports struct{}
 
 func (fakeReports) Erase(context.Context, string) error { return nil }
 
+func (f fakeReports) LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
+	return f.Report(ctx, room, period)
+}
+
 func (fakeReports) Report(_ context.Context, room string, period quality.Period) (quality.Report, error) {
 	report := quality.Report{Room: room, From: period.From, Until: period.Until, Members: []quality.Member{}, Lessons: []quality.Period{}}
 	if now := time.Now(); room == "gone" {
@@ -32,14 +36,25 @@ func TestAReportNeedsARoomOrALessonAndAValidPeriod(t *testing.T) {
 	r.lesson("unused")
 	for path, want := range map[string]int{
 		"gone/report": http.StatusOK, "unused/report": http.StatusOK, "never/report": http.StatusNotFound,
-		"gone/report?from=2027-03-01T16:00:00%2B01:00&until=2027-03-01T16:00:00Z": http.StatusOK,
-		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T15:00:00Z":        http.StatusBadRequest,
-		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":        http.StatusBadRequest,
-		"gone/report?from=2027-03-01T16:00:00Z":                                   http.StatusBadRequest,
-		"gone/report?from=16:00&until=17:00":                                      http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00%2B01:00&until=2027-03-01T16:00:00Z":      http.StatusOK,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T15:00:00Z":             http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":             http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z":                                        http.StatusBadRequest,
+		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T17:00:00Z&lesson=true": http.StatusOK,
+		"gone/report?lesson=true":            http.StatusBadRequest,
+		"gone/report?from=16:00&until=17:00": http.StatusBadRequest,
 	} {
 		if status, body := r.raw("GET /v1/rooms/"+path, ""); status != want {
 			t.Errorf("%s: %d %s", path, status, body)
+		}
+	}
+}
+
+func TestAnErasureThatIsMeantForLessThanTheRoomIsRefused(t *testing.T) {
+	r := newRig(t)
+	for query, body := range map[string]string{"?from=2027-03-01T16:00:00Z&until=2027-03-01T17:00:00Z": "", "": `{"member":"ann"}`} {
+		if status, answer := r.raw("DELETE /v1/rooms/gone/report"+query, body); status != http.StatusBadRequest {
+			t.Errorf("%s%s: %d %s", query, body, status, answer)
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
 		"GET /v1/rooms/{room}/report":                  s.report,
-		"DELETE /v1/rooms/{room}/report":               s.eraseReport,
+		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
 		"POST /v1/archives":                            s.useArchive,

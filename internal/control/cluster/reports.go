@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/report"
@@ -40,6 +41,28 @@ func (c *Cluster) Living(ctx context.Context) (alive, dead []string, err error) 
 	return alive, dead, err
 }
 
+// Processes implements report.Cluster.
+func (c *Cluster) Processes(ctx context.Context) string {
+	var living []string
+	relays, _ := c.Relays(ctx)
+	for _, relay := range relays {
+		if relay.Alive {
+			living = append(living, relay.Name, api.ProcessName(relay.Started))
+		}
+	}
+	return strings.Join(living, " ")
+}
+
+// Draining implements report.Cluster. A relay that is unfit gives up its rooms too, but is not leaving.
+func (c *Cluster) Draining() bool {
+	return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Draining() && p.Unfit() == "" })
+}
+
+// KnowsTime implements report.Cluster.
+func (c *Cluster) KnowsTime() bool {
+	return c.config.Clock.Corroborated() || c.hasJoined() && len(c.Partners()) == 0
+}
+
 // Partners implements report.Cluster.
 func (c *Cluster) Partners() []string {
 	return partners(c.config.Self, ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) }))
@@ -65,6 +88,9 @@ func partners(self store.Relay, relays []store.Relay) []string {
 	return append(elsewhere, beside...)
 }
 
+// listedUnheard is how long a client may stay listed after its last packet.
+const listedUnheard = 40 * time.Second
+
 // reportMove notes a move for each member who was in the room.
 func (c *Cluster) reportMove(roomID, to string, move plan.Arrival) {
 	var members []string
@@ -72,7 +98,7 @@ func (c *Cluster) reportMove(roomID, to string, move plan.Arrival) {
 		if member, _, _ := strings.Cut(client, "/"); c.config.Reports != nil && !slices.Contains(members, member) {
 			members = append(members, member)
 			c.config.Reports.Add(quality.Entry{
-				Room: roomID, Person: quality.Person{ID: member},
+				Room: roomID, Person: quality.Person{ID: member}, Unheard: listedUnheard,
 				Event: &quality.Event{Type: quality.Moved, Relay: to, From: move.From, Reason: string(move.Cause)},
 			})
 		}

@@ -71,13 +71,18 @@ func (l *Lesson) sample(s *Session) {
 		PausedStreams:    stats.PausedStreams,
 		SilentMS:         int((stats.Silent - last.Silent).Milliseconds()),
 		SendsVideo:       stats.SendsVideo,
+		Waiting:          l.memberOf(s).Waiting,
 		Transport:        "udp",
 		Playback:         s.playback,
 	}
 	if s.tunnelled() {
 		sample.Transport = "turn"
 	}
+	if !s.hasPath() { // also one who has nothing to send checks the connection
+		sample.SilentMS = max(sample.SilentMS, sample.DurationMS)
+	}
 	l.histories[member].Add(sample)
+	l.noteAudience(s, &sample)
 	l.report(s, quality.Entry{Sample: &sample, MaxAgeMS: int(l.record.Budget.MaxAge.Milliseconds())})
 	s.sampled, s.sampledAt, s.playback = stats, now, quality.Playback{}
 }

@@ -1,15 +1,51 @@
 package lesson
 
 import (
+	"slices"
+
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // report adds a sample or an event to the lesson's report.
 func (l *Lesson) report(s *Session, entry quality.Entry) {
 	member, _ := l.record.Member(s.member())
 	entry.Room, entry.Person = l.config.Room, quality.Person{ID: s.member(), Name: member.Name, Role: string(member.Role)}
+	if entry.Unheard = s.media.Silence(); s.stage < connected {
+		entry.Unheard = l.since(s.sampledAt) // its dial
+	}
 	l.emit(Reported{entry})
+}
+
+// sentTo returns the tracks of a session that are on, and that a viewer may get and has not switched off.
+func (s *Session) sentTo(viewer *Session) (sent track.SourceSet) {
+	if slices.Contains(viewer.access.Hidden, s.member()) {
+		return sent
+	}
+	sent = s.party.Sending(s.state) &^ s.access.Denied
+	for _, v := range viewer.views {
+		if v.Member == s.member() && v.Size == track.Off {
+			sent &^= track.SetOf(v.Track)
+		}
+	}
+	return sent
+}
+
+// noteAudience keeps a report from blaming a member for media that nobody was getting.
+func (l *Lesson) noteAudience(s *Session, sample *quality.Sample) {
+	shown := false
+	for _, viewer := range l.sessions {
+		if viewer == s {
+			continue
+		}
+		sent := s.sentTo(viewer)
+		shown = shown || sent.Has(track.Camera) || sent.Has(track.Screen)
+		if sent == 0 && sample.MayTroubleOthers() && viewer.media.Silence() < readyFor { // one who has gone may have been erased
+			sample.NotSentTo = sample.NotSentTo.With(viewer.member())
+		}
+	}
+	sample.SendsVideo = sample.SendsVideo && shown
 }
 
 func (l *Lesson) reportJoin(s *Session) {

@@ -43,6 +43,17 @@ func (p *Party) publishes(source track.Source) bool {
 	return ok
 }
 
+// Sending returns the tracks that a client publishes, and says are on.
+func (p *Party) Sending(said protocol.State) (on track.SourceSet) {
+	off := SwitchedOff(said)
+	for _, source := range track.Sources {
+		if p.publishes(source) && !slices.Contains(off, source) {
+			on |= track.SetOf(source)
+		}
+	}
+	return on
+}
+
 // SwitchedOff lists the tracks that a roster shows as not sending.
 func SwitchedOff(said protocol.State) []track.Source {
 	sending := map[track.Source]bool{track.Microphone: !said.AudioMuted, track.Camera: !said.VideoMuted, track.Screen: said.Screen}

@@ -35,7 +35,8 @@ type Incident struct {
 	Text   string `json:"text"`
 	Playback
 
-	loss float64 // in the sample that Text describes
+	loss   float64 // in the sample that Text describes
+	chosen bool    // by the member, so it is no trouble
 }
 
 func finding(cause, format string, args ...any) []Incident {
@@ -59,6 +60,9 @@ func (s Sample) calm() bool {
 	return s.SilentMS+s.PausedStreams+s.KeyframeRequests+s.Refusals == 0 && !s.noticeable() && !s.slowUplink() &&
 		s.QueueDelayMS+s.PacerDelayMS < longQueueMS/2 && max(s.Loss, s.UplinkLoss) < heavyLoss
 }
+
+// MayTroubleOthers reports whether another member's incident can rest on the sample.
+func (s Sample) MayTroubleOthers() bool { return isSilent(s) || Round(s.UplinkLoss) >= heavyLoss }
 
 func (p Playback) noticeable() bool { return p.FrozenMS > 0 || p.ConcealedMS >= audibleMS }
 
@@ -113,7 +117,7 @@ func (d *diagnosis) findIncidents() {
 	events := d.Events
 	for i, s := range d.Samples {
 		if i > 0 && s.Start().Sub(d.Samples[i-1].Time) > noticeableGap && !movedBy(events, s.Time) {
-			d.note(finding("away", "Not connected."), Period{d.Samples[i-1].Time, s.Start()}, 0)
+			d.note(absence(d.Samples[i-1], events), Period{d.Samples[i-1].Time, s.Start()}, 0)
 		}
 		for ; len(events) > 0 && !events[0].Time.After(s.Time); events = events[1:] {
 			if events[0].Type != Failed || i == 0 || !isSilent(d.Samples[i-1]) { // a try within an outage says nothing of firewalls
@@ -129,6 +133,14 @@ func (d *diagnosis) findIncidents() {
 		d.noteEvent(e)
 	}
 	slices.SortStableFunc(d.Incidents, func(a, b Incident) int { return a.From.Compare(b.From) })
+}
+
+// absence explains a gap, from the sample before it and the events after that.
+func absence(last Sample, events []Event) []Incident {
+	if len(events) > 0 && events[0].Type == Left && events[0].Reason == "" && !isSilent(last) {
+		return []Incident{{Cause: "away", Text: "They had left, and came back.", chosen: true}}
+	}
+	return finding("away", "Not connected.")
 }
 
 // movedBy explains a gap, since a relay that dies takes its last samples with it.
@@ -205,7 +217,7 @@ func (d *diagnosis) causes(s Sample) (found []Incident) {
 	margin := max(0, s.duration()-SampleEvery) / 2
 	for _, other := range d.publishers {
 		for _, theirs := range other.during(middle.Add(-margin), middle.Add(margin)) {
-			if isSilent(theirs) { // theirs has the finer times
+			if isSilent(theirs) && !theirs.NotSentTo.has(d.ID) { // theirs has the finer times
 				d.note(blame(other, "other_silent", "Nothing came from %s, whose picture and sound stopped. It was not this link."), theirs.period(), 0)
 			}
 		}
@@ -246,7 +258,9 @@ func (d *diagnosis) failedRepair(s Sample) []Incident {
 		return finding("far", "Packets were lost, and a round trip of %d ms leaves little time for repair within %d ms.", s.RTTMS, d.maxAgeMS)
 	}
 	for _, other := range d.publishers {
-		if slices.ContainsFunc(other.during(s.Start(), s.Time), func(theirs Sample) bool { return theirs.UplinkLoss >= max(heavyLoss, 2*s.Loss) }) {
+		if slices.ContainsFunc(other.during(s.Start(), s.Time), func(theirs Sample) bool {
+			return theirs.UplinkLoss >= max(heavyLoss, 2*s.Loss) && !theirs.NotSentTo.has(d.ID)
+		}) {
 			return blame(other, "other_loss", "Packets were lost on the way from %s. It was not this link.")
 		}
 	}

@@ -142,3 +142,13 @@ func TestANamesChangeOfDirectionEndsWithIt(t *testing.T) {
 		t.Errorf("%+v", m[0].Incidents)
 	}
 }
+
+func TestOnlySomeoneWhoseMediaAMemberGotIsBlamed(t *testing.T) {
+	for notSentTo, want := range map[IDs][2]string{"bob sam": {"device", "device"}, "samuel": {"other_silent ann", "other_loss ann"}} {
+		for i, theirs := range []Sample{{SilentMS: 2000, NotSentTo: notSentTo}, {UplinkLoss: 0.3, NotSentTo: notSentTo}} {
+			if got := causes(member("sam", Sample{}, Sample{Playback: froze}), member("ann", Sample{}, theirs)); got != want[i] {
+				t.Errorf("got %q for %+v", got, theirs)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package quality
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -35,12 +36,24 @@ type Sample struct {
 	// SilentMS is the time in which nothing came from them, though something should have.
 	SilentMS   int  `json:"silent_ms"`
 	SendsVideo bool `json:"sends_video"`
+	// Waiting says that they were in the waiting room.
+	Waiting bool `json:"waiting,omitempty"`
+	// NotSentTo are the others who got no picture or sound of theirs anyway. It is set only if the sample MayTroubleOthers.
+	NotSentTo IDs `json:"not_sent_to,omitempty"`
 	// Transport is "udp" or "turn".
 	Transport string `json:"transport,omitempty"`
 	// Relay is set in a report.
 	Relay string `json:"relay,omitempty"`
 	Playback
 }
+
+// IDs holds those of some members, with spaces between them.
+type IDs string
+
+// With adds one.
+func (ids IDs) With(id string) IDs { return IDs(strings.TrimSpace(string(ids) + " " + id)) }
+
+func (ids IDs) has(id string) bool { return slices.Contains(strings.Fields(string(ids)), id) }
 
 // Playback is what a person's own browser counted: the times in which any camera stood still, and the concealed sound of the worst voice.
 type Playback struct {
@@ -64,6 +77,14 @@ func (s Sample) duration() time.Duration { return time.Duration(s.DurationMS) * 
 
 // Start is when the time that the sample covers began.
 func (s Sample) Start() time.Time { return s.Time.Add(-s.duration()) }
+
+// Since returns the share of the sample that follows a time before its end.
+func (s Sample) Since(at time.Time) Sample {
+	if ms := int(s.Time.Sub(at).Milliseconds()); ms < s.DurationMS {
+		s.Resends, s.ConcealedMS, s.DurationMS = s.Resends*ms/s.DurationMS, s.ConcealedMS*ms/s.DurationMS, ms
+	}
+	return s
+}
 
 func (s Sample) period() Period { return Period{s.Start(), s.Time} }
 
@@ -122,6 +143,7 @@ func merge(a, b Sample) Sample {
 		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
 		SilentMS:          a.SilentMS + b.SilentMS,
 		SendsVideo:        a.SendsVideo || b.SendsVideo,
+		Waiting:           b.Waiting,
 		Transport:         b.Transport,
 		Relay:             b.Relay,
 		Playback:          a.Plus(b.Playback),

@@ -26,11 +26,20 @@ type Period struct {
 	Until time.Time `json:"until"`
 }
 
+const marginBefore, marginAfter = time.Second, 10 * time.Second
+
 // Around is the period of a lesson's report. A connection ends some seconds after its member was last heard.
 func Around(started, ended time.Time) Period {
-	const before, after = time.Second, 10 * time.Second
-	from := started.Add(-before)
-	return Period{from, from.Add(min(ended.Sub(from)+after, MaxPeriod))}
+	from := started.Add(-marginBefore)
+	return Period{from, from.Add(min(ended.Sub(from)+marginAfter, MaxPeriod))}
+}
+
+// Lesson undoes Around.
+func (p Period) Lesson() Period { return Period{p.From.Add(marginBefore), p.Until.Add(-marginAfter)} }
+
+// Within reports whether all of the period is in another.
+func (p Period) Within(other Period) bool {
+	return !p.From.Before(other.From) && !p.Until.After(other.Until)
 }
 
 // Overlaps counts periods that only touch, too.
@@ -96,6 +105,16 @@ type Entry struct {
 	Event  *Event
 	// MaxAgeMS is the room's age limit, beside a sample.
 	MaxAgeMS int
+	// Unheard is how long before it the member last showed that they were there.
+	Unheard time.Duration
+}
+
+// Heard is when that was.
+func (e Entry) Heard() time.Time {
+	if e.Sample != nil {
+		return e.Sample.Time.Add(-e.Unheard)
+	}
+	return e.Event.Time.Add(-e.Unheard)
 }
 
 // calmStep is the resolution at which untroubled time is kept.
@@ -129,7 +148,8 @@ func appendWithin(samples []Sample, next Sample, step time.Duration) []Sample {
 		return append(samples, next)
 	}
 	last := &samples[len(samples)-1]
-	if last.duration() > step-SampleEvery/2 || last.Relay != next.Relay || last.Transport != next.Transport || next.Start().Sub(last.Time) > SampleEvery/2 {
+	differs := last.Relay != next.Relay || last.Transport != next.Transport || last.Waiting != next.Waiting
+	if last.duration() > step-SampleEvery/2 || differs || next.Start().Sub(last.Time) > SampleEvery/2 {
 		return append(samples, next)
 	}
 	merged := merge(*last, next)

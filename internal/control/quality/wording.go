@@ -69,23 +69,49 @@ func (m *Member) summary() string {
 	if t.ConcealedMS >= audibleMS {
 		text += fmt.Sprintf(" Their browser had to fill in %s of sound.", length(t.ConcealedMS))
 	}
-	if len(m.Incidents) == 0 {
-		return text + " Nothing went wrong."
-	}
-	return text + " The main trouble: " + worst(m.Incidents).Text
+	return text + m.verdict()
 }
 
-// worst returns the gravest incident of the cause that did most harm. What the browser counted outweighs mere duration.
-func worst(incidents []Incident) Incident {
-	harm := func(i Incident) int64 {
-		return int64(10*(i.FrozenMS+i.ConcealedMS)) + i.Until.Sub(i.From).Milliseconds()
+func (m *Member) verdict() (text string) {
+	waits := slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !s.Waiting })
+	keptOut := len(waits) == len(m.Samples)
+	if keptOut {
+		text = " They spent all of it in the waiting room, and were not let in."
+	} else if len(waits) > 0 {
+		text = fmt.Sprintf(" They spent %s of it in the waiting room.", length(1000*total(waits).Seconds))
 	}
-	byCause := map[string]int64{}
+	if troubles := slices.DeleteFunc(slices.Clone(m.Incidents), func(i Incident) bool { return i.chosen }); len(troubles) > 0 {
+		return text + " The main trouble: " + worst(troubles).Text
+	} else if keptOut {
+		return text
+	}
+	return text + " Nothing went wrong."
+}
+
+// harm is about how much of the lesson an incident took. Most of a lossy stretch is repaired, so there the browser's count decides.
+func (i Incident) harm() time.Duration {
+	lasted := i.Until.Sub(i.From)
+	switch i.Cause {
+	case "silent", "other_silent", "away":
+	case "paused", "queue", "uplink":
+		lasted /= 10
+	default:
+		lasted /= 100
+	}
+	return max(lasted, time.Duration(max(i.FrozenMS, i.ConcealedMS))*time.Millisecond)
+}
+
+// worst returns the gravest incident of the cause that did most harm. Where its text gives a loss, that is the highest.
+func worst(incidents []Incident) Incident {
+	byCause := map[string]time.Duration{}
 	for _, i := range incidents {
-		byCause[i.Cause] += harm(i)
+		byCause[i.Cause] += i.harm()
 	}
 	return slices.MaxFunc(incidents, func(a, b Incident) int {
-		return cmp.Or(cmp.Compare(byCause[a.Cause], byCause[b.Cause]), cmp.Compare(harm(a), harm(b)))
+		if a.Cause == b.Cause && (a.Cause == "loss" || a.Cause == "budget") {
+			return cmp.Compare(a.loss, b.loss)
+		}
+		return cmp.Or(cmp.Compare(byCause[a.Cause], byCause[b.Cause]), cmp.Compare(a.harm(), b.harm()))
 	})
 }
 

@@ -166,7 +166,7 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 	case e.Type == room.LessonEnded:
 		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
 	case e.Type == room.ReportReady:
-		data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time()))
+		data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())) + "&lesson=true"
 	case len(e.Stays) > 0:
 		data.Stay = new(apiclient.StayOf(e.Stays[0]))
 	}

@@ -16,14 +16,16 @@ const (
 )
 
 // choose groups parts into lessons by their names, and completes the period that was asked for.
-func choose(names []string, asked quality.Period) (lessons []quality.Period, chosen quality.Period) {
+func choose(names []string, erased time.Time, asked quality.Period) (lessons []quality.Period, chosen quality.Period) {
 	type span struct {
 		quality.Period
 		samples int
 	}
 	spans := make([]span, len(names))
 	for i, name := range names {
-		spans[i].Period, spans[i].samples, _ = parseName(name)
+		if spans[i].Period, spans[i].samples, _ = parseName(name); spans[i].From.Before(erased) {
+			spans[i].From = erased.UTC()
+		}
 	}
 	slices.SortFunc(spans, func(a, b span) int { return a.From.Compare(b.From) })
 	lessons = []quality.Period{}
@@ -47,32 +49,44 @@ func choose(names []string, asked quality.Period) (lessons []quality.Period, cho
 	return lessons, lessons[latest]
 }
 
+// selection is what a reader wants. With oneLesson, the period is one that quality.Around gave.
+type selection struct {
+	period    quality.Period
+	oneLesson bool
+}
+
 // assemble merges parts, which may overlap, and names those that it cannot read.
-func assemble(files map[string][]byte, period quality.Period) (members []quality.Member, unreadable []string) {
+func assemble(files map[string][]byte, wanted selection, erased time.Time) (members []quality.Member, unreadable []string) {
 	var parts []*part
 	for name, data := range files {
 		if p, err := decode(data); err != nil {
 			unreadable = append(unreadable, name)
-		} else {
+		} else if p = p.after(erased); p != nil {
 			parts = append(parts, p)
 		}
 	}
 	slices.SortFunc(parts, func(a, b *part) int { return a.From.Compare(b.From) })
 	members = []quality.Member{}
-	maxAgeMS := 0
+	maxAgeMS, heard := 0, map[string]time.Time{}
 	for _, p := range parts {
-		p.keepOnly(period)
+		p.keepOnly(wanted.period)
 		maxAgeMS = cmp.Or(p.MaxAgeMS, maxAgeMS)
 		for _, some := range p.Members {
 			m := memberIn(&members, some.Person)
 			m.Samples, m.Events = append(m.Samples, some.Samples...), append(m.Events, some.Events...)
+			if at := cmp.Or(p.Heard[m.ID], p.Until); at.After(heard[m.ID]) {
+				heard[m.ID] = at
+			}
 		}
 	}
 	for i, m := range members {
 		m.Events = distinctEvents(m.Events)
-		dropOutdated(&m)
+		if dropOutdated(&m); wanted.oneLesson {
+			dropOtherLessons(&m, wanted.period.Lesson(), heard[m.ID])
+		}
 		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events
 	}
+	members = slices.DeleteFunc(members, func(m quality.Member) bool { return len(m.Samples)+len(m.Events) == 0 })
 	// Tutors come first, then students, then observers.
 	slices.SortFunc(members, func(a, b quality.Member) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.ID, b.ID)) })
 	quality.Diagnose(members, maxAgeMS)
@@ -80,6 +94,29 @@ func assemble(files map[string][]byte, period quality.Period) (members []quality
 		members[i].Samples = quality.Thin(m.Samples, maxSamples)
 	}
 	return members, unreadable
+}
+
+// dropOtherLessons drops a member's connections that ended before a lesson, or began after it.
+func dropOtherLessons(m *quality.Member, lesson quality.Period, lastHeard time.Time) {
+	drop := func(outside func(time.Time) bool) {
+		m.Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool { return outside(s.Time) })
+		m.Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return outside(e.Time) })
+	}
+	heardLater := lastHeard.After(lesson.Until)
+	for _, e := range slices.Clone(m.Events) {
+		if e.Type == quality.Left && e.Time.Before(lesson.From) {
+			drop(func(at time.Time) bool { return !at.After(e.Time) })
+		} else if e.Type == quality.Joined && e.Time.After(lesson.Until) && heardLater {
+			drop(func(at time.Time) bool { return !at.Before(e.Time) })
+		}
+	}
+	// A join that fails is noted only when it is given up.
+	wasThere := len(m.Samples) > 0 && !m.Samples[0].Start().After(lesson.Until) || slices.ContainsFunc(m.Events, func(e quality.Event) bool {
+		return !e.Time.Before(lesson.From) && (!heardLater || !e.Time.After(lesson.Until))
+	})
+	if !wasThere {
+		m.Samples, m.Events = nil, nil
+	}
 }
 
 // dropOutdated drops what a relay saw after the member had gone to another. One that is cut off takes that for silence, and then for a leave.
@@ -106,7 +143,7 @@ func distinctSamples(all []quality.Sample) []quality.Sample {
 				continue
 			}
 			if overlap := s.DurationMS - fresh; overlap > int(quality.SampleEvery.Milliseconds())/4 {
-				s.Resends, s.ConcealedMS, s.DurationMS = s.Resends*fresh/s.DurationMS, s.ConcealedMS*fresh/s.DurationMS, fresh
+				s = s.Since(kept[n-1].Time)
 			}
 		}
 		kept = append(kept, s)

@@ -31,8 +31,7 @@ func steppedPair(b *testing.B, rooms, members int, lossy float64) (one, two *rel
 	one, two = &relay{}, &relay{}
 	one.others, two.others = []*relay{two, two}, []*relay{one, one}
 	for name, r := range map[string]*relay{"one": one, "two": two} {
-		r.Keeper = NewKeeper(Config{Relay: name, Disk: directory(b), Keep: day, Now: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler)})
-		r.Cluster = r
+		r.install(Config{Relay: name, Disk: directory(b), DiskBytes: 1e10, Keep: day, Now: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler)}, nil)
 	}
 	return one, two, func() {
 		now = now.Add(time.Second)

@@ -2,12 +2,11 @@ package report
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +14,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 )
+
+// Folder holds the reports, in an archive or a data directory.
+const Folder = root
 
 // A part's name is reports/DAY/SHARD/ROOM/FROM-UNTIL-SAMPLES-RELAY.json.gz. So expiry lists only the
 // days that it removes, a 256th at a time, and a room's lessons are known from the names alone.
@@ -38,6 +40,24 @@ func (p *part) name() string {
 		p.From.UnixMilli(), p.Until.UnixMilli(), samples, archive.Escape(p.Relay))
 }
 
+// file is a part as it is stored.
+type file struct {
+	name string
+	data []byte
+}
+
+func (p *part) file() file { return file{p.name(), p.encode()} }
+
+func isPartName(name string) bool {
+	is, _ := path.Match(root+"*/*/*/*-*-*-*", name)
+	return is && path.Clean(name) == name
+}
+
+func relayOf(name string) string {
+	fields := strings.SplitN(strings.TrimSuffix(path.Base(name), ".json.gz"), "-", 4)
+	return archive.Unescape(fields[len(fields)-1])
+}
+
 func parseName(name string) (period quality.Period, samples int, ok bool) {
 	var from, until int64
 	_, err := fmt.Sscanf(path.Base(name), "%d-%d-%d-", &from, &until, &samples)
@@ -55,15 +75,6 @@ func days(ctx context.Context, a archive.Archive) ([]string, error) {
 	return slices.DeleteFunc(folders, func(folder string) bool { _, err := dayOf(folder); return err != nil }), err
 }
 
-func erasedAt(ctx context.Context, a archive.Archive, room string) (time.Time, error) {
-	return archive.LastNote(ctx, a, erasures+archive.Escape(room)+"/")
-}
-
-func erasedBy(name string, erased time.Time) bool {
-	period, _, _ := parseName(name)
-	return !period.From.After(erased)
-}
-
 // list names a room's parts, and says when it was last erased.
 func list(ctx context.Context, a archive.Archive, room string) (names []string, erased time.Time, err error) {
 	folders, err := days(ctx, a)
@@ -78,32 +89,12 @@ func list(ctx context.Context, a archive.Archive, room string) (names []string, 
 		lists.Go(func() (err error) { files[i], err = a.Files(ctx, folderIn(day, room)); return err })
 	}
 	err = lists.Wait()
-	for _, file := range slices.Concat(files...) {
-		names = append(names, file.Name)
-	}
-	return names, erased, err
+	return namesOf(slices.Concat(files...)), erased, err
 }
 
-// write looks for an erasure afterwards, so that none is undone whichever comes first.
-func write(ctx context.Context, a archive.Archive, name string, data []byte) error {
-	if err := a.Create(ctx, name, data); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+func namesOf(files []archive.File) (names []string) {
+	for _, f := range files {
+		names = append(names, f.Name)
 	}
-	erased, err := erasedAt(ctx, a, roomOf(name))
-	if err == nil && erasedBy(name, erased) {
-		_, err = a.Remove(ctx, name)
-	}
-	return err
-}
-
-// Erase removes a room's reports from an archive, and counts the files. Its note voids the parts that relays had begun by that time.
-func Erase(ctx context.Context, a archive.Archive, room string, at time.Time) (int, error) {
-	return archive.WithNote(ctx, a, erasures+archive.Escape(room)+"/", at, func() (files int, err error) {
-		folders, err := days(ctx, a)
-		for _, day := range folders {
-			count, failed := a.Remove(ctx, folderIn(day, room))
-			files, err = files+count, errors.Join(err, failed)
-		}
-		return files, err
-	})
+	return names
 }

@@ -2,11 +2,8 @@ package report
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +38,23 @@ func (g *gathered) add(from string, reply Reply, err error) {
 	}
 	for name, data := range reply.Parts {
 		g.Parts[from+": "+name] = data
+	}
+}
+
+// noteUnread names the parts that were listed and then not found, as when a relay has just handed them over.
+func (g *gathered) noteUnread(period quality.Period) {
+	if len(g.missing) > 0 {
+		return
+	}
+	read := map[string][]quality.Period{}
+	for name := range g.Parts {
+		covers, _, _ := parseName(name)
+		read[relayOf(name)] = append(read[relayOf(name)], covers)
+	}
+	for _, name := range g.Names {
+		if covers, _, _ := parseName(name); covers.Within(period) && !slices.ContainsFunc(read[relayOf(name)], covers.Overlaps) {
+			g.missing = append(g.missing, name)
+		}
 	}
 }
 
@@ -88,22 +102,31 @@ func (k *Keeper) askArchive(ctx context.Context, g *gathered, ask func(context.C
 
 // Report returns a room's report for a period or, if that is zero, for its latest lesson. A room of which nothing is kept has no Lessons.
 func (k *Keeper) Report(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
+	return k.report(ctx, room, selection{period: period})
+}
+
+// LessonReport is Report for a period that quality.Around gave. It leaves out what the margins hold of the lessons before and after.
+func (k *Keeper) LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
+	return k.report(ctx, room, selection{period: period, oneLesson: true})
+}
+
+func (k *Keeper) report(ctx context.Context, room string, wanted selection) (quality.Report, error) {
 	report := quality.Report{Room: room, Members: []quality.Member{}}
 	g, err := k.askEveryRelay(ctx, Request{Room: room})
 	if err != nil {
 		return report, err
 	}
-	k.askArchive(ctx, g, func(ctx context.Context) (reply Reply, err error) {
-		reply.Names, reply.Erased, err = list(ctx, k.config.Archive, room)
-		return reply, err
-	})
+	k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.listIn(ctx, k.config.Archive, room) })
 	gone := func(name string) bool {
 		covers, _, ok := parseName(name)
-		return !ok || erasedBy(name, g.Erased) || k.config.Now().Sub(covers.Until) > k.config.Keep
+		return !ok || !covers.Until.After(g.Erased) || k.config.Now().Sub(covers.Until) > k.config.Keep
 	}
-	if report.Lessons, period = choose(slices.DeleteFunc(g.Names, gone), period); len(report.Lessons) > 0 {
+	var period quality.Period
+	g.Names = slices.DeleteFunc(g.Names, gone)
+	if report.Lessons, period = choose(g.Names, g.Erased, wanted.period); len(report.Lessons) > 0 {
 		k.askRelays(ctx, g, g.holders, Request{Room: room, Read: &period})
-		k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return read(ctx, k.config.Archive, room, period) })
+		k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.readIn(ctx, k.config.Archive, room, period) })
+		g.noteUnread(period)
 		maps.DeleteFunc(g.Parts, func(name string, _ []byte) bool { return gone(name) })
 		select {
 		case k.reading <- struct{}{}:
@@ -113,29 +136,9 @@ func (k *Keeper) Report(ctx context.Context, room string, period quality.Period)
 		}
 		var unreadable []string
 		report.From, report.Until = period.From, period.Until
-		report.Members, unreadable = assemble(g.Parts, period)
+		report.Members, unreadable = assemble(g.Parts, selection{period, wanted.oneLesson}, g.Erased)
 		g.missing = append(g.missing, unreadable...)
 	}
 	report.Missing = slices.Compact(slices.Sorted(slices.Values(g.missing)))
 	return report, nil
-}
-
-// Erase removes a room's reports from every relay and the archive. It does what it can, and fails if any of them did not answer.
-func (k *Keeper) Erase(ctx context.Context, room string) error {
-	now := k.config.Now()
-	g, err := k.askEveryRelay(ctx, Request{Room: room, Erase: now})
-	if err != nil {
-		return err
-	}
-	if len(g.missing) > 0 {
-		err = fmt.Errorf("%s did not answer", strings.Join(slices.Sorted(slices.Values(g.missing)), ", "))
-	}
-	if k.config.Archive != nil {
-		_, failed := Erase(ctx, k.config.Archive, room, now)
-		err = errors.Join(err, failed)
-	}
-	if err != nil {
-		return store.UnavailableError(fmt.Sprintf("some of the room's reports may be left: %v", err))
-	}
-	return nil
 }

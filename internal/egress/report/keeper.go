@@ -1,4 +1,4 @@
-// Package report keeps each lesson's samples and events, and puts its report together. It never uses the store.
+// Package report keeps each lesson's samples and events, and puts its report together. Only erasures go through the store.
 //
 // A relay collects a part for each room, and writes it to the archive or else to its own disk. Meanwhile it sends
 // each entry to one partner, which writes what the relay does not live to. A reader asks every relay and
@@ -8,6 +8,7 @@ package report
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -28,10 +30,13 @@ type Config struct {
 	Relay string
 	// Archive is the cluster's, and Disk this node's own. Either may be nil.
 	Archive, Disk archive.Archive
-	DiskBytes     int64
-	Keep          time.Duration
-	Now           func() time.Time
-	Log           *slog.Logger
+	// With no DiskBytes, Disk is only read and emptied.
+	DiskBytes int64
+	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
+	Leaves bool
+	Keep   time.Duration
+	Now    func() time.Time
+	Log    *slog.Logger
 }
 
 // Cluster is what a Keeper needs of the other relays.
@@ -44,14 +49,29 @@ type Cluster interface {
 	AskKeeper(ctx context.Context, relay string, r Request) (Reply, error)
 	// Sweeps reports whether this node should expire the archive's reports.
 	Sweeps(ctx context.Context) bool
+	// Processes changes whenever a relay comes, goes or restarts.
+	Processes(ctx context.Context) string
+	// Draining reports whether this relay is.
+	Draining() bool
+	// KnowsTime is false while the time of day rests on one clock that others could check.
+	KnowsTime() bool
+}
+
+// Erasures is the store's list of them.
+type Erasures interface {
+	NoteErasure(ctx context.Context, e store.Erasure) error
+	EachErasure(ctx context.Context, from time.Time, visit func(store.Erasure) error) error
+	DropErasures(ctx context.Context, before time.Time) error
 }
 
 // Keeper is one node's share of the reports. It is safe for concurrent use.
 type Keeper struct {
-	// Cluster must be set before any use but Add.
-	Cluster Cluster
+	// Cluster and Erasures must be set before any use but Add.
+	Cluster  Cluster
+	Erasures Erasures
 
-	config Config
+	config  Config
+	process string // tells this run of the relay from its others
 	// Anybody can be refused, and must not fill the log or the disk by that.
 	refusals, strangers *rate.Limiter
 	eachRefused         *perkey.Limiter[refused] // so that none uses up the others' share
@@ -60,14 +80,23 @@ type Keeper struct {
 	dropped, failed     atomic.Uint64
 	partner             partner          // for copy alone
 	daySizes            map[string]int64 // for sweep alone
+	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
+	diskUsed            atomic.Int64
+	toArchive, toDisk   lanes
+	expiring            turns
+	stopping, emptied   atomic.Bool
 
-	mu     sync.Mutex
-	open   map[source]*part
-	sealed []*part // these no longer change, and wait to be written
-	unsent Copy
+	mu       sync.Mutex
+	open     map[source]*part
+	sealed   []*part // these no longer change, and wait to be written
+	unsent   Copy
+	holder   string               // the process that took the last Copy
+	uncopied bool                 // some entries were too many to wait in unsent
+	unshared []*part              // sealed ones that no other relay has
+	erased   map[string]time.Time // the recent erasures, by room
 }
 
-type source struct{ room, relay string }
+type source struct{ room, relay, process string }
 
 type refused struct{ room, member, reason string }
 
@@ -77,6 +106,7 @@ func NewKeeper(config Config) *Keeper {
 		config: config, refusals: rate.NewLimiter(200, 4000), strangers: rate.NewLimiter(1, 20), reading: make(chan struct{}, maxReading),
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
 		eachRefused: perkey.NewLimiter[refused](time.Second, 100),
+		process:     rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
 	}
 }
 
@@ -96,8 +126,10 @@ func (k *Keeper) Add(e quality.Entry) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.add(k.config.Relay, e)
-	if len(k.unsent.Entries) < maxUnsent {
+	k.add(source{e.Room, k.config.Relay, k.process}, e)
+	if len(k.unsent.Entries) >= maxUnsent {
+		k.uncopied = true
+	} else if !k.isErased(e) {
 		k.unsent.Entries = append(k.unsent.Entries, e)
 	}
 }
@@ -120,44 +152,75 @@ func (k *Keeper) log(e quality.Entry) {
 	k.config.Log.LogAttrs(context.Background(), slog.LevelInfo, messages[e.Event.Type], attrs...)
 }
 
-func (k *Keeper) add(relay string, e quality.Entry) {
-	p := k.open[source{e.Room, relay}]
-	if p == nil {
-		p = &part{Version: formatVersion, Room: e.Room, Relay: relay, packed: map[string]packed{}}
-		k.open[source{e.Room, relay}] = p
+func (k *Keeper) add(from source, e quality.Entry) {
+	if k.isErased(e) {
+		return
 	}
-	p.add(e)
+	if k.open[from] == nil {
+		k.open[from] = &part{Version: formatVersion, Room: e.Room, Relay: from.relay, Heard: map[string]time.Time{}, packed: map[string]packed{}}
+	}
+	k.open[from].add(e)
 }
 
-// Run copies, writes and expires until ctx ends. Then it writes all that it holds.
+// Run copies, writes and expires until ctx ends. Then it writes all that it holds, and sees that others have it.
 func (k *Keeper) Run(ctx context.Context) {
 	last, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	var tasks sync.WaitGroup
+	var tasks, writers sync.WaitGroup
 	tasks.Go(func() {
 		for wait.Sleep(ctx, copyEvery) {
 			k.copy(ctx)
 		}
 		if k.config.Archive == nil {
-			k.copy(last)
+			if k.copy(last); k.partner.name == "" && !k.writesDisk() { // its partner is stopping too
+				k.noteHolder("")
+				k.shareUnshared(last)
+			}
 		}
 	})
-	tasks.Go(func() {
+	writers.Go(func() {
 		for wait.Sleep(ctx, writeEvery) {
 			k.seal(k.isDue)
 			k.writeSealed(ctx)
+			k.shareUnshared(ctx)
 		}
+		k.stopping.Store(true)
 		k.seal(func(*part) bool { return true })
 		k.writeSealed(last)
 	})
-	tasks.Go(func() {
+	writers.Go(func() {
 		for pause := time.Minute; wait.Sleep(ctx, pause); pause = sweepEvery {
 			k.sweep(ctx)
 		}
 	})
+	if k.config.Archive == nil && k.config.Disk != nil {
+		writers.Go(func() { k.tendReplicas(ctx) })
+	}
+	tasks.Go(func() { k.followErasures(ctx) })
+	tasks.Go(func() { writers.Wait(); k.leaveDisk(last) })
 	go func() { tasks.Wait(); cancel() }()
 	<-ctx.Done()
-	wait.Sleep(last, stopWithin) // a network file system heeds no context
+	wait.Sleep(last, stopWithin) // a disk that hangs heeds no context
+}
+
+// leaveDisk sees that nothing is lost if this relay never returns.
+func (k *Keeper) leaveDisk(ctx context.Context) {
+	if k.config.Disk == nil {
+		return
+	}
+	uploading, cancel := context.WithTimeout(ctx, stopWithin/4)
+	defer cancel()
+	_ = k.upload(uploading) // other relays get the rest
+	if k.config.Leaves {
+		k.emptied.Store(k.handOver(ctx) == nil)
+	} else {
+		_ = k.repair(ctx) // it stays listed, so readers will miss it
+	}
+}
+
+// LeftReports reports, once Run has returned, whether the disk of a relay that Leaves may still hold any.
+func (k *Keeper) LeftReports() bool {
+	return k.config.Leaves && k.config.Disk != nil && !k.emptied.Load()
 }
 
 // Describe makes the Keeper a Prometheus collector.

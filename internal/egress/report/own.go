@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,11 +27,20 @@ func (k *Keeper) inMemory(room string) (parts []*part) {
 	return parts
 }
 
-func (k *Keeper) listOwn(ctx context.Context, room string) (reply Reply, err error) {
+func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string) (Reply, error) {
+	return k.look(ctx, place, func() (reply Reply, err error) {
+		reply.Names, reply.Erased, err = list(ctx, place, room)
+		return reply, err
+	})
+}
+
+func (k *Keeper) readIn(ctx context.Context, place archive.Archive, room string, period quality.Period) (Reply, error) {
+	return k.look(ctx, place, func() (Reply, error) { return read(ctx, place, room, period) })
+}
+
+func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
 	held := k.inMemory(room)
-	if k.config.Disk != nil {
-		reply.Names, reply.Erased, err = list(ctx, k.config.Disk, room)
-	}
+	reply, err := k.listIn(ctx, k.config.Disk, room)
 	for _, p := range held {
 		reply.Names = append(reply.Names, p.name())
 	}
@@ -41,8 +49,8 @@ func (k *Keeper) listOwn(ctx context.Context, room string) (reply Reply, err err
 
 func (k *Keeper) readOwn(ctx context.Context, room string, period quality.Period) (reply Reply, err error) {
 	held := k.inMemory(room)
-	if reply.Parts = map[string][]byte{}; k.config.Disk != nil {
-		reply, err = read(ctx, k.config.Disk, room, period)
+	if reply, err = k.readIn(ctx, k.config.Disk, room, period); reply.Parts == nil {
+		reply.Parts = map[string][]byte{}
 	}
 	for _, p := range held {
 		if p.Overlaps(period) {
@@ -74,16 +82,4 @@ func read(ctx context.Context, a archive.Archive, room string, period quality.Pe
 		}
 	}
 	return reply, errors.Join(err, reads.Wait())
-}
-
-func (k *Keeper) eraseOwn(ctx context.Context, room string, at time.Time) (err error) {
-	k.mu.Lock()
-	maps.DeleteFunc(k.open, func(key source, _ *part) bool { return key.room == room })
-	k.sealed = slices.DeleteFunc(k.sealed, func(p *part) bool { return p.Room == room })
-	k.unsent.Entries = slices.DeleteFunc(k.unsent.Entries, func(e quality.Entry) bool { return e.Room == room })
-	k.mu.Unlock()
-	if k.config.Disk != nil {
-		_, err = Erase(ctx, k.config.Disk, room, at)
-	}
-	return err
 }

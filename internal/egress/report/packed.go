@@ -21,7 +21,7 @@ func integersOf(s *quality.Sample) [17]*int {
 	}
 }
 
-const sendsVideo, byTURN = 1, 2
+const sendsVideo, byTURN, waiting = 1, 2, 4
 
 func (p packed) append(s quality.Sample) packed {
 	var flags int64
@@ -31,13 +31,16 @@ func (p packed) append(s quality.Sample) packed {
 	if s.Transport == "turn" {
 		flags |= byTURN
 	}
+	if s.Waiting {
+		flags |= waiting
+	}
 	for _, value := range [...]int64{s.Time.UnixMilli(), int64(math.Round(s.Loss * lossScale)), int64(math.Round(s.UplinkLoss * lossScale)), flags} {
 		p = binary.AppendVarint(p, value)
 	}
 	for _, field := range integersOf(&s) {
 		p = binary.AppendVarint(p, int64(*field))
 	}
-	return p
+	return append(binary.AppendVarint(p, int64(len(s.NotSentTo))), s.NotSentTo...)
 }
 
 func (p packed) unpack(relay string) (samples []quality.Sample) {
@@ -51,12 +54,15 @@ func (p packed) unpack(relay string) (samples []quality.Sample) {
 			Time: time.UnixMilli(next()).UTC(), Loss: float64(next()) / lossScale, UplinkLoss: float64(next()) / lossScale, Relay: relay, Transport: "udp",
 		}
 		flags := next()
+		s.Waiting = flags&waiting != 0
 		if s.SendsVideo = flags&sendsVideo != 0; flags&byTURN != 0 {
 			s.Transport = "turn"
 		}
 		for _, field := range integersOf(&s) {
 			*field = int(next())
 		}
+		size := next()
+		s.NotSentTo, p = quality.IDs(p[:size]), p[size:]
 		samples = append(samples, s)
 	}
 	return samples

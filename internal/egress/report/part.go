@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type part struct {
 	quality.Period
 	MaxAgeMS int              `json:"max_age_ms"`
 	Members  []quality.Member `json:"members"`
+	// Heard is when each member last was, by ID. The files of version 0.5 lack it.
+	Heard map[string]time.Time `json:"heard,omitempty"`
 
 	// While it is collected, all but each member's last sample are here, by ID.
 	packed      map[string]packed
@@ -39,9 +42,16 @@ type part struct {
 
 func (p *part) add(e quality.Entry) {
 	m := memberIn(&p.Members, e.Person)
+	if heard := e.Heard(); heard.After(p.Heard[m.ID]) {
+		p.Heard[m.ID] = heard
+	}
 	var at time.Time
 	if e.Sample != nil {
-		at, m.Samples, p.MaxAgeMS = e.Sample.Time, quality.Append(m.Samples, *e.Sample), e.MaxAgeMS
+		if at, p.MaxAgeMS = e.Sample.Time, e.MaxAgeMS; hasRejoined(m) {
+			m.Samples = append(m.Samples, *e.Sample)
+		} else {
+			m.Samples = quality.Append(m.Samples, *e.Sample)
+		}
 	} else if at = e.Event.Time; !repeats(m.Events, *e.Event) {
 		m.Events = append(m.Events, *e.Event)
 	}
@@ -57,6 +67,12 @@ func (p *part) add(e quality.Entry) {
 	if at.After(p.Until) {
 		p.Until = at
 	}
+}
+
+// hasRejoined keeps the samples of two connections apart, since those may be of two lessons.
+func hasRejoined(m *quality.Member) bool {
+	events, samples := len(m.Events), len(m.Samples)
+	return events > 0 && samples > 0 && m.Events[events-1].Type == quality.Joined && m.Events[events-1].Time.After(m.Samples[samples-1].Time)
 }
 
 func repeats(events []quality.Event, e quality.Event) bool {
@@ -93,6 +109,9 @@ func (p *part) keepOnly(period quality.Period) {
 		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return outside(e.Time) })
 	}
 	p.Members = slices.DeleteFunc(p.Members, func(m quality.Member) bool { return len(m.Samples)+len(m.Events) == 0 })
+	maps.DeleteFunc(p.Heard, func(id string, _ time.Time) bool {
+		return !slices.ContainsFunc(p.Members, func(m quality.Member) bool { return m.ID == id })
+	})
 	if p.From.Before(period.From) {
 		p.From = period.From
 	}
@@ -102,6 +121,7 @@ func (p *part) keepOnly(period quality.Period) {
 func (p *part) unpacked() *part {
 	c := *p
 	c.Members, c.packed, c.packedCount = slices.Clone(p.Members), map[string]packed{}, 0
+	c.Heard = maps.Clone(p.Heard)
 	for i, m := range c.Members {
 		c.Members[i].Samples, c.Members[i].Events = append(p.packed[m.ID].unpack(p.Relay), m.Samples...), slices.Clone(m.Events)
 	}

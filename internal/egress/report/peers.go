@@ -28,6 +28,10 @@ type Request struct {
 	Room  string          `json:"room,omitempty"`
 	Read  *quality.Period `json:"read,omitempty"`
 	Erase time.Time       `json:"erase,omitzero"`
+
+	// Offer asks which of some files the relay has on its disk, once it has written those in Give.
+	Offer []string          `json:"offer,omitempty"`
+	Give  map[string][]byte `json:"give,omitempty"`
 }
 
 // Reply answers a Request.
@@ -35,16 +39,20 @@ type Reply struct {
 	Names  []string          `json:"names,omitempty"`
 	Erased time.Time         `json:"erased,omitzero"`
 	Parts  map[string][]byte `json:"parts,omitempty"`
+	// Process answers a Copy, which is lost when that process ends.
+	Process string `json:"process,omitempty"`
+	// Takes answers an Offer, if the relay keeps reports on a disk and is not leaving.
+	Takes bool `json:"takes,omitempty"`
 }
 
 // Copy is what a relay has added and archived since its last one.
 type Copy struct {
-	Relay    string
-	Entries  []quality.Entry
-	Archived []Archived
+	Relay, Process string
+	Entries        []quality.Entry
+	Archived       []Archived
 }
 
-// Archived says that a room's entries up to a time need no copy any more.
+// Archived says that the entries that this process made for a room up to a time need no copy any more.
 type Archived struct {
 	Room  string
 	Until time.Time
@@ -57,10 +65,12 @@ type partner struct {
 
 func (k *Keeper) copy(ctx context.Context) {
 	if now := time.Now(); now.After(k.partner.reviewAt) {
-		k.partner = partner{reviewAt: now.Add(searchEvery)}
 		relays := k.Cluster.Partners()
 		if i := slices.IndexFunc(relays, func(relay string) bool { return k.send(ctx, relay, Copy{}) == nil }); i >= 0 {
 			k.partner = partner{relays[i], now.Add(reviewEvery)}
+		} else {
+			k.partner = partner{reviewAt: now.Add(searchEvery)}
+			k.noteHolder("")
 		}
 	}
 	k.mu.Lock()
@@ -77,27 +87,58 @@ func (k *Keeper) copy(ctx context.Context) {
 	defer k.mu.Unlock()
 	entries := slices.Concat(unsent.Entries, k.unsent.Entries)
 	k.unsent.Entries = entries[max(0, len(entries)-maxUnsent/2):] // for the next partner
+	k.uncopied = k.uncopied || len(entries) > maxUnsent/2
+}
+
+// noteHolder takes the process that gets this relay's copies now, if any. What that lacks is sealed, and so goes to the archive or to two disks at once.
+func (k *Keeper) noteHolder(holder string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	lacks := k.holder != "" && k.holder != holder || k.uncopied && holder != ""
+	if k.holder = holder; !lacks {
+		return
+	}
+	k.uncopied = false
+	for key, p := range k.open {
+		if p.Relay == k.config.Relay {
+			delete(k.open, key)
+			k.sealed = append(k.sealed, p)
+		}
+	}
+	for _, p := range k.sealed {
+		if k.config.Archive == nil && p.Relay == k.config.Relay && !k.isOld(p) && !slices.Contains(k.unshared, p) {
+			k.unshared = append(k.unshared, p)
+		}
+	}
 }
 
 func (k *Keeper) send(ctx context.Context, relay string, c Copy) error {
 	ctx, cancel := context.WithTimeout(ctx, copyWithin)
 	defer cancel()
-	c.Relay = k.config.Relay
+	c.Relay, c.Process = k.config.Relay, k.process
 	var data bytes.Buffer
-	err := gob.NewEncoder(&data).Encode(c)
+	if err := gob.NewEncoder(&data).Encode(c); err != nil {
+		return err
+	}
+	reply, err := k.Cluster.AskKeeper(ctx, relay, Request{Copy: data.Bytes()})
 	if err == nil {
-		_, err = k.Cluster.AskKeeper(ctx, relay, Request{Copy: data.Bytes()})
+		k.noteHolder(relay + " " + reply.Process)
 	}
 	return err
 }
 
 // Answer serves another node's Request, or this one's.
 func (k *Keeper) Answer(ctx context.Context, r Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
 	switch {
 	case r.Copy != nil:
-		return Reply{}, k.hold(r.Copy)
+		return Reply{Process: k.process}, k.hold(r.Copy)
+	case r.Offer != nil:
+		return k.take(ctx, r)
 	case !r.Erase.IsZero():
-		return Reply{}, k.eraseOwn(ctx, r.Room, r.Erase)
+		k.eraseInMemory(r.Room, r.Erase)
+		return Reply{}, k.eraseIn(ctx, k.config.Disk, r.Room, r.Erase)
 	case r.Read != nil:
 		return k.readOwn(ctx, r.Room, *r.Read)
 	default:
@@ -115,16 +156,19 @@ func (k *Keeper) hold(data []byte) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.stopping.Load() {
+		return errors.New("this node is stopping")
+	}
 	for _, e := range c.Entries {
 		if e.Sample != nil || e.Event != nil { // a later release may have other kinds
-			k.add(c.Relay, e)
+			k.add(source{e.Room, c.Relay, c.Process}, e)
 		}
 	}
 	for _, done := range c.Archived {
-		if p := k.open[source{done.Room, c.Relay}]; p != nil {
+		if p := k.open[source{done.Room, c.Relay, c.Process}]; p != nil {
 			*p = *p.unpacked()
 			if p.keepOnly(quality.Period{From: done.Until.Add(time.Millisecond), Until: p.Until}); p.size() == 0 {
-				delete(k.open, source{done.Room, c.Relay})
+				delete(k.open, source{done.Room, c.Relay, c.Process})
 			}
 		}
 	}

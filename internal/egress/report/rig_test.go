@@ -14,6 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func must[T any](value T, err error) T {
@@ -44,12 +45,49 @@ type relay struct {
 	others []*relay
 	dead   atomic.Bool
 	stop   func()
+
+	name               string
+	running            atomic.Pointer[Keeper] // as the others reach it
+	unlisted, draining atomic.Bool
+}
+
+// erasureList stands in for the store.
+type erasureList struct {
+	mu  sync.Mutex
+	all []store.Erasure
+}
+
+func (l *erasureList) NoteErasure(_ context.Context, e store.Erasure) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = append(l.all, e)
+	return nil
+}
+
+func (l *erasureList) EachErasure(_ context.Context, from time.Time, visit func(store.Erasure) error) (err error) {
+	l.mu.Lock()
+	all := slices.Clone(l.all)
+	l.mu.Unlock()
+	for _, e := range all {
+		if err == nil && !e.At.Before(from) {
+			err = visit(e)
+		}
+	}
+	return err
+}
+
+func (l *erasureList) DropErasures(_ context.Context, before time.Time) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = slices.DeleteFunc(l.all, func(e store.Erasure) bool { return e.At.Before(before) })
+	return nil
 }
 
 // startRelays runs a, b and c, each of which copies to the next.
 func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a, b, c *relay) {
 	a, b, c = &relay{}, &relay{}, &relay{}
 	a.others, b.others, c.others = []*relay{b, c}, []*relay{c, a}, []*relay{a, b}
+	erasures := &erasureList{}
 	for name, r := range map[string]*relay{"a": a, "b": b, "c": c} {
 		config := Config{Relay: name, Disk: flaky{directory(t), &r.dead}, DiskBytes: 1e9, Keep: 2 * day, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 		if shared != nil {
@@ -58,17 +96,40 @@ func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a,
 		if change != nil {
 			change(&config)
 		}
-		r.Keeper = NewKeeper(config)
-		r.Cluster = r
+		r.install(config, erasures)
 	}
 	for _, r := range []*relay{a, b, c} {
-		ctx, cancel := context.WithCancel(context.Background())
-		var running sync.WaitGroup
-		running.Go(func() { r.Run(ctx) })
-		r.stop = func() { cancel(); running.Wait() }
-		t.Cleanup(r.stop)
+		r.run(t)
 	}
 	return a, b, c
+}
+
+func (r *relay) install(config Config, erasures Erasures) {
+	if r.Keeper = NewKeeper(config); r.name == "" {
+		r.name = config.Relay
+	}
+	r.Cluster, r.Erasures = r, erasures
+	r.running.Store(r.Keeper)
+}
+
+func (r *relay) run(t *testing.T) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(ctx) })
+	r.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(r.stop)
+}
+
+// restart gives a killed relay a new process, on the same disk.
+func (r *relay) restart(t *testing.T, changes ...func(*Config)) {
+	config := r.config
+	for _, change := range changes {
+		change(&config)
+	}
+	r.install(config, r.Erasures)
+	r.dead.Store(false)
+	r.unlisted.Store(false)
+	r.run(t)
 }
 
 func directory(t testing.TB) archive.Archive {
@@ -80,15 +141,15 @@ func directory(t testing.TB) archive.Archive {
 func (r *relay) kill() { r.dead.Store(true); r.stop() }
 
 func (r *relay) Partners() []string {
-	return []string{r.others[0].config.Relay, r.others[1].config.Relay}
+	return []string{r.others[0].name, r.others[1].name}
 }
 
 func (r *relay) Living(context.Context) (alive, dead []string, err error) {
 	for _, other := range r.others {
-		if other.dead.Load() {
-			dead = append(dead, other.config.Relay)
-		} else {
-			alive = append(alive, other.config.Relay)
+		if !other.dead.Load() {
+			alive = append(alive, other.name)
+		} else if !other.unlisted.Load() {
+			dead = append(dead, other.name)
 		}
 	}
 	return alive, dead, nil
@@ -99,7 +160,7 @@ func (r *relay) AskKeeper(ctx context.Context, name string, request Request) (Re
 	if r.dead.Load() || other.dead.Load() {
 		return Reply{}, errDown
 	}
-	reply, err := other.Answer(ctx, overTheWire(request))
+	reply, err := other.running.Load().Answer(ctx, overTheWire(request))
 	return overTheWire(reply), err
 }
 
@@ -109,6 +170,19 @@ func overTheWire[T any](sent T) (got T) {
 }
 
 func (r *relay) Sweeps(context.Context) bool { return r.config.Relay == "c" }
+
+func (r *relay) Draining() bool { return r.draining.Load() }
+
+func (*relay) KnowsTime() bool { return true }
+
+func (r *relay) Processes(context.Context) (living string) {
+	for _, other := range r.others {
+		if !other.dead.Load() {
+			living += other.running.Load().process
+		}
+	}
+	return living
+}
 
 var ann = quality.Person{ID: "ann", Name: "<b>Ann", Role: "student"}
 

@@ -19,15 +19,28 @@ const (
 
 func (k *Keeper) sweep(ctx context.Context) {
 	var err error
+	if k.reshuffled.Swap(false) {
+		clear(k.daySizes)
+	}
 	if k.config.Disk != nil {
 		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx))
 	}
-	if k.config.Archive != nil && k.Cluster.Sweeps(ctx) {
-		err = errors.Join(err, k.expire(ctx, k.config.Archive))
+	if k.Cluster.KnowsTime() && k.Cluster.Sweeps(ctx) {
+		err = errors.Join(err, k.Erasures.DropErasures(ctx, k.config.Now().Add(-k.config.Keep-2*day)), k.expireArchive(ctx))
 	}
 	if err != nil && ctx.Err() == nil {
 		k.config.Log.Warn("reports will be expired or archived later", "error", err)
 	}
+}
+
+func (k *Keeper) expireArchive(ctx context.Context) error {
+	if k.config.Archive == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
+	defer cancel()
+	_, err := k.expiring.run(ctx, func() (Reply, error) { return Reply{}, k.expire(ctx, k.config.Archive) })
+	return err
 }
 
 // eachShard visits the folders within some days, and stops at an error.
@@ -62,7 +75,7 @@ func (k *Keeper) endedAgo(folder string) time.Duration {
 
 func (k *Keeper) expire(ctx context.Context, a archive.Archive) error {
 	folders, err := days(ctx, a)
-	if err == nil {
+	if err == nil && k.Cluster.KnowsTime() {
 		_, err = removeDays(ctx, a, slices.DeleteFunc(folders, func(folder string) bool { return k.endedAgo(folder) <= k.config.Keep }))
 	}
 	return err
@@ -78,16 +91,16 @@ func (k *Keeper) upload(ctx context.Context) error {
 	clear(k.daySizes)
 	return eachShard(ctx, disk, folders, func(shard string) error {
 		files, err := disk.Files(ctx, shard)
-		for _, file := range files {
+		for _, name := range namesOf(files) {
 			var data []byte
 			if err == nil {
-				data, err = disk.Read(ctx, file.Name)
+				data, err = disk.Read(ctx, name)
 			}
 			if err == nil {
-				err = write(ctx, k.config.Archive, file.Name, data)
+				err = k.writeIn(ctx, k.config.Archive, file{name, data})
 			}
 			if err == nil {
-				_, err = disk.Remove(ctx, file.Name)
+				_, err = disk.Remove(ctx, name)
 			}
 		}
 		return err
@@ -96,19 +109,24 @@ func (k *Keeper) upload(ctx context.Context) error {
 
 // trimDisk removes the oldest days that do not fit the limit, since the store may share the disk.
 func (k *Keeper) trimDisk(ctx context.Context) error {
+	if !k.writesDisk() {
+		return nil // its files go to the archive, or to other relays
+	}
 	folders, err := days(ctx, k.config.Disk)
 	var used int64
+	defer func() { k.diskUsed.Store(used) }()
 	for i, folder := range slices.Backward(folders) {
 		size, err := k.sizeOf(ctx, folder)
 		if err != nil {
 			return err
 		}
-		if used += size; used > k.config.DiskBytes {
+		if used+size > k.config.DiskBytes {
 			files, err := removeDays(ctx, k.config.Disk, folders[:i+1])
 			k.dropped.Add(uint64(files))
 			k.config.Log.Warn("removed reports before their time: raise --report-disk-mb, or set --archive", "up_to", path.Base(folder))
 			return err
 		}
+		used += size
 	}
 	return err
 }

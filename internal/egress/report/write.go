@@ -52,10 +52,8 @@ func (k *Keeper) seal(due func(*part) bool) {
 	}
 }
 
-// places lists where parts may be, the better first.
-func (k *Keeper) places() []archive.Archive {
-	return slices.DeleteFunc([]archive.Archive{k.config.Archive, k.config.Disk}, func(a archive.Archive) bool { return a == nil })
-}
+// isOld reports that a partner has had the time to write its copy of a part.
+func (k *Keeper) isOld(p *part) bool { return k.config.Now().Sub(p.Until) > partLasts }
 
 // writeSealed gives up a place for the round at its first failure, so that one which hangs costs a single wait.
 func (k *Keeper) writeSealed(ctx context.Context) {
@@ -83,9 +81,7 @@ func (k *Keeper) writeSealed(ctx context.Context) {
 }
 
 func (k *Keeper) writePart(ctx context.Context, place archive.Archive, p *part) error {
-	ctx, cancel := context.WithTimeout(ctx, writeWithin)
-	defer cancel()
-	if err := write(ctx, place, p.name(), p.encode()); err != nil {
+	if err := k.writeIn(ctx, place, p.file()); err != nil {
 		return err
 	}
 	k.mu.Lock()

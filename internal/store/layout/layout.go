@@ -24,6 +24,8 @@ const (
 	// Takes holds the ends of recordings that have yet to be announced, and Archives the archives in use.
 	Takes    = root + "takes/"    // + start + "/" + room
 	Archives = root + "archives/" // + hash
+	// Erasures holds those of reports, for as long as a relay that was away may have one.
+	Erasures = root + "erasures/" // + time + "/" + room
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// Versions has each cluster version that a relay's entry has had. None is ever deleted.

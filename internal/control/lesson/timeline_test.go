@@ -1,0 +1,58 @@
+package lesson
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// annsEntry samples Ann, whose peer has been silent for a second, in a lesson with Bob.
+func annsEntry(arrange func(l *rig, ann, bob *Session)) quality.Entry {
+	record := room.New("maths", dawn)
+	_, _ = record.SetMember("ann", "", room.Student), record.SetMember("bob", "", room.Student)
+	l := newRig("a", record)
+	ann, bob := l.put("ann", direct), l.put("bob", direct)
+	ann.role, ann.stage, ann.sampledAt = Active, connected, dawn.Add(-upkeepEvery)
+	peer := ann.media.(*fakePeer)
+	peer.stats.Silent, peer.stats.SendsVideo = time.Second, true
+	arrange(l, ann, bob)
+	l.limit(ann)
+	l.limit(bob)
+	l.sample(ann)
+	return emitted[Reported](l)[0].Entry
+}
+
+func TestASampleSaysWhoWasGettingNothingOfItsMember(t *testing.T) {
+	hidden := []protocol.View{{Member: "ann", Track: track.Camera, Size: track.Off}}
+	for name, test := range map[string]struct {
+		arrange   func(l *rig, ann, bob *Session)
+		notSentTo quality.IDs
+		shown     bool
+	}{
+		"plain":            {func(*rig, *Session, *Session) {}, "", true},
+		"hidden":           {func(_ *rig, _, bob *Session) { bob.views = hidden }, "", false},
+		"hidden and muted": {func(_ *rig, ann, bob *Session) { ann.state.AudioMuted, bob.views = true, hidden }, "bob", false},
+		"switched off":     {func(_ *rig, ann, _ *Session) { ann.state = ann.state.Without(track.AllSources) }, "bob", false},
+		"she waits":        {func(l *rig, _, _ *Session) { l.record.Members[0].Waiting = true }, "bob", false},
+		"he waits":         {func(l *rig, _, _ *Session) { l.record.Members[1].Waiting = true }, "bob", false},
+	} {
+		if got := annsEntry(test.arrange).Sample; got.NotSentTo != test.notSentTo || got.SendsVideo != test.shown {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestAMemberWithNothingToSendIsSilentOnceTheirChecksStop(t *testing.T) {
+	for silence, want := range map[time.Duration]int{3 * time.Second: 0, 10 * time.Second: 2000} {
+		got := annsEntry(func(l *rig, ann, _ *Session) {
+			l.record.Members[0].Waiting, ann.media = true, &fakePeer{silence: silence}
+		})
+		if got.Sample.SilentMS != want || !got.Sample.Waiting || got.Unheard != silence {
+			t.Errorf("after %v: %+v, unheard for %v", silence, got.Sample, got.Unheard)
+		}
+	}
+}

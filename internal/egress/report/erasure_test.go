@@ -1,0 +1,120 @@
+package report
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+)
+
+// eraseAnyhow goes straight to the archive where that holds all, as the command does without the cluster.
+func eraseAnyhow(r *relay) {
+	if r.config.Archive != nil && r.config.Disk == nil {
+		must(Erase(context.Background(), r.config.Archive, "maths", time.Now()))
+	} else {
+		must(0, r.Erase(context.Background(), "maths"))
+	}
+}
+
+func expectNothing(t *testing.T, relays ...*relay) {
+	t.Helper()
+	for _, r := range relays {
+		if report := r.latest(); len(report.Lessons)+len(report.Members) > 0 {
+			t.Errorf("%s shows %+v", r.config.Relay, report.Lessons)
+		}
+		if r.config.Disk != nil && countParts(r.config.Disk) > 0 || r.config.Archive != nil && countParts(r.config.Archive) > 0 {
+			t.Errorf("%s has a file", r.config.Relay)
+		}
+	}
+}
+
+func TestAConnectionThatOutlastsItsMemberUndoesNoErasure(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(time.Minute)
+		for unheard := 2 * time.Second; unheard <= 30*time.Second; unheard += 2 * time.Second {
+			if time.Sleep(2 * time.Second); unheard == 16*time.Second {
+				eraseAnyhow(c)
+				a.seal(func(*part) bool { return true })
+				time.Sleep(10 * time.Millisecond)
+			}
+			a.Add(quality.Entry{Room: "maths", Person: ann, Sample: &quality.Sample{DurationMS: 2000, SilentMS: 2000}, Unheard: unheard})
+		}
+		a.Add(quality.Entry{Room: "maths", Person: ann, Event: &quality.Event{Type: quality.Left}, Unheard: 30 * time.Second})
+		if members := c.latest().Members; len(members) > 0 {
+			t.Errorf("%+v", members)
+		}
+		time.Sleep(3 * time.Minute)
+		expectNothing(t, a, b, c)
+	})
+}
+
+func TestWhatFollowsAnErasureIsKept(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, _, c *relay) {
+		a.teach(8 * time.Second)
+		eraseAnyhow(c)
+		a.teach(40 * time.Second)
+		for range 2 {
+			if m := c.latest().Members; len(m) != 1 || m[0].Totals.Seconds != 40 {
+				t.Fatalf("%+v", m)
+			}
+			time.Sleep(3 * time.Minute)
+		}
+	})
+}
+
+func TestAnErasureThatReachesARelayLateTakesNoLaterLesson(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
+		late := Request{Room: "maths", Erase: time.Now()}
+		time.Sleep(time.Second)
+		a.teach(20 * time.Second)
+		time.Sleep(30 * time.Second) // so that some is written, and some in memory
+		a.teach(20 * time.Second)
+		for _, r := range []*relay{a, b, c} {
+			must(r.Answer(t.Context(), late))
+		}
+		expectSeconds(t, c.latest(), 40)
+	})
+}
+
+func TestARelayThatHadLeftErasesWhenItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := startRelays(t, nil, nil)
+		a.teach(time.Minute)
+		time.Sleep(30 * time.Second)
+		a.kill()
+		a.unlisted.Store(true)
+		must(0, c.Erase(t.Context(), "maths"))
+		if time.Sleep(remembersFor + 2*followEvery); countParts(a.config.Disk) != 1 {
+			t.Fatal("it has nothing to erase")
+		}
+		a.restart(t)
+		time.Sleep(time.Second)
+		expectNothing(t, a, b, c)
+	})
+}
+
+func TestADiskThatTakesNoMoreReportsIsReadAndThenEmptied(t *testing.T) {
+	for _, erases := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b, c := startRelays(t, nil, nil)
+			a.teach(time.Minute)
+			time.Sleep(30 * time.Second)
+			for _, r := range []*relay{a, b} {
+				r.kill()
+				r.restart(t, func(c *Config) { c.DiskBytes = 0 })
+			}
+			if expectSeconds(t, c.latest(), 60); erases {
+				must(0, c.Erase(t.Context(), "maths"))
+				expectNothing(t, a, b, c)
+				return
+			}
+			time.Sleep(3 * time.Minute)
+			if expectSeconds(t, c.latest(), 60); !slices.Equal(partsOn(a, b, c), []int{0, 0, 1}) {
+				t.Error(partsOn(a, b, c))
+			}
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func TestErasuresAreReadInOrderOfTimeUntilTheyAreDropped(t *testing.T) {
+	t.Parallel()
+	s, ctx := storetest.New(t), t.Context()
+	surely := func(call func() error) {
+		t.Helper()
+		err := call()
+		for began := time.Now(); err != nil && time.Since(began) < 30*time.Second; err = call() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		must(t, err)
+	}
+	from := func(at time.Time) (rooms string) {
+		surely(func() error {
+			rooms = ""
+			return s.EachErasure(ctx, at, func(e store.Erasure) error { rooms += e.Room; return nil })
+		})
+		return rooms
+	}
+	for room, at := range map[string]int64{"c": 9, "a": 10, "b": 200} {
+		surely(func() error { return s.NoteErasure(ctx, store.Erasure{Room: room, At: time.Unix(at, 0)}) })
+	}
+	all, later := from(time.Time{}), from(time.Unix(10, 0))
+	surely(func() error { return s.DropErasures(ctx, time.Unix(11, 0)) })
+	if left := from(time.Time{}); all != "cab" || later != "ab" || left != "b" {
+		t.Errorf("all are %q, the later %q, and %q are left", all, later, left)
+	}
+}

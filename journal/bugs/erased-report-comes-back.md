@@ -1,0 +1,17 @@
+# An erased report comes back
+
+**State.** Fixed.
+
+**Found by.** A model-run outside test, at a952c4fe.
+
+**How it showed.** A student shut their laptop, and the room was erased on `lesson.ended`. A minute later the report and a file had the student's name again. An erasure in the archive alone also took the 40 s that followed it, and a relay that had left the cluster kept its files.
+
+**Cause.** A lesson ends after 15 s of silence, but its connection is sampled for 30 s. An erasure voided whole parts by their start, and reached only the relays that were listed.
+
+**Fix.** An erasure takes each entry up to its time, and each member who has not been heard since. A part stores when each member was last heard. The store lists erasures for as long as reports are kept, and each relay applies them at its start and each minute. A relay that stops in good order [takes no file with it](reports-leave-with-their-relays.md).
+
+**Test.** `TestAConnectionThatOutlastsItsMemberUndoesNoErasure`, `TestWhatFollowsAnErasureIsKept`, `TestARelayThatHadLeftErasesWhenItReturns`, `TestTheReportsOfVersion05OpenWhole`.
+
+**Cost.** An erasure is one write of the store, and fails without it, having erased what it could. Each relay reads the store once a minute, and each part's write takes one more listing. A partner of version 0.5 still writes such late entries. The disk of a forgotten relay that never returns is out of reach.
+
+**What failed.** Passing the notes from relay to relay would have spared the store. It was not built: a note is lost once all relays that had it have been replaced.
