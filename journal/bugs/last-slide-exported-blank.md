@@ -1,11 +1,17 @@
-# A Go member's last slide is listed as lost, and is blank in the export
+# A Go member's last slide was listed as lost, and was blank in the export
 
-**State:** open
+**State:** fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by:** a model tester of the clients.
 
-**How it showed:** With no fault, a slide stood for 45 s. The export showed it for 12.5 s, and the manifest listed 38 s as `loss` (2 runs of 2). With one more slide just before the end, both were right. With a single student it did not show, as repeated requests for keyframes kept frames coming.
+**How it showed:** with no fault, a last slide stood for 45 s. Most of that was listed as `loss`, and was blank.
 
-**To repeat it:** In a recorded lesson of three Go clients, share one frame as a screen, and send it again only when a keyframe is asked for. End the lesson after 45 s, and export.
+**Cause:** a still picture was excused only if a segment followed it.
 
-**Cause,** by reading: `history.gaps` in `recording/gaps.go` takes a time without frames for a still picture only if a segment follows it. `canvas.advance` hides a picture 5 s into a loss.
+**Fix:** a screen's silence is loss only while its member's other tracks are lost, or in the 5 s before a known break.
+
+**Test:** `TestASlideStandsUntilSomethingShowsALoss` in `internal/egress/recording`.
+
+**Cost:** if a screen alone is lost until its share ends, the manifest takes it for a still one. Nothing stored tells the two apart.
+
+**What failed:** nothing.

@@ -1,11 +1,17 @@
-# A paused recorder's old roster blanks what its successor recorded
+# A paused recorder's old roster blanked what its successor recorded
 
-**State:** open
+**State:** fixed.
 
-**Found by:** A model tester, at a952c4fe.
+**Found by:** a model tester of the clients.
 
-**How it showed:** The archive had every slide of a share of 26 s. The manifest called 14 s of it `muted`, and the export showed it for 9 to 12.5 s (2 runs of 2). If the paused recorder was killed, the export showed 26 s. The slides came from the Go client.
+**How it showed:** a share began while a replaced recorder was paused. It was listed as `muted` between its slides, and was blank there.
 
-**To repeat it:** Run two recorders. Stop the one that has the lesson with SIGSTOP. Once the other has taken over, start to share still slides. Let the first go on after 30 s, and export.
+**Cause:** of two recorders at once, the one that said `muted` was believed.
 
-**Cause,** by reading: `causeIn` in `recording/gaps.go` believes a state's roster before it looks at [`Paused`](paused-recorder-gap-cause.md), and `causeAt` ranks `muted` and `absent` highest. So each interval between two segments becomes a mute, in which the canvas hides the tile.
+**Fix:** the later one is believed while it has a roster, since it has replaced the other.
+
+**Test:** `TestASlideStandsUntilSomethingShowsALoss` in `internal/egress/recording`.
+
+**Cost:** none.
+
+**What failed:** nothing.
