@@ -14,4 +14,4 @@
 
 **Cost:** until its restart, that recorder polls the relays once for each archive.
 
-**What failed:** nothing.
+**What failed:** at first it moved at once. Its test then failed in one run of six, when one relay had answered and the other had yet to. They must now agree for 3 s.

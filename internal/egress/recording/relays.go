@@ -140,12 +140,16 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 	return err
 }
 
-// followArchive waits until all the relays that answer agree, so that a rolling restart moves the recorder once.
+// followArchive waits until all the relays that answer have agreed for as long as a call may take, so that a rolling restart moves the recorder once.
 func (s *Service) followArchive(context.Context) error {
 	s.mu.Lock()
 	named, succeeded := slices.Compact(slices.Collect(maps.Values(s.archives))), s.succeeded
 	s.mu.Unlock()
 	if succeeded || len(named) != 1 || named[0] == "" || archive.FullLocation(named[0]) == s.Location {
+		s.outdatedAt = time.Time{}
+		return nil
+	}
+	if s.outdatedAt = cmp.Or(s.outdatedAt, time.Now()); time.Since(s.outdatedAt) < callWithin {
 		return nil
 	}
 	err := s.Succeed(named[0])

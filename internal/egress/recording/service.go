@@ -44,12 +44,13 @@ type Service struct {
 	Keep time.Duration
 	Log  *slog.Logger
 
-	name     string // of this process
-	ledger   *ledger
-	record   func(context.Context, Config) (Stats, error)
-	tasks    sync.WaitGroup
-	stop     context.CancelFunc
-	holdings atomic.Pointer[apiclient.Holdings] // another only when they have changed
+	name       string // of this process
+	ledger     *ledger
+	record     func(context.Context, Config) (Stats, error)
+	tasks      sync.WaitGroup
+	stop       context.CancelFunc
+	holdings   atomic.Pointer[apiclient.Holdings] // another only when they have changed
+	outdatedAt time.Time                          // Location; only for followArchive
 
 	spoolsMu sync.Mutex
 	spools   *archive.Spools
