@@ -73,6 +73,7 @@ type Lesson struct {
 	complaints   map[string]complaint
 	histories    map[string]*quality.History
 	pathless     map[string]bool // their last connection here failed
+	unconnected  map[string]bool // it never came up
 	misfits      misfits
 	heeded       map[string]*heed
 	reservations map[string]reservation
@@ -112,6 +113,7 @@ func New(config Config, now time.Time) *Lesson {
 		histories:    map[string]*quality.History{},
 		pathless:     map[string]bool{},
 		reservations: map[string]reservation{},
+		unconnected:  map[string]bool{},
 		misfits:      misfits{},
 		heeded:       map[string]*heed{},
 		mirroring:    mirroring{run: config.Random.Uint64()},

@@ -103,7 +103,7 @@ func (l *Lesson) partyOf(s *Session) message.Party {
 		party.Gone, party.Heard = l.isGone(s.member(), l.now.Add(-silence)), silence < upkeepEvery
 	} else {
 		// A first try to connect is waited for. The tries after a failed one do not end an absence.
-		party.Gone = l.pathless[s.member()] && l.isGone(s.member(), s.began)
+		party.Gone = l.unconnected[s.member()] && l.isGone(s.member(), s.began)
 	}
 	return party
 }

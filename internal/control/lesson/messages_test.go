@@ -67,6 +67,12 @@ func (c *chat) cutOff(ids ...string) {
 	}
 }
 
+// dial gives a member a session that has yet to connect.
+func (c *chat) dial(id string) {
+	c.a.put(id, mirrored).features.Messages = true
+	c.a.updateMessages()
+}
+
 // restart gives the room to a new process, which the students reach first.
 func (c *chat) restart() {
 	c.a, c.calls = newRig("a", room.Room{}), 0
@@ -164,10 +170,18 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		{"past one who keeps dialling and never connects", "[mum tom] ok", func(c *chat) {
 			c.cutOff("bob")
 			c.run(23 * time.Second)
-			s := c.a.put("bob", mirrored)
-			s.features.Messages, c.a.pathless["bob"] = true, true
-			c.a.updateMessages()
+			c.dial("bob")
+			c.cutOff("bob")
+			c.dial("bob")
 			c.send("ann")
+		}},
+		{"to one who is connecting again after a long outage", "[bob mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.run(23 * time.Second)
+			c.a.pathless["bob"] = true
+			c.dial("bob")
+			c.send("ann")
+			c.a.Connected(c.a.sessionOf("bob"))
 		}},
 		{"to one whom an older owner has mirrored", "[bob mum tom] ok", func(c *chat) {
 			c.useStandby()

@@ -127,6 +127,7 @@ func (l *Lesson) forgetSince(old room.Room) {
 		if _, stays := l.record.Admit(was.ID, was.Incarnation); !stays {
 			delete(l.histories, was.ID)
 			delete(l.pathless, was.ID)
+			delete(l.unconnected, was.ID)
 			delete(l.heeded, was.ID)
 			delete(l.devices, was.ID)
 			delete(l.tutors, was.ID)

@@ -204,6 +204,7 @@ func (l *Lesson) EndAll(reason *protocol.Error) {
 
 func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.notePathless(s, reason)
+	l.unconnected[s.member()] = s.stage < connected
 	l.hearLast(s, reason)
 	l.reportEnd(s, reason)
 	s.stage, l.busyAt = ended, l.now
