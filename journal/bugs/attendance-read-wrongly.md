@@ -10,8 +10,8 @@
 
 **Fix:** a standby has [its own evidence](absences-billed-as-exact.md). A read answers `unavailable` unless the owner does, or all of the room's relays are dead. A barred visit waits for the owner, and so does a deletion, for up to 1 s.
 
-**Test:** `TestAttendance` in `internal/store/room`, and `TestBillsMatchThePacketsThroughMovesOutagesAndBars` in `internal/control/lesson`. No test in the project cuts one node from the owner during a read.
+**Test:** `TestAttendance` in `internal/store/room`, and `TestBillsMatchThePacketsThroughMovesOutagesAndBars` in `internal/control/lesson`. `TestAReadOfAttendanceWaitsOutAMoveAndNeverGuesses` in `internal/control/api`. No test in the project cuts one node from the owner during a read.
 
-**Cost:** a read can get 503 during a failover. Deleting a room in mid-lesson takes about 0.25 s longer.
+**Cost:** a read waits up to 4 s for an owner, and can then get 503. Deleting a room in mid-lesson takes about 0.25 s longer.
 
 **What failed:** nothing was tried in vain.

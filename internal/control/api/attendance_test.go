@@ -53,3 +53,14 @@ func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
 		t.Errorf("it has %+v", got.Members)
 	}
 }
+
+func TestAReadOfAttendanceWaitsOutAMoveAndNeverGuesses(t *testing.T) {
+	r := newRaisedRig(t)
+	r.runningLesson("a")
+	r.cluster.moving.Store(1)
+	must(t, errOf(r.Attendance(t.Context(), "a")))
+	r.cluster.moving.Store(1000)
+	if _, err := r.Attendance(t.Context(), "a"); err == nil || !strings.Contains(err.Error(), ErrStaysUnknown.Message) {
+		t.Errorf("it answers %v", err)
+	}
+}

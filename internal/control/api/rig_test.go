@@ -25,6 +25,8 @@ import (
 
 // fakeCluster has one relay, n0.
 type fakeCluster struct {
+	moving atomic.Int32 // for so many calls of Stays
+
 	stuck, draining atomic.Bool
 	applied         atomic.Int64
 	calls           room.Calls
@@ -78,6 +80,9 @@ func (c *fakeCluster) Stats(context.Context, room.Room) ([]PersonStats, error) {
 }
 
 func (c *fakeCluster) Stays(_ context.Context, r room.Room) ([]room.Stay, error) {
+	if c.moving.Add(-1) >= 0 {
+		return nil, ErrStaysUnknown
+	}
 	return r.Attendance.Stays, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -13,8 +14,6 @@ import (
 
 // staysWithin is how long a call of the API waits for an owner's word on attendance.
 const staysWithin = time.Second
-
-var errStaysUnknown error = store.UnavailableError("the room is moving or its relay does not answer, so its attendance is not known now")
 
 // presence adds to the hub's that nobody was there while the whole cluster stood still.
 func (c *Cluster) presence(id string) room.Presence {
@@ -77,7 +76,7 @@ func (c *Cluster) Stays(ctx context.Context, r room.Room) ([]room.Stay, error) {
 			return stays, nil
 		}
 		if !c.hasJoined() || !c.orphaned(ctx, r) {
-			return nil, errStaysUnknown
+			return nil, api.ErrStaysUnknown
 		}
 	}
 	return staysAt(r, room.Presence{}, c.config.Clock.Now()), nil
@@ -94,7 +93,7 @@ func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
 	now := c.config.Clock.Now()
 	present := c.presence(r.ID)
 	if len(r.Clients) > 0 && (!c.observes(&r, present) || c.ownedRecord(r.ID).Tenure() != r.Tenure()) {
-		return nil, errStaysUnknown
+		return nil, api.ErrStaysUnknown
 	}
 	return staysAt(r, present, now), nil
 }
