@@ -212,7 +212,9 @@ func (k *Keeper) leaveDisk(ctx context.Context) {
 	defer cancel()
 	_ = k.upload(uploading) // other relays get the rest
 	if k.config.Leaves {
-		k.emptied.Store(k.handOver(ctx) == nil)
+		for try := 0; try < 2 && !k.emptied.Load(); try++ { // a taker is given up at its first failure
+			k.emptied.Store(k.handOver(ctx) == nil)
+		}
 	} else {
 		_ = k.repair(ctx) // it stays listed, so readers will miss it
 	}

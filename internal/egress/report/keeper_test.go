@@ -222,3 +222,17 @@ func TestRefusalsFillNeitherTheLogNorAReport(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatNobodyHasCheckedExpiresNothing(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
+		c.teach(10 * time.Second)
+		for _, r := range []*relay{a, b, c} {
+			r.stop()
+		}
+		c.config.Now = func() time.Time { return time.Now().Add(365 * day) }
+		c.unchecked.Store(true)
+		if c.sweep(t.Context()); countParts(c.places()[0]) == 0 {
+			t.Error("the report is gone")
+		}
+	})
+}

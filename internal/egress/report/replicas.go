@@ -138,7 +138,11 @@ type sharing struct {
 
 func (k *Keeper) newSharing(ctx context.Context, load func(string) ([]byte, error)) *sharing {
 	alive, _, _ := k.Cluster.Living(ctx)
-	return &sharing{k.Cluster, slices.DeleteFunc(k.Cluster.Partners(), func(relay string) bool { return !slices.Contains(alive, relay) }), load}
+	takers := k.Cluster.Partners()
+	if len(alive) == 0 && len(takers) > 0 && k.config.Leaves { // a stall of this relay's own looks the same
+		alive = []string{takers[0]}
+	}
+	return &sharing{k.Cluster, slices.DeleteFunc(takers, func(relay string) bool { return !slices.Contains(alive, relay) }), load}
 }
 
 // share returns the files that so many other relays have now, or all takers if those are fewer.

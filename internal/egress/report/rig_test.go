@@ -46,9 +46,9 @@ type relay struct {
 	dead   atomic.Bool
 	stop   func()
 
-	name               string
-	running            atomic.Pointer[Keeper] // as the others reach it
-	unlisted, draining atomic.Bool
+	name                          string
+	running                       atomic.Pointer[Keeper] // as the others reach it
+	unlisted, draining, unchecked atomic.Bool
 }
 
 // erasureList stands in for the store.
@@ -173,7 +173,7 @@ func (r *relay) Sweeps(context.Context) bool { return r.config.Relay == "c" }
 
 func (r *relay) Draining() bool { return r.draining.Load() }
 
-func (*relay) KnowsTime() bool { return true }
+func (r *relay) KnowsTime() bool { return !r.unchecked.Load() }
 
 func (r *relay) Processes(context.Context) (living string) {
 	for _, other := range r.others {
