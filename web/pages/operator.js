@@ -2,7 +2,7 @@
 
 import { clock } from "./chart.js";
 import { element, find, setText } from "./dom.js";
-import { memberSection } from "./report.js";
+import { memberSection, showStandings } from "./report.js";
 import { drawTimeline } from "./timeline.js";
 
 /** @import { LessonStats } from "../sdk/server/api.js" */
@@ -33,6 +33,10 @@ let latestRefresh = 0;
 let lesson;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
+/** @type {{askedAt: number, people: LessonStats["people"]}} the room on show, as it is now */
+let live = { askedAt: 0, people: [] };
+/** When the report on show arrived. */
+let shownAt = 0;
 
 class Unanswered extends Error {}
 
@@ -157,30 +161,54 @@ function offerLessons({ lessons, from = "", until = "" }) {
   find("#latest", HTMLElement).hidden = !periodOnShow();
 }
 
+/** A refresh would take away the text that the operator is about to copy. */
+function isHeld() {
+  const selection = getSelection();
+  return Boolean(selection && !selection.isCollapsed && find("#people", HTMLElement).contains(selection.anchorNode));
+}
+
+function showAge() {
+  const isOld = find("#people", HTMLElement).hasChildNodes() && Date.now() - shownAt > REFRESH_MS + ANSWER_WITHIN_MS;
+  const text = isHeld() ? "The figures below stand still while text is selected in them." : isOld ? `The figures below are from ${clock(shownAt)}.` : "";
+  setText(find("#held", HTMLElement), text);
+  find("#held", HTMLElement).hidden = !text;
+}
+
+/** Who is connected does not wait for the report, which may be slow. */
+async function renewLive() {
+  const askedAt = performance.now();
+  const stats = await get(`rooms/${encodeURIComponent(roomOnShow())}/stats`).catch(() => undefined);
+  if (askedAt < live.askedAt) return;
+  live = { askedAt, people: stats?.people ?? [] };
+  showStandings(live.people);
+}
+
 /** The report outlives the room and needs no store, so it is shown without them too. */
 async function showLesson() {
   const [shown, path] = [location.hash, `rooms/${encodeURIComponent(roomOnShow())}`];
-  /** @type {[Report, string, LessonStats | undefined]} */
-  const [report, facts, stats] = await Promise.all([
+  /** @type {[Report, string, void]} */
+  const [report, facts] = await Promise.all([
     get(`${path}/report?${periodOnShow()}`, REPORT_WITHIN_MS),
     get(path).then(factsOf, (error) => (error instanceof Unanswered ? "" : `Only the report is shown: ${error.message}.`)),
-    get(`${path}/stats`).catch(() => undefined),
+    renewLive(),
   ]);
   if (shown !== location.hash) return;
   const missing = report.missing ? ` No answer from ${report.missing.join(", ")}, so something may be missing.` : "";
-  setText(find("#lesson-facts", HTMLElement), `${facts} Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.${missing}`);
+  const empty = periodOnShow() && report.members.length === 0 ? " Nobody was in the room at that time." : "";
+  setText(find("#lesson-facts", HTMLElement), `${facts} Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.${empty}${missing}`);
   offerLessons(report);
-  // A refresh would take away the text that the operator is about to copy.
-  const selection = getSelection();
-  const held = Boolean(selection && !selection.isCollapsed && find("#people", HTMLElement).contains(selection.anchorNode));
-  find("#held", HTMLElement).hidden = !held;
-  if (held) return;
-  const [people, span] = [stats?.people ?? [], { from: Date.parse(report.from ?? ""), to: Date.parse(report.until ?? "") }];
+  if (isHeld()) return;
+  const focused = document.activeElement?.closest("summary")?.id ?? "";
+  const [people, span] = [live.people, { from: Date.parse(report.from ?? ""), to: Date.parse(report.until ?? "") }];
   const absent = people.filter(({ id }) => !report.members.some((member) => member.id === id)).map(({ id }) => ({ id }));
   find("#timeline", HTMLElement).replaceChildren(...(report.members.length > 0 ? drawTimeline(report.members, span, zoomTo) : []));
   find("#people", HTMLElement).replaceChildren(
     ...[...report.members, ...absent].map((member) => memberSection(member, people.find(({ id }) => id === member.id), span)),
   );
+  document.getElementById(focused)?.focus({ preventScroll: true });
+  shownAt = Date.now();
+  showStandings(people);
+  showAge();
 }
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
@@ -236,7 +264,13 @@ find("#more", HTMLElement).addEventListener("click", () => {
   after = next;
   refresh();
 });
+setInterval(() => {
+  if (!key || !roomOnShow()) return;
+  showAge();
+  renewLive();
+}, REFRESH_MS);
 addEventListener("hashchange", () => {
+  live = { askedAt: performance.now(), people: [] };
   for (const selector of ["#lesson-facts", "#lessons", "#timeline", "#people", "#relays", "#rooms"]) find(selector, HTMLElement).replaceChildren();
   if (key) refresh();
 });

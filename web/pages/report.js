@@ -2,13 +2,15 @@
 
 import { SOURCES } from "../sdk/protocol.js";
 import { clock, drawChart } from "./chart.js";
-import { element, percent, rate } from "./dom.js";
+import { element, percent, rate, setText } from "./dom.js";
 
 /** @import { Chart, Span } from "./chart.js" */
 /** @import { LessonStats } from "../sdk/server/api.js" */
 /** @import { Incident, MemberReport, ReportEvent } from "../sdk/server/report.js" */
 
-const LINES_SHOWN = 8;
+/** So many of the latest lines are never folded, and so many of the gravest. */
+const [LATEST_SHOWN, GRAVEST_SHOWN] = [8, 3];
+const OUTAGES = ["silent", "other_silent"];
 
 /** @type {Record<string, string>} */
 const ENDS = {
@@ -46,14 +48,26 @@ function standingOf({ role, waiting, may_publish: allowed = [...SOURCES], connec
   return [role, presence, waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
 }
 
+/**
+ * Says in each member's section how they are now, or only their role if that is not known.
+ * @param {LessonStats["people"]} people
+ */
+export function showStandings(people) {
+  for (const label of document.querySelectorAll("small")) {
+    const live = people.find(({ id }) => id === label.dataset.member);
+    setText(label, live ? standingOf(live) : label.dataset.role ?? "");
+  }
+}
+
 const seconds = (/** @type {number} */ ms) => `${(ms / 1000).toFixed(1)}\u00a0s`;
 
 /** @param {Incident} incident */
-function incidentLine({ from, until, text, frozen_ms, concealed_ms }) {
+function incidentLine({ from, until, cause, text, frozen_ms, concealed_ms }) {
   const [start, end] = [from, until].map((time) => clock(Date.parse(time)));
   const harm = [frozen_ms > 0 && `frozen ${seconds(frozen_ms)}`, concealed_ms >= 50 && `sound filled in ${seconds(concealed_ms)}`].filter(Boolean).join(", ");
   return {
     at: Date.parse(from),
+    lostMs: Math.max(frozen_ms, concealed_ms, OUTAGES.includes(cause) ? Date.parse(until) - Date.parse(from) : 0),
     item: element("li", { className: "incident" }, element("time", {}, start === end ? start : `${start}–${end}`), text, " ", element("b", {}, harm)),
   };
 }
@@ -61,7 +75,7 @@ function incidentLine({ from, until, text, frozen_ms, concealed_ms }) {
 /** @param {ReportEvent} event */
 function eventLine({ time, type, relay, reason }) {
   const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left: ${ENDS[reason] ?? reason}.` : "Left.";
-  return { at: Date.parse(time), item: element("li", {}, element("time", {}, clock(Date.parse(time))), text) };
+  return { at: Date.parse(time), lostMs: 0, item: element("li", {}, element("time", {}, clock(Date.parse(time))), text) };
 }
 
 /**
@@ -72,14 +86,17 @@ function eventLine({ time, type, relay, reason }) {
 export function memberSection(member, live, span) {
   const { samples = [], incidents = [], events = [] } = member;
   const lines = [...incidents.map(incidentLine), ...events.filter(({ type }) => type === "joined" || type === "left").map(eventLine)];
-  const items = lines.sort((a, b) => b.at - a.at).map(({ item }) => item);
-  const [id, earlier] = [`earlier-${member.id}`, items.splice(LINES_SHOWN)];
+  const gravest = lines.filter(({ lostMs }) => lostMs > 0).sort((a, b) => b.lostMs - a.lostMs).slice(0, GRAVEST_SHOWN);
+  const items = lines.sort((a, b) => b.at - a.at).filter((line, i) => i < LATEST_SHOWN || gravest.includes(line)).map(({ item }) => item);
+  const [id, earlier] = [`earlier-${member.id}`, lines.map(({ item }) => item).filter((item) => !items.includes(item))];
   if (earlier.length > 0) {
     items.push(element("li", {}, element("details", { id, open: document.getElementById(id)?.hasAttribute("open") },
-      element("summary", {}, `…and ${earlier.length} earlier.`), element("ul", {}, ...earlier))));
+      element("summary", { id: `unfold-${member.id}` }, `…and ${earlier.length} earlier.`), element("ul", {}, ...earlier))));
   }
+  const standing = element("small", {});
+  Object.assign(standing.dataset, { member: member.id, role: member.role ?? "" });
   return element("article", {},
-    element("h2", {}, element("bdi", {}, member.name || live?.name || member.id), element("small", {}, live ? standingOf(live) : member.role ?? "")),
+    element("h2", {}, element("bdi", {}, member.name || live?.name || member.id), standing),
     element("p", {}, member.diagnosis ?? "They were not there."),
     element("ul", {}, ...items),
     element("div", { className: "charts" }, ...(samples.length > 0 ? CHARTS : []).map((chart) => drawChart(chart, samples, incidents, span))),

@@ -71,3 +71,44 @@ test("the operator's page explains a deleted room's outage, from before its rela
   for (const mark of ["connected", "trouble", "frozen"]) await operator.page.waitForSelector(`#timeline rect.${mark}`);
   await closeWithoutErrors([operator]);
 });
+
+/** Has the page's calls answered with a lossy lesson that began with an outage, until `window.paused` is set. */
+function answerInPage() {
+  const at = (/** @type {number} */ seconds) => new Date(1_900_000_000_000 + 1000 * seconds).toISOString();
+  const incidents = Array.from({ length: 20 }, (_, i) => ({
+    from: at(20 * i), until: at(20 * i + 6), cause: i ? "loss" : "silent", text: i ? "Some loss." : "An outage.", frozen_ms: i ? 300 : 0, concealed_ms: 0,
+  }));
+  const period = { from: at(0), until: at(400) };
+  window.fetch = async (path, options) => {
+    if (Reflect.get(window, "paused")) await new Promise((_, reject) => options?.signal?.addEventListener("abort", reject));
+    if (String(path).endsWith("/stats")) return Response.json({ people: [{ id: "sam", role: "student", connected: true }] });
+    if (!String(path).includes("/report")) return Response.json({ budget: {} });
+    return Response.json({ ...period, lessons: [period], members: String(path).includes("from=") ? [] : [{ id: "sam", role: "student", incidents }] });
+  };
+}
+
+test("the operator's page hides no outage, and passes no old figure for fresh", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  // Only the report's call never times out, so the old figures stay however slow this machine is.
+  const patientReports = () => {
+    const timeout = AbortSignal.timeout.bind(AbortSignal);
+    AbortSignal.timeout = (ms) => (ms > 10_000 ? new AbortController().signal : timeout(ms));
+  };
+  const operator = await Tab.open(browser, `${cluster.info.api}/operator#room=maths&from=a&until=b`, undefined, [answerInPage, patientReports]);
+  await operator.page.locator("#key").fill("any");
+  await operator.click("#sign-in button");
+  await operator.shows("Nobody was in the room at that time");
+  await operator.click("#latest");
+  await operator.shows(/student, connected[^]*An outage[^]*earlier/);
+
+  await operator.page.evaluate(() => {
+    const fold = /** @type {HTMLElement} */ (document.querySelector("summary"));
+    fold.focus();
+    fold.dataset.before = "a refresh";
+  });
+  await until("the new fold to have the focus", () => operator.page.evaluate(() => document.activeElement?.matches("summary:not([data-before])")));
+
+  await operator.page.evaluate(() => Reflect.set(window, "paused", true));
+  await operator.shows(/The figures below are from \d[^]*student(?!, connected)[^]*An outage/);
+  await closeWithoutErrors([operator]);
+});
