@@ -17,7 +17,7 @@ The peak is 74,000 people, so 37,000 samples a second, and the store is its bott
 | A relay sends all its new entries to one partner each second | Chosen: one call a second. The partner is the relay at the same place in the next zone. |
 
 Only the last was built. The partner treats the entries as its own, and writes them if it is not told within a minute that they are in the archive. With no archive both write, which gives two disks.
-Nothing is handed over at a failover or a change of partner. A reader asks every relay and the archive, and keeps one sample for any time. That is 40 small calls for a rare read, in place of an index that somebody would have to write.
+Nothing is handed over at a failover. At first nothing was at a change of partner either, which [lost lessons](bugs/reports-lose-a-lesson-silently.md). A reader asks every relay and the archive, and keeps one sample for any time. That is 40 small calls for a rare read, in place of an index that somebody would have to write.
 
 Two things to get right:
 

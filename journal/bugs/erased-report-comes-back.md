@@ -8,9 +8,9 @@
 
 **Cause.** A lesson ends after 15 s of silence, but its connection is sampled for 30 s. An erasure voided whole parts by their start, and reached only the relays that were listed.
 
-**Fix.** An erasure takes each entry up to its time, and each member who has not been heard since. A part stores when each member was last heard. The store lists erasures for as long as reports are kept, and each relay applies them at its start and each minute. A relay that stops in good order [takes no file with it](reports-leave-with-their-relays.md).
+**Fix.** An erasure takes each entry up to its time, and each member who has not been heard since. A part stores when each member was last heard. The store lists erasures for as long as reports are kept, and each relay applies them at its start and each minute. A note that a fast clock has dated counts from when it was made. A relay that stops in good order [takes no file with it](reports-leave-with-their-relays.md).
 
-**Test.** `TestAConnectionThatOutlastsItsMemberUndoesNoErasure`, `TestWhatFollowsAnErasureIsKept`, `TestARelayThatHadLeftErasesWhenItReturns`, `TestTheReportsOfVersion05OpenWhole`.
+**Test.** `TestAConnectionThatOutlastsItsMemberUndoesNoErasure`, `TestWhatFollowsAnErasureIsKept`, `TestARelayThatHadLeftErasesWhenItReturns`, `TestAnErasureByAFastClockVoidsNoLessonToCome`, `TestTheReportsOfVersion05OpenWhole`.
 
 **Cost.** An erasure is one write of the store, and fails without it, having erased what it could. Each relay reads the store once a minute, and each part's write takes one more listing. A partner of version 0.5 still writes such late entries. The disk of a forgotten relay that never returns is out of reach.
 

@@ -9,6 +9,7 @@
 **Cause:** an age was the difference of two times of day. The sweep wanted a second clock only if a second relay was listed, and webhooks wanted none.
 
 **Fix:** the nodes add up, on their monotonic clocks, how long the store has run since some of its revisions (`internal/store/ages.go`). A room's expiry is judged no later than its last use plus that time, which also guards its hours and bookings. An event is given up by that time and the sender's own. This holds even if all clocks are wrong together.
+Reports expire only while a second clock agrees, or no other relay is listed (`TestAClockThatNobodyHasCheckedExpiresNothing`). So a cluster of one still expires them by its own clock.
 
 **Test:** `TestALoneNodeWhoseClockJumpsExpiresNoRoomEarly` in `internal/node`, `TestAnEventThatOnlyTheWallClockCallsOldIsNotGivenUp` in `internal/egress/events`, and `TestAnAgeIsNeverTooHighAndAYearOfThemStaysSmall` in `internal/store`.
 

@@ -28,8 +28,19 @@ func EraseAt(ctx context.Context, a Archive, room string, now time.Time) (int, e
 }
 
 // ErasedAt is when a room's recordings were last erased, or zero.
-func ErasedAt(ctx context.Context, a Archive, room string) (last time.Time, err error) {
-	err = eachNote(ctx, a, erasures+Escape(room)+"/", func(note File, at time.Time) {
+func ErasedAt(ctx context.Context, a Archive, room string) (time.Time, error) {
+	return LastNote(ctx, a, erasures+Escape(room)+"/")
+}
+
+// LastNote is the latest time that is noted in a folder, or zero.
+func LastNote(ctx context.Context, a Archive, folder string) (last time.Time, err error) {
+	notes, err := a.Files(ctx, folder)
+	for _, note := range notes {
+		ms, err := strconv.ParseInt(strings.TrimPrefix(note.Name, folder), 10, 64)
+		if err != nil {
+			continue
+		}
+		at := time.UnixMilli(ms)
 		if time.Until(at) > mostAhead && at.Sub(note.Made) > mostAhead {
 			postdated.Store(note.Name, true)
 		}
@@ -39,7 +50,7 @@ func ErasedAt(ctx context.Context, a Archive, room string) (last time.Time, err 
 		if at.After(last) {
 			last = at
 		}
-	})
+	}
 	return last, err
 }
 
@@ -58,24 +69,4 @@ func WithNote(ctx context.Context, a Archive, folder string, at time.Time, erase
 		return count, cmp.Or(failed, Ensure(ctx, a, note, nil))
 	}
 	return erase()
-}
-
-// LastNote is the latest time that is noted in a folder, or zero.
-func LastNote(ctx context.Context, a Archive, folder string) (last time.Time, err error) {
-	err = eachNote(ctx, a, folder, func(_ File, at time.Time) {
-		if at.After(last) {
-			last = at
-		}
-	})
-	return last, err
-}
-
-func eachNote(ctx context.Context, a Archive, folder string, take func(note File, at time.Time)) error {
-	notes, err := a.Files(ctx, folder)
-	for _, note := range notes {
-		if ms, err := strconv.ParseInt(strings.TrimPrefix(note.Name, folder), 10, 64); err == nil {
-			take(note, time.UnixMilli(ms))
-		}
-	}
-	return err
 }

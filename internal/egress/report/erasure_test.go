@@ -118,3 +118,11 @@ func TestADiskThatTakesNoMoreReportsIsReadAndThenEmptied(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasureByAFastClockVoidsNoLessonToCome(t *testing.T) {
+	shared := directory(t)
+	must(Erase(t.Context(), shared, "physics", time.Now().Add(day)))
+	if at := must(erasedAt(t.Context(), shared, "physics")); time.Until(at).Abs() > time.Hour {
+		t.Errorf("it counts from %v", at)
+	}
+}

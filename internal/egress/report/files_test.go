@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,9 @@ func TestTheReportsOfVersion05OpenWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, began := t.TempDir(), time.Now()
 		must(0, os.CopyFS(dir, os.DirFS("testdata/0.5")))
+		for _, note := range must(filepath.Glob(filepath.Join(dir, notesOf("gone"), "*"))) {
+			must(0, os.Chtimes(note, time.Time{}, want.Until.Add(time.Minute))) // or it would count from when it was copied
+		}
 		shared := directory(t)
 		_, _, c := startRelays(t, shared, func(c *Config) {
 			if c.Now = func() time.Time { return want.Until.Add(time.Hour + time.Since(began)) }; c.Relay == "a" {
