@@ -37,3 +37,4 @@ The options differed by two conditions: `newWindow(true)` for every store, and `
 ## What is left
 
 A timed window in front of the intake would cure the starved member, if it could tell a queue from a slow disk. A member could give its last sync's time in each answer. That is untried.
+The window has since been given [a looser bound by time](bugs/starved-member-collapses.md), which needs no such word.

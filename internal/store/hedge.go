@@ -40,8 +40,10 @@ const (
 // hedgeDelay follows how long answers take. Copies help when one member is slow.
 // When all are, copies would multiply their load and keep them so.
 func (s *Store) hedgeDelay() time.Duration {
-	return min(max(3*time.Duration(s.latency.Load()), minHedgeDelay), resendAfter)
+	return min(max(s.lateAnswer(), minHedgeDelay), resendAfter)
 }
+
+func (s *Store) lateAnswer() time.Duration { return 3 * time.Duration(s.latency.Load()) }
 
 // Busy reports whether answers have been slow, so that work that can wait should.
 func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
@@ -58,6 +60,7 @@ func (s *Store) noteAnswer(endpoint int, took time.Duration) {
 type schedule struct {
 	next      int         // the endpoint whose turn it is
 	due       time.Time   // of the next copy
+	sentAt    time.Time   // of the last one, or zero after a refusal
 	notBefore []time.Time // by endpoint
 }
 
@@ -90,12 +93,12 @@ func (p *schedule) take(now time.Time, delay time.Duration) int {
 	for p.notBefore[i].After(now) {
 		i = (i + 1) % len(p.notBefore)
 	}
-	p.next, p.due, p.notBefore[i] = i+1, now.Add(delay), now.Add(resendAfter)
+	p.next, p.sentAt, p.due, p.notBefore[i] = i+1, now, now.Add(delay), now.Add(resendAfter)
 	return i
 }
 
 func (p *schedule) refused(now time.Time, endpoint int, pause time.Duration) {
-	p.due, p.notBefore[endpoint] = now, now.Add(pause)
+	p.sentAt, p.due, p.notBefore[endpoint] = time.Time{}, now, now.Add(pause)
 }
 
 // hedged returns the first answer to a call that is safe to send many times. It
@@ -160,6 +163,11 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				return none, errOverloaded
 			}
 		case <-at(plan.when()):
+			// Answers may have slowed since the last copy left. In a rush, one more of every change would double the queue.
+			if usual := plan.sentAt.Add(s.lateAnswer()); ctx.Value(refusable{}) != nil && usual.After(time.Now()) {
+				plan.due = usual
+				continue
+			}
 			s.counters.hedges.Add(1)
 			send()
 		case <-ctx.Done():

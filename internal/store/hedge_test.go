@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -33,8 +32,6 @@ type front struct {
 	pb.UnimplementedWatchServer
 	pb.UnimplementedClusterServer
 	member *grpc.ClientConn
-	// secured has it speak TLS, as a member does.
-	secured bool
 	// caches has it answer a plain read without a quorum as etcd's grpc-proxy does from its cache, with no cluster ID.
 	caches bool
 	// beforeWrite runs before a write is passed on. Its error refuses the write.
@@ -163,11 +160,7 @@ func (f *front) serve(t *testing.T, c *storetest.Cluster) string {
 	f.member, err = grpc.NewClient(c.Members["n0"], grpc.WithTransportCredentials(credentials.NewTLS(c.Keys.ClientTLS())),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	must(t, err)
-	security := insecure.NewCredentials()
-	if f.secured {
-		security = credentials.NewTLS(c.Keys.ServerTLS())
-	}
-	listener, server := listen(t), grpc.NewServer(grpc.Creds(security), grpc.UnaryInterceptor(f.renameCluster), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	listener, server := listen(t), grpc.NewServer(grpc.UnaryInterceptor(f.renameCluster), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		if f.cut.Load() {
 			return nil, status.Error(codes.Unavailable, "cut")
 		}

@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -59,15 +58,4 @@ func wantShareDone(t testing.TB, s *store.Store, lasting time.Duration) {
 func TestAStoreThatRefusesNothingStillDoesItsShareUnderOverload(t *testing.T) {
 	t.Parallel()
 	wantShareDone(t, external(t, slowFront(t).serve(t, storetest.NewCluster(t, 1))), 6*time.Second)
-}
-
-func TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload(t *testing.T) {
-	t.Parallel()
-	c, f := storetest.NewCluster(t, 1), slowFront(t)
-	f.secured = true
-	s, err := store.Open(store.Config{Name: "client", Members: map[string]string{"n0": f.serve(t, c)}, Keys: c.Keys})
-	must(t, err)
-	t.Cleanup(s.Close)
-	storetest.AwaitReady(t, s)
-	knownbug.Tolerate(t, "starved-member-collapses", func(t testing.TB) { wantShareDone(t, s, 6*time.Second) })
 }

@@ -14,12 +14,15 @@ const (
 	regrowth = 1.0 / 16
 	// After recoveredAfter with no refusal, it doubles with each round trip. A crowd would otherwise outgrow it.
 	recoveredAfter = time.Second
+	// For slowRecursWithin after slow changes, only quick ones do that.
+	slowRecursWithin = 10 * time.Second
 	// backlogAfter is the wait from which a queue is served newest first. It is half the time after which a client dials a second node.
 	backlogAfter = 250 * time.Millisecond
 )
 
 // window bounds a node's changes in progress. The rest wait at the node, where giving up costs the store nothing.
-// It narrows when a member refuses a call. An external etcd refuses nothing, so there it is timed: it follows how long answers take.
+// It narrows when a member refuses a call, or when changes are slow, since a member that is short of CPU is too late to refuse.
+// An external etcd refuses nothing, so there it is timed: it starts narrow, and grows only while answers are quick.
 //
 // In an overload, the order of the wait decides whether the store's work is of any use: see journal/whole-peak.md.
 type window struct {
@@ -28,6 +31,8 @@ type window struct {
 	mu             sync.Mutex
 	size           float64
 	refusedAt      time.Time
+	slowAt         time.Time
+	mean           time.Duration // of the latest changes
 	inUse          int
 	urgent, others list.List // of *waiter, the oldest first
 }
@@ -88,10 +93,8 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
-	case !w.timed && time.Since(w.refusedAt) > recoveredAfter:
-		w.size++
 	case !w.timed:
-		w.size += regrowth
+		w.followMembers(took)
 	case timedOut && took > quickChange:
 		w.size = minWindow
 	case took > slowChange && w.size > firstWindow:
@@ -105,6 +108,26 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 	w.size = min(w.size, maxChanges)
 	w.inUse--
 	w.admit()
+}
+
+// followMembers takes the time of a change. Slow disks make that long whatever the load, so
+// the window goes below firstWindow only once changes are being sent twice.
+func (w *window) followMembers(took time.Duration) {
+	const weight = 4
+	w.mean += (took - w.mean) / weight
+	narrowTo := func(least, by float64) {
+		w.size, w.slowAt = min(w.size, max(least, min(w.size, float64(w.inUse))-by)), time.Now()
+	}
+	switch lasting := min(took, w.mean); {
+	case lasting > resendAfter:
+		narrowTo(minWindow, 1)
+	case lasting > slowChange:
+		narrowTo(firstWindow, 0.5)
+	case time.Since(w.refusedAt) > recoveredAfter && (took < quickChange || time.Since(w.slowAt) > slowRecursWithin):
+		w.size++
+	default:
+		w.size += regrowth
+	}
 }
 
 // refused takes a member's refusal.

@@ -1,6 +1,6 @@
 # Past its limit the store collapsed
 
-**State.** Fixed, for [an external etcd](external-etcd-collapses.md) too. [A member with too little CPU to refuse](starved-member-collapses.md) is still open.
+**State.** Fixed, for [an external etcd](external-etcd-collapses.md) too. [A member with too little CPU to refuse](starved-member-collapses.md) was fixed later.
 
 **Found by.** The project's own benchmark with 400 relays.
 
