@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
-	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 )
 
@@ -75,8 +74,8 @@ func (n *node) guard(s *sockets) {
 		{"turn", &s.turn, share.turn}, {"turn_tls", &s.turnTLS, share.turn},
 	} {
 		if *port.listener != nil {
-			n.ports[port.name] = connlimit.New(pacedListener{*port.listener, n.engine.NewPacer(acceptPrice)}, port.limit)
-			*port.listener = n.ports[port.name]
+			n.ports[port.name] = connlimit.New(*port.listener, port.limit)
+			*port.listener = n.ports[port.name].Paced(n.engine.NewPacer(acceptPrice).Wait, requestWithin)
 		}
 	}
 	if n.sharedTURN != "" {
@@ -90,14 +89,4 @@ func (n *node) guard(s *sockets) {
 			return nil, pacer.Wait(ctx)
 		}
 	}
-}
-
-type pacedListener struct {
-	net.Listener
-	pacer *shard.Pacer
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	_ = l.pacer.Wait(context.Background())
-	return l.Listener.Accept()
 }

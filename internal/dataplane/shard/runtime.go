@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
+	"github.com/brightbay/brightrelay/internal/platform/priority"
 )
 
 var (
@@ -29,11 +30,12 @@ func TuneRuntime(shards int) {
 	shards = cmp.Or(shards, Cores())
 	runtime.GOMAXPROCS(max(Cores(), shards+max(2, shards/2)))
 	tuned = true
+	priority.Enable()
 }
 
 // raisePriority puts the calling shard's thread first, or says once why it cannot.
 func (e *Engine) raisePriority() {
-	if err := raisePriority(); err != nil {
+	if _, err := priority.Raise(priority.Media); err != nil {
 		e.priorityRefused.Do(func() {
 			e.log.Info("the shards run at normal priority, so a crowd of joins can delay media",
 				"err", err, "fix", "LimitNICE=-10 for systemd, or --ulimit nice=30 for Docker")

@@ -117,9 +117,7 @@ func (s *shard) call(work func()) { s.commands.Call(work) }
 
 func (s *shard) run() {
 	runtime.LockOSThread()
-	if tuned {
-		s.engine.raisePriority()
-	}
+	s.engine.raisePriority()
 	s.meter.clocks = openCPUClocks()
 	defer s.meter.clocks.close()
 	s.meter.from, s.meter.used = udp.Now(), s.meter.clocks.read()

@@ -28,6 +28,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
+	"github.com/brightbay/brightrelay/internal/platform/priority"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/child"
 )
@@ -158,7 +159,9 @@ func (m *Member) runChild(ctx context.Context, o orders) error {
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	lower, _ := priority.Raise(priority.Store) // the shards log a refusal
+	err := cmd.Start()
+	if lower(); err != nil {
 		return err
 	}
 	m.update(func(s *State) { s.PID = cmd.Process.Pid })

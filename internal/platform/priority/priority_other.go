@@ -1,0 +1,5 @@
+//go:build !linux
+
+package priority
+
+func raise(Lead) (undo func(), err error) { return func() {}, nil }
