@@ -1,11 +1,17 @@
-# A room moves when all its members' own links return
+# A room moves when everyone in it comes back from an outage
 
-**State:** open.
+**State.** Fixed.
 
-**Found by:** a model tester of the core, at a952c4fe.
+**Found by.** A model tester, at a952c4fe.
 
-**How it showed:** 24 outages of pairs caused 9 moves in one run, and 5 in another, on cores shared with other work. No relay had a fault. Some moves had the cause `deaf`.
+**How it showed.** All members of a room lost their own links for 5 to 13 s. As they returned, the room left its sound relay: 9 and 5 moves in 24 outages.
 
-**To repeat it:** start six pairs on three nodes. Cut all their links for 5 to 13 s, and mend them pair by pair, 0.7 s apart. With no outage, no room moves.
+**Cause.** After such an outage clients dial every node, and may reach a standby seconds before the owner. A standby waits for that after replies to its probes, but took a dial as proof within half a second.
 
-**Cause:** probably `TellUnheard` in `internal/control/lesson/complaints.go`. On a standby that has never carried media it uses the way `Search`, which lacks the wait that `Witness.hold` gives the owner.
+**Fix.** A first dial that comes 3 s or more into the owner's silence gives the owner the same time as a reply does. In a real cut, clients dial within about a second.
+
+**Test.** `TestAnOutageThatAllOfARoomSharesMovesNothing`, in the cluster simulator.
+
+**Cost.** If an owner is cut from its clients during their own outage, the room moves up to 6 s after their return.
+
+**What failed.** Nothing.

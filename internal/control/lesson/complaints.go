@@ -30,6 +30,7 @@ type evidence struct {
 type deafness struct {
 	reach.Comparison
 	searched bool // a member has dialled here meanwhile
+	outage   reach.Outage
 }
 
 // search is a standby's view of a client that has lost its room.
@@ -41,7 +42,7 @@ type search struct {
 
 // complain notes that a member reaches this standby, and not the owner of an epoch.
 func (l *Lesson) complain(member string, epoch uint64) {
-	if l.standsBy() && epoch == l.record.Epoch {
+	if l.StandsBy() && epoch == l.record.Epoch {
 		l.complaints[member] = complaint{epoch, l.now}
 		l.emit(Complained{})
 	}
@@ -71,7 +72,8 @@ func (l *Lesson) TellUnheard(owner string, members []string) {
 	// One member then speaks for all: a move harms no one, and the others may have no connection here yet on which to agree.
 	d := &l.deafness
 	d.searched = d.searched && !d.Lapsed(l.now, way)
-	if d.Missed(l.now, way, way == reach.Media || d.searched) && (anyProven || way == reach.Search) {
+	returning := d.outage.Ending(l.now, d.searched)
+	if d.Missed(l.now, way, way == reach.Media || d.searched) && (anyProven || way == reach.Search && !returning) {
 		for _, member := range members {
 			l.complain(member, l.record.Epoch)
 		}

@@ -176,7 +176,7 @@ func (ForwardLeave) action() {}
 func (l *Lesson) forwardLeaveSoon(left *Session) {
 	lastMirror := l.hosting
 	l.after(ownerStoresWithin, func() {
-		if s := l.sessionOf(left.member()); l.standsBy() && (l.hosting == lastMirror || s != nil && s.client == left.client) {
+		if s := l.sessionOf(left.member()); l.StandsBy() && (l.hosting == lastMirror || s != nil && s.client == left.client) {
 			l.emit(ForwardLeave{l.departure(left.client, room.EveryEpoch)})
 		}
 	})

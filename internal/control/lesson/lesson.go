@@ -161,4 +161,5 @@ func (l *Lesson) emit(a Action) { l.config.Emit(a) }
 
 func (l *Lesson) owned() bool { return l.record.Owner == l.config.Relay }
 
-func (l *Lesson) standsBy() bool { return slices.Contains(l.record.Standbys(), l.config.Relay) }
+// StandsBy reports whether this relay is one of the room's standbys.
+func (l *Lesson) StandsBy() bool { return slices.Contains(l.record.Standbys(), l.config.Relay) }

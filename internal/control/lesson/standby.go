@@ -96,7 +96,7 @@ func (l *Lesson) Expect() { l.busyAt = l.now }
 
 // Host keeps sessions for an owner's clients.
 func (l *Lesson) Host(m Mirror) (Hosted, error) {
-	if !l.standsBy() || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
+	if !l.StandsBy() || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
 		return Hosted{}, errStaleMirror
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}

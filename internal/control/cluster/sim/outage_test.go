@@ -43,3 +43,20 @@ func TestAMemberWhoReloadsWhileTheStoreIsDownComesBackAndIsListedLater(t *testin
 		t.Errorf("the record lists %v", listed)
 	}
 }
+
+func TestAnOutageThatAllOfARoomSharesMovesNothing(t *testing.T) {
+	simulate(t, []size{{4, 2}}, func(w *world) {
+		w.fillWithPairs(6)
+		for _, l := range w.lessons {
+			lasts := w.between(5*time.Second, 13*time.Second)
+			for _, c := range l.clients {
+				c.offline = true
+				w.after(lasts, func() { c.offline = false })
+			}
+		}
+		if moves := w.movesIn(22 * time.Second); moves > 0 {
+			w.violate("needless", "%d rooms moved", moves)
+		}
+		w.expectAllPlaying()
+	})
+}

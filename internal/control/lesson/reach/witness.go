@@ -65,10 +65,9 @@ func (w *Witness) hold(now time.Time, contact Contact) {
 		until = w.silentSince.Add(reportsWithin)
 	}
 	if contact.Replies != w.own {
-		// TCP's pauses double, both to TURN and in a new dial. So the owner may hear of an outage's end later by as long as it lasted.
 		missed, isFirst := now.Sub(w.darkSince), !w.darkSince.After(w.silentSince)
 		if w.darkSince = now; missed >= givesUpAfter || contact.Tunnelled && (isFirst || missed >= unheardAfter) {
-			until = now.Add(min(missed+unheardAfter+leastRepeat, DialLasts))
+			until = now.Add(ownerLagsBy(missed))
 		}
 	}
 	if until.After(w.heldUntil) {
