@@ -22,6 +22,7 @@ Deaths, cuts and an operator's drains move rooms as before.
 I also took the moves for the cause. In the simulator, equal networks collapse with no move at all: probes alone keep them full.
 
 **Not built:** pausing videos on a congested relay. Each link's estimator already lowers real media for a queue, and a school's own full link would cost everyone else on its relay their pictures.
+It was [built later](bugs/full-network-moves-rooms.md), for a queue that heartbeats confirm.
 
 ## In the simulator
 

@@ -1,16 +1,28 @@
 # When many relays' networks are full at once, rooms move without end
 
-**State:** fixed for networks that can carry the load. Open for those that cannot.
+**State.** Fixed for a network that queues. See what is left, below.
 
-**Found by:** [the whole peak](../whole-peak.md) on 40 virtual machines, whose network carried about 1.5 times its packets.
+**Found by.** [The whole peak](../whole-peak.md) on 40 virtual machines, and again by a model-run outside test of a952c4fe on five relays with shaped links.
 
-**How it showed:** after one relay's death, round trips rose past 2.5 s for most people. Some 600 rooms a second moved, as `complaint` and then `deaf`, and under a third of the media arrived. It lasted until the load ended.
+**How it showed.** At the peak, round trips passed 2.5 s after one death, and some 600 rooms a second moved until the load ended. [Meeting a shared overload in place](../common-overload.md) cured that for networks that can carry the load.
+Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`. Six seconds at half of the load left two relays of five with 98 of 100 people, and silences of 19 s. Where the store shared queues of 1 s, it took no change for 20 s, and hardly any 30 s after the crowd had left.
 
-**Cause:** a relay did not know that its own network was full. A standby with a shorter queue proved the owner at fault, and took rooms until its own was the longer. Delay also drew probes, blind resends and repeats.
+**Cause.** Lost heartbeats counted as death, and lossy ones as a reason to drain. Each move added handshakes to a full network. A congested relay was only the last choice for a new lesson, and gave up no media for the store's packets.
 
-**Fix:** [an overload that several relays share](../common-overload.md) is met in place.
+**Fix.** A relay times its heartbeats. A queue that stands towards nearly all peers, and that its clients report too, is its own.
 
-**What is left:** admission does not count packets, so a congested relay is only the last choice for a new lesson. When 26 of those machines had to take the whole peak, 29% of frames were late.
-They also lost heartbeats, and 150 to 370 rooms a second moved from relays that only seemed dead. Next, refuse new lessons while most relays ration packets, and bear a congested relay's silence for 1.5 s, as a lagging one's.
+- It takes no new lesson, and afterwards only 85% of that load. The limit rises slowly at first.
+- It sheds video in proportion to the queue, so the store's packets get through.
+- A congested peer, or one whose last pong was late, gets 1.5 s of silence. A late pong's testimony counts only after as long. A congested relay's pings say that it works, and go out in a rotating order.
+- Every move for a congested owner's load follows the rule for relief, whether it shows as a complaint, deafness, a lost store or loss.
 
-**Tests:** `overload_test.go` in `internal/control/cluster/sim` and `plan`. What is left has none: `tools/rig/full-network` shows its queues at 105%.
+**Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, and `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`.
+
+**Cost.** A real death during congestion is found after 1.5 s, in place of 0.3. After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
+
+**What failed.** At first the learnt limit ended all at once. In the simulator the waiting crowd then tripled three relays' load within a second, past what their sound alone could carry.
+Telling newcomers to try again for 15 s cost the running lessons their video: on real processes those dials drew as many packets as the media. So they get `full` once heartbeats have waited for 2 s.
+Refusing on the clients' word alone fails `bench storm`, since one hitch of the load generator looks like congestion.
+
+**What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and in one simulated seed of three, 7 rooms of 76 moved after 3 s.
+A network that cannot carry the sound alone stays full. None of this has run on 40 machines.

@@ -14,6 +14,10 @@ const (
 	cutAbove, refillBelow = 0.95, 0.85
 	// sentOver outlasts the keyframes of a takeover.
 	sentOver = time.Second
+	// Rationing gets rationsFor to clear a queue, unless that is urgentQueue: two of those in a row nearly depose the store's leader.
+	rationsFor, urgentQueue = time.Second, 300 * time.Millisecond
+	// Behind such a queue a relay gives up queueCut of its traffic in each second, and in proportion behind others. It takes back queueRefill.
+	queueCut, queueRefill = 0.5, 0.1
 	// headerBytes are those of UDP, IPv4 and Ethernet.
 	headerBytes = 8 + 20 + 38
 )
@@ -43,11 +47,16 @@ func TrafficOf(rooms []Room, packets, bytes uint64, elapsed time.Duration) Traff
 	return t
 }
 
-// Valve keeps a relay's traffic within its Network.
+// Valve keeps a relay's traffic within its Network, and within what that turns out to carry.
 type Valve struct {
 	Network
-	carried, sent float64 // means
-	allowed       float64 // in streams, by the bandwidth
+	// Queue is the one that the traffic keeps standing, if any.
+	Queue time.Duration
+
+	queuedFor     time.Duration // without a break
+	givenUp       float64       // for that, as a share of what is wanted
+	carried, sent float64       // means
+	allowed       float64       // in streams, by the bandwidth
 	at            time.Duration
 }
 
@@ -69,10 +78,18 @@ func (v *Valve) Opening(now time.Duration, t Traffic) float64 {
 	if v.Streams > 0 { // so little more lowers every rate a little, which does less harm than a pause
 		most = min(most, float64(v.Streams+Unevenness(v.Streams)))
 	}
-	if t.Wanted <= most {
-		return 1
+	if v.followQueue(elapsed); t.Wanted <= most {
+		return 1 - v.givenUp
 	}
-	return most / t.Wanted
+	return min(most/t.Wanted, 1-v.givenUp)
+}
+
+func (v *Valve) followQueue(elapsed time.Duration) {
+	if v.Queue == 0 {
+		v.queuedFor, v.givenUp = 0, max(0, v.givenUp-queueRefill*elapsed.Seconds())
+	} else if v.queuedFor += elapsed; v.queuedFor > rationsFor || v.Queue >= urgentQueue || v.givenUp > 0 {
+		v.givenUp = min(1, v.givenUp+queueCut*elapsed.Seconds()*float64(v.Queue)/float64(urgentQueue))
+	}
 }
 
 // HoldTo raises the Held of a shard's rooms, by the same ladder as for CPU, until they send at most so many streams' worth.

@@ -75,3 +75,28 @@ func TestARelayShedsToItsBandwidthAndStaysThere(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandingQueueCostsVideoByItsLengthAndAllComesBack(t *testing.T) {
+	var v Valve
+	var now time.Duration
+	for _, step := range []struct {
+		queue, lasts time.Duration
+		least, most  float64
+	}{
+		{150 * time.Millisecond, 900 * time.Millisecond, 1, 1},
+		{150 * time.Millisecond, 1100 * time.Millisecond, 0.7, 0.8},
+		{0, 3 * time.Second, 1, 1},
+		{time.Second, 700 * time.Millisecond, 0, 0},
+		{0, 5 * time.Second, 0.45, 0.55},
+		{0, 6 * time.Second, 1, 1},
+	} {
+		var opening float64
+		v.Queue = step.queue
+		for end := now + step.lasts; now < end; now += 25 * time.Millisecond {
+			opening = v.Opening(now, Traffic{Wanted: 100})
+		}
+		if opening < step.least || opening > step.most {
+			t.Errorf("%+v: %.2f may be sent", step, opening)
+		}
+	}
+}

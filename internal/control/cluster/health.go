@@ -26,6 +26,7 @@ func (c *Cluster) health() plan.Health {
 		h.Shed = append(h.Shed, s.Shed)
 	}
 	_, h.People = c.config.Hub.Sessions()
+	h.MaxConnections, h.StandbyFull = c.config.Hub.MaxConnections(), c.config.Hub.StandbyFull()
 	h.Congested = c.config.Hub.Congested()
 	h.Delivers = c.config.ReachesReceiver != nil && c.config.ReachesReceiver()
 	return h

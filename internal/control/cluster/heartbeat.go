@@ -30,6 +30,7 @@ type heartbeat struct {
 	Sent      time.Duration    `json:"sent"`
 	About     []string         `json:"about,omitempty"`
 	Unreached bool             `json:"unreached,omitempty"` // "your clients cannot reach you"
+	Struggles bool             `json:"struggles,omitempty"` // as in a plan.Ping
 	Report    *detect.Report   `json:"report,omitempty"`
 	Clock     time.Time        `json:"clock,omitzero"` // in a pong
 	Testimony detect.Testimony `json:"testimony,omitzero"`
@@ -78,7 +79,7 @@ func (c *Cluster) ping(pings []plan.Ping) {
 		addr, known := c.addrs[ping.To]
 		c.mu.Unlock()
 		if known {
-			c.send(heartbeat{To: ping.To, Run: c.origin.UnixNano(), Sent: c.now(), About: ping.About, Unreached: ping.Unreached}, addr)
+			c.send(heartbeat{To: ping.To, Run: c.origin.UnixNano(), Sent: c.now(), About: ping.About, Unreached: ping.Unreached, Struggles: ping.Struggles}, addr)
 		}
 	}
 }
@@ -106,6 +107,7 @@ func (c *Cluster) probe(names ...string) {
 func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _ = c.config.Heartbeats.Close() })
 	packet := make([]byte, 64<<10)
+	newest := map[string]stamp{} // of each peer's pings
 	for {
 		n, from, err := c.config.Heartbeats.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, net.ErrClosed) {
@@ -133,6 +135,11 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 			c.send(heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Clock: c.config.Clock.System()}, from)
 		case h.Sent != 0:
 			c.lastPings.Store(h.From, stamp{h.Run, h.Sent})
+			if last := newest[h.From]; h.Run > last.run || h.Run == last.run && h.Sent > last.sent {
+				newest[h.From] = stamp{h.Run, h.Sent}
+			} else {
+				h.Struggles = false // a recorded ping is no sign of life
+			}
 			c.onPing(h, from)
 		}
 	}
@@ -141,6 +148,7 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context) {
 func (c *Cluster) onPing(h heartbeat, from netip.AddrPort) {
 	pong, stall := heartbeat{To: h.From, Run: h.Run, Sent: h.Sent, Report: &detect.Report{}}, c.config.Engine.Overdue()
 	c.with(func(p *plan.Planner, now time.Duration) {
+		p.Pinged(now, h.From, h.Struggles)
 		*pong.Report, pong.Testimony = p.Answer(now, stall, plan.Ping{Ping: detect.Ping{About: h.About}, Unreached: h.Unreached})
 	})
 	pong.Clock = c.config.Clock.System()
@@ -151,6 +159,9 @@ func (c *Cluster) onPong(h heartbeat) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
+	if h.Run == c.origin.UnixNano() {
+		c.planner.Peers.Timed(now, h.From, now-h.Sent)
+	}
 	if h.Run != c.origin.UnixNano() || now-h.Sent > stalePong {
 		c.counters["heartbeats_stale"]++
 		return

@@ -36,7 +36,8 @@ func (c *Cluster) reportUnheard(context.Context) {
 	if was := c.config.Engine.SetRationed(rationed); rationed && !was {
 		c.config.Log.Warn("this relay's network is full, and other relays are overloaded too, so it rations packets: add relays, or lower --capacity")
 	}
-	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed)
+	c.config.Engine.SetQueue(ask(c, (*plan.Planner).OwnQueue))
+	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed, ask(c, (*plan.Planner).HeartbeatsQueue))
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)

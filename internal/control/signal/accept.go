@@ -109,9 +109,12 @@ func (h *Hub) accept(dial Dial) (accepted bool) {
 	c := newConn(h, carrier, dial.Join)
 	refusal := dial.Refusal
 	if h.connections.Add(1) > int64(h.config.MaxConnections) {
-		refusal = protocol.NewError(protocol.CodeUnavailable, "this relay has too many connections")
+		refusal = errTooManyConnections
 	} else if refusal == nil {
 		c.channel.Claims, refusal = h.config.verify(dial.Join.Token)
+	}
+	if refusal == nil && h.crowdsOut(&c.channel) {
+		refusal = errTooManyConnections
 	}
 	if refusal != nil {
 		c.decide(nil, refusal)

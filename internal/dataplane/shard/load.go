@@ -152,7 +152,7 @@ func (s *shard) endWindow(now time.Duration) {
 	m.from, m.used, m.drops, m.slept, m.overslept, m.ticks = now, used, drops, 0, 0, 0
 }
 
-// holdToNetwork publishes the window's traffic, and reports whether the relay's is past what the operator has stated.
+// holdToNetwork publishes the window's traffic, and reports whether the relay's is past what its network carries.
 func (s *shard) holdToNetwork(elapsed time.Duration) bool {
 	m, sent := &s.meter, &s.outbox.Stats
 	traffic := capacity.TrafficOf(m.rooms, sent.Packets-m.packets, sent.Bytes-m.bytes, elapsed)

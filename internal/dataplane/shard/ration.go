@@ -16,6 +16,13 @@ const (
 // SetRationed says whether the relay's network is so full that it must leave out the packets that are only a precaution.
 func (e *Engine) SetRationed(rationed bool) (was bool) { return e.rationed.Swap(rationed) }
 
+// SetQueue says for how long the relay's media holds up its packets to other nodes. It gives up more video for as long as that lasts.
+func (e *Engine) SetQueue(queue time.Duration) {
+	e.estimating.Lock()
+	defer e.estimating.Unlock()
+	e.valve.Queue = queue
+}
+
 // ration holds when a session last sent a flight and a reply while the network was full.
 type ration struct {
 	flightAt, repliedAt time.Duration

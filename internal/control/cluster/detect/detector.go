@@ -23,6 +23,8 @@ const (
 	// saturatedDeadAfter replaces it for a peer that last said that it, or its machine, had no CPU to spare. Its pongs then
 	// queue behind its other work for up to half a second, and a wrong verdict would saturate its standbys too.
 	saturatedDeadAfter = 750 * time.Millisecond
+	// congestedDeadAfter is for a peer whose heartbeats meet a full network, which loses most of them. It leaves a real death half of its 3 s.
+	congestedDeadAfter = 1500 * time.Millisecond
 	// aloneAfter is how long a node without witnesses must reach the store, and
 	// not the peer, before it believes that the fault is the peer's.
 	aloneAfter = time.Second
@@ -57,6 +59,7 @@ type Detector struct {
 	lastTick, lastPing time.Duration
 	awakeSince         time.Duration
 	lastStall          time.Duration
+	rounds             int // of pings
 	// The store has answered promptly every time from storeSince to storeAt.
 	storeSince, storeAt time.Duration
 }
@@ -74,6 +77,7 @@ type peer struct {
 	accused            time.Duration // when most clients last could not reach it
 	report             Report
 	loss               lossMeter
+	delay              delayMeter
 	buried             bool // a witness has confirmed its long silence, and nobody has heard it since
 }
 
@@ -176,6 +180,10 @@ func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
 		}
 		pings = append(pings, ping)
 	}
+	if d.rounds++; d.Queue(now) > 0 { // a full queue drops the end of each burst, which must not always be the same peers'
+		first := d.rounds % len(pings)
+		return slices.Concat(pings[first:], pings[:first])
+	}
 	return pings
 }
 
@@ -227,7 +235,8 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 		return
 	}
 	for _, name := range t.Silent {
-		if p := d.peers[name]; p != nil {
+		// The queue that has held this pong up may be all that keeps the two from hearing a third.
+		if p := d.peers[name]; p != nil && (!witness.delay.late() || min(d.silence(now, p), now-p.vouched) >= congestedDeadAfter) {
 			p.confirmed = now
 		}
 	}
@@ -277,6 +286,9 @@ func (d *Detector) Overdue(now time.Duration, name string) bool {
 }
 
 func (p *peer) deadAfter(patient bool) time.Duration {
+	if p.report.Congested || p.delay.late() {
+		return congestedDeadAfter
+	}
 	if p.report.Saturated || patient && p.report.Halting {
 		return saturatedDeadAfter
 	}

@@ -2,6 +2,9 @@ package detect
 
 import "time"
 
+// SeldomAway is the Away below which a relay keeps time.
+const SeldomAway = 0.2
+
 // Report is what a relay says about itself in each pong.
 type Report struct {
 	// Stall is how long its slowest shard has made no progress.
@@ -30,6 +33,8 @@ type Report struct {
 	Lagging bool `json:"lagging,omitempty"`
 	// Congested says that its network is full: most of its clients' media waits in a queue.
 	Congested bool `json:"congested,omitempty"`
+	// Wary says that its Limit is lowered for a full network, which may yet prove brief.
+	Wary bool `json:"wary,omitempty"`
 	// Halting says that it has lately waited for a processor, as when other work fills its machine.
 	Halting bool `json:"halting,omitempty"`
 	// Away is the share of the last moments in which it stood still.
@@ -55,6 +60,11 @@ type Report struct {
 	Largest  int `json:"largest,omitempty"`
 	Limit    int `json:"limit"`
 	Capacity int `json:"capacity,omitempty"`
+	// Seats counts those rooms' people, and SeatLimit is to it what Limit is to Reserved. Zero is no limit.
+	Seats     int `json:"seats,omitempty"`
+	SeatLimit int `json:"seat_limit,omitempty"`
+	// StandbyFull says that it has no connections left for the clients of other relays' rooms.
+	StandbyFull bool `json:"standby_full,omitempty"`
 	// Fill is the share of one relay that its lessons take, with no slack kept.
 	Fill float64 `json:"fill,omitempty"`
 	// Exposed counts its running rooms that have been without a live standby for seconds.

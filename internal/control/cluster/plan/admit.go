@@ -70,9 +70,9 @@ func (p *Planner) sawClients(r room.Room) bool {
 
 // start finds space for a lesson. The owner has the last word, since several nodes may have chosen it at once.
 func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) error {
-	candidates := p.candidates(now, p.regionOf(*r), p.accepts)
+	candidates := p.candidates(now, *r, p.accepts)
 	if len(candidates) == 0 && begun {
-		candidates = p.candidates(now, p.regionOf(*r), p.lastResort)
+		candidates = p.candidates(now, *r, p.lastResort)
 	}
 	if len(candidates) == 0 {
 		return errNoRelay
@@ -110,7 +110,7 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		owner = slices.MaxFunc(candidates, func(a, b candidate) int { return (a.limit - a.reserved) - (b.limit - b.reserved) }).name
 	case owner == "" && (undecided || p.mayGrow(now)) && patient:
 		return ErrSpaceSoon
-	case owner == "" && undecided:
+	case owner == "" && (undecided || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
 		return errUndecided
 	case owner == "":
 		return ErrFull
@@ -143,11 +143,11 @@ func (p *Planner) mayGrow(now time.Duration) bool {
 }
 
 // candidates lists the relays in view that pass a test, this one first.
-func (p *Planner) candidates(now time.Duration, region string, usable func(time.Duration, string) bool) (list []candidate) {
+func (p *Planner) candidates(now time.Duration, lesson room.Room, usable func(time.Duration, string) bool) (list []candidate) {
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); usable(now, name) {
-			c := candidate{name: name, reserved: r.Reserved, limit: r.Limit, largest: r.Largest, cores: r.Cores, shunned: r.Shunned || r.Congested, reached: name == p.self.Name}
-			c.distance = p.distance(region, name)
+			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, cores: r.Cores, shunned: r.Shunned || r.Congested, reached: name == p.self.Name}
+			c.distance, c.wary = p.distance(p.regionOf(lesson), name), r.Wary
 			list = append(list, c)
 		}
 	}

@@ -122,6 +122,7 @@ type drainRound struct {
 	now            time.Duration
 	self           detect.Report
 	rooms, streams int
+	people         int
 	from           map[string]float64 // streams, by owner
 }
 
@@ -158,6 +159,7 @@ func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
 		mustGo := owner.Stopping && d.now-h.drainingSince > spaceFoundWithin
 		// Admission has lent the slack against members who stay away, so a move that cannot wait counts only those who have come.
 		streams = min(streams, len(h.Clients)*(len(h.Clients)-1))
+		enough = enough && (d.p.seats() == 0 || len(h.Clients) == 0 || d.p.health.People+d.people+len(h.Clients) <= d.p.seats())
 		takes = d.rooms < drainPerRound && (mustGo || enough && d.fits(streams, d.capacityFor(why, owner)+d.p.rooms.absent))
 		needsProof = doubted && !mustGo
 	}
@@ -184,7 +186,7 @@ func (p *Planner) latelyUnreached(now time.Duration) bool {
 }
 
 func (d *drainRound) reserve(h *held, streams int) {
-	d.rooms, d.streams = d.rooms+1, d.streams+streams
+	d.rooms, d.streams, d.people = d.rooms+1, d.streams+streams, d.people+len(h.Clients)
 	d.from[h.Owner] += float64(streams)
 }
 
@@ -218,10 +220,11 @@ func (d *drainRound) capacityFor(why Cause, owner detect.Report) int {
 
 // limitFor lets a room use the slack only if its owner offers it while shedding video, and so has no limit left.
 func (d *drainRound) limitFor(h *held) int {
+	self := d.self
 	if owner, _ := d.p.reportOf(d.now, h.Owner); owner.Crowded == h.ID && owner.Limit == 0 {
-		return d.p.lending(d.self.Capacity, d.p.rooms.waiting)
+		self.Limit = d.p.lending(self.Capacity, d.p.rooms.waiting)
 	}
-	return d.self.Limit
+	return limitWithSeats(self, h.Room)
 }
 
 func (d *drainRound) evens(h *held) bool {

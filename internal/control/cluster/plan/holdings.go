@@ -35,6 +35,7 @@ type holdings struct {
 	absent   int // the part of it for members who did not come with the others
 	// Waiting is the part of that for rooms whose first member is still alone, and alone has those who have only just come too.
 	waiting, alone int
+	seats          int // of the same rooms as reserved
 	bySize         map[int]int
 	// partners counts, for each peer, the rooms that we both serve, and owners those of them that are its own.
 	partners, owners map[string]int
@@ -232,6 +233,7 @@ func (hs *holdings) tally(h *held, sign int) {
 		add(hs.owners, h.Owner, sign)
 	case h.running:
 		hs.reserved += sign * cost(h.Room)
+		hs.seats += sign * seatsOf(h.Room)
 		hs.absent += sign * h.absent
 		if len(h.Clients) == 0 {
 			hs.awaited += sign * cost(h.Room)

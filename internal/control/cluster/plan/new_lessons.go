@@ -16,7 +16,11 @@ func (l *lineup) assign(now time.Duration, r *room.Room) {
 		return
 	}
 	streams := cost(*r)
-	first := slices.MinFunc(l.usable, func(a, b *standby) int {
+	open := slices.DeleteFunc(slices.Clone(l.usable), func(s *standby) bool { return s.full })
+	if !slices.ContainsFunc(open, func(s *standby) bool { return s.preferred }) {
+		open = l.usable
+	}
+	first := slices.MinFunc(open, func(a, b *standby) int {
 		return cmp.Or(a.rank(streams)-b.rank(streams), a.first-b.first, a.either-b.either)
 	})
 	h := &held{Room: *r, running: true}

@@ -2,13 +2,14 @@ package plan
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
 // One relay that is starved, or whose network is full, has a fault, and its rooms move at once. When several are, the cluster
 // is overloaded: a move adds work, and makes its taker the next. See journal/common-overload.md.
 const (
-	// commonAmong relays in view must have been short within shunFor.
+	// commonAmong relays in view must have been short within shunFor, or both of the last two.
 	commonAmong = 3
 	// A relay that has been short takes rooms up to safeShare of the load at which that began.
 	safeShare = 0.85
@@ -25,6 +26,7 @@ type overload struct {
 	// safeLoad holds from this relay's last shortage until safeUntil, in streams.
 	safeLoad              int
 	safeUntil, nextRelief time.Duration
+	everywhere            bool // no relay that answers has been spared
 }
 
 func (o *overload) note(now time.Duration, relay string) (began bool) {
@@ -52,26 +54,38 @@ func (p *Planner) noteShortages(now time.Duration) {
 		}
 		o.safeUntil = now + shunFor
 	}
+	o.everywhere = len(o.spells) > 1 && !slices.ContainsFunc(append(p.LivePeers(now), p.self.Name), func(name string) bool { return !o.wasShort(name) })
 }
 
-func (o *overload) common() bool { return len(o.spells) >= commonAmong }
+func (o *overload) common() bool { return len(o.spells) >= commonAmong || o.everywhere }
+
+func (o *overload) wasShort(relay string) bool { return o.spells[relay] != spell{} }
 
 // RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go.
 func (p *Planner) RationsPackets(time.Duration) bool {
 	return p.health.Congested && p.overload.common()
 }
 
-// relievesOverload reports whether a move would be for a shortage that the owner shares with others.
+// relievesOverload reports whether a move would be for the owner's load, whatever cause that shows as.
 func (p *Planner) relievesOverload(why Cause, owner string) bool {
 	r := p.Peers.LastReport(owner)
-	return p.overload.common() && (r.Starved || r.Congested) && (why == Complaint || why == Overloaded)
+	switch why {
+	case Complaint, Overloaded:
+		return p.overload.common() && (r.Starved || r.Congested)
+	case Deaf, Storeless: // a real cut from its clients ends a relay's congestion
+		return p.overload.common() && r.Congested
+	case Draining: // its loss outlasts a full network, and a few rooms less may cure that
+		entry, _ := p.ring.relay(owner)
+		return !r.Draining && !entry.Draining && p.overload.wasShort(owner)
+	default:
+		return false
+	}
 }
 
 // shunsAsStandby spares those that share an overload, or the few others would stand by for every room.
 func (p *Planner) shunsAsStandby(now time.Duration, name string) bool {
 	r, _ := p.reportOf(now, name)
-	_, wasShort := p.overload.spells[name]
-	return r.Shunned && (r.Missed || r.Lossy || !wasShort || !p.overload.common())
+	return r.Shunned && (r.Missed || !p.overload.wasShort(name) || !p.overload.common())
 }
 
 // mayRelieve reports whether this relay can take a room from such an owner now.

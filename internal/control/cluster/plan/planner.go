@@ -45,8 +45,9 @@ type Health struct {
 	Busy            []float64
 	Shed            []int
 	Streams, People int
-	// Delivers is as in a report.
-	Delivers bool
+	// Delivers and StandbyFull are as in a report.
+	Delivers, StandbyFull bool
+	MaxConnections        int
 }
 
 // Planner is one relay's view of the cluster. It is not safe for concurrent use.
@@ -75,6 +76,7 @@ type Planner struct {
 	deaf, stopping bool
 	shortage       shortage
 	overload       overload
+	network        network
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -122,6 +124,8 @@ type Ping struct {
 	detect.Ping
 	// Unreached says "your clients cannot reach you".
 	Unreached bool
+	// Struggles says "I work, but my network is full".
+	Struggles bool
 }
 
 // Tick must be called every detect.TickEvery. It returns the pings that are due.
@@ -131,6 +135,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)
 		p.noteShortages(now)
+		p.noteNetwork(now)
 		pings = p.callsToDeparted()
 	}
 	if p.Peers.HearsNobody(now) {
@@ -144,7 +149,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	p.noteSilentZones(now)
 	pings = slices.Grow(pings, len(due))
 	for _, ping := range due {
-		pings = append(pings, Ping{ping, now-p.takeovers.unreached[ping.To] < unreachedFor})
+		pings = append(pings, Ping{ping, now-p.takeovers.unreached[ping.To] < unreachedFor, p.struggles(now)})
 	}
 	return pings
 }
@@ -172,7 +177,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Stopping: p.stopping, Deaf: p.deaf, Crowded: p.crowded,
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
-		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Delivers: p.health.Delivers,
+		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Wary: p.network.wary(now), Delivers: p.health.Delivers,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,
@@ -181,10 +186,12 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 	if bound := p.self.Capacity; bound > 0 {
 		r.Capacity, r.Cores = min(r.Capacity, bound), min(r.Cores, float64(bound)/streamsPerCore)
 	}
-	r.Fill = math.Round(1000*float64(p.rooms.reserved-p.rooms.absent)/float64(max(p.survivable(), 1))) / 1000
+	fill := float64(p.rooms.reserved-p.rooms.absent) / float64(max(p.survivable(), 1))
+	r.Fill = math.Round(1000*max(fill, float64(p.rooms.seats)/float64(cmp.Or(p.seats(), math.MaxInt)))) / 1000
 	if !p.shortage.present(now) {
-		r.Limit = p.limit(r.Capacity)
+		r.Limit = p.network.bound(now, p.limit(r.Capacity))
 	}
+	p.reportSeats(&r)
 	return r
 }
 

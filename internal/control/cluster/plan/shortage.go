@@ -35,7 +35,7 @@ const (
 	// awayOver is as long as starvation takes to show.
 	awayOver = 500 * time.Millisecond
 	// A relay that is away for less than seldomAway keeps time. From mostlyAway on, any relay that does is better.
-	seldomAway, mostlyAway = 0.2, 0.5
+	seldomAway, mostlyAway = detect.SeldomAway, 0.5
 	// provenAfter outlasts a peer's report of starvation, when the same cause has just let go of both.
 	provenAfter = 3 * time.Second
 

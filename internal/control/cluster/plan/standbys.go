@@ -58,6 +58,7 @@ type standby struct {
 	verdict                      detect.Verdict
 	preferred, draining, useless bool
 	near                         bool // it is in this relay's region
+	full                         bool // of standbys' connections
 	// space is what it can take, and has no bound unless this relay is giving its rooms away.
 	space int
 	// The streams for which it is the first standby, and either.
@@ -112,7 +113,8 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		if survey := h.surveys.next; survey != nil {
 			next = []*standby{present[0], l.relay(survey.Relay)}
 		} else if next == nil {
-			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, !storeBusy || len(changes) < busyPerRound)
+			mayBalance := !p.RationsPackets(now) && (!storeBusy || len(changes) < busyPerRound)
+			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, mayBalance)
 		}
 		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
 			count(h, present, -1)
@@ -145,9 +147,10 @@ func (l *lineup) relay(name string) *standby {
 	p := l.p
 	r, _ := p.reportOf(l.now, name)
 	s := &standby{
-		name: name, verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
-		useless: p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) || p.lacksStore(l.now, name),
+		name: name, verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
 	}
+	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
+	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles || p.lacksStore(l.now, name)
 	if p.Draining() || p.shortage.starved(l.now) {
 		s.space = r.Capacity - r.Reserved
 	}
@@ -211,11 +214,12 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string, mayBalance 
 	}
 	// While a client is unheard, the first standby may be about to take the room. One that has missed a ping ranks low only for a moment.
 	mayBalance = mayBalance && first.verdict == detect.Alive && h.running && l.now-h.unheardAt > settleFor && l.now-h.tradedAt > tradeTakes
+	mayRise := mayBalance && !second.full
 	switch {
-	case warm(second) && !second.useless && mayBalance && h.tradedAt == 0 && l.trades(first, second, streams):
+	case warm(second) && !second.useless && mayRise && h.tradedAt == 0 && l.trades(first, second, streams):
 		h.tradedAt = l.now
 		return []*standby{second, first}
-	case warm(second) && !second.useless && (firstFails || mayBalance && better(second, first, streams, second.first+l.slack-first.first)):
+	case warm(second) && !second.useless && (firstFails || mayRise && better(second, first, streams, second.first+l.slack-first.first)):
 		h.coldSince = 0
 		return []*standby{second, first}
 	case !mayBalance || !warm(first) || second.verdict != detect.Alive:

@@ -1,10 +1,17 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/capacity"
+)
 
 const (
 	// A person's thinned media, in packets a second, and what a new connection or a first keyframe adds.
 	personPackets, startPackets = 25, 20
+	// soundShare of those packets remain without video.
+	soundShare = 0.4
 	// thinReportEvery is how often such media is reported.
 	thinReportEvery = 200 * ms
 	// A card queues for deepestQueue. The rest are as in packages media and shard.
@@ -14,18 +21,31 @@ const (
 // card is a node's way out to its clients.
 type card struct {
 	packetLimit float64 // a second, or zero for none
-	queue       time.Duration
-	dropShare   float64
-	packets     float64 // since the last tick
+	// shared says that heartbeats, calls and the store's packets wait in its queue too.
+	shared    bool
+	depth     time.Duration // of its queue, unless that is deepestQueue
+	valve     capacity.Valve
+	queue     time.Duration
+	dropShare float64
+	packets   float64 // since the last tick
 }
 
-func (c *card) transmit(elapsed time.Duration, people int) {
-	offered := c.packets + personPackets*float64(people)*elapsed.Seconds()
+// peerQueue is how long a packet for another node waits.
+func (c *card) peerQueue() time.Duration {
+	if c.shared {
+		return c.queue
+	}
+	return 0
+}
+
+func (c *card) transmit(now, elapsed time.Duration, people int) {
+	opening := max(soundShare, c.valve.Opening(now, capacity.Traffic{Wanted: float64(people)}))
+	offered := c.packets + opening*personPackets*float64(people)*elapsed.Seconds()
 	if c.packets = 0; c.packetLimit == 0 {
 		return
 	}
 	takes := time.Duration(offered / c.packetLimit * float64(time.Second))
 	queue := max(0, c.queue+takes-elapsed)
-	c.queue = min(queue, deepestQueue)
+	c.queue = min(queue, cmp.Or(c.depth, deepestQueue))
 	c.dropShare = float64(queue-c.queue) / float64(max(takes, 1))
 }

@@ -29,6 +29,7 @@ type checks struct {
 	load map[string]int
 
 	moves            map[plan.Cause]int
+	mistaken         int // of those: from a relay without a fault, as dead
 	resumes          []time.Duration
 	pings            int
 	acknowledgements int
@@ -72,6 +73,9 @@ func (w *world) took(p *process, r room.Room, from string, why plan.Cause) {
 	w.log("%s takes %s from %s at epoch %d: %s", p.name, r.ID, from, r.Epoch, why)
 	w.moves[why]++
 	l, loser := w.byID[r.ID], w.byName[from]
+	if why == plan.Dead && loser.faults == 0 && w.now-loser.faultEnded > blameLasts {
+		w.mistaken++
+	}
 	switch {
 	case why == plan.Uneven:
 		l.evenings++

@@ -15,7 +15,7 @@ const (
 )
 
 func (p *process) tick() {
-	p.transmit(detect.TickEvery, p.people)
+	p.transmit(p.now(), detect.TickEvery, p.people)
 	health := plan.Health{
 		Stall: p.stall(), Starved: p.overloaded() || p.faltering, Congested: p.congested,
 		Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
@@ -36,9 +36,10 @@ func (p *process) ping(ping plan.Ping) {
 		if !peer.joined {
 			return
 		}
+		peer.planner.Pinged(peer.now(), p.name, ping.Struggles)
 		report, testimony := peer.planner.Answer(peer.now(), peer.stall(), ping)
 		peer.send(p, func() {
-			if p.w.now-sent > stalePong {
+			if p.planner.Peers.Timed(p.now(), peer.name, p.w.now-sent); p.w.now-sent > stalePong {
 				return
 			}
 			p.planner.NoteRoundTrip(peer.name, p.w.now-sent)

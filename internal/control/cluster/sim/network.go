@@ -11,6 +11,11 @@ func passes(from, to *node) bool {
 }
 
 func (p *process) loses(peer *process) bool {
+	if p.shared {
+		if p.packets++; p.w.chance(p.dropShare) {
+			return true
+		}
+	}
 	return p.w.chance(p.w.loss) || p.zone != peer.zone && p.w.chance(max(p.loss, peer.loss))
 }
 
@@ -19,14 +24,14 @@ func (w *world) hop() time.Duration { return w.between(ms, 3*ms) }
 // send is a datagram. It waits in the socket of a paused process.
 func (p *process) send(peer *process, deliver func()) {
 	if peer != nil && passes(p.node, peer.node) && !p.loses(peer) {
-		peer.after(p.w.hop()+(p.at-peer.at).Abs(), deliver)
+		peer.after(p.w.hop()+p.peerQueue()+(p.at-peer.at).Abs(), deliver)
 	}
 }
 
 // stream is a message over TCP, which is sent again until the deadline.
 func (p *process) stream(peer *process, deadline time.Duration, deliver func()) {
 	if passes(p.node, peer.node) && !p.loses(peer) {
-		peer.after(p.w.hop()+(p.at-peer.at).Abs(), deliver)
+		peer.after(p.w.hop()+p.peerQueue()+(p.at-peer.at).Abs(), deliver)
 	} else if p.w.now+retransmitAfter < deadline {
 		p.after(retransmitAfter, func() { p.stream(peer, deadline, deliver) })
 	}

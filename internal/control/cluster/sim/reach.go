@@ -39,6 +39,8 @@ func (p *process) reportUnheard() {
 			p.reportLossy(id, map[string]reach.Count{peer.member: turn.Count})
 		}
 	}
+	p.valve.Queue = p.planner.OwnQueue(p.now())
+	p.congestion.AddHeartbeats(p.planner.HeartbeatsQueue(p.now()))
 	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {

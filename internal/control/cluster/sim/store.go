@@ -57,7 +57,8 @@ func newStore(w *world) *storeModel {
 }
 
 func connected(a, b *node) bool {
-	return a.running() && b.running() && !a.storeless && !b.storeless && passes(a, b) && passes(b, a)
+	return a.running() && b.running() && !a.storeless && !b.storeless && passes(a, b) && passes(b, a) &&
+		(a == b || a.peerQueue()+b.peerQueue() < electionTimeout)
 }
 
 func (s *storeModel) canLead(n *node) bool {

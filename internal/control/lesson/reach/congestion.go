@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// leastQueued keeps a few slow links from passing for the relay's.
-	leastQueued = 16
+	// leastQueued keeps a few slow links from passing for the relay's. Fewer will do if its heartbeats wait too.
+	leastQueued, leastConfirmed = 16, 6
 	// congestionLasts bridges the relief that fewer packets bring.
 	congestionLasts = 5 * time.Second
 	// reportsLately spans the gaps between the reports of thin media.
@@ -19,6 +19,7 @@ const (
 // Congestion finds that a relay's own network is full, which shows as a queue on most of its clients' paths at once.
 type Congestion struct {
 	clients, reporting, queued int // in this turn
+	confirmed                  bool
 	until                      time.Time
 }
 
@@ -31,12 +32,17 @@ func (c *Congestion) Add(contact Contact) {
 	}
 }
 
+// AddHeartbeats says whether those to the other relays wait in a queue in this turn.
+func (c *Congestion) AddHeartbeats(queued bool) { c.confirmed = queued }
+
 // EndTurn reports whether the network is full. A relay that hardly anyone answers may be cut off instead, and must find that out at once.
 func (c *Congestion) EndTurn(now time.Time) bool {
 	until := c.until
-	if 4*c.reporting < c.clients {
+	switch {
+	case 4*c.reporting < c.clients && !c.confirmed, 16*c.reporting < c.clients: // the queue itself may silence most
 		until = now
-	} else if (c.queued >= leastQueued || now.Before(until)) && 5*c.queued > 3*c.reporting {
+	case (c.queued >= leastQueued || now.Before(until)) && 5*c.queued > 3*c.reporting,
+		c.confirmed && c.queued >= leastConfirmed && 3*c.queued > c.reporting: // a path that began behind the queue does not show it
 		until = now.Add(congestionLasts)
 	}
 	*c = Congestion{until: until}
