@@ -206,7 +206,7 @@ func (c *connection) startMedia() {
 	conduct := client.conduct
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.tracks, Output: c, Encoder: encoder{c},
+		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser,
 		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
 		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,

@@ -45,6 +45,8 @@ type Config struct {
 	Browser bool
 	// ReportsOnRequest says that the relay may ask for reports, as it may of Chromium.
 	ReportsOnRequest bool
+	// ProbesTail is for a source that does not repeat a still picture, as a browser does.
+	ProbesTail bool
 	// Adapts lowers the rate on REMB and on reported loss.
 	Adapts bool
 	// FirstSeq, if set, starts the numbering of each stream.
@@ -155,6 +157,7 @@ func (e *Endpoint) runTimers(now time.Duration) {
 		e.repeatRequests(now)
 		for _, o := range e.published {
 			e.sendSenderReport(now, o)
+			e.probeTail(now, o)
 		}
 		e.adapt(now)
 	}

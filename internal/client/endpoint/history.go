@@ -24,6 +24,7 @@ type outgoing struct {
 	lastTimestamp   uint32
 	lastWritten     time.Duration
 	reportDue       time.Duration
+	confirmed       int64 // the number after the highest that the relay has reported
 
 	silentUntil time.Duration // in a pause in speech, when its next packet may go
 }

@@ -101,6 +101,7 @@ func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 		if o == nil {
 			continue
 		}
+		o.confirmed = wire.Extend(o.unsent, uint16(block.HighestSeq)) + 1
 		if o.video() {
 			worstLoss = max(worstLoss, float64(block.FractionLost)/256)
 			e.rate.onLoss(now, e.stats.RTT, worstLoss)

@@ -25,6 +25,9 @@ const (
 	// silenceEvery is how often a pause in speech is sent, as in browsers, so that the stream is not taken for off.
 	silenceEvery = 400 * time.Millisecond
 
+	// tailProbeEvery is longer than a moving picture's frames are apart.
+	tailProbeEvery = 400 * time.Millisecond
+
 	// resendMargin is added to the round trip that must pass between two resends.
 	resendMargin = 5 * time.Millisecond
 )
@@ -123,10 +126,25 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 			e.stats.PacketsResent++
 			e.sendPlain(o, n)
 		default:
-			p.queued = true
-			e.pacer.resends = append(e.pacer.resends, resend{o, n})
+			e.queueResend(o, n)
 		}
 	}
+}
+
+// probeTail resends the last packet of a video that has stopped, until the relay reports it. No later packet would show its loss.
+func (e *Endpoint) probeTail(now time.Duration, o *outgoing) {
+	last := o.unsent - 1
+	if !e.config.ProbesTail || !o.video() || last < o.oldest || o.unsent < o.next || o.confirmed == o.unsent {
+		return
+	}
+	if p := o.packet(last); !p.queued && now-max(p.sentAt, p.resentAt) >= tailProbeEvery {
+		e.queueResend(o, last)
+	}
+}
+
+func (e *Endpoint) queueResend(o *outgoing, n int64) {
+	o.packet(n).queued = true
+	e.pacer.resends = append(e.pacer.resends, resend{o, n})
 }
 
 func (e *Endpoint) resendVideo(now time.Duration, o *outgoing, n int64) (size int) {

@@ -181,3 +181,30 @@ func TestASuccessorGoesOnFromTheNumbersSentAndSendsNothingOld(t *testing.T) {
 		}
 	}
 }
+
+func TestAStillPicturesLastPacketIsResentUntilTheRelayReportsIt(t *testing.T) {
+	r := newRig(t, endpoint.Config{ProbesTail: true, FirstSeq: new(uint16(65530))})
+	resentAfterReportOf := func(highest uint32) int {
+		r.rtp = nil
+		r.tell(&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: own.Video, LastSequenceNumber: highest}}})
+		r.wait(10 * time.Second)
+		return len(r.rtp)
+	}
+	r.wait(time.Second)
+	for n := range uint32(10) {
+		r.WriteVideo(r.now, camera, n, true, keyStart)
+		r.wait(200 * ms)
+	}
+	if len(r.rtp) != 10 {
+		t.Fatalf("ten frames of a moving picture took %d packets", len(r.rtp))
+	}
+	if count := resentAfterReportOf(65538); count < 20 || count > 25 {
+		t.Fatalf("a last packet that the relay lacks was resent %d times in 10 s", count)
+	}
+	if p := r.rtp[0].packet; p.SSRC != own.VideoRTX || !bytes.Equal(p.Payload, append([]byte{0, 3}, keyStart...)) {
+		t.Errorf("resent %v", p)
+	}
+	if count := resentAfterReportOf(65539); count > 0 {
+		t.Errorf("one that it has was resent %d times", count)
+	}
+}
