@@ -44,11 +44,13 @@ type captureClock struct {
 	steady    bool          // its last two whole periods agreed
 	leap      leap          // the last
 	spoken    time.Duration // a clock that runs by the packets of sound
+	catchUp   catchUp
 
 	report wire.SenderReport
 	offset least // arrival less the report's time
 
-	last time.Duration
+	doubted time.Duration // how much later a camera is dated than its reports say
+	last    time.Duration
 }
 
 // leap is a lasting rise of a stream's transit. For seconds it cannot be told from a queue.
@@ -68,14 +70,17 @@ func (c *captureClock) since(timestamp, earlier uint32) time.Duration {
 	return time.Duration(int32(timestamp-earlier)) * time.Second / time.Duration(c.rate)
 }
 
-func (c *captureClock) onPacket(now time.Duration, timestamp uint32, rate int64) {
+func (c *captureClock) onPacket(now, backlog time.Duration, timestamp uint32, rate int64) {
 	if c.rate != 0 {
 		c.ticks += int64(int32(timestamp - c.timestamp))
 	}
 	c.rate, c.timestamp = rate, timestamp
 	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
-	before := c.transit
-	c.transit.add(now, now-c.elapsed, arrivalMemory)
+	before, transit := c.transit, now-c.elapsed
+	if before.known { // what a backlog explains is no change of the timestamps
+		transit -= min(backlog, max(0, transit-before.value()))
+	}
+	c.transit.add(now, transit, arrivalMemory)
 	if by := c.transit.value() - before.value(); before.known && by > leastLeap {
 		c.leap = leap{by, now, c.quick}
 	}
@@ -109,19 +114,19 @@ func fromNTP(ntp uint64) time.Duration {
 // captured never goes back.
 func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	c, lag := &s.frames.clock, e.lag(s)
-	if s.name.Track == track.Camera {
+	if s.name.Track == track.Camera && s.lastPacketAt >= s.frames.path.clearAt { // in a backlog, arrivals say nothing
 		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
 		// believed only as far as its arrivals allow, beside those of the sound.
 		var sound, slip time.Duration
 		for _, other := range e.streams {
-			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory {
+			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory && !other.frames.clock.catchUp.lasts(s.lastPacketAt) {
 				// A queue delays pictures at least as much. Sound that is later by itself has lost samples in a stall.
 				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
 			}
 		}
-		lag = max(min(lag, sound+encodingLag), sound, sound+slip)
+		c.doubted = lag - max(min(lag, sound+encodingLag), sound, sound+slip)
 	}
-	c.last = max(c.last, c.arrival(timestamp)-lag)
+	c.last = max(c.last, c.arrival(timestamp)-lag+c.doubted)
 	return c.last
 }
 

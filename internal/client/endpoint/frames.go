@@ -34,6 +34,7 @@ type framer struct {
 	publisher string
 	deliver   func(*Frame)
 	clock     captureClock
+	path      pathDelay
 	next      Frame // being built; Follows is known before the rest
 
 	depacketizer rtp.Depacketizer // nil between pictures
@@ -141,7 +142,7 @@ type audioQueue struct {
 	next    int64  // the number to deliver
 	end     uint32 // the timestamp that follows the last frame delivered
 	started bool
-	waiting []heldAudio // behind a gap, by number
+	waiting []heldAudio // behind a gap or for a catchUp, by number
 	copies  []heldAudio // that may fill it
 }
 
@@ -165,7 +166,7 @@ func (e *Endpoint) takeAudio(now time.Duration, s *incoming, n int64, p *Packet)
 	if p.PayloadType == codec.Opus.REDPayloadType {
 		frame.data, copies = codec.SplitRED(copies, p.Payload)
 	}
-	if n == q.next {
+	if n == q.next && !s.frames.clock.catchUp.lasts(now) {
 		e.deliverAudio(s, frame)
 	} else {
 		frame.data = bytes.Clone(frame.data)
@@ -188,6 +189,9 @@ func (q *audioQueue) keepCopy(timestamp uint32, data []byte) {
 // releaseAudio delivers what no longer waits. A copy has no number, so it is placed by its timestamp.
 func (e *Endpoint) releaseAudio(now time.Duration, s *incoming) {
 	q := &s.frames.audio
+	if s.frames.clock.catchUp.lasts(now) && len(q.waiting) < Window {
+		return
+	}
 	for len(q.waiting) > 0 {
 		head := q.waiting[0]
 		q.copies = slices.DeleteFunc(q.copies, func(h heldAudio) bool { return int32(h.timestamp-q.end) < 0 })

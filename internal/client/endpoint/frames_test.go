@@ -14,10 +14,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-func assembling(t *testing.T) (*rig, *[]endpoint.Frame) {
+func assembling(t testing.TB) (*rig, *[]endpoint.Frame) {
 	r, frames := newRig(t, endpoint.Config{}), new([]endpoint.Frame)
 	for _, each := range other.tracks() {
 		r.Assemble(each, "ann", func(f *endpoint.Frame) {
@@ -168,10 +169,19 @@ func TestSoundIsFilledFromCopiesAndResendsAndEachLossIsTold(t *testing.T) {
 // The publisher's clock is years out and drifts, and each stream's timestamps start anywhere and wrap.
 // Pictures take 25 ms longer than sound, and both stand in a queue for a while.
 func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
-	const path, slower, drift = 30 * ms, 25 * ms, 1.0002
-	const years = 127 * 365 * 24 * time.Hour
 	// After a hiccup Chromium may stamp a camera early for good, and its reports agree.
-	for early, within := range map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms} {
+	wantInStep(t, 25*ms, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
+}
+
+func TestCaptureTimesAreInStepThoughPicturesTakeFarLongerThanSound(t *testing.T) {
+	knownbug.Expect(t, "slow-camera-dated-late", func(t testing.TB) { wantInStep(t, 150*ms, map[time.Duration]time.Duration{0: 10 * ms}) })
+}
+
+// wantInStep takes how much longer pictures take, and the bound for each time by which they are stamped early.
+func wantInStep(t testing.TB, slower time.Duration, bounds map[time.Duration]time.Duration) {
+	const path, drift = 30 * ms, 1.0002
+	const years = 127 * 365 * 24 * time.Hour
+	for early, within := range bounds {
 		r, got := assembling(t)
 		began, queue := r.now, time.Duration(0)
 		theirs := func(at time.Duration) time.Duration { return time.Duration(float64(at-began) * drift) }

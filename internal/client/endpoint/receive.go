@@ -103,7 +103,7 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		e.noteGap(now, s, n)
 	}
 	if s.frames != nil && len(p.Payload) > 0 {
-		s.frames.clock.onPacket(now, p.Timestamp, clockRate)
+		e.clockPacket(now, s, p, n == s.highest, clockRate)
 	}
 	if s.video {
 		e.assemble(now, s, n, p)

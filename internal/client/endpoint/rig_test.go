@@ -39,7 +39,7 @@ type timed[T any] struct {
 // rig plays the relay, and reads what the endpoint sends with pion's parsers.
 type rig struct {
 	*endpoint.Endpoint
-	t   *testing.T
+	t   testing.TB
 	now time.Duration
 
 	rtp          []timed[*rtp.Packet]
@@ -51,7 +51,7 @@ type rig struct {
 	transportSeq uint16
 }
 
-func newRig(t *testing.T, config endpoint.Config) *rig {
+func newRig(t testing.TB, config endpoint.Config) *rig {
 	r := &rig{t: t, now: time.Second}
 	config.Output, config.Encoder, config.CameraBps = r, r, 1_500_000
 	if config.Tracks == nil {

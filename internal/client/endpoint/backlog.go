@@ -1,0 +1,83 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+)
+
+// A link may hold seconds of media, and then deliver it all. Dated by its arrival, that would all fall on one instant.
+// Its first packet looks like one whose timestamp stood still in a pause, so only send times or later packets tell the two apart.
+const (
+	// leastBacklog leaves shorter queues to the reports, well within plausibleLag.
+	leastBacklog = plausibleLag / 2
+	// Sound is catching up while it gains leastLeap in each catchUpPeriod. It waits for that no longer than longestCatchUp.
+	catchUpPeriod, longestCatchUp = 300 * time.Millisecond, 10 * time.Second
+)
+
+// pathDelay measures a stream's way here by its send times. Sound from Firefox and from Go has none.
+type pathDelay struct {
+	first   uint32 // arrival less send time, of the first packet
+	least   least
+	backlog time.Duration // how long the newest packet was held, or zero if under leastBacklog
+	clearAt time.Duration // when the last backlog has left the clocks' short memories
+}
+
+func (d *pathDelay) add(now time.Duration, sendTime uint32) {
+	const unusedBits, ticksPerSecond = 8, 1 << 18
+	ticks := wire.AbsSendTime(now) - sendTime
+	if !d.least.known {
+		d.first = ticks
+	}
+	delay := time.Duration(int32((ticks-d.first)<<unusedBits)>>unusedBits) * time.Second / ticksPerSecond
+	d.least.add(now, delay, reportMemory)
+	if d.backlog = delay - d.least.value(); d.backlog < leastBacklog {
+		d.backlog = 0
+	} else {
+		d.clearAt = now + slipMemory
+	}
+}
+
+func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest bool, rate int64) {
+	c := &s.frames.clock
+	before, backlog := c.transit, e.backlog(now, s, p, newest)
+	if c.onPacket(now, backlog, p.Timestamp, rate); c.catchUp.lasts(now) { // a video may explain the leap only now
+		c.transit.add(now, max(c.catchUp.from, now-c.elapsed-backlog), arrivalMemory)
+	}
+	if before.known && !s.frames.path.least.known {
+		c.catchUp.follow(now, before.value(), c.transit.value())
+	}
+}
+
+// backlog is how long the network has held a packet, if that was long. A stream with no send times goes by its publisher's others.
+func (e *Endpoint) backlog(now time.Duration, s *incoming, p *Packet, newest bool) (backlog time.Duration) {
+	path := &s.frames.path
+	if extensions, _ := wire.ParseExtensions(p.Bytes[:p.HeaderSize]); extensions.HasAbsSendTime && newest {
+		path.add(now, extensions.AbsSendTime)
+	}
+	if path.least.known {
+		return path.backlog
+	}
+	for _, other := range e.streams {
+		if sharesClock(s, other) && now-other.lastPacketAt < arrivalMemory {
+			backlog = max(backlog, other.frames.path.backlog)
+		}
+	}
+	return backlog
+}
+
+// catchUp follows a transit that has leapt by seconds, until it stops falling. Only then can sound be dated.
+type catchUp struct {
+	from, transit time.Duration // before the leap, and at its last gain
+	until, limit  time.Duration
+}
+
+func (c *catchUp) follow(now, before, transit time.Duration) {
+	if transit-before > plausibleLag && !c.lasts(now) {
+		*c = catchUp{before, transit, now + catchUpPeriod, now + longestCatchUp}
+	} else if c.lasts(now) && transit <= c.transit-leastLeap {
+		c.transit, c.until = transit, min(now+catchUpPeriod, c.limit)
+	}
+}
+
+func (c *catchUp) lasts(now time.Duration) bool { return now < c.until }

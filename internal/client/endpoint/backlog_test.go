@@ -1,0 +1,109 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// speaker sends a packet of each track every 20 ms, and their reports every second.
+type speaker struct{ timedSound, camera bool }
+
+func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
+	send := func(h wire.RTP, rate int64, timed bool, payload []byte) {
+		h.Seq, h.Timestamp = uint16(n), wire.Ticks(stamped, rate)
+		header := wire.AppendRTPHeader(nil, h)
+		if timed {
+			header = wire.AppendAbsSendTime(header, sent+50*time.Second) // it wraps at 64 s
+		}
+		if r.ReceiveRTP(r.now, append(header, payload...)); n%50 == 49 {
+			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(sent), Timestamp: h.Timestamp}))
+		}
+	}
+	send(wire.RTP{PayloadType: 111, SSRC: other.Audio}, 48_000, s.timedSound, opusFrame(n))
+	if s.camera {
+		send(wire.RTP{PayloadType: 96, SSRC: other.Video, Marker: true}, 90_000, true, keyStart)
+	}
+}
+
+// delay gives a packet's, by how long after the trouble began it was sent.
+type delay func(since time.Duration) time.Duration
+
+func standingQueue(since time.Duration) time.Duration { return min(3500*ms, 9500*ms-since) }
+func growingQueue(since time.Duration) time.Duration  { return min(since/5, 15*time.Second-since) }
+
+// wantDatedThrough begins the trouble at each phase of the clock's memory.
+func (s speaker) wantDatedThrough(t testing.TB, trouble delay) {
+	const steps = 1300
+	within := map[track.Source]time.Duration{track.Microphone: 10 * ms, track.Camera: 50 * ms}
+	for began := 7 * time.Second; began < 9*time.Second; began += 300 * ms {
+		r, got := assembling(t)
+		start := r.now
+		sentAt := func(n int) time.Duration { return start + time.Duration(n)*20*ms }
+		for n := range steps {
+			arrives := sentAt(n)
+			if arrives >= began {
+				arrives += max(0, trouble(arrives-began))
+			}
+			r.wait(arrives - r.now)
+			s.send(r, n, sentAt(n), sentAt(n))
+		}
+		count := map[track.Source]int{track.Microphone: -1} // sound is dated by its first sample
+		for _, f := range *got {
+			taken := sentAt(count[f.Stream.Track])
+			if count[f.Stream.Track]++; (f.Captured - taken).Abs() > within[f.Stream.Track] {
+				t.Fatalf("with trouble from %v, the %s of %v is dated %v", began, f.Stream.Track, taken, f.Captured)
+			}
+		}
+		if count[track.Microphone] != steps-1 || s.camera && count[track.Camera] != steps {
+			t.Fatalf("with trouble from %v, these frames came: %v", began, count)
+		}
+	}
+}
+
+func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
+	timed := []speaker{{timedSound: true}, {timedSound: true, camera: true}, {camera: true}}
+	all := append([]speaker{{}}, timed...)
+	for name, c := range map[string]struct {
+		speakers []speaker
+		trouble  delay
+	}{
+		"a stall":          {all, func(since time.Duration) time.Duration { return 3500*ms - since }},
+		"a long stall":     {all, func(since time.Duration) time.Duration { return 9*time.Second - since }},
+		"a slow recovery":  {all, func(since time.Duration) time.Duration { return 3500*ms - since/2 }},
+		"a standing queue": {timed, standingQueue},
+		"a growing queue":  {timed, growingQueue},
+	} {
+		for _, s := range c.speakers {
+			t.Run(fmt.Sprintf("%s %+v", name, s), func(t *testing.T) { s.wantDatedThrough(t, c.trouble) })
+		}
+	}
+}
+
+func TestSoundWithNoSendTimesKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
+	knownbug.Expect(t, "stalled-speech-not-exported", func(t testing.TB) { speaker{}.wantDatedThrough(t, standingQueue) })
+}
+
+func TestTimestampsThatStoodStillInAPauseAreNoBacklog(t *testing.T) {
+	for s, within := range map[speaker]int{{timedSound: true}: 1, {}: 16} {
+		r, got := assembling(t)
+		var resumed time.Duration
+		for n := range 200 + within {
+			if r.wait(20 * ms); n == 200 {
+				r.wait(5 * time.Second)
+				resumed = r.now
+			}
+			s.send(r, n, r.now, time.Duration(n)*20*ms)
+		}
+		if len(*got) != 200+within {
+			t.Fatalf("%+v: %d frames came", s, len(*got))
+		}
+		if early := resumed - 20*ms - (*got)[200].Captured; early.Abs() > ms {
+			t.Errorf("%+v: the first word after the pause is dated %v early", s, early)
+		}
+	}
+}
