@@ -24,6 +24,8 @@ func TestADialStandsInForRepliesOnlyWhileTheOwnerGoesOnHearingNobody(t *testing.
 		"nd" + "n....." + strings.Repeat("n", 10*enough):  0, // their links came back, and the owner heard them
 		"nd" + "nooooo" + strings.Repeat("n", 10*enough):  0,
 		"nd" + "n.n.n." + strings.Repeat("n", enough-3):   len(everyone), // reports get lost
+		"nd" + "n.n.n." + strings.Repeat("n", enough-6):   len(everyone),
+		"nd" + "n.n.n." + strings.Repeat("n", enough-7):   0,
 		"nd" + "n.....nd" + strings.Repeat("n", enough-1): 0,
 	} {
 		l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})

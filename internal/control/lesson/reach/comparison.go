@@ -65,6 +65,9 @@ func (c *Comparison) Missed(now time.Time, way Way, answered bool) bool {
 		if answered {
 			turn.witness = 1
 		}
+		if last := len(c.turns) - 1; way.lostTurn > 0 && last >= 0 && c.turns[last].witness == turn.witness {
+			turn.weight = float64(max(1, now.Sub(c.at)/way.lostTurn))
+		}
 		c.add(now, turn)
 	}
 	return answered && c.proven(way)

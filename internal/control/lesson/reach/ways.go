@@ -7,13 +7,14 @@ type Way struct {
 	leastTurn    time.Duration // a report that comes sooner is a copy, or another relay's
 	lapse        time.Duration // the longest gap between the reports of one failure
 	provingTurns float64       // the fewest
+	lostTurn     time.Duration // if set, so long a gap is a lost report, which counts too
 }
 
 var (
 	// Media is a connection that has worked. Its lapse spans lost reports, and an owner that hears a client again is quiet for longer.
 	Media = Way{leastTurn: UnheardEvery / 4, lapse: 4 * UnheardEvery, provingTurns: 7}
 	// Search is a dial to a standby, by a member who has no connection there to reply on. It stands in for a reply at each later turn.
-	Search = Way{leastTurn: Media.leastTurn, lapse: Media.lapse, provingTurns: 12}
+	Search = Way{leastTurn: Media.leastTurn, lapse: Media.lapse, provingTurns: 12, lostTurn: UnheardEvery}
 	// NewConnection is one that has never worked. A proof outlasts a client's first try, and the lapse spans the pause before its next.
 	NewConnection = Way{leastTurn: UnreachedEvery / 2, lapse: 3 * time.Second, provingTurns: 10}
 	// Signalling is over TCP. After its own outage, a client's dials to two relays may be DialLasts apart.
