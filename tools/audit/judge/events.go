@@ -24,13 +24,17 @@ func Events(r *record.Record) *Check {
 		return c
 	}
 	bodies, types, until := map[string]string{}, map[told][]string{}, map[told]record.Time{}
+	sinceRebuild := map[string]bool{}
 	for _, e := range r.Events {
+		firstSinceRebuild := e.At > r.Rebuilt && !sinceRebuild[e.ID]
+		sinceRebuild[e.ID] = e.At > r.Rebuilt
 		if body, repeated := bodies[e.ID]; repeated {
 			// A restore ends a lesson as of its backup, and the earlier store may have ended it a moment later.
-			restored := e.At > r.Rebuilt && e.Timestamp.Sub(r.Began.Round(0)) < r.Rebuilt && e.Type != "lesson.started" && e.Type != "member.joined"
+			restored := firstSinceRebuild && e.Timestamp.Sub(r.Began.Round(0)) < r.Rebuilt && e.Type != "lesson.started" && e.Type != "member.joined"
 			if body != e.Body && !restored {
 				c.fail(e.At, "%s was both %s and %s", e.ID, body, e.Body)
 			}
+			bodies[e.ID] = e.Body
 			continue
 		}
 		bodies[e.ID] = e.Body

@@ -46,3 +46,21 @@ func TestEachLostOrChangedEventFails(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreMayChangeAnEndingOnce(t *testing.T) {
+	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	// Each letter is a body of one id, and the restore comes at the bar.
+	for bodies, want := range map[string]int{"aa|bb": 0, "a|a": 0, "ab|": 1, "|ab": 1, "a|bc": 1, "a|ba": 1} {
+		r := &record.Record{Began: began, EventsDue: true}
+		for i, body := range bodies {
+			if at := time.Duration(i+1) * time.Second; body == '|' {
+				r.Rebuilt = at
+			} else {
+				r.Events = append(r.Events, record.Event{ID: "1", At: at, Body: string(body), Type: "lesson.ended", Timestamp: began})
+			}
+		}
+		if got := Events(r).Violations; got != want {
+			t.Errorf("%s has %d violations, want %d", bodies, got, want)
+		}
+	}
+}

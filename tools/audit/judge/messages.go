@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
@@ -73,6 +74,9 @@ func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int
 	}
 }
 
+// longestOutage is what messages are promised to outlast.
+const longestOutage = 15 * time.Second
+
 // connectWithin is what a device that has left may take to connect again, after its first value from the new owner.
 const connectWithin = record.ShortOutage / 2
 
@@ -85,7 +89,7 @@ func leftBehind(behind, ahead record.Correspondent) (spans []record.Span) {
 				span.To = min(span.To, at)
 			}
 		}
-		if span.To-span.From > record.ShortOutage {
+		if span.To-span.From > longestOutage {
 			span.To = min(span.To, never-connectWithin) + connectWithin
 			spans = append(spans, span)
 		}

@@ -63,7 +63,7 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 
 func TestOnlyALongTearExcusesMessagesAndOnlyUntilTheDeviceCanHaveConnected(t *testing.T) {
 	ahead := record.Correspondent{Epochs: map[uint64]record.Time{2: 1000 * ms}}
-	for followed, want := range map[record.Time][]record.Span{11_000 * ms: nil, 12_000 * ms: {span(1000, 17_000)}} {
+	for followed, want := range map[record.Time][]record.Span{11_000 * ms: nil, 16_000 * ms: nil, 17_000 * ms: {span(1000, 22_000)}} {
 		if got := leftBehind(record.Correspondent{Epochs: map[uint64]record.Time{2: followed}}, ahead); !slices.Equal(got, want) {
 			t.Errorf("a device that followed at %v is excused for %v", followed, got)
 		}
