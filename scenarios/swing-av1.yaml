@@ -14,6 +14,7 @@ events:
   - {at: 40s, set_link: mobile, to: *slow, for: 10s}
 expect:
   pairs.frozen_on_screen: {max: 0.016}
+  pairs.longest_freeze_ms: {max: 2500} # the worst of 480 falls
   pairs.shown_low: {max: 0.145}
   pairs.video_kbps: {min: 630}
   pairs.late_audio: {max: 0.0028}

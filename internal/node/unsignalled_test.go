@@ -274,3 +274,19 @@ func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
 		t.Errorf("%+v became %+v", back, r)
 	}
 }
+
+func TestALessonWithOnlyItsChannelsStaysAwayFromAClosedStandby(t *testing.T) {
+	t.Parallel()
+	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
+	l.urls = append(l.urls, later)
+	l.join()
+	l.nodes["first"].refuse(l.tokens...)
+	l.startClosed(later)
+	knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
+		for end := time.Now().Add(12 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) { // a move takes 9 s
+			if r, err := l.api.Room(t.Context(), "maths"); err != nil || r.Owner != "first" {
+				t.Fatalf("the room is %+v: %v", r, err)
+			}
+		}
+	})
+}

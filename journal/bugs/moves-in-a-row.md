@@ -91,3 +91,4 @@ These still need a new connection, whose offer now comes on the owner's channel 
 A member on TURN keeps no connection, and gets each new one through the present owner's control channel. If that owner fails before it has passed the answer on, and no WebSocket works either,
 the member waits out the 5 s of that connection's set-up, and resumes by its ticket after 6.7 to 6.9 s. The test in `moves.test.js` began its third fault within 0.3 s of the second resume,
 and met this in 5 of 22 runs on two cores and in one full run. It had waited only for the other member's standbys, and now waits for both members'. The case itself is not mended.
+`web/test/moves.test.js`: "before their standbys are back" plays it, and may fail.

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -163,4 +164,23 @@ test("a person's choice", async (t) => {
     ]);
   });
   await closeWithoutErrors([tutor, student]);
+});
+
+test("with the control channel too, a mute stops the media and an unmute passes dead sockets", knownBug("checks-not-proven-steady"), async (t) => {
+  const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
+  const { members } = await cluster.room({}, {});
+  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [watchDevices, watchCanvases, meddleWithSockets])));
+  const each = (/** @type {(tab: Tab) => Promise<unknown>} */ step) => Promise.all(tabs.map(step));
+  const press = () => each((tab) => tab.click("#microphone").then(() => tab.click("#camera")));
+  await each((tab) => Promise.all([tab.plays(1), tab.isWarm()]));
+  await press();
+  await each(async (tab) => {
+    await tab.page.waitForSelector(".tile:not(.self).silent");
+    await stops("its frames", () => total(tab, "outbound-rtp", "video", "framesSent"));
+    assert.equal(await tab.page.evaluate(sent), "");
+    await breakSockets(tab, "dumb");
+  });
+  await press();
+  await each((tab) => tab.plays(1));
+  await closeWithoutErrors(tabs);
 });

@@ -14,14 +14,14 @@ import { Tab } from "./lib/tab.js";
 /** @import { Lesson } from "../sdk/index.js" */
 /** @import { Member } from "./lib/cluster.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
-/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean}} Options */
+/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean, channel?: boolean, skewMs?: number}} Options */
 
 /**
  * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars. AV1 now and then leaves a block
  * as it was (journal/bugs/av1-wrong-blocks.md), so each row has the bits in other places, and most rows decide.
  * @param {{urls: string[], token: string, epoch: number} & Options} options
  */
-async function join({ urls, token, epoch, camera = false, hint = "detail", rows = 5, policy }) {
+async function join({ urls, token, epoch, camera = false, hint = "detail", rows = 5, policy, skewMs }) {
   const [BITS, WIDTH, HEIGHT] = [24, 480, 270];
   const time = () => Date.now() - epoch;
   /** @type {(bit: number, row: number) => number} */
@@ -68,9 +68,9 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       super.addEventListener("message", ({ data }) => JSON.parse(data).people?.[0].small_offset && (alignedBy = lesson.relay));
     }
 
-    /** Chromium is never told the offset, as behind a stalled socket, so it must go by the frames' own times. @param {any[]} args */
+    /** Chromium is never told the offset, as behind a stalled socket, or it is told one that is out by `skewMs`. So it must go by the frames' own times. @param {any[]} args */
     addEventListener(...[type, listener, options]) {
-      const hide = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" && "MediaStreamTrackGenerator" in window ? undefined : value);
+      const hide = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" && "MediaStreamTrackGenerator" in window ? skewMs && value + 90 * skewMs : value);
       const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, hide)) } : event);
       super.addEventListener(type, heed, options);
     }
@@ -315,7 +315,7 @@ test("loss and tiles", async (t) => {
   const epoch = Date.now();
   /** @type {(browser: Browser, member: Member, options?: Options, cores?: number) => Promise<Tab>} */
   async function enter(browser, { urls, token }, options, cores) {
-    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [watchFrameCallbacks, withoutChannel]); // it only lends its origin, and has made no Lesson
+    const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [watchFrameCallbacks, ...(options?.channel ? [] : [withoutChannel])]); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
     if (options?.safari) await tab.page.evaluate(likeSafari);
     await tab.page.evaluate(join, { urls, token, epoch, ...options });
@@ -511,5 +511,20 @@ test("loss and tiles", async (t) => {
     await call(student, "style", "");
     await becomes(student, "moving", LARGE);
     await closeWithoutErrors([tutor, student]);
+  });
+
+  await t.test("with the control channel, or with an offset that is far out, a cover does not step back", knownBug("checks-not-proven-steady"), async () => {
+    for (const options of [{ channel: true }, { skewMs: 250 }, { skewMs: -350 }]) {
+      const { members } = await cluster.room({}, { link: lossy });
+      const [tutor, student] = [await enter(chrome, members[0], { camera: true, channel: true }), await enter(chrome, members[1], options)];
+      await Promise.all([becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
+      const shown = await call(student, "shown");
+      for (const [fault, lines] of /** @type {const} */ ([["none", LARGE], ["stall", SMALL], ["none", LARGE]])) {
+        await call(tutor, "fault", fault);
+        await showsLines(student, shown, lines);
+      }
+      assert.deepEqual(stepsBack(shown), [], JSON.stringify(options));
+      await closeWithoutErrors([tutor, student]);
+    }
   });
 });

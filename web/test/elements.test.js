@@ -201,3 +201,16 @@ test("elements in Chromium", async (t) => {
   });
   await closeWithoutErrors(tabs);
 });
+
+test("with the control channel too, the last picture stays through a move", knownBug("checks-not-proven-steady"), async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { id, members } = await cluster.room({}, {});
+  const tabs = [await Tab.open(browser, `${cluster.info.api}/operator`), await Tab.open(browser, `${cluster.info.api}/operator`)];
+  for (const [i, { urls, token }] of members.entries()) await tabs[i].page.evaluate(join, { urls, token, tutor: i === 0 });
+  await Promise.all([tabs[1].plays(1), ...tabs.map((tab) => tab.isWarm())]);
+  await call(tabs[1], "mark");
+  await cluster.api("PUT", `relays/${(await cluster.node(id, "owner")).id}/drain`);
+  await becomes(tabs[1], "renewed", "lime");
+  assert.ok(!(await call(tabs[1], "seen")).includes("black"));
+  await closeWithoutErrors(tabs);
+});

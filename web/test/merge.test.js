@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "../sdk/rendering/frame-order.js";
 import { Merger } from "../sdk/rendering/merge.js";
 import { Timeline } from "../sdk/rendering/timeline.js";
+import { certainBug } from "./lib/known-bug.js";
 
 /** Between the two encodings' timestamps. */
 const OFFSET = 3_012_051_327;
@@ -63,6 +64,13 @@ test("the picture does not step back between frames that are close together, as 
     }
   }
 });
+
+test("nor does it step back if the offset is far out", certainBug("wrong-offset-steps-back", () => {
+  for (const error of [250, -350]) {
+    const shown = merge((captured) => (captured > 2000 && captured < 2700 ? 2950 : captured + 250), error);
+    assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], `with the offset ${error} ms out`);
+  }
+}));
 
 /** @param {number} bufferMs as for `merge` */
 function coversInStep(bufferMs) {

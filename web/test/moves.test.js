@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -82,7 +83,11 @@ async function joinThroughTurn({ urls, token }) {
   Object.assign(window, { lesson, stall: () => (stalled = true) });
 }
 
-test("a member on TURN follows three moves, though no signalling gets through", async (t) => {
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {boolean} waits whether each fault waits for the standbys of the member on TURN
+ */
+async function followMovesOnTurn(t, waits) {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { id, members: [partner, { urls, token }] } = await cluster.room({}, {});
   const [other, tab] = [await Tab.join(browser, cluster.info.api, partner), await Tab.open(browser, `${cluster.info.api}/operator`)];
@@ -98,9 +103,12 @@ test("a member on TURN follows three moves, though no signalling gets through", 
     process.kill(owner.pid, "SIGSTOP");
     await until(`sound after fault ${fault}`, hears, Boolean, RESUME_WITHIN_MS).finally(() => process.kill(owner.pid, "SIGCONT"));
     // A connection through TURN is never kept, so only the control channel can have brought its successor.
-    await Promise.all([other.isWarm(), tab.isWarm()]);
+    await Promise.all([other.isWarm(), waits && tab.isWarm()]);
   }
-});
+}
+
+test("a member on TURN follows three moves, though no signalling gets through", (t) => followMovesOnTurn(t, true));
+test("so they do if a fault comes before their standbys are back", knownBug("moves-in-a-row"), (t) => followMovesOnTurn(t, false));
 
 test("a former owner that has not heard of the move loses its connections, and is warm again once it has", async (t) => {
   const directory = await mkdtemp(join(tmpdir(), "brightrelay-"));

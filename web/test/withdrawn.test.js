@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -146,4 +147,18 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
     assert.ok(!(await call(viewer, "seen")).includes("red"));
   });
   await closeWithoutErrors(tabs);
+
+  await t.test("with the control channel too, a picture goes and does not come back", knownBug("checks-not-proven-steady"), async () => {
+    const room = await cluster.room({}, {});
+    const [watcher, sender] = [await Tab.open(fox, cluster.info.api), await Tab.open(chrome, cluster.info.api)];
+    for (const [i, { urls, token }] of room.members.entries()) await [watcher, sender][i].page.evaluate(join, { urls, token });
+    for (const [source, off] of [["Screen", "stopTrack"], ["Camera", "cameraOff"]]) {
+      for (const colour of /** @type {const} */ (["red", "blue"])) {
+        await showsOnly(sender, source, colour, watcher);
+        await call(sender, off);
+        await shows("nothing", watcher);
+      }
+    }
+    await closeWithoutErrors([watcher, sender]);
+  });
 });

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -153,6 +154,13 @@ func TestAnOutageDrawsOnlyProbesAndEndsAtOnce(t *testing.T) {
 	if count := len(p.client.datagrams); count > 20+4*60 || total > 10_000+4*60*70 {
 		t.Errorf("%d datagrams and %d bytes went into the outage", count, total)
 	}
+	t.Run("and no more than one short flight", func(t *testing.T) {
+		knownbug.Expect(t, "more-control-traffic-in-an-outage", func(t testing.TB) {
+			if count := len(p.client.datagrams); count > 5+4*60 || total > 6000+4*60*64 {
+				t.Errorf("%d datagrams and %d bytes", count, total)
+			}
+		})
+	})
 	p.cut = false
 	if p.run(probeEvery + 400*ms); len(p.relay.got[Messages]) != 1 {
 		t.Error("the value has not arrived")

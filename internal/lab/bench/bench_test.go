@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
@@ -25,7 +26,7 @@ const (
 	oneShard  = "--shards=1"
 )
 
-func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
+func play(t testing.TB, s *scenario.Scenario, options Options) *Result {
 	t.Helper()
 	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Args: append(options.Cluster.Args, oneShard)}
 	result, err := Run(t.Context(), s, options)
@@ -43,7 +44,7 @@ func play(t *testing.T, s *scenario.Scenario, options Options) *Result {
 // wantRightAnswers asserts what holds however slow the machine is, and then that
 // everyone got in, and came back within the promised 3 s. If the machine was too slow
 // for a part of that to be judged, the test ends as skipped, and says which.
-func wantRightAnswers(t *testing.T, result *Result) {
+func wantRightAnswers(t testing.TB, result *Result) {
 	t.Helper()
 	r := result.Report
 	for _, promise := range []report.Promise{r.Promises.Identical, r.Promises.Budget, r.Promises.Durable} {
@@ -153,7 +154,7 @@ events:
 
 func TestThePromisesHoldOnTURN(t *testing.T) {
 	t.Parallel()
-	result := play(t, parse(t, thinMedia+`
+	wantPromisesOnTURN(t, parse(t, thinMedia+`
 name: turn
 relays: 3
 warmup: 1s
@@ -164,7 +165,34 @@ events:
   - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
   - {at: 0s, remove_member: trios, share: 0.1}
   - {at: 200ms, kill: busiest}
-`), Options{TURN: true})
+`))
+}
+
+func TestThePromisesHoldOnBonds(t *testing.T) {
+	t.Parallel()
+	bonded := parse(t, thinMedia+`
+name: bonds
+relays: 3
+warmup: 10s
+duration: 9s
+links: {stalling: {loss: 0.03, delay: 20ms, stall: {every: 1500ms, for: 130ms}}}
+rooms:
+  - {name: trios, count: 3, people: [{link: clean}, {count: 2, link: stalling}]}
+events:
+  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
+  - {at: 0s, remove_member: trios, share: 0.1}
+  - {at: 200ms, kill: busiest}
+`)
+	knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
+		notes := wantPromisesOnTURN(t, bonded).Part.Notes
+		if !slices.ContainsFunc(notes, func(note string) bool { return strings.Contains(note, "bonds of TURN connections") }) {
+			t.Error("no bond grew")
+		}
+	})
+}
+
+func wantPromisesOnTURN(t testing.TB, s *scenario.Scenario) *Result {
+	result := play(t, s, Options{TURN: true})
 	if i := slices.IndexFunc(result.Part.Notes, func(note string) bool { return strings.HasPrefix(note, noWitness) }); i >= 0 {
 		t.Skip(result.Part.Notes[i])
 	}
@@ -172,6 +200,7 @@ events:
 	if p := result.Report.Promises; p.Resume.Checked == 0 || p.Durable.Checked == 0 || p.Budget.Checked == 0 {
 		t.Error("a promise went unchecked")
 	}
+	return result
 }
 
 func TestPeopleComeGoMoveAndConnectTwice(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 
 	framesPerSecond, audioPerSecond = 25, 50
 	insideVariable                  = "BRIGHTRELAY_TEST_INSIDE"
+	unexcused                       = "faults with no stall excused: "
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -58,7 +60,14 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 				if runtime.NumCPU() >= 4 { // each link's people and relay take most of a core
 					t.Parallel()
 				}
-				runIsolated(t)
+				output := runIsolated(t)
+				t.Run("with no stall excused", func(t *testing.T) {
+					knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
+						if !strings.Contains(output, unexcused+"[]") {
+							t.Error("its first 15 s were out of bounds")
+						}
+					})
+				})
 			} else {
 				fill(t, full)
 			}
@@ -89,9 +98,16 @@ func fill(t *testing.T, full link) {
 	for _, l := range lessons {
 		l.frames.Store(0)
 	}
-	samples := sampleQueue(t, machine)
+	calm, all := sampleQueue(t, machine)
 	elapsed := time.Since(began).Seconds()
+	for _, fault := range full.judge(t, lessons, calm, elapsed) {
+		t.Error(fault)
+	}
+	end := all[0].from + measuredTime
+	t.Logf("%s%q", unexcused, full.judge(t, lessons, slices.DeleteFunc(all, func(s sample) bool { return s.from >= end }), elapsed))
+}
 
+func (full link) judge(t *testing.T, lessons []*lesson, samples []sample, elapsed float64) (faults []string) {
 	var sum queue
 	var seconds, timely, frames, seeing float64
 	var waits []time.Duration
@@ -116,17 +132,18 @@ func fill(t *testing.T, full link) {
 	t.Logf("%.0f%% of the link is used, it drops %.2f%%, and its median queue is %v. %.1f%% of the sound is in time, %.0f%% of the frames come, and %v students see some",
 		100*used, 100*dropped, waits[len(waits)/2], 100*timely, 100*frames, seeing)
 	if dropped > full.mostDropped || waits[len(waits)/2] > full.buffer/2 {
-		t.Error("the link is swamped")
+		faults = append(faults, "the link is swamped")
 	}
 	if timely < full.leastTimely {
-		t.Error("the sound is late")
+		faults = append(faults, "the sound is late")
 	}
 	if used < 0.5 {
-		t.Error("the link is not used")
+		faults = append(faults, "the link is not used")
 	}
+	return faults
 }
 
-func runIsolated(t *testing.T) {
+func runIsolated(t *testing.T) string {
 	command := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 	command.Env = append(os.Environ(), insideVariable+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
@@ -137,6 +154,7 @@ func runIsolated(t *testing.T) {
 	if t.Logf("%s", output); err != nil {
 		t.Fail()
 	}
+	return string(output)
 }
 
 func run(t *testing.T, line string) []byte {
@@ -164,9 +182,9 @@ type sample struct {
 	queue
 }
 
-// sampleQueue returns measuredTime of samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
+// sampleQueue returns measuredTime of calm samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
 // If longestTime has too few others, nothing is excused.
-func sampleQueue(t *testing.T, machine *stalls) (all []sample) {
+func sampleQueue(t *testing.T, machine *stalls) (calm, all []sample) {
 	before, began := readQueue(t), client.Now()
 	for last := began; last-began < longestTime; {
 		time.Sleep(50 * time.Millisecond)
@@ -176,13 +194,13 @@ func sampleQueue(t *testing.T, machine *stalls) (all []sample) {
 		var judged time.Duration
 		for i, s := range samples {
 			if judged += s.to - s.from; judged >= measuredTime && s.to+lateAfter < last { // its sound has had time to come
-				return samples[:i+1]
+				return samples[:i+1], all
 			}
 		}
 		before, last = after, now
 	}
 	time.Sleep(lateAfter)
-	return all
+	return all, all
 }
 
 // lesson is a tutor on an ample link and a student on TURN. One watches the other, whose camera follows the relay's limit.

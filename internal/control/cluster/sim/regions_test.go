@@ -65,11 +65,8 @@ func TestARegionHoldsItsRoomsWhileItHasSpace(t *testing.T) {
 		lessons := w.pairsIn("east", 220) // it admits 240
 		w.run(25 * time.Second)           // in which the idle regions must even nothing out
 		w.expectRegions(lessons, "east", "east", "east")
-		for range 20 { // one by one, so that none spills over for another's booking
-			w.pairsIn("east", 1)
-			w.run(400 * ms)
-		}
-		w.run(2 * time.Second)
+		w.pairsIn("east", 20)
+		w.run(5 * time.Second)
 		lessons = w.pairsIn("east", 50)
 		w.run(5 * time.Second)
 		w.expectRegions(lessons, "middle", "middle", "middle")
