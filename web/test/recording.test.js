@@ -12,6 +12,7 @@ import { test } from "node:test";
 import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -217,6 +218,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     return {
       // Every flash outside the listed gaps has its beep.
       late: [...new Set([...flashes.filter(isWhole), ...due.map((at) => nearest(flashes, at))])].map((flash) => Math.round(nearest(heard, flash) - flash)),
+      unexcused: flashes.filter((at) => isClearOf([...microphone.gaps, ...camera.gaps], at)).map((flash) => Math.round(nearest(heard, flash) - flash)),
       frozenAt: frozen(flashes),
       wouldNotice: frozen(flashesIn([...levels].fill(levels[from], from, from + 2 * FPS))).length > 0,
     };
@@ -237,5 +239,8 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       assert.deepEqual({ frozenAt, wouldNotice }, { frozenAt: [], wouldNotice: true });
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
     }
+  });
+  await t.test("so it is beside a page's stalls, at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
+    for (const { unexcused } of people) assert.ok(unexcused.length >= LEAST_FLASHES && unexcused.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${unexcused} ms`);
   });
 });
