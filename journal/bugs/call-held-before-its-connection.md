@@ -1,6 +1,6 @@
 # A call with no deadline that is held out of the node's sight undoes a later change
 
-**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one below.
+**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one that was expected to fail.
 
 **Found by.** A model-run review of the cures for late calls.
 
@@ -10,7 +10,7 @@
 
 **Fix.** Only the caller knows when it gave up, and `Brightrelay-Deadline` says so. The manual had advised a wait of 20 s in its place, which was false.
 
-**Test.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothing`, expected to fail.
+**Test.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline` in `internal/control/api`, and `TestAHeldCallWithNoDeadlineLandsLikeANewOneAndRevivesNoToken` in `internal/control/api`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** A second after the last large frame, a small one waits 200 ms at most, about as long as the sound. The queue needs no limit then.
 
-**Test:** `web/test/adapt.test.js`: "with the small encoding alone".
+**Test:** `web/test/merge.test.js`: "with the small encoding alone".
 
 **Cost:** None.
 

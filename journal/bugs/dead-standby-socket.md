@@ -10,7 +10,7 @@
 
 **Fix:** on a standby the word that arrived last holds, by whichever way (`internal/control/signal/said.go`). That serves released clients too. A client replaces the standby's socket along with a silent owner's, and after a minute of its own silence. A new owner's socket gets 2 s to bring the route, and the Go client shows its roster only after that route.
 
-**Test:** `TestOnAStandbyTheWordThatArrivedLastHolds` in `internal/control/signal`, and `sockets.txt` in `internal/client/failover/testdata`.
+**Test:** `TestOnAStandbyTheReportThatArrivedLastHolds` in `internal/control/lesson`, and `sockets.txt` in `internal/client/failover/testdata`.
 
 **Cost:** one more dial, and one read of the store, for each owner's socket that falls silent.
 

@@ -1,6 +1,6 @@
 # A node that hears no peer forgets a relay that others hear
 
-**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches below are those that it replaced.
 
 **Found by:** a model-run outside test of the operator's tools, as a lead that it saw once or twice.
 
@@ -10,7 +10,7 @@
 
 **Fix:** a node that hears no peer while another node's member of the store answers knows that it is the deaf one, and answers `unavailable`. The tester's case is then refused.
 
-**Test:** `TestANodeThatHearsNoPeerForgetsNoRelay` in `internal/node`, which fails without the fix. No test plays what is open.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestAForgetIsRefusedWhileAnyNodeHearsTheRelay` in `internal/node`.
 
 **Cost:** while no heartbeats pass between any of the running nodes, none can forget a relay.
 

@@ -10,7 +10,7 @@
 
 **Fix:** while any registered relay may claim, neither upkeep nor the sweep removes the record of a room that has ever run (`Planner.unserved`). Only the call that has every confirmation does. Expiry had the same hole, and waits too.
 
-**Test:** `TestNoRecordGoesByItselfWhileARelayMayCarryItsRoomByAClaim` in `internal/control/cluster/plan`.
+**Test:** none now. It went with the fix, when upgrades straight from bcdecc3 ceased to be supported.
 
 **Cost:** such rooms do not expire until the last node of bcdecc3 is upgraded or forgotten.
 

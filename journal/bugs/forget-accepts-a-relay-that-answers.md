@@ -10,7 +10,7 @@
 
 **Fix:** the origin, live or salvaged, has `urls`. The store keeps them while it awaits those relays, and hands them on to its own backups.
 
-**Test:** `TestALeftOutRelayIsNotForgottenWhileItAnswersAtItsURL` in `internal/node`, and `TestARelayOfAnotherStoreIsAwaitedOnceAndTheNextBackupNamesIt` in `internal/store`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestTheWaitOfARestoreIsNotEndedWhileAnEarlierRelayAnswers` in `internal/node`.
 
 **Cost:** a cluster that only tries out a backup cannot forget the live cluster's relays if it reaches them. It needs a copy of the file without `urls`.
 

@@ -1,6 +1,6 @@
 # A relay that was forgotten during a restore was awaited again
 
-**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch below.
 
 **Found by:** a model-run outside test of 5cfdcbc.
 
@@ -11,7 +11,7 @@
 **Fix:** every page [carries the origin](old-command-drops-origin.md), and the store remembers which of that backup's relays it has awaited or had as its own. After a page is stored, the node takes those that
 are neither awaited nor registered off its rooms. `Forget` ends the wait first and lists the relay's rooms afterwards, so a page that is stored at the same moment is mended by one of the two.
 
-**Test:** `TestARelayThatIsForgottenDuringARestoreStaysForgotten` in `internal/node`, for a backup of another store and of the same. No test forces the two to overlap.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestOnlyTheOperatorEndsTheWaitOfARestore` in `internal/node`. No test forces the two to overlap.
 
 **Cost:** up to four more reads for a page, and a second write for a room that listed a forgotten relay.
 

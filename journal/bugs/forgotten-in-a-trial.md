@@ -1,6 +1,6 @@
 # Relays that were forgotten to try a backup out were never awaited again
 
-**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch below.
 
 **Found by:** a model's reading of the code.
 
@@ -11,7 +11,7 @@
 **Fix:** it goes by a digest of the whole origin, which now has the backup's revision. The trial's copy has no URLs, so even its own original counts as another backup.
 A backup of this store from a revision that it has not reached shows that the store went back, and is awaited like another store's.
 
-**Test:** `TestARelayThatWasForgottenInATrialIsAwaitedAfterAnyOtherBackup` in `internal/store`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestOnlyABackupWhoseMarkTheStoreHasBeginsNoWait` in `internal/store`.
 
 **Cost:** a relay that is gone must be forgotten once for each backup that lists it. The last 16 restores are remembered.
 

@@ -10,7 +10,7 @@
 
 **Fix:** while a node of bcdecc3 is registered, a route with a later epoch and no later revision may be a claim, and releases nothing. The record says when `seen` last released the room (`outran`). Every refusal of this rule is `unavailable`.
 
-**Test:** `TestTheRouteOfAClaimThatIsNotStoredYetReleasesNoRoom`, `TestARoomThatWasRestoredInANodesRunStillOutrunsARoute` and `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/control/cluster`. The outside test's script released 2 rooms just before the fix, and none in 3 runs with it. The restored room was not played on real nodes.
+**Test:** `TestARoomThatWasRestoredInANodesRunStillOutrunsARoute` and `TestARoomOutrunsARouteAboveItsRecordOnceInANodesRun` in `internal/control/cluster`. A third, of a claim's route, went with the support for bcdecc3. The outside test's script released 2 rooms just before the fix, and none in 3 runs with it. The restored room was not played on real nodes.
 
 **Cost:** one more field in the record. If a store goes back while a node of bcdecc3 is registered, a client whose route looks like a claim waits until the upgrade ends. One whose epoch is ahead of the clock waits for the clock, where it was told to join again.
 

@@ -10,7 +10,7 @@
 
 **Fix:** it adds the silent relays that the store awaits, as the wait does.
 
-**Test:** `TestARestoreThatDoesNotWaitNamesARelayThatOnlyItsOriginLists` in `internal/node`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestOnlyTheOperatorEndsTheWaitOfARestore` in `internal/node`.
 
 **Cost:** one more read for each such page.
 

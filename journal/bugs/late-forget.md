@@ -1,6 +1,6 @@
 # A late `relays forget` forgot the relay's next process
 
-**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches below are those that it replaced.
 
 **Found by:** a model-run outside test of the core.
 
@@ -26,7 +26,7 @@ A later model-run outside test cut the node off for 6 s in place of the pause. T
 
 **Fix:** the command makes one try, which holds with nodes of any release. For programs and earlier commands, a node remembers for five minutes which process an unfinished forget was about, and refuses the repeat once if the relay has another.
 
-**Test:** `TestTheCommandDoesNotRepeatAForget` in `cmd/brightrelay`, and `TestTheRepeatOfAForgetIsAboutTheSameProcess` in `internal/node`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestAForgetNamesOnlyTheProcessThatItWasGiven` in `cmd/brightrelay`.
 
 **Cost:** after `unavailable`, the operator runs the command again. A repeat at another node is a new forget, and the manual says so. A try is dated by its first read, so one that is held up before that, for at most its deadline of 12 s, is about the process that it then finds.
 
@@ -34,7 +34,7 @@ A later model-run outside test cut the node off for 6 s in place of the pause. T
 
 ## The repeat at another node
 
-**State:** fixed. `TestTheRepeatOfAForgetAtAnotherNodeIsAboutTheSameProcess` had played it as expected to fail.
+**State:** fixed. A test had played it as expected to fail.
 
 **Cause:** only the node that took the first try knew of it. No node knew of a try that a starting node had refused, or of a success whose answer was lost.
 
@@ -42,7 +42,7 @@ A later model-run outside test cut the node off for 6 s in place of the pause. T
 if the process is under five minutes old and the store knew its name before: by an entry, a deleted entry's fence, a room or a backup. The entry's `unmistaken` notes that refusal for all nodes.
 Age goes by the process's date and by when the node saw it appear, so one wrong clock does not hide it.
 
-**Test:** that one, `TestAForgetThatMayBeMeantForAnEarlierProcessIsRefusedOnce`, `TestAForgetThatNamesItsProcessMeetsNoOther` and `TestAProcessIsYoungIfItWasSeenToAppearWhateverItsClockSays` in `internal/node`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestAForgetEndsAWaitOnlyIfItNamesTheLatestProcess` in `internal/node`.
 
 **Cost:** a program that names no process, or an earlier release's command, gets one `relay_alive` for a relay that died within five minutes of a restart. So it does for any young process of an earlier release,
 and for a new name whose fence a deleted room shares. A node reads the store once more as it starts, and the command lists the relays first. Each run of the command is a new word, so the operator checks again before the next.
@@ -62,7 +62,7 @@ and would leave every earlier program unable to forget such a relay meanwhile. `
 
 **Fix:** the command names the process only if the list came within a second by its own stopwatch. Otherwise it names none, and the node refuses a young successor once. A stale list needs no rule, since it can only name an earlier process.
 
-**Test:** `TestTheCommandDoesNotNameAProcessFromALateList` in `cmd/brightrelay`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestAForgetNamesOnlyTheProcessThatItWasGiven` in `cmd/brightrelay`.
 
 **Cost:** after a slow list, a relay that died within five minutes of a restart needs a second run. A process that starts within that second is still named, and is forgotten if it has fallen silent by the time that the node listens. Nodes of 1fc6ab4 and earlier have no such refusal.
 

@@ -10,7 +10,7 @@
 
 **Fix.** If the owner's word overrules a standby's socket for a second, the standby closes that socket. The client's next one says what holds, and that is passed on. A socket that has said only one state is left open, so this cannot repeat by itself.
 
-**Test.** `TestAStandbyWhoseSocketIsOverruledHasTheClientSayAgainWhatHolds` in `internal/control/signal`.
+**Test.** `TestAStandbyWhoseChannelIsOverruledHasTheClientSayAgainWhatHolds` in `internal/control/lesson`.
 
 **Cost.** Such an unmute takes two seconds and a dial. A standby's socket that is a second behind the owner's at a change of state is dialled again.
 

@@ -14,7 +14,7 @@ A `leave` on a dial that was still waiting for the store was read only if it bea
 
 Against a crash, a relay gives a copy of a `leave` to one live peer at its next upkeep, if a former owner lists that client, or if the word came by no session. The peer counts the 3.5 s anew, and stores it like its own. A `switched` needs no copy, since its client says it again.
 
-**Test:** `TestAWordThatThisRelayCannotStoreAsTheOwnerIsPassedOnOnceItIsInForce` in `internal/control/signal`. `TestALeaveIsStoredThoughItsRelayStopsRightAfterIt` and `TestALeaveOnADialThatWaitsForTheStoreCounts` in `internal/node`.
+**Test:** `TestADepartureThatThisRelayCannotStoreAsTheOwnerIsPassedOnOnceItIsInForce` in `internal/control/lesson`. `TestALeaveIsStoredThoughItsRelayStopsRightAfterIt` and `TestALeaveOnADialThatWaitsForTheStoreCounts` in `internal/node`.
 `TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt` there crashes the relay 1 s after words on sockets, and after posted ones.
 
 **Cost:** a stop may take up to 6.5 s longer. A word that waits for a takeover costs a read of the store each second. A copy costs a share of one call to a peer, and a read there. A peer of 4f52032 or earlier drops it.

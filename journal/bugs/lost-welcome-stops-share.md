@@ -10,7 +10,7 @@
 
 **Fix:** The SDK has the feature `says_all`, so its silence changes nothing. For other clients, silence empties the roster's state as before, but does not stop a screen's packets.
 
-**Test:** `TestWhatAClientLeavesUnsaidOnItsNewSocketIsEmpty` in `internal/control/signal`, for `says_all`, and `web/test/tracks.test.js`. No test holds the rule for other clients' screens.
+**Test:** `TestWhatAClientLeavesOutOnItsNewChannelIsEmpty` in `internal/control/lesson`, for `says_all`, and `web/test/tracks.test.js`. No test holds the rule for other clients' screens.
 
 **Cost:** One more name in `features`, which earlier relays ignore.
 

@@ -10,7 +10,7 @@
 
 **Fix:** while changes wait for every relay, the gauge is at least 1 for each that has been silent for 10 s.
 
-**Test:** `TestDuringAnUpgradeAChangeWaitsForEveryRelay` in `internal/node`.
+**Test:** none now. It went with the fix, when upgrades straight from bcdecc3 ceased to be supported.
 
 **Cost:** none. The figure is then a lower bound, since counting would read the whole store.
 

@@ -1,6 +1,6 @@
 # A relay's old entry in the registry ended the wait for it
 
-**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch and the test below.
+**State:** fixed. [One rule for all waits](../ending-a-wait.md) has since replaced the patch below.
 
 **Found by:** a model's reading of the code, during an outside test.
 
@@ -10,7 +10,7 @@
 
 **Fix:** the wait ends only when a node hears the relay in its own cluster (`api.LeftOut`). To forget a relay, a node listens at both the registry's URL and the backup's.
 
-**Test:** `TestAnOldEntryInTheRegistryDoesNotEndTheWaitForARelay` in `internal/node`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestOnlyTheOperatorEndsTheWaitOfARestore` in `internal/node`.
 
 **Cost:** a relay that joined the new store and stopped before the restore is awaited until it is back or forgotten. While any is awaited, each change also asks who is alive.
 

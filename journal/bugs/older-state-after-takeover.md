@@ -10,7 +10,7 @@
 
 **Fix:** A `switched` shows that its socket has brought all that was sent on it, so that socket's last state and views hold again. A dead socket is replaced, and the client says all anew.
 
-**Test:** `TestAnOlderWordThatReachedTheOwnerLateDoesNotOutlastTheTakeover` in `internal/control/signal`.
+**Test:** `TestAnOlderReportThatReachedTheOwnerLateDoesNotOutlastTheTakeover` in `internal/control/lesson`.
 
 **Cost:** In that case the track comes back one round trip after the takeover.
 

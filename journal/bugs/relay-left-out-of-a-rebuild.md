@@ -1,6 +1,6 @@
 # A relay that was cut off during a rebuild served a removed member
 
-**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches and tests below are those that it replaced.
+**State:** fixed by [one rule for all waits](../ending-a-wait.md). The patches below are those that it replaced.
 
 **Found by:** the audit, in its generated rounds.
 
@@ -15,8 +15,8 @@ A room whose lesson the backup shows also lists its relay as a former owner (`Ro
 A relay that the backup does not list is in no record that the new store has. The new cluster gets the same packets whether or not it exists, so it would have to keep every change pending for ever.
 Only the operator can know, and the runbook's first step is to stop every node. A backup that is salvaged from a disk lists the relays as of the loss.
 
-**Test:** `TestChangesAfterARebuildWaitForARelayThatWasLeftRunning` in `internal/lab/control`, and `TestARelayOfAnotherStoreIsAwaitedOnceAndTheNextBackupNamesIt` in `internal/store`.
-The last part of `TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt` in `internal/node` plays a relay that the backup does not list, and is expected to fail.
+**Test:** `TestChangesAfterARebuildWaitForARelayThatWasLeftRunning` in `internal/lab/control`.
+The present rule has `TestOnlyTheOperatorEndsTheWaitOfARestore` in `internal/node`.
 
 **Cost:** each change through the API makes one more read, of one member, beside its wait for relays. After a restore into another cluster, all changes there are `pending` until each relay of the backup is back or forgotten. They are stored, and lessons start.
 

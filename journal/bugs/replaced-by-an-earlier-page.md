@@ -12,7 +12,7 @@ There was a second way: a dial that was given up and came late made its client l
 **Fix:** a stay keeps out only the clients that the room knew when its session began, and that have not been let in since (`Room.Replaces`). Any other older client gets `replaced` only if the present one answers a ping now.
 If that does not, and its media was up, the dial gets `unavailable` until the session ends. A session that shows no life does not change the age of an earlier one.
 
-**Test:** `TestAClientIsNotReplacedByOneThatHadGoneBeforeItCame` in `internal/node`, and those in `internal/control/signal/stays_test.go`. On real nodes, all 8 now get in after 5 s, and all 8 are still refused while the other client lives.
+**Test:** `TestAClientIsNotReplacedByOneThatHadGoneBeforeItCame` in `internal/node`, and those in `internal/control/lesson/devices_test.go`. On real nodes, all 8 now get in after 5 s, and all 8 are still refused while the other client lives.
 
 **Cost:** such a refusal takes one more round trip. A younger client whose media is not up yet, and that takes over 2 s to answer, must dial again.
 

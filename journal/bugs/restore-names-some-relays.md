@@ -10,7 +10,7 @@
 
 **Fix:** that answer names the silent relays that may carry the page's rooms. The command then gives one try to each page that named a relay which it has not asked about.
 
-**Test:** `TestAPendingRestoreNamesTheRelaysOfEveryPage` in `cmd/brightrelay`, and the end of `TestARelayThatIsForgottenDuringARestoreStaysForgotten` in `internal/node`.
+**Test:** `TestAPendingRestoreNamesTheRelaysOfEveryPage` in `cmd/brightrelay`.
 
 **Cost:** up to 3 s for each further relay.
 

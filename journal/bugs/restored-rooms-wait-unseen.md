@@ -10,7 +10,7 @@
 
 **Fix:** the first live relay by name also counts the rooms of relays that are not registered. A restore names all that it waits for.
 
-**Test:** `TestChangesToARestoredRoomWaitForARelayThatMayStillCarryIt` in `internal/node`.
+**Test:** the first went with its patch. [The present rule](../ending-a-wait.md) has `TestARelayThatOnlyARoomNamesIsCountedAndCanBeForgotten` in `internal/node`.
 
 **Cost:** on that relay, one small read for each registered relay every 5 s.
 

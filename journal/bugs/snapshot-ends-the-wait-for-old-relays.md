@@ -12,7 +12,7 @@ It took either new machines with the old names, or a new store that had passed t
 **Fix:** `/healthz` names the process too, and at an earlier URL any other process than the registry's is a namesake.
 `restore` gives the backup's mark, and a store that lacks it waits for the backup's relays like any other store. The mark is in the query, since released nodes refuse an unknown field in the body.
 
-**Test:** `TestANamesakeIsAwaitedThoughItsStoreHasTheSameIdentity` and `TestABackupIsOfTheStoresPastOnlyIfTheStoreHasItsMark` in `internal/node`, and `TestARestoreGivesTheBackupsMarkInItsFirstCall` in `cmd/brightrelay`.
+**Test:** `TestAnEarlierRelayIsKnownByItsProcessThoughItsStoreHasTheSameIdentity` in `internal/node`, `TestOnlyABackupWhoseMarkTheStoreHasBeginsNoWait` in `internal/store`, and `TestARestoreGivesTheBackupsMarkInItsFirstCall` in `cmd/brightrelay`.
 
 **Cost:** one more read in a restore. A store's own backup that is over 1,000 backups old now waits for those of its relays that are not heard.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a takeover empties what the standby's socket has left unsaid for a second, unless the old owner was told something after that socket's welcome (`internal/control/signal/said.go`).
 
-**Test:** `TestATakeoverEmptiesWhatANewSocketLeftUnsaidUnlessTheOwnerWasToldSince` in `internal/control/signal`.
+**Test:** `TestATakeoverEmptiesWhatANewChannelLeftOutUnlessTheOwnerWasToldSince` in `internal/control/lesson`.
 
 **Cost:** such a track returns up to a second after the welcome.
 

@@ -11,7 +11,7 @@ The room waited for three tries at the owner.
 
 **Fix:** a client's word on that socket that it is searching counts as such a dial does.
 
-**Test:** `TestTheOwnersWordAndASearchMakeAComplaintAtAStandbyWithNoConnections` in `internal/control/signal`. On real processes, eight cuts then took 2.1 to 2.9 s.
+**Test:** `TestTheOwnersReportAndASearchMakeAComplaintAtAStandbyWithNoConnections` in `internal/control/lesson`. On real processes, eight cuts then took 2.1 to 2.9 s.
 
 **Cost:** none. Clients of ce391a4 and earlier do not say that they search, and still wait.
 

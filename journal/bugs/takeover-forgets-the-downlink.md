@@ -13,7 +13,7 @@ A link that 36 students shared at 0.4 of their need was offered 2.4 times its ca
 **Fix:** `media.Downlink` has a short link's estimate and the videos that it holds back. The owner mirrors it when either has changed, at most once in 2 s, and not during an outage, which may be its own.
 The new owner starts from it. For 2 s, while keyframes inflate the rates, it lowers nothing, and raises only on a probe. A standby of an earlier release ignores the field.
 
-**Test:** `takeover_test.go` in `internal/lab/edgecases`, on `sim`'s new `Takeover`, and `TestStandbysLearnOfAShortDownlink…` in `internal/control/signal`.
+**Test:** `takeover_test.go` in `internal/lab/edgecases`, on `sim`'s new `Takeover`, and `TestStandbysLearnOfAShortDownlink…` in `internal/control/lesson`.
 On real processes, the slow student's longest standstill in five crashes was 0.51 s. The shared link's peak was 1.16, and 0.55% of the sound was late, which is about the gaps themselves.
 
 **Cost:** one more call to the standbys for a room, each 2 s at most, while one of its short links changes. A link that has become short in the last 2 s is not yet known there.

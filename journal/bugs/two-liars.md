@@ -1,6 +1,6 @@
 # Two clients that lie about `switched` go on hearing each other after a removal
 
-**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one below.
+**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one that was expected to fail.
 
 **Found by:** the project itself, and a model-run outside test of the protocol made it repeat.
 
@@ -16,7 +16,7 @@
 
 So neither side can act on case 2 without breaking case 1 or case 3. Only members who all lie are affected, and they choose to send to each other, as they could without any relay. One honest client keeps the change pending.
 
-**Test:** `TestARemovalReachesTwoClientsThatLieAboutLeavingACutOffRelay` in `internal/node`, which is expected to fail.
+**Test:** `TestClientsThatAllLieKeepOnlyTheirSessionsOnTheCutOffRelayAndOnlyWhileItIsCutOff` in `internal/node`.
 
 **Cost:** none.
 

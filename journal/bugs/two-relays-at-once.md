@@ -10,7 +10,7 @@
 
 **Fix:** it says `searching` there. That counts only at a standby that hears no peer, and only if most of that owner's rooms agree. Earlier relays ignore the message.
 
-**Test:** `TestASearchMovesARoomOnlyToAStandbyThatHearsNoPeer` in `internal/control/cluster/plan`, `TestAClientsWordThatItIsSearchingStandsForAWhileAndIsNoComplaint` in `internal/control/signal`, and the scripts in `internal/client/failover/testdata`.
+**Test:** `TestASearchMovesARoomOnlyToAStandbyThatHearsNoPeer` in `internal/control/cluster/plan`, `TestAClientsMessageThatItIsSearchingStandsForAWhileAndIsNoComplaint` in `internal/control/lesson`, and the scripts in `internal/client/failover/testdata`.
 
 **Cost:** one more message in the protocol.
 

@@ -14,7 +14,7 @@ Unreadable calls fail every change to their room, until they are swept or the ro
 The other records were read for the same mistake. A room fails its calls, a relay drops a room whose copy is damaged, and a damaged handover releases the room.
 A damaged count of epochs falls back on the clock, as in a rebuilt store. These stay as they are. So does a salvage after a damaged page, which may lack a relay as it may any room, and fails with that warning.
 
-**Test:** `TestChangesWaitForTheOperatorIfTheListOfLeftOutRelaysCannotBeRead` in `internal/node`, and `garbled_test.go` in `internal/store`.
+**Test:** `TestChangesWaitForTheOperatorIfTheRecordOfWaitsCannotBeRead` in `internal/node`, and `garbled_test.go` in `internal/store`.
 
 **Cost:** such damage needs one command from the operator, where there is no other member to answer.
 

@@ -49,7 +49,9 @@ const (
 var simulations = []string{"internal/dataplane/channel", "internal/control/cluster/sim", "internal/lab/edgecases", "internal/lab/school", "scenarios"}
 
 // Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
-var goTest = []string{"go", "test", "-count=1", "-vet=off"}
+var goTest = []string{"go", "test", "-count=1", "-vet=off", "-json"}
+
+var nodeTest = []string{"node", "--test", "--test-reporter=spec"}
 
 type job struct {
 	name    string
@@ -75,17 +77,21 @@ func findJobs(testFlags, targets []string) ([]job, error) {
 		switch dir := filepath.Dir(path); {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", "bin", "dist", "node_modules", "testdata"}, entry.Name()):
+		case holdsNoTests(entry):
 			return fs.SkipDir
 		case entry.Name() == "go.mod" && dir != ".":
 			jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, []string{"./..."})...))
 		case strings.HasSuffix(path, ".test.js"):
-			jobs = append(jobs, newJob("node "+path, ".", "node", "--test", "--test-reporter=spec", path))
+			jobs = append(jobs, newJob("node "+path, ".", slices.Concat(nodeTest, []string{path})...))
 		}
 		return nil
 	})
 	slices.SortStableFunc(jobs, func(a, b job) int { return b.seconds - a.seconds })
 	return jobs, err
+}
+
+func holdsNoTests(entry fs.DirEntry) bool {
+	return entry.IsDir() && slices.Contains([]string{".git", "bin", "dist", "node_modules", "testdata"}, entry.Name())
 }
 
 func packageJobs(testFlags []string) (jobs []job, _ error) {

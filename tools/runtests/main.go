@@ -52,7 +52,7 @@ func main() {
 		log.Fatal(err)
 	}
 	if failed := runAll(jobs, lanesOf(cores), os.Stdout); len(failed) > 0 {
-		log.Fatalf("== FAILED: %s", strings.Join(failed, ", "))
+		os.Exit(1)
 	}
 }
 
@@ -72,6 +72,7 @@ func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
 		queue <- j
 	}
 	close(queue)
+	var total results
 	var reporting sync.Mutex
 	var running sync.WaitGroup
 	began, took := time.Now(), make([]time.Duration, len(lanes))
@@ -83,7 +84,9 @@ func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
 				output, err := j.run(cores)
 				took[lane] = time.Since(began)
 				verdict := "passed"
+				counted, output := read(output, err != nil)
 				reporting.Lock()
+				total.add(j.name, counted)
 				if err != nil {
 					verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, j.name)
 				} else {
@@ -98,6 +101,7 @@ func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
 	for lane, cores := range lanes {
 		fmt.Fprintf(out, "== lane %d, on cores %v, took %.0f s\n", lane, cores, took[lane].Seconds())
 	}
+	total.print(out, failed)
 	return failed
 }
 
