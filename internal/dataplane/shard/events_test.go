@@ -6,14 +6,15 @@ import (
 )
 
 func TestARoomThatIsSlowToTakeItsEventsDelaysNoOther(t *testing.T) {
-	r, taken := newRig(t, 1), make(chan struct{})
-	for _, take := range []func(Event){func(Event) { <-t.Context().Done() }, func(Event) { close(taken) }} {
-		room := r.room(false)
-		(&Session{shard: room.shard, room: room, config: SessionConfig{OnEvent: take}}).emit(Event{})
-	}
-	select {
-	case <-taken:
-	case <-time.After(time.Minute):
-		t.Error("the second room's event has not come")
+	r := newRig(t, 1)
+	for i := range 2 {
+		room, taken := r.room(false), make(chan struct{})
+		takeSlowly := func(Event) { close(taken); <-t.Context().Done() }
+		(&Session{shard: room.shard, room: room, config: SessionConfig{OnEvent: takeSlowly}}).emit(Event{})
+		select {
+		case <-taken:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("the event of room %d has not come", i)
+		}
 	}
 }
