@@ -3,7 +3,6 @@ package store_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,8 +23,10 @@ func TestRoomsWithLargeRecordsAreWrittenTogether(t *testing.T) {
 	}
 	patiently(t, func() (_ any, err error) {
 		results := s.UpsertMany(t.Context(), ids, func(r *room.Room) error {
-			r.Owner, r.Standby, r.SecondStandby = "a", "b", "c"
-			r.Attendance.Stays = slices.Repeat([]room.Stay{{Member: strings.Repeat("m", room.MaxIDLength), From: 1e12, Until: 1e12, Final: true}}, room.MaxStays)
+			r.Clients, r.Former = []string{strings.Repeat("x", 8<<10)}, nil
+			for _, relay := range "abcdefghijkl" { // each gets a copy, which is cheaper to make than a larger record
+				r.Former = append(r.Former, room.Former{Relay: string(relay)})
+			}
 			return nil
 		})
 		ids = nil
