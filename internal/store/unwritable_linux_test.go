@@ -142,19 +142,8 @@ func TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog(t *testing.T) {
 		foundBeside(t, func(c *storetest.Cluster) func() {
 			mount(t, c.Dir(0), "tmpfs", "size=40m", 0)
 			c.Start(0)
+			awaitWaiting(t, c.Stores[0], "its disk: ")
 			return func() { must(t, unix.Mount("", c.Dir(0), "", unix.MS_REMOUNT, "size=512m")) }
-		})
-	}
-}
-
-func TestAStoreIsFoundedThoughTheFirstDiskFailsWhileItsMemberWaits(t *testing.T) {
-	t.Parallel()
-	if withOwnMounts(t) {
-		foundBeside(t, func(c *storetest.Cluster) func() {
-			c.Start(0)
-			awaitWaiting(t, c.Stores[0], "to compare disks")
-			mount(t, c.Dir(0), "", "", unix.MS_BIND, unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY)
-			return func() { must(t, unix.Mount("", c.Dir(0), "", unix.MS_BIND|unix.MS_REMOUNT, "")) }
 		})
 	}
 }

@@ -20,4 +20,4 @@ A member of an earlier release never says that it cannot write, and is not passe
 **What failed:** only passing over the first member. Without the second survey, the test's member founds a store beside another.
 
 **Also fixed:** a model-run outside test of the fix found two more ways (2 of 2 each). With 40 MB free, the first disk passed the probe of 16 MB, and its member then failed again and again to make a log of 64 MB. And a disk that froze while its member waited for the others still founded, and hung.
-An empty disk is now probed for the log's size too, and again just before founding. The tests are `TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog` and `TestAStoreIsFoundedThoughTheFirstDiskFailsWhileItsMemberWaits` in `internal/store`.
+An empty disk is now probed for the log's size too, and again just before founding. The tests are `TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog` in `internal/store`, and `TestAMemberWhoseDiskFailsWhileItWaitsLeavesTheFoundingToAnother` in `internal/store/member`.

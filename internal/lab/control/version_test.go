@@ -20,11 +20,14 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	}
 	s, _ := startPrevious(t)
 	lesson, nodes, present := s.call("lesson"), s.local.Nodes, harnesstest.Binary(t)
-	restart := func(node *harness.Node, program string) {
-		must(t, node.Terminate(t.Context()))
+	start := func(node *harness.Node, program string) {
 		must(t, os.Remove(s.installed))
 		must(t, os.Symlink(program, s.installed))
 		must(t, node.Restart(harness.KeptDisk))
+	}
+	restart := func(node *harness.Node, program string) {
+		must(t, node.Terminate(t.Context()))
+		start(node, program)
 	}
 	replace := func(node *harness.Node, program string) {
 		restart(node, program)
@@ -74,5 +77,7 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	if !strings.Contains(string(said), "upgrade it") || strings.Contains(string(said), "joined the cluster") {
 		t.Errorf("under a new name, the previous program said:\n%s", said)
 	}
-	replace(last, present)
+	start(last, present) // the previous program has exited
+	s.awaitReady()
+	must(t, lesson.awaitAudio(t.Context()))
 }

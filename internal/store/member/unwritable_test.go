@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,13 +50,39 @@ func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(a.status(name)))))}, nil
 }
 
+func emptyMember(t *testing.T, name string) *server {
+	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys")))
+	config := Config{Name: name, Members: map[string]string{"a": "127.0.0.1:1", "b": "127.0.0.1:2", "c": "127.0.0.1:3"}, Dir: t.TempDir(), KeysDir: keys.Dir}
+	m := must(newServer(orders{Config: config}, must(net.Listen("tcp", "127.0.0.1:0")), slog.New(slog.DiscardHandler)))
+	t.Cleanup(func() { halt(m) })
+	return m
+}
+
+func TestAMemberWhoseDiskFailsWhileItWaitsLeavesTheFoundingToAnother(t *testing.T) {
+	t.Parallel()
+	m := emptyMember(t, "a")
+	m.peers.Transport = answering{m.roster(), func(string) status {
+		must(0, os.MkdirAll(filepath.Join(m.config.Dir, "probe"), 0o700)) // so that file cannot be made again
+		return status{}
+	}}
+	var starting sync.WaitGroup
+	starting.Go(func() { _ = m.recoverAndStart(t.Context()) })
+	t.Cleanup(starting.Wait)
+	eventually(t, "a wait for its disk", func() bool {
+		if m.etcd.Load() != nil {
+			t.Fatal("it has founded the store")
+		}
+		return strings.HasPrefix(m.state().Waiting, "its disk: ")
+	})
+	if said := must(m.status()); said.Founding || !said.Unwritable {
+		t.Errorf("it tells the others %+v", said)
+	}
+}
+
 // The second member passes over the first, whose disk is then mended. That one says that it founds the store just after it was asked.
 func TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain(t *testing.T) {
 	t.Parallel()
-	keys := must(pki.Generate(filepath.Join(t.TempDir(), "keys")))
-	config := Config{Name: "b", Members: map[string]string{"a": "127.0.0.1:1", "b": "127.0.0.1:2", "c": "127.0.0.1:3"}, Dir: t.TempDir(), KeysDir: keys.Dir}
-	m := must(newServer(orders{Config: config}, must(net.Listen("tcp", "127.0.0.1:0")), slog.New(slog.DiscardHandler)))
-	t.Cleanup(func() { halt(m) })
+	m := emptyMember(t, "b")
 	var asked atomic.Int32
 	m.peers.Transport = answering{m.roster(), func(name string) status {
 		if name != "a" {
