@@ -9,6 +9,7 @@
 **Cause:** the snapshot held a running lesson, which had since been billed. Nobody had watched its visits end, so they were estimated up to the restart, and the next join continued them.
 
 **Fix:** a starting node notes if the store has had no word of lessons for 15 s. A lesson from before then ends at the first join, unless one of its own clients is back. A client that is back shows that the lesson never ended.
+At cluster version 3, visits also end where that word ceased, which by itself ends the lesson. The first rule covers snapshots of version 2.
 
 **Test:** `TestALessonFromBeforeAStopTakesInNoNewOne` in `internal/store/room`, and `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
 

@@ -53,7 +53,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	logged := time.Now()
 	var failedDonor, misfitDonor string
 	var electingSince time.Time
-	for {
+	for ctx.Err() == nil {
 		answers, absences := m.survey(ctx, failedDonor)
 		if errors.Is(absences, disk.ErrNotChecked) || errors.Is(absences, errMisconfigured) {
 			return absences
@@ -100,10 +100,9 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		if errors.Is(err, syscall.ENOSPC) {
 			pause = diskPause
 		}
-		if !wait.Sleep(ctx, pause) {
-			return ctx.Err()
-		}
+		wait.Sleep(ctx, pause)
 	}
+	return ctx.Err()
 }
 
 // declareFounding reports whether this member has only now become the founder. Its disk may have failed while it waited for the others, so it tries that first.
