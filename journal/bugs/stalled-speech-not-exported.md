@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed for stalls. Open for a queue that stands for seconds, if the member sends no video and uses Firefox or Go.
+**State:** fixed for stalls. Open for a queue that stands for seconds, if the member sends no video.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -10,12 +10,13 @@
 
 **Cause,** by reading: `least.add` in `internal/client/endpoint/capture.go` forgets the least transit after 2 to 4 s without a packet. The burst's first packet is then dated by its arrival. `captured` never goes back, so the whole burst gets that time, as does `Frame.Captured` for any Go program. `saveSound` in `recording/export.go` drops it as an overlap. `history.gaps` hides the hole, since the next segment follows.
 
-**Fix:** the first packet after a stall looks like one whose timestamp stood still in a mute. The send time in its header tells the two apart, so a delay of over half a second that it explains no longer moves the stream's clock (`internal/client/endpoint/backlog.go`).
-Sound from Firefox and Go has no send time, and goes by the member's video. With none, sound whose transit leaps by over a second waits for as long as it is catching up, and is dated then.
+**Fix:** the first packet after a stall looks like one whose timestamp stood still in a mute. A video's send time tells the two apart, so a delay of over half a second that it explains no longer moves the stream's clock (`internal/client/endpoint/backlog.go`).
+Sound has no send time, and goes by the member's video. With none, sound whose transit leaps by over a second waits for as long as it is catching up, and is dated then.
 
-**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoSendTimesKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail: the export then lacks as much speech as the queue was long.
+**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail: the export then lacks as much speech as the queue was long.
 
 **Cost:** such sound reaches `OnFrame` 300 ms after it has caught up, and at most 10 s late. A failover meanwhile loses what waits. If its timestamps stood still in a pause of seconds, its first 300 ms come at once.
 
 **What failed:** in a queue that grew slowly, the camera and the sound stopped their clocks at different moments, and the camera was then dated 60 ms early or more. It now keeps its last distance from its reports through a backlog.
 Keeping the old clock through every silence was not built: it would date the words after a mute into the mute.
+I had taken Chromium's sound to have send times too. A real browser behind a standing queue showed otherwise: the relay does not offer them for audio.

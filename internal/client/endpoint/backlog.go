@@ -15,21 +15,15 @@ const (
 	catchUpPeriod, longestCatchUp = 300 * time.Millisecond, 10 * time.Second
 )
 
-// pathDelay measures a stream's way here by its send times. Sound from Firefox and from Go has none.
+// pathDelay measures a video's way here by its send times. Sound has none.
 type pathDelay struct {
-	first   uint32 // arrival less send time, of the first packet
-	least   least
+	least   least         // arrival less send time
 	backlog time.Duration // how long the newest packet was held, or zero if under leastBacklog
 	clearAt time.Duration // when the last backlog has left the clocks' short memories
 }
 
 func (d *pathDelay) add(now time.Duration, sendTime uint32) {
-	const unusedBits, ticksPerSecond = 8, 1 << 18
-	ticks := wire.AbsSendTime(now) - sendTime
-	if !d.least.known {
-		d.first = ticks
-	}
-	delay := time.Duration(int32((ticks-d.first)<<unusedBits)>>unusedBits) * time.Second / ticksPerSecond
+	delay := now - wire.ExtendAbsSendTime(now-d.least.value(), sendTime)
 	d.least.add(now, delay, reportMemory)
 	if d.backlog = delay - d.least.value(); d.backlog < leastBacklog {
 		d.backlog = 0

@@ -11,7 +11,7 @@ import (
 )
 
 // speaker sends a packet of each track every 20 ms, and their reports every second.
-type speaker struct{ timedSound, camera bool }
+type speaker struct{ camera bool }
 
 func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 	send := func(h wire.RTP, rate int64, timed bool, payload []byte) {
@@ -24,7 +24,7 @@ func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(sent), Timestamp: h.Timestamp}))
 		}
 	}
-	send(wire.RTP{PayloadType: 111, SSRC: other.Audio}, 48_000, s.timedSound, opusFrame(n))
+	send(wire.RTP{PayloadType: 111, SSRC: other.Audio}, 48_000, false, opusFrame(n))
 	if s.camera {
 		send(wire.RTP{PayloadType: 96, SSRC: other.Video, Marker: true}, 90_000, true, keyStart)
 	}
@@ -66,8 +66,7 @@ func (s speaker) wantDatedThrough(t testing.TB, trouble delay) {
 }
 
 func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
-	timed := []speaker{{timedSound: true}, {timedSound: true, camera: true}, {camera: true}}
-	all := append([]speaker{{}}, timed...)
+	all := []speaker{{camera: true}, {}}
 	for name, c := range map[string]struct {
 		speakers []speaker
 		trouble  delay
@@ -75,8 +74,8 @@ func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
 		"a stall":          {all, func(since time.Duration) time.Duration { return 3500*ms - since }},
 		"a long stall":     {all, func(since time.Duration) time.Duration { return 9*time.Second - since }},
 		"a slow recovery":  {all, func(since time.Duration) time.Duration { return 3500*ms - since/2 }},
-		"a standing queue": {timed, standingQueue},
-		"a growing queue":  {timed, growingQueue},
+		"a standing queue": {all[:1], standingQueue},
+		"a growing queue":  {all[:1], growingQueue},
 	} {
 		for _, s := range c.speakers {
 			t.Run(fmt.Sprintf("%s %+v", name, s), func(t *testing.T) { s.wantDatedThrough(t, c.trouble) })
@@ -84,26 +83,25 @@ func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
 	}
 }
 
-func TestSoundWithNoSendTimesKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
+func TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
 	knownbug.Expect(t, "stalled-speech-not-exported", func(t testing.TB) { speaker{}.wantDatedThrough(t, standingQueue) })
 }
 
 func TestTimestampsThatStoodStillInAPauseAreNoBacklog(t *testing.T) {
-	for s, within := range map[speaker]int{{timedSound: true}: 1, {}: 16} {
-		r, got := assembling(t)
-		var resumed time.Duration
-		for n := range 200 + within {
-			if r.wait(20 * ms); n == 200 {
-				r.wait(5 * time.Second)
-				resumed = r.now
-			}
-			s.send(r, n, r.now, time.Duration(n)*20*ms)
+	const before, after = 200, 16
+	r, got := assembling(t)
+	var resumed time.Duration
+	for n := range before + after {
+		if r.wait(20 * ms); n == before {
+			r.wait(5 * time.Second)
+			resumed = r.now
 		}
-		if len(*got) != 200+within {
-			t.Fatalf("%+v: %d frames came", s, len(*got))
-		}
-		if early := resumed - 20*ms - (*got)[200].Captured; early.Abs() > ms {
-			t.Errorf("%+v: the first word after the pause is dated %v early", s, early)
-		}
+		speaker{}.send(r, n, r.now, time.Duration(n)*20*ms)
+	}
+	if len(*got) != before+after {
+		t.Fatalf("%d frames came", len(*got))
+	}
+	if early := resumed - 20*ms - (*got)[before].Captured; early.Abs() > ms {
+		t.Errorf("the first word after the pause is dated %v early", early)
 	}
 }
