@@ -51,3 +51,11 @@ On eight cores, two of the next seven runs still failed, by one flash each (90 a
 
 Seven runs then passed, but one had two flashes at −67 and −72 ms, 0.55 s after such a stall. The page's audio clock had lost only 25 ms, so the test now counts 20 ms as a stall.
 A camera follows a slip after 10 to 20 packets of audio, and in a pause those take up to a second. Judging by four packets that came in order failed `TestACameraWhoseTimestampsLeapIsCorrectedAfterwards`, since a slower path then moved the camera. So this stays open.
+
+## A queue that passed for a leap
+
+The guess at a stream's end took off what the sound shared of a delay. In a pause of speech that takes seconds to show, so in virtual time a queue of 120 ms on the network moved the last pictures by all of it.
+That fits the flash at −125 ms above, though it does not prove its cause. The guess now also takes off what the video's send times put down to the network. `TestAQueueInAPauseOfSpeechIsNotTakenForACamerasLeap` fails without that.
+A queue inside the browser can still pass for a leap. Sound has no send times, so its slips are followed no sooner.
+
+`web/test/recording.test.js`: "beside a page's stalls" judges the same recording with only its listed gaps left out, on any machine, and may fail.

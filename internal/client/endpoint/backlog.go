@@ -17,14 +17,17 @@ const (
 
 // pathDelay measures a video's way here by its send times. Sound has none.
 type pathDelay struct {
-	least   least         // arrival less send time
-	backlog time.Duration // how long the newest packet was held, or zero if under leastBacklog
-	clearAt time.Duration // when the last backlog has left the clocks' short memories
+	least        least         // arrival less send time
+	usual, level least         // the same, over the periods of a captureClock's transit and level
+	backlog      time.Duration // how long the newest packet was held, or zero if under leastBacklog
+	clearAt      time.Duration // when the last backlog has left the clocks' short memories
 }
 
 func (d *pathDelay) add(now time.Duration, sendTime uint32) {
 	delay := now - wire.ExtendAbsSendTime(now-d.least.value(), sendTime)
 	d.least.add(now, delay, reportMemory)
+	d.usual.add(now, delay, arrivalMemory)
+	d.level.add(now, delay, levelPeriod)
 	if d.backlog = delay - d.least.value(); d.backlog < leastBacklog {
 		d.backlog = 0
 	} else {

@@ -105,3 +105,29 @@ func TestTimestampsThatStoodStillInAPauseAreNoBacklog(t *testing.T) {
 		t.Errorf("the first word after the pause is dated %v early", early)
 	}
 }
+
+func TestAQueueInAPauseOfSpeechIsNotTakenForACamerasLeap(t *testing.T) {
+	const from, rise = 330, 120 * ms
+	for queued, want := range map[bool]time.Duration{true: 0, false: rise} {
+		r, got := assembling(t)
+		start := r.now
+		for n := range from + 50 {
+			if r.wait(20 * ms); n == from {
+				r.wait(rise)
+			}
+			stamped, sent := start+time.Duration(n+1)*20*ms, r.now
+			if queued {
+				sent = stamped
+			}
+			if n < from-20 || n%20 == 0 {
+				h := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(len(*got) - n), Timestamp: wire.Ticks(sent, 48_000)}
+				r.ReceiveRTP(r.now, append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
+			}
+			h := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(stamped, 90_000), Marker: true}
+			r.ReceiveRTP(r.now, append(wire.AppendAbsSendTime(wire.AppendRTPHeader(nil, h), sent), keyStart...))
+		}
+		if guess := (*got)[len(*got)-1].Correction.By; (guess - want).Abs() > ms {
+			t.Errorf("with a queue %t, the last pictures would be moved by %v", queued, guess)
+		}
+	}
+}

@@ -151,6 +151,9 @@ func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 			}
 		}
 	}
+	if path := &s.frames.path; provisional { // in a pause, the sound takes seconds to show a queue
+		by = min(by, leap.by-(path.level.value()-path.usual.value()))
+	}
 	if by <= leastLeap {
 		return Correction{}
 	}
