@@ -98,7 +98,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 		default:
 			result.Restored++
 		}
-		if outcome.Err == nil { // a kept room too, as this call may repeat one that was pending
+		if outcome.Room.Revision != 0 { // a kept room too, as this call may repeat one that was pending
 			written = append(written, outcome.Room)
 		}
 	}
