@@ -6,6 +6,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Channel is one of a client's ways to exchange messages with this relay, such as a WebSocket.
@@ -25,6 +26,7 @@ type Channel struct {
 	pingedAt, checkedAt time.Time
 	checkID             uint64
 	reports             channelReports
+	shownAllowed        track.SourceSet // see remind
 }
 
 // TokenKey says which key has signed a token, beside the one that this relay signs with.

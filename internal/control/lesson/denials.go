@@ -41,6 +41,20 @@ func (l *Lesson) reviewDenials(s *Session, member room.Member) {
 	s.unheeded = member.Denials.Above(h.counts)
 }
 
+// remind returns the blocked sources that a roster must add to a client's own denied ones, if it reads no counts. It would otherwise
+// show them as on. It switches off only what one roster allows and the next denies, so a source that was last shown as denied waits.
+func (l *Lesson) remind(s *Session, denied track.SourceSet) track.SourceSet {
+	if s.features.Denials || s.channel == nil || !l.owned() {
+		return 0
+	}
+	due := s.unheeded &^ denied
+	ready := due & s.channel.shownAllowed
+	if s.channel.shownAllowed = track.AllSources &^ denied; ready != due {
+		l.announceSoon(rosterDue)
+	}
+	return ready
+}
+
 // heededBy is for a Guest.
 func (l *Lesson) heededBy(s *Session) *track.Denials {
 	if h := l.heedOf(s); h.binds {

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,38 @@ func TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff(t *testing.T) {
 		}
 		if expect("once she has switched on again", 0); peerOf(c.a, "bob").access.Denied != 0 {
 			t.Error("a client that never says its state is silenced for good")
+		}
+	}
+}
+
+func TestAClientThatReadsNoCountsIsToldToSwitchOffWhatIsBlocked(t *testing.T) {
+	microphone := track.SetOf(track.Microphone)
+	for _, missed := range []bool{true, false} {
+		c := newClass(t, room.Rules{}, "ann", "bob")
+		say := func(state protocol.State) {
+			c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &state})
+			c.pass(time.Second)
+		}
+		deny := func(denied track.SourceSet) {
+			c.change("ann", func(m *room.Member) { m.Denied, m.Denials = denied, m.Denials.Plus(microphone) })
+			c.pass(time.Second)
+		}
+		if !missed {
+			deny(microphone)
+			say(protocol.State{AudioMuted: true})
+		}
+		say(protocol.State{})
+		earlier := len(c.a.sent(c.channels["ann"], protocol.TypeRoster))
+		deny(0)
+		var shown []track.SourceSet
+		for _, roster := range c.a.sent(c.channels["ann"], protocol.TypeRoster)[earlier-1:] {
+			shown = append(shown, roster.People[0].Denied)
+		}
+		if !slices.Contains(shown, 0) || shown[len(shown)-1] != microphone || c.roster("bob").People[0].Denied != 0 || peerOf(c.a, "ann").access.Denied != microphone {
+			t.Errorf("missed %v: she is shown the denials %v, and Bob %+v", missed, shown, c.roster("bob").People[0])
+		}
+		if say(protocol.State{AudioMuted: true}); c.roster("ann").People[0].Denied != 0 {
+			t.Errorf("missed %v: she has switched off, and is still shown a denial", missed)
 		}
 	}
 }

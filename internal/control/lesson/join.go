@@ -202,7 +202,7 @@ func (l *Lesson) reattach(s *Session, c *Channel) {
 	s.claims = c.Claims
 	s.learnFeatures(c.Join.Features)
 	l.attach(s, c)
-	l.send(s, l.rosterFor(s))
+	l.sendRosterTo(s)
 	l.updateMessages()
 	l.sendNeeds(s)
 	for _, video := range s.paused {

@@ -28,9 +28,19 @@ func (l *Lesson) tellEveryone() {
 
 func (l *Lesson) sendRoster() {
 	for _, s := range l.sessions {
-		l.send(s, l.rosterFor(s))
+		l.sendRosterTo(s)
 	}
 	l.updateMessages()
+}
+
+func (l *Lesson) sendRosterTo(s *Session) {
+	roster := l.rosterFor(s)
+	for i, person := range roster.People {
+		if person.Member == s.member() {
+			roster.People[i].Denied |= l.remind(s, person.Denied)
+		}
+	}
+	l.send(s, roster)
 }
 
 // rosterFor shows those who wait only to tutors, and shows them nobody else. A track that does not reach the viewer is shown as off.
