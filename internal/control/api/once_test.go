@@ -208,3 +208,14 @@ func TestACallTakesEffectAtMostOnceWhateverBecomesOfItsTries(t *testing.T) {
 		})
 	}
 }
+
+func TestARoomTakesChangesOnceAFastClockIsCorrected(t *testing.T) {
+	r := newRig(t)
+	skew := r.skewClock()
+	skew.Store(int64(20 * time.Hour))
+	for range 2 * room.MaxMembers {
+		must(t, r.make(modelCall{"list", "ann"}, r.Client))
+	}
+	skew.Store(0)
+	must(t, r.make(modelCall{"remove", "ann"}, r.Client))
+}

@@ -12,6 +12,8 @@ const (
 	MaxSkew = 500 * time.Millisecond
 	// surelyKeptFor is under the time for which the store keeps a deleted room's calls.
 	surelyKeptFor = 150 * time.Second
+	// newFor spans a first try's way to its node.
+	newFor = 2 * time.Second
 )
 
 // Call is a recent call of the API that was to change a room or a relay.
@@ -79,7 +81,11 @@ func (calls Calls) Find(id string) (Call, bool) {
 
 // MayHaveForgotten reports whether a change of that date or later may be missing.
 func (calls Calls) MayHaveForgotten(since, now time.Time) bool {
-	return !calls.forgottenUntil().Before(since) || now.Sub(since) > surelyKeptFor
+	until := calls.forgottenUntil()
+	if until.After(now.Add(MaxSkew)) { // that date says nothing, and only a new call can push it out
+		until = now.Add(-newFor)
+	}
+	return !until.Before(since) || now.Sub(since) > surelyKeptFor
 }
 
 // Changed reports whether a recent call has changed that part alone.
