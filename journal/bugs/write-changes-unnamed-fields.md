@@ -12,6 +12,6 @@
 
 **Test.** `TestAWriteToAMemberChangesOnlyWhatItNames` in `internal/control/api`.
 
-**Cost.** Earlier Go clients and commands always send `name`, so their `PutMember` with only permissions now empties it.
+**Cost.** Earlier Go clients and commands always send `name`, so a node has to [recognise them](earlier-go-client-empties-name.md).
 
 **What failed.** Keeping the role in silence was rejected: a backend that demotes as the manual said would leave a tutor their powers.

@@ -94,6 +94,7 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Key)
 	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("User-Agent", "Brightrelay") // with Go's own, a node takes an empty name for one that was left out
 	var reading timeReading
 	if method != http.MethodGet {
 		if reading, err = c.setDeadline(ctx, node, req.Header); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -47,11 +48,23 @@ func applyTime(field string, given json.RawMessage, to *time.Time) error {
 	return nil
 }
 
+// asMeant drops the empty name that the Go client and the commands of 0.5 put in a write of only permissions.
+// They send a deadline, and Go's own User-Agent.
+func asMeant(m MemberChange, r *http.Request) MemberChange {
+	alwaysSendsName := callOf(r).hasDeadline && strings.HasPrefix(r.UserAgent(), "Go-http-client/")
+	if alwaysSendsName && m.Name != nil && *m.Name == "" && m.Role == "" && hasPermissions(m) {
+		m.Name = nil
+	}
+	return m
+}
+
+func hasPermissions(m MemberChange) bool { return m.MayPublish != nil || m.Waiting != nil }
+
 // applyMember adds a member, or changes what is named of one. It leaves the room's size unchecked, since two may be trading roles.
 func applyMember(m MemberChange, record *room.Room) error {
 	next, _ := record.Member(m.ID)
 	// Earlier releases took this for a demotion, and a caller who still means one must not leave a tutor their powers.
-	if onlyPermissions := m.Name == nil && (m.MayPublish != nil || m.Waiting != nil); next.Role == room.Tutor && m.Role == "" && !onlyPermissions {
+	if onlyPermissions := m.Name == nil && hasPermissions(m); next.Role == room.Tutor && m.Role == "" && !onlyPermissions {
 		return &room.FieldError{Field: "role", Problem: `is needed, since ` + m.ID + ` is a tutor: send "tutor" to keep that, or "student" to end it`}
 	}
 	next.ID, next.Name, next.Role = m.ID, *cmp.Or(m.Name, &next.Name), cmp.Or(m.Role, next.Role, room.Student)
@@ -99,7 +112,18 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 		}
 		return record.PutMember(m)
 	})
-	return s.memberOf(m), err
+	return s.loneMemberOf(r, m), err
+}
+
+// loneMemberOf is the answer to a change of one member. Its version says nothing of the others.
+func (s *server) loneMemberOf(r *http.Request, m room.Member) Member {
+	shown := s.memberOf(m)
+	if versions.Check(s.Store.Version()) == nil {
+		v := versionOf(room.Room{ID: r.PathValue("room")}, m)
+		v.list = ""
+		shown.Version = v.String()
+	}
+	return shown
 }
 
 // memberOf shows no permissions until the cluster has them, since a caller may send the answer back to an older node.

@@ -353,7 +353,7 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         may_publish: {$ref: "#/components/schemas/MayPublish"}
         waiting: {$ref: "#/components/schemas/Waiting"}
-        version: {type: string, description: "Each member of a room that is read has one. A write that bears it gets `stale` if it would undo a change made since."}
+        version: {type: string, description: "Each member in an answer has one. A write that bears it gets `stale` if it would undo a change made since."}
     BudgetChange:
       type: object
       additionalProperties: false

@@ -65,6 +65,9 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, m := range change.Members {
+		change.Members[i] = asMeant(m, r)
+	}
 	var isNew bool
 	put := func(record *room.Room) error {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
@@ -150,6 +153,7 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	if m.ID != "" && m.ID != id {
 		return nil, invalid("id", "differs from the member in the path")
 	}
+	m = asMeant(m, r)
 	m.ID = id
 	var existed bool
 	record, err := s.update(r, func(record *room.Room) error {
@@ -162,9 +166,9 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	}, m)
 	stored, _ := record.Member(id)
 	if existed {
-		return s.memberOf(stored), err
+		return s.loneMemberOf(r, stored), err
 	}
-	return created{s.memberOf(stored)}, err
+	return created{s.loneMemberOf(r, stored)}, err
 }
 
 func (s *server) removeMember(r *http.Request) (any, error) {

@@ -60,7 +60,8 @@ func refuseIfStale(given MemberChange, inList bool, before, after room.Room, now
 		return err
 	}
 	undoes := func(read, present, next string) bool { return read != present && next != present }
-	if inList && undoes(read.list, present.list, next.list) || !inList && undoes(read.member, present.member, next.member) ||
+	byList := inList && read.list != ""
+	if byList && undoes(read.list, present.list, next.list) || !byList && undoes(read.member, present.member, next.member) ||
 		existed && undoes(read.permissions, present.permissions, next.permissions) {
 		return &Error{Code: CodeStale, Field: "version", Message: "the members have changed since " + given.ID +
 			" was read, and this would undo that; read the room again"}
