@@ -1,6 +1,6 @@
 # When many relays' networks are full at once, rooms move without end
 
-**State.** Fixed for a network that queues. See what is left, below.
+**State.** Fixed for a network that queues. Partly open for one that drops its excess at once.
 
 **Found by.** [The whole peak](../whole-peak.md) on 40 virtual machines, and again by a model-run outside test of a952c4fe on five relays with shaped links.
 
@@ -14,15 +14,20 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 - It takes no new lesson, and afterwards only 85% of that load. The limit rises slowly at first.
 - It sheds video in proportion to the queue, so the store's packets get through.
 - A congested peer, or one whose last pong was late, gets 1.5 s of silence. A late pong's testimony counts only after as long. A congested relay's pings say that it works, and go out in a rotating order.
+- A short queue shows only as loss. A relay with 12 people or more bears silence longer the more heartbeats it loses itself, and is congested once it and most of its peers have lost half.
 - Every move for a congested owner's load follows the rule for relief, whether it shows as a complaint, deafness, a lost store or loss.
 
 **Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, and `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`.
 
 **Cost.** A real death during congestion is found after 1.5 s, in place of 0.3. After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
+A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each.
 
 **What failed.** At first the learnt limit ended all at once. In the simulator the waiting crowd then tripled three relays' load within a second, past what their sound alone could carry.
 Telling newcomers to try again for 15 s cost the running lessons their video: on real processes those dials drew as many packets as the media. So they get `full` once heartbeats have waited for 2 s.
+Shedding at a fixed pace after a fixed second was too slow for a zone's loss, in one seed of three.
 Refusing on the clients' word alone fails `bench storm`, since one hitch of the load generator looks like congestion.
 
-**What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and in one simulated seed of three, 7 rooms of 76 moved after 3 s.
+**What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
+With queues of 20 ms, congestion shows so late that over twice as many lessons get in as fit: `TestNetworksWithShortQueuesRefuseACrowdInTime` is expected to fail. The first 300 ms of a sudden dip also passed for one relay's death in one seed of four.
+A lower bar for loss would close the cluster on links that are merely bad. Next, ration at a lower bar, and believe it only if that ends the loss.
 A network that cannot carry the sound alone stays full. None of this has run on 40 machines.

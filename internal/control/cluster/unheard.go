@@ -37,7 +37,8 @@ func (c *Cluster) reportUnheard(context.Context) {
 		c.config.Log.Warn("this relay's network is full, and other relays are overloaded too, so it rations packets: add relays, or lower --capacity")
 	}
 	c.config.Engine.SetQueue(ask(c, (*plan.Planner).OwnQueue))
-	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed, ask(c, (*plan.Planner).HeartbeatsQueue))
+	heartbeats := reach.Heartbeats{Queued: ask(c, (*plan.Planner).HeartbeatsQueue), Dropped: ask(c, (*plan.Planner).HeartbeatsDrop)}
+	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed, heartbeats)
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)

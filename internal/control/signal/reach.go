@@ -43,7 +43,7 @@ func (h *Hub) activePeers() []*peer {
 // Unheard probes the quiet clients whose media this relay carries, and lists by room the members with whom it has lost touch, and the
 // counts of those who answer few probes. One goroutine must call it every reach.UnheardEvery. It waits for no lesson and no shard.
 // If rationed, it looks at only a few clients at a time.
-func (h *Hub) Unheard(keepsUp, rationed, heartbeatsQueue bool) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
+func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unheard map[string][]string, lossy map[string]map[string]reach.Count) {
 	unheard, lossy = map[string][]string{}, map[string]map[string]reach.Count{}
 	now := time.Now()
 	peers := h.activePeers()
@@ -69,7 +69,7 @@ func (h *Hub) Unheard(keepsUp, rationed, heartbeatsQueue bool) (unheard map[stri
 			lossy[id][p.ID()] = turn.Count
 		}
 	}
-	h.congestion.AddHeartbeats(heartbeatsQueue)
+	h.congestion.AddHeartbeats(heartbeats)
 	h.congested.Store(h.congestion.EndTurn(now))
 	return unheard, lossy
 }

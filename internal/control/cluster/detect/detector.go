@@ -59,6 +59,7 @@ type Detector struct {
 	lastTick, lastPing time.Duration
 	awakeSince         time.Duration
 	lastStall          time.Duration
+	pingsPerPong       float64
 	rounds             int // of pings
 	// The store has answered promptly every time from storeSince to storeAt.
 	storeSince, storeAt time.Duration
@@ -223,7 +224,7 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 	if now-witness.heard > DeadAfter {
 		witness.steadySince = now
 	}
-	witness.loss.answered()
+	d.notePong(witness)
 	witness.heard, witness.report = max(witness.heard, now-r.Stall), r
 	for name, ago := range t.HeardAgo {
 		if p := d.peers[name]; p != nil {

@@ -7,6 +7,8 @@ const (
 	lossMemory, leastPongs = 30, 10
 	// mostPerPong keeps one outage from passing for lasting loss.
 	mostPerPong = 4
+	// dropMemory is in pongs of all peers, and so under half a second.
+	dropMemory = 16
 )
 
 // lossMeter compares pings with pongs. It does not pair them, so a late pong makes up for its gap.
@@ -30,3 +32,12 @@ func (d *Detector) Loss(now time.Duration, name string) (loss float64, known boo
 	}
 	return 1 - p.loss.pongs/max(p.loss.pings, p.loss.pongs), true
 }
+
+// notePong counts the pings that it has taken to get one.
+func (d *Detector) notePong(from *peer) {
+	d.pingsPerPong += (float64(min(from.loss.unanswered, mostPerPong)) - d.pingsPerPong) / dropMemory
+	from.loss.answered()
+}
+
+// PingsPerPong is how many it has just taken to get an answer, from the peers that still give one.
+func (d *Detector) PingsPerPong() float64 { return d.pingsPerPong }

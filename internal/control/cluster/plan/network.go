@@ -17,17 +17,21 @@ const (
 	waryFor, waryChoked = 15 * time.Second, 2 * time.Second
 	// doublesIn is the calm after which a relay admits twice what its network was found to carry.
 	doublesIn = 25 * time.Second
+	// With fewer than leastLoad people, lost heartbeats are not a relay's own doing.
+	leastLoad = 12
+	// droppingFrom is in pings for each pong. A full network with a short queue loses that much, and a merely bad link seldom.
+	droppingFrom = 2
 	// pingedLately spans the pings that a full network loses in a row.
 	pingedLately = 750 * time.Millisecond
 )
 
 // network is what a relay has learnt of its own. It forgets that after shunFor without congestion.
 type network struct {
-	full               bool
-	fullFor, chokedFor time.Duration // in all
-	congestedAt        time.Duration
-	carries            int // streams, with some to spare
-	pingedAt           time.Duration
+	full                bool
+	fullFor, chokedFor  time.Duration // in all
+	congestedAt         time.Duration
+	carries             int // streams, with some to spare
+	pingedAt, droppedAt time.Duration
 }
 
 func (n *network) remembered(now time.Duration) bool { return now-n.congestedAt < shunFor }
@@ -69,6 +73,36 @@ func (p *Planner) noteNetwork(now time.Duration) {
 // HeartbeatsQueue reports whether this relay's heartbeats wait in a queue, and not for its own processor.
 func (p *Planner) HeartbeatsQueue(now time.Duration) bool {
 	return p.shortage.away < seldomAway && p.Peers.Queue(now) > 0
+}
+
+// noteDrops leaves out the heartbeats that are lost for lack of CPU.
+func (p *Planner) noteDrops(now time.Duration) {
+	if p.Peers.PingsPerPong() >= droppingFrom && p.health.People >= leastLoad && p.shortage.away < seldomAway {
+		p.network.droppedAt = now
+	}
+}
+
+func (n *network) drops(now time.Duration) bool { return now-n.droppedAt < shortageLasts }
+
+// HeartbeatsDrop reports whether this relay loses half of its heartbeats, as most of its peers have done too.
+// Loss at fewer is taken for a bad link, which their rooms should leave.
+func (p *Planner) HeartbeatsDrop(now time.Duration) bool {
+	if !p.network.drops(now) {
+		return false
+	}
+	heard := keep(p.Peers.Watched(), func(name string) bool { return p.Peers.HeardSince(now-provenAfter, name) })
+	return 2*len(keep(heard, func(name string) bool { return p.Peers.LastReport(name).Dropped })) > len(heard)
+}
+
+// dropsAlike reports whether a peer's silence may be the same loss that this relay has. Its patience grows with the first lost pings.
+func (p *Planner) dropsAlike(now time.Duration, peer string) bool {
+	var patience time.Duration
+	if tries := p.Peers.PingsPerPong(); p.network.drops(now) {
+		patience = alikeDeadAfter
+	} else if 1-1/tries >= doubtfulFrom && p.health.People >= leastLoad {
+		patience = min(time.Duration(tries*tries*tries*float64(detect.DeadAfter)), alikeDeadAfter)
+	}
+	return p.Peers.HeardSince(now-patience, peer)
 }
 
 // OwnQueue is how long this relay's media holds up the cluster's own packets. A school's full link never does.

@@ -132,6 +132,7 @@ type Ping struct {
 func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	p.health = health
 	p.shortage.tick(now, health)
+	p.noteDrops(now)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)
 		p.noteShortages(now)
@@ -177,7 +178,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Stopping: p.stopping, Deaf: p.deaf, Crowded: p.crowded,
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
-		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Wary: p.network.wary(now), Delivers: p.health.Delivers,
+		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Wary: p.network.wary(now), Dropped: now-p.network.droppedAt < shunFor, Delivers: p.health.Delivers,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,

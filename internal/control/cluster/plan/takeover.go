@@ -175,7 +175,7 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 func (p *Planner) failure(now time.Duration, owner string) Cause {
 	r, isAlive := p.reportOf(now, owner)
 	switch {
-	case !isAlive && p.Peers.Verdict(now, owner) == detect.Dead && !p.slowedAlike(now, owner):
+	case !isAlive && p.Peers.Verdict(now, owner) == detect.Dead && !p.slowedAlike(now, owner) && !p.dropsAlike(now, owner):
 		return Dead
 	case !isAlive || p.Draining() && !p.lastResort(now, p.self.Name):
 		return ""

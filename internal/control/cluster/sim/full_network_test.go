@@ -5,37 +5,51 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
-// onSharedCards runs a scenario on relays that have 20 pairs each, and send everything through one queue, of each depth.
-// Limit lets every card send a share of what it needs for those.
-func onSharedCards(t *testing.T, relays, zones int, scenario func(w *world, limit func(share float64))) {
+// shortQueue is that of a network which drops its excess almost at once.
+const shortQueue = 20 * ms
+
+var longQueues = []time.Duration{200 * ms, time.Second}
+
+// onCards is a scenario. Limit lets every card send a share of what its first lessons need.
+type onCards func(w *world, limit func(share float64))
+
+// play gives each relay 20 pairs, and one queue for all that it sends.
+func (scenario onCards) play(w *world, depth time.Duration) {
+	w.fillWithPairs(20)
+	w.promised = false
+	calm := map[*node]int{}
+	for _, n := range w.nodes {
+		const heartbeats = 20 // a second, for each peer
+		n.shared, n.depth, calm[n] = true, depth, n.process.people*personPackets+heartbeats*(len(w.nodes)-1)
+	}
+	scenario(w, func(share float64) {
+		for n, packets := range calm {
+			n.packetLimit = share * float64(packets)
+		}
+	})
+	if w.expectAllPlaying(); w.mistaken > 0 {
+		w.violate("mistaken", "%d rooms were taken from sound relays as dead", w.mistaken)
+	}
+	if queue := w.longestQueue(); queue > longQueue {
+		w.violate("collapse", "a queue of %v remains", queue)
+	}
+}
+
+// onSharedCards plays a scenario as subtests named DEPTH/SEED.
+func onSharedCards(t *testing.T, relays, zones int, depths []time.Duration, scenario onCards) {
 	skipUnderRace(t)
 	t.Parallel()
-	for _, depth := range []time.Duration{200 * ms, time.Second} {
+	for _, depth := range depths {
 		for i := range uint64(*times) {
 			t.Run(fmt.Sprint(depth, "/", *firstSeed+i), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(*firstSeed+i, relays, zones, 600)
 				w.tracing = *traceTo != ""
-				w.fillWithPairs(20)
-				w.promised = false
-				calm := map[*node]int{}
-				for _, n := range w.nodes {
-					const heartbeats = 20 // a second, for each peer
-					n.shared, n.depth, calm[n] = true, depth, n.process.people*personPackets+heartbeats*(relays-1)
-				}
-				scenario(w, func(share float64) {
-					for n, packets := range calm {
-						n.packetLimit = share * float64(packets)
-					}
-				})
-				if w.expectAllPlaying(); w.mistaken > 0 {
-					w.violate("mistaken", "%d rooms were taken from sound relays as dead", w.mistaken)
-				}
-				if queue := w.longestQueue(); queue > longQueue {
-					w.violate("collapse", "a queue of %v remains", queue)
-				}
+				scenario.play(w, depth)
 				report(t, w)
 			})
 		}
@@ -62,7 +76,7 @@ func (w *world) longestOutageIn(d time.Duration) (longest time.Duration) {
 }
 
 func TestADipInEveryNetworkIsSatOut(t *testing.T) {
-	onSharedCards(t, 5, 1, func(w *world, limit func(float64)) {
+	onSharedCards(t, 5, 1, longQueues, func(w *world, limit func(float64)) {
 		limit(0.5)
 		moves := w.movesIn(6 * time.Second)
 		limit(1.4)
@@ -73,7 +87,7 @@ func TestADipInEveryNetworkIsSatOut(t *testing.T) {
 }
 
 func TestADeathAmongFullNetworksIsStillFoundInTime(t *testing.T) {
-	onSharedCards(t, 5, 1, func(w *world, limit func(float64)) {
+	onSharedCards(t, 5, 1, longQueues, func(w *world, limit func(float64)) {
 		limit(0.9)
 		victim := pick(w, w.nodes)
 		if w.run(4 * time.Second); !victim.process.congested {
@@ -89,47 +103,73 @@ func TestADeathAmongFullNetworksIsStillFoundInTime(t *testing.T) {
 }
 
 func TestLessonsAndTheStoreOutlastACrowdThatFillsTheNetworksAndAZonesLoss(t *testing.T) {
-	onSharedCards(t, 9, 3, func(w *world, limit func(float64)) {
-		limit(1.6)
-		first := len(w.lessons)
-		var change func()
-		change = func() { w.change(pick(w, w.lessons[:first]), func() {}); w.after(200*ms, change) }
-		change()
-		for range 2 * first {
-			w.after(w.between(0, 20*time.Second), func() { w.newLesson(2, time.Second) })
-		}
-		outage := w.longestOutageIn(22 * time.Second)
-		zone := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.zone != w.store.leader.zone })
-		for _, n := range zone {
-			w.inflict(crash, n)
-		}
-		outage = max(outage, w.longestOutageIn(resumeWithin))
-		if slices.ContainsFunc(zone, func(n *node) bool { return w.load[n.name] > 0 }) {
-			w.violate("resume", "the lost zone still has lessons: %v", w.load)
-		}
-		if outage = max(outage, w.longestOutageIn(12*time.Second)); outage > 5*time.Second {
-			w.violate("store", "it had no quorum for %v", outage)
-		}
-		admitted := 0
-		for _, l := range w.lessons[first:] {
-			if l.clients[0].playing {
-				admitted++
-			}
-		}
-		for _, l := range w.lessons[first*2/3:] { // so each survivor has as many as at first
-			for _, c := range l.clients {
-				if c.present() {
-					c.leave()
-				}
-			}
-		}
-		if admitted > first {
-			w.violate("admitted", "%d more lessons got in, where %d fit", admitted, first*6/10)
-		}
-		w.run(15 * time.Second)
-		before := w.acknowledgements
-		if w.run(2 * time.Second); w.acknowledgements-before < 9 {
-			w.violate("store", "it acknowledged %d changes of 10 after the crowd had left", w.acknowledgements-before)
+	onSharedCards(t, 9, 3, longQueues, crowdAndZoneLoss)
+}
+
+func TestADipWithShortQueuesIsSatOutOnceItsLossHasShown(t *testing.T) {
+	onSharedCards(t, 5, 1, []time.Duration{shortQueue}, func(w *world, limit func(float64)) {
+		limit(0.5)
+		w.run(time.Second)
+		w.mistaken = 0 // its first 300 ms cannot be told from a death
+		moves := w.movesIn(5 * time.Second)
+		limit(2)
+		if moves += w.movesIn(4 * time.Second); moves > len(w.lessons)/10 {
+			w.violate("restless", "%d rooms moved %d times", len(w.lessons), moves)
 		}
 	})
+}
+
+func TestNetworksWithShortQueuesRefuseACrowdInTime(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	knownbug.Expect(t, "full-network-moves-rooms", func(t testing.TB) {
+		w := newWorld(1, 9, 3, 600)
+		if onCards(crowdAndZoneLoss).play(w, shortQueue); len(w.violations) > 0 {
+			t.Error(w.violations[0])
+		}
+	})
+}
+
+func crowdAndZoneLoss(w *world, limit func(float64)) {
+	limit(1.6)
+	first := len(w.lessons)
+	var change func()
+	change = func() { w.change(pick(w, w.lessons[:first]), func() {}); w.after(200*ms, change) }
+	change()
+	for range 2 * first {
+		w.after(w.between(0, 20*time.Second), func() { w.newLesson(2, time.Second) })
+	}
+	outage := w.longestOutageIn(22 * time.Second)
+	zone := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.zone != w.store.leader.zone })
+	for _, n := range zone {
+		w.inflict(crash, n)
+	}
+	outage = max(outage, w.longestOutageIn(resumeWithin))
+	if slices.ContainsFunc(zone, func(n *node) bool { return w.load[n.name] > 0 }) {
+		w.violate("resume", "the lost zone still has lessons: %v", w.load)
+	}
+	if outage = max(outage, w.longestOutageIn(12*time.Second)); outage > 5*time.Second {
+		w.violate("store", "it had no quorum for %v", outage)
+	}
+	admitted := 0
+	for _, l := range w.lessons[first:] {
+		if l.clients[0].playing {
+			admitted++
+		}
+	}
+	for _, l := range w.lessons[first*2/3:] { // so each survivor has as many as at first
+		for _, c := range l.clients {
+			if c.present() {
+				c.leave()
+			}
+		}
+	}
+	if admitted > first {
+		w.violate("admitted", "%d more lessons got in, where %d fit", admitted, first*6/10)
+	}
+	w.run(15 * time.Second)
+	before := w.acknowledgements
+	if w.run(2 * time.Second); w.acknowledgements-before < 9 {
+		w.violate("store", "it acknowledged %d changes of 10 after the crowd had left", w.acknowledgements-before)
+	}
 }

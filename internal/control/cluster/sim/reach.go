@@ -40,7 +40,7 @@ func (p *process) reportUnheard() {
 		}
 	}
 	p.valve.Queue = p.planner.OwnQueue(p.now())
-	p.congestion.AddHeartbeats(p.planner.HeartbeatsQueue(p.now()))
+	p.congestion.AddHeartbeats(reach.Heartbeats{Queued: p.planner.HeartbeatsQueue(p.now()), Dropped: p.planner.HeartbeatsDrop(p.now())})
 	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {

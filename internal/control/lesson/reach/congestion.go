@@ -19,7 +19,7 @@ const (
 // Congestion finds that a relay's own network is full, which shows as a queue on most of its clients' paths at once.
 type Congestion struct {
 	clients, reporting, queued int // in this turn
-	confirmed                  bool
+	heartbeats                 Heartbeats
 	until                      time.Time
 }
 
@@ -32,17 +32,21 @@ func (c *Congestion) Add(contact Contact) {
 	}
 }
 
-// AddHeartbeats says whether those to the other relays wait in a queue in this turn.
-func (c *Congestion) AddHeartbeats(queued bool) { c.confirmed = queued }
+// Heartbeats is how a relay's fare on their way to the others.
+type Heartbeats struct{ Queued, Dropped bool }
+
+// AddHeartbeats takes those of this turn.
+func (c *Congestion) AddHeartbeats(h Heartbeats) { c.heartbeats = h }
 
 // EndTurn reports whether the network is full. A relay that hardly anyone answers may be cut off instead, and must find that out at once.
 func (c *Congestion) EndTurn(now time.Time) bool {
 	until := c.until
 	switch {
-	case 4*c.reporting < c.clients && !c.confirmed, 16*c.reporting < c.clients: // the queue itself may silence most
+	case 4*c.reporting < c.clients && c.heartbeats == Heartbeats{}, 16*c.reporting < c.clients: // the queue itself may silence most
 		until = now
 	case (c.queued >= leastQueued || now.Before(until)) && 5*c.queued > 3*c.reporting,
-		c.confirmed && c.queued >= leastConfirmed && 3*c.queued > c.reporting: // a path that began behind the queue does not show it
+		c.heartbeats.Dropped,
+		c.heartbeats.Queued && c.queued >= leastConfirmed && 3*c.queued > c.reporting: // a path that began behind the queue does not show it
 		until = now.Add(congestionLasts)
 	}
 	*c = Congestion{until: until}
