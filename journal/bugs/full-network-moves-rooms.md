@@ -23,11 +23,12 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each.
 
 **What failed.** At first the learnt limit ended all at once. In the simulator the waiting crowd then tripled three relays' load within a second, past what their sound alone could carry.
-Telling newcomers to try again for 15 s cost the running lessons their video: on real processes those dials drew as many packets as the media. So they get `full` once heartbeats have waited for 2 s.
+Telling newcomers to try again for 15 s cost the running lessons their video: on real processes those dials drew as many packets as the media. They then stalled the store, which a final refusal needs. So they get `full` once any relay's heartbeats have waited for 1 s.
 Shedding at a fixed pace after a fixed second was too slow for a zone's loss, in one seed of three.
 Refusing on the clients' word alone fails `bench storm`, since one hitch of the load generator looks like congestion.
 
 **What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
 With queues of 20 ms, congestion shows so late that over twice as many lessons get in as fit: `TestNetworksWithShortQueuesRefuseACrowdInTime` is expected to fail. The first 300 ms of a sudden dip also passed for one relay's death in one seed of four.
 A lower bar for loss would close the cluster on links that are merely bad. Next, ration at a lower bar, and believe it only if that ends the loss.
-A network that cannot carry the sound alone stays full. None of this has run on 40 machines.
+A network that cannot carry the sound and the answers to a crowd's dials stays full until they leave. With thin media and queues of 1 s, the store then took a quarter of its changes or less in two runs of four, and was back within 6 s.
+None of this has run on 40 machines.

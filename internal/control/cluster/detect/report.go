@@ -33,6 +33,8 @@ type Report struct {
 	Lagging bool `json:"lagging,omitempty"`
 	// Congested says that its network is full: most of its clients' media waits in a queue.
 	Congested bool `json:"congested,omitempty"`
+	// Choked says that its media has lately held up its heartbeats, which puts that beyond doubt.
+	Choked bool `json:"choked,omitempty"`
 	// Dropped says that it has lost half of its heartbeats within the last minute, while it had lessons.
 	Dropped bool `json:"dropped,omitempty"`
 	// Wary says that its Limit is lowered for a full network, which may yet prove brief.

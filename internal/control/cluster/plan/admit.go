@@ -103,11 +103,15 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 	undecided := len(self) > 0 && self[0].limit > 0 && fresh > 0 && self[0].reserved+cost(*r) <= p.lending(self[0].limit, fresh)
 	// When the store has just returned, the peers that have not said so yet are no candidates.
 	undecided = undecided || soon || now-p.storeMissed < storelessAfter || owner == "" && p.missesSpace(now, cost(*r))
+	// A crowd that is told to try again must not add to a network that is full.
+	choked := slices.ContainsFunc(candidates, func(c candidate) bool { return c.choked })
 	switch {
 	case begun && len(self) > 0 && (owner == "" || r.Owner != ""):
 		owner = p.self.Name // that is what the slack is for
 	case begun && owner == "":
 		owner = slices.MaxFunc(candidates, func(a, b candidate) int { return (a.limit - a.reserved) - (b.limit - b.reserved) }).name
+	case owner == "" && choked && !soon:
+		return ErrFull
 	case owner == "" && (undecided || p.mayGrow(now)) && patient:
 		return ErrSpaceSoon
 	case owner == "" && (undecided || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
@@ -147,7 +151,7 @@ func (p *Planner) candidates(now time.Duration, lesson room.Room, usable func(ti
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); usable(now, name) {
 			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, cores: r.Cores, shunned: r.Shunned || r.Congested, reached: name == p.self.Name}
-			c.distance, c.wary = p.distance(p.regionOf(lesson), name), r.Wary
+			c.distance, c.wary, c.choked = p.distance(p.regionOf(lesson), name), r.Wary, r.Choked
 			list = append(list, c)
 		}
 	}

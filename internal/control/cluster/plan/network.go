@@ -12,9 +12,9 @@ import (
 const (
 	// believedAfter outlasts the congestion that one hitch of the clients makes. Until then it takes the heartbeats to confirm it.
 	believedAfter = 7 * time.Second
-	// New lessons are told to try again for waryFor, and then refused for good. Their tries take packets
-	// too, so that ends sooner once its media has held up its heartbeats for waryChoked in all.
-	waryFor, waryChoked = 15 * time.Second, 2 * time.Second
+	// New lessons are told to try again for waryFor, and then refused for good. Their tries can fill a network
+	// until no refusal can be stored, so that ends once its media has held up its heartbeats for waryChoked in all.
+	waryFor, waryChoked = 15 * time.Second, time.Second
 	// doublesIn is the calm after which a relay admits twice what its network was found to carry.
 	doublesIn = 25 * time.Second
 	// With fewer than leastLoad people, lost heartbeats are not a relay's own doing.
@@ -36,8 +36,12 @@ type network struct {
 
 func (n *network) remembered(now time.Duration) bool { return now-n.congestedAt < shunFor }
 
+func (n *network) choked(now time.Duration) bool {
+	return n.remembered(now) && n.chokedFor >= waryChoked
+}
+
 func (n *network) wary(now time.Duration) bool {
-	return n.remembered(now) && (!n.full || n.fullFor < waryFor && n.chokedFor < waryChoked)
+	return n.remembered(now) && !n.choked(now) && (!n.full || n.fullFor < waryFor)
 }
 
 // bound lowers a limit for new lessons. That rises again slowly, since a crowd may be waiting, and then ever faster.

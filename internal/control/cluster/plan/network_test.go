@@ -38,6 +38,18 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 	}
 }
 
+func TestOneChokedRelayEndsTheWaitForThoseThatAreOnlyWary(t *testing.T) {
+	for choked, want := range map[bool]error{false: errUndecided, true: ErrFull} {
+		f := newFixture(3)
+		f.health.Capacity = 0
+		f.report("n1", func(r *detect.Report) { r.Limit, r.Wary = 0, true })
+		f.report("n2", func(r *detect.Report) { r.Limit, r.Choked = 0, choked })
+		if _, err := f.begin(2); !errors.Is(err, want) {
+			t.Errorf("with choked = %v: %v", choked, err)
+		}
+	}
+}
+
 func TestAPeerWhosePongsAreAllLostLivesWhileItsPingsSayThatItStruggles(t *testing.T) {
 	f := newFixture(4)
 	f.standBy(5)

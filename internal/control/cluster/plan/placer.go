@@ -47,7 +47,7 @@ type candidate struct {
 	cores           float64
 	distance        int  // from the room's region
 	shunned         bool // it is chosen only if no other has space
-	wary            bool // as in its report
+	wary, choked    bool // as in its report
 	reached         bool // it is the one that chooses, and the client has reached it
 }
 
