@@ -38,17 +38,16 @@ func (s *Store) trackTake(before, after *room.Room) []*pb.RequestOp {
 	return []*pb.RequestOp{putOp(takeKey(after.ID, ended.Started), value)}
 }
 
-// TakeEnded says when a take that is over ended, or zero if that is no longer known.
-func (s *Store) TakeEnded(ctx context.Context, id string, started room.Millis) (room.Millis, error) {
+// EndedTake returns a take that is over, or zero if it is no longer known.
+func (s *Store) EndedTake(ctx context.Context, id string, started room.Millis) (take room.Take, err error) {
 	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(takeKey(id, started))})
 	if err != nil || len(found.Kvs) == 0 {
-		return 0, err
+		return take, err
 	}
-	var take room.Take
 	if err := unmarshal(found.Kvs[0], func(value []byte) error { return json.Unmarshal(value, &take) }); errors.Is(err, ErrUnreadable) {
 		s.noteUnreadable(err) // its recording must still be announced
 	}
-	return take.Ended, nil
+	return take, nil
 }
 
 // AnnounceTake stores a batch with a take's event, and forgets the take.

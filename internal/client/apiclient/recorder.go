@@ -51,6 +51,8 @@ type Holdings struct {
 type HeldTake struct {
 	Room string `json:"room"`
 	Take int64  `json:"take,omitempty"`
+	// Live says that the recorder is in the lesson for it.
+	Live bool `json:"live,omitempty"`
 	// Unstored says that its files do not reach the archive.
 	Unstored bool `json:"unstored,omitempty"`
 }
@@ -63,6 +65,8 @@ type TakeState struct {
 	Over bool `json:"over"`
 	// Ended is zero unless it is over, and the time is known.
 	Ended int64 `json:"ended,omitempty"`
+	// After is the end of the take before. It is known when Ended is.
+	After int64 `json:"after,omitempty"`
 	// Held says that a recorder may still add files.
 	Held bool `json:"held"`
 }

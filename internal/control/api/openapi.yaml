@@ -186,7 +186,7 @@ paths:
             schema:
               type: object
               properties:
-                takes: {type: array, items: {type: object, properties: {room: {type: string}, take: {type: integer}, unstored: {type: boolean}}}}
+                takes: {type: array, items: {type: object, properties: {room: {type: string}, take: {type: integer}, live: {type: boolean}, unstored: {type: boolean}}}}
                 replaces: {type: array, items: {type: string}, description: The recorders whose spools it has taken over.}
       responses:
         "204": {description: "It counts for 30 s, or for 15 minutes if any take is unstored."}
@@ -210,8 +210,8 @@ paths:
       parameters: [{name: take, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "That of a claim, or 0 for all of the room's."}]
       responses:
         "200":
-          description: It is held while a recorder may still add files. The end is in Unix milliseconds.
-          content: {application/json: {schema: {type: object, required: [over, held], properties: {over: {type: boolean}, ended: {type: integer}, held: {type: boolean}}}}}
+          description: It is held while a recorder may still add files. Its end, and as `after` that of the take before, are in Unix milliseconds.
+          content: {application/json: {schema: {type: object, required: [over, held], properties: {over: {type: boolean}, ended: {type: integer}, after: {type: integer}, held: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: announceRecording

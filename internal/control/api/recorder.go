@@ -77,12 +77,12 @@ func (s *server) getTake(r *http.Request) (any, error) {
 		return nil, invalid("take", "must be that of a claim, or 0")
 	}
 	over, err := s.isOver(r, take)
-	var ended room.Millis
+	var ended room.Take
 	if over && take != 0 {
-		ended, err = s.Store.TakeEnded(r.Context(), r.PathValue("room"), room.Millis(take))
+		ended, err = s.Store.EndedTake(r.Context(), r.PathValue("room"), room.Millis(take))
 	}
 	holdings := s.Cluster.Holdings()
-	return apiclient.TakeState{Over: over, Ended: int64(ended), Held: !holdings.Complete() || holdings.Held(r.PathValue("room"), take)}, err
+	return apiclient.TakeState{Over: over, Ended: int64(ended.Ended), After: int64(ended.After), Held: !holdings.Complete() || holdings.Held(r.PathValue("room"), take)}, err
 }
 
 func checkLocation(location string) error {

@@ -29,7 +29,8 @@ func (c *Cluster) ClaimUnrecorded(recorder string, limit int) (rooms []room.Room
 	})
 	var lessons []recorders.Lesson
 	for id, take := range c.toRecord() {
-		lessons = append(lessons, recorders.Lesson{Room: id, Take: int64(take), LacksRecorder: c.config.Hub.Recording(id).LacksRecorder})
+		lacks := c.config.Hub.Recording(id).LacksRecorder || c.holdings.Overrun(id, int64(take))
+		lessons = append(lessons, recorders.Lesson{Room: id, Take: int64(take), LacksRecorder: lacks})
 	}
 	for _, id := range c.claims.Claim(recorder, limit, lessons) {
 		if r := c.ownedRecord(id); r.Record && !r.Closed {

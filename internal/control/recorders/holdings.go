@@ -30,15 +30,15 @@ type Holdings struct {
 }
 
 type report struct {
-	takes    map[string][]apiclient.HeldTake // by room
-	unstored int
-	lapses   time.Time
+	takes         map[string][]apiclient.HeldTake // by room
+	unstored      int
+	heard, lapses time.Time
 }
 
 // Report takes a recorder's word, unless there are too many recorders.
 func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken bool) {
 	now := time.Now()
-	fresh := report{takes: map[string][]apiclient.HeldTake{}, lapses: now.Add(goneAfter)}
+	fresh := report{takes: map[string][]apiclient.HeldTake{}, heard: now, lapses: now.Add(goneAfter)}
 	for _, held := range holdings.Takes {
 		if fresh.takes[held.Room] = append(fresh.takes[held.Room], held); held.Unstored {
 			fresh.unstored, fresh.lapses = fresh.unstored+1, now.Add(goneWithFilesAfter)
@@ -80,6 +80,22 @@ func (h *Holdings) Held(room string, take int64) bool {
 		}
 	}
 	return false
+}
+
+// Overrun reports whether a running take is being recorded as an earlier one, by a recorder that has stayed since then.
+func (h *Holdings) Overrun(room string, take int64) (overrun bool) {
+	defer h.lock()()
+	for _, r := range h.reports {
+		for _, held := range r.takes[room] {
+			if !held.Live || time.Since(r.heard) > heardAllAfter {
+				continue
+			} else if held.Covers(take) || held.Take > take {
+				return false
+			}
+			overrun = true
+		}
+	}
+	return overrun
 }
 
 // Complete reports whether every recorder has had time to report, since this relay started, woke or was cut off.

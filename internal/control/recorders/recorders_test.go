@@ -81,3 +81,27 @@ func TestATakeIsHeldUntilItsRecorderLetsGoOrIsLongSilent(t *testing.T) {
 		want("in the end", true, 0)
 	})
 }
+
+func TestATakeIsOverrunOnlyWhileItsRoomIsRecordedAsAnEarlierOne(t *testing.T) {
+	live := func(take int64) apiclient.HeldTake { return apiclient.HeldTake{Room: "maths", Take: take, Live: true} }
+	for _, c := range []struct {
+		takes  []apiclient.HeldTake
+		silent time.Duration
+		want   bool
+	}{
+		{[]apiclient.HeldTake{live(1)}, ReportEvery, true},
+		{[]apiclient.HeldTake{live(1)}, goneAfter / 2, false},
+		{[]apiclient.HeldTake{live(1), live(2)}, 0, false},
+		{[]apiclient.HeldTake{live(3)}, 0, false},
+		{[]apiclient.HeldTake{live(0)}, 0, false},
+		{[]apiclient.HeldTake{{Room: "maths", Take: 1, Unstored: true}}, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var h Holdings
+			h.Report("one", apiclient.Holdings{Takes: c.takes})
+			if time.Sleep(c.silent); h.Overrun("maths", 2) != c.want {
+				t.Errorf("%+v went wrong", c)
+			}
+		})
+	}
+}

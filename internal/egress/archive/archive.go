@@ -37,15 +37,17 @@ type File struct {
 
 // Open takes a directory that exists, or s3://BUCKET/PREFIX.
 func Open(location string) (Archive, error) {
-	if strings.Contains(location, "://") {
+	if isBucket(location) {
 		return openBucket(location)
 	}
 	return openDirectory(location)
 }
 
+func isBucket(location string) bool { return strings.Contains(location, "://") }
+
 // FullLocation makes a directory's path absolute.
 func FullLocation(location string) string {
-	if absolute, err := filepath.Abs(location); err == nil && !strings.Contains(location, "://") {
+	if absolute, err := filepath.Abs(location); err == nil && !isBucket(location) {
 		return absolute
 	}
 	return location

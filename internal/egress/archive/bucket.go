@@ -68,6 +68,8 @@ func (b *bucket) failure(name string, err error) error {
 		err = fs.ErrExist
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case answer.Code == minio.AccessDenied:
+		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.prefix+name, err)
 }

@@ -14,6 +14,7 @@ const marker = ".brightrelay-archive"
 
 // Identify returns an archive's ID, and gives it one at its first use. From now on, a directory counts as down while it lacks its marker.
 // Only someone else can know whether a directory without one is new, so used is asked whether this location has had one.
+// The ID is empty for a bucket that these keys may not read.
 func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string, error) {
 	d, isDirectory := a.(*directory)
 	if isDirectory {
@@ -33,7 +34,9 @@ func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string
 			text, err = a.Read(ctx, marker)
 		}
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) && !isDirectory {
+		return "", nil
+	} else if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%.16x", sha256.Sum256(text)), nil

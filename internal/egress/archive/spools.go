@@ -33,16 +33,17 @@ type Label struct {
 
 // PlaceOf adds a bucket's server to its location.
 func PlaceOf(location string) string {
-	if server := os.Getenv(endpointVariable); server != "" && strings.Contains(location, "://") {
+	if server := os.Getenv(endpointVariable); server != "" && isBucket(location) {
 		return location + " at " + strings.TrimSuffix(server, "/")
 	}
 	return location
 }
 
 // takes reports whether files with the other label are for this one's archive. Earlier releases wrote no label.
+// A bucket stays the same one when a lifecycle rule removes its marker.
 func (l Label) takes(other Label) bool {
 	if l.Archive != "" && other.Archive != "" {
-		return l.Archive == other.Archive
+		return l.Archive == other.Archive || isBucket(l.Place) && l.Place == other.Place
 	}
 	return other.Place == "" || other.Place == l.Place
 }
@@ -140,13 +141,20 @@ func (s *Spools) Adopt() error {
 	}
 	entries, err := os.ReadDir(filepath.Dir(s.Dir()))
 	for _, entry := range entries {
-		if _, other := strconv.Atoi(entry.Name()); other == nil && entry.IsDir() {
-			if failed := s.adopt(filepath.Join(filepath.Dir(s.Dir()), entry.Name())); !errors.Is(failed, fileutil.ErrLocked) {
+		if dir := filepath.Join(filepath.Dir(s.Dir()), entry.Name()); entry.IsDir() && isSpool(dir) {
+			if failed := s.adopt(dir); !errors.Is(failed, fileutil.ErrLocked) {
 				err = errors.Join(err, failed)
 			}
 		}
 	}
 	return err
+}
+
+// isSpool goes by the lock too, since a year's archive may also be named by a number.
+func isSpool(dir string) bool {
+	_, unnumbered := strconv.Atoi(filepath.Base(dir))
+	_, err := os.Stat(filepath.Join(dir, lockFile))
+	return unnumbered == nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // relock makes the folder this recorder's again, if someone has cleared it.

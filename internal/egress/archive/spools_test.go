@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,5 +98,45 @@ func TestASpoolOutlastsTheClearingOfItsDirectory(t *testing.T) {
 	defer other.Close()
 	if s.Bytes() != 1 || other.Dir() == s.Dir() {
 		t.Errorf("it counts %d bytes, and another recorder got %s", s.Bytes(), other.Dir())
+	}
+}
+
+func TestANumberedFolderThatNoRecorderMadeIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(dir, "2030"), 0o700))
+	lastYear := must(Open(filepath.Join(dir, "2030")))
+	check(t, lastYear.Create(t.Context(), "rooms/a/1", []byte("x")))
+	s := must(OpenSpools(must(Open(t.TempDir())), dir, Label{"one", "/a", "1"}, 100, nil))
+	defer s.Close()
+	check(t, s.Adopt())
+	if kept, top := names(lastYear, Rooms), must(os.ReadDir(filepath.Join(dir, "2030"))); len(kept) != 1 || len(top) != 1 {
+		t.Errorf("it has %q, and %v at its top", kept, top)
+	}
+}
+
+func TestABucketWithANewMarkerStillGetsItsSpool(t *testing.T) {
+	a, dir := &flaky{Archive: must(Open(t.TempDir()))}, t.TempDir()
+	a.set(full)
+	first := must(OpenSpools(a, dir, Label{"one", "s3://a", "1"}, 100, nil))
+	check(t, errors.Join(first.Put("rooms/a/1", []byte("x")), first.Close()))
+	other := must(OpenSpools(a, dir, Label{"two", "s3://b", "2"}, 100, nil))
+	defer other.Close()
+	same := must(OpenSpools(a, dir, Label{"three", "s3://a", "3"}, 100, nil))
+	defer same.Close()
+	if other.Bytes() != 0 || same.Bytes() != 1 {
+		t.Errorf("another bucket gets %d bytes, and the same one %d", other.Bytes(), same.Bytes())
+	}
+}
+
+func TestABucketThatRefusesReadsHasNoID(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer server.Close()
+	for name, value := range map[string]string{endpointVariable: server.URL, "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b", "AWS_REGION": "c"} {
+		t.Setenv(name, value)
+	}
+	a := must(Open("s3://lessons"))
+	_, refusal := a.Read(t.Context(), "rooms/a/1")
+	if id, err := Identify(t.Context(), a, nil); id != "" || err != nil || !errors.Is(refusal, fs.ErrPermission) {
+		t.Errorf("a read got %v, and the ID is %q, %v", refusal, id, err)
 	}
 }

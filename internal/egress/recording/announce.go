@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -142,7 +143,7 @@ func (s *Service) settleTake(ctx context.Context, id takeID, own mark, loose []m
 	if err != nil || !state.Over || state.Held {
 		return earlier, err
 	}
-	note, segments, err := s.closeTake(ctx, id, state.Ended)
+	note, segments, err := s.closeTake(ctx, id, state)
 	if err != nil {
 		return earlier, err
 	}
@@ -161,7 +162,7 @@ func splitMarks(marks []mark, at int64) (before, from []mark) {
 }
 
 // closeTake counts a take's segments. If it has any, it returns its closing note, which it writes unless someone has.
-func (s *Service) closeTake(ctx context.Context, id takeID, ended int64) (note closing, segments int, err error) {
+func (s *Service) closeTake(ctx context.Context, id takeID, state takeState) (note closing, segments int, err error) {
 	for {
 		found, erased, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == id.take })
 		if err == nil && id.take < erased {
@@ -170,7 +171,7 @@ func (s *Service) closeTake(ctx context.Context, id takeID, ended int64) (note c
 		if err != nil || len(found) == 0 {
 			return closing{}, 0, err
 		}
-		note = closing{Span{max(id.take, erased), ended}, len(found)}
+		note = closing{Span{max(id.take, erased), state.Ended}, len(found), state.After}
 		for _, segment := range found {
 			note.Until = max(note.Until, segment.Until)
 		}
@@ -178,7 +179,9 @@ func (s *Service) closeTake(ctx context.Context, id takeID, ended int64) (note c
 		if err := archive.Ensure(ctx, s.Archive, id.closingName(), data); err != nil {
 			return note, 0, err
 		}
-		note, err = id.readClosing(ctx, s.Archive)
+		if first, failed := id.readClosing(ctx, s.Archive); !errors.Is(failed, fs.ErrPermission) { // a recorder's keys need not read
+			note, err = first, failed
+		}
 		if since, failed := erasedAt(ctx, s.Archive, id.room); failed != nil || since == erased {
 			return note, len(found), cmp.Or(failed, err)
 		}
@@ -204,7 +207,8 @@ func (s *Service) settleLoose(ctx context.Context, id takeID, marks []mark) erro
 	if len(marks) == 0 {
 		return s.withdraw(ctx, id, nil)
 	}
-	if state, err := s.stateOf(ctx, id); err != nil || !state.Over || state.Held {
+	state, err := s.stateOf(ctx, id)
+	if err != nil || !state.Over || state.Held {
 		return err
 	}
 	// An earlier release made its mark once a member had been told, which may be long after the session began.
@@ -217,6 +221,8 @@ func (s *Service) settleLoose(ctx context.Context, id takeID, marks []mark) erro
 		if announced, err := s.announce(ctx, id.room, apiclient.RecordingReady{Started: time.UnixMilli(first)}); !announced {
 			return err
 		}
+	} else if state.presumed { // the lesson may have yet to make a sound
+		return nil
 	}
 	return s.withdraw(ctx, id, marks)
 }
@@ -235,22 +241,30 @@ func (s *Service) withdraw(ctx context.Context, id takeID, marks []mark) error {
 	return nil
 }
 
+type takeState struct {
+	apiclient.TakeState
+	// presumed says that an older relay was asked, which tells whether it is over only when it is asked to announce.
+	presumed bool
+}
+
 // stateOf asks some relays, and stops at one that says that the take is not ready.
-func (s *Service) stateOf(ctx context.Context, id takeID) (state apiclient.TakeState, err error) {
+func (s *Service) stateOf(ctx context.Context, id takeID) (state takeState, err error) {
 	if slices.ContainsFunc(s.holdings.Load().Takes, func(held apiclient.HeldTake) bool { return held.Room == id.room && held.Covers(id.take) }) {
-		return apiclient.TakeState{Held: true}, nil
+		state.Held = true
+		return state, nil
 	}
 	answers := 0
 	err = s.askRelays(func(relay *apiclient.Client) (done bool, err error) {
 		answer, err := relay.Take(ctx, id.room, id.take)
-		if apiclient.CodeOf(err) == apiclient.CodeMethod && id.take == 0 { // an older relay tells only when it is asked to announce
+		older := apiclient.CodeOf(err) == apiclient.CodeMethod && id.take == 0
+		if older {
 			answer, err = apiclient.TakeState{Over: true}, nil
 		}
 		if err != nil {
 			return false, err
 		}
-		answer.Ended = cmp.Or(answer.Ended, state.Ended)
-		state, answers = answer, answers+1
+		answer.Ended, answer.After = cmp.Or(answer.Ended, state.Ended), cmp.Or(answer.After, state.After)
+		state, answers = takeState{answer, older}, answers+1
 		return !state.Over || state.Held || answers == witnesses, nil
 	})
 	return state, err

@@ -102,18 +102,21 @@ func (f folder) survivors(ctx context.Context, a archive.Archive, erased int64) 
 	if err != nil {
 		return nil, err
 	}
-	var others []string
+	var others []archive.File
 	for _, file := range files {
 		if _, segment, ok := parseSegment(f.name, file.Name); ok && segment.From >= erased {
 			segments = append(segments, segment)
 		} else if f.began < erased {
-			others = append(others, file.Name)
+			others = append(others, file)
 		}
 	}
-	for _, name := range others {
-		captured, err := f.capturedAt(name, func() ([]byte, error) { return a.Read(ctx, name) })
+	for _, file := range others {
+		captured, err := f.capturedAt(file.Name, func() ([]byte, error) { return a.Read(ctx, file.Name) })
+		if errors.Is(err, fs.ErrPermission) { // a session repeats its roster for longer than this after an erasure
+			captured, err = file.Made.Add(-staleAfter).UnixMilli(), nil
+		}
 		if err == nil && (captured < erased || len(segments) == 0) { // notes alone would still name who was there
-			_, err = a.Remove(ctx, name)
+			_, err = a.Remove(ctx, file.Name)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -127,6 +130,8 @@ type closing struct {
 	Span
 	// Segments counts those that the archive then had.
 	Segments int `json:"segments"`
+	// After is the end of the take before, which may have left no file.
+	After int64 `json:"after_ms,omitempty"`
 }
 
 func (id takeID) closingName() string {
@@ -144,12 +149,12 @@ func (id takeID) readClosing(ctx context.Context, a archive.Archive) (c closing,
 	return c, nil
 }
 
-// eraseClosing removes a note that was on its way when its room was erased.
+// eraseClosing removes a note that was on its way when its room was erased, or that these keys may not read.
 func (id takeID) eraseClosing(ctx context.Context, a archive.Archive, erased int64) error {
 	note, err := id.readClosing(ctx, a)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err == nil && note.From < erased {
+	} else if err == nil && note.From < erased || errors.Is(err, fs.ErrPermission) {
 		_, err = a.Remove(ctx, id.closingName())
 	}
 	return err

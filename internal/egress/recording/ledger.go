@@ -76,7 +76,7 @@ func (l *ledger) Create(ctx context.Context, name string, data []byte) error {
 	if !ok {
 		return l.Archive.Create(ctx, name, data)
 	}
-	if _, err, _ := l.marking.Do(f.name, func() (any, error) { return nil, l.mark(ctx, f) }); err != nil {
+	if err := l.prepare(ctx, f); err != nil {
 		return err
 	}
 	captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil })
@@ -86,6 +86,12 @@ func (l *ledger) Create(ctx context.Context, name string, data []byte) error {
 	}
 	err := archive.Ensure(ctx, l.Archive, name, data)
 	l.edit(f, func(e *entry) { e.unchecked[name], e.marked = captured, e.marked && err == nil })
+	return err
+}
+
+// prepare makes one mark for all the files that wait for it.
+func (l *ledger) prepare(ctx context.Context, f folder) error {
+	_, err, _ := l.marking.Do(f.name, func() (any, error) { return nil, l.mark(ctx, f) })
 	return err
 }
 
@@ -167,14 +173,15 @@ func (l *ledger) release(spooled []string, listedAt time.Time) (complete []folde
 
 // held lists the folders' takes, in order.
 func (l *ledger) held() (takes []apiclient.HeldTake) {
-	unstored := map[takeID]bool{}
+	live, unstored := map[takeID]bool{}, map[takeID]bool{}
 	l.mu.Lock()
 	for f, e := range l.entries {
+		live[f.takeID] = live[f.takeID] || e.live
 		unstored[f.takeID] = unstored[f.takeID] || e.spooled || len(e.unchecked) > 0 && time.Since(e.checkedAt) > uncheckedFor
 	}
 	l.mu.Unlock()
 	for id, is := range unstored {
-		takes = append(takes, apiclient.HeldTake{Room: id.room, Take: id.take, Unstored: is})
+		takes = append(takes, apiclient.HeldTake{Room: id.room, Take: id.take, Live: live[id], Unstored: is})
 	}
 	slices.SortFunc(takes, func(a, b apiclient.HeldTake) int {
 		return cmp.Or(cmp.Compare(a.Take, b.Take), cmp.Compare(a.Room, b.Room))

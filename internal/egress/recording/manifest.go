@@ -74,7 +74,16 @@ type stored struct {
 type stretch struct {
 	Span
 	take, created int64
+	after         int64 // as in its closing note
 	sessions      []*stored
+}
+
+// pauseSince returns the pause before a take, given when the last one that has files ended.
+func (s *stretch) pauseSince(recorded int64) Span {
+	if s.after-recorded > skewMS {
+		recorded = s.after
+	}
+	return Span{recorded, min(s.From, s.take+joinMS)}
 }
 
 // ReadManifest lists no Recordings for a room that has none.
@@ -86,9 +95,9 @@ func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest
 		for stretches = stretches[1:]; len(stretches) > 0 && stretches[0].From-whole.Until < apartMS && inOneRoom(whole.created, stretches[0].created); stretches = stretches[1:] {
 			next := stretches[0]
 			if whole.take != 0 && next.take != 0 {
-				pauses = append(pauses, Span{whole.Until, min(next.From, next.take+joinMS)})
+				pauses = append(pauses, next.pauseSince(whole.Until))
 			}
-			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, cmp.Or(next.created, whole.created), slices.Concat(whole.sessions, next.sessions)}
+			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, cmp.Or(next.created, whole.created), whole.after, slices.Concat(whole.sessions, next.sessions)}
 		}
 		slices.SortFunc(whole.sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
 		if r := newRecording(whole.Span, whole.sessions, pauses); len(r.Tracks) > 0 || whole.take == 0 {
@@ -128,7 +137,7 @@ func readStretches(ctx context.Context, a archive.Archive, room string) (stretch
 		} else if err != nil {
 			return nil, err
 		}
-		if each.From-note.From > joinMS {
+		if each.after = note.After; each.From-note.From > joinMS {
 			each.From = note.From
 		}
 		if note.Until-each.Until > skewMS {

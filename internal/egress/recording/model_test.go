@@ -263,6 +263,82 @@ func TestARecorderMakesWayOnceAllRelaysNameAnotherArchive(t *testing.T) {
 	})
 }
 
+func TestKeysThatCannotReadStillAnnounceATake(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.noReads = true
+		m := w.start(t.TempDir(), sound)
+		w.lesson(5 * time.Second)
+		time.Sleep(10 * time.Second)
+		w.record(true)
+		time.Sleep(5 * time.Second)
+		erased := time.Now().UnixMilli()
+		must(archive.Erase(t.Context(), w.archive, "maths"))
+		time.Sleep(10 * time.Second)
+		w.record(false)
+		time.Sleep(10 * time.Second)
+		if w.wantAtRest(erased, m); len(w.announced()) != 2 {
+			t.Errorf("the events are %v", w.announced())
+		}
+	})
+}
+
+func TestATakeThatNobodyRecordedIsNoPause(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		m := w.start(t.TempDir(), sound)
+		w.lesson(5 * time.Second)
+		m.stop()
+		w.lesson(time.Minute)
+		w.start(m.spools, sound)
+		time.Sleep(2 * time.Minute)
+		w.lesson(5 * time.Second)
+		time.Sleep(10 * time.Second)
+		if lost := w.recordings()[0].Tracks[0].LostMS(); lost < 60_000 || lost > 70_000 {
+			t.Errorf("%d ms are lost", lost)
+		}
+	})
+}
+
+func TestTheFirstFilesForADistantArchiveNeedNoSpool(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		m := w.start(t.TempDir(), slow)
+		w.record(true)
+		for range 100 {
+			if time.Sleep(50 * time.Millisecond); must(filepath.Glob(m.spools+"/*/rooms")) != nil {
+				t.Fatal("a file was spooled")
+			}
+		}
+		if len(w.recordings()) != 1 {
+			t.Error("nothing was stored")
+		}
+	})
+}
+
+func TestALessonThatBeginsInSilenceIsAnnouncedByOlderRelays(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.noTakes, w.olderRelays, w.silentFor = true, true, leftoversEvery+5*time.Second
+		w.start(t.TempDir(), sound)
+		m := w.start(t.TempDir(), sound)
+		w.lesson(w.silentFor + 5*time.Second)
+		time.Sleep(10 * time.Second)
+		if w.wantAtRest(0, m); len(w.announced()) != 1 {
+			t.Errorf("the events are %v", w.announced())
+		}
+	})
+}
+
+func TestARecorderTellsWhichTakeItIsInTheLessonFor(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.start(t.TempDir(), down)
+		take := w.record(true)
+		for _, want := range []bool{true, false} {
+			if time.Sleep(5 * time.Second); w.relays["b"].Overrun("maths", take+1) != want || !w.relays["b"].Held("maths", take) {
+				t.Errorf("the take must be held, and live must be %v", want)
+			}
+			w.record(false)
+		}
+	})
+}
+
 func TestNoOneClockExpiresARecording(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, c := range []struct {

@@ -224,12 +224,13 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 	s.lessons[claim.Room] = lesson
 	s.ledger.setLive(f, true)
 	s.publish()
+	joined := sync.OnceFunc(func() { s.tasks.Go(func() { s.markAhead(ctx, f) }) })
 	s.tasks.Go(func() {
 		defer stop()
 		s.Log.Info("recording", "room", claim.Room)
 		stats, err := s.record(ctx, Config{
 			Room: claim.Room, URLs: claim.URLs, Token: claim.Token, TLS: trust, Spool: s.spools.Spool, Log: s.Log, OnLoss: stop,
-			Told:   func(p client.Person) bool { return p.State.Told },
+			Told:   func(p client.Person) bool { joined(); return p.State.Told },
 			folder: f, risk: func() risk { return s.ledger.risk(f) },
 		})
 		s.Log.Info("stopped recording", "room", claim.Room, "files", stats.Files, "files_lost", stats.FilesLost, "frames_over_limit", stats.FramesOverLimit, "reason", err)
@@ -243,6 +244,13 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 			s.lostAt = time.Now()
 		}
 	})
+}
+
+// markAhead spares a session's first files two round trips of their time for a direct write.
+func (s *Service) markAhead(ctx context.Context, f folder) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushEvery)
+	defer cancel()
+	_ = s.ledger.prepare(ctx, f) // each file tries again
 }
 
 // expire goes by the earliest of this machine's clock and some relays', so that no one clock can remove a recording early.

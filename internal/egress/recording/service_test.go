@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
@@ -54,4 +56,37 @@ func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
 	if sessions, _ := os.ReadDir(data.Location); data.Room != "maths" || len(sessions) != 1 || !strings.HasPrefix(data.Location, filepath.Join(dir, "rooms")) {
 		t.Errorf("got %+v, which has %v", data, sessions)
 	}
+}
+
+func TestARelayOffersALessonWhoseRecorderIsThereForAnEarlierTake(t *testing.T) {
+	ctx, a, cluster := t.Context(), &memory{files: map[string][]byte{}}, harnesstest.Start(t, 1, "--shards=1")
+	node := cluster.Nodes[0].API()
+	var token string
+	await(t, "a room and a token", func() bool {
+		_, unstored := node.PutRoom(ctx, "maths", api.RoomChange{Members: []api.Member{{ID: "ann"}}, Record: new(true)})
+		grant, err := node.Token(ctx, "maths", "ann", 0)
+		token = grant.Token
+		return unstored == nil && err == nil
+	})
+	t.Cleanup(must(client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: token, Audio: true})).Close)
+	var claim apiclient.Claim
+	offered := func() bool {
+		claims, _ := node.ClaimLessons(ctx, 1)
+		if len(claims.Lessons) == 0 {
+			return false
+		}
+		claim = claims.Lessons[0]
+		return claim.Take != 0
+	}
+	await(t, "the first offer", offered)
+	spool := must(archive.NewSpool(a, t.TempDir(), 1<<20, nil))
+	var recording sync.WaitGroup
+	t.Cleanup(recording.Wait)
+	recording.Go(func() {
+		_, _ = Record(ctx, Config{Room: "maths", URLs: claim.URLs, Token: claim.Token, Spool: spool, Told: func(client.Person) bool { return true }})
+	})
+	await(t, "the recorder's notes", func() bool { return len(must(a.Files(ctx, archive.Rooms))) > 0 || spool.Bytes() > 0 })
+	await(t, "a second offer", func() bool {
+		return node.ReportHoldings(ctx, "one", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "maths", Take: claim.Take - 1, Live: true}}}) == nil && offered()
+	})
 }

@@ -33,6 +33,11 @@ type world struct {
 	relays   map[string]*recorders.Holdings
 	keep     time.Duration
 	sessions atomic.Int32
+	// noReads makes the recorders' keys good for all but reading a file.
+	noReads bool
+	// olderRelays cannot be asked about a take, and Ann sends nothing for silentFor.
+	olderRelays bool
+	silentFor   time.Duration
 	// onEvent, unless nil, is called with mu held.
 	onEvent func(apiclient.RecordingReady)
 
@@ -103,10 +108,18 @@ func (w *world) answer(r *http.Request) any {
 		return claims
 	case "GET /v1/rooms/maths/recordings":
 		take := must(strconv.ParseInt(r.URL.Query().Get("take"), 10, 64))
-		return apiclient.TakeState{Over: isOver(take), Ended: w.ended[take] * min(take, 1), Held: !holdings.Complete() || holdings.Held("maths", take)}
+		var after int64
+		for earlier, ended := range w.ended {
+			if 0 < earlier && earlier < take {
+				after = max(after, ended)
+			}
+		}
+		return apiclient.TakeState{Over: isOver(take), Ended: w.ended[take] * min(take, 1), After: after, Held: !holdings.Complete() || holdings.Held("maths", take)}
 	case "POST /v1/rooms/maths/recordings":
 		var ready apiclient.RecordingReady
-		if read(&ready); w.onEvent != nil {
+		if read(&ready); w.olderRelays && !isOver(0) {
+			return apiclient.Announcement{}
+		} else if w.onEvent != nil {
 			w.onEvent(ready)
 		}
 		w.events[ready] = true
@@ -183,6 +196,9 @@ func (m *machine) RoundTrip(r *http.Request) (*http.Response, error) {
 	var answer any = apiclient.Error{Code: apiclient.CodeUnauthorized}
 	if r.Header.Get("Authorization") != "Bearer "+w.key {
 		response.WriteHeader(http.StatusUnauthorized)
+	} else if w.olderRelays && r.Method+" "+r.URL.Path == "GET /v1/rooms/maths/recordings" {
+		answer = apiclient.Error{Code: apiclient.CodeMethod}
+		response.WriteHeader(http.StatusMethodNotAllowed)
 	} else if answer = w.answer(r); answer == nil {
 		response.WriteHeader(http.StatusNoContent)
 		return response.Result(), nil
@@ -203,7 +219,9 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 	r.locked(func(now time.Time) {
 		r.session.note(now, func(s *state) { s.Connected, s.People = true, []person{ann} })
 	})
+	config.Told(client.Person{})
 	w.sessions.Add(1)
+	wait.Sleep(ctx, w.silentFor)
 	for follows := false; running && wait.Sleep(ctx, 400*time.Millisecond); follows = true {
 		r.locked(func(now time.Time) {
 			picture := map[bool][]byte{true: keyframe, false: delta}[asked]
@@ -239,6 +257,13 @@ func (m *machine) Create(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	return m.memory.Create(ctx, name, data)
+}
+
+func (m *machine) Read(ctx context.Context, name string) ([]byte, error) {
+	if m.world.noReads {
+		return nil, fs.ErrPermission
+	}
+	return m.memory.Read(ctx, name)
 }
 
 func (m *machine) Files(ctx context.Context, folder string) ([]archive.File, error) {

@@ -9,7 +9,12 @@ import (
 type Take struct {
 	Started Millis `json:"started"`
 	Ended   Millis `json:"ended,omitempty"`
+	// After is when the take before it ended, not counting those that were over before a recorder could join.
+	After Millis `json:"after,omitempty"`
 }
+
+// briefTake is the time that a recorder may need to join.
+const briefTake Millis = 1000
 
 // Running returns the take's name, or zero once it has ended.
 func (t Take) Running() Millis {
@@ -32,7 +37,11 @@ func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
 		if sameLesson && !before.Record {
 			started = MillisOf(at)
 		}
-		r.Take = Take{Started: max(started, r.Take.Ended, r.Take.Started+1)}
+		after := r.Take.After
+		if r.Take.Ended-r.Take.Started > briefTake {
+			after = r.Take.Ended
+		}
+		r.Take = Take{Started: max(started, r.Take.Ended, r.Take.Started+1), After: after}
 	}
 	return ended
 }
