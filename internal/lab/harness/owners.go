@@ -6,27 +6,45 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// ownerReadings are made before a socket counts as closed. A table skips rows when other sockets close while it is read.
+const ownerReadings = 3
+
 type socketKey struct {
 	network string
 	port    uint16
+	// to is the port that a stream leads to. Linux gives one outgoing port to several streams, if those differ.
+	to uint16
+}
+
+func keyOf(network string, port, to uint16) socketKey {
+	if network == "udp" {
+		to = 0
+	}
+	return socketKey{network, port, to}
 }
 
 // ownerOf names the node that has a socket, by way of /proc. Nothing in a
 // connection from one node to another says who dialled it.
-func (c *Cluster) ownerOf(network string, port uint16) int {
-	if n := c.find(func(n *Node) bool { return network == "udp" && n.peer.listen.Port() == port }); n != nil {
+func (c *Cluster) ownerOf(socket socketKey) int {
+	if n := c.find(func(n *Node) bool { return socket.network == "udp" && n.peer.listen.Port() == socket.port }); n != nil {
 		return n.Index
 	}
+	for range ownerReadings {
+		if owner, listed := c.presentOwners()[socket]; listed {
+			return owner
+		}
+	}
+	return Clients
+}
+
+func (c *Cluster) presentOwners() map[socketKey]int {
 	asked := time.Now()
 	c.owners.Lock()
 	defer c.owners.Unlock()
 	if c.owners.read.Before(asked) { // those who queue here share one reading
 		c.owners.read, c.owners.ports = time.Now(), c.readOwners()
 	}
-	if node, ok := c.owners.ports[socketKey{network, port}]; ok {
-		return node
-	}
-	return Clients
+	return c.owners.ports
 }
 
 func (c *Cluster) readOwners() map[socketKey]int {
@@ -48,8 +66,11 @@ func (c *Cluster) readOwners() map[socketKey]int {
 	udp, _ := fs.NetUDP()
 	for network, table := range map[string]procfs.NetIPSocket{"tcp": procfs.NetIPSocket(tcp), "udp": procfs.NetIPSocket(udp)} {
 		for _, socket := range table {
+			key := keyOf(network, uint16(socket.LocalPort), uint16(socket.RemPort))
 			if node, ok := nodeOf[socket.Inode]; ok {
-				ports[socketKey{network, uint16(socket.LocalPort)}] = node
+				ports[key] = node
+			} else if _, listed := ports[key]; !listed {
+				ports[key] = Clients
 			}
 		}
 	}

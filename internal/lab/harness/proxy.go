@@ -17,8 +17,8 @@ type proxy struct {
 	node             int
 	backend          netip.AddrPort
 	cuts, streamCuts *cuts // for UDP, and for TCP
-	// owner names the node whose socket has this port, or else Clients.
-	owner func(network string, port uint16) int
+	// owner names the node that has this socket, or else Clients.
+	owner func(socketKey) int
 
 	tcp *net.TCPListener
 	udp *net.UDPConn
@@ -102,7 +102,8 @@ func copyStream(to, from net.Conn, await func() error) {
 
 // findOwner starts the search for a socket's owner. That is slow, so only a cut waits for it.
 func (p *proxy) findOwner(network string, address netip.AddrPort) func() int {
-	owner := sync.OnceValue(func() int { return p.owner(network, address.Port()) })
+	socket := keyOf(network, address.Port(), p.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
+	owner := sync.OnceValue(func() int { return p.owner(socket) })
 	go owner()
 	return owner
 }

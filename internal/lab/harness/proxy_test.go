@@ -19,7 +19,7 @@ func throughProxy(t *testing.T, network string, c *cuts) (conn net.Conn, heard c
 	back, backErr := ports.pick()
 	front, frontErr := ports.pick()
 	tcp, udp, err := listenBoth(back)
-	p := &proxy{node: listener, backend: back, cuts: c, streamCuts: c, owner: func(string, uint16) int { return dialler }}
+	p := &proxy{node: listener, backend: back, cuts: c, streamCuts: c, owner: func(socketKey) int { return dialler }}
 	if err := errors.Join(backErr, frontErr, err, p.start(t.Context(), front)); err != nil {
 		t.Fatal(err)
 	}
