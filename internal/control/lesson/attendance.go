@@ -17,7 +17,7 @@ type hearing struct {
 	listened, mirrored room.Millis // when it was last brought up to date, and sent
 
 	since time.Time            // the start of this tenure
-	last  map[string]time.Time // each member's latest packet in it
+	last  map[string]time.Time // each member's latest packet in it, even while they waited
 }
 
 // hear notes a session's latest packet.
@@ -30,9 +30,9 @@ func (l *Lesson) hearLast(s *Session, reason *protocol.Error) {
 
 // notePacket leaves out a session that never got a media connection, so that nobody is billed for trying.
 func (l *Lesson) notePacket(s *Session, ended bool) {
-	if !l.record.HasLetIn(s.member()) {
+	waits := !l.record.HasLetIn(s.member())
+	if waits {
 		s.waitedAt = l.now
-		return
 	}
 	if s.stage != connected || s.role == Spare {
 		return
@@ -41,15 +41,15 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 	if ended && s.hasPath() && s.heardAt.Equal(l.now) { // an idle client's "leave" is more exact than its last check
 		ago = 0
 	}
-	if ago > l.since(s.waitedAt) {
-		return
-	}
-	heard := room.MillisOf(now.Add(-ago))
-	h.Hear(room.Span{Member: s.member(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
 	if h.last == nil {
 		h.last = map[string]time.Time{}
 	}
 	h.last[s.member()] = l.now.Add(-ago)
+	if waits || ago > l.since(s.waitedAt) {
+		return
+	}
+	heard := room.MillisOf(now.Add(-ago))
+	h.Hear(room.Span{Member: s.member(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
 }
 
 // listen must be called every few seconds.

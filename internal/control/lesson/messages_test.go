@@ -116,6 +116,15 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.run((15 + 3) * time.Second)
 			c.enter("bob")
 		}},
+		{"into a short one, in which one who had long waited is let in", "[bob mum tom] ok", func(c *chat) {
+			c.change("bob", wait)
+			c.run(30 * time.Second)
+			c.cutOff("bob")
+			c.change("bob", func(m *room.Member) { m.Waiting = false })
+			c.send("ann")
+			c.run(14 * time.Second)
+			c.enter("bob")
+		}},
 		{"into a long one", "[mum tom] undelivered bob", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(23 * time.Second) }},
 		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(23 * time.Second); c.send("ann") }},
 		{"after everybody's", "[bob mum tom] ok", func(c *chat) {
