@@ -100,11 +100,12 @@ func (x *Exchange) review(box *mailbox) {
 		}
 		q.held = x.undecided(from, box.Member)
 		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
-		if refusal == "" && reaches && !box.Gone && !box.deaf() {
+		awaited := refusal == "" && reaches && !box.Gone && !box.deaf()
+		if awaited && !box.overdue() {
 			continue
 		}
 		box.cancel(from)
-		box.drop(func(p *post) bool { return p.from.Member == from }, func(p *post) {
+		box.drop(func(p *post) bool { return p.from.Member == from && (!awaited || box.inFlight(p)) }, func(p *post) {
 			p.refusal = refusal
 			x.pass(p, box.Member, refusal == "" && (p.named || reaches))
 		})

@@ -14,7 +14,9 @@ const (
 	outcomes, everyone = "", ""
 	// deafAfter is how long a client may be heard and confirm nothing. Waiting on would use up its senders' MaxPending.
 	deafAfter = 20 * time.Second
-	// longestUpdate is the most that one Update counts towards that, since this relay may have been paused.
+	// largestTakes is added for a message of MaxData, which a thin link carries in about deafAfter. The sum is within Lifetime.
+	largestTakes = 6 * time.Second
+	// longestUpdate is the most that one Update counts towards those, since this relay may have been paused.
 	longestUpdate = 3 * time.Second
 )
 
@@ -185,8 +187,21 @@ func (b *mailbox) confirm(number uint64, now time.Time, delivered func(*post)) {
 	}
 }
 
-// deaf reports whether messages miss the client at once. Its next receipt ends that.
-func (b *mailbox) deaf() bool { return b.unanswered > deafAfter }
+// overdue reports whether what is in flight is given up.
+func (b *mailbox) overdue() bool { return b.owesBeyond(largestTakes) }
+
+// deaf reports whether all messages miss the client, at once. Its next receipt ends that.
+// One whose link was only slow has time to send it, once the large message has been taken back.
+func (b *mailbox) deaf() bool { return b.owesBeyond(largestTakes * 3 / 2) }
+
+// owesBeyond reports a receipt that is later than deafAfter, plus a part of extra that goes by the size of the next value.
+func (b *mailbox) owesBeyond(extra time.Duration) bool {
+	return len(b.flight) > 0 && b.unanswered > deafAfter+extra*time.Duration(b.flight[0].cost)/MaxData
+}
+
+func (b *mailbox) inFlight(p *post) bool {
+	return slices.ContainsFunc(b.flight, func(it *item) bool { return it.post == p })
+}
 
 func (b *mailbox) hasHad(p *post) bool { return p.seq <= b.has[stream{p.from.Member, p.from.client}] }
 

@@ -250,6 +250,36 @@ func TestOneWhoIsHeardAndConfirmsNothingCostsTheOthersNoMessage(t *testing.T) {
 	}
 }
 
+func TestALargeMessageOnASlowLinkCostsNoLaterOne(t *testing.T) {
+	for takes, arrives := range map[time.Duration]bool{deafAfter + 4*time.Second: true, deafAfter + 8*time.Second: false} {
+		s := newSchool(t, 2)
+		sender, slow := s.pages[0], s.pages[1]
+		slow.stalled = true
+		large := s.send(sender, MaxData)
+		s.run(deafAfter / 2)
+		chat := s.send(sender, 1)
+		s.run(takes - deafAfter/2)
+		slow.stalled = false
+		if s.run(time.Second); !large.settled || (large.failure == nil) != arrives || !slices.Contains(slow.got, chat) {
+			t.Errorf("after %v the large one has %v, and the later one %v", takes, large.failure, chat.failure)
+		}
+	}
+}
+
+func TestOneWhoNeverConfirmsALargeMessageIsGivenUpToo(t *testing.T) {
+	s := newSchool(t, 2)
+	s.pages[1].stalled = true
+	large := s.send(s.pages[0], MaxData)
+	s.run(Lifetime + time.Second)
+	next := s.send(s.pages[0], 1)
+	s.run(10 * step)
+	for _, l := range []*letter{large, next} {
+		if l.failure == nil || l.failure.Code != CodeUndelivered {
+			t.Errorf("message %d has %v", l.seq, l.failure)
+		}
+	}
+}
+
 func TestTheNextRelaySendsNobodyWhatTheyHave(t *testing.T) {
 	s := newSchool(t, 3)
 	reader, sender := s.pages[0], s.pages[1]
