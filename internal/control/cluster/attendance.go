@@ -15,11 +15,11 @@ import (
 // staysWithin is how long a call of the API waits for an owner's word on attendance.
 const staysWithin = time.Second
 
-// presence adds to the hub's that nobody was there while the whole cluster stood still.
+// presence adds to the hub's when the whole cluster last stood still.
 func (c *Cluster) presence(id string) room.Presence {
 	present := c.config.Hub.Presence(id)
 	if c.hasJoined() && !c.stop.Stopped.IsZero() {
-		present.Hearing.Watch(room.MillisOf(c.stop.Stopped.Add(store.PulseEvery)), room.MillisOf(c.stop.Resumed))
+		present.Stop = room.Span{From: room.MillisOf(c.stop.Stopped.Add(store.PulseEvery)), Until: room.MillisOf(c.stop.Resumed)}
 	}
 	return present
 }

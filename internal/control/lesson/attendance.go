@@ -94,7 +94,9 @@ func (l *Lesson) reviewHearing() {
 	}
 }
 
-// holdsAttendance reports whether a leave has yet to be stored.
+// holdsAttendance reports whether a leave has yet to be stored. Another node's estimate of it leaves the client listed.
 func (l *Lesson) holdsAttendance() bool {
-	return len(l.hearing.Spans) > 0 && l.record.Attendance.AnyoneThere()
+	a := l.record.Attendance
+	estimated := slices.ContainsFunc(a.Stays, func(s room.Stay) bool { return s.Estimated })
+	return len(l.hearing.Spans) > 0 && (a.AnyoneThere() || estimated && l.owned() && len(l.record.Clients) > 0)
 }

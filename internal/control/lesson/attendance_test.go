@@ -257,3 +257,34 @@ func TestBillsMatchThePacketsThroughMovesOutagesAndBars(t *testing.T) {
 		}
 	}
 }
+
+// attend has the first pupil send packets for a while.
+func (s *school) attend(d time.Duration) {
+	p := s.pupils[0]
+	p.client = p.id + "/1"
+	for range d / schoolStep {
+		s.step(func() { s.sendPacket(p) })
+	}
+}
+
+func TestAnOwnerKeepsWhatItHeardThoughTheSweepHasEndedItsLesson(t *testing.T) {
+	s := newSchool(t, 0)
+	s.attend(5 * time.Second)
+	s.stored.NoteStranded(s.now)
+	s.storeBackAt = s.now.Add(time.Hour)
+	s.attend(time.Minute)
+	left := room.MillisOf(s.now)
+	s.owner.EndAll(nil)
+	s.now = s.storeBackAt
+	s.write(func(r *room.Room) { r.NoteStranded(s.now) })
+	for range 20 {
+		s.owner.SetTime(s.now)
+		if s.owner.Tick(); len(s.stored.Clients) > 0 && len(emitted[Forget](s.owner)) > 0 {
+			t.Fatal("it forgets the lesson before its next write")
+		}
+		s.step(func() {})
+	}
+	if stays := s.stored.Attendance.Stays; stays[len(stays)-1].Until != left {
+		t.Errorf("it bills%s", showStays(stays))
+	}
+}

@@ -65,12 +65,13 @@ func (s Stay) due() Millis {
 	return s.Until.add(LeaveAfter)
 }
 
-// leftAt is when a stay that is not open could no longer go on.
+// leftAt is when a stay that is not open could no longer go on. That is not before its end, whichever clock barred it.
 func (s Stay) leftAt() Millis {
+	barred := max(s.Until, cmp.Or(s.Barred, never))
 	if s.empty() && s.Barred != 0 {
-		return s.Barred
+		return barred
 	}
-	return min(s.Until.add(LeaveAfter), cmp.Or(s.Barred, never))
+	return min(s.Until.add(LeaveAfter), barred)
 }
 
 // Attendance is that of the running lesson, or else of the last one.

@@ -15,6 +15,8 @@ type class struct {
 	clients    []string        // connected to the owner
 	silent     map[string]bool // members
 	heard      Hearing
+	truth      Hearing // all that any owner has heard
+	forgot     bool    // some of it
 	storeless  bool
 	writes     int
 }
@@ -46,7 +48,7 @@ func (c *class) leave(client string) {
 }
 
 // move gives the room an owner that knows nothing of the past.
-func (c *class) move() { c.heard = Hearing{} }
+func (c *class) move() { c.heard, c.forgot = Hearing{}, true }
 
 // failOver gives it one that has heard the same clients, and nothing from the last owner.
 func (c *class) failOver() { c.heard.Watched = nil }
@@ -64,6 +66,7 @@ func (c *class) hear(member string, ends bool) {
 	}
 	if last.Listened, last.Ended = now, ends || !c.room.HasLetIn(member); last.From != 0 {
 		c.heard.Hear(last)
+		c.truth.Hear(last)
 	}
 }
 
@@ -131,6 +134,9 @@ func TestAttendance(t *testing.T) {
 		"a short outage":  {func(c *class) { c.silent["ann"] = true; c.pass(14); clear(c.silent) }, unbroken},
 		"a warm failover": {(*class).failOver, unbroken},
 		"a cold failover": {func(c *class) { c.move(); c.leave("ann/1"); c.pass(3); c.join("ann/1") }, "ann left 200, ended 200 [ann 0-200~]"},
+		"a move to a relay that hears them only from then on": {
+			(*class).move, "ann left 200, ended 200 [ann 0-200~]",
+		},
 		"a cold failover with a quick dial": {
 			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, "ann left 200, ended 200 [ann 0-200~]",
 		},
@@ -241,6 +247,23 @@ func TestAttendance(t *testing.T) {
 		"next week's hours in mid-lesson": {
 			func(c *class) { c.write(func(r *Room) { r.Opens = c.now.AddDate(0, 0, 7) }); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]",
 		},
+		"a closing time that has passed": {
+			func(c *class) {
+				c.join("bob/1")
+				c.pass(30)
+				c.write(func(r *Room) { r.Closes = c.now.Add(-time.Minute) })
+			},
+			"bob joined 100, ann left 130, bob left 130, ended 130 [ann 0-130] [bob 100-130]",
+		},
+		"a removal by a clock that is behind the join's": {
+			func(c *class) {
+				c.join("bob/1")
+				c.now = c.now.Add(-time.Second)
+				c.write(func(r *Room) { r.Members = nil })
+				c.now = c.now.Add(time.Second)
+			},
+			"bob joined 100, ann left 99, ended 99 [ann 0-99], started 100, bob left 100, ended 100 [bob 100-100]",
+		},
 		"dials that never connect": {
 			func(c *class) {
 				c.silent["bob"] = true
@@ -314,6 +337,46 @@ func TestAStrandedLessonEndsWhereItsRelaysWereFoundDead(t *testing.T) {
 		c.write(func(r *Room) { r.NoteStranded(c.now) })
 		if test.then(c); !strings.HasSuffix(c.events(), test.want) || strings.Count(c.events(), "ended") != 1 {
 			t.Errorf("%s: %s", name, c.events())
+		}
+	}
+}
+
+func TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince(t *testing.T) {
+	for name, bar := range map[string]func(*Room){
+		"nothing":    func(*Room) {},
+		"the bell":   func(r *Room) { r.Closes = r.Created.Add(600 * time.Second) },
+		"next hours": func(r *Room) { r.Opens = r.Created.AddDate(0, 0, 7) },
+		"a removal":  func(r *Room) { r.RemoveMember("ann") },
+	} {
+		c := newClass()
+		c.join("ann/1")
+		c.storeless = true
+		c.pass(60)
+		c.write(func(r *Room) { r.NoteStranded(c.now) })
+		c.pass(540)
+		c.leave("ann/1")
+		c.pass(600)
+		c.write(func(r *Room) { r.NoteStranded(c.now) })
+		c.write(bar)
+		c.storeless = false
+		if c.pass(20); !strings.HasSuffix(c.events(), "ended 60 [ann 0-60~], started 60, ann joined 60, ann left 600, ended 600 [ann 60-600]") {
+			t.Errorf("%s: %s", name, c.events())
+		}
+	}
+}
+
+func TestAVisitThatTheClustersStopEndedIsAnEstimate(t *testing.T) {
+	for stopped, want := range map[time.Duration]string{
+		-time.Hour: "[ann 0-0~]", 2 * time.Second: "[ann 0-2~]", 30 * time.Second: "[ann 0-30~]", 90 * time.Second: "[ann 0-100~]",
+	} {
+		c := newClass()
+		c.join("ann/1")
+		c.now = c.now.Add(100 * time.Second)
+		stop := Span{From: MillisOf(c.start.Add(stopped)), Until: MillisOf(c.now)}
+		c.room.Observe(Presence{Stop: stop}, c.now)
+		c.room.Observe(Presence{Stop: stop}, c.now.Add(time.Minute))
+		if !strings.HasSuffix(c.events(), want) {
+			t.Errorf("after a stop at %v: %s", stopped, c.events())
 		}
 	}
 }

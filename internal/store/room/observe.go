@@ -66,7 +66,7 @@ func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
 		}
 	}
 	s = r.barred(s, at)
-	s, resumed := r.extend(s, p.Hearing, min(next, cmp.Or(s.Barred, never)), now)
+	s, resumed := r.extend(s, p, min(next, cmp.Or(s.Barred, never)), now)
 	next = min(next, resumed)
 
 	connected := slices.ContainsFunc(p.Clients, func(client string) bool { return memberOf(client) == s.Member })
@@ -87,29 +87,33 @@ func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
 }
 
 // extend adds to a stay the spans that continue it, up to a limit. It also returns the start of the first that comes too late, or never.
-func (r *Room) extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
+func (r *Room) extend(s Stay, p Presence, limit, now Millis) (_ Stay, resumed Millis) {
 	var last Span
-	for _, span := range h.Spans {
+	for _, span := range p.Hearing.Spans {
 		if span.Member != s.Member || span.Until < s.From || span.From >= limit {
 			continue
 		}
 		if span.From > s.due() {
-			if s = r.guess(s, last, h.unwatched(s.Until, span.From)); span.From > s.due() {
+			if s = r.guess(s, last, p.Stop, p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
 				return s, span.From
 			}
 		}
 		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
 	}
-	return r.guess(s, last, h.unwatched(s.Until, min(limit, now))), never
+	return r.guess(s, last, p.Stop, p.Hearing.unwatched(s.Until, min(limit, now))), never
 }
 
 // guess extends a stay, as an estimate, over the gaps in which the member may have been there unheard. Last is their latest span, if any.
-func (r *Room) guess(s Stay, last Span, gaps []Span) Stay {
+// A stop bounds the estimate. It proves no absence, since a lesson may have run on without the store.
+func (r *Room) guess(s Stay, last, stop Span, gaps []Span) Stay {
 	for _, gap := range gaps {
 		cameBack := last.Listened < s.Opened && s.Opened < gap.Until
 		gone := !s.Open() || gap.From > s.due() || last.Ended && !cameBack
 		knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
 		if !gone && !knownSilent && gap.Until > gap.From.add(accuracy) {
+			if stopped := max(stop.From, gap.From); stop.Until > stopped.add(LeaveAfter) {
+				gap.Until = min(gap.Until, stopped)
+			}
 			s.Until, s.Estimated = r.estimate(s, gap.Until), true
 		}
 	}
@@ -151,7 +155,9 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, at time.Time) (Stay, bool
 	}
 	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
 	s := Stay{Member: span.Member, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
-	return s, from == span.From || part.Until > part.From.add(accuracy) && r.counts(span.Member, at)
+	// An estimate may have ended too soon, while this owner was cut off. The rest counts, whatever has barred the member since.
+	outlasted := earlier.Estimated && earlier.Until == from
+	return s, from == span.From || part.Until > part.From.add(accuracy) && (outlasted || r.counts(span.Member, at))
 }
 
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.

@@ -29,4 +29,6 @@ type Presence struct {
 	Shard int
 	// Hearing is empty unless this relay is the owner.
 	Hearing Hearing
+	// Stop is the last time for which the whole cluster seems to have stood still, if any.
+	Stop Span
 }

@@ -22,7 +22,10 @@ func (r *Room) Track(before *Room, at time.Time) {
 		if s.Final {
 			continue
 		}
-		if s = r.barred(before.barred(s, at), at); deserted || overrun && s.Barred != 0 {
+		if s = before.barred(s, at); s != r.barred(s, at) {
+			s.Barred = now // also if the change closes the room as of an earlier time
+		}
+		if deserted || overrun && s.Barred != 0 {
 			s = r.closedByEstimate(s, now)
 		}
 		a.Stays[i] = s
