@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -13,6 +14,9 @@ import (
 
 // LessonState has the fields Recording, AwaitsTutor and Closes.
 type LessonState = protocol.LessonState
+
+// rosterWithin spans the repair of a roster that was lost.
+const rosterWithin = time.Second
 
 var errNotInLesson = errors.New("the client is not in a lesson")
 
@@ -92,7 +96,7 @@ func (c *Client) obeyPermissions(roster []Person) {
 	// The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
 	was, _ := c.ownEntry(c.people)
 	heeded := *cmp.Or(c.denials, &me.Denials)
-	denied := me.Denied&^was.Denied | me.Denials.Above(heeded)
+	denied := me.Denied&^was.Denied | me.Denials.Above(heeded)&^c.switchedOnSinceLifting(was, me)
 	c.denials = new(heeded.RaisedTo(me.Denials, track.AllSources))
 	defer c.sayWishes()
 	if denied == 0 {
@@ -106,6 +110,20 @@ func (c *Client) obeyPermissions(roster []Person) {
 	o.state = o.state.Without(denied)
 	c.state = new(o.state)
 	o.mu.Unlock()
+}
+
+// switchedOnSinceLifting is for a program that has heard of a denial's end before the roster came. Its call
+// had not reached the relay by then, and is too recent to have been held up by an outage.
+func (c *Client) switchedOnSinceLifting(was, me Person) (sources track.SourceSet) {
+	c.outgoing.mu.Lock()
+	defer c.outgoing.mu.Unlock()
+	lifted := was.Denied &^ me.Denied &^ me.LeftOn
+	for i, source := range track.Sources {
+		if lifted.Has(source) && me.Denials[i] == was.Denials[i]+1 && c.now-c.outgoing.onAt[i] <= rosterWithin {
+			sources |= track.SetOf(source)
+		}
+	}
+	return sources
 }
 
 func (c *Client) ownEntry(roster []Person) (Person, bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -93,6 +94,7 @@ type outgoing struct {
 	mu         sync.Mutex
 	open       bool // there is a connection to send on
 	state      TrackState
+	onAt       [3]time.Duration                // when each of track.Sources was last switched on
 	payloaders map[Stream]*codecs.VP8Payloader // each numbers its own pictures
 	packets    []queued
 	payloads   []byte
@@ -122,6 +124,11 @@ func (o *outgoing) setState(state TrackState) (old TrackState) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	old, o.state = o.state, state
+	for i, source := range track.Sources {
+		if one := track.SetOf(source); old.Without(one) == old && state.Without(one) != state {
+			o.onAt[i] = Now()
+		}
+	}
 	return old
 }
 

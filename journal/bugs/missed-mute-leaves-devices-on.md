@@ -12,6 +12,6 @@
 
 **Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
 
-**Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md). A Go program that switches on after the lifting, but before its roster arrives, is switched off again: the client cannot tell that call from one in the mute. A model tester saw that in 3 of 3 tries when the downlink lost that roster once, and in none of 3 on a clean link.
+**Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md).
 
 **What failed.** The first fix counted only losses, and missed that Go member. A latch in the relay was once rejected, since it would silence a client that never sends its state. Such a client is now the one exception, so the audit's members still send through every mute. Having the Go client ignore `SetTrackState` under a lock was rejected, as tests use that to try the relay.

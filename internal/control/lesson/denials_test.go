@@ -33,6 +33,9 @@ func TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff(t *testing.T) {
 		c.enter("ann")
 		say(protocol.State{})
 		expect("on her next connection", microphone)
+		if own := c.roster("ann").People[0]; own.LeftOn != microphone {
+			t.Errorf("echoes %v: she is shown %+v", echoes, own)
+		}
 		if echoes {
 			say(protocol.State{Denials: c.roster("ann").People[0].Denials})
 		} else {

@@ -38,6 +38,7 @@ func (l *Lesson) sendRosterTo(s *Session) {
 	for i, person := range roster.People {
 		if person.Member == s.member() {
 			roster.People[i].Denied |= l.remind(s, person.Denied)
+			roster.People[i].LeftOn = s.unheeded &^ track.SetOf(negotiate.SwitchedOff(s.state)...)
 		}
 	}
 	l.send(s, roster)

@@ -163,6 +163,8 @@ type Person struct {
 	Denied track.SourceSet `json:"denied,omitempty"`
 	// Denials counts how often each source has been denied to them, or allowed again.
 	Denials track.Denials `json:"denials,omitzero"`
+	// LeftOn, in the viewer's own entry, is what it has said is on, and the relay blocks for a count that it has not repeated.
+	LeftOn track.SourceSet `json:"left_on,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
