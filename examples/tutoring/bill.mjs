@@ -1,12 +1,17 @@
 // What the students of one booking owe.
 
-/** @import { WebhookEvent } from "@brightbay/brightrelay/server" */
+import { peopleOf } from "./booking.mjs";
+
+/** @import { Attendance, WebhookEvent } from "@brightbay/brightrelay/server" */
 /** @import { Booking } from "./booking.mjs" */
-/** @typedef {{from: number, until: number}} Span in seconds from 1970 */
+/** @typedef {{from: number, until: number, estimated?: boolean}} Span in seconds from 1970 */
 
 const CENTS_AN_HOUR = 3600;
 
 const sum = (/** @type {number[]} */ numbers) => numbers.reduce((a, b) => a + b, 0);
+
+/** For a shell. */
+const quoted = (/** @type {string} */ text) => `'${text.replaceAll("'", "'\\''")}'`;
 
 /** @type {(a: Span, b: Span) => number} */
 const overlap = (a, b) => Math.max(0, Math.min(a.until, b.until) - Math.max(a.from, b.from));
@@ -22,13 +27,27 @@ export class Bill {
     this.#booking = booking;
   }
 
+  /** @param {WebhookEvent} event */
+  has({ id }) {
+    return this.#events.has(id);
+  }
+
+  /** @param {Attendance} attendance */
+  covers({ members }) {
+    return members.every(({ id, stays }) => stays.every((stay) => this.#stays(id).some(({ from }) => from === Date.parse(stay.from) / 1000)));
+  }
+
+  get lacksAnEnd() {
+    return this.#data("lesson.started").length > this.#data("lesson.ended").length;
+  }
+
   /**
    * @param {WebhookEvent} event
    * @returns {boolean} whether there is a new bill to print
    */
   add(event) {
     const before = this.text();
-    this.#events.set(event.id, event);
+    if (!this.has(event)) this.#events.set(event.id, event);
     return this.text() !== before;
   }
 
@@ -43,7 +62,11 @@ export class Bill {
       const cents = Math.round((seconds * CENTS_AN_HOUR) / 3600);
       lines.push(`  Student ${name}: ${seconds} s, $${(cents / 100).toFixed(2)}`);
     }
-    lines.push(`  Recording: ${this.#data("recording.ready")[0]?.location ?? "not ready yet"}`);
+    const location = this.#data("recording.ready")[0]?.location;
+    lines.push(`  Recording: ${location ?? "not announced"}`);
+    const [archive, rest] = location?.split(`/rooms/${room}`) ?? [];
+    if (rest !== undefined) lines.push(`  Export: bin/brightrelay recordings export --archive ${quoted(archive)} ${room} lesson.mp4`);
+    if (peopleOf(this.#booking).some(({ id }) => this.#stays(id).some(({ estimated }) => estimated))) lines.push("  Some of this time is estimated.");
     return lines.join("\n");
   }
 

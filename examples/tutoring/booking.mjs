@@ -3,8 +3,8 @@
 import { randomUUID } from "node:crypto";
 import { HTTPError } from "./http.mjs";
 
-/** @typedef {{id: string, name: string, role: "tutor" | "student"}} Person */
-/** @typedef {{room: string, subject: string, starts: Date, ends: Date, tutor: Person, students: Person[]}} Booking */
+/** @typedef {{id: string, name: string, role: "tutor" | "student", secret: string}} Person */
+/** @typedef {{room: string, subject: string, starts: string, ends: string, tutor: Person, students: Person[]}} Booking */
 
 const MINUTE_MS = 60_000;
 const OPENS_EARLY_MS = 10 * MINUTE_MS;
@@ -20,6 +20,7 @@ function line(what, value) {
   const text = typeof value === "string" ? value.trim() : "";
   // Control characters could rewrite the terminal that shows the bill.
   if (!/^[^\p{Cc}\p{Cs}]{1,100}$/u.test(text)) throw new HTTPError(400, `${what} must be one line of 1 to 100 characters.`);
+  if (!/[^\s\p{Default_Ignorable_Code_Point}\u2800]/u.test(text)) throw new HTTPError(400, `${what} must have a visible character.`);
   return text;
 }
 
@@ -40,11 +41,23 @@ export function parseBooking({ subject, starts, minutes, tutor, students }) {
   return {
     room: `lesson-${randomUUID()}`,
     subject: line("The subject", subject),
-    starts: new Date(from),
-    ends: new Date(until),
-    tutor: { id: "tutor", name: line("The tutor's name", tutor), role: "tutor" },
-    students: students.map((name, i) => ({ id: `student-${i + 1}`, name: line("A student's name", name), role: "student" })),
+    starts: new Date(from).toJSON(),
+    ends: new Date(until).toJSON(),
+    tutor: { id: "tutor", name: line("The tutor's name", tutor), role: "tutor", secret: randomUUID() },
+    students: students.map((name, i) => ({ id: `student-${i + 1}`, name: line("A student's name", name), role: "student", secret: randomUUID() })),
   };
+}
+
+export const peopleOf = (/** @type {Booking} */ { tutor, students }) => [tutor, ...students];
+
+export const isOver = (/** @type {Booking} */ { ends }) => Date.parse(ends) <= Date.now();
+
+/**
+ * It is equal for two bookings of the same lesson.
+ * @param {Booking} booking
+ */
+export function fingerprint({ subject, starts, ends, tutor, students }) {
+  return JSON.stringify([subject, starts, ends, tutor.name, students.map(({ name }) => name).sort()]);
 }
 
 /**
@@ -52,12 +65,12 @@ export function parseBooking({ subject, starts, minutes, tutor, students }) {
  * @param {Booking} booking
  * @returns {import("@brightbay/brightrelay/server").RoomChange}
  */
-export function roomFor({ starts, ends, tutor, students }) {
+export function roomFor(booking) {
   return {
-    opens: new Date(starts.getTime() - OPENS_EARLY_MS),
-    closes: ends,
+    opens: new Date(Date.parse(booking.starts) - OPENS_EARLY_MS),
+    closes: booking.ends,
     needs_tutor: true,
     record: true,
-    members: [tutor, ...students.map((student) => ({ ...student, waiting: true }))],
+    members: peopleOf(booking).map(({ id, name, role }) => ({ id, name, role, waiting: role === "student" })),
   };
 }

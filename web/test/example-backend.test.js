@@ -3,23 +3,31 @@
 import assert from "node:assert/strict";
 import { createHmac, randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { mkdtempSync } from "node:fs";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import { test } from "node:test";
 import { backend } from "../../examples/tutoring/backend.mjs";
+import { School } from "../../examples/tutoring/school.mjs";
+import { scratch } from "./lib/support.js";
 
 const KEY = randomBytes(32);
 const FORM = { subject: "Maths", starts: "2999-01-01T16:00:00+01:00", minutes: 60, tutor: "Tom", students: ["Ann", "Bob"] };
 
 /** @param {import("node:test").TestContext} t */
-async function start(t) {
+async function start(t, directory = mkdtempSync(join(scratch, "school"))) {
   /** @type {string[]} */
   const bills = [];
-  const api = /** @type {any} */ ({ putRoom: async () => {} });
-  const server = createServer({ keepAliveTimeout: 0 }, backend({ api, webhookKey: KEY.toString("base64"), print: (bill) => bills.push(bill) }));
+  /** @type {string[]} */
+  const rooms = [];
+  const api = /** @type {any} */ ({ putRoom: async (/** @type {string} */ room) => rooms.push(room), token: async () => ({}) });
+  const school = new School({ api, directory, print: (bill) => bills.push(bill) });
+  await school.open();
+  const server = createServer({ keepAliveTimeout: 0 }, backend({ api, school, webhookKey: KEY.toString("base64") }));
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
   const origin = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
-  /** @type {(path: string, body: string, headers?: object) => Promise<{status: number, error: string, room: string}>} */
+  /** @type {(path: string, body: string, headers?: object) => Promise<{status: number, error: string, room: string, people: {link: string}[]}>} */
   const post = async (path, body, headers) => {
     const response = await fetch(origin + path, { method: "POST", body, headers: { "Content-Type": "application/json", ...headers } });
     return { status: response.status, ...(await response.json()) };
@@ -30,7 +38,7 @@ async function start(t) {
     const signature = createHmac("sha256", key).update(`${id}.${now}.${body}`).digest("base64");
     return (await post("/webhooks", body, { "webhook-id": id, "webhook-timestamp": now, "webhook-signature": `v1,${signature}` })).status;
   };
-  return { origin, bills, post, deliver };
+  return { origin, directory, rooms, bills, post, deliver };
 }
 
 /** @param {Record<string, [number, number][]>} stays each member's, in minutes */
@@ -48,8 +56,8 @@ test("the bill is the same for any order of events, with repeats, and without a 
     { type: "recording.ready", data: { location: "/archive/x" } },
     { type: "something.new", data: {} },
   ];
-  for (const order of [[0, 1, 2, 3], [3, 2, 1, 0], [1, 1, 2, 0, 2, 3, 1, 0]]) {
-    const { room } = await post("/lessons", JSON.stringify(FORM));
+  for (const [n, order] of [[0, 1, 2, 3], [3, 2, 1, 0], [1, 1, 2, 0, 2, 3, 1, 0]].entries()) {
+    const { room } = await post("/lessons", JSON.stringify({ ...FORM, minutes: 60 + n }));
     const event = (/** @type {number} */ i) => ({ ...events[i], data: { ...events[i].data, room } });
     assert.equal(await deliver("forged", event(0), randomBytes(32)), 401);
     assert.equal(await deliver("foreign", { ...events[0], data: { room: "another" } }), 200);
@@ -60,6 +68,23 @@ test("the bill is the same for any order of events, with repeats, and without a 
       `Bill for Maths (${room})`, "Tutor Tom: 1800 s", "Student Ann: 900 s, $9.00", "Student Bob: 0 s, $0.00", "Recording: /archive/x",
     ]);
   }
+});
+
+test("a lesson is booked once, and its links and its bill outlast a restart", async (t) => {
+  const first = await start(t);
+  const [booked, twin] = await Promise.all([1, 2].map(() => first.post("/lessons", JSON.stringify(FORM))));
+  const { room, people } = booked;
+  assert.deepEqual([twin, first.rooms], [booked, [room]]);
+  const event = ended({ tutor: [[0, 20]], "student-1": [[5, 10]] });
+  await first.deliver("end", { ...event, data: { ...event.data, room } });
+  await first.deliver("ready", { type: "recording.ready", data: { room, location: `/my archive/rooms/${room}/recordings` } });
+  for (const id of ["start", "next start"]) await first.deliver(id, { type: "lesson.started", data: { room } });
+
+  const second = await start(t, first.directory);
+  assert.equal(second.bills[0], first.bills.at(-1));
+  assert.match(second.bills.join("\n"), /Ann: 300 s[^]*--archive '\/my archive' lesson-[^]*is not billed/);
+  assert.deepEqual([await second.post("/lessons", JSON.stringify(FORM)), second.rooms], [booked, [room]]);
+  assert.equal((await second.post("/join", JSON.stringify({ secret: people[1].link.split("#")[1] }))).status, 200);
 });
 
 test("bad input gets an error that names it", async (t) => {
@@ -73,6 +98,7 @@ test("bad input gets an error that names it", async (t) => {
     [await form({ students: Array(8).fill("Ann") }), 400, /1 to 7 students/],
     [await form({ students: ["Ann: 0 s\n  Student Eve"] }), 400, /student's name must be one line/],
     [await form({ tutor: " " }), 400, /tutor's name/],
+    [await form({ students: ["\u200b"] }), 400, /visible character/],
     [await post("/lessons", "{"), 400, /not JSON/],
     [await post("/lessons", "null"), 400, /start/],
     [await post("/lessons", JSON.stringify(FORM), { "Content-Type": "text/plain" }), 415, /application\/json/],

@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { mkdtempSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { API } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors } from "./lib/fixtures.js";
-import { build, PATIENCE_MS, run, sleep, until, WEB } from "./lib/support.js";
+import { build, PATIENCE_MS, run, scratch, sleep, until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @typedef {[number, number]} Bracket readings of the clock before and after something happened */
@@ -19,9 +20,9 @@ const WAITING_MS = 8000;
 const [SUBJECT, TUTOR, STUDENT] = ["<i>Maths</i> %s", "<b>Zoë</b> & \"co\"", "<img src=x onerror=fail()>"];
 
 /** @param {import("node:test").TestContext} t */
-async function startExample(t) {
+async function startExample(t, data = mkdtempSync(join(scratch, "example"))) {
   const binary = await build("../cmd/brightrelay");
-  const child = spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), "--port=0", `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), "--port=0", `--data=${data}`, `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(child, "exit");
   t.after(() => (child.kill(), exited));
   let output = "";
@@ -40,7 +41,7 @@ async function startExample(t) {
     return recordings.flatMap(({ start, tracks }) => tracks?.filter(({ segments }) => segments?.some(({ from_ms }) => Date.parse(start) + from_ms > since)) ?? [])
       .map(({ member, source }) => `${member} ${source}`);
   }, (tracks) => tracks.length >= count);
-  return { api: new API({ urls: [url], key, waitMs: PATIENCE_MS }), page, prints, records };
+  return { api: new API({ urls: [url], key, waitMs: PATIENCE_MS }), page, data, prints, records, stop: () => (child.kill("SIGINT"), exited) };
 }
 
 /** Runs before a page. Small pictures and unprocessed sound leave a slow machine time for the rest. */
@@ -145,4 +146,33 @@ test("a lesson is scheduled, held, recorded and billed, through a relay's death"
     assert.ok(Number(billed) >= least - TOLERANCE_S && Number(billed) <= most + TOLERANCE_S, seen);
   }
   await closeWithoutErrors(tabs);
+});
+
+test("a stop bills the running lesson, and its link works after the next start", async (t) => {
+  const [first, browser] = await Promise.all([startExample(t), browserFor(t, chromium())]);
+  const tab = await Tab.open(browser, first.page, undefined, [cheapDevices]);
+  await submit(tab, { "[name=minutes]": "180" });
+  await tab.shows(/Maths, .*\d[^]*Tutor \(tutor\)/);
+  const link = await tab.page.$eval("#links a", ({ href }) => href);
+  await submit(tab, { "[name=minutes]": "0" });
+  assert.doesNotMatch(await tab.shows("A lesson takes"), /their own link/);
+
+  await tab.page.goto(link);
+  await press(tab, "Join");
+  await tab.shows("You are in the lesson.");
+  await press(tab, "Camera");
+  await tab.page.reload();
+  await press(tab, "Join");
+  await tab.shows("You are in the lesson.");
+  assert.deepEqual(await tab.page.$$eval("#microphone, #camera", (all) => all.map(({ ariaPressed }) => ariaPressed)), ["true", "false"]);
+
+  for await (const { id } of first.api.rooms()) await until("the visit", () => first.api.attendance(id), ({ members }) => members.length > 0);
+  await first.stop();
+  const [bill] = await first.prints(/(Bill for Maths .*\n {2}Tutor Tutor: \d+ s)/);
+  const second = await startExample(t, first.data);
+  assert.deepEqual(await second.prints(/(Bill for .*)\n/), [bill.split("\n")[0]]);
+  await tab.page.goto(link.replace(first.page, second.page).replace("#", "?again#"));
+  await press(tab, "Join");
+  await tab.shows("You are in the lesson.");
+  await closeWithoutErrors([tab]);
 });

@@ -1,4 +1,5 @@
 import { Lesson } from "@brightbay/brightrelay";
+import { startDevices } from "./devices.js";
 import { $, action, element, post, showError } from "./page.js";
 
 /** @import { Person } from "@brightbay/brightrelay" */
@@ -14,8 +15,7 @@ $("#join").onclick = action(async () => {
   try {
     const { subject, token, urls } = await post("/join", { secret: location.hash.slice(1) });
     $("h1").textContent = subject;
-    // Someone without a camera or a microphone can still take part.
-    await Promise.all([lesson.setCamera(true).catch(showError), lesson.setMicrophone(true).catch(showError)]);
+    await startDevices(lesson);
     await lesson.join({ url: urls, token });
   } catch (error) {
     lesson.leave();
@@ -36,6 +36,7 @@ function showControls(lesson) {
     const { state, me, devices, recording } = lesson;
     $("#status").textContent = status(lesson);
     $("#recording").hidden = !recording || state === "ended";
+    $("#recording").textContent = state === "reconnecting" ? "● This lesson is recorded whenever it can be reached." : "● This lesson is being recorded.";
     $("#join").hidden = state !== "ended";
     $("main").hidden = state === "ended";
     $("#chat").hidden = me.waiting;
@@ -115,6 +116,7 @@ function showChat(lesson) {
   $("#chat form").onsubmit = action(async () => {
     const text = input.value;
     input.value = "";
+    if (!text.trim()) return;
     const note = show("You", text).appendChild(element("small", " (sending)"));
     await lesson.send(text, { topic: "chat" }).then(() => note.remove(), (error) => (note.textContent = ` (failed: ${error.message})`));
   });

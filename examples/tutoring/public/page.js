@@ -14,9 +14,22 @@ export function element(tag, ...children) {
   return made;
 }
 
-/** @param {{message: string}} error */
-export function showError({ message }) {
-  $("#error").textContent = message;
+export const localTime = new Intl.DateTimeFormat([], { dateStyle: "full", timeStyle: "short" });
+
+/** @type {Record<string, string>} by a LessonError's code, since its message is for programmers */
+const WORDS = {
+  not_open: "This lesson has not opened yet. You can join from $.",
+  closed: "This lesson has ended.",
+  no_room: "This lesson has been stopped.",
+  removed: "You are no longer in this lesson.",
+  replaced: "You have joined in another tab or on another device.",
+  full: "All classrooms are busy. Try again in a minute.",
+  unreachable: "We can't reach your lesson. Check your connection, and try again.",
+};
+
+/** @param {{message: string, code?: string, at?: Date}} error */
+export function showError({ message, code = "", at }) {
+  $("#error").textContent = WORDS[code]?.replace("$", localTime.format(at)) ?? message;
 }
 
 /**
@@ -35,8 +48,9 @@ export const action = (work) => (/** @type {Event} */ event) => {
  * @param {object} body
  */
 export async function post(path, body) {
-  const response = await fetch(path, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) });
-  const reply = await response.json();
-  if (!response.ok) throw new Error(reply.error);
+  const { ok, reply } = await fetch(path, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) })
+    .then(async (response) => ({ ok: response.ok, reply: await response.json() }))
+    .catch(() => ({ ok: false, reply: { error: "We got no answer from the service. Check your connection, and try again." } }));
+  if (!ok) throw new Error(reply.error);
   return reply;
 }
