@@ -57,7 +57,8 @@ func (n *node) revokeTURN(session string) {
 func (n *node) httpListener(sockets *sockets) net.Listener {
 	config := portmux.Config{Within: requestWithin, TURN: n.serveSharedTURN, Log: n.log}
 	if n.https {
-		config.TLS = sockets.tls
+		// Firefox uses TURN over TLS only to a host name. The media is encrypted either way.
+		config.TLS, config.PlainTURN = sockets.tls, net.ParseIP(n.host) != nil
 	}
 	switch {
 	case n.sharedTURN != "":

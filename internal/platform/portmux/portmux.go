@@ -23,6 +23,8 @@ const (
 type Config struct {
 	// TLS is nil on a port that has none.
 	TLS *tls.Config
+	// PlainTURN lets TURN do without that TLS.
+	PlainTURN bool
 	// Within is the time from a connection's start to the end of its first HTTP request, or to its first byte of TURN.
 	Within time.Duration
 	// TURN takes a connection as it was accepted. It may wrap that, and must then call resume
@@ -74,7 +76,7 @@ func (m *mux) route(accepted net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if m.config.TLS != nil {
+	if plain := m.config.PlainTURN && s.unread[0] <= lastSTUN; m.config.TLS != nil && !plain {
 		secure := tls.Server(s, m.config.TLS)
 		if s.unread[0] != tlsHandshake {
 			m.Put(secure) // net/http then tells the client that it has to use HTTPS

@@ -95,3 +95,24 @@ func TestTheFirstRequestIsTimedFromTheConnectionsStart(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTURNMayDoWithoutTLSAndOnlyIfAllowed(t *testing.T) {
+	for _, allowed := range []bool{false, true} {
+		for _, first := range []byte{0, 'G'} {
+			synctest.Test(t, func(t *testing.T) {
+				p, taken := &port{inner: NewQueue(nil)}, false
+				http := New(p.inner, Config{TLS: &tls.Config{}, PlainTURN: allowed, Within: within, TURN: func(net.Conn, func(net.Conn) net.Conn) { taken = true }})
+				defer http.Close()
+				_, _ = p.dial(t).Write([]byte{first})
+				if synctest.Wait(); taken != (allowed && first == 0) {
+					t.Errorf("allowed %v, first byte %d: TURN took it: %v", allowed, first, taken)
+				} else if !taken {
+					conn, _ := http.Accept()
+					if _, secure := conn.(*tls.Conn); !secure {
+						t.Errorf("allowed %v, first byte %d: HTTP got it without TLS", allowed, first)
+					}
+				}
+			})
+		}
+	}
+}

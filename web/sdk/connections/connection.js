@@ -1,6 +1,7 @@
 import { PageTimes } from "../rendering/buffer.js";
 import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
+import { usableServers } from "./servers.js";
 import { CONTROL, ControlChannel } from "./channel.js";
 import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover/kept.js";
@@ -102,7 +103,7 @@ export class Connection {
     this.id = id;
     this.#report = (...event) => void (this.#closed || report(...event));
     this.bond = viaTurn ? Bond.offered(iceServers) : undefined;
-    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? iceServers, iceTransportPolicy: "relay" }) });
+    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? usableServers(iceServers), iceTransportPolicy: "relay" }) });
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
       if (this.#peer.connectionState === "connected") {
