@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
 import { test } from "node:test";
 import { serve } from "./lib/application.js";
 import { chromium, firefox } from "./lib/browser.js";
@@ -17,6 +19,17 @@ function recordCaptures() {
     const stream = await getUserMedia.call(this, wanted);
     captures.push(...stream.getTracks());
     return stream;
+  };
+}
+
+/** Runs in a page. */
+function coverCamera() {
+  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = async (wanted) => {
+    if (!wanted?.video) return open(wanted);
+    const canvas = document.createElement("canvas");
+    setInterval(() => canvas.getContext("2d")?.fillRect(0, 0, canvas.width, canvas.height), 100);
+    return canvas.captureStream();
   };
 }
 
@@ -65,6 +78,24 @@ test("the check before a lesson", async (t) => {
     assert.equal(await check(browser, { ...member, urls: [await serve(t, WEB)] }), "failed websocket_blocked ended ended");
     const noUDP = await browserFor(t, firefox({ "media.peerconnection.ice.relay_only": true }));
     assert.equal(await check(noUDP, member), "ok turn turn_only ended ended");
+  });
+
+  await t.test("a locked microphone and a black camera are named", async () => {
+    const { id, members: [member] } = await cluster.room({});
+    await cluster.api("PATCH", `rooms/${id}/members/${member.id}`, { may_publish: ["camera"] });
+    const tab = await Tab.lobby(browser, api, member, [coverCamera]);
+    await tab.click("#open-check");
+    await tab.shows(/Your microphone is locked.*\s+Your camera shows only black/);
+    await closeWithoutErrors([tab]);
+  });
+
+  await t.test("in Firefox, a node that is silent does not pass for a blocked network", async (t) => {
+    const silent = createServer((socket) => socket.unref().on("error", () => {})).listen(0, "127.0.0.1").unref();
+    await once(silent, "listening");
+    const { port } = /** @type {import("node:net").AddressInfo} */ (silent.address());
+    const { members: [member] } = await cluster.room({});
+    const seen = await check(await browserFor(t, firefox()), { ...member, urls: [`http://127.0.0.1:${port}`, ...member.urls] });
+    assert.match(seen, /^\w+ (udp|turn) /);
   });
 
   await t.test("the classroom shows it in plain words", async (t) => {

@@ -1,6 +1,10 @@
 package protocol
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 // CheckPath is dialled as Path is, before a lesson. Its only message is of TypeCheck.
 const CheckPath = "/v1/check"
@@ -13,4 +17,8 @@ type Check struct {
 	FirstPort []netip.AddrPort `json:"first_port"`
 	LastPort  []netip.AddrPort `json:"last_port"`
 	Role      string           `json:"role,omitempty"`
+	// Denied is what the member may not publish.
+	Denied track.SourceSet `json:"denied,omitempty"`
+	// Record says that the room's lessons are recorded.
+	Record bool `json:"record,omitempty"`
 }

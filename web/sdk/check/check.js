@@ -43,10 +43,12 @@ const MESSAGES = {
   $_missing: "We can't find a $. Plug one in.",
   $_busy: "Your $ didn't start. Close other apps that use it.",
   $_unsupported: "This browser can't use the $ on this page.",
+  $_forbidden: "Your $ is locked in this lesson. Your tutor can unlock it.",
+  camera_dark: "Your camera shows only black. Check that nothing covers it, and that the room has light.",
   camera_blank: "Your camera gives no picture. Check that it is switched on.",
   microphone_blank: "We heard nothing from your microphone. Check that it isn't muted, and say something while you try again.",
 };
-const ADVICE = ["turn_only", "weak_connection", "microphone_blank"];
+const ADVICE = ["turn_only", "weak_connection", "microphone_blank", "camera_dark", "microphone_forbidden", "camera_forbidden"];
 
 /**
  * @param {CheckOptions} options
@@ -60,12 +62,10 @@ export async function check({ url, token, microphone, camera }) {
   const done = new AbortController();
   try {
     const reply = await askRelay(urls, token, done.signal);
-    const publishes = reply.check?.role !== "observer";
-    const [{ transport, codes }, ...devices] = await Promise.all([
-      checkMedia(reply),
-      checkDevice("microphone", microphone === undefined ? publishes : microphone),
-      checkDevice("camera", camera === undefined ? publishes : camera),
-    ]);
+    /** @type {(kind: "microphone" | "camera", source?: Source) => Promise<string[]>} */
+    const device = async (kind, source = reply.check?.role !== "observer") =>
+      source !== false && source !== null && reply.check?.denied?.includes(kind) ? [`${kind}_forbidden`] : checkDevice(kind, source);
+    const [{ transport, codes }, ...devices] = await Promise.all([checkMedia(reply, urls, token, done.signal), device("microphone", microphone), device("camera", camera)]);
     const opens = reply.error?.code === "not_open" ? new Date(reply.error.at ?? 0) : undefined;
     return { ...resultOf([...(reply.error && !opens ? [reply.error.code] : []), ...codes, ...devices.flat()]), transport, opens };
   } finally {

@@ -6,6 +6,9 @@ import { holdsWithin } from "./wait.js";
 /** For the browser's question whether the page may use the device. */
 const ANSWER_WITHIN_MS = 30_000;
 const SIGNAL_WITHIN_MS = 5000;
+/** A covered sensor's noise stays under this level, of 255. */
+const BLACK = 16;
+const SAMPLE_PIXELS = 32;
 
 /**
  * @param {"microphone" | "camera"} kind
@@ -20,20 +23,31 @@ export async function checkDevice(kind, source) {
   try {
     await holdsWithin(ANSWER_WITHIN_MS, () => device.track || failure);
     if (!device.track) return [failure || `${kind}_denied`];
-    return (await (kind === "camera" ? givesPicture : givesSound)(device.track)) ? [] : [`${kind}_blank`];
+    if (kind === "camera") return await checkPicture(device.track);
+    return (await givesSound(device.track)) ? [] : ["microphone_blank"];
   } finally {
     device.release();
   }
 }
 
 /** @param {MediaStreamTrack} track */
-async function givesPicture(track) {
+async function checkPicture(track) {
   const video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
   video.srcObject = new MediaStream([track]);
   video.play().catch(() => {}); // the first frame loads anyway
   const loaded = await holdsWithin(SIGNAL_WITHIN_MS, () => video.readyState >= video.HAVE_CURRENT_DATA);
+  const lit = loaded && (await holdsWithin(SIGNAL_WITHIN_MS, () => showsLight(video)));
   video.srcObject = null;
-  return loaded || document.hidden;
+  if (lit || document.hidden) return [];
+  return [loaded ? "camera_dark" : "camera_blank"];
+}
+
+/** @param {HTMLVideoElement} video */
+function showsLight(video) {
+  const canvas = Object.assign(document.createElement("canvas"), { width: SAMPLE_PIXELS, height: SAMPLE_PIXELS });
+  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  context.drawImage(video, 0, 0, SAMPLE_PIXELS, SAMPLE_PIXELS);
+  return context.getImageData(0, 0, SAMPLE_PIXELS, SAMPLE_PIXELS).data.some((value, i) => i % 4 !== 3 && value > BLACK);
 }
 
 /**

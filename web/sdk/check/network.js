@@ -1,13 +1,13 @@
 // Tries what a join would need of the network, without joining.
 
 import { Diagnosis } from "../connections/diagnosis.js";
-import { probe } from "../connections/dialler.js";
+import { Dialler, probe } from "../connections/dialler.js";
+import { usableServers } from "../connections/servers.js";
 import { PathTest, tcpCarries } from "../connections/trials.js";
-import { PROTOCOL } from "../protocol.js";
+import { Question } from "./question.js";
 import { holdsWithin } from "./wait.js";
 
-/** @typedef {{first_port: string[], last_port: string[], role?: string}} Targets */
-/** @typedef {{url: string, check?: Targets, ice_servers?: RTCIceServer[], error?: {code: string, at?: string}}} Reply */
+/** @import { Reply } from "./question.js" */
 
 const SOCKET_WITHIN_MS = 15_000;
 /** Another node is asked after this long. */
@@ -26,23 +26,23 @@ const ASSUMED_RTT_MS = 300;
  * @returns {Promise<Reply>}
  */
 export async function askRelay(urls, token, done) {
-  /** @type {Reply[]} */
-  const replies = [];
-  let ended = 0;
-  const clear = () => replies.find(({ error }) => error?.code !== "unavailable");
-  for (const [i, url] of urls.entries()) {
-    const socket = new WebSocket(`${url}/v1/check?client=checking`, [PROTOCOL, `token.${token}`]);
-    done.addEventListener("abort", () => socket.close());
-    socket.onclose = () => ended++;
-    socket.onmessage = ({ data }) => {
-      socket.onclose = null;
-      ended++;
-      replies.push({ ...JSON.parse(data), url });
-    };
-    await holdsWithin(i < urls.length - 1 ? NEXT_NODE_MS : SOCKET_WITHIN_MS, () => clear() || ended > i);
+  const dialler = new Dialler();
+  /** @type {Question[]} */
+  const questions = [];
+  const replies = () => questions.flatMap(({ reply }) => reply ?? []);
+  const clear = () => replies().find(({ error }) => error?.code !== "unavailable");
+  for (const url of urls) {
+    const question = new Question(url, token, done);
+    questions.push(question);
+    dialler.dial(question);
+    await holdsWithin(questions.length < urls.length ? NEXT_NODE_MS : SOCKET_WITHIN_MS, () => {
+      done.throwIfAborted();
+      dialler.tick();
+      return clear() || questions.every(({ ended }) => ended);
+    });
     if (clear()) break;
   }
-  return clear() ?? replies.find(({ check }) => check) ?? replies[0] ?? { url: urls[0], error: { code: await whyNoSocket(urls) } };
+  return clear() ?? replies().find(({ check }) => check) ?? replies()[0] ?? { url: urls[0], error: { code: await whyNoSocket(urls) } };
 }
 
 /** @param {string[]} urls */
@@ -53,15 +53,29 @@ async function whyNoSocket(urls) {
 }
 
 /**
+ * A node that falls silent during its test says nothing of the network, so the next is tried.
+ * @param {Reply} reply
+ * @param {Parameters<typeof askRelay>} asked how it was got
+ * @returns {ReturnType<typeof checkMediaAt>}
+ */
+export async function checkMedia(reply, ...asked) {
+  const [urls, token, done] = asked;
+  const [result, others] = [await checkMediaAt(reply), urls.filter((url) => url !== reply.url)];
+  if (result.codes.length === 0 || others.length === 0 || (await probe(reply.url, AbortSignal.timeout(UDP_WITHIN_MS)))) return result;
+  const next = await askRelay(others, token, done);
+  return next.check ? checkMedia(next, others, token, done) : result;
+}
+
+/**
  * @param {Reply} reply
  * @returns {Promise<{transport?: "udp" | "turn", codes: string[]}>}
  */
-export async function checkMedia({ url, check, ice_servers: iceServers = [] }) {
+async function checkMediaAt({ url, check, ice_servers: iceServers = [] }) {
   if (!check) return { codes: [] };
   const ports = [check.first_port, check.last_port];
   const udp = (await Promise.all(ports.map((port) => passes(port, UDP_WITHIN_MS)))).every(Boolean);
   if (!udp && iceServers.length === 0) return { codes: ["udp_blocked"] };
-  if (!udp && !(await passes(ports[0], TURN_WITHIN_MS, { iceServers, iceTransportPolicy: "relay" }))) return { codes: ["media_blocked"] };
+  if (!udp && !(await passes(ports[0], TURN_WITHIN_MS, { iceServers: usableServers(iceServers), iceTransportPolicy: "relay" }))) return { codes: ["media_blocked"] };
   const fast = (await isFast(url)) || (await isFast(url)); // one stall may be chance
   return { transport: udp ? "udp" : "turn", codes: [...(udp ? [] : ["turn_only"]), ...(fast ? [] : ["weak_connection"])] };
 }

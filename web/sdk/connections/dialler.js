@@ -3,7 +3,7 @@
 
 import { TicketAllowance } from "./ticket.js";
 
-/** @import { Socket } from "./socket.js" */
+/** @typedef {Pick<import("./socket.js").Socket, "url" | "closed" | "connecting" | "connect" | "withdraw" | "fail">} Socket */
 
 /** Firefox delays a WebSocket by 1.5 times more after each failure to that node, up to a minute. After these, it is under a second. */
 const FAILURES_UNPROBED = 3;
