@@ -15,6 +15,7 @@ export function setUpChat(lesson) {
   const [list, form, input] = [find("ol", HTMLElement, panel), find("form", HTMLFormElement, panel), find("input", HTMLInputElement, panel)];
   /** @type {Map<string, string>} by id, of those who have left too */
   const names = new Map();
+  const send = find("button", HTMLButtonElement, form);
   let unread = 0;
 
   /**
@@ -40,7 +41,7 @@ export function setUpChat(lesson) {
     setText(find(".count", HTMLElement, opener), unread > 99 ? "99+" : String(unread || ""));
     form.hidden = role === "observer";
     input.placeholder = apart ? "Wait for your tutor" : "Write to everyone";
-    input.disabled = find("button", HTMLButtonElement, form).disabled = apart;
+    send.ariaDisabled = apart ? "true" : null; // a disabled control would lose the focus
   }
 
   function toggle() {
@@ -71,7 +72,7 @@ export function setUpChat(lesson) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const text = input.value.trim();
-    if (!text) return;
+    if (!text || send.ariaDisabled) return;
     input.value = "";
     const line = addLine(lesson.me.id, text);
     line.classList.add("sending");

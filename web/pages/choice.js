@@ -30,12 +30,21 @@ export class Choice extends EventTarget {
     return this.on && !this.#lesson.devices[this.#device];
   }
 
-  /** Does what they chose before a reload. A first visit starts with the device on. */
-  resume() {
+  /**
+   * Does what they chose before a reload. A first visit starts with the device on.
+   * @param {Promise<unknown>} ready until then it is only shown as starting
+   */
+  async resume(ready) {
     const { on, id } = load(this.#device, { on: true, id: "" }, { on: false, id: "" });
     this.#ask(false); // or the id would switch it on
     this.pick(id);
-    this.switch(on);
+    if (!on) return;
+    this.on = true;
+    this.#calls++;
+    this.#tell();
+    await ready;
+    this.#calls--;
+    this.switch(this.on);
   }
 
   /** @param {boolean} on */

@@ -7,7 +7,9 @@ import { setUpChat } from "./chat.js";
 import { setUpCheck } from "./check.js";
 import { setUpControls } from "./controls.js";
 import { find, setText } from "./dom.js";
+import { keepFocus } from "./focus.js";
 import { Hands } from "./hands.js";
+import { describeLesson } from "./lobby.js";
 import { ending } from "./messages.js";
 import { setUpPeople } from "./people.js";
 import { load, save } from "./saved.js";
@@ -147,12 +149,14 @@ for (const event of /** @type {const} */ (["state", "joined", "left", "changed",
 hands.addEventListener("change", showHands);
 setUpPeople(lesson, hands);
 setUpChat(lesson);
+keepFocus();
 
 find("#lobby", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   join();
 });
 find("#leave", HTMLElement).addEventListener("click", () => {
+  hands.forget();
   lesson.leave();
   showEnding("left");
 });
@@ -167,7 +171,8 @@ if (link.has("token") || link.has("invite")) {
   find("#name-field", HTMLElement).hidden = !link.has("invite");
   find("#name", HTMLInputElement).value = load("name", "");
   find("#preview", HTMLElement).append(myTile.root);
-  const choices = setUpControls(lesson, link.has("overlay"));
+  const observes = link.has("invite") ? Promise.resolve(false) : describeLesson(linkedMember());
+  const choices = setUpControls(lesson, link.has("overlay"), observes);
   myTile.follow(choices);
   setUpCheck(lesson, choices, () => member(true));
   if (!link.has("invite")) prepare();

@@ -7,6 +7,8 @@ import { deviceProblem } from "./messages.js";
 
 /** Two reports are overdue by then. */
 const QUALITY_LASTS_MS = 5000;
+/** The devices wait this long to learn that they are not needed. */
+const ROLE_WITHIN_MS = 2000;
 
 const notice = find("#notice", HTMLElement);
 /** @type {Map<string, string>} what the notice says, by device */
@@ -51,8 +53,9 @@ async function showIfBlocked(device) {
  * Wires the buttons, the settings and the overlay, and starts the devices.
  * @param {Lesson} lesson
  * @param {boolean} overlay whether the overlay starts open
+ * @param {Promise<boolean>} observes whether this member only watches
  */
-export function setUpControls(lesson, overlay) {
+export function setUpControls(lesson, overlay, observes) {
   find("button", HTMLElement, notice).addEventListener("click", () => {
     problems.clear();
     showProblems();
@@ -70,9 +73,16 @@ export function setUpControls(lesson, overlay) {
     find("#settings", HTMLDialogElement).showModal();
   });
   setUpOverlay(lesson, overlay);
-  for (const choice of [microphone, camera]) choice.resume();
-  for (const device of /** @type {const} */ (["microphone", "camera"])) showIfBlocked(device);
-  return { microphone, camera };
+  const choices = { microphone, camera };
+  for (const device of /** @type {const} */ (["microphone", "camera"])) {
+    const known = observes.then((watches) => {
+      if (!watches) return void showIfBlocked(device);
+      choices[device].switch(false);
+      showProblem(device, "");
+    });
+    choices[device].resume(Promise.race([known, new Promise((resolve) => setTimeout(resolve, ROLE_WITHIN_MS))]));
+  }
+  return choices;
 }
 
 /**
@@ -113,6 +123,7 @@ function toggle(lesson, device, labels) {
     const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
     if (observes) showProblem(device, "");
     else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);
+    else if (!allowed && !button.disabled) showProblem(device, device === "screen" && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
     button.disabled = !allowed;
     button.hidden = observes || (device === "screen" && !navigator.mediaDevices?.getDisplayMedia);
     find("span", HTMLElement, button).textContent = allowed ? labels[choice.on ? 0 : 1] : "Locked";

@@ -99,13 +99,13 @@ class Row {
  */
 function showSigns(lesson, hands) {
   const isolated = (/** @type {Person} */ person) => `\u2068${person.self ? "You" : nameOf(person)}\u2069`;
-  const raised = [...hands.raised.keys()].flatMap((id) => [lesson.me, ...lesson.people].filter((person) => person.id === id)).map(isolated);
+  const raised = hands.queue.flatMap((id) => [lesson.me, ...lesson.people].filter((person) => person.id === id)).map(isolated);
   const observers = lesson.people.filter(({ role, waiting }) => role === "observer" && !waiting).map(isolated);
   const minutes = Math.ceil(((lesson.closes?.getTime() ?? Infinity) - Date.now()) / 60_000);
   const signs = {
     recording: lesson.recording && "This lesson is being recorded",
     observers: observers.length > 0 && `Watching: ${observers.join(", ")}`,
-    observing: lesson.me.role === "observer" && "You are watching. Nobody can see or hear you.",
+    observing: lesson.me.role === "observer" && !lesson.me.waiting && "You are watching. Nobody can see or hear you.",
     hands: raised.length > 0 && `Hand raised: ${raised.join(", ")}`,
     closing: minutes <= ENDS_SOON_MINUTES && `The lesson ends at ${lesson.closes?.toLocaleTimeString([], { timeStyle: "short" })}`,
   };
@@ -142,8 +142,10 @@ export function setUpPeople(lesson, hands) {
     knocking = [...rows.values()].filter(({ knock }) => !knock.hidden);
     for (const [place, row] of knocking.entries()) if (before[place] && before[place] !== row) row.settle();
     showSigns(lesson, hands);
+    const seesAll = lesson.state === "connected" && !lesson.me.waiting && !lesson.awaitsTutor;
+    find("#people ul", HTMLElement).dataset.empty = seesAll ? "Nobody else is here." : "You can't see who is here yet.";
   };
   hands.addEventListener("change", update);
-  for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality"])) lesson.on(event, update);
+  for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality", "state", "awaitstutor"])) lesson.on(event, update);
   find("#open-people", HTMLElement).addEventListener("click", () => find("#people", HTMLDialogElement).showModal());
 }

@@ -6,8 +6,8 @@ import { Speaker } from "./speaker.js";
 
 /** A face survives cropping to about this shape, so the layout aims for it. */
 const TILE_ASPECT = 4 / 3;
-/** The tiles under a large one take more rows before they get too narrow for a face and a name. */
-const STRIP = { leastWidth: 88, mostRows: 3 };
+/** The tiles under a large one take more rows before they get too narrow for a face and a name, if the grid is high enough. */
+const STRIP = { leastWidth: 88, mostRows: 3, gridHeightPerRow: 120 };
 
 /** Longer than a failover, and for a screen than Chromium takes to repeat a still one. */
 const STALLED_AFTER_MS = { camera: 3000, screen: 6000 };
@@ -180,7 +180,7 @@ export class Grid {
     for (let other = 2; other <= tiles.length; other++) if (size(other) > size(columns)) columns = other;
     this.#root.style.setProperty("--columns", String(columns));
     this.#root.style.setProperty("--rows", String(Math.ceil(tiles.length / columns)));
-    const stripRows = Math.min(STRIP.mostRows, Math.ceil((tiles.length - 1) / Math.max(1, Math.floor(width / STRIP.leastWidth)))) || 1;
+    const stripRows = Math.min(STRIP.mostRows, Math.floor(height / STRIP.gridHeightPerRow), Math.ceil((tiles.length - 1) / Math.max(1, Math.floor(width / STRIP.leastWidth)))) || 1;
     this.#root.style.setProperty("--strip-rows", String(stripRows));
     this.#root.style.setProperty("--strip", String(Math.ceil((tiles.length - 1) / stripRows)));
     // The SDK goes by each element's size, but fetches a camera behind a screen only when asked.

@@ -1,0 +1,123 @@
+// A class of three in the classroom page: its notices, hands, focus and layout.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** Runs in a page. Nothing here needs media. */
+function withoutDevices() {
+  for (const device of ["camera", "microphone"]) sessionStorage.setItem(device, JSON.stringify({ on: false, id: "" }));
+}
+
+/** Runs in the lobby, and shows a class of four with a screen, every sign and the chat. */
+async function crowd() {
+  const { Grid, Tile } = await import(`${location.origin}/pages/tiles.js`);
+  const part = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
+  document.body.dataset.view = "lesson";
+  const signs = { recording: "This lesson is being recorded", observers: "Watching: A parent", closing: "The lesson ends at 5:00 PM", hands: "Hand raised: Student 1, Student 2, Student 3" };
+  for (const [id, textContent] of Object.entries(signs)) Object.assign(part(id), { textContent, hidden: false });
+  for (const id of ["chat", "open-chat", "hand"]) part(id).hidden = false;
+  part("grid").replaceChildren();
+  const grid = new Grid(part("grid"));
+  for (let i = 0; i < 5; i++) {
+    const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" } };
+    grid.add(new Tile({ name: "Someone", screen: i === 0, video: document.createElement("video"), tracks }));
+  }
+  const boxes = (/** @type {string} */ selector) => [...document.querySelectorAll(selector)].map((one) => one.getBoundingClientRect());
+  return {
+    lowest: Math.min(...boxes("#grid .tile").map(({ height }) => height)),
+    screen: boxes(".large")[0].height,
+    label: parseFloat(getComputedStyle(part("leave")).fontSize),
+    cutOff: boxes("#controls button, #grid .tile, #chat input, #recording").filter((box) => box.left < 0 || box.top < 0 || box.right > innerWidth || box.bottom > innerHeight).length,
+  };
+}
+
+/**
+ * Focuses a button and presses it, once it can be used.
+ * @type {(tab: Tab, selector: string) => Promise<unknown>}
+ */
+const press = ({ page }, selector) => until(selector, () => page.evaluate((selector) => {
+  const button = /** @type {HTMLElement | null} */ (document.querySelector(selector));
+  if (!button?.checkVisibility() || button.ariaDisabled) return false;
+  button.focus();
+  button.click();
+  return true;
+}, selector));
+
+/** @type {(tab: Tab, selector: string) => Promise<unknown>} */
+const focusIsOn = ({ page }, selector) => until(`the focus on ${selector}`, () => page.evaluate((selector) => document.activeElement?.matches(selector), selector));
+
+test("a class", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const { api } = cluster.info;
+  const { id, members } = await cluster.room({}, {}, {});
+  await cluster.api("PATCH", `rooms/${id}/members/m2`, { waiting: true });
+  const tabs = await Promise.all(members.map((member) => Tab.join(browser, api, member, [withoutDevices])));
+  const [tutor, first, second] = tabs;
+  const rejoin = (/** @type {Tab} */ tab) => tab.page.reload().then(() => press(tab, "#join"));
+
+  await t.test("someone who waits is not told that the room is empty, and letting them in keeps the focus", async () => {
+    await second.shows("waiting room");
+    assert.match(await second.page.$eval("#people ul", (list) => getComputedStyle(list, "::before").content + list.dataset.empty), /can't see who/);
+    await press(tutor, "#knocks [data-member=m2] button");
+    await focusIsOn(tutor, "#knocks");
+  });
+
+  await t.test("the notice follows a lock, also of a device that is off", async () => {
+    for (const locked of [true, false, true]) {
+      await cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish: locked ? ["camera"] : ["camera", "microphone"] });
+      await first.shows(locked ? "turned your microphone off" : "may use your microphone again");
+    }
+    await rejoin(first);
+    assert.doesNotMatch(await first.shows("turned your microphone off"), /screen sharing/);
+  });
+
+  await t.test("hands keep their order through reloads", async () => {
+    const inOrder = /Hand raised: .m2., .m1/;
+    await press(second, "#hand");
+    await tutor.shows("Hand raised");
+    await sleep(1000); // the hands are further apart than the quickest message takes
+    await press(first, "#hand");
+    for (const tab of [second, tutor]) {
+      await tutor.shows(inOrder);
+      await rejoin(tab);
+      await second.shows(/Hand raised: .You., .m1/);
+    }
+    await tutor.shows(inOrder);
+    await press(tutor, "#open-people");
+    await press(tutor, "#people [data-member=m2] .lower");
+    await focusIsOn(tutor, "#people ul");
+  });
+
+  await t.test("a student goes on typing while the tutor is away", async () => {
+    await cluster.api("PUT", `rooms/${id}`, { needs_tutor: true });
+    await press(first, "#open-chat");
+    await first.page.keyboard.type("one ");
+    await tutor.page.reload();
+    await first.shows("when your tutor is here");
+    await first.page.keyboard.type("two\n");
+    assert.equal(await first.page.$eval("#chat input", ({ value }) => value), "one two");
+  });
+  await closeWithoutErrors(tabs);
+
+  await t.test("the lobby tells of a recording, and keeps an observer's devices off", async () => {
+    const { id, members: [member] } = await cluster.room({});
+    await cluster.api("PUT", `rooms/${id}`, { record: true, members: [{ id: member.id, role: "observer" }] });
+    const tab = await Tab.lobby(browser, api, member);
+    await tab.shows(/will be recorded\s+You will only watch[^]*Camera off/);
+    await closeWithoutErrors([tab]);
+  });
+
+  await t.test("a phone has room for the lesson beside the signs and the chat", async () => {
+    const tab = await Tab.lobby(browser, api, members[1], [withoutDevices]);
+    for (const [width, height] of [[390, 640], [320, 568], [568, 320], [844, 390]]) {
+      await tab.page.setViewport({ width, height });
+      const seen = await tab.page.evaluate(crowd);
+      assert.ok(seen.lowest >= 55 && seen.screen >= 100 && seen.label >= 10 && seen.cutOff === 0, `${width}×${height}: ${JSON.stringify(seen)}`);
+    }
+    await closeWithoutErrors([tab]);
+  });
+});
