@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -122,4 +123,26 @@ func TestWhatKeepsAViewerInStepHoldsNothingOfATrackThatIsOff(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATrackThatIsOffSendsNoPacketOfTheRelaysOwn(t *testing.T) {
+	const ssrc = 50
+	p, tap := newPresentation(t), &wiretap{}
+	speaker := p.room.Join(p.now, PeerConfig{Output: &recorder{}, Tracks: plainTracks(ssrc)})
+	p.room.Join(p.now, PeerConfig{Output: tap}).viewAll(p.now, speaker)
+	for i := range 2 * keepInStep {
+		if i == 100 {
+			speaker.SetOff(p.now, track.Sources)
+		}
+		p.now, p.seq = p.now+20*ms, p.seq+1
+		speaker.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.Opus.PayloadType, Seq: p.seq, SSRC: ssrc}), 1, 2, 3))
+		p.room.Tick(p.now)
+	}
+	knownbug.Expect(t, "padding-under-a-muted-number", func(t testing.TB) {
+		for _, packet := range tap.packets {
+			if h, _ := wire.ParseRTP(packet); h.SSRC == ssrc && h.PaddingSize > 0 {
+				t.Errorf("packet %d is not what its publisher sent", h.Seq)
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { certainBug } from "./lib/known-bug.js";
 import { relay, World } from "./lib/world.js";
 
 /** @import { TestContext } from "node:test" */
@@ -193,6 +194,12 @@ for (const [name, quality] of Object.entries({
     assert.deepEqual([school.transports, school.world.relays.flowing], ["udp", true]);
   });
 }
+
+test("UDP is used again once it is no longer throttled", certainBug("stays-on-turn-after-throttling", async (t) => {
+  const school = await new School(t, { quality: { limit_bps: 150_000 } }).run(15);
+  await school.run(900, { quality: {} });
+  assert.equal(school.transports, "udp turn udp");
+}));
 
 test("a radio that loses TCP's packets too keeps UDP, and is not loaded with a speed test", async (t) => {
   const school = await new School(t, { quality: { loss: 0.3 }, tcpLoses: true }).run(120);

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // inEachSetup runs a test in virtual time, for each way in which a cluster may keep its reports.
@@ -192,6 +193,30 @@ func TestOldReportsGoAndTheDiskKeepsItsLimit(t *testing.T) {
 			t.Errorf("the disk has %d files", countParts(c.config.Disk))
 		}
 		expectSeconds(t, c.latest(), 60)
+	})
+}
+
+func TestAFullDiskKeepsEveryReportForItsDays(t *testing.T) {
+	var kept int
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := startRelays(t, nil, func(*Config) {})
+		a.stop()
+		b.stop()
+		c.stop()
+		c.config.DiskBytes = 2 * blockBytes
+		for range 2 {
+			time.Sleep(day)
+			c.teach(time.Minute)
+			c.seal(func(*part) bool { return true })
+			c.writeSealed(t.Context())
+			c.sweep(t.Context())
+		}
+		kept = len(c.latest().Lessons)
+	})
+	knownbug.Expect(t, "full-disk-removes-young-reports", func(t testing.TB) {
+		if kept != 2 {
+			t.Errorf("%d of 2 lessons are left", kept)
+		}
 	})
 }
 

@@ -1,0 +1,13 @@
+# Reports can go before `report-days` have passed
+
+**State:** open.
+
+**Found by:** a model that listed the manual's promises.
+
+**How it showed:** the manual says that every report is kept for 30 days. With no archive, the oldest go once a node passes `report-disk-mb`. With no data directory either, they go with the process. The alert `ReportsNotKept` fires for the former.
+
+**Cause:** reports share their disk with the store, which must not run out of space.
+
+**Fix:** none. With nowhere to put a report, either an old or a new one is lost. An archive has no such bound.
+
+**Test:** `TestAFullDiskKeepsEveryReportForItsDays` in `internal/egress/report` is expected to fail.
