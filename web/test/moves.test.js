@@ -27,6 +27,12 @@ function smallCamera() {
   };
 }
 
+/** Runs before a page's own code. The slower tab's lobby would prepare a connection, and close it if the click came before it was up. */
+function withoutPreparing() {
+  const { fetch } = window;
+  window.fetch = (url, options) => (String(url).includes("/v1/prepare") ? Promise.reject(new TypeError("not prepared")) : fetch(url, options));
+}
+
 /**
  * How many of a tab's connections send over the next second.
  * @param {Tab} tab
@@ -43,7 +49,7 @@ test("one relay after another is paused, and no signalling gets through", async 
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const link = { name: "clean" };
   const { id, members } = await cluster.room({ link }, { link });
-  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera])));
+  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera, withoutPreparing])));
   await Promise.all(tabs.map((tab) => tab.plays(1)));
   await Promise.all(tabs.map((tab) => tab.isWarm()));
   for (const member of members) for (const { url } of cluster.info.nodes) await member.stall(url);
