@@ -1,6 +1,6 @@
 # A lesson was recorded as part of the take before it
 
-**State:** fixed. No release had it.
+**State:** fixed.
 
 **Found by:** a model tester of the fixes to recordings.
 
