@@ -227,7 +227,7 @@ func (n *node) startCluster(sockets *sockets) {
 			PeerAddr: n.peerAddress(sockets.calls),
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
-		Heartbeats: sockets.heartbeats, Calls: sockets.calls, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
+		Heartbeats: sockets.heartbeats, Calls: sockets.calls, DataDir: n.DataDir, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
 	}
 	if n.events != nil {
 		config.OfferEvents, config.ReachesReceiver = n.events.Offer, n.events.Reaches

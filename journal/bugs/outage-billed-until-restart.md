@@ -12,6 +12,6 @@
 
 **Test:** `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
 
-**Cost:** a stop of over 15 s now ends the lesson, and those who return start another. Time without a quorum is not billed if all of the room's relays restart before the quorum is back.
+**Cost:** a stop of over 15 s now ends the lesson, and those who return start another. Time without a quorum [may go unbilled](stop-ends-a-visit-as-exact.md) if all of the room's relays restart before the quorum is back.
 
 **What failed:** nothing was tried in vain.

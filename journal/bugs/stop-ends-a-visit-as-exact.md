@@ -4,14 +4,14 @@
 
 **Found by:** a model tester of fixes.
 
-**How it showed:** the store lost its quorum just after a join. The lesson ran on for 30 s, and then every node was killed and started. The visit was billed as 0 s, with no mark.
+**How it showed:** the store lost its quorum just after a join. The lesson ran on for 30 s, and then every node was killed and started. The visit was billed as 0 s, with no mark. With the quorum lost 10 s later, 40 s were billed as an estimate of 12.
 
 **Cause:** the time since [the last pulse](outage-billed-until-restart.md) counted as watched. If the room had been written within a second of that pulse, too little unwatched time was left for an estimate.
 
-**Fix:** a stop only bounds the estimate, so the visit is marked.
+**Fix:** a stop only bounds the estimate, so the visit is marked. A relay that serves lessons without the store keeps a pulse on its own disk, and the stop begins after that.
 
-**Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`.
+**Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestAStopBeginsOnlyOnceTheRelayHasStoppedToo` in `internal/control/cluster`.
 
-**Cost:** none. That visit is now billed as an estimate of 2 s. a952c4fe estimated 32 s, since it billed the whole outage.
+**Cost:** a small file each 2 s in an outage. The estimate still ends with the quorum if the room's next owner has no `data-dir`, or was itself down from then on.
 
 **What failed:** nothing was tried in vain.

@@ -28,8 +28,8 @@ func (c *Cluster) noteStart(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*writeWithin)
 	defer cancel()
 	until(ctx, func() bool {
-		var err error
-		c.stop, err = c.config.Store.Resume(ctx)
+		stop, err := c.config.Store.Resume(ctx)
+		c.stop = withOwnPulse(stop, c.config.DataDir)
 		return err == nil && c.keepTime(ctx) == nil
 	})
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Engine *shard.Engine
 	Keys   *pki.Keys
 	Clock  *wallclock.Clock
+	// DataDir may be empty.
+	DataDir string
 	// ClusterURL leads to any node that is ready. It may be empty.
 	ClusterURL string
 	// StoreMembers names the nodes that embed the store. They count before they have registered.
@@ -173,6 +175,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
+		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulseAlone) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })
