@@ -17,8 +17,10 @@ test("each call works on a cluster whose first node is dead", async (t) => {
   const name = "Zoë \"</b>\"";
   const made = await api.putRoom("a.b:c", { members: [{ id: "t", role: "tutor" }], budget: { ratio: 0.4 } });
   const added = { id: "token", name, role: "student", may_publish: ["microphone", "camera", "screen"], waiting: false };
-  assert.deepEqual(await api.putMember(made.id, { id: "token", name }), added);
-  assert.deepEqual(await api.setPermissions(made.id, "token", { may_publish: [] }), { ...added, may_publish: [] });
+  const { version: first, ...put } = await api.putMember(made.id, { id: "token", name });
+  const { version: second, ...muted } = await api.setPermissions(made.id, "token", { may_publish: [] });
+  assert.deepEqual([put, muted], [added, { ...added, may_publish: [] }]);
+  assert.ok(first && second && first !== second);
   assert.equal((await api.putRoom(made.id, { closes: new Date("2099-01-01T01:00+01:00") })).closes, "2099-01-01T00:00:00Z");
   await assert.rejects(api.putRoom(made.id, { closes: new Date("soon") }), { code: "invalid", field: "closes" });
   assert.deepEqual(await api.setBudget(made.id, { max_age_ms: 300 }), { ...made.budget, ratio: 0.4, max_age_ms: 300 });
