@@ -59,3 +59,4 @@ That fits the flash at −125 ms above, though it does not prove its cause. The 
 A queue inside the browser can still pass for a leap. Sound has no send times, so its slips are followed no sooner.
 
 `web/test/recording.test.js`: "beside a page's stalls" judges the same recording with only its listed gaps left out, on any machine, and may fail.
+Under four cores, a second run sends 30 frames a second, and may fail too.

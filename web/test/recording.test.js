@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { mkdtemp } from "node:fs/promises";
 import { createServer } from "node:http";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
@@ -139,9 +140,14 @@ async function clusterWithEvents(t) {
   return { cluster, events: (/** @type {string} */ type) => [...received.values()].filter((event) => event.type === type).map(({ data }) => data) };
 }
 
-test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", async (t) => {
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {boolean} slow whether the cameras send five frames a second
+ */
+async function recordThroughDeaths(t, slow) {
+  const folder = await mkdtemp(join(scratch, "recording-"));
   const { cluster, events } = await clusterWithEvents(t);
-  const [{ archive, api_key, nodes }, file] = [cluster.info, join(scratch, "-lesson: $(one).mp4")];
+  const [{ archive, api_key, nodes }, file] = [cluster.info, join(folder, "-lesson: $(one).mp4")];
   const api = new API({ urls: nodes.map(({ url }) => url), key: api_key });
   const browser = await browserFor(t, chromium());
   const link = { name: "mobile15" };
@@ -150,7 +156,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const tabs = [];
   for (const [i, tone] of TONES.entries()) {
     const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
-    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}${JUDGES_SYNC ? "" : "&slow"}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}${slow ? "&slow" : ""}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
     await tabs[i].click("#join");
   }
   await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
@@ -163,7 +169,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const relayDied = Date.now();
   await sleep(PHASE_MS / 2);
   // It has a spool of its own, as on another machine.
-  const second = spawn(await build("../cmd/brightrelay"), ["record", "--url", nodes.map(({ url }) => url).join(), "--api-key", api_key, "--spool", join(scratch, "spool")], { stdio: "ignore" });
+  const second = spawn(await build("../cmd/brightrelay"), ["record", "--url", nodes.map(({ url }) => url).join(), "--api-key", api_key, "--spool", join(folder, "spool")], { stdio: "ignore" });
   t.after(() => void second.kill());
   await sleep(PHASE_MS / 2 + 1600); // the worst moment is just before a flush
   process.kill(cluster.info.recorder_pid, "SIGSTOP"); // its sockets stay open, as when a machine is lost, and `dev` starts no other
@@ -243,4 +249,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   await t.test("so it is beside a page's stalls, at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
     for (const { unexcused } of people) assert.ok(unexcused.length >= LEAST_FLASHES && unexcused.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${unexcused} ms`);
   });
-});
+}
+
+test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", (t) => recordThroughDeaths(t, !JUDGES_SYNC));
+if (!JUDGES_SYNC) test("so it does on few cores at 30 frames a second", knownBug("recording-briefly-out-of-step"), (t) => recordThroughDeaths(t, false));
