@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed for stalls. Open for a queue that stands for seconds, if the member sends no video.
+**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds, if the member sends no video.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -12,8 +12,10 @@
 
 **Fix:** the first packet after a stall looks like one whose timestamp stood still in a mute. A video's send time tells the two apart, so a delay of over half a second that it explains no longer moves the stream's clock (`internal/client/endpoint/backlog.go`).
 Sound has no send time, and goes by the member's video. With none, sound whose transit leaps by over a second waits for as long as it is catching up, and is dated then.
+A queue that stands shows only when it ends. So the export moves sound that overlaps by 200 ms or more back into the time before it, over the last minute, and no longer drops it. Pauses take up that move first, so such speech can still be late.
 
-**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail: the export then lacks as much speech as the queue was long.
+**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail.
+`TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid` has the export.
 
 **Cost:** such sound reaches `OnFrame` 300 ms after it has caught up, and at most 10 s late. A failover meanwhile loses what waits. If its timestamps stood still in a pause of seconds, its first 300 ms come at once.
 

@@ -212,19 +212,21 @@ func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path 
 		defer func() { out = out[:0] }()
 		return writeFrames(w, out)
 	}
-	err = cmp.Or(opusHeader.write(w, lengthMS), e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
-		for i, f := range frames {
-			f.at -= lookAheadMS
-			behind := f.at - samples/48
-			if behind > slackMS || i == 0 && !s.Follows {
-				fill(f.at)
-			}
-			if behind >= -slackMS && codec.OpusSamples(f.data) > 0 {
-				add(f.data)
-			}
+	packets := unstacker{place: func(p soundPacket) {
+		p.at -= lookAheadMS
+		behind := p.at - samples/48
+		if behind > slackMS || p.afterBreak {
+			fill(p.at)
 		}
+		if behind >= -slackMS && codec.OpusSamples(p.data) > 0 {
+			add(p.data)
+		}
+	}}
+	err = cmp.Or(opusHeader.write(w, lengthMS), e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
+		packets.add(frames, s.Follows)
 		return flush()
 	}))
+	packets.flush()
 	fill(lengthMS)
 	return cmp.Or(err, flush(), w.Flush(), file.Close())
 }

@@ -1,0 +1,69 @@
+package recording
+
+import (
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+)
+
+const (
+	// leastOverlapMS is more than capture times waver or drift by.
+	leastOverlapMS = 200
+	// longestQueueMS is how far back sound can still be moved.
+	longestQueueMS = 60_000
+)
+
+// soundPacket is a frame of sound. After a break it is placed exactly, and otherwise to within slackMS.
+type soundPacket struct {
+	frame
+	afterBreak bool
+}
+
+// unstacker spreads out sound whose times overlap. What stood in a queue for seconds may be dated late,
+// so that the queue's end falls on one instant. The time that it needs is where the queue began.
+type unstacker struct {
+	place   func(soundPacket)
+	pending []soundPacket
+}
+
+func (u *unstacker) add(frames []frame, follows bool) {
+	for i, f := range frames {
+		if last := len(u.pending) - 1; last >= 0 && f.at < u.pending[last].at { // a second recorder's copy
+			u.flush()
+		}
+		u.pending = append(u.pending, soundPacket{f, i == 0 && !follows})
+	}
+	for end := len(u.pending) - 1; end > 0; {
+		end = spreadBefore(u.pending[:end], u.pending[end].at)
+	}
+	for len(u.pending) > 0 && u.pending[len(u.pending)-1].at-u.pending[0].at > longestQueueMS {
+		u.place(u.pending[0])
+		u.pending = u.pending[1:]
+	}
+}
+
+func (u *unstacker) flush() {
+	for _, p := range u.pending {
+		u.place(p)
+	}
+	u.pending = nil
+}
+
+// spreadBefore moves the last packets back so that they end by a time, if they overlap by much. It returns the last that fits as it is.
+func spreadBefore(packets []soundPacket, until int64) (fits int) {
+	var starts []int64
+	var overlap int64
+	samples := until * 48
+	for fits = len(packets) - 1; fits >= 0; fits-- {
+		if samples -= codec.OpusSamples(packets[fits].data); packets[fits].at <= samples/48 {
+			break
+		}
+		starts, overlap = append(starts, samples/48), max(overlap, packets[fits].at-samples/48)
+	}
+	if slices.Reverse(starts); overlap >= leastOverlapMS {
+		for i, at := range starts {
+			packets[fits+1+i].at = at
+		}
+	}
+	return fits
+}

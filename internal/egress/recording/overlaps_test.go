@@ -1,0 +1,63 @@
+package recording
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+func TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid(t *testing.T) {
+	said := make([]frame, 600)
+	for n := range said {
+		said[n] = frame{key: true, data: []byte{0xf8, byte(n >> 8), byte(n), 0}}
+	}
+	a := newArchive(t)
+	s := newScript(t, a, 0, sending("ann", track.Microphone))
+	s.send("ann", track.Microphone, track.Opus, 100, 20, false, said[:50])
+	s.send("ann", track.Microphone, track.Opus, 4900, 20, true, said[50:350])  // 3.8 s late
+	s.send("ann", track.Microphone, track.Opus, 10900, 1, true, said[350:550]) // the queue empties
+	s.send("ann", track.Microphone, track.Opus, 11100, 20, true, said[550:])
+	s.finish(12_200)
+	r, path := recordings(a)[0], filepath.Join(t.TempDir(), "sound")
+	check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[0], r.LengthMS, path))
+	_, frames, err := readFile(must(os.ReadFile(path)))
+	check(t, err)
+	count := 0
+	for _, f := range frames {
+		if len(f.data) != len(said[0].data) { // silence
+			continue
+		}
+		n := int64(f.data[1])<<8 | int64(f.data[2])
+		if out := f.at - (100 + 20*n); max(out, -out) > slackMS {
+			t.Fatalf("packet %d is %d ms out", n, out)
+		}
+		count++
+	}
+	if count != len(said) {
+		t.Errorf("%d packets of %d were exported", count, len(said))
+	}
+}
+
+func TestNeitherWaveringTimesNorASecondRecordersCopyMoveSound(t *testing.T) {
+	for _, next := range []int64{0, 1000, 1980, 2000} {
+		var moved, placed int
+		u := unstacker{place: func(p soundPacket) {
+			if p.at != int64(placed/100)*next+int64(placed%100)*20 {
+				moved++
+			}
+			placed++
+		}}
+		for _, from := range []int64{0, next} {
+			var frames []frame
+			for n := range int64(100) {
+				frames = append(frames, frame{from + 20*n, true, silences[0]})
+			}
+			u.add(frames, true)
+		}
+		if u.flush(); moved > 0 || placed != 200 {
+			t.Errorf("with the next segment at %d ms, %d of %d packets moved", next, moved, placed)
+		}
+	}
+}
