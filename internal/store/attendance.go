@@ -108,12 +108,12 @@ func (from reader) pages(ctx context.Context, r room.Room, revision int64) (page
 }
 
 // AddPart is room.AddPart. It does nothing unless the stored room is the one that was backed up, or was restored from it.
-func (s *Store) AddPart(ctx context.Context, part room.Room) error {
+func (s *Store) AddPart(ctx context.Context, part room.Room, isOwn bool) error {
 	_, err := s.Update(ctx, part.ID, func(r *room.Room) error {
 		if r.Closed || !r.Created.Equal(part.Created) {
 			return nil
 		}
-		return r.AddPart(part, func() ([][]room.Stay, error) { return s.reader().pages(ctx, *r, 0) })
+		return r.AddPart(part, isOwn, func() ([][]room.Stay, error) { return s.reader().pages(ctx, *r, 0) })
 	})
 	return err
 }

@@ -79,7 +79,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 		return nil
 	})
 	if !stored {
-		s.addParts(ctx, outcomes, parts, kept)
+		s.addParts(ctx, outcomes, parts, kept, isOwn)
 	}
 	var result RestoreResult
 	var written []room.Room
@@ -150,7 +150,7 @@ func (s *server) upsertRestored(ctx context.Context, rooms []room.Room, change s
 }
 
 // addParts gives each room the attendance that did not come with its record. A failure becomes its outcome.
-func (s *server) addParts(ctx context.Context, outcomes []store.Result, parts map[string][]room.Room, kept map[string]bool) {
+func (s *server) addParts(ctx context.Context, outcomes []store.Result, parts map[string][]room.Room, kept map[string]bool, isOwn bool) {
 	var adding errgroup.Group
 	adding.SetLimit(store.RoomsAtOnce)
 	for i := range outcomes {
@@ -158,7 +158,7 @@ func (s *server) addParts(ctx context.Context, outcomes []store.Result, parts ma
 			outcome := &outcomes[i]
 			for _, part := range parts[outcome.ID] {
 				if outcome.Err == nil && len(part.Attendance.Stays) > 0 && (part.Part.From > 0 || kept[part.ID]) {
-					outcome.Err = s.Store.AddPart(ctx, part)
+					outcome.Err = s.Store.AddPart(ctx, part, isOwn)
 				}
 			}
 			return nil

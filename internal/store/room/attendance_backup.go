@@ -30,7 +30,8 @@ func (s Stay) restored() Stay {
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.
-func (r *Room) AddPart(part Room, readPages func() ([][]Stay, error)) error {
+// isOwn says that the store has all of the backup in its past.
+func (r *Room) AddPart(part Room, isOwn bool, readPages func() ([][]Stay, error)) error {
 	a, stays, next := &r.Attendance, part.Attendance.Stays, part.progress()
 	switch done := r.Restoring.Done; {
 	case r.Restoring.Backup != part.backupName():
@@ -38,7 +39,8 @@ func (r *Room) AddPart(part Room, readPages func() ([][]Stay, error)) error {
 		if err != nil {
 			return err
 		}
-		if stays, next.Backup = a.mend(pages, stays), ""; done+len(stays)+len(a.Mended) == 0 {
+		wentOn := isOwn && r.Epoch < part.Epoch+leastJump // or else it has been restored since
+		if stays, next.Backup = a.mend(pages, stays, wentOn), ""; done+len(stays)+len(a.Mended) == 0 {
 			return nil
 		}
 	case done >= part.Part.From+len(stays):
@@ -60,7 +62,8 @@ func (r *Room) notePart(part Room, progress Restoring) {
 }
 
 // mend corrects the finished stays of which a backup knows more, and returns those of its stays that are new.
-func (a *Attendance) mend(pages [][]Stay, saved []Stay) (missing []Stay) {
+// A room that went on after the backup saw the ends at which that could only guess.
+func (a *Attendance) mend(pages [][]Stay, saved []Stay, wentOn bool) (missing []Stay) {
 	type place struct{ page, i int }
 	places, lists := map[Stay][]place{}, slices.Concat(pages, [][]Stay{a.Stays})
 	start := func(s Stay) Stay { return Stay{Member: s.Member, From: s.From} }
@@ -78,7 +81,7 @@ func (a *Attendance) mend(pages [][]Stay, saved []Stay) (missing []Stay) {
 		}
 		at := found[0]
 		places[start(s)] = found[1:]
-		if stored := &lists[at.page][at.i]; stored.Final && s.knowsMoreThan(*stored) {
+		if stored := &lists[at.page][at.i]; !wentOn && stored.Final && s.knowsMoreThan(*stored) {
 			if *stored = s.restored(); at.page < len(pages) {
 				a.Mended[at.page] = pages[at.page]
 			}

@@ -15,6 +15,7 @@ type restoredRoom struct {
 	Room
 	pages  [][]Stay
 	events []Event
+	isOwn  bool
 }
 
 func (r *restoredRoom) take(t *testing.T, parts ...Room) {
@@ -23,7 +24,7 @@ func (r *restoredRoom) take(t *testing.T, parts ...Room) {
 		before := r.Clone()
 		if r.Created.IsZero() {
 			r.Restore(part, part.Created, 1)
-		} else if err := r.AddPart(part, func() (pages [][]Stay, _ error) {
+		} else if err := r.AddPart(part, r.isOwn, func() (pages [][]Stay, _ error) {
 			for _, page := range r.pages {
 				pages = append(pages, slices.Clone(page))
 			}
@@ -93,7 +94,7 @@ func TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder(t *testing.T) {
 	c.leave("bob/1")
 	backUp(30)
 	for _, order := range [][]int{{0, 3}, {3, 0}, {1, 2}, {2, 1}, {2, 3}, {3, 2}, {1, 3, 1}} {
-		var r restoredRoom
+		r := restoredRoom{isOwn: true} // which must not count, as the room was deleted
 		for _, i := range order {
 			r.take(t, backups[i])
 		}
@@ -101,6 +102,21 @@ func TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder(t *testing.T) {
 		if !slices.ContainsFunc(r.events, func(e Event) bool { return e.Type == MemberLeft && e.Member == "bob" }) {
 			t.Errorf("in the order %v, the later visit has no event", order)
 		}
+	}
+}
+
+func TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(30)
+	c.room.Attendance.Stays[0].Estimated, c.silent["ann"] = true, true
+	c.pass(10)
+	saved := c.room.Clone().ForBackup(nil, c.now)
+	c.leave("ann/1")
+	c.pass(30)
+	r := restoredRoom{Room: c.room.Clone(), isOwn: true}
+	if r.take(t, saved); !slices.Equal(r.Attendance.Stays, c.room.Attendance.Stays) || len(r.pages) > 0 {
+		t.Errorf("%+v became %+v and %+v", c.room.Attendance.Stays, r.Attendance.Stays, r.pages)
 	}
 }
 
