@@ -26,3 +26,6 @@ These are joins stored in `BenchmarkStore`, one run each:
 
 That window starts at 8, and grows only while changes take under 0.5 s. The present one starts wide, and narrows only past what such disks take.
 Narrowing alone stored nothing in the test of one slow member: the copies of the first second's changes kept it busy for the rest.
+
+**What is left.** A window narrows only once slow changes end. So members that took 121 rooms a second took almost none in the first 6 s of a sudden 500, and about 160 a second from then on. A takeover in those seconds would wait too.
+Next, admit no more while the oldest change in progress is already slow.
