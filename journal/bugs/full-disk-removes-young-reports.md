@@ -4,7 +4,7 @@
 
 **Found by:** a model that listed the manual's promises.
 
-**How it showed:** the manual says that every report is kept for 30 days. With no archive, the oldest go once a node passes `report-disk-mb`. With no data directory either, they go with the process. The alert `ReportsNotKept` fires for the former.
+**How it showed:** the manual says that every report is kept for 30 days. With no archive, the oldest go once a node passes `report-disk-mb` and no others have space for them. With no data directory either, they go with the process. The alert `ReportsNotKept` fires for the former.
 
 **Cause:** reports share their disk with the store, which must not run out of space.
 

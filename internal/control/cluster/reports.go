@@ -68,6 +68,17 @@ func (c *Cluster) Partners() []string {
 	return partners(c.config.Self, ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) }))
 }
 
+// Zones implements report.Cluster.
+func (c *Cluster) Zones() map[string]string {
+	return ask(c, func(p *plan.Planner, _ time.Duration) map[string]string {
+		zones := map[string]string{}
+		for _, relay := range p.Relays() {
+			zones[relay.Name] = relay.Zone
+		}
+		return zones
+	})
+}
+
 // partners begins at the relay's own place in the next zone, so that each is the first choice of about one other.
 func partners(self store.Relay, relays []store.Relay) []string {
 	slices.SortFunc(relays, func(a, b store.Relay) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name)) })

@@ -204,6 +204,19 @@ func (k *Keeper) eraseInMemory(room string, at time.Time) {
 // isErased needs mu held.
 func (k *Keeper) isErased(e quality.Entry) bool { return !e.Heard().After(k.erased[e.Room]) }
 
+// passMove holds a move back until its member proves to have outlasted an erasure, and then returns it. It needs mu held.
+func (k *Keeper) passMove(e quality.Entry) (move quality.Entry, ok bool) {
+	who := memberOf{e.Room, e.Person.ID}
+	if !k.isErased(e) {
+		move, ok = k.moves[who]
+		delete(k.moves, who)
+	} else if e.Event != nil && e.Event.Type == quality.Moved {
+		e.Unheard = 0
+		k.moves[who] = e
+	}
+	return move, ok
+}
+
 // followErasures applies those that this relay was not asked for, because it had left the cluster, or that it failed in.
 func (k *Keeper) followErasures(ctx context.Context) {
 	var latest time.Time
@@ -221,6 +234,7 @@ func (k *Keeper) followErasures(ctx context.Context) {
 		now := k.config.Now()
 		k.mu.Lock()
 		maps.DeleteFunc(k.erased, func(_ string, at time.Time) bool { return now.Sub(at) > remembersFor })
+		maps.DeleteFunc(k.moves, func(who memberOf, _ quality.Entry) bool { return k.erased[who.room].IsZero() })
 		k.mu.Unlock()
 	}
 }

@@ -65,6 +65,21 @@ func TestWhatFollowsAnErasureIsKept(t *testing.T) {
 	})
 }
 
+func TestAMoveAfterAnErasureIsKeptForThoseWhoAreStillThere(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, _, c *relay) {
+		a.teach(8 * time.Second)
+		eraseAnyhow(c)
+		time.Sleep(time.Second)
+		for _, id := range []string{ann.ID, "gone"} {
+			a.Add(quality.Entry{Room: "maths", Person: quality.Person{ID: id}, Event: &quality.Event{Type: quality.Moved}, Unheard: 40 * time.Second})
+		}
+		a.teach(8 * time.Second)
+		if m := c.latest().Members; len(m) != 1 || len(m[0].Events) != 1 {
+			t.Errorf("%+v", m)
+		}
+	})
+}
+
 func TestAnErasureThatReachesARelayLateTakesNoLaterLesson(t *testing.T) {
 	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
 		late := Request{Room: "maths", Erase: time.Now()}

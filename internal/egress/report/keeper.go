@@ -43,6 +43,8 @@ type Config struct {
 type Cluster interface {
 	// Partners lists them, the best to hold this relay's copies first.
 	Partners() []string
+	// Zones has each relay's, and this one's too.
+	Zones() map[string]string
 	// Living divides them into those that are alive and the others.
 	Living(ctx context.Context) (alive, dead []string, err error)
 	// AskKeeper passes a request to a relay's Keeper.Answer.
@@ -82,6 +84,7 @@ type Keeper struct {
 	daySizes            map[string]int64 // for sweep alone
 	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
 	diskUsed            atomic.Int64
+	measured            atomic.Bool // diskUsed includes what earlier processes wrote
 	toArchive, toDisk   lanes
 	expiring            turns
 	stopping, emptied   atomic.Bool
@@ -90,13 +93,16 @@ type Keeper struct {
 	open     map[source]*part
 	sealed   []*part // these no longer change, and wait to be written
 	unsent   Copy
-	holder   string               // the process that took the last Copy
-	uncopied bool                 // some entries were too many to wait in unsent
-	unshared []*part              // sealed ones that no other relay has
-	erased   map[string]time.Time // the recent erasures, by room
+	holder   string                     // the process that took the last Copy
+	uncopied bool                       // some entries were too many to wait in unsent
+	unshared []*part                    // sealed ones that no other relay has
+	erased   map[string]time.Time       // the recent erasures, by room
+	moves    map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
 }
 
 type source struct{ room, relay, process string }
+
+type memberOf struct{ room, member string }
 
 type refused struct{ room, member, reason string }
 
@@ -105,8 +111,8 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, refusals: rate.NewLimiter(200, 4000), strangers: rate.NewLimiter(1, 20), reading: make(chan struct{}, maxReading),
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
-		eachRefused: perkey.NewLimiter[refused](time.Second, 100),
-		process:     rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
+		eachRefused: perkey.NewLimiter[refused](time.Second, 100), moves: map[memberOf]quality.Entry{},
+		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
 	}
 }
 
@@ -126,6 +132,13 @@ func (k *Keeper) Add(e quality.Entry) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if move, ok := k.passMove(e); ok {
+		k.addOwn(move)
+	}
+	k.addOwn(e)
+}
+
+func (k *Keeper) addOwn(e quality.Entry) {
 	k.add(source{e.Room, k.config.Relay, k.process}, e)
 	if len(k.unsent.Entries) >= maxUnsent {
 		k.uncopied = true
@@ -189,6 +202,9 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.writeSealed(last)
 	})
 	writers.Go(func() {
+		if k.writesDisk() {
+			_, _ = k.measureDisk(ctx) // each sweep tries again
+		}
 		for pause := time.Minute; wait.Sleep(ctx, pause); pause = sweepEvery {
 			k.sweep(ctx)
 		}

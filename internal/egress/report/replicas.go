@@ -58,27 +58,21 @@ func (k *Keeper) emptiesDisk() bool {
 
 // repair gives another relay each file that only this one has.
 func (k *Keeper) repair(ctx context.Context) error {
-	return k.eachBatch(ctx, func(s *sharing, names []string) error {
-		_, err := s.share(ctx, names, replicas-1)
+	folders, err := days(ctx, k.config.Disk)
+	return errors.Join(err, k.eachBatch(ctx, folders, func(s *sharing, names []string) error {
+		_, err := s.share(ctx, names, k.config.Relay)
 		return err
-	})
+	}))
 }
 
 // handOver moves the disk's files to other relays. It returns nil once there are none.
 func (k *Keeper) handOver(ctx context.Context) error {
 	for {
-		found, moved := 0, 0
-		err := k.eachBatch(ctx, func(s *sharing, names []string) error {
-			safe, err := s.share(ctx, names, replicas)
-			for _, name := range safe {
-				_, failed := k.config.Disk.Remove(ctx, name)
-				err = errors.Join(err, failed)
-				k.reshuffled.Store(true)
-			}
-			found, moved = found+len(names), moved+len(safe)
+		folders, err := days(ctx, k.config.Disk)
+		if err != nil {
 			return err
-		})
-		if err != nil || found == 0 {
+		}
+		if found, moved, err := k.moveDays(ctx, folders); err != nil || found == 0 {
 			return err
 		} else if moved == 0 {
 			return errNoTaker
@@ -86,13 +80,26 @@ func (k *Keeper) handOver(ctx context.Context) error {
 	}
 }
 
-// eachBatch visits the disk's files, the latest day first.
-func (k *Keeper) eachBatch(ctx context.Context, visit func(*sharing, []string) error) error {
-	disk := k.config.Disk
-	folders, err := days(ctx, disk)
-	if err != nil || len(folders) == 0 {
+func (k *Keeper) moveDays(ctx context.Context, folders []string) (found, moved int, err error) {
+	err = k.eachBatch(ctx, folders, func(s *sharing, names []string) error {
+		safe, err := s.share(ctx, names)
+		for _, name := range safe {
+			_, failed := k.config.Disk.Remove(ctx, name)
+			err = errors.Join(err, failed)
+			k.reshuffled.Store(true)
+		}
+		found, moved = found+len(names), moved+len(safe)
 		return err
+	})
+	return found, moved, err
+}
+
+// eachBatch visits the disk's files of some days, the latest first.
+func (k *Keeper) eachBatch(ctx context.Context, folders []string, visit func(*sharing, []string) error) error {
+	if len(folders) == 0 {
+		return nil
 	}
+	disk, folders := k.config.Disk, slices.Clone(folders)
 	slices.Reverse(folders)
 	s := k.newSharing(ctx, func(name string) ([]byte, error) { return disk.Read(ctx, name) })
 	return eachShard(ctx, disk, folders, func(shard string) error {
@@ -120,7 +127,7 @@ func (k *Keeper) shareUnshared(ctx context.Context) {
 	}
 	s := k.newSharing(ctx, func(name string) ([]byte, error) { return parts[name].encode(), nil })
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(parts)), batchFiles) {
-		safe, _ := s.share(ctx, names, replicas-1) // the rest wait for the next round
+		safe, _ := s.share(ctx, names, k.config.Relay) // the rest wait for the next round
 		k.mu.Lock()
 		for _, name := range safe {
 			k.unshared = slices.DeleteFunc(k.unshared, func(p *part) bool { return p == parts[name] })
@@ -133,6 +140,7 @@ func (k *Keeper) shareUnshared(ctx context.Context) {
 type sharing struct {
 	cluster Cluster
 	takers  []string // the best first, without those that have failed or declined
+	zones   map[string]string
 	load    func(name string) ([]byte, error)
 }
 
@@ -142,25 +150,29 @@ func (k *Keeper) newSharing(ctx context.Context, load func(string) ([]byte, erro
 	if len(alive) == 0 && len(takers) > 0 && k.config.Leaves { // a stall of this relay's own looks the same
 		alive = []string{takers[0]}
 	}
-	return &sharing{k.Cluster, slices.DeleteFunc(takers, func(relay string) bool { return !slices.Contains(alive, relay) }), load}
+	return &sharing{k.Cluster, slices.DeleteFunc(takers, func(relay string) bool { return !slices.Contains(alive, relay) }), k.Cluster.Zones(), load}
 }
 
-// share returns the files that so many other relays have now, or all takers if those are fewer.
-func (s *sharing) share(ctx context.Context, names []string, copies int) (safe []string, err error) {
+// share returns the files that have all their replicas now, or are with all takers if those are too few. It counts those who are keeping them anyway.
+func (s *sharing) share(ctx context.Context, names []string, keeping ...string) (safe []string, err error) {
 	holders := map[string][]string{}
+	for _, name := range names {
+		holders[name] = slices.Clone(keeping)
+	}
 	// A file's author is the likeliest to have it.
 	order := slices.DeleteFunc(slices.Clone(s.takers), func(relay string) bool {
 		return !slices.ContainsFunc(names, func(name string) bool { return relayOf(name) == relay })
 	})
 	order = append(order, slices.DeleteFunc(slices.Clone(s.takers), func(relay string) bool { return slices.Contains(order, relay) })...)
-	for _, request := range []func([]string) Request{func(names []string) Request { return Request{Offer: names} }, s.giving} {
-		for _, relay := range order {
-			lacking := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-				return len(holders[name]) >= copies || slices.Contains(holders[name], relay)
-			})
-			if len(lacking) > 0 && slices.Contains(s.takers, relay) {
-				for _, name := range s.ask(ctx, relay, request(lacking)) {
-					holders[name] = append(holders[name], relay)
+	// Replicas go to different zones if they can, and else to different relays.
+	for _, placeOf := range []func(string) string{func(relay string) string { return s.zones[relay] }, func(relay string) string { return relay }} {
+		for _, request := range []func([]string) Request{func(names []string) Request { return Request{Offer: names} }, s.giving} {
+			for _, relay := range order {
+				lacking := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !addsReplica(relay, holders[name], placeOf) })
+				if len(lacking) > 0 && slices.Contains(s.takers, relay) {
+					for _, name := range s.ask(ctx, relay, request(lacking)) {
+						holders[name] = append(holders[name], relay)
+					}
 				}
 			}
 		}
@@ -168,7 +180,16 @@ func (s *sharing) share(ctx context.Context, names []string, copies int) (safe [
 	if len(s.takers) == 0 {
 		return nil, errors.Join(ctx.Err(), errNoTaker)
 	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return len(holders[name]) < min(copies, len(s.takers)) }), nil
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return len(holders[name]) < min(replicas, len(keeping)+len(s.takers)) }), nil
+}
+
+// addsReplica reports whether a file's holders are in too few places, and a relay is in another.
+func addsReplica(relay string, holders []string, placeOf func(relay string) string) bool {
+	places := map[string]bool{}
+	for _, holder := range holders {
+		places[placeOf(holder)] = true
+	}
+	return len(places) < replicas && !places[placeOf(relay)]
 }
 
 func (s *sharing) giving(names []string) Request {
@@ -197,13 +218,14 @@ func (s *sharing) ask(ctx context.Context, relay string, r Request) []string {
 func (k *Keeper) take(ctx context.Context, r Request) (Reply, error) {
 	if k.emptiesDisk() || k.stopping.Load() {
 		return Reply{}, nil
+	} else if k.diskUsed.Load() > k.config.DiskBytes { // it may be removing the very files that it would vouch for
+		return Reply{Takes: true}, nil
 	}
 	disk := k.config.Disk
 	var writes errgroup.Group
 	writes.SetLimit(atOnce)
 	for name, data := range r.Give {
-		if size := int64(len(data)) + blockBytes; isPartName(name) && k.diskUsed.Load()+size <= k.config.DiskBytes {
-			k.diskUsed.Add(size)
+		if isPartName(name) && k.reserve(inBlocks(int64(len(data)))+blockBytes) {
 			k.reshuffled.Store(true)
 			writes.Go(func() error { return k.writeIn(ctx, disk, file{name, data}) })
 		}
@@ -224,6 +246,18 @@ func (k *Keeper) take(ctx context.Context, r Request) (Reply, error) {
 		}
 		return reply, nil
 	})
+}
+
+// reserve leaves a tenth of the limit for the relay's own lessons.
+func (k *Keeper) reserve(size int64) bool {
+	if !k.measured.Load() {
+		return false
+	}
+	fits := k.diskUsed.Add(size) <= k.config.DiskBytes-k.config.DiskBytes/10
+	if !fits {
+		k.diskUsed.Add(-size)
+	}
+	return fits
 }
 
 // isCovered reports whether some parts of a room have all that another has. A relay and its partner divide the same entries in different ways.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -109,6 +110,83 @@ func TestALostReplicaIsMadeAgainAndNoThird(t *testing.T) {
 		a.kill()
 		expectSeconds(t, c.latest(), 80)
 	})
+}
+
+func TestAHandoverLeavesEachFileInTwoZones(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := startInZones(t, nil, func(c *Config) { c.Leaves = true }, "east", "west", "west", "east")
+		relays[0].teach(time.Minute)
+		time.Sleep(30 * time.Second)
+		if relays[0].stop(); !slices.Equal(partsOn(relays...), []int{0, 1, 0, 1}) {
+			t.Error(partsOn(relays...))
+		}
+	})
+}
+
+// partBytes is what a short lesson takes of a disk: its file and its folder.
+const partBytes = 2 * blockBytes
+
+// storeLessons puts a lesson of so many rooms, each of another day, on some relays' disks.
+func storeLessons(rooms int, relays ...*relay) {
+	for i := range rooms {
+		at, author := time.Now().Add(-time.Duration(i+1)*day), relays[0].name
+		p := &part{Version: formatVersion, Room: fmt.Sprint(author, at.Unix()), Relay: author, Period: quality.Period{From: at, Until: at}}
+		for _, r := range relays {
+			must(0, r.config.Disk.Create(context.Background(), p.name(), p.encode()))
+			r.reshuffled.Store(true)
+		}
+	}
+}
+
+func tenLessonsEach(c *Config) { c.Leaves, c.Keep, c.DiskBytes = c.Relay == "a", 30*day, 10*partBytes }
+
+func TestARelayThatHasJustStartedTakesNoMoreThanFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := startRelays(t, nil, tenLessonsEach)
+		storeLessons(6, a, b)
+		storeLessons(7, c)
+		c.kill()
+		c.restart(t)
+		time.Sleep(time.Second)
+		if a.stop(); !slices.Equal(partsOn(a, c), []int{4, 9}) || !a.LeftReports() {
+			t.Error(partsOn(a, c))
+		}
+	})
+}
+
+func TestADiskThatAHandoverFilledMovesItsOldestDaysOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := startRelays(t, nil, tenLessonsEach)
+		storeLessons(4, a, b)
+		time.Sleep(time.Second)
+		storeLessons(4, a, c)
+		a.stop()
+		a.restart(t)
+		storeLessons(4, b, c)
+		time.Sleep(3 * sweepEvery)
+		if on, dropped := partsOn(a, b, c), b.dropped.Load()+c.dropped.Load(); len(distinctParts(a, b, c)) != 12 || slices.Max(on) > 10 {
+			t.Errorf("the disks have %v files of %d lessons, and %d were dropped", on, len(distinctParts(a, b, c)), dropped)
+		}
+	})
+}
+
+func TestTwoFullDisksDoNotCountOnEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := startInZones(t, nil, tenLessonsEach, "", "")
+		time.Sleep(time.Second)
+		storeLessons(11, relays...)
+		must(relays[1].measureDisk(t.Context())) // it is about to remove the same day
+		if must(0, relays[0].trimDisk(t.Context())); relays[0].dropped.Load() != 1 {
+			t.Error("the loss was not counted")
+		}
+	})
+}
+
+func distinctParts(relays ...*relay) (names []string) {
+	for _, r := range relays {
+		names = append(names, namesOf(must(r.config.Disk.Files(context.Background(), root)))...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // hanging heeds no context until it thaws.

@@ -46,7 +46,7 @@ type relay struct {
 	dead   atomic.Bool
 	stop   func()
 
-	name                          string
+	name, zone                    string
 	running                       atomic.Pointer[Keeper] // as the others reach it
 	unlisted, draining, unchecked atomic.Bool
 }
@@ -85,10 +85,19 @@ func (l *erasureList) DropErasures(_ context.Context, before time.Time) error {
 
 // startRelays runs a, b and c, each of which copies to the next.
 func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a, b, c *relay) {
-	a, b, c = &relay{}, &relay{}, &relay{}
-	a.others, b.others, c.others = []*relay{b, c}, []*relay{c, a}, []*relay{a, b}
+	relays := startInZones(t, shared, change, "", "", "")
+	return relays[0], relays[1], relays[2]
+}
+
+// startInZones runs a relay for each zone that is given, and names them from "a" on.
+func startInZones(t *testing.T, shared archive.Archive, change func(*Config), zones ...string) (relays []*relay) {
+	for _, zone := range zones {
+		relays = append(relays, &relay{zone: zone})
+	}
 	erasures := &erasureList{}
-	for name, r := range map[string]*relay{"a": a, "b": b, "c": c} {
+	for i, r := range relays {
+		name := string(rune('a' + i))
+		r.others = slices.Concat(relays[i+1:], relays[:i])
 		config := Config{Relay: name, Disk: flaky{directory(t), &r.dead}, DiskBytes: 1e9, Keep: 2 * day, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 		if shared != nil {
 			config.Archive = flaky{shared, &r.dead}
@@ -98,10 +107,10 @@ func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a,
 		}
 		r.install(config, erasures)
 	}
-	for _, r := range []*relay{a, b, c} {
+	for _, r := range relays {
 		r.run(t)
 	}
-	return a, b, c
+	return relays
 }
 
 func (r *relay) install(config Config, erasures Erasures) {
@@ -140,8 +149,19 @@ func directory(t testing.TB) archive.Archive {
 
 func (r *relay) kill() { r.dead.Store(true); r.stop() }
 
-func (r *relay) Partners() []string {
-	return []string{r.others[0].name, r.others[1].name}
+func (r *relay) Partners() (names []string) {
+	for _, other := range r.others {
+		names = append(names, other.name)
+	}
+	return names
+}
+
+func (r *relay) Zones() map[string]string {
+	zones := map[string]string{r.name: r.zone}
+	for _, other := range r.others {
+		zones[other.name] = other.zone
+	}
+	return zones
 }
 
 func (r *relay) Living(context.Context) (alive, dead []string, err error) {

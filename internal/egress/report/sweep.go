@@ -107,29 +107,49 @@ func (k *Keeper) upload(ctx context.Context) error {
 	})
 }
 
-// trimDisk removes the oldest days that do not fit the limit, since the store may share the disk.
+// trimDisk removes the oldest days that do not fit the limit, since the store may share the disk. Relays that have space get them first.
 func (k *Keeper) trimDisk(ctx context.Context) error {
 	if !k.writesDisk() {
 		return nil // its files go to the archive, or to other relays
 	}
-	folders, err := days(ctx, k.config.Disk)
-	var used int64
-	defer func() { k.diskUsed.Store(used) }()
-	for i, folder := range slices.Backward(folders) {
-		size, err := k.sizeOf(ctx, folder)
-		if err != nil {
-			return err
-		}
-		if used+size > k.config.DiskBytes {
-			files, err := removeDays(ctx, k.config.Disk, folders[:i+1])
-			k.dropped.Add(uint64(files))
-			k.config.Log.Warn("removed reports before their time: raise --report-disk-mb, or set --archive", "up_to", path.Base(folder))
-			return err
-		}
-		used += size
+	excess, err := k.measureDisk(ctx)
+	if len(excess) == 0 {
+		return err
+	}
+	_, _, _ = k.moveDays(ctx, excess) // what is left is counted below
+	files, err := removeDays(ctx, k.config.Disk, excess)
+	if files > 0 {
+		k.dropped.Add(uint64(files))
+		k.config.Log.Warn("removed reports before their time: raise --report-disk-mb, or set --archive", "up_to", path.Base(excess[len(excess)-1]))
 	}
 	return err
 }
+
+// measureDisk returns the oldest days that do not fit the limit. They count as used until the next sweep, so that none is given straight back.
+func (k *Keeper) measureDisk(ctx context.Context) (excess []string, err error) {
+	before := k.diskUsed.Load()
+	folders, err := days(ctx, k.config.Disk)
+	if err != nil {
+		return nil, err
+	}
+	var used int64
+	for i, folder := range slices.Backward(folders) {
+		size, err := k.sizeOf(ctx, folder)
+		if err != nil {
+			return nil, err
+		}
+		if used += size; used > k.config.DiskBytes {
+			excess = folders[:i+1]
+			k.reshuffled.Store(true)
+			break
+		}
+	}
+	k.diskUsed.Add(used - before) // files may have come meanwhile
+	k.measured.Store(true)
+	return excess, nil
+}
+
+func inBlocks(size int64) int64 { return (size + blockBytes - 1) / blockBytes * blockBytes }
 
 func (k *Keeper) sizeOf(ctx context.Context, folder string) (size int64, err error) {
 	if size, known := k.daySizes[folder]; known {
@@ -138,7 +158,7 @@ func (k *Keeper) sizeOf(ctx context.Context, folder string) (size int64, err err
 	err = eachShard(ctx, k.config.Disk, []string{folder}, func(shard string) error {
 		files, err := k.config.Disk.Files(ctx, shard)
 		for i, file := range files {
-			if size += (file.Size + blockBytes - 1) / blockBytes * blockBytes; i == 0 || path.Dir(file.Name) != path.Dir(files[i-1].Name) {
+			if size += inBlocks(file.Size); i == 0 || path.Dir(file.Name) != path.Dir(files[i-1].Name) {
 				size += blockBytes
 			}
 		}
