@@ -6,9 +6,6 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// ownerReadings are made before a socket counts as closed. A table skips rows when other sockets close while it is read.
-const ownerReadings = 3
-
 type socketKey struct {
 	network string
 	port    uint16
@@ -29,22 +26,16 @@ func (c *Cluster) ownerOf(socket socketKey) int {
 	if n := c.find(func(n *Node) bool { return socket.network == "udp" && n.peer.listen.Port() == socket.port }); n != nil {
 		return n.Index
 	}
-	for range ownerReadings {
-		if owner, listed := c.presentOwners()[socket]; listed {
-			return owner
-		}
-	}
-	return Clients
-}
-
-func (c *Cluster) presentOwners() map[socketKey]int {
 	asked := time.Now()
 	c.owners.Lock()
 	defer c.owners.Unlock()
 	if c.owners.read.Before(asked) { // those who queue here share one reading
 		c.owners.read, c.owners.ports = time.Now(), c.readOwners()
 	}
-	return c.owners.ports
+	if node, ok := c.owners.ports[socket]; ok {
+		return node
+	}
+	return Clients
 }
 
 func (c *Cluster) readOwners() map[socketKey]int {
@@ -66,11 +57,8 @@ func (c *Cluster) readOwners() map[socketKey]int {
 	udp, _ := fs.NetUDP()
 	for network, table := range map[string]procfs.NetIPSocket{"tcp": procfs.NetIPSocket(tcp), "udp": procfs.NetIPSocket(udp)} {
 		for _, socket := range table {
-			key := keyOf(network, uint16(socket.LocalPort), uint16(socket.RemPort))
 			if node, ok := nodeOf[socket.Inode]; ok {
-				ports[key] = node
-			} else if _, listed := ports[key]; !listed {
-				ports[key] = Clients
+				ports[keyOf(network, uint16(socket.LocalPort), uint16(socket.RemPort))] = node
 			}
 		}
 	}
