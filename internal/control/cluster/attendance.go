@@ -167,7 +167,8 @@ func (c *Cluster) endStranded(ctx context.Context, rooms []room.Room, dead map[s
 		return !dead[relay]
 	}
 	stranded := slices.DeleteFunc(slices.Clone(rooms), func(r room.Room) bool {
-		return r.Attendance.Started == 0 || r.Owner != "" && (isAlive(r.Owner) || slices.ContainsFunc(r.Standbys(), isAlive))
+		settled := r.Attendance.Started == 0 && len(r.Outbox.Events) == 0
+		return settled || r.Owner != "" && (isAlive(r.Owner) || slices.ContainsFunc(r.Standbys(), isAlive))
 	})
 	inParallel(stranded, func(seen room.Room) {
 		_, err := c.config.Store.Update(ctx, seen.ID, func(r *room.Room) error {

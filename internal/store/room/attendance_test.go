@@ -341,6 +341,18 @@ func TestAStrandedLessonEndsWhereItsRelaysWereFoundDead(t *testing.T) {
 	}
 }
 
+func TestTheBillOfAStrandedLessonDoesNotWaitForItsDeadOwner(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	for _, last := range []EventType{MemberJoined, ReportReady} {
+		c.write(func(r *Room) { r.NoteStranded(c.now) })
+		if events := c.room.Spill(nil).Events; len(events) == 0 || events[len(events)-1].Type != last {
+			t.Errorf("the backlog gets %+v", events)
+		}
+		c.now = c.now.Add(strandedFor)
+	}
+}
+
 func TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince(t *testing.T) {
 	for name, bar := range map[string]func(*Room){
 		"nothing":    func(*Room) {},

@@ -47,6 +47,8 @@ type Outbox struct {
 	Lesson uint64 `json:"lesson,omitempty"`
 	// Restored are a backup's events, which the change in hand has brought back. The store writes them with it.
 	Restored Batch `json:"-"`
+
+	stranded bool // by the change in hand
 }
 
 // add takes numbers from the clock, so that a store that goes back uses none twice.
@@ -76,17 +78,17 @@ type Batch struct {
 	Events []Event `json:"events"`
 }
 
-// Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no owner.
+// Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no live owner.
 func (r *Room) Spill(delivered func(outbox string, number uint64) bool) (b Batch) {
-	o := &r.Outbox
-	if len(o.Events) == 0 {
+	o, ownerless := &r.Outbox, r.Owner == "" || r.Outbox.stranded
+	if o.stranded = false; len(o.Events) == 0 {
 		return b
 	}
 	name := r.OutboxName()
 	if delivered != nil {
 		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
 	}
-	if r.Owner == "" || len(o.Events) > maxOutbox {
+	if ownerless || len(o.Events) > maxOutbox {
 		b, o.Events = Batch{r.ID, name, o.Events}, nil
 	}
 	return b

@@ -54,8 +54,10 @@ func (r *Room) Track(before *Room, at time.Time) {
 }
 
 // NoteStranded is for a room that has no live relay. That bounds the estimate of its open stays, and in time ends its lesson.
+// Its events go to the backlog.
 func (r *Room) NoteStranded(at time.Time) {
 	now, a := MillisOf(at), &r.Attendance
+	r.Outbox.stranded = true
 	if a.Lost = cmp.Or(a.Lost, now); a.AnyoneThere() && now < a.Lost.add(strandedFor) {
 		return
 	}
