@@ -13,9 +13,9 @@ All runs used unchanged programs as separate processes, with real Chromium and F
 - [A paused recorder's old roster blanks what its successor recorded](bugs/paused-recorder-spoils-export.md)
 - [A Go member's last slide is listed as lost, and is blank in the export](bugs/last-slide-exported-blank.md)
 - [A Go member's slide that is lost on the uplink is not repaired](bugs/go-slide-lost-for-good.md)
-- [A Go member's locked microphone goes live when the lock is lifted](bugs/go-lock-lifts-itself.md)
+- [A Go member's locked microphone goes live when the lock is lifted](bugs/missed-mute-leaves-devices-on.md)
 - [After a lock, a filtered microphone shows as on and is silent](bugs/filtered-microphone-silent-after-lock.md)
-- [The API clients' list of rooms leaves out a damaged room in silence](bugs/rooms-hides-damaged.md)
+- [The API clients' list of rooms leaves out a damaged room in silence](bugs/rooms-hides-damaged-rooms.md)
 
 ## What held
 

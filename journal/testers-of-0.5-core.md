@@ -7,13 +7,13 @@ Unchanged nodes ran as separate processes on three shared cores, with Go clients
 Each repeated, and passed once with its trigger left out. The worst come first. Causes are from reading, and for the first two also from the log.
 
 - [Rooms with large records do not fail over](bugs/large-records-stop-failover.md)
-- [Large lessons that close together stop a relay's bills](bugs/large-lessons-stop-bills.md)
-- [A change that waited for the quorum drops a visit from the bill](bugs/deletion-drops-a-visit.md)
-- [A read of attendance can leave out the last lesson](bugs/read-omits-a-lesson.md)
+- [Large lessons that close together stop a relay's bills](bugs/large-records-stop-failover.md)
+- [A change that waited for the quorum drops a visit from the bill](bugs/unstored-visits-dropped.md)
+- [A read of attendance can leave out the last lesson](bugs/unstored-visits-dropped.md)
 - [A member who was away as the quorum went cannot return](bugs/early-outage-cannot-return.md)
 - [A room moves when all its members' own links return](bugs/shared-outage-moves-rooms.md)
-- [An early reload marks a room's first visit as estimated](bugs/first-reload-estimated.md)
-- [A read of attendance gets 500 while the room is deleted](bugs/attendance-read-crosses-a-deletion.md)
+- [An early reload marks a room's first visit as estimated](bugs/unstored-visits-dropped.md)
+- [A read of attendance gets 500 while the room is deleted](bugs/attendance-pages-and-their-room.md)
 
 For the first, build 44 rooms as for the second, add six pairs, and kill their relay. No lesson reconnected in under 14 s, and in one run of two, 14 had not after 60 s.
 

@@ -6,17 +6,17 @@ Each find passed once with its trigger left out. Causes are from reading.
 ## What it found
 
 - [Deleting one lesson's report erases all of the room's](bugs/erase-of-one-lesson-takes-all.md)
-- [A change just before a restore costs a room its members and rules](bugs/change-before-restore-loses-room.md)
+- [A change just before a restore costs a room its members and rules](bugs/change-before-restore.md)
 - [An erasure that lay in a paused node erases a later lesson's report](bugs/late-erase-takes-later-report.md)
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](bugs/reports-stay-on-a-disk-set-to-0.md)
 - [The steps for changing the store's members delete all reports](bugs/new-store-members-lose-reports.md)
 - [A recorder goes on writing to the nodes' former archive](bugs/recorder-keeps-old-archive.md)
-- [One damaged page of attendance keeps the sound ones out of a backup](bugs/damaged-page-drops-sound-lessons.md)
-- [Deleting a damaged room leaves its attendance in the store](bugs/damaged-room-keeps-attendance.md)
-- [A list of sources that is one space unmutes a member](bugs/blank-list-unmutes.md)
-- [A read of attendance during a deletion reports damage](bugs/attendance-500-in-a-deletion.md)
-- [A restore that shrinks its pages counts restored rooms as kept](bugs/restore-miscounts-after-shrinking.md)
-- [A clean stop of a cluster with further relays leaves lessons unbilled](bugs/stop-with-relays-loses-bills.md)
+- [One damaged page of attendance keeps the sound ones out of a backup](bugs/attendance-pages-and-their-room.md)
+- [Deleting a damaged room leaves its attendance in the store](bugs/attendance-pages-and-their-room.md)
+- [A list of sources that is one space unmutes a member](bugs/blank-list-allows-sources.md)
+- [A read of attendance during a deletion reports damage](bugs/attendance-pages-and-their-room.md)
+- [A restore that shrinks its pages counts restored rooms as kept](bugs/change-before-restore.md)
+- [A clean stop of a cluster with further relays leaves lessons unbilled](bugs/lesson-never-billed.md)
 
 ## What held
 

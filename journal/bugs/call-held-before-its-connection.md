@@ -1,6 +1,6 @@
 # A call with no deadline that is held out of the node's sight undoes a later change
 
-**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one that was expected to fail.
+**State:** open, and continued in [a later entry](held-call-without-deadline.md), which names its test. It is also [an assumption of the promise](../assumptions.md).
 
 **Found by.** A model-run review of the cures for late calls.
 

@@ -1,6 +1,6 @@
 # A crowd keeps a shared queue full, and loses its sound
 
-**State:** mostly fixed. [A second pass](../loss-beyond-the-link.md) traced the bad runs below, and has the present figures.
+**State:** partly fixed. It is open for the 15 to 35 s that the queue can take to drain. [A second pass](../loss-beyond-the-link.md) traced the bad runs below, and has the present figures.
 
 **Found by:** `sim`, in [the work on the estimator](../estimator.md#a-crowd-or-a-download). A model-run outside test under load showed it on real processes and a kernel's queue.
 
@@ -12,7 +12,7 @@ The floor of 350 also caught any estimate that grew past it, so a crowd with sha
 **Fix:** `internal/media/bwe/crowd.go`. Heavy loss puts the floors on trial: the estimate is halved, and has no floor, growth or probe for 3 s. All of a crowd see the same loss, so its queue drains, and a download's does not.
 After a drain the link counts as a crowd's for ten minutes. The floor of 350 catches only an estimate that falls from 525 or more.
 
-**Test:** `TestACrowdGivesUpItsFloorsForItsSound` in `internal/lab/edgecases`. Late audio in `sim`, twenty viewers, three seeds:
+**Test:** `TestACrowdGivesUpItsFloorsForItsSound` in `internal/lab/edgecases`. Its case of `TestHardLinksMeetTheirBoundsOnEverySeed` is expected to fail. Late audio in `sim`, twenty viewers, three seeds:
 
 | Share, buffer | Before | After |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ After a drain the link counts as a crowd's for ten minutes. The floor of 350 cat
 | 200 kbit/s, 100 and 300 ms | 26%, 98% | 0, 0 |
 | 280 kbit/s, 500 ms | 40% | 0 |
 
-On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced. A run on d97f941 was wrong again: 15% of the sound was on time, with 33 of 50 videos paused. That was not traced either, and no test plays it.
+On real processes, in one run on two cores, 89% of the sound was on time. Why that is short of `sim` was not traced. A run on d97f941 was wrong again: 15% of the sound was on time, with 33 of 50 videos paused. That was not traced either.
 It is about every other run. Before [the quicker rules for a fall](../swinging-links.md), two runs had 100 and 61% of the sound on time, and with them four had 96, 28, 100 and 25%.
 In the one bad run that was read, the queue never drained, though up to 40 videos were paused, and about 16 resumed into it. Probably those who join behind the full queue take it for their link's own delay.
 

@@ -1,6 +1,6 @@
 # A cut between regions leaves a lesson on two relays
 
-**State:** Open. The time is billed, but the lesson is split until the cut heals.
+**State:** Open. The lesson is split until the cut heals. The former owner's time is then billed, unless it was 15 s or less, or that relay has restarted.
 
 **Found by:** a model tester.
 
@@ -11,6 +11,7 @@
 **Fix:** a relay that loses a room stores each time of over 15 s that it heard and no visit covers, as a visit of its own. That goes into the running lesson's bill, or else into a further one. The split stays: no relay reaches both sides, and ending the cut-off side's sessions would also end every lesson at a lost quorum.
 
 **Test:** `TestAFormerOwnersTimeIsBilledOnce` in `internal/store/room`. `TestACutBetweenItsMembersLeavesALessonOnOneRelay` in `internal/control/cluster/sim` is expected to fail.
+`TestAFormerOwnersLastSecondsAreBilled` in `internal/store/room` is expected to fail.
 
 **Cost:** one read of the room's earlier visits and one write, after such a cut.
 

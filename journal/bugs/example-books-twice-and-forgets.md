@@ -1,6 +1,6 @@
 # The example booked twice, showed the wrong links, and forgot its bills
 
-**State:** fixed. A lesson whose `dev` cluster is killed still gets no bill, and the next start names it.
+**State:** partly fixed. Open for a lesson whose `dev` cluster is killed: it gets no bill, and the next start names it.
 
 **Found by:** a model-run outside test of the pages, in Chromium.
 

@@ -1,6 +1,6 @@
 # Expiry left the end of a lesson, and went by one clock
 
-**State:** fixed.
+**State:** fixed. [A lone clock](lone-clock-is-trusted.md) is another bug.
 
 **Found by:** a model-run outside test of recordings, and a model tester for the clock.
 

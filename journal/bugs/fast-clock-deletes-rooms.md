@@ -1,6 +1,6 @@
 # One fast clock expired every room
 
-**State:** fixed for all that the store holds. a952c4fe has it.
+**State:** fixed for all that the store holds. a952c4fe has it. [A lone clock](lone-clock-is-trusted.md) is another bug.
 
 **Found by:** a model tester.
 

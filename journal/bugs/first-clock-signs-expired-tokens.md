@@ -1,6 +1,6 @@
 # A node with a slow clock signed tokens that had already expired
 
-**State:** fixed where a second clock runs or has run. a952c4fe has it. The only node that a cluster has ever had cannot check its clock, and nor can a lone one whose clock is ahead, or behind by less than the cluster was down. Its tokens work at that node.
+**State:** fixed where a second clock runs or has run. a952c4fe has it. [A lone clock](lone-clock-is-trusted.md) is another bug.
 
 **Found by:** a model tester.
 

@@ -1,7 +1,7 @@
 # No store was founded if the first member's disk took no writes
 
 **State:** fixed for a disk that is full or frozen when its member starts. 4f52032 and 1fc6ab4 have it.
-On an empty disk that is read-only, the node [now exits and says why](unmounted-volume-as-an-empty-disk.md), and the others wait for it.
+Open for an empty disk that is read-only: the node [now exits and says why](unmounted-volume-as-an-empty-disk.md), and the others wait for it.
 
 **Found by:** a model-run outside test of the fix for a cold start beside a disk that takes no writes.
 

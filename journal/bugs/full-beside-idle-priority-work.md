@@ -1,7 +1,7 @@
 # A lightly loaded relay was nearly full beside work of a low priority
 
 **State.** Fixed for jobs that compute at a positive nice value. It was in no release.
-A job's time in the kernel, and a job that yields only by a cgroup's weight or by `SCHED_IDLE` at nice 0, still count as taken: `/proc/stat` does not tell them apart.
+The rest is open. A job's time in the kernel, and a job that yields only by a cgroup's weight or by `SCHED_IDLE` at nice 0, still count as taken: `/proc/stat` does not tell them apart.
 
 **Found by.** A model-run outside test of the fix in [time that others take](time-that-others-take.md).
 

@@ -4,7 +4,9 @@
 
 **Found by:** a model-run outside test.
 
-**How it showed:** the nodes were restarted, or forgotten, 3 s after a lesson. No `lesson.ended` came until the room next changed.
+**How it showed:** the nodes were restarted, or forgotten, 3 s after a lesson. No `lesson.ended` came until the room next changed. After a clean stop of seven nodes, a model tester found 7 and 5 of 14 lessons unbilled, probably for the same cause. After the fix, one run of that billed all 14.
+
+**To repeat it:** Run three store members and four further relays, with `webhook-url`. Send SIGTERM to all during 14 lessons, let the people leave, and start the nodes again.
 
 **Cause:** only an owner ended visits, and the room had none.
 

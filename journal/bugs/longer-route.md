@@ -1,6 +1,6 @@
 # A route that became long and jittery passed for a queue
 
-**State.** Partly fixed: for a route that grows at once, or in both directions with [little loss beyond the link's own](../loss-beyond-the-link.md). It came with [the fix for long queues](long-queue-never-drains.md).
+**State.** Partly fixed: for a route that grows at once, or in both directions with [little loss beyond the link's own](../loss-beyond-the-link.md). Open for small steps in one direction. It came with [the fix for long queues](long-queue-never-drains.md).
 
 **Found by.** A model-run outside test in a browser.
 
@@ -12,6 +12,7 @@
 That last condition is what the failed attempt below lacked: a crowd's queue is on the way down alone. A crowd that held deep queues level in both directions without loss would still pass, and was not tried.
 
 **Test.** `TestARouteThatBecomesLongAndJitteryIsNotTakenForADeepQueue` in `internal/lab/edgecases`. `TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue` plays the small steps.
+`TestARouteThatGrowsInOneDirectionIsNotTakenForAQueue` in `internal/media/bwe` is expected to fail.
 
 **Cost.** A queue that appears between two packets and then stays that level passes for a route, until it drains. A route that grows by over 400 ms in small steps and fails those conditions, or with more jitter than a fifth, still passes for a queue, for a second for each millisecond over 400.
 

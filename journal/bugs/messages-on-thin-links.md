@@ -1,5 +1,7 @@
 # Many messages can cost sound on a thin link
 
+**State:** open. It has no test, since only a browser's concealed sound has shown it.
+
 **Seen** once each, in 16 s, with `web/test/measure-messages.js --link clean`:
 
 | Options | Load | Concealed sound | Without messages |

@@ -1,16 +1,19 @@
 # A mute that came and went in an outage left the devices on the air
 
-**State.** Fixed. An earlier client is still heard at once if it has never sent its state, or if it returns to a relay that has no word of it, as after a cold failover.
+**State.** Fixed for this release's clients. Open for an earlier client, which is still heard at once if it has never sent its state, or if it returns to a relay that has no word of it, as after a cold failover.
 
 **Found by.** Model-run outside tests of the clients and of permissions.
 
 **How it showed.** A tutor locked and unlocked a student's devices during an outage of 8 s. When the link returned, camera and microphone were live with no act of the student. Clients of 0.4 were heard as soon as any mute was lifted. A model tester then found that a Go member who began a share during a mute was heard when it was lifted, since `SetTrackState` sets all three sources.
+
+**To repeat it.** Have a Go member write sound all the time. Take `microphone` out of its `may_publish`. Call `SetTrackState(TrackState{Screen: true})`, as the manual does to start a share. Give the permission back.
 
 **Cause.** Only clients kept a device off, and only when they saw one roster differ from the last.
 
 **Fix.** The API counts each loss and each return of a source in the member's record. A client switches off when a count rises, and repeats the counts in its state. Relays block the source until then, so nothing leaks before the roster arrives. For an earlier client, a state with the source off does the same, and the owner passes that on to its standbys.
 
 **Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
+`TestAnEarlierClientThatMissedAMuteStaysBlocked` in `internal/control/lesson` is expected to fail.
 
 **Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md).
 

@@ -1,6 +1,6 @@
 # Of two devices in their first join, the older could stay
 
-**State.** Fixed for the SDK and the Go client. Earlier clients are judged as before.
+**State.** Fixed for the SDK and the Go client. Open for earlier clients, which are judged as before.
 
 **Found by.** Reasoning about [the order of devices](../device-order.md).
 
@@ -10,7 +10,7 @@
 
 **Fix.** A client says `first=1` until its first welcome, for at most 20 s. Its route then does not count against it, and the owner goes by the two ages.
 
-**Test.** `TestOfTwoDevicesInTheirFirstJoinTheYoungerStaysThoughItHadItsRouteFirst` in `internal/control/lesson`.
+**Test.** `TestOfTwoDevicesInTheirFirstJoinTheYoungerStaysThoughItHadItsRouteFirst` in `internal/control/lesson`. `TestOfTwoEarlierClientsInTheirFirstJoinTheYoungerIsAdmitted` is expected to fail.
 
 **Cost.** A device that is still joining gets in even if a younger one has come and left within those 20 s.
 

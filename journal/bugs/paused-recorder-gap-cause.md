@@ -1,5 +1,7 @@
 # A paused recorder's gap was put down to the network
 
+**State:** fixed.
+
 A model stopped one of two recorders for 10 s, and let it go on. The other took over its four lessons, and each lost about 1 s of sound.
 The manifest gave all four gaps the cause `loss`, where `recorder` is right.
 

@@ -1,6 +1,6 @@
 # A removed member with stalled WebSockets saw "Reconnecting"
 
-**State:** fixed
+**State:** partly fixed. Open if the one datagram with the reason is lost, which no test plays.
 
 **Found by:** A model tester.
 

@@ -1,6 +1,6 @@
 # A member that restarted between two that were cut apart waited for good
 
-**State:** fixed where every member answers. With five members, one of them absent and three that cannot elect, it still waits, on purpose.
+**State:** fixed where every member answers. Open with five members, one of them absent and three that cannot elect: it still waits, on purpose.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -21,6 +21,7 @@ The wait only spares an election. Safety does not rest on it:
 The first point fails if a member is absent. It may be a leader that holds the forgotten acknowledgement, and completes its quorum after the survey.
 
 **Test:** `TestAMemberStartsBetweenTwoThatCannotReachEachOther` in `internal/store` cuts the link, and restarts the leader, or a follower with an emptied disk while the last change is on only one other. `TestAQuorumThatElectsNobodyIsPassedOverOnlyIfEveryMemberAnswers` in `internal/store/member` checks the rule. On real processes the node was ready 5 s after its restart.
+`TestAMemberStartsIfFourOfFiveAnswer` in `internal/store/member` is expected to fail.
 
 **Cost:** the store is down for those 5 s. Where an election takes over 3.2 s for another reason, the member's new term may cause one more.
 

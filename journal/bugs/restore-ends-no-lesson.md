@@ -1,5 +1,7 @@
 # A restore sent no `lesson.ended`
 
+**State:** fixed. [A bill that is repeated shorter](restore-shortens-bill.md) is open.
+
 A model that tested attendance took a backup during one lesson, and 7 s after another had emptied. It then killed all nodes, rebuilt the store and restored.
 In both of its runs neither lesson got `member.left` or `lesson.ended`, so a bill from webhooks lacked them.
 

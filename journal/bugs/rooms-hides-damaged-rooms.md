@@ -6,6 +6,8 @@
 
 **How it showed.** `rooms()` and `Rooms` gave two rooms of three.
 
+**To repeat it.** Make three rooms on an external etcd. Change one bit of a member's name in one room's record. List the rooms with either client.
+
 **Cause.** Both ignored a page's `unreadable`.
 
 **Fix.** They give every room that can be read, and then fail with the names of the others, as `rooms list` does.

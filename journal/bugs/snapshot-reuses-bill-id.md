@@ -1,6 +1,6 @@
 # After a snapshot, a new lesson was billed under an old lesson's ID
 
-**State:** fixed, if the cluster starts again over 15 s after the snapshot. a952c4fe has it.
+**State:** fixed, if the cluster starts again over 15 s after the snapshot. Open for a quicker restart, which no test plays. a952c4fe has it.
 
 **Found by:** a model tester.
 

@@ -1,6 +1,6 @@
 # A spool was uploaded to another archive than its own
 
-**State:** fixed, for spools that this release writes.
+**State:** fixed for spools that this release writes. Open for those of earlier releases.
 
 **Found by:** a model tester.
 
@@ -11,6 +11,7 @@
 **Fix:** each folder has a label with its archive's ID, location and server. The IDs decide if both are known, so one bucket under two addresses is still one. Other folders are left, and named in the log.
 
 **Test:** `TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone` in `internal/egress/archive`.
+`TestAnEarlierReleasesSpoolIsLeftForItsOwnArchive` in `internal/egress/archive` is expected to fail.
 
 **Cost:** one small file in each archive.
 

@@ -1,6 +1,6 @@
 # A member list that was written back undid mutes, admissions and removals
 
-**State.** Fixed. A list that has neither versions nor all the fields of a read is taken as meant, since it is the documented way to set the members.
+**State.** Partly fixed. Open for a list that has neither versions nor all the fields of a read, which is taken as meant, since it is the documented way to set the members.
 
 **Found by.** Model-run outside tests of permissions. The manual had warned of it.
 
@@ -11,6 +11,7 @@
 **Fix.** Each member that is read has a `version`, with digests of the list, of that member and of their permissions. A write gets `stale` if it would change one of those that has changed since. Earlier Go clients drop the field. So an entry with all the other fields of a read may not undo a call on that member's path, while the room remembers that call.
 
 **Test.** `TestMembersThatAreWrittenBackUndoNothing` in `internal/control/api`.
+`TestABareListFromAnEarlierReadUndoesNoRemoval` in `internal/control/api` is expected to fail.
 
 **Cost.** A backend that reads, edits and writes must read again after `stale`. It needs cluster version 3.
 

@@ -1,6 +1,6 @@
 # A Wi-Fi stall was taken for a fall
 
-Fixed. A model tester found it in `sim`, on 5 Mbit/s with 6% loss and a stall every few seconds.
+**State:** fixed. A model tester found it in `sim`, on 5 Mbit/s with 6% loss and a stall every few seconds.
 
 On a lossy link, reports also come in the middle of the burst that ends a stall. Such a report shows a long wait, and a few packets over the whole pause. That cut the estimate to a third, and again at each stall.
 9cdb8be lost rate there too. The rules for a fall then added a stopped large encoding and a keyframe. Links with no loss were spared.

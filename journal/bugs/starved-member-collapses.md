@@ -1,6 +1,6 @@
 # An embedded member with too little CPU to refuse collapses
 
-**State.** Fixed.
+**State.** Fixed for a lasting overload. Open for the first 6 s of a sudden rush, in which almost nothing is stored. No test shows that.
 
 **Found by.** The project's own benchmark, after [the fix for overload](overload-collapses-store.md), and a model-run outside test of a952c4fe.
 

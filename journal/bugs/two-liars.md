@@ -1,6 +1,6 @@
 # Two clients that lie about `switched` go on hearing each other after a removal
 
-**State:** now [an assumption of the promise](../assumptions.md), with a test of its bound in place of the one that was expected to fail.
+**State:** open, and continued in [a later entry](removal-beside-liars-or-a-copy.md), which names its test. It is also [an assumption of the promise](../assumptions.md).
 
 **Found by:** the project itself, and a model-run outside test of the protocol made it repeat.
 

@@ -12,7 +12,7 @@ const OFFER = { type: "offer", id: 1, sdp: "blocked until the school says\r\na=c
 
 /** A relay that answers by itself, behind a firewall that the test sets. */
 class School {
-  /** @type {"open" | "blocked" | "stun"} */
+  /** @type {"open" | "blocked" | "stun" | "path tests"} */
   udp = "open";
   /** How long each flow of UDP is let through. */
   flowMs = Infinity;
@@ -91,13 +91,14 @@ class School {
     const { now } = this.world;
     const viaTurn = Boolean(connection.config.iceServers);
     const cut = now - (this.#since.get(connection) ?? now) > this.flowMs;
-    const passes = this.linkIsUp && (viaTurn ? this.turnIsOpen && (this.#since.get(connection) ?? now) >= this.resetAt : this.udp === "open" && !cut);
+    const udpPasses = this.udp === "open" || (this.udp === "path tests" && connection.isPathTest);
+    const passes = this.linkIsUp && (viaTurn ? this.turnIsOpen && (this.#since.get(connection) ?? now) >= this.resetAt : udpPasses && !cut);
     connection.silent = !passes || (viaTurn && this.turnStalls && now % 5000 < 500);
     if (this.#since.has(connection)) return;
     if (passes) {
       this.#since.set(connection, now);
       connection.become("connected", connection.isPathTest ? "failed" : "connected");
-    } else if (this.linkIsUp && !viaTurn && this.udp === "stun") {
+    } else if (this.linkIsUp && !viaTurn && ["stun", "path tests"].includes(this.udp)) {
       connection.become("connected", "connecting");
     }
   }
@@ -117,6 +118,11 @@ for (const udp of /** @type {const} */ (["blocked", "stun"])) {
     assert.equal(school.transports, "turn udp");
   });
 }
+
+test("where only the handshake is stopped, a join takes under 3 s", certainBug("blocked-handshake-slows-a-join", async (t) => {
+  const school = await new School(t, { udp: "path tests" }).run(10);
+  assert.ok(school.changedAt < 3000, `it took ${school.changedAt} ms`);
+}));
 
 test("UDP that is cut in the lesson is left within 3 s, and used again when it is restored", async (t) => {
   const school = await new School(t).run(10);
@@ -199,6 +205,13 @@ test("UDP is used again once it is no longer throttled", certainBug("stays-on-tu
   const school = await new School(t, { quality: { limit_bps: 150_000 } }).run(15);
   await school.run(900, { quality: {} });
   assert.equal(school.transports, "udp turn udp");
+}));
+
+test("trying a TURN that cannot be reached costs no silence", certainBug("trying-turn-costs-silence", async (t) => {
+  const school = await new School(t, { quality: { limit_bps: 150_000 }, turnIsOpen: false }).run(2);
+  let silentMs = 0;
+  for (let step = 0; step < 230; step++) if (!(await school.run(0.1)).world.relays.flowing) silentMs += 100;
+  assert.ok(silentMs <= 500, `no media flowed for ${silentMs} ms`);
 }));
 
 test("a radio that loses TCP's packets too keeps UDP, and is not loaded with a speed test", async (t) => {

@@ -53,20 +53,25 @@ func eachPath(t *testing.T, test func(*call, *Filter)) {
 	}
 }
 
-// sendHeldUp sends a run of packets, as by a thread that is held up for a second right after its last reading of the clock.
-// It returns how many reached the client, and how many were reported as unsent.
-func (c *call) sendHeldUp(packets int, resends bool) (arrived, unsent int) {
-	c.Helper()
+// holdUp puts the readings of the clock before an outbox's system call a second back, and returns their time.
+func holdUp(out *Outbox) time.Duration {
 	then, readings := Now()-time.Second, 0
-	c.out = NewOutbox()
-	c.out.Dropped = func(netip.AddrPort, int) { unsent++ }
-	c.out.now = func() time.Duration {
+	out.now = func() time.Duration {
 		if readings++; readings <= 2 {
 			return then
 		}
 		return Now()
 	}
-	expires := then + 400*time.Millisecond
+	return then
+}
+
+// sendHeldUp sends a run of packets, as by a thread that is held up for a second right after its last reading of the clock.
+// It returns how many reached the client, and how many were reported as unsent.
+func (c *call) sendHeldUp(packets int, resends bool) (arrived, unsent int) {
+	c.Helper()
+	c.out = NewOutbox()
+	c.out.Dropped = func(netip.AddrPort, int) { unsent++ }
+	expires := holdUp(c.out) + 400*time.Millisecond
 	if !resends {
 		c.out.Deadline, expires = expires, 0
 	}

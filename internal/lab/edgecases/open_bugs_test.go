@@ -1,6 +1,7 @@
 package edgecases
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
@@ -55,6 +56,72 @@ events: [{at: 2s, set_link: mobile, to: {down: 900kbps}}, {at: 10s, competing_fl
 	knownbug.Expect(t, "download-after-a-fall", func(t testing.TB) {
 		if longest > 3000 {
 			t.Errorf("a picture stopped for %v ms", longest)
+		}
+	})
+}
+
+func TestHardLinksMeetTheirBoundsOnEverySeed(t *testing.T) {
+	for bug, file := range map[string]string{
+		"storm-at-8-percent-loss": `
+duration: 4s
+shared: {campus: {down: 1.25x, up: 2x}}
+rooms: [{name: behind, count: 30, join_over: 3s, people: [{link: clean}, {link: wifi8, via: campus, camera: false}]}]
+events: [{at: 2s, outage: campus, for: 300ms}]
+expect: {campus.peak_load: {max: 1.2}}`,
+		"crowd-overloads-a-short-buffer": `
+duration: 5s
+warmup: 12s
+media: {client: sdk, adapts: true}
+shared: {school: {down: 16Mbps, queue: 15ms}}
+rooms: [{name: behind, count: 30, join_over: 2s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
+expect: {school.queue_drops: {max: 0.02}}`,
+		"crowd-keeps-queue-full": `
+duration: 20s
+media: {adapts: true, video: 600kbps}
+shared: {school: {down: 4800kbps, queue: 500ms}}
+rooms: [{name: behind, count: 24, join_over: 12s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
+expect: {behind.late_audio: {max: 0.02}}`,
+		"fall-stops-the-picture": `
+duration: 10s
+warmup: 15s
+media: {client: sdk, adapts: true, least_keyframe: 16000}
+links: {mobile: {delay: 20ms, jitter: 5ms, down: 3Mbps, up: 3Mbps}}
+rooms: [{name: pairs, count: 6, people: [{link: clean}, {link: mobile}]}]
+events: [{at: 0s, set_link: mobile, to: {down: 600kbps, up: 600kbps}}]
+expect: {pairs.longest_freeze_ms: {max: 500}}`,
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			miss := firstMiss(t, file)
+			knownbug.Expect(t, bug, func(t testing.TB) {
+				if miss != "" {
+					t.Error(miss)
+				}
+			})
+		})
+	}
+}
+
+// firstMiss plays one seed after another, since any change to the relay draws a scenario's luck anew.
+func firstMiss(t *testing.T, file string) string {
+	for seed := range 60 {
+		o := simulate(t, fmt.Sprintf("seed: %d%s", seed, file), sim.Options{}).Report.Expectations[0]
+		if o.Value > *o.Max {
+			return fmt.Sprintf("with seed %d, %s is %.4g, against %v", seed, o.Field, o.Value, *o.Max)
+		}
+	}
+	return ""
+}
+
+func TestPicturesResumeInTimeOnFarLossyLinks(t *testing.T) {
+	t.Parallel()
+	worst := worstResume(t, `
+seed: 15
+links: {mobile15: {delay: 100ms}}
+rooms: [{name: pairs, count: 30, people: [{count: 2, link: mobile15}]}]`)
+	knownbug.Tolerate(t, "far-lossy-links-resume-late", func(t testing.TB) { // one seed of 16 showed it
+		if worst > mostResumeMS {
+			t.Errorf("the worst resume took %v ms", worst)
 		}
 	})
 }

@@ -1,0 +1,13 @@
+# Each fall in a lossless link's rate stops the picture
+
+**State:** open.
+
+**Found by:** the project's own measurements, run by a model.
+
+**How it showed:** [a sharp fall](../swinging-links.md#still-missed) stops it for 1 to 2 s, and at worst for 2.7 s. Behind a buffer of 400 ms, a link that swings freezes 6% of the time.
+
+**Cause:** a link with no loss has no cover to show meanwhile.
+
+**Fix:** none.
+
+**Test:** Its case of `TestHardLinksMeetTheirBoundsOnEverySeed` in `internal/lab/edgecases` is expected to fail. There the picture stands for 0.7 s.

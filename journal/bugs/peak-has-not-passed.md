@@ -1,0 +1,14 @@
+# At the whole peak, resumes are late and joins are slow
+
+**State:** open.
+
+**Found by:** [the runs on forty relays](../whole-peak.md).
+
+**How it showed:** 706 of 177,853 checks of a resume failed, and the worst took 20 s. Without one lagging load generator it was 75, and 4.1 s. With a zone lost in the rush, 3,556 failed, the worst took 35 s, and 361 joins failed.
+In the only run with the store on the relays, it lost its quorum for good.
+
+**Cause:** in part, [full networks](full-network-moves-rooms.md) and [an overloaded store](rush-keeps-the-store-down.md). The machines' hosts also took up to half of their time.
+
+**Fix:** those two have had fixes since, which were tried only on one machine. The peak has not been run again.
+
+**Test:** none in `make test`. `tools/rig/peak` plays it on many machines.
