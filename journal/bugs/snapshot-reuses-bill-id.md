@@ -14,5 +14,6 @@ At cluster version 3, visits also end where that word ceased, which by itself en
 **Test:** `TestALessonFromBeforeAStopTakesInNoNewOne` in `internal/store/room`, and `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
 
 **Cost:** after the whole cluster was down that long, a lesson is billed in two parts if the first to return has reloaded. Each visit is still in one bill.
+A store of a952c4fe has no word of lessons, so a stop of all nodes in that upgrade counts as long.
 
 **What failed:** on paper, naming a bill after its last visit. A restored backup would then bill the earlier visits twice.

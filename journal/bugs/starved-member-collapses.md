@@ -1,6 +1,6 @@
 # An embedded member with too little CPU to refuse collapses
 
-**State.** Fixed for a lasting overload. Open for the first 6 s of a sudden rush, in which almost nothing is stored. No test shows that.
+**State.** Fixed for a lasting overload. Open for the first 6 s of a sudden rush, in which almost nothing is stored.
 
 **Found by.** The project's own benchmark, after [the fix for overload](overload-collapses-store.md), and a model-run outside test of a952c4fe.
 
@@ -11,7 +11,7 @@ Members that took over 200 new rooms a second took 45 when offered 1,200, and a 
 
 **Fix.** A node's window also narrows while changes take over 0.67 s, down to 8, and over 1 s down to 2. A change is sent again only once it is three times later than answers now are.
 
-**Test.** `TestStarvedMembersKeepStoringThroughARushAndHaveTimeForATakeover`, `TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload` and `TestSlowDisksAreNotTakenForARush`, in `internal/store`.
+**Test.** `TestStarvedMembersKeepStoringThroughARushAndHaveTimeForATakeover`, `TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload` and `TestSlowDisksAreNotTakenForARush`, in `internal/store`. `TestStarvedMembersKeepStoringFromTheStartOfARush` is expected to fail.
 
 **Cost.** Disks that make most changes take over 0.67 s narrow the window too, so a crowd gets in more slowly on those.
 

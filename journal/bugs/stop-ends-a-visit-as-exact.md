@@ -1,6 +1,6 @@
 # A stop of the cluster ended a visit as exact
 
-**State:** Fixed. No release has it.
+**State:** Fixed. No release has it. The short estimate that Cost gives is open, and no test plays it.
 
 **Found by:** a model tester of fixes.
 
