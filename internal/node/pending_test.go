@@ -88,7 +88,7 @@ func TestARelayThatCanStillBeHeardIsNotForgotten(t *testing.T) {
 	}
 	expectRefusal("it answers heartbeats")
 
-	heal := l.owner.Isolate()
+	heal := l.cutOffOwner()
 	l.switchOver("ann")
 	expectRefusal("it answers at " + l.owner.URL)
 	heal()

@@ -13,7 +13,7 @@ import (
 func TestClientsThatAllLieKeepOnlyTheirSessionsOnTheCutOffRelayAndOnlyWhileItIsCutOff(t *testing.T) {
 	t.Parallel()
 	l := startLesson(t, false)
-	heal := l.owner.Isolate()
+	heal := l.cutOffOwner()
 	l.switchOver("bob")
 	l.expectRemovalPending() // one honest client is enough
 	l.switchOver("ann")
