@@ -1,6 +1,6 @@
 # A restore lengthened finished visits in rooms that it kept
 
-**State:** fixed. No release has it: it came with the fix of [backups-drop-bills](backups-drop-bills.md).
+**State:** fixed for a store's own backup, and open for the cases under Cost. No release has it: it came with the fix of [backups-drop-bills](backups-drop-bills.md).
 
 **Found by:** a model tester of that fix.
 
@@ -10,7 +10,7 @@
 
 **Fix:** a store's own backup corrects no visit of a room that has not been restored since. The epoch shows that.
 
-**Test:** `TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw` in `internal/store/room`.
+**Test:** `TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw` in `internal/store/room`. `TestAnUnrecognisedBackupLengthensNoVisit` is expected to fail.
 
 **Cost:** none. The longer estimate still wins for a backup that the store does not recognise, as the store may be a snapshot, and in a room that has been restored or has gone 1,000 epochs further.
 

@@ -22,3 +22,20 @@ func TestAFormerOwnersLastSecondsAreBilled(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnrecognisedBackupLengthensNoVisit(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(30)
+	c.room.Attendance.Stays[0].Estimated = true
+	c.quiet("ann", 10)
+	saved := c.room.Clone().ForBackup(nil, c.now)
+	c.quiet("ann", 30)
+	r := restoredRoom{Room: c.room.Clone()}
+	r.take(t, saved)
+	knownbug.Expect(t, "own-restore-lengthens-a-visit", func(t testing.TB) {
+		if longer := r.Attendance.Stays[0].Until - c.room.Attendance.Stays[0].Until; longer > 0 {
+			t.Errorf("the visit grew by %d ms: %s", longer, c.events())
+		}
+	})
+}
