@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// leastOverlapMS is more than capture times waver or drift by.
+	// leastOverlapMS is more than capture times waver by.
 	leastOverlapMS = 200
+	// mostDrift is more than a microphone's clock runs fast. Such sound has no time to go back into.
+	mostDrift = 0.03
 	// longestQueueMS is how far back sound can still be moved.
 	longestQueueMS = 60_000
 )
@@ -52,15 +54,17 @@ func (u *unstacker) flush() {
 // spreadBefore moves the last packets back so that they end by a time, if they overlap by much. It returns the last that fits as it is.
 func spreadBefore(packets []soundPacket, until int64) (fits int) {
 	var starts []int64
-	var overlap int64
+	var stacked bool
 	samples := until * 48
 	for fits = len(packets) - 1; fits >= 0; fits-- {
 		if samples -= codec.OpusSamples(packets[fits].data); packets[fits].at <= samples/48 {
 			break
 		}
-		starts, overlap = append(starts, samples/48), max(overlap, packets[fits].at-samples/48)
+		start := samples / 48
+		stacked = stacked || packets[fits].at-start >= max(leastOverlapMS, int64(mostDrift*float64(until-start)))
+		starts = append(starts, start)
 	}
-	if slices.Reverse(starts); overlap >= leastOverlapMS {
+	if slices.Reverse(starts); stacked {
 		for i, at := range starts {
 			packets[fits+1+i].at = at
 		}

@@ -61,3 +61,24 @@ func TestNeitherWaveringTimesNorASecondRecordersCopyMoveSound(t *testing.T) {
 		}
 	}
 }
+
+func TestAFastMicrophonesSoundIsNotTakenForAQueues(t *testing.T) {
+	var placed int64
+	at := func(n int64) int64 { return n * 198 / 10 } // 1% fast
+	u := unstacker{place: func(p soundPacket) {
+		if p.at != at(placed) {
+			t.Fatalf("the sound of %d ms was moved to %d", at(placed), p.at)
+		}
+		placed++
+	}}
+	for from := int64(0); from < 6000; from += 100 {
+		var frames []frame
+		for n := range int64(100) {
+			frames = append(frames, frame{at(from + n), true, silences[0]})
+		}
+		u.add(frames, true)
+	}
+	if u.flush(); placed != 6000 {
+		t.Errorf("%d packets were placed", placed)
+	}
+}
