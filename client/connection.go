@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
@@ -204,9 +205,10 @@ func (c *connection) startMedia() {
 	}
 	client := c.client
 	conduct := client.conduct
+	_, records := client.network.(clienthooks.Recorder)
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser,
+		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, Records: records,
 		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
 		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,
@@ -278,6 +280,7 @@ func announcedEpoch(plain []byte) (uint64, bool) {
 // keep forgets all of this epoch's media, so that none of it is sent or played in another.
 func (c *connection) keep() {
 	if c.kept = true; c.endpoint != nil {
+		c.endpoint.Flush()
 		c.endpoint = c.endpoint.Successor()
 		clear(c.gates)
 		c.subscribe()

@@ -120,6 +120,9 @@ func (c *Client) stopUsing(media *connection) {
 	if media != c.used {
 		return
 	}
+	if media.endpoint != nil {
+		media.endpoint.Flush()
+	}
 	c.used, c.live = nil, nil
 	c.outgoing.setOpen(false)
 	c.keepPauses(nil)

@@ -1,4 +1,4 @@
-// Package clienthooks is what this module's load tests may ask of the Go client
+// Package clienthooks is what this module's load tests and recorder may ask of the Go client
 // beyond its public API. The client looks for these interfaces on its Network and Paths.
 package clienthooks
 
@@ -37,6 +37,9 @@ type Conduct struct {
 
 // Director is a Network that sets its client's Conduct.
 type Director interface{ Conduct() Conduct }
+
+// Recorder is the Network of a client for whose frames nobody waits: see endpoint.Config.
+type Recorder interface{ Records() }
 
 // Tunneller is a Network that takes its Paths through TURN by itself. It is told a relay's servers just before it opens Paths to it.
 type Tunneller interface{ OfferedTURN([]protocol.ICEServer) }

@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds, if the member sends no video.
+**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds or empties slowly, if the member sends no video.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -17,7 +17,7 @@ A queue that stands shows only when it ends. So the export moves sound that over
 **Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail.
 `TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid` has the export.
 
-**Cost:** such sound reaches `OnFrame` 300 ms after it has caught up, and at most 10 s late. A failover meanwhile loses what waits. If its timestamps stood still in a pause of seconds, its first 300 ms come at once.
+**Cost:** such sound reaches a recorder 300 ms after it has caught up, and at most 10 s late. [Other programs wait less](live-sound-held-back.md).
 
 **What failed:** in a queue that grew slowly, the camera and the sound stopped their clocks at different moments, and the camera was then dated 60 ms early or more. It now keeps its last distance from its reports through a backlog.
 Keeping the old clock through every silence was not built: it would date the words after a mute into the mute.

@@ -8,12 +8,19 @@ import (
 
 // A link may hold seconds of media, and then deliver it all. Dated by its arrival, that would all fall on one instant.
 // Its first packet looks like one whose timestamp stood still in a pause, so only send times or later packets tell the two apart.
-const (
-	// leastBacklog leaves shorter queues to the reports, well within plausibleLag.
-	leastBacklog = plausibleLag / 2
-	// Sound is catching up while it gains leastLeap in each catchUpPeriod. It waits for that no longer than longestCatchUp.
-	catchUpPeriod, longestCatchUp = 300 * time.Millisecond, 10 * time.Second
-)
+
+// leastBacklog leaves shorter queues to the reports, well within plausibleLag.
+const leastBacklog = plausibleLag / 2
+
+// patience bounds the wait of sound that is catching up, which it is while it gains leastLeap in each period.
+type patience struct{ period, longest time.Duration }
+
+func (e *Endpoint) patience() patience {
+	if e.config.Records {
+		return patience{300 * time.Millisecond, 10 * time.Second}
+	}
+	return patience{60 * time.Millisecond, audioWait} // a listener would hear more
+}
 
 // pathDelay measures a video's way here by its send times. Sound has none.
 type pathDelay struct {
@@ -42,7 +49,7 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 		c.transit.add(now, max(c.catchUp.from, now-c.elapsed-backlog), arrivalMemory)
 	}
 	if before.known && !s.frames.path.least.known {
-		c.catchUp.follow(now, before.value(), c.transit.value())
+		c.catchUp.follow(now, before.value(), c.transit.value(), e.patience())
 	}
 }
 
@@ -69,12 +76,26 @@ type catchUp struct {
 	until, limit  time.Duration
 }
 
-func (c *catchUp) follow(now, before, transit time.Duration) {
+func (c *catchUp) follow(now, before, transit time.Duration, p patience) {
 	if transit-before > plausibleLag && !c.lasts(now) {
-		*c = catchUp{before, transit, now + catchUpPeriod, now + longestCatchUp}
+		*c = catchUp{before, transit, now + p.period, now + p.longest}
 	} else if c.lasts(now) && transit <= c.transit-leastLeap {
-		c.transit, c.until = transit, min(now+catchUpPeriod, c.limit)
+		c.transit, c.until = transit, min(now+p.period, c.limit)
 	}
 }
 
 func (c *catchUp) lasts(now time.Duration) bool { return now < c.until }
+
+// Flush delivers the sound that waits to be dated, when no more will come.
+func (e *Endpoint) Flush() {
+	for _, s := range e.streams {
+		e.endCatchUp(s)
+	}
+}
+
+func (e *Endpoint) endCatchUp(s *incoming) {
+	if s.frames != nil && s.frames.clock.catchUp.lasts(s.lastPacketAt) {
+		s.frames.clock.catchUp = catchUp{}
+		e.releaseAudio(s.lastPacketAt, s)
+	}
+}

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// speaker sends a packet of each track every 20 ms, and their reports every second.
-type speaker struct{ camera bool }
+// speaker sends a packet of each track every 20 ms, and their reports every second. Unless live, it is heard by a recorder.
+type speaker struct{ camera, live bool }
 
 func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 	send := func(h wire.RTP, rate int64, timed bool, payload []byte) {
@@ -41,7 +42,7 @@ func (s speaker) wantDatedThrough(t testing.TB, trouble delay) {
 	const steps = 1300
 	within := map[track.Source]time.Duration{track.Microphone: 10 * ms, track.Camera: 50 * ms}
 	for began := 7 * time.Second; began < 9*time.Second; began += 300 * ms {
-		r, got := assembling(t)
+		r, got := assemblingAs(t, endpoint.Config{Records: !s.live})
 		start := r.now
 		sentAt := func(n int) time.Duration { return start + time.Duration(n)*20*ms }
 		for n := range steps {
@@ -66,16 +67,16 @@ func (s speaker) wantDatedThrough(t testing.TB, trouble delay) {
 }
 
 func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
-	all := []speaker{{camera: true}, {}}
+	all := []speaker{{camera: true}, {camera: true, live: true}, {}, {live: true}}
 	for name, c := range map[string]struct {
 		speakers []speaker
 		trouble  delay
 	}{
 		"a stall":          {all, func(since time.Duration) time.Duration { return 3500*ms - since }},
 		"a long stall":     {all, func(since time.Duration) time.Duration { return 9*time.Second - since }},
-		"a slow recovery":  {all, func(since time.Duration) time.Duration { return 3500*ms - since/2 }},
-		"a standing queue": {all[:1], standingQueue},
-		"a growing queue":  {all[:1], growingQueue},
+		"a slow recovery":  {all[:3], func(since time.Duration) time.Duration { return 3500*ms - since/2 }},
+		"a standing queue": {all[:2], standingQueue},
+		"a growing queue":  {all[:2], growingQueue},
 	} {
 		for _, s := range c.speakers {
 			t.Run(fmt.Sprintf("%s %+v", name, s), func(t *testing.T) { s.wantDatedThrough(t, c.trouble) })
@@ -128,6 +129,53 @@ func TestAQueueInAPauseOfSpeechIsNotTakenForACamerasLeap(t *testing.T) {
 		}
 		if guess := (*got)[len(*got)-1].Correction.By; (guess - want).Abs() > ms {
 			t.Errorf("with a queue %t, the last pictures would be moved by %v", queued, guess)
+		}
+	}
+}
+
+// A program may play what it gets at once.
+func TestLiveSoundHardlyWaitsToBeDated(t *testing.T) {
+	const before = 200
+	for name, c := range map[string]struct{ pause, every, mostWait time.Duration }{
+		"timestamps stood still in a short mute": {1500 * ms, 20 * ms, 60 * ms},
+		"and in a long one":                      {5 * time.Second, 20 * ms, 60 * ms},
+		"a slow recovery":                        {5 * time.Second, 16 * ms, 80 * ms},
+		"a quick one":                            {5 * time.Second, 5 * ms, 600 * ms},
+	} {
+		r, got := assembling(t)
+		var longest time.Duration
+		for n := range before + 250 {
+			if n < before {
+				r.wait(20 * ms)
+			} else if r.wait(c.every); n == before {
+				r.wait(c.pause)
+			}
+			speaker{}.send(r, n, r.now, time.Duration(n)*20*ms)
+			longest = max(longest, time.Duration(n+1-len(*got))*c.every)
+		}
+		if longest > c.mostWait {
+			t.Errorf("%s: sound waited %v", name, longest)
+		}
+	}
+}
+
+func TestSoundThatWaitsToBeDatedOutlastsItsTrackAndItsConnection(t *testing.T) {
+	const before, held = 200, 250
+	for name, end := range map[string]func(*rig){
+		"track":      func(r *rig) { r.Forget(other.tracks()...) },
+		"connection": (*rig).Flush,
+	} {
+		r, got := assembling(t)
+		for n := range before + held {
+			if n < before {
+				r.wait(20 * ms)
+			} else if n == before {
+				r.wait(held * 20 * ms)
+			}
+			speaker{}.send(r, n, time.Duration(n)*20*ms, time.Duration(n)*20*ms)
+		}
+		if end(r); len(*got) != before+held {
+			t.Errorf("%d frames of %d came before the end of the %s", len(*got), before+held, name)
 		}
 	}
 }

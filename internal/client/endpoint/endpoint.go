@@ -47,6 +47,8 @@ type Config struct {
 	ReportsOnRequest bool
 	// ProbesTail is for a source that does not repeat a still picture, as a browser does.
 	ProbesTail bool
+	// Records says that nobody waits for the frames, so sound may take seconds to be dated.
+	Records bool
 	// Adapts lowers the rate on REMB and on reported loss.
 	Adapts bool
 	// FirstSeq, if set, starts the numbering of each stream.

@@ -19,7 +19,11 @@ import (
 )
 
 func assembling(t testing.TB) (*rig, *[]endpoint.Frame) {
-	r, frames := newRig(t, endpoint.Config{}), new([]endpoint.Frame)
+	return assemblingAs(t, endpoint.Config{})
+}
+
+func assemblingAs(t testing.TB, config endpoint.Config) (*rig, *[]endpoint.Frame) {
+	r, frames := newRig(t, config), new([]endpoint.Frame)
 	for _, each := range other.tracks() {
 		r.Assemble(each, "ann", func(f *endpoint.Frame) {
 			kept := *f

@@ -65,6 +65,9 @@ func (e *Endpoint) outgoingUnder(ssrc uint32) *outgoing {
 func (e *Endpoint) View(t track.Track, size track.Size, deliver func(now time.Duration, packet *Packet)) {
 	for i, view := range t.Views(size) {
 		if view.Size == track.Off {
+			if s := e.stream(view.SSRC); s != nil {
+				e.endCatchUp(s)
+			}
 			e.streams = slices.DeleteFunc(e.streams, func(s *incoming) bool { return s.ssrc == view.SSRC })
 		} else if e.stream(view.SSRC) == nil {
 			e.streams = append(e.streams, &incoming{

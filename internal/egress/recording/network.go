@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 )
 
@@ -31,6 +32,11 @@ type network struct {
 	net.Dialer
 	paths []*socket
 }
+
+// Records makes it a clienthooks.Recorder.
+func (*network) Records() {}
+
+var _ clienthooks.Recorder = (*network)(nil)
 
 type socket struct {
 	conn  *udp.Conn
