@@ -27,10 +27,30 @@ function smallCamera() {
   };
 }
 
-/** Runs before a page's own code. The slower tab's lobby would prepare a connection, and close it if the click came before it was up. */
-function withoutPreparing() {
-  const { fetch } = window;
-  window.fetch = (url, options) => (String(url).includes("/v1/prepare") ? Promise.reject(new TypeError("not prepared")) : fetch(url, options));
+/** Runs before a page's own code. A join closes the lobby's connection unless it is up, and that one is then none of the lesson's. */
+function forgetUnreadyConnections() {
+  /** @type {RTCPeerConnection[]} */
+  const all = Reflect.get(window, "connections");
+  addEventListener("click", () => {
+    const early = [...all];
+    Reflect.set(window, "forgetUnready", () => early.forEach((one) => one.signalingState === "closed" && all.splice(all.indexOf(one), 1)));
+  }, { capture: true, once: true });
+}
+
+/**
+ * Joins from each browser, and waits until all play and are warm.
+ * @param {import("puppeteer-core").Browser[]} browsers
+ * @param {Cluster} cluster
+ * @param {import("./lib/cluster.js").Member[]} members
+ */
+function warmTabs(browsers, cluster, members) {
+  return Promise.all(browsers.map(async (browser, i) => {
+    const tab = await Tab.join(browser, cluster.info.api, members[i], [smallCamera, forgetUnreadyConnections]);
+    await tab.plays(1);
+    await tab.isWarm();
+    await tab.page.evaluate("forgetUnready()");
+    return tab;
+  }));
 }
 
 /**
@@ -49,9 +69,7 @@ test("one relay after another is paused, and no signalling gets through", async 
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const link = { name: "clean" };
   const { id, members } = await cluster.room({ link }, { link });
-  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera, withoutPreparing])));
-  await Promise.all(tabs.map((tab) => tab.plays(1)));
-  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  const tabs = await warmTabs(browsers, cluster, members);
   for (const member of members) for (const { url } of cluster.info.nodes) await member.stall(url);
 
   for (let fault = 1; fault <= FAULTS; fault++) {
@@ -122,9 +140,7 @@ test("a former owner that has not heard of the move loses its connections, and i
   t.after(() => starting.then((cluster) => cluster.stop(), () => {}).then(() => rm(directory, { recursive: true, force: true })));
   const [cluster, ...browsers] = await Promise.all([starting, browserFor(t, chromium()), browserFor(t, firefox())]);
   const { id, members } = await cluster.room({}, {});
-  const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [smallCamera])));
-  await Promise.all(tabs.map((tab) => tab.plays(1)));
-  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  const tabs = await warmTabs(browsers, cluster, members);
 
   const owner = await cluster.node(id, "owner");
   const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
