@@ -55,7 +55,9 @@ export class School {
   async close() {
     const ended = [];
     for (const room of this.#rooms) {
-      ended.push({ room, attendance: await this.#api.attendance(room) });
+      const attendance = await this.#api.attendance(room).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
+      if (!attendance) continue; // it has been deleted, or has expired
+      ended.push({ room, attendance });
       await this.#api.deleteRoom(room);
     }
     while (!ended.every(({ room, attendance }) => this.#bills.get(room)?.covers(attendance))) await sleep(LOOK_EVERY_MS);

@@ -8,6 +8,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { backend } from "../../examples/tutoring/backend.mjs";
+import { parseBooking } from "../../examples/tutoring/booking.mjs";
 import { School } from "../../examples/tutoring/school.mjs";
 import { scratch } from "./lib/support.js";
 
@@ -85,6 +86,21 @@ test("a lesson is booked once, and its links and its bill outlast a restart", as
   assert.match(second.bills.join("\n"), /Ann: 300 s[^]*--archive '\/my archive' lesson-[^]*is not billed/);
   assert.deepEqual([await second.post("/lessons", JSON.stringify(FORM)), second.rooms], [booked, [room]]);
   assert.equal((await second.post("/join", JSON.stringify({ secret: people[1].link.split("#")[1] }))).status, 200);
+});
+
+test("a room that was deleted keeps no other lesson from being ended", async () => {
+  const rooms = new Set();
+  const api = /** @type {any} */ ({
+    putRoom: async (/** @type {string} */ room) => rooms.add(room),
+    deleteRoom: async (/** @type {string} */ room) => rooms.delete(room),
+    attendance: async (/** @type {string} */ room) => (rooms.has(room) ? { members: [] } : Promise.reject(Object.assign(new Error("no such room"), { code: "not_found" }))),
+  });
+  const school = new School({ api, directory: mkdtempSync(join(scratch, "school")), print() {} });
+  await school.open();
+  rooms.delete((await school.book(parseBooking(FORM))).room);
+  await school.book(parseBooking({ ...FORM, subject: "Physics" }));
+  await school.close();
+  assert.equal(rooms.size, 0);
 });
 
 test("bad input gets an error that names it", async (t) => {
