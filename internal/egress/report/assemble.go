@@ -68,6 +68,7 @@ func assemble(files map[string][]byte, wanted selection, erased time.Time) (memb
 	slices.SortFunc(parts, func(a, b *part) int { return a.From.Compare(b.From) })
 	members = []quality.Member{}
 	maxAgeMS, heard := 0, map[string]time.Time{}
+	dropPoorerCopies(parts)
 	for _, p := range parts {
 		p.keepOnly(wanted.period)
 		maxAgeMS = cmp.Or(p.MaxAgeMS, maxAgeMS)
@@ -94,6 +95,29 @@ func assemble(files map[string][]byte, wanted selection, erased time.Time) (memb
 		members[i].Samples = quality.Thin(m.Samples, maxSamples)
 	}
 	return members, unreadable
+}
+
+// dropPoorerCopies drops the samples of version 0.5 that another part has in full. A partner of that version left out the fields that it did not know.
+func dropPoorerCopies(parts []*part) {
+	richer := map[string][]quality.Sample{}
+	for _, p := range parts {
+		for _, m := range p.Members {
+			for _, s := range m.Samples {
+				if s.Waiting || s.NotSentTo != "" {
+					richer[m.ID] = append(richer[m.ID], s)
+				}
+			}
+		}
+	}
+	for _, p := range parts {
+		for i, m := range p.Members {
+			p.Members[i].Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool {
+				return p.Heard == nil && slices.ContainsFunc(richer[m.ID], func(full quality.Sample) bool {
+					return full.Relay == s.Relay && !s.Time.After(full.Time) && s.Time.After(full.Start())
+				})
+			})
+		}
+	}
 }
 
 // dropOtherLessons drops a member's connections that ended before a lesson, or began after it.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,21 @@ func TestALessonsReportHasNothingOfTheLessonsBesideIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACopyByVersion05HidesNoTimeInTheWaitingRoom(t *testing.T) {
+	began := time.Unix(1_900_000_000, 0).UTC()
+	period := quality.Period{From: began, Until: began.Add(20 * time.Second)}
+	write := func(step time.Duration, heard map[string]time.Time) []byte {
+		m := quality.Member{Person: ann}
+		for at := began.Add(step); !at.After(period.Until); at = at.Add(step) {
+			m.Samples = append(m.Samples, quality.Sample{Time: at, DurationMS: int(step.Milliseconds()), Relay: "a", Waiting: heard != nil})
+		}
+		return (&part{Version: formatVersion, Period: period, Members: []quality.Member{m}, Heard: heard}).encode()
+	}
+	files := map[string][]byte{"own": write(4*time.Second, map[string]time.Time{ann.ID: period.Until}), "copy": write(10*time.Second, nil)}
+	members, _ := assemble(files, selection{period: period}, time.Time{})
+	if m := members[0]; m.Totals.Seconds != 20 || !strings.Contains(m.Diagnosis, "were not let in") {
+		t.Error(m.Diagnosis)
+	}
 }
