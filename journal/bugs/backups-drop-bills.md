@@ -1,6 +1,6 @@
 # A backup or a restore dropped bills, and reported success
 
-**State:** fixed, except for [a bill that is repeated shorter](restore-shortens-bill.md). a952c4fe has it.
+**State:** fixed, except for [a bill that is repeated shorter](restore-shortens-bill.md). a952c4fe has it. It stays open for that release's `backup` command, which drops the backlog even at an upgraded node. No test runs that program.
 
 **Found by:** a model-run outside test of the operator's tools.
 
