@@ -18,6 +18,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
 // firewall stands before a media port, as a firewall that is open to the other nodes alone. It knows
@@ -122,10 +123,31 @@ func expectNoLessonsAt(t *testing.T, faulty, sound *local) {
 		return expectStatus(http.DefaultClient, faulty.url+"/readyz", http.StatusServiceUnavailable)
 	})
 	for _, id := range start("late") {
-		if r := must(sound.api.Room(t.Context(), id)); r.Owner == "faulty" || r.Epoch > 1 {
+		if r := must(sound.api.Room(t.Context(), id)); r.Owner == "faulty" {
 			t.Errorf("a lesson was placed as %+v", r)
 		}
 	}
+	// Those may have moved since, even between sound relays. So the first choice is watched too.
+	for i, asked := range slices.Repeat([]*local{faulty, sound}, 8) {
+		if owner := firstOwner(t, asked, makeRoom(t, sound.api, fmt.Sprint("watched", i), "ann")["ann"]); owner == "faulty" {
+			t.Errorf("%s placed a lesson there", asked.url)
+		}
+	}
+}
+
+// firstOwner dials until a node has placed the token's room.
+func firstOwner(t *testing.T, asked *local, token string) (owner string) {
+	eventually(t, "place the room", func(context.Context) error {
+		s := dial(t, asked.url, joinAs(token))
+		defer func() { _ = s.conn.CloseNow() }()
+		m := s.next(protocol.TypeWelcome, protocol.TypeRoute)
+		if m.Route == nil {
+			return fmt.Errorf("got a %s message: %w", m.Type, m.Error)
+		}
+		owner = m.Route.Owner.ID
+		return nil
+	})
+	return owner
 }
 
 func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) {

@@ -28,7 +28,7 @@ func (c *Cluster) checkReach(ctx context.Context) {
 	if onTrial {
 		c.config.Engine.TryShard(shard)
 	}
-	if !ask(c, (*plan.Planner).KeepsUp) { // it may have dropped their datagrams itself
+	if !ask(c, (*plan.Planner).DoubtsPorts) {
 		return
 	}
 	for peer, rooms := range c.config.Hub.Unreached(onTrial) {

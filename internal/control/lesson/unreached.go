@@ -79,7 +79,9 @@ func (l *Lesson) reachedBy(members []string) (proven []string) {
 		if s.stage != connected || contact.Tunnelled || !slices.Contains(members, s.member()) {
 			continue
 		}
-		if s.media.Probe(); s.evidence.newConnection.Missed(l.now, reach.NewConnection, contact.SinceAny < reach.UnreachedEvery) {
+		// The reply to the last probe may be nearly as old as that question, however late this one is.
+		answered := contact.SinceAny < max(reach.UnreachedEvery, s.evidence.newConnection.SinceTurn(l.now))
+		if s.media.Probe(); s.evidence.newConnection.Missed(l.now, reach.NewConnection, answered) {
 			proven = append(proven, s.member())
 		}
 	}

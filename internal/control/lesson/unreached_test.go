@@ -57,3 +57,16 @@ func TestAMemberWhoIsSilentHereTooProvesNothingAgainstTheAsker(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyCountsHoweverLateTheNextQuestionComes(t *testing.T) {
+	for _, late := range []time.Duration{0, 5 * time.Millisecond, 400 * time.Millisecond} {
+		l := newRig("standby", room.Room{})
+		s, gap := l.put("ann", mirrored), reach.UnreachedEvery+late
+		s.stage, s.media.(*fakePeer).contact.SinceAny = connected, gap-time.Millisecond
+		for question := 1; question <= 11; question++ {
+			if l.wait(gap); len(l.reachedBy([]string{"ann"})) > 0 != (question == 11) {
+				t.Errorf("questions that are %v late: wrong at number %d", late, question)
+			}
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Report struct {
 	Largest  int `json:"largest,omitempty"`
 	Limit    int `json:"limit"`
 	Capacity int `json:"capacity,omitempty"`
+	// UsualLimit, unless zero, is the Limit that it had until its machine stalled a moment ago.
+	UsualLimit int `json:"usual_limit,omitempty"`
 	// Seats counts those rooms' people, and SeatLimit is to it what Limit is to Reserved. Zero is no limit.
 	Seats     int `json:"seats,omitempty"`
 	SeatLimit int `json:"seat_limit,omitempty"`

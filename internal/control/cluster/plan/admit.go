@@ -114,7 +114,7 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		return ErrFull
 	case owner == "" && (undecided || p.mayGrow(now)) && patient:
 		return ErrSpaceSoon
-	case owner == "" && (undecided || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
+	case owner == "" && (undecided || p.onlyStalled(now, *r, candidates) || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
 		return errUndecided
 	case owner == "":
 		return ErrFull

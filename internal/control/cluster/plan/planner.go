@@ -77,6 +77,7 @@ type Planner struct {
 	shortage       shortage
 	overload       overload
 	network        network
+	limits         recentLimits
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -137,6 +138,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 		p.choosePeers(now)
 		p.noteShortages(now)
 		p.noteNetwork(now)
+		p.limits.add(now, p.cpuLimit(now))
 		pings = p.callsToDeparted()
 	}
 	if p.Peers.HearsNobody(now) {
@@ -190,9 +192,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 	}
 	fill := float64(p.rooms.reserved-p.rooms.absent) / float64(max(p.survivable(), 1))
 	r.Fill = math.Round(1000*max(fill, float64(p.rooms.seats)/float64(cmp.Or(p.seats(), math.MaxInt)))) / 1000
-	if !p.shortage.present(now) {
-		r.Limit = p.network.bound(now, p.limit(r.Capacity))
-	}
+	r.Limit, r.UsualLimit = p.network.bound(now, p.cpuLimit(now)), p.network.bound(now, p.limitBeforeStall(now))
 	p.reportSeats(&r)
 	return r
 }

@@ -73,6 +73,10 @@ type Port struct {
 	SinceConnected time.Duration
 }
 
+// DoubtsPorts reports whether clients that do not connect may show a fault of this relay's ports. One that is short of CPU
+// may have dropped their datagrams itself. But if it forwards nothing, it has no load to shed, and they would wait for ever.
+func (p *Planner) DoubtsPorts(now time.Duration) bool { return p.KeepsUp(now) || p.health.Streams == 0 }
+
 // Missed notes that a room's clients reach another relay, and none of them a shard of this one.
 func (p *Planner) Missed(now time.Duration, id string, shard int) {
 	r := &p.reach
@@ -115,9 +119,11 @@ func (p *Planner) canBeSpared(now time.Duration) bool {
 			closed++
 		}
 	}
-	return p.health.Streams == 0 && closed < max(1, (len(live)+1)/unfitOneIn) && slices.ContainsFunc(live, func(name string) bool {
-		r, _ := p.Peers.ReportOf(now, name)
-		return p.accepts(now, name) && !r.Missed
+	return p.health.Streams == 0 && closed < max(1, (len(live)+1)/unfitOneIn) && slices.ContainsFunc(p.Peers.Watched(), func(name string) bool {
+		r := p.Peers.LastReport(name)
+		// A relay that has stood still hears nobody for a moment, which must not open it again.
+		unheard := p.reach.fault != "" && p.Peers.Verdict(now, name) == detect.Undecided && p.Peers.HeardSince(now-stallLasts, name) && !r.Draining
+		return (p.accepts(now, name) || unheard) && !r.Missed
 	})
 }
 

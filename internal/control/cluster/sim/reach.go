@@ -58,7 +58,7 @@ func (p *process) reportLossy(id string, counts map[string]reach.Count) {
 
 // askReach leaves out the trials of ports, which no fault here closes.
 func (p *process) askReach() {
-	if !p.planner.KeepsUp(p.now()) {
+	if !p.planner.DoubtsPorts(p.now()) {
 		return
 	}
 	for _, id := range sortedKeys(p.hosts) {

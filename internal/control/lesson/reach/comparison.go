@@ -73,5 +73,8 @@ func (c *Comparison) Missed(now time.Time, way Way, answered bool) bool {
 	return answered && c.proven(way)
 }
 
+// SinceTurn is the time since the last report that counted.
+func (c *Comparison) SinceTurn(now time.Time) time.Duration { return now.Sub(c.at) }
+
 // Lapsed reports whether the next report on a way starts afresh, since the asker may have heard the client meanwhile.
 func (c *Comparison) Lapsed(now time.Time, way Way) bool { return now.Sub(c.at) > way.lapse }

@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestAStallRefusesNoLessonForGoodUntilItLasts(t *testing.T) {
+	for name, stall := range map[string]func(*Health){
+		"its shard is starved":  func(h *Health) { h.Starved = true },
+		"its measure is spoilt": func(h *Health) { h.Lagging, h.Margin = true, h.Capacity },
+	} {
+		stalled, asked := newFixture(2), newFixture(2)
+		stalled.reports["n1"], asked.health.Capacity = detect.Report{Draining: true}, 0
+		stall(&stalled.health)
+		for _, want := range []error{errUndecided, errUndecided, ErrFull} {
+			stalled.run(4 * time.Second)
+			asked.reports["n1"] = stalled.Report(stalled.now)
+			asked.run(time.Second)
+			for through, f := range map[string]*fixture{"itself": stalled, "a peer": asked} {
+				if err := f.Admit(f.now, noon, &room.Room{ID: "r"}, []string{"ann"}, false); !errors.Is(err, want) {
+					t.Errorf("%s, through %s: got %v, want %v", name, through, err, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAStallKeepsNoLessonWaitingThatDidNotFitBefore(t *testing.T) {
+	f := full()
+	f.run(stallLasts + time.Second)
+	f.health.Starved = true
+	f.run(time.Second)
+	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARelayThatLagsDoubtsItsPortsOnlyIfItForwardsNothing(t *testing.T) {
+	for streams, want := range map[int]bool{0: true, 2: false} {
+		f := newFixture(3)
+		f.health.Saturated, f.health.Streams = true, streams
+		if f.run(time.Second); f.DoubtsPorts(f.now) != want {
+			t.Errorf("wrong with %d streams", streams)
+		}
+	}
+}
+
+func TestAStallDoesNotOpenARelayThatClientsCannotReach(t *testing.T) {
+	f := newFixture(3)
+	f.miss("a", "b", "c")
+	f.review()
+	f.now += 2 * time.Second
+	f.ReviewReach(f.now, func(int) Port { return Port{SinceConnected: time.Hour} })
+	if f.Unfit() == "" {
+		t.Error("it is fit")
+	}
+}
