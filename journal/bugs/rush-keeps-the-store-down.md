@@ -1,6 +1,6 @@
 # A waiting crowd keeps the store down
 
-**State.** Fixed.
+**State.** Partly fixed. The store keeps taking changes, but a few people of running lessons can still lose their sound for long when the leader dies amid the crowd. A model tester saw 12.7 s and 15.0 s in two runs. That is not traced, and no test shows it.
 
 **Found by.** A model-run outside test, at a952c4fe.
 

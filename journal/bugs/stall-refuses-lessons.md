@@ -12,6 +12,6 @@
 
 **Test.** `stall_test.go` in `internal/control/cluster/plan`.
 
-**Cost.** If every relay is starved for good, a crowd keeps trying for 10 s before it is refused.
+**Cost.** If every relay is starved for good, a crowd keeps trying for 10 s before it is refused. That may lengthen [a rush on starved nodes](rush-keeps-the-store-down.md): in one run each, 358 of 500 got in against 250, more rooms moved, and the longest silence was 15.0 s against 12.7.
 
 **What failed.** Busy loops beside the test never brought the refusal back, only [late joins](late-questions-prove-nothing.md). The first rule also kept a lesson waiting when all other relays were full, where the stall is likely the load.
