@@ -17,6 +17,7 @@ func TestALeaveIsStoredThoughItsRelayStopsRightAfterIt(t *testing.T) {
 	t.Parallel()
 	l := startLessonOn(t, 6, true)
 	l.owner.Kill()
+	l.followTakeover()
 	for member, s := range l.atStandby {
 		l.switchOver(member)
 		s.send(protocol.Message{Type: protocol.TypeLeave})
@@ -47,6 +48,7 @@ func TestALeaveIsStoredThoughItsRelayCrashesRightAfterIt(t *testing.T) {
 			t.Parallel()
 			l := startLessonOn(t, 6, true)
 			l.owner.Kill()
+			l.followTakeover()
 			for member := range l.atStandby {
 				l.switchOver(member)
 				leave(l, member)

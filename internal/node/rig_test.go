@@ -44,6 +44,7 @@ func must[T any](value T, err error) T {
 
 func eventually(t *testing.T, what string, try func(context.Context) error) {
 	t.Helper()
+	var before error // the last try often says only that time ran out
 	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
 		ctx, cancel := context.WithDeadline(t.Context(), deadline)
 		err := try(ctx)
@@ -52,8 +53,9 @@ func eventually(t *testing.T, what string, try func(context.Context) error) {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%s: %v", what, err)
+			t.Fatalf("%s: %v (the try before: %v)", what, err, before)
 		}
+		before = err
 	}
 }
 

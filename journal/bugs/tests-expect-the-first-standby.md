@@ -1,6 +1,6 @@
 # Tests of a cut-off owner failed when the second standby took the room
 
-**State:** fixed in the three tests that cut off a member of the store. It was in the tests alone.
+**State:** fixed. It was in the tests alone.
 
 **Found by:** a model tester, with six copies under `-race` on four busy cores.
 
@@ -8,10 +8,10 @@
 
 **Cause:** both standbys may write, and the store lets one have the room. The tests followed only the first.
 
-**Fix:** `cutOffOwner` follows whichever has won. Other tests still require the first standby.
+**Fix:** after an owner fails, `awaitSuccessor` takes either standby and no other node. The tests of a drain, and of a complaint to the first standby, still require the first.
 
-**Test:** the three pass as they are, and also with a build in which only the second standby acts.
+**Test:** the eight that use it pass as they are, and also with a build in which only the second standby acts.
 
-**Cost:** none. Two tests that pause or restart the owner still expect the first standby, and could fail in the same way.
+**Cost:** no test on real processes shows that the second standby waits for the first. The planner's tests do.
 
-**What failed:** on paper, draining the third node. One of the tests needs it to be ready.
+**What failed:** on paper, draining the third node. One of the tests needs it to be ready. A session with the second standby beforehand was refused, since only the first lets a client open one by itself.
