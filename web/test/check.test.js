@@ -6,7 +6,7 @@ import { serve } from "./lib/application.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { Messenger } from "./lib/messenger.js";
-import { WEB } from "./lib/support.js";
+import { until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @import { Browser } from "puppeteer-core" */
@@ -33,6 +33,21 @@ function coverCamera() {
   };
 }
 
+/**
+ * Runs the classroom's check, and again only if it says that no node could read the room.
+ * @param {Tab} tab
+ */
+function checkInLobby(tab) {
+  const run = async () => {
+    await tab.click("#open-check");
+    const read = () => tab.page.$eval("dialog#check", ({ innerText }) => innerText);
+    const result = await until("the check's result", read, (text) => !text.includes("Checking"));
+    await tab.click("#check button");
+    return result;
+  };
+  return until("a node that reads the room", run, (text) => !text.includes("The classroom isn't ready"));
+}
+
 test("the check before a lesson", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { api } = cluster.info;
@@ -41,7 +56,7 @@ test("the check before a lesson", async (t) => {
    * @param {Browser} browser
    * @param {{urls: string[], token: string}} member
    */
-  async function check(browser, { urls, token }) {
+  async function checkOnce(browser, { urls, token }) {
     const tab = await Tab.open(browser, `${api}/operator`, undefined, [recordCaptures]);
     const result = await tab.page.evaluate(async (module, options) => {
       /** @type {import("../sdk/index.js").CheckResult} */
@@ -52,6 +67,9 @@ test("the check before a lesson", async (t) => {
     await tab.close();
     return result;
   }
+
+  /** @type {typeof checkOnce} The store may be electing a leader, and the check is then right to say so. */
+  const check = (...args) => until("a node that reads the room", () => checkOnce(...args), (seen) => !seen.includes("unavailable"));
 
   await t.test("it releases the devices, and leaves the room and the member's other device alone", async () => {
     const { id, members: [member] } = await cluster.room({});
@@ -84,8 +102,7 @@ test("the check before a lesson", async (t) => {
     const { id, members: [member] } = await cluster.room({});
     await cluster.api("PATCH", `rooms/${id}/members/${member.id}`, { may_publish: ["camera"] });
     const tab = await Tab.lobby(browser, api, member, [coverCamera]);
-    await tab.click("#open-check");
-    await tab.shows(/Your microphone is locked.*\s+Your camera shows only black/);
+    assert.match(await checkInLobby(tab), /Your microphone is locked.*\s+Your camera shows only black/);
     await closeWithoutErrors([tab]);
   });
 
@@ -101,8 +118,7 @@ test("the check before a lesson", async (t) => {
   await t.test("the classroom shows it in plain words", async (t) => {
     const strict = await browserFor(t, chromium({ allowDevices: false, args: ["--webrtc-ip-handling-policy=disable_non_proxied_udp"] }));
     const tab = await Tab.lobby(strict, api, (await cluster.room({})).members[0]);
-    await tab.click("#open-check");
-    await tab.shows(/Something needs fixing\s+This network blocks UDP, so.*\s+This site may not use your microphone.*\s+This site may not use your camera/);
+    assert.match(await checkInLobby(tab), /Something needs fixing\s+This network blocks UDP, so.*\s+This site may not use your microphone.*\s+This site may not use your camera/);
     await closeWithoutErrors([tab]);
   });
 });

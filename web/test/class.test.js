@@ -12,6 +12,20 @@ function withoutDevices() {
   for (const device of ["camera", "microphone"]) sessionStorage.setItem(device, JSON.stringify({ on: false, id: "" }));
 }
 
+/** Runs in a page. Each node's first answer is that it cannot read the room. */
+function unreadableAtFirst() {
+  const asked = new Set();
+  window.WebSocket = class extends WebSocket {
+    /** @param {ConstructorParameters<typeof WebSocket>} args */
+    constructor(...args) {
+      super(...args);
+      if (!this.url.includes("/v1/check") || asked.has(this.url)) return;
+      asked.add(this.url);
+      this.addEventListener("message", (event) => Object.defineProperty(event, "data", { value: '{"error":{"code":"unavailable"}}' }));
+    }
+  };
+}
+
 /** Runs in the lobby, and shows a class of four with a screen, every sign and the chat. */
 async function crowd() {
   const { Grid, Tile } = await import(`${location.origin}/pages/tiles.js`);
@@ -103,12 +117,14 @@ test("a class", async (t) => {
   });
   await closeWithoutErrors(tabs);
 
-  await t.test("the lobby tells of a recording, and keeps an observer's devices off", async () => {
+  await t.test("the lobby tells of a recording, and keeps an observer's devices off, also if the room could not be read at first", async () => {
     const { id, members: [member] } = await cluster.room({});
     await cluster.api("PUT", `rooms/${id}`, { record: true, members: [{ id: member.id, role: "observer" }] });
-    const tab = await Tab.lobby(browser, api, member);
-    await tab.shows(/will be recorded\s+You will only watch[^]*Camera off/);
-    await closeWithoutErrors([tab]);
+    for (const scripts of [[], [unreadableAtFirst]]) {
+      const tab = await Tab.lobby(browser, api, member, scripts);
+      await tab.shows(/will be recorded\s+You will only watch[^]*Camera off/);
+      await closeWithoutErrors([tab]);
+    }
   });
 
   await t.test("a phone has room for the lesson beside the signs and the chat", async () => {
