@@ -75,3 +75,13 @@ The recording test's pages each stalled 3 to 27 times a run on four cores. On ei
 I had blamed all of the flakes on busy cores, and that was wrong for each of the three that were traced. The recording test [misjudged its last flash](bugs/recording-briefly-out-of-step.md).
 The test of moves on TURN [did not wait for one member's standbys](bugs/moves-in-a-row.md). The thirty students met [a real fault of the estimator](queues-on-tcp.md).
 Repeating one test with its inputs kept, on half its usual cores, found more than whole runs did.
+
+## More causes of chance failures
+
+| Tests | Cause | Cure |
+| --- | --- | --- |
+| Eight of `internal/node` in which the owner fails | They [expected the first standby to win](bugs/tests-expect-the-first-standby.md). | They follow either standby. |
+| The lobby's notice of a recording | The [lobby asked only once](bugs/lobby-asks-once.md). | It asks again. |
+| `check.test.js` | While the store elects a leader, the check rightly says `unavailable`. | The tests repeat the check after that answer alone. |
+| `TestEveryLinkOfTheManualLeadsSomewhere` | In a linked work tree `.git` is a file, and skipping it skipped the whole tree. | It skips only directories. |
+| `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` | Not found. Once, on four overloaded cores, the standby did not count four refusals in 45 s. Then 22 runs passed, up to 14 at a time. | None. The last try's timeout hid the counts, so `eventually` now also prints the error before it. |
