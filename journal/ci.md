@@ -85,3 +85,5 @@ Repeating one test with its inputs kept, on half its usual cores, found more tha
 | `check.test.js` | While the store elects a leader, the check rightly says `unavailable`. | The tests repeat the check after that answer alone. |
 | `TestEveryLinkOfTheManualLeadsSomewhere` | In a linked work tree `.git` is a file, and skipping it skipped the whole tree. | It skips only directories. |
 | `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` | Not found. Once, on four overloaded cores, the standby did not count four refusals in 45 s. Then 22 runs passed, up to 14 at a time. | None. The last try's timeout hid the counts, so `eventually` now also prints the error before it. |
+| `TestARoomChangesHandsOnlyThroughTheStore` | With about 60 nodes on four cores, it was once so slow that the relay ended a session for having no media. The tests' sockets never have any. | None. |
+| `TestARelayThatCannotCarryLessonsSaysSoAndTakesNone` | Under such load, a join was once refused as `full`, probably because the relays were starved. | None. |
