@@ -181,3 +181,14 @@ Each entry records one design decision: the problem, every option that was tried
 - [The builds behind the figures](figures-by-build.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
 - [A newcomer's trial of the manual](newcomer-trial.md)
+- [What the fixes after version 0.5 cost](cost-of-correctness-fixes.md)
+- [A model tester of the core, at a952c4fe](testers-of-0.5-core.md)
+- [A test of the operator's tools](testers-of-0.5-operator.md)
+- [Testing the fixes of attendance and webhooks](testers-of-fixes-attendance.md)
+- [A model tester's check of the fixes to calls, mutes and TURN's queues](testers-of-fixes-calls.md)
+- [Testing the fixes of messages, supervision and rosters](testers-of-fixes-messages.md)
+- [A test of the fixes to overload](testers-of-fixes-overload.md)
+- [Testing the fixes to recordings](testers-of-fixes-recordings.md)
+- [A model tester tries the fixes to reports and pages](testers-of-fixes-reports.md)
+- [A model tester's check of the fixes to the store, backups and versions](testers-of-fixes-store.md)
+- [A test of the fixes to capture times, eased checks and the test runner](testers-of-fixes-strictness.md)

@@ -87,3 +87,13 @@ Repeating one test with its inputs kept, on half its usual cores, found more tha
 | `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` | Not found. Once, on four overloaded cores, the standby did not count four refusals in 45 s. Then 22 runs passed, up to 14 at a time. | None. The last try's timeout hid the counts, so `eventually` now also prints the error before it. |
 | `TestARoomChangesHandsOnlyThroughTheStore` | With about 60 nodes on four cores, it was once so slow that the relay ended a session for having no media. The tests' sockets never have any. | None. |
 | `TestARelayThatCannotCarryLessonsSaysSoAndTakesNone` | Under such load, a join was once refused as `full`, probably because the relays were starved. | None. |
+
+## A run that failed with no record
+
+A first version of the fixes after 0.5 passed a full run, and then failed the next on the same commit. That run's output and the commits were lost, so the fixes were written again, and the cause is unknown.
+
+The second time, new tests went into virtual time wherever they could, and full runs were played at low priority on a machine that was 70 to 95% busy. Such loads showed three causes that fit:
+[the rig's cuts leaked](bugs/cuts-of-the-rig-leak.md), [tests expected the first standby to win](bugs/tests-expect-the-first-standby.md), and [a stall refused lessons](bugs/stall-refuses-lessons.md).
+A full disk fits too. Builds in a dozen checkouts added 25 GB an hour to Go's cache.
+
+I had guessed at slow syncs of the shared disk. A probe through the first loaded run saw only one of over 100 ms.

@@ -19,6 +19,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The audit charged two devices to one bucket while a restore was pending](two-buckets-in-a-rebuild.md)
 - [Two clients that lie about `switched` go on hearing each other after a removal](two-liars.md)
 - [A relay that woke from a long pause planted deleted rooms on its peers](woken-relay-brings-back-rooms.md)
+- [A late WebSocket showed the lesson to a member who was out of it](late-socket-gets-old-roster.md)
+- [A leave that only an isolated owner has keeps its room's changes pending](leave-lost-with-isolated-owner.md)
+- [A leave that reached another node left students together for 16 s](leave-misses-the-owner.md)
+- [A removed member gets media if all clients of a cut-off relay lie, or if the store was copied](removal-beside-liars-or-a-copy.md)
+- [A removed member with stalled WebSockets saw "Reconnecting"](removed-member-sees-reconnecting.md)
+- [A resend can leave after its age limit](resends-leave-late.md)
 
 ## Late and repeated API calls
 
@@ -43,6 +49,14 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Refused calls pushed changes out of a room's memory](refusals-evict-the-twin.md)
 - [After a suspend, a node took late calls and sent old packets](suspended-machine.md)
 - [A harmless late copy made its call seem older, so an overtaken call undid it](twin-backdates-a-call.md)
+- [The answer to a change of a member undid a mute when it was written back](answer-written-back-undoes-a-mute.md)
+- [An earlier Go client's write of permissions emptied the name](earlier-go-client-empties-name.md)
+- [A held call with no deadline undoes a later change](held-call-without-deadline.md)
+- [In an upgrade, an older node refused a tutor's control](older-node-refuses-tutor.md)
+- [A tutor's removal waited a minute behind earlier calls](removal-waits-behind-pending-calls.md)
+- [A retried or late call undid an acknowledged change](retry-undoes-a-change.md)
+- [A member list that was written back undid mutes, admissions and removals](stale-list-undoes-a-change.md)
+- [A rename demoted a tutor, and an empty name was ignored](write-changes-unnamed-fields.md)
 
 ## Backup and salvage
 
@@ -57,6 +71,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Salvage found no store after a kill in a start](salvage-after-start.md)
 - [One bad bit made salvage save nothing](salvage-one-bad-bit.md)
 - [Salvage failed on a read-only disk](salvage-read-only.md)
+- [A year's attendance could not be backed up, and four busy rooms stopped a restore](attendance-outgrows-backups.md)
+- [A backup or a restore dropped bills, and reported success](backups-drop-bills.md)
 
 ## Restore, and forgetting a relay
 
@@ -79,6 +95,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Restored rooms waited for relays that no metric showed](restored-rooms-wait-unseen.md)
 - [A store that was made from a snapshot ended the wait for old relays](snapshot-ends-the-wait-for-old-relays.md)
 - [Lessons stayed silent for good after their store went back](store-gone-back-strands-lessons.md)
+- [A change before a restore kept a room from coming back, in silence](change-before-restore.md)
+- [A restore lengthened finished visits in rooms that it kept](own-restore-lengthens-a-visit.md)
+- [A restore repeats a bill with shorter visits](restore-shortens-bill.md)
+- [After a snapshot, a new lesson was billed under an old lesson's ID](snapshot-reuses-bill-id.md)
 
 ## The store: damaged data
 
@@ -117,6 +137,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A disk from before an earlier release's rebuild won](unlabelled-disk-wins.md)
 - [A volume that was not mounted answered as an empty disk](unmounted-volume-as-an-empty-disk.md)
 - [One wrong clock made an earlier store pass for the later one](wrong-clock-dates-a-store.md)
+- [In an upgrade, a node of 9cdb8be deletes idle rooms, and a rebuild evicts older nodes](older-nodes-in-an-upgrade.md)
+- [A clean restart of all nodes put the cluster back at version 1](restart-lowers-version.md)
 
 ## The store: full, slow and frozen disks
 
@@ -164,6 +186,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Stopped relays could crowd a real death out of the question to witnesses](stopped-relays-crowd-out-questions.md)
 - [A first standby that was alive and could not act blocked the failover](stuck-first-standby.md)
 - [When two relays of three failed at once, the last took 5 to 10 s](two-relays-at-once.md)
+- [A cut between regions leaves a lesson on two relays](cut-region-splits-a-lesson.md)
+- [On a busy machine, lessons leave an unreachable relay late](late-questions-prove-nothing.md)
+- [Each lost report delayed a search's failover by 40 ms](lost-reports-delay-a-search.md)
 
 ## Failover: late or broken resumes
 
@@ -190,6 +215,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A new owner starts every downlink from nothing](takeover-forgets-the-downlink.md)
 - [A plain publisher on a thin uplink resumes late](thin-uplink-resumes-late.md)
 - [A member lacked a voice 25 s after the faults had ended](voice-lost-after-flaps.md)
+- [At 15% loss and a round trip of 200 ms, a resume can take over 3 s](far-lossy-links-resume-late.md)
+- [Media between a direct client and a new member may resume late](new-member-resumes-late.md)
+- [On TURN, one resume never came](resume-on-turn-never-came.md)
+- [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
 
 ## Rooms that moved for no good reason
 
@@ -199,6 +228,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A student's own outage moved the room](own-outage-moves-room.md)
 - [A student's own slow uplink moves the room, if their router queues by flow](router-that-queues-by-flow.md)
 - [A short outage of a member on TURN moved the room](turn-outage-moves-room.md)
+- [A short outage between zones moves a lesson that has no standby connection yet](blip-moves-a-cold-lesson.md)
+- [A member's stalled TURN connection, or a firewall that cuts flows, moves the room](own-trouble-moves-a-room.md)
+- [A room moves when everyone in it comes back from an outage](shared-outage-moves-rooms.md)
+- [A room once left a healthy relay for no known cause](untraced-needless-move.md)
 
 ## Draining, and unfit relays
 
@@ -230,6 +263,14 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An overloaded shard could stay so for 13 s](slow-shedding.md)
 - [Relays counted processor time that others had taken](time-that-others-take.md)
 - [Tutors who waited alone closed an idle cluster](waiting-tutors-close-cluster.md)
+- [One busy room delayed other rooms' messages, or blocked another's changes](busy-room-holds-up-others.md)
+- [A relay can forward up to 56 streams more than `capacity`](capacity-is-exceeded-after-a-death.md)
+- [A relay at its limit of connections still gets lessons](connection-limit-swallows-lessons.md)
+- [Many lessons do not move near their lossy member](lessons-stay-far.md)
+- [A room's next lesson stayed in the region of the last](next-lesson-keeps-the-old-region.md)
+- [At the whole peak, resumes are late and joins are slow](peak-has-not-passed.md)
+- [A waiting crowd keeps the store down](rush-keeps-the-store-down.md)
+- [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 
 ## Joining, reconnecting and changing device
 
@@ -251,6 +292,15 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The slowest joins at 15% loss take 5 to 11 s](slow-joins-under-loss.md)
 - [Tokens named only stopped relays, or only one relay](stopped-relays-in-tokens.md)
 - [A message of an unknown type ended the stay](unknown-messages-end-the-stay.md)
+- [Behind a firewall that stops only the DTLS handshake, a join takes 7 s](blocked-handshake-slows-a-join.md)
+- [A member who drops out just as the quorum is lost cannot return until it is back](early-outage-cannot-return.md)
+- [Firefox could not use TURN over TLS at an IP address](firefox-turn-by-address.md)
+- [Behind a full proxy, a lossy student gets only one TURN connection](full-proxy-allows-one-connection.md)
+- [Of two devices in their first join, the older could stay](older-joining-device-stays.md)
+- [Without a quorum, the SDK threw out a member who had returned](return-without-quorum-ends.md)
+- [The SDK stays on TURN after UDP is no longer throttled](stays-on-turn-after-throttling.md)
+- [A new connection told the others that its member had left](switch-shows-false-leave.md)
+- [Trying a TURN that cannot be reached costs seconds of silence](trying-turn-costs-silence.md)
 
 ## Retransmission and bandwidth
 
@@ -276,6 +326,18 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Resends were too old for a publisher on TURN](turn-loss-age.md)
 - [Some NACKs that brought no resend were not counted](uncounted-nacks.md)
 - [A plain publisher on a thin, lossy uplink froze more once audio had no send time](untimed-audio-freezes-thin-uplink.md)
+- [A session that left a stalled TURN connection exceeded its budget](budget-after-leaving-turn.md)
+- [A crowd overloads a full link that has a short buffer](crowd-overloads-a-short-buffer.md)
+- [Each fall in a lossless link's rate stops the picture](fall-stops-the-picture.md)
+- [A packet that came by a bond was resent late](late-resend-from-a-bond.md)
+- [The control channel sends more into an outage than it first did](more-control-traffic-in-an-outage.md)
+- [NACKs that came during a pause were not counted](nacks-uncounted-in-a-pause.md)
+- [A viewer can get padding under the number of a muted packet](padding-under-a-muted-number.md)
+- [Slides at 15% loss freeze for about a second every two minutes](slides-freeze-under-loss.md)
+- [After a shared outage, students who lose 8% are sent too much](storm-at-8-percent-loss.md)
+- [Media that waited in TURN left after a mute or a removal](turn-sends-after-mute.md)
+- [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
+- [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 
 ## Pictures in the browser
 
@@ -296,6 +358,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A tile was measured while it had no picture](tile-measured-between-pictures.md)
 - [`getStats` never settled in a failover](stats-hang.md)
 - [A Chromium member's connection showed no video and sent no sound](transform-collected.md)
+- [A track that returned to its m-line never played in Chromium](returning-track-stays-black.md)
+- [A cover with no capture times steps back if its offset is wrong](wrong-offset-steps-back.md)
 
 ## Devices, muting and audio
 
@@ -318,6 +382,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A listener with a stalled socket missed an unmute on a quick machine](unmute-unheard-on-a-quick-machine.md)
 - [An unmute never took effect while no socket reached the owner](unmute-without-a-socket.md)
 - [A member who published nothing was shown as unmuted](watcher-shown-sending.md)
+- [An earlier client stayed unheard with its microphone shown as on](earlier-client-blocked-unawares.md)
+- [A mute that came and went in an outage left the devices on the air](missed-mute-leaves-devices-on.md)
+- [A Go program that switched on right after a mute's end was switched off again](prompt-unmute-is-undone.md)
 
 ## The classroom page
 
@@ -326,11 +393,16 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A tap long ago kept a shared screen small](hidden-pin.md)
 - [A device that was opening was shown as off](opening-shown-as-off.md)
 - [The classroom hid an outage](outage-hidden.md)
+- [Chat that reached nobody looked delivered](chat-to-nobody-looks-delivered.md)
+- [The check before a lesson blamed the network for a paused node, and passed a locked microphone](check-blames-network.md)
+- [The classroom showed false notices, lost hands and the focus, and had no room on a phone](classroom-misleads-a-class.md)
+- [One deleted room keeps the example from billing at Ctrl-C](deleted-room-stops-the-examples-bills.md)
+- [A double click on "Let in" admitted a second student](double-click-admits-two.md)
+- [The example booked twice, showed the wrong links, and forgot its bills](example-books-twice-and-forgets.md)
+- [The lobby gave no notice of a recording if no node could read the room just then](lobby-asks-once.md)
 
 ## The Go client
 
-- [The API clients' list of rooms leaves out a damaged room in silence](rooms-hides-damaged.md)
-- [A Go member's locked microphone goes live when the lock is lifted](go-lock-lifts-itself.md)
 - [A Go member's slide that is lost on the uplink is not repaired](go-slide-lost-for-good.md)
 - [A change of network cost the Go client 4 s](go-client-changed-network.md)
 - [The Go client started a video with delta frames if its first keyframe was lost](go-client-first-keyframe-lost.md)
@@ -339,6 +411,46 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Two calls of `SetTrackState` at once could leave the others with the older state](go-client-older-state.md)
 - [The Go client took 4.7 s to join a node with two addresses](go-client-two-addresses.md)
 - [A video that came back did not start at a keyframe](go-client-view-without-keyframe.md)
+- [Sound was held back from a Go program for seconds, and could be lost](live-sound-held-back.md)
+- [The API clients listed all rooms but the damaged ones, with no error](rooms-hides-damaged-rooms.md)
+- [A second `Prepared.Join` returned no client and no error](second-prepared-join-is-nil.md)
+- [A camera whose pictures lag the sound is dated late](slow-camera-dated-late.md)
+
+## Attendance and webhooks
+
+- [Absences were billed as exact](absences-billed-as-exact.md)
+- [Pages of attendance were lost with a neighbour, or outlasted their room](attendance-pages-and-their-room.md)
+- [A read of attendance was wrong in a move or a cut, and visits were estimated with no fault](attendance-read-wrongly.md)
+- [Webhooks stopped at one cut-off node, or on one dead connection](backlog-led-by-a-cut-node.md)
+- [The backlog's limit never applied, and refused events could fill its share](backlog-never-counted-or-shared.md)
+- [A damaged batch of the backlog was lost](damaged-backlog-batch.md)
+- [A bill waited for relays that were dead](dead-relays-hold-a-bill.md)
+- [A lesson that ended without a quorum is billed until its relay restarts](empty-room-billed-until-restart.md)
+- [Webhooks that failed held up all the others](failing-webhooks-hold-up-others.md)
+- [A lesson that lost its relays was never billed](lesson-never-billed.md)
+- [Lessons were merged, split or invented](lessons-merged-split-or-invented.md)
+- [A lesson behind a long cut was billed for one minute](long-cut-loses-a-lesson.md)
+- [An outage of all of a room's relays was billed for up to two hours](outage-billed-until-restart.md)
+- [A closing time in the past cut bills short, and invented a lesson](past-closing-time-cuts-bills.md)
+- [A stop of the cluster ended a visit as exact](stop-ends-a-visit-as-exact.md)
+- [A visit that was not yet stored was dropped, or hid the lesson before it](unstored-visits-dropped.md)
+
+## Lesson reports
+
+- [Deleting one lesson's report erases all of the room's](erase-of-one-lesson-takes-all.md)
+- [An erased report comes back](erased-report-comes-back.md)
+- [A report leaves out a relay's death soon after an erasure](erasure-hides-a-later-move.md)
+- [Reports can go before `report-days` have passed](full-disk-removes-young-reports.md)
+- [A rolling restart overfills disks, which then drop reports](handover-overfills-a-disk.md)
+- [A restart leaves both copies of a report in one zone](handover-puts-a-report-in-one-zone.md)
+- [An erasure that lay in a paused node erases a later lesson's report](late-erase-takes-later-report.md)
+- [The steps for changing the store's members delete all reports](new-store-members-lose-reports.md)
+- [A lesson held during an upgrade gets a diagnosis by chance](older-partner-hides-the-waiting-room.md)
+- [A report blames the wrong person, or says that nothing went wrong](report-blames-the-wrong-person.md)
+- [A lesson's report shows the next lesson's people](report-shows-next-lesson.md)
+- [A report is lost with the two relays that keep it](reports-leave-with-their-relays.md)
+- [Reports lose a lesson, and name nothing as missing](reports-lose-a-lesson-silently.md)
+- [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
 
 ## Messages and recordings
 
@@ -353,6 +465,44 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [With all cameras off, messages can stay slow](messages-without-video.md)
 - [A paused recorder's gap is put down to the network](paused-recorder-gap-cause.md)
 - [A recording's sound and picture are briefly out of step](recording-briefly-out-of-step.md)
+- [A student who was let in during a short outage lost confirmed messages](admission-in-outage-loses-messages.md)
+- [After a move, a message reached people who had come since](admitted-member-gets-earlier-chat.md)
+- [A recorder that could not join kept its lessons from a sound one](deaf-recorder-keeps-lessons.md)
+- [`sudo erase` stopped every spool](erase-as-root-stops-spools.md)
+- [`erase` left a member's whole recording in a bucket](erase-leaves-files.md)
+- [Files that were on their way survived an erasure](erase-leaves-last-seconds.md)
+- [An erasure cost a running recording up to a minute of later video](erase-spoils-what-follows.md)
+- [Expiry left the end of a lesson, and went by one clock](expire-cuts-a-recording.md)
+- [A bucket that had lost its marker was refused its spool](expired-marker-strands-spool.md)
+- [A fast microphone was exported ahead of its picture](fast-microphone-exported-early.md)
+- [A session's first files missed a distant bucket](first-files-miss-a-distant-bucket.md)
+- [A recorder whose key could not read announced nothing](keys-that-cannot-read.md)
+- [Rooms with large records did not fail over](large-records-stop-failover.md)
+- [A dead relay's last messages can reach someone who came just after them](last-messages-reach-newcomers.md)
+- [A manifest left out lost time, and listed a pause as lost](manifest-omits-lost-time.md)
+- [At 15% loss, large or many messages take over 600 ms](messages-miss-600-ms.md)
+- [Replacing the API key stopped all recording](new-api-key-stops-recorder.md)
+- [A lesson was recorded as part of the take before it](next-lesson-joins-last-take.md)
+- [One member without media or receipts held up every send](one-member-fails-all-sends.md)
+- [One member's odd video stopped a lesson's recording](one-member-stops-recording.md)
+- [The recorder was sent pictures from before a member was told](recorder-gets-video-before-told.md)
+- [A tutor was shown the recorder's roster](recorder-hides-a-camera.md)
+- [A recorder kept the archive that the nodes had left](recorder-keeps-old-archive.md)
+- [A busy recorder twice lost about 1% of its media](recorder-loses-media-under-load.md)
+- [`recording.ready` came for a recording that was partial or empty](recording-announced-early.md)
+- [`recording.ready` never came](recording-never-announced.md)
+- [Removing a sender stopped everyone's messages](removal-stops-all-messages.md)
+- [After a restart, students' messages were confirmed and never arrived](restart-loses-confirmed-messages.md)
+- [An export left out a second shared screen](second-screen-not-exported.md)
+- [Two short outages cost a recording 17 s of a screen](short-outages-cost-long-video.md)
+- [In an upgrade, a lesson that began in silence was never announced](silent-start-loses-its-mark.md)
+- [A large message on a thin link cost the chat behind it](slow-link-passes-for-deaf.md)
+- [A recorder took last year's archive for a spool](spool-adopts-a-numbered-folder.md)
+- [A spool was never uploaded after a rolling restart](spool-never-uploaded.md)
+- [A spool was uploaded to another archive than its own](spool-reaches-another-archive.md)
+- [An empty mount point passed for the archive](unmounted-archive-takes-media.md)
+- [A take that nobody recorded was listed as a pause](unrecorded-take-passes-for-pause.md)
+- [After a rolling upgrade, messages were confirmed and reached nobody](upgrade-drops-messages.md)
 
 ## Security, and clients that misbehave
 
@@ -370,6 +520,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A member could pass the limit of 16 TURN allocations](turn-quota.md)
 - [TURN reservations kept a core busy after their member had gone](turn-reservations.md)
 - [WebSocket pings had no limit](websocket-pings.md)
+- [A removed member's token filled a node's memory, or blocked a room](one-token-fills-a-node.md)
+- [The store's process regained capabilities that its node had dropped](store-regains-capabilities.md)
 
 ## Keys, certificates and clocks
 
@@ -383,6 +535,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Rotating the token key as root kept the node from starting](rotate-as-root.md)
 - [Rotating the token key took the file away from its group](rotation-drops-the-mode.md)
 - [A second rotation of the token key ended every running lesson](second-rotation-ends-lessons.md)
+- [A room refused every named call after a fast clock was corrected](corrected-clock-blocks-a-room.md)
+- [One fast clock expired every room](fast-clock-deletes-rooms.md)
+- [A node with a slow clock signed tokens that had already expired](first-clock-signs-expired-tokens.md)
+- [A wrong clock that runs alone deletes reports and recordings early](lone-clock-is-trusted.md)
 
 ## Settings, commands and bad input
 
@@ -395,6 +551,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [`members token --ttl 0s` gave six hours](token-of-no-time.md)
 - [Two `---` lines hid the rest of a settings or scenario file](two-document-marks.md)
 - [A `DELETE` took any body, and `ttl_seconds: 0` gave six hours](wrong-input-accepted.md)
+- [A list of one space gave a member microphone and camera](blank-list-allows-sources.md)
+- [A command with several nodes stopped at a lost one](commands-stop-at-a-lost-node.md)
 
 ## Logs, alerts and the operator's page
 
@@ -411,6 +569,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The operator's page named the wrong cause for an outage](operator-wrong-cause.md)
 - [`StoreHasNoQuorum` cleared when all members had died](quorum-alert-clears.md)
 - [A stalled log stopped restarts, drains and SIGTERM](stalled-log.md)
+- [The operator's page shows old figures as fresh, and hides an outage](operator-page-shows-old-figures.md)
 
 ## Mistakes in the manual
 
@@ -418,6 +577,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The release archive had 30 dead links](dead-links-in-the-archive.md)
 - [The runbook asked for a list of members that no node accepts](members-without-it.md)
 - [The manual gave two limits for a message, and two ends for a session](message-limit-in-the-manual.md)
+- [Both balancer examples refused nodes that browsers can use](balancer-examples-refuse-nodes.md)
 
 ## Mistakes in tests
 
@@ -428,3 +588,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A browser test hung for three minutes after a failover in Firefox](rig-reading-hangs-in-firefox.md)
 - [A test of unreadable rooms failed on a swamped machine](test-gives-up-on-a-slow-store.md)
 - [Tests of faults failed in their set-up on a crowded machine](tests-dial-a-former-owner.md)
+- [The audit excused more than the promises do](audit-excused-too-much.md)
+- [Some checks can miss a fault, or report a false one](checks-have-blind-spots.md)
+- [Some checks in real time had been eased, and their strict forms are not proven steady](checks-not-proven-steady.md)
+- [The rig's cuts let a connection through now and then](cuts-of-the-rig-leak.md)
+- [Tests of a cut-off owner failed when the second standby took the room](tests-expect-the-first-standby.md)

@@ -1,0 +1,20 @@
+# What the fixes after version 0.5 cost
+
+Five scenarios of `brightrelay bench` ran three times on each build, alternately, on a quiet machine with 32 AMD EPYC cores. The new build had all the large fixes, but not the last dozen that their testers made.
+
+| Scenario | Figure, as the range of three runs | 0.5 | With the fixes |
+| --- | --- | --- | --- |
+| `failover` | Median resume | 522 to 548 ms | 524 to 570 ms |
+| `failover` | Longest resume | 1.42 to 2.04 s | 1.28 to 1.41 s |
+| `storm` | Late frames | 0.74 to 0.99% | 0.59 to 0.85% |
+| `lossy` | Streams a core | 224 to 250 | 232 to 240 |
+| `own-queue` | Streams a core | 189 to 211 | 197 to 212 |
+| `thin` | Streams a core | 178 to 192 | 182 to 207 |
+
+No cost shows beyond the spread. The new build passed all 15 runs. Version 0.5 failed `lossy` once, and we did not keep which bound it missed.
+
+These scenarios have no TURN, recorder or outage of the store. Each bug's entry has the costs there.
+
+## The outside tests' scripts
+
+The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.
