@@ -17,7 +17,7 @@ Each repeated, and passed once with its trigger left out. The worst come first. 
 
 For the first, build 44 rooms as for the second, add six pairs, and kill their relay. No lesson reconnected in under 14 s, and in one run of two, 14 had not after 60 s.
 
-At 7770a2e8, which has fixes for them, the first four cases each passed once. The others were not run again.
+On a later build, which has fixes for them, the first four cases each passed once. The others were not run again.
 
 ## The rounds
 

@@ -1,6 +1,6 @@
 # A test of the operator's tools
 
-A model tester ran unchanged programs of a952c4fe as separate processes on loopback, with Go clients that sent audio. It played each find again at 0c340462.
+A model tester ran unchanged programs of a952c4fe as separate processes on loopback, with Go clients that sent audio. It played each find again on a build with the first fixes.
 Each find passed once with its trigger left out. Causes are from reading.
 
 ## What it found
@@ -22,7 +22,7 @@ Each find passed once with its trigger left out. Causes are from reading.
 
 Each ran once, at a952c4fe unless it says otherwise.
 
-- An upgrade from 9cdb8be, a roll back, an upgrade and the raise, with six nodes in three zones and clients of both releases. No audio gap reached 0.5 s, and each lesson had one bill. It held at 0c340462 too.
+- An upgrade from 9cdb8be, a roll back, an upgrade and the raise, with six nodes in three zones and clients of both releases. No audio gap reached 0.5 s, and each lesson had one bill. It held on a build with the first fixes too.
 - Stopping all of one, three or five nodes for 30 s during lessons billed none of the outage.
 - Stopping four of seven relays at once kept every bill, and every archived report.
 - A restore of 5,000 rooms beside four lessons, through three losses of the quorum, kept every visit, in five runs.
@@ -31,7 +31,7 @@ Each ran once, at a952c4fe unless it says otherwise.
 - A node of the previous release that was fenced out refused `rooms delete`.
 - Of 89 variants of a backup, a settings file and `api.key`, none was seen to be misread. Of the settings, only the start and the relay's name and zone were compared.
 - Every metric that the alerts and the dashboard name is served by a new node.
-- At 0c340462, restoring 136 of a store's own backups, taken through reloads, an outage and a crash, changed no visit.
+- On a build with the first fixes, restoring 136 of a store's own backups, taken through reloads, an outage and a crash, changed no visit.
 
 By the code, `report-days: 0` is refused.
 

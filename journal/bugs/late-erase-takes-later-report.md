@@ -4,7 +4,7 @@
 
 **Found by.** A model tester of the operator's tools, at a952c4fe.
 
-**How it showed.** The report of a lesson that began after the caller had hung up was erased. With a deadline it was kept. 3 of 3 runs. It was seen again at 0c340462.
+**How it showed.** The report of a lesson that began after the caller had hung up was erased. With a deadline it was kept. 3 of 3 runs. It was seen again on a build with the first fixes.
 
 **To repeat it.** Open a connection to a node, and pause the node. Send `DELETE /v1/rooms/ROOM/report` with no deadline, and hang up after 3 s. Hold a lesson on the other nodes. Let the node go on, and read the report.
 

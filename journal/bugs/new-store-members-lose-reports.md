@@ -4,7 +4,7 @@
 
 **Found by.** A model tester of the operator's tools, at a952c4fe.
 
-**How it showed.** After the store grew from three to five, a lesson's report was empty, with nothing in `missing`. Emptying only `store` in each data directory kept it. 3 of 3 runs. It was seen again at 0c340462.
+**How it showed.** After the store grew from three to five, a lesson's report was empty, with nothing in `missing`. Emptying only `store` in each data directory kept it. 3 of 3 runs. It was seen again on a build with the first fixes.
 
 **To repeat it.** Hold a lesson with no `archive`. Back up, stop all nodes, start five with empty data directories, and restore.
 
