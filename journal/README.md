@@ -176,6 +176,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [The audit's runs on earlier builds](audit-runs.md)
 - [The final check](final-check.md)
 - [A model tester on the clients and connectors](testers-of-0.5-clients.md)
+- [A model tester on the promises and the last fixes](testers-of-fixes-promises.md)
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [The builds behind the figures](figures-by-build.md)
