@@ -1,6 +1,6 @@
 # A lesson that ended without a quorum is billed until its relay restarts
 
-**State:** open.
+**State:** Fixed. No release has it.
 
 **Found by:** a model tester of fixes.
 
@@ -14,8 +14,12 @@
 The build before [the relay's own pulse](stop-ends-a-visit-as-exact.md) billed 8 s, so that fix brought this bug.
 By reading, the excess grows with the outage, up to 16 minutes, or two hours without `webhook-url`.
 
-**Cause:** by reading, `pulseAlone` in `internal/control/cluster` asks the stored record whether anyone is there. Without a quorum that record cannot change, so the pulse goes on in an empty room. The leaves are only in the owner's memory, and after its restart the estimate runs to the last pulse.
+**Cause:** by reading, `pulseAlone` in `internal/control/cluster` asked the stored record whether anyone is there. Without a quorum that record cannot change, so the pulse goes on in an empty room. The leaves are only in the owner's memory, and after its restart the estimate runs to the last pulse.
 
-**Fix:** none was tried. Pulsing only while the relay hears someone would mend this case, but not a relay on which another lesson goes on. That needs each member's last packet on the disk.
+**Fix:** the file has, for each member of each room, when they last had a media path. Each estimate ends there, whatever other lessons go on.
 
-**Test:** none yet.
+**Test:** `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` and `TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen`.
+
+**Cost:** the file grows by a few dozen bytes for each member.
+
+**What failed:** my first version noted the room's `Clients`, and still billed 71 s. Without a store, that list keeps the places of those who have left.

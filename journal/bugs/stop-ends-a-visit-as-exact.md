@@ -8,9 +8,9 @@
 
 **Cause:** the time since [the last pulse](outage-billed-until-restart.md) counted as watched. If the room had been written within a second of that pulse, too little unwatched time was left for an estimate.
 
-**Fix:** a stop only bounds the estimate, so the visit is marked. A relay that serves lessons without the store keeps a pulse on its own disk, and the stop begins after that.
+**Fix:** a stop only bounds the estimate, so the visit is marked. A relay that serves lessons without the store keeps [a pulse for each member](empty-room-billed-until-restart.md) on its own disk, and their stop begins after that.
 
-**Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestAStopBeginsOnlyOnceTheRelayHasStoppedToo` in `internal/control/cluster`.
+**Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` in `internal/control/cluster`.
 
 **Cost:** a small file each 2 s in an outage. The estimate still ends with the quorum if the room's next owner has no `data-dir`, or was itself down from then on.
 

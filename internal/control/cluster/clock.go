@@ -27,9 +27,10 @@ func (c *Cluster) keepTime(ctx context.Context) error {
 func (c *Cluster) noteStart(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*writeWithin)
 	defer cancel()
+	c.ranOn = readOwnPulse(c.config.DataDir)
 	until(ctx, func() bool {
-		stop, err := c.config.Store.Resume(ctx)
-		c.stop = withOwnPulse(stop, c.config.DataDir)
+		var err error
+		c.stop, err = c.config.Store.Resume(ctx)
 		return err == nil && c.keepTime(ctx) == nil
 	})
 }

@@ -99,7 +99,8 @@ type Cluster struct {
 	// yielding is held while the store is asked to yield to another.
 	yielding sync.Mutex
 	// stop is what Store.Resume said. It is set before joined is closed.
-	stop store.Stop
+	stop  store.Stop
+	ranOn ownPulse // of the process before
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.
@@ -175,7 +176,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
-		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulseAlone) })
+		tasks.Go(func() { c.pulseAlone(ctx) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

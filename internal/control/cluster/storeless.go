@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"time"
@@ -12,30 +13,44 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// ownPulseFile has the last time at which this relay served lessons without the store.
 const ownPulseFile = "pulse"
 
+// ownPulse has, by room, when each member was last connected to this relay while it had no store.
+type ownPulse map[string]room.LastSeen
+
 // pulseAlone stands in for the store's pulse. Lessons outlast a quorum, and are billed even if their relays restart before it is back.
-func (c *Cluster) pulseAlone(context.Context) {
-	if ask(c, (*plan.Planner).Storeless) > writeWithin && len(c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() })) > 0 {
-		writeOwnPulse(c.config.DataDir, c.config.Clock.Now())
+func (c *Cluster) pulseAlone(ctx context.Context) {
+	pulse := ownPulse{}
+	every(ctx, store.PulseEvery, func(context.Context) {
+		if ask(c, (*plan.Planner).Storeless) <= writeWithin {
+			clear(pulse)
+			return
+		}
+		for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
+			pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now())
+		}
+		pulse.write(c.config.DataDir)
+	})
+}
+
+func (p ownPulse) note(id string, present room.Presence, at time.Time) {
+	if p[id] == nil {
+		p[id] = room.LastSeen{}
+	}
+	p[id].Note(present.Ready, room.MillisOf(at)) // Clients also has those whose places are only kept
+}
+
+func (p ownPulse) write(dir string) {
+	if dir != "" && len(p) > 0 {
+		text, _ := json.Marshal(p)                                       // it has only strings and numbers
+		_ = durable.WritePrivate(filepath.Join(dir, ownPulseFile), text) // the next is as good
 	}
 }
 
-func writeOwnPulse(dir string, at time.Time) {
+func readOwnPulse(dir string) (p ownPulse) {
 	if dir != "" {
-		_ = durable.WritePrivate(filepath.Join(dir, ownPulseFile), []byte(at.Format(time.RFC3339Nano))) // the next is as good
+		text, _ := os.ReadFile(filepath.Join(dir, ownPulseFile))
+		_ = json.Unmarshal(text, &p) // most nodes have none
 	}
-}
-
-// withOwnPulse takes out of a stop the time for which this relay ran on.
-func withOwnPulse(stop store.Stop, dir string) store.Stop {
-	if dir == "" || stop.Stopped.IsZero() {
-		return stop
-	}
-	text, _ := os.ReadFile(filepath.Join(dir, ownPulseFile)) // most nodes have none
-	if at, err := time.Parse(time.RFC3339Nano, string(text)); err == nil && at.After(stop.Stopped) && at.Before(stop.Resumed) {
-		stop.Stopped = at
-	}
-	return stop
+	return p
 }

@@ -1,26 +1,24 @@
 package cluster
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-func TestAStopBeginsOnlyOnceTheRelayHasStoppedToo(t *testing.T) {
-	stop := store.Stop{Stopped: time.Unix(100, 0), Resumed: time.Unix(900, 0)}
-	for name, test := range map[string]struct{ ranUntil, want int64 }{
-		"it ran on": {500, 500}, "an earlier outage": {50, 100}, "a later outage": {950, 100}, "no outage": {0, 100},
-	} {
-		dir := t.TempDir()
-		if test.ranUntil != 0 {
-			writeOwnPulse(dir, time.Unix(test.ranUntil, 0))
-		}
-		if got := withOwnPulse(stop, dir).Stopped.Unix(); got != test.want {
-			t.Errorf("%s: it begins at %d", name, got)
-		}
-		if got := withOwnPulse(store.Stop{Resumed: stop.Resumed}, dir); !got.Stopped.IsZero() {
-			t.Errorf("%s: an unknown beginning becomes %v", name, got.Stopped)
-		}
+func TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave(t *testing.T) {
+	dir, pulse := t.TempDir(), ownPulse{}
+	if got := readOwnPulse(dir); got != nil {
+		t.Errorf("with no outage it is %v", got)
+	}
+	for i, clients := range [][]string{{"ann/1", "bob/1"}, {"ann/2"}, nil} {
+		pulse.note("maths", room.Presence{Clients: []string{"ann/1", "bob/1"}, Ready: clients}, time.Unix(int64(1+i), 0))
+		pulse.note("art", room.Presence{Ready: []string{"bob/2"}}, time.Unix(int64(1+i), 0))
+		pulse.write(dir)
+	}
+	if got, want := readOwnPulse(dir), (ownPulse{"maths": {"ann": 2000, "bob": 1000}, "art": {"bob": 3000}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("it is %v, want %v", got, want)
 	}
 }

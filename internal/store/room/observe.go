@@ -94,13 +94,13 @@ func (r *Room) extend(s Stay, p Presence, limit, now Millis) (_ Stay, resumed Mi
 			continue
 		}
 		if span.From > s.due() {
-			if s = r.guess(s, last, p.Stop, p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
+			if s = r.guess(s, last, p.stopFor(s.Member), p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
 				return s, span.From
 			}
 		}
 		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
 	}
-	return r.guess(s, last, p.Stop, p.Hearing.unwatched(s.Until, min(limit, now))), never
+	return r.guess(s, last, p.stopFor(s.Member), p.Hearing.unwatched(s.Until, min(limit, now))), never
 }
 
 // guess extends a stay, as an estimate, over the gaps in which the member may have been there unheard. Last is their latest span, if any.

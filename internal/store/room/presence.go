@@ -31,4 +31,24 @@ type Presence struct {
 	Hearing Hearing
 	// Stop is the last time for which the whole cluster seems to have stood still, if any.
 	Stop Span
+	// RanOn has the members whom this relay served without the store before it restarted.
+	RanOn LastSeen
+}
+
+// stopFor leaves out of the Stop the time for which a member stayed on.
+func (p Presence) stopFor(member string) Span {
+	if seen := p.RanOn[member]; seen < p.Stop.Until {
+		p.Stop.From = max(p.Stop.From, seen)
+	}
+	return p.Stop
+}
+
+// LastSeen has when each member was last connected.
+type LastSeen map[string]Millis
+
+// Note takes the clients that are connected at a time.
+func (l LastSeen) Note(clients []string, at Millis) {
+	for _, client := range clients {
+		l[memberOf(client)] = at
+	}
 }
