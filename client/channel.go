@@ -30,7 +30,9 @@ func (c *Client) bondSockets() {
 }
 
 func (s *socket) useChannel(media *connection) {
-	s.via, media.socket = media, s
+	if s.via, media.socket = media, s; s.relay != "" {
+		s.dropTicket()
+	}
 	media.sendValue(s.bond.Opening(s.join.Opening()))
 }
 

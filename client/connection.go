@@ -99,12 +99,13 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 		if err := c.connect(offer); err != nil {
 			return "", err
 		}
-		if c.awaitsRelay {
-			c.hello = protocol.Hello{Password: offer.ICE.Password, SDP: c.local.Marshal(offer)}
-		}
+	}
+	answer := c.local.Marshal(offer)
+	if !c.secured() { // an earlier answer may have been lost with the owner that was to pass it on
+		c.hello = protocol.Hello{Password: offer.ICE.Password, SDP: answer, Version: offer.Version}
 	}
 	c.setLines(offer.Version, linesOf(message))
-	return c.local.Marshal(offer), nil
+	return answer, nil
 }
 
 // chooseTracks gives SSRCs to those of the offer's m-lines that the client has something for.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 )
 
@@ -34,8 +35,13 @@ func (n filteredNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 
 // JoinThrough is Join with each of its connections for signalling wrapped.
 func JoinThrough(ctx context.Context, config Config, wrap func(net.Conn) net.Conn) (*Client, error) {
+	return JoinWrapped(ctx, config, wrap, nil)
+}
+
+// JoinWrapped wraps its Paths too.
+func JoinWrapped(ctx context.Context, config Config, wrap func(net.Conn) net.Conn, filter func(Path) Path) (*Client, error) {
 	network := &systemNetwork{}
-	c, err := New(config, wrappedNetwork{network, wrap})
+	c, err := New(config, filteredNetwork{wrappedNetwork{network, wrap}, filter})
 	if err != nil {
 		return nil, err
 	}
@@ -61,4 +67,9 @@ func PrepareThrough(ctx context.Context, config Config, wrap func(net.Conn) net.
 	network := &systemNetwork{}
 	network.client, _ = New(config, wrappedNetwork{network, wrap})
 	return network.client.prepare(ctx)
+}
+
+// FailFirstStandby makes the client ask for a new connection with that relay.
+func (c *Client) FailFirstStandby() {
+	c.mail.Post(func() { c.step(failover.Event{Kind: failover.Failed, Relay: c.machine.Route().Standbys[0].ID}) })
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -107,6 +108,47 @@ func TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls(t *test
 	cluster, b := stallAfterJoining(t, 5)
 	pause := func(relay string) func() { return cluster.Named(relay).Pause() }
 	b.survives(t, 5, pause)
+}
+
+// socketless loses each request for a WebSocket.
+type socketless struct{ net.Conn }
+
+func (s socketless) Write(request []byte) (int, error) {
+	if bytes.HasPrefix(request, []byte("GET ")) {
+		return len(request), nil
+	}
+	return s.Conn.Write(request)
+}
+
+func TestAnOwnerThatFailsWithAStandbysAnswerIsSurvivedThoughSignallingStalls(t *testing.T) {
+	cluster := startLesson(t, 3)
+	join(t, cluster, "a", true)
+	onOffer := make(chan func(), 1)
+	var givenUp atomic.Bool
+	b := watch(t, cluster, func(ctx context.Context, config client.Config) (*client.Client, error) {
+		return client.JoinWrapped(ctx, config, func(conn net.Conn) net.Conn { return socketless{conn} }, func(path client.Path) client.Path {
+			select {
+			case do := <-onOffer:
+				do()
+				return counted{path, new(atomic.Int64), &givenUp}
+			default:
+			}
+			return path
+		})
+	})
+	b.await(t, "video, for long enough that the standbys are warm", func() bool { return b.frames > 60 })
+	b.survives(t, 1, func(relay string) func() {
+		heal := make(chan func())
+		onOffer <- func() {
+			heal <- cluster.Named(relay).Pause()
+			time.Sleep(50 * time.Millisecond) // until all its threads have stopped
+		}
+		b.FailFirstStandby()
+		return <-heal
+	})
+	if givenUp.Load() {
+		t.Error("it waited out the connection's set-up, and made another")
+	}
 }
 
 // counted is a path that counts the RTP which its client sends, and notes its own end.

@@ -38,8 +38,8 @@ func (c *Client) dial(dial failover.Action) {
 	if join.Prepared != "" {
 		s.useChannel(c.prepared.media)
 	}
-	// A connection's channel carries the dial, but a kept one's relay may have restarted.
-	if carrier := c.connectionWith(c.machine.RelayAt(s.url)); join.Hello && (carrier == nil || carrier.kept && s.url == owner.URL) {
+	// A connection's channel carries the dial once it is up, but a kept one's relay may have restarted.
+	if carrier := c.connectionWith(c.machine.RelayAt(s.url)); join.Hello && (carrier == nil || !carrier.secured() || carrier.kept && s.url == owner.URL) {
 		c.requestTicket(s)
 	}
 	c.running.Go(func() {
@@ -75,8 +75,8 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.epoch = m.Route.Epoch
 		c.showPeople()
 	case protocol.TypeWelcome:
-		if s.relay, c.room, c.member = m.Relay, m.Room, m.Member; m.Connection == s.join.Connection {
-			s.postHello(protocol.Hello{}) // no offer is due
+		if s.relay, c.room, c.member = m.Relay, m.Room, m.Member; m.Connection == s.join.Connection && s.via != nil {
+			s.dropTicket()
 		}
 		c.step(failover.Event{Kind: failover.Welcomed, URL: s.url, Relay: m.Relay, Connection: m.Connection})
 		if media := c.connectionWith(m.Relay); media != nil {

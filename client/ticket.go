@@ -136,3 +136,6 @@ func (s *socket) postHello(hello protocol.Hello) {
 		}()
 	}
 }
+
+// dropTicket is for a socket whose connection is up, so that no hello is due.
+func (s *socket) dropTicket() { s.postHello(protocol.Hello{}) }

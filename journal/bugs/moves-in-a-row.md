@@ -88,7 +88,13 @@ These still need a new connection, whose offer now comes on the owner's channel 
 
 ## On TURN, with every WebSocket stalled
 
-A member on TURN keeps no connection, and gets each new one through the present owner's control channel. If that owner fails before it has passed the answer on, and no WebSocket works either,
-the member waits out the 5 s of that connection's set-up, and resumes by its ticket after 6.7 to 6.9 s. The test in `moves.test.js` began its third fault within 0.3 s of the second resume,
-and met this in 5 of 22 runs on two cores and in one full run. It had waited only for the other member's standbys, and now waits for both members'. The case itself is not mended.
-`web/test/moves.test.js`: "before their standbys are back" plays it, and may fail.
+Fixed. A member on TURN keeps no connection, and gets each new one through the present owner's control channel. If that owner failed before it had passed the answer on, and no WebSocket worked either,
+the member waited out the 5 s of that connection's set-up, and resumed after 6.7 to 6.9 s. A dial that named a connection asked for no ticket, since that connection's channel was to carry it. One that is not up has no channel.
+
+Both clients now ask for a ticket unless the connection is up, and post a hello for each offer until then. A hello names its offer's version, so the relay can take it for a repeated offer too.
+That costs up to six requests for such a dial. An older relay ignores the hello, and waits for the WebSocket as before.
+
+The test in `moves.test.js` had met this in 5 of 22 runs, and had then been made to wait for the member's standbys. That wait is gone, and its WebSockets now stall both ways.
+"so they do if no owner passes their answers on" there, and `TestAnOwnerThatFailsWithAStandbysAnswerIsSurvivedThoughSignallingStalls` in `client`, lose the answer every time.
+
+The first fix changed only the clients. The browser test passed, since its sockets still sent. The Go test showed that the relay took a hello only for a session's first offer.

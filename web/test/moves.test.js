@@ -9,7 +9,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -89,7 +88,7 @@ test("one relay after another is paused, and no signalling gets through", async 
 });
 
 /**
- * Runs in a page, and joins through TURN. From `stall()` on, no socket brings anything.
+ * Runs in a page, and joins through TURN. From `stall()` on, no WebSocket carries anything.
  * @param {{urls: string[], token: string}} member
  */
 async function joinThroughTurn({ urls, token }) {
@@ -100,6 +99,11 @@ async function joinThroughTurn({ urls, token }) {
       super(...args);
       this.addEventListener("message", (event) => stalled && event.stopImmediatePropagation());
     }
+
+    /** @param {Parameters<WebSocket["send"]>[0]} data */
+    send(data) {
+      if (!stalled) super.send(data);
+    }
   };
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
   await lesson.setMicrophone(true);
@@ -107,17 +111,24 @@ async function joinThroughTurn({ urls, token }) {
   Object.assign(window, { lesson, stall: () => (stalled = true) });
 }
 
+/** Runs in a page. No standby gets its answer, as when the owner fails before it has passed that on. */
+function loseAnswersToStandbys() {
+  const { stringify } = JSON;
+  JSON.stringify = (value) => stringify(value?.type === "answer" ? { ...value, standbys: [] } : value);
+}
+
 /**
  * @param {import("node:test").TestContext} t
- * @param {boolean} waits whether each fault waits for the standbys of the member on TURN
+ * @param {() => void} [trouble] runs in the page of the member on TURN
  */
-async function followMovesOnTurn(t, waits) {
+async function followMovesOnTurn(t, trouble = () => {}) {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { id, members: [partner, { urls, token }] } = await cluster.room({}, {});
   const [other, tab] = [await Tab.join(browser, cluster.info.api, partner), await Tab.open(browser, `${cluster.info.api}/operator`)];
   await tab.page.evaluate(joinThroughTurn, { urls, token });
   await Promise.all([other.isWarm(), tab.isWarm()]);
   await tab.page.evaluate("stall()");
+  await tab.page.evaluate(trouble);
 
   for (let fault = 1; fault <= 3; fault++) {
     const owner = await cluster.node(id, "owner");
@@ -126,13 +137,12 @@ async function followMovesOnTurn(t, waits) {
       && (await tab.stats("inbound-rtp", "audio")).some(({ ssrc, packetsReceived }) => packetsReceived > (before.get(ssrc) ?? 0) + 10);
     process.kill(owner.pid, "SIGSTOP");
     await until(`sound after fault ${fault}`, hears, Boolean, RESUME_WITHIN_MS).finally(() => process.kill(owner.pid, "SIGCONT"));
-    // A connection through TURN is never kept, so only the control channel can have brought its successor.
-    await Promise.all([other.isWarm(), waits && tab.isWarm()]);
+    await other.isWarm(); // the member on TURN keeps no connection, and may have no standby yet
   }
 }
 
-test("a member on TURN follows three moves, though no signalling gets through", (t) => followMovesOnTurn(t, true));
-test("so they do if a fault comes before their standbys are back", knownBug("moves-in-a-row"), (t) => followMovesOnTurn(t, false));
+test("a member on TURN follows three moves, though no signalling gets through", (t) => followMovesOnTurn(t));
+test("so they do if no owner passes their answers on", (t) => followMovesOnTurn(t, loseAnswersToStandbys));
 
 test("a former owner that has not heard of the move loses its connections, and is warm again once it has", async (t) => {
   const directory = await mkdtemp(join(tmpdir(), "brightrelay-"));

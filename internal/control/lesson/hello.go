@@ -4,9 +4,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
-// Hello takes the answer to a session's first offer, by whichever way is ahead of its socket. A copy changes nothing.
+// Hello takes a session's first answer, by whichever way is ahead of its socket. A copy changes nothing.
 func (l *Lesson) Hello(s *Session, hello protocol.Hello) {
-	if s.stage == ended || !s.party.AwaitsFirstAnswer() || s.preparedAnswer != "" || !hello.Has(s.media.Transport().ICE.Password) {
+	if s.stage == ended || !s.party.AwaitsFirstAnswer(max(hello.Version, 1)) || s.preparedAnswer != "" || !hello.Has(s.media.Transport().ICE.Password) {
 		return
 	}
 	if s.prepared {

@@ -6,8 +6,10 @@ func (r *Room) Prepare(config Config) *Party { return (&Room{allowed: r.allowed}
 // Adopt is Join for a party from Prepare, before its first answer.
 func (r *Room) Adopt(p *Party) { p.room, r.parties = r, append(r.parties, p) }
 
-// AwaitsFirstAnswer reports whether the party has had just one offer, and has not answered it.
-func (p *Party) AwaitsFirstAnswer() bool { return p.first == nil && p.last.Version == 1 }
+// AwaitsFirstAnswer reports whether the party has answered no offer, and its last has this version.
+func (p *Party) AwaitsFirstAnswer(version int) bool {
+	return p.first == nil && p.last.Version == version
+}
 
 // AssumeAccepted does not wait for the client to accept the last offer's streams, which saves a round trip: see track.View.Early. It is only for
 // one whose m-lines were all idle. That drops what comes too soon, where another might play it as somebody else's.

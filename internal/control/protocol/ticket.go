@@ -19,11 +19,13 @@ const (
 // KindHello has a Hello.
 const KindHello Kind = 16
 
-// Hello is the answer to a connection's first offer, sent outside its socket.
+// Hello is a connection's first answer, sent outside its socket.
 type Hello struct {
 	// Password is the offer's ICE password. No packet has it, so it shows that the sender was given the offer.
 	Password string
 	SDP      string
+	// Version is that of the offer's SDP. Zero stands for the first.
+	Version int
 }
 
 // Has reports whether that is its Password.
@@ -33,13 +35,13 @@ func (h Hello) Has(password string) bool {
 
 // Marshal returns it as an Envelope's value.
 func (h Hello) Marshal() []byte {
-	return Envelope{Kind: KindHello, Body: []byte(h.Password + " " + h.SDP)}.Marshal()
+	return Envelope{Kind: KindHello, Number: uint32(h.Version), Body: []byte(h.Password + " " + h.SDP)}.Marshal()
 }
 
-// ParseHello reads such an Envelope's Body.
-func ParseHello(body []byte) Hello {
-	password, sdp, _ := strings.Cut(string(body), " ")
-	return Hello{password, sdp}
+// ParseHello reads such an Envelope.
+func ParseHello(e Envelope) Hello {
+	password, sdp, _ := strings.Cut(string(e.Body), " ")
+	return Hello{password, sdp, int(e.Number)}
 }
 
 // PostURL returns the address to which the dial is posted, at the node with the given base URL.

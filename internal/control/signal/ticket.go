@@ -95,7 +95,7 @@ func (h *Hub) ServeHello(w http.ResponseWriter, r *http.Request) {
 	// Each dial has one turn, since a short hello can inflate to the full limit.
 	if b, _ := h.bondOf(p.join, false); b != nil && !b.hadHello.Swap(true) {
 		if e, err := protocol.ParseEnvelope(p.rest); err == nil && e.Kind == protocol.KindHello {
-			go h.with(p.claims.Room, func(l *lesson.Lesson) { l.HelloOf(p.claims.Member, protocol.ParseHello(e.Body)) }) // as in accept
+			go h.with(p.claims.Room, func(l *lesson.Lesson) { l.HelloOf(p.claims.Member, protocol.ParseHello(e)) }) // as in accept
 		}
 	}
 	p.reply()
@@ -103,7 +103,7 @@ func (h *Hub) ServeHello(w http.ResponseWriter, r *http.Request) {
 
 func (c *controlChannel) hello(e protocol.Envelope) (ok bool) {
 	if ok = c.opens.Allow(); ok {
-		c.runner.step(func(l *lesson.Lesson) { l.Hello(c.session, protocol.ParseHello(e.Body)) })
+		c.runner.step(func(l *lesson.Lesson) { l.Hello(c.session, protocol.ParseHello(e)) })
 	}
 	return ok
 }

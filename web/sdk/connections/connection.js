@@ -62,7 +62,7 @@ export class Connection {
   onEnvelope = () => {};
   /** Called when `receivers` has changed with no call of `answer`. */
   onReceivers = () => {};
-  /** @type {(hello: Envelope, sdp: string) => void} takes the first answer, if the connection has a control channel */
+  /** @type {(hello: Envelope, sdp: string) => void} takes each answer until the connection is up, if it has a control channel */
   onHello = () => {};
 
   #peer;
@@ -346,8 +346,9 @@ export class Connection {
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
-    const first = !this.#negotiated && this.#channel && this.#peer.localDescription?.sdp;
-    if (first) this.onHello(helloOf(offer.sdp ?? "", first), first);
+    // An earlier answer may have been lost with the owner that was to pass it on.
+    const hello = !this.up && this.#channel && this.#peer.localDescription?.sdp;
+    if (hello) this.onHello(helloOf(offer.sdp ?? "", hello), hello);
     await this.#publisher.answered();
     [this.#negotiated, this.#offer] = [true, offer];
     this.answeredAt = Math.min(this.answeredAt, performance.now());

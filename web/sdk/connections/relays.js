@@ -337,9 +337,9 @@ export class Relays {
       this.#dialler.dial(socket);
       this.#sockets.set(url, socket);
       if (prepared) socket.usePrepared(prepared);
-      // A connection's channel carries the dial, but a kept one's relay may have restarted.
+      // A connection's channel carries the dial once it is up, but a kept one's relay may have restarted.
       const carrier = this.#connectionAt(url);
-      if (!carrier || (carrier.kept && url === this.#machine.ownerURL)) socket.requestTicket(this.#dialler.tickets);
+      if (!carrier?.up || (carrier.kept && url === this.#machine.ownerURL)) socket.requestTicket(this.#dialler.tickets);
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
       if (!this.#stopTicker) throw error;

@@ -93,6 +93,7 @@ export class Socket {
    */
   useChannel(send) {
     if (this.#toChannel) return;
+    if (this.relay) this.ticket?.settle();
     this.#toChannel = (kind, number, body) => send({ kind, socket: this.id, number, body });
     this.#toChannel(OPEN, this.#carriers.received, `${this.#credentials.token} ${this.#credentials.query}`);
   }
@@ -157,8 +158,8 @@ export class Socket {
   /** @param {string} welcomed if that is not the connection which the dial named, the socket needs the new one's channel */
   #settleConnection(welcomed) {
     const named = new URLSearchParams(this.#credentials.query).get("prepared") ?? this.connection;
-    if (welcomed === named) this.ticket?.settle();
-    else if (named) this.#toChannel = this.#carriers.channel = undefined;
+    if (welcomed === named && this.#toChannel) this.ticket?.settle();
+    if (welcomed !== named && named) this.#toChannel = this.#carriers.channel = undefined;
   }
 
   /** Closes the WebSocket without a report, so that another may be opened. */

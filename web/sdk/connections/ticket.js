@@ -3,6 +3,7 @@
 // The answer to that offer then goes ahead of the socket, as a hello. See journal/tickets.md.
 
 import { Envelopes } from "./envelopes.js";
+import { versionOf } from "./lines.js";
 
 /** @import { Envelope } from "./envelopes.js" */
 /** @import { Socket } from "./socket.js" */
@@ -102,10 +103,10 @@ export class Ticket {
 }
 
 /**
- * @param {string} offer the SDP of a connection's first
+ * @param {string} offer the SDP of one for a connection that is not up
  * @param {string} answer
  * @returns {Envelope}
  */
 export function helloOf(offer, answer) {
-  return { kind: HELLO, socket: 0, number: 0, body: `${/^a=ice-pwd:(.*)/m.exec(offer)?.[1]} ${answer.replace(/^a=candidate:.*\r\n/gm, "")}` };
+  return { kind: HELLO, socket: 0, number: versionOf(offer), body: `${/^a=ice-pwd:(.*)/m.exec(offer)?.[1]} ${answer.replace(/^a=candidate:.*\r\n/gm, "")}` };
 }
