@@ -40,7 +40,7 @@ func batchOps(b room.Batch) []*pb.RequestOp {
 		return nil
 	}
 	value, _ := json.Marshal(b) // it has only plain fields
-	return []*pb.RequestOp{putOp(fmt.Sprintf("%s%016d/%s", layout.Backlog, b.Events[0].Number, b.Outbox), value)}
+	return []*pb.RequestOp{putOp(fmt.Sprintf("%s%016d/%s", layout.Backlog, b.Events[0].Number, b.Outbox), checksum.WithSpare(value))}
 }
 
 // AddToBacklog stores events that need no room's record.
@@ -70,9 +70,15 @@ func (s *Store) Backlog(ctx context.Context, from string, limit int) (page Backl
 	return page, nil
 }
 
-// decodeBatch corrects a flipped bit, since nothing can make a lost event again.
+// decodeBatch repairs what it can, since nothing can make a lost event again. An earlier release's batch has no spare.
 func decodeBatch(kv *mvccpb.KeyValue) (StoredBatch, error) {
 	b := StoredBatch{Key: string(kv.Key), Revision: kv.ModRevision}
+	if verify(kv) != nil {
+		if whole, ok := checksum.Recover(kv.Value); ok {
+			err := json.Unmarshal(whole, &b)
+			return b, err
+		}
+	}
 	err := unmarshal(&mvccpb.KeyValue{Key: kv.Key, Value: checksum.Correct(kv.Key, kv.Value)}, func(value []byte) error { return json.Unmarshal(value, &b) })
 	return b, err
 }

@@ -1,6 +1,6 @@
 # A damaged batch of the backlog was lost
 
-**State:** Fixed for one flipped bit. Open for worse damage, where the store has only one copy.
+**State:** Fixed, unless the damage hits both of a batch's copies, or an earlier release stored it. A store with one copy on one disk cannot outlast every fault of that disk.
 
 **Found by:** a model tester.
 
@@ -8,11 +8,12 @@
 
 **Cause:** the reader passed over it. With an external etcd or a store of one, no other member answers for it.
 
-**Fix:** a single flipped bit in its value is found by the checksum and corrected, in batches of up to 64 KiB. Any other damaged batch is logged in full, counted as dropped, and deleted. `GET attendance` still has its visits, unless the room was deleted.
+**Fix:** each batch carries a compressed copy of itself, and each of the two has its own sum, which leaves out the key. Either is enough, whatever has become of the other. Earlier releases pass over the extra field.
+In a batch without one, a single flipped bit is found by the checksum and corrected. A batch that is past repair is logged in full, counted as dropped, and deleted. `GET attendance` still has its visits, unless the room was deleted.
 
-**Test:** `TestTheBacklogIsCountedWholeAndOutlastsAFlippedBit` in `internal/store`, and `TestABatchThatIsPastRepairCountsAsLost` in `internal/egress/events`.
-`TestADamagedByteIsCorrected` in `internal/store/checksum` is expected to fail.
+**Test:** `TestABatchOutlastsTheLossOfEitherEndAndOfItsKey` and `TestTheBacklogIsCountedWholeAndOutlastsAFlippedBit` in `internal/store`, and `TestABatchThatIsPastRepairCountsAsLost` in `internal/egress/events`.
+`TestASpareOutlastsDamageAnywhere` in `internal/store/checksum` wipes every run of a record's bytes. It also shows what stays lost.
 
-**Cost:** none for a sound batch.
+**Cost:** the backlog takes more of the store, by the compressed copy in base64.
 
-**What failed:** nothing was tried in vain.
+**What failed:** on paper, searching for a whole byte as for a bit. A batch of 64 KiB has 2^24 such repairs, so worse damage would pass a sum of 32 bits once in 256 times, as a wrong bill.

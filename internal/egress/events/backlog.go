@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxStored batches, about one for each lesson, take under 1 GB of the store. Past that the oldest are dropped.
+	// MaxStored batches, about one for each lesson, take under 1.5 GB of the store. Past that the oldest are dropped.
 	MaxStored = 1_000_000
 
 	// A page each pollEvery is over 10,000 events a second.

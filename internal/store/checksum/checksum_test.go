@@ -27,3 +27,18 @@ func TestEveryFlippedBitIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareOutlastsDamageAnywhere(t *testing.T) {
+	sound := Add([]byte(key), WithSpare([]byte(object)))
+	spareAt := bytes.Index(sound, []byte(gzipOpening))
+	for from := range sound {
+		for until := from + 1; until <= len(sound); until++ {
+			damaged := bytes.Clone(sound)
+			clear(damaged[from:until])
+			hitsBoth := from < spareAt-len(spareOpening)-1 && until > spareAt
+			if got, ok := Recover(damaged); ok == hitsBoth || ok && string(got) != object {
+				t.Fatalf("%q gives %q, %v", damaged, got, ok)
+			}
+		}
+	}
+}

@@ -66,12 +66,12 @@ func (r Room) BillBytes() int {
 	return bytesOf(r.Attendance.Stays) + r.LastEvents().Bytes()
 }
 
-// Bytes is about the most that a batch takes in JSON.
+// Bytes is about the most that a batch takes in the store, with its compressed spare.
 func (b Batch) Bytes() (size int) {
 	for _, e := range b.Events {
 		size += eventBytes + len(b.Room) + len(b.Outbox) + len(e.Member) + len(e.Location) + bytesOf(e.Stays)
 	}
-	return size
+	return size + size/2
 }
 
 func bytesOf(stays []Stay) (size int) {
