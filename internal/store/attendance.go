@@ -44,6 +44,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	after.Track(before, s.now())
 	writes = s.trackTake(before, after)
 	after.Outbox.On = after.Outbox.On && a.Started != 0
+	after.Outbox.LessonReports = after.Outbox.LessonReports && after.Outbox.On
 	if a.Pages < before.Attendance.Pages {
 		writes = append(writes, dropPagesOp(after.ID, a.Pages))
 	}

@@ -1,6 +1,6 @@
 # A restore lengthened finished visits in rooms that it kept
 
-**State:** fixed for a store's own backup, and open for the cases under Cost. No release has it: it came with the fix of [backups-drop-bills](backups-drop-bills.md).
+**State:** fixed. No release has it: it came with the fix of [backups-drop-bills](backups-drop-bills.md).
 
 **Found by:** a model tester of that fix.
 
@@ -8,10 +8,11 @@
 
 **Cause:** a backup extends each open visit to its own time. A restore took the longer of two estimates, though the room's owner had seen the visit end.
 
-**Fix:** a store's own backup corrects no visit of a room that has not been restored since. The epoch shows that.
+**Fix:** an estimated visit records whether a packet ended it. Such an end beats a guessed one, whichever of the store and the backup has it.
+Visits that a952c4fe ended have no such mark. So, as a second rule, a store's own backup corrects no visit of a room that has not been restored since. The epoch shows that.
 
-**Test:** `TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw` in `internal/store/room`. `TestAnUnrecognisedBackupLengthensNoVisit` is expected to fail.
+**Test:** `TestAnUnrecognisedBackupLengthensNoVisit` and `TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw` in `internal/store/room`.
 
-**Cost:** none. The longer estimate still wins for a backup that the store does not recognise, as the store may be a snapshot, and in a room that has been restored or has gone 1,000 epochs further.
+**Cost:** one field in an estimated visit. Between two ends that are both guessed, or unmarked, the later still wins.
 
-**What failed:** on paper, going by the room's identity. A room keeps that if it is restored while its deletion is pending.
+**What failed:** the second rule came first and alone. It asked which copy was later, which an unrecognised backup cannot say. On paper, going by the room's identity. A room keeps that if it is restored while its deletion is pending.

@@ -1,6 +1,6 @@
 # A stop of the cluster ended a visit as exact
 
-**State:** Fixed. No release has it. The short estimate that Cost gives is open, and no test plays it.
+**State:** Fixed. No release has it. Open for relays with no `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind.
 
 **Found by:** a model tester of fixes.
 
@@ -12,6 +12,6 @@
 
 **Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` in `internal/control/cluster`.
 
-**Cost:** a small file each 2 s in an outage. The estimate still ends with the quorum if the room's next owner has no `data-dir`, or was itself down from then on.
+**Cost:** a small file each 2 s in an outage. If the room's next owner has no such file, the rest is [a further visit](cut-off-time-is-not-billed.md), once the first owner is back.
 
 **What failed:** nothing was tried in vain.

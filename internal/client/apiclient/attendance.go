@@ -3,7 +3,6 @@ package apiclient
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -50,7 +49,7 @@ func StayOf(s room.Stay) Stay {
 	return Stay{From: s.From.Time(), Until: s.Until.Time(), Ongoing: !s.Final, Estimated: s.Estimated}
 }
 
-// AttendanceOf sorts stored stays by member, and then by time.
+// AttendanceOf sorts stored stays by member. Every release must render a stored event alike.
 func AttendanceOf(stays []room.Stay) Attendance {
 	all, places := Attendance{Members: []MemberAttendance{}}, map[string]int{}
 	var sums []time.Duration
@@ -63,9 +62,6 @@ func AttendanceOf(stays []room.Stay) Attendance {
 		m, stay := &all.Members[i], StayOf(s)
 		sums[i] += stay.Until.Sub(stay.From)
 		m.Stays, m.Seconds = append(m.Stays, stay), int(sums[i].Round(time.Second).Seconds())
-	}
-	for _, m := range all.Members {
-		slices.SortStableFunc(m.Stays, func(a, b Stay) int { return a.From.Compare(b.From) })
 	}
 	return all
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // moveWithin is how long a read of attendance waits for a room's next owner.
@@ -46,5 +47,5 @@ func (s *server) readAttendance(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return apiclient.AttendanceOf(append(earlier, latest...)), nil
+	return apiclient.AttendanceOf(room.InOrder(append(earlier, latest...))), nil
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -113,50 +112,6 @@ func (c *Cluster) awaitBill(ctx context.Context, r room.Room) {
 	for r.Closed && r.Attendance.AnyoneThere() && wait.Sleep(ctx, checkAgainAfter) {
 		r, _ = c.config.Store.Get(ctx, r.ID) // the deletion stands, so an error only ends the wait
 	}
-}
-
-// lateVisits is what this relay heard in a room that it has lost, and that the store may lack.
-type lateVisits struct {
-	of    room.Room
-	spans []room.Span
-}
-
-// keepUnbilled comes before a record is applied. A relay that was cut off may have served a room long after it moved.
-func (c *Cluster) keepUnbilled(next room.Room) {
-	owned := c.ownedRecord(next.ID)
-	if len(owned.Attendance.Stays) == 0 || owned.Tenure() == next.Tenure() {
-		return
-	}
-	spans := owned.Unstored(c.config.Hub.Presence(next.ID).Hearing)
-	if next = next.Clone(); next.AddLate(spans, nil) {
-		c.unbilled.Store(&lateVisits{owned, spans}, nil)
-	}
-}
-
-// billLate stores what keepUnbilled has kept. What fails waits for the next round.
-func (c *Cluster) billLate(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, writeWithin)
-	defer cancel()
-	var all []*lateVisits
-	for late := range c.unbilled.Range {
-		all = append(all, late.(*lateVisits))
-	}
-	inParallel(all, func(late *lateVisits) {
-		_, err := c.config.Store.Update(ctx, late.of.ID, func(r *room.Room) error {
-			if !r.IsSame(late.of) {
-				return store.ErrNotFound
-			}
-			earlier, err := c.config.Store.EarlierStays(ctx, *r, 0)
-			r.AddLate(late.spans, earlier)
-			return err
-		})
-		if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) {
-			c.unbilled.Delete(late)
-		}
-		if err != nil {
-			c.count("writes_failed", 1)
-		}
-	})
 }
 
 // endStranded ends the lessons among some rooms that no owner will end. Dead remembers the verdicts on relays.

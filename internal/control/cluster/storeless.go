@@ -13,24 +13,43 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-const ownPulseFile = "pulse"
+// Lessons outlast a quorum or a cut. These files let them be billed even if their relay restarts before the store is back.
+const ownPulseFile, unbilledFile = "pulse", "unbilled"
 
 // ownPulse has, by room, when each member was last connected to this relay while it had no store.
 type ownPulse map[string]room.LastSeen
 
-// pulseAlone stands in for the store's pulse. Lessons outlast a quorum, and are billed even if their relays restart before it is back.
+// pulseAlone stands in for the store's pulse, and keeps on disk the visits that the store may lack.
 func (c *Cluster) pulseAlone(ctx context.Context) {
-	pulse := ownPulse{}
+	pulse, hasSaved := ownPulse{}, c.recallUnbilled()
 	every(ctx, store.PulseEvery, func(context.Context) {
+		var visits []lateVisits
 		if ask(c, (*plan.Planner).Storeless) <= writeWithin {
 			clear(pulse)
-			return
+		} else {
+			for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
+				pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now())
+				if late := c.unstored(c.ownedRecord(id)); len(late.Spans) > 0 {
+					visits = append(visits, late)
+				}
+			}
 		}
-		for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
-			pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now())
+		for late := range c.unbilled.Range {
+			visits = append(visits, *late.(*lateVisits))
 		}
-		pulse.write(c.config.DataDir)
+		if pulse.write(c.config.DataDir); hasSaved || len(visits) > 0 {
+			hasSaved = writeOwn(c.config.DataDir, unbilledFile, visits) != nil || len(visits) > 0
+		}
 	})
+}
+
+// recallUnbilled takes over the visits that the process before had saved, and reports whether there are any.
+func (c *Cluster) recallUnbilled() bool {
+	saved := readOwn[[]lateVisits](c.config.DataDir, unbilledFile)
+	for _, late := range saved {
+		c.unbilled.Store(&late, nil)
+	}
+	return len(saved) > 0
 }
 
 func (p ownPulse) note(id string, present room.Presence, at time.Time) {
@@ -41,16 +60,25 @@ func (p ownPulse) note(id string, present room.Presence, at time.Time) {
 }
 
 func (p ownPulse) write(dir string) {
-	if dir != "" && len(p) > 0 {
-		text, _ := json.Marshal(p)                                       // it has only strings and numbers
-		_ = durable.WritePrivate(filepath.Join(dir, ownPulseFile), text) // the next is as good
+	if len(p) > 0 {
+		_ = writeOwn(dir, ownPulseFile, p) // the next is as good
 	}
 }
 
-func readOwnPulse(dir string) (p ownPulse) {
-	if dir != "" {
-		text, _ := os.ReadFile(filepath.Join(dir, ownPulseFile))
-		_ = json.Unmarshal(text, &p) // most nodes have none
+func readOwnPulse(dir string) ownPulse { return readOwn[ownPulse](dir, ownPulseFile) }
+
+func writeOwn(dir, name string, value any) error {
+	if dir == "" {
+		return nil
 	}
-	return p
+	text, _ := json.Marshal(value) // it has only plain fields
+	return durable.WritePrivate(filepath.Join(dir, name), text)
+}
+
+func readOwn[T any](dir, name string) (value T) {
+	if dir != "" {
+		text, _ := os.ReadFile(filepath.Join(dir, name))
+		_ = json.Unmarshal(text, &value) // most nodes have none
+	}
+	return value
 }

@@ -166,7 +166,9 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 	case e.Type == room.LessonEnded:
 		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
 	case e.Type == room.ReportReady:
-		data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())) + "&lesson=true"
+		if data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())); e.OfLesson {
+			data.Location += "&lesson=true"
+		}
 	case len(e.Stays) > 0:
 		data.Stay = new(apiclient.StayOf(e.Stays[0]))
 	}

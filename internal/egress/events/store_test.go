@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,6 +83,23 @@ func TestAWeeklyRoomKeepsItsSizeItsAttendanceAndItsEvents(t *testing.T) {
 	}
 	if len(ids) != 5*(weeks+1) {
 		t.Errorf("the backlog has %d events", len(ids))
+	}
+}
+
+func TestAnEventHasOneBodyWhileAnOlderNodeMayRepeatIt(t *testing.T) {
+	for version, selects := range map[compat.Version]bool{2: false, 3: true} {
+		ctx, s := t.Context(), openStore(t, store.Config{Delivered: func(string, uint64) bool { return false }}, version)
+		must(s.Upsert(ctx, "maths", create))
+		must(s.Update(ctx, "maths", join("ann/1")))
+		must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
+		events := must(s.Backlog(ctx, "", pageSize)).Batches[0].Events
+		if last := render("maths", "", events[len(events)-1]); last.Type != "report.ready" || strings.Contains(string(last.Data), "lesson=true") != selects {
+			t.Errorf("at version %d, %s has %s", version, last.Type, last.Data)
+		}
+	}
+	bill := render("maths", "", room.Event{Type: room.LessonEnded, Stays: []room.Stay{{Member: "ann", From: 9000, Until: 9000}, {Member: "ann", From: 1000, Until: 1000}}})
+	if text := string(bill.Data); strings.Index(text, ":09Z") > strings.Index(text, ":01Z") {
+		t.Errorf("the visits are not as stored: %s", text)
 	}
 }
 

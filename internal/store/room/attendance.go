@@ -42,6 +42,8 @@ type Stay struct {
 	// Until is when they were last known to be there.
 	Until     Millis `json:"until"`
 	Estimated bool   `json:"estimated,omitempty"`
+	// EndHeard says that an estimate was followed by packets, so that Until is exact.
+	EndHeard bool `json:"end_heard,omitempty"`
 	// Opened is when they last came. It is zero once they have gone.
 	Opened Millis `json:"opened,omitempty"`
 	// Due, unless zero, is when the first packet must have come if that is sooner than LeaveAfter. A later one begins another stay.
@@ -54,6 +56,9 @@ type Stay struct {
 
 // Open reports whether the member is there, as far as the record knows.
 func (s Stay) Open() bool { return s.Opened != 0 }
+
+// hasExactEnd is false for an open stay, which a backup extends.
+func (s Stay) hasExactEnd() bool { return !s.Open() && (!s.Estimated || s.EndHeard) }
 
 func (s Stay) empty() bool { return s.Until == s.From }
 
@@ -72,6 +77,12 @@ func (s Stay) leftAt() Millis {
 		return barred
 	}
 	return min(s.Until.add(LeaveAfter), barred)
+}
+
+// InOrder sorts stays by their starts, in place. A relay that was cut off stores some late.
+func InOrder(stays []Stay) []Stay {
+	slices.SortStableFunc(stays, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
+	return stays
 }
 
 // Attendance is that of the running lesson, or else of the last one.
@@ -156,8 +167,9 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
-	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: r.Attendance.finished()})
-	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Started: r.Attendance.Started}) // the API also reads what relays have yet to write
+	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: InOrder(r.Attendance.finished())})
+	// The report is ready at once, since the API also reads what relays have yet to write.
+	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})
 	r.Attendance.Started, r.Outbox.Lesson = 0, 0
 }
 

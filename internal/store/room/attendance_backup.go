@@ -26,7 +26,7 @@ func toRestore(saved []Stay) []Stay {
 }
 
 func (s Stay) restored() Stay {
-	return Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), Final: true}
+	return Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), EndHeard: s.EndHeard && !s.Open(), Final: true}
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.
@@ -93,9 +93,9 @@ func (a *Attendance) mend(pages [][]Stay, saved []Stay, wentOn bool) (missing []
 // knowsMoreThan compares a backup's stay with the same one as it is stored. Either may be the later.
 func (s Stay) knowsMoreThan(stored Stay) bool {
 	if s.Until <= stored.Until {
-		return s.Final && !s.Estimated && stored.Estimated
+		return s.Final && (!s.Estimated && stored.Estimated || s.hasExactEnd() && !stored.hasExactEnd())
 	}
-	return stored.Estimated || !s.restored().Estimated || s.Opened > stored.Until
+	return !stored.hasExactEnd() || s.hasExactEnd() || s.Opened > stored.Until
 }
 
 // latest returns those of a backup's stays that were in the record.

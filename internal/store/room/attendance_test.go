@@ -408,7 +408,7 @@ func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
 	}
 	c.leave("ann/2")
 	c.pass(20)
-	if got := c.events(); !strings.Contains(got, "ended 100 [ann 0-100~]") || !strings.HasSuffix(got, "ended 321 [ann 301-321] [ann 100-300]") {
+	if got := c.events(); !strings.Contains(got, "ended 100 [ann 0-100~]") || !strings.HasSuffix(got, "ended 321 [ann 100-300] [ann 301-321]") {
 		t.Error(got)
 	}
 }

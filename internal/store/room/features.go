@@ -12,6 +12,9 @@ var Permissions = compat.Feature{Name: "a member's may_publish or waiting", Sinc
 // Denials is the feature of a member's Denials. A client that came from an older relay would take a count for a new mute.
 var Denials = compat.Feature{Name: "counting denials", Since: 3}
 
+// LessonReports is the feature of an event's OfLesson. An older node would repeat the event with another body.
+var LessonReports = compat.Feature{Name: "a lesson's own report", Since: 3}
+
 // feature is something in a room's record that an older relay would ignore or misread.
 // A plain new field is none, since every node writes back those that it does not know.
 type feature struct {

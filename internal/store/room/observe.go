@@ -98,6 +98,7 @@ func (r *Room) extend(s Stay, p Presence, limit, now Millis) (_ Stay, resumed Mi
 				return s, span.From
 			}
 		}
+		s.EndHeard = s.EndHeard || s.Estimated && min(span.Until, limit) > s.Until
 		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
 	}
 	return r.guess(s, last, p.stopFor(s.Member), p.Hearing.unwatched(s.Until, min(limit, now))), never
@@ -114,7 +115,7 @@ func (r *Room) guess(s Stay, last, stop Span, gaps []Span) Stay {
 			if stopped := max(stop.From, gap.From); stop.Until > stopped.add(LeaveAfter) {
 				gap.Until = min(gap.Until, stopped)
 			}
-			s.Until, s.Estimated = r.estimate(s, gap.Until), true
+			s.Until, s.Estimated, s.EndHeard = r.estimate(s, gap.Until), true, false
 		}
 	}
 	return s
@@ -176,25 +177,3 @@ func (r *Room) replay(unstored []Stay, at time.Time) {
 	}
 	r.settle(never, func(s Stay) bool { return r.hasLeft(s, at) })
 }
-
-// AddLate bills what a former owner heard while it was cut off, and reports whether there was any.
-// Earlier are the stays of the room's pages. A client's connection outlasts a move by some seconds, so only longer times count.
-func (r *Room) AddLate(spans []Span, earlier []Stay) (added bool) {
-	var visits Hearing
-	for _, span := range spans {
-		visits.Hear(Span{Member: span.Member, From: span.From, Until: span.Until})
-	}
-	for _, span := range visits.Spans {
-		for _, part := range unbilled(span, slices.Concat(earlier, r.Attendance.Stays)) {
-			if part.Until > part.From.add(LeaveAfter) {
-				r.begin(Stay{Member: span.Member, From: part.From, Until: part.Until, Barred: part.Until})
-				added = true
-			}
-		}
-	}
-	r.settle(never, func(s Stay) bool { return added && !s.Open() && s.Barred != 0 })
-	return added
-}
-
-// Unstored returns what an owner has heard since its last write.
-func (r Room) Unstored(h Hearing) []Span { return cut(h.Spans, 0, r.Attendance.Observed) }

@@ -35,6 +35,8 @@ type Event struct {
 	Started  Millis `json:"started,omitempty"`
 	Stays    []Stay `json:"stays,omitempty"`
 	Location string `json:"location,omitempty"`
+	// OfLesson has a report's path select the lesson, and not all of its period.
+	OfLesson bool `json:"of_lesson,omitempty"`
 }
 
 // Outbox holds a room's events until they are known to be delivered.
@@ -45,6 +47,8 @@ type Outbox struct {
 	Last   uint64  `json:"last,omitempty"`
 	// Lesson is the number of the running lesson's LessonStarted.
 	Lesson uint64 `json:"lesson,omitempty"`
+	// LessonReports says that the cluster has that feature.
+	LessonReports bool `json:"lesson_reports,omitempty"`
 	// Restored are a backup's events, which the change in hand has brought back. The store writes them with it.
 	Restored Batch `json:"-"`
 

@@ -120,6 +120,27 @@ func TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw(t *testing.T) {
 	}
 }
 
+func TestAnUnrecognisedBackupLengthensNoVisit(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.pass(20)
+	c.move()
+	c.pass(10)
+	c.quiet("ann", 10)
+	guessed := c.room.Clone().ForBackup(nil, c.now)
+	c.quiet("ann", 30)
+	r := restoredRoom{Room: c.room.Clone()}
+	if r.take(t, guessed); !slices.Equal(r.Attendance.Stays, c.room.Attendance.Stays) || !strings.HasSuffix(c.events(), "[ann 0-30~]") {
+		t.Errorf("%s became %+v", c.events(), r.Attendance.Stays)
+	}
+	final := c.room.Clone().ForBackup(nil, c.now)
+	for _, order := range [][]Room{{guessed, final}, {final, guessed}} {
+		var rebuilt restoredRoom
+		rebuilt.take(t, order...)
+		rebuilt.expect(t, final)
+	}
+}
+
 func TestALessonFromBeforeAStopTakesInNoNewOne(t *testing.T) {
 	for client, bills := range map[string]int{"ann/1": 1, "ann/2": 2, "bob/1": 2} {
 		c := newClass()

@@ -80,7 +80,7 @@ func (r *Room) releasedSince(before *Room) bool {
 
 func (r *Room) closedByEstimate(s Stay, now Millis) Stay {
 	if s.Open() {
-		s.Until, s.Estimated, s.Opened = r.estimate(s, now), true, 0
+		s.Until, s.Estimated, s.EndHeard, s.Opened = r.estimate(s, now), true, false, 0
 	}
 	return s
 }
