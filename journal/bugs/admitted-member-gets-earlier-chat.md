@@ -12,6 +12,6 @@
 
 **Test:** `TestAMessageReachesItsFirstAudienceAndNobodyElse`, which is seeded and has a model, and `TestASenderCarriesTheAudienceToARelayThatKnowsNothing` in `internal/control/message`.
 
-**Cost:** A few bytes to each sender when someone comes, and in each mirror of a room that has had messages. A message of a dead relay's last 4 s may have no note. It is then like one that was still on its way, and goes to whoever is there when its sender reaches the next relay. So does an older client's after a cold failover.
+**Cost:** A few bytes to each sender when someone comes, and in each mirror of a room that has had messages. A message of a dead relay's last 4 s may have no note, and [goes by its age](last-messages-reach-newcomers.md). After a cold failover, an older client's goes to whoever is there.
 
 **What failed:** Comparing a repost's age with times of admission was ruled out by reasoning. It needs a margin for clocks and delays, and within that it must either fail good sends or leak. A first version noted audiences only at the periodic update, and an existing test showed it skipping a member who had just been let in.

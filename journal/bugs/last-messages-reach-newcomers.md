@@ -1,17 +1,21 @@
-# A dead relay's last messages can reach someone who came just after them
+# A dead relay's last messages reached someone who came just after them
 
-**State:** open
+**State:** fixed
 
 **Found by:** A model, by reasoning about [the fix for audiences](admitted-member-gets-earlier-chat.md).
 
-**How it showed:** A relay takes a message and dies within 4 s, before its outcome. Someone is let in or reloads on the next relay before the sender gets there, and receives it. A model tester saw it once on real processes: a member who was let in 0.3 s after a kill got 23 messages from the 3.2 s before it.
+**How it showed:** A relay took a message and died within 4 s, before its outcome. Someone was let in or reloaded on the next relay before the sender got there, and received it. A model tester saw it once on real processes: a member who was let in 0.3 s after a kill got 23 messages from the 3.2 s before it.
 
-**Cause:** The relay had not yet noted that message's audience, so the next cannot tell it from one that was still on its way.
+**Cause:** The relay had not yet noted that message's audience, so the next could not tell it from one that was still on its way.
 
-**Fix:** None yet. To try: have a repost say its age, and leave out only clients that came well after that. Or have a relay note at once only those who wait, since an admission is not acknowledged while a sender is with a former owner.
+**Fix:** Before it posts again, a sender says how old its messages are, and the relay leaves out whoever came since. That needs no margin: a delay makes a message look younger, so nobody who was owed it is left out. If a delay could have hidden a newcomer, the relay asks for fresher ages, up to three times. After that the message counts as having been on its way for the shortest of those trips, as it would with no fault.
 
-**Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` in `internal/control/message`, which is expected to fail.
+An owner knows exactly when someone came to it. For an earlier coming it has only the record's attendance, or the age in a mirror, and those may be late. A message that they place just before the coming is not delivered, and its sender is told `undelivered`. So doubt costs neither a leak nor a silent loss.
 
-**Cost:** None.
+**Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` and `TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage` in `internal/control/message`, and the cases "across a death" of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`.
 
-**What failed:** Noting each audience at once was ruled out by reasoning. A former owner that has not heard of the move knows too few clients, and its note would have a message confirmed that a newcomer was owed.
+**Cost:** One small value at each new connection. If someone came at about the time of a pending message, its sender's messages to them wait up to three more round trips. Older relays ignore the value. A sender of version 0.5 gives no ages, so its messages of a relay's last 4 s can still reach a newcomer. So can any, if a page reloads on a second relay that dies before the sender or a mirror has reached it.
+
+**What failed:** Noting each audience at once was ruled out by reasoning. A former owner that has not heard of the move knows too few clients, and the note can die with the relay. Ages had been ruled out for needing a margin, which was wrong where one relay's clock dates both events. One report of ages is not enough: it can wait seconds in a link that is down. A first version took no posts while it waited for fresher ages. The seeded model showed that this lets an audience grow meanwhile.
+
+The manual's 26 s and the changelog's 29 s for a member who confirms nothing are two figures. The largest message in flight is given up after 26 s. Those behind it wait until 29 s, so that a link which was only slow still gets them.

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { Lane } from "../sdk/connections/lane.js";
 import { Endpoint } from "../sdk/messages/endpoint.js";
 import { Pace } from "../sdk/messages/pace.js";
-import { AUDIENCE, DELIVERY, OUTCOME, POST, REPOST, RESUME, write } from "../sdk/messages/wire.js";
+import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, REPOST, RESUME, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
@@ -65,8 +65,9 @@ test("a page tells each new relay its messages' audience and what it has, before
   endpoint.receive(uplink, 1, write(DELIVERY, "ann", 1, 1, 7, 9, "", 1, "hello"));
   endpoint.flush(uplink);
   state.sent.length = 0;
+  state.now += 700;
   endpoint.flush({ ...uplink });
-  assert.deepEqual(state.sent, [write(RESUME, Uint8Array.of(1, 0), "ann", 7, 9), write(POST, 1, 0, [], "", 1, "x")]);
+  assert.deepEqual(state.sent, [write(RESUME, Uint8Array.of(1, 0), "ann", 7, 9), write(AGES, 1, 700), write(POST, 1, 0, [], "", 1, "x")]);
 });
 
 /**

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -161,6 +162,9 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	if l.owned() && !slices.Contains(l.record.Clients, s.client) {
 		s.unlisted, s.revision = true, c.Join.Seen.Revision
+	}
+	if device := l.device(s.member()); c.Join.Seen.AmongDevices() == 0 && (device.Client != s.client || !device.Confirmed) {
+		l.noteClient(s.member(), s.client, message.Coming{Earliest: l.now, Latest: l.now})
 	}
 	if c.dial.challenge.passed {
 		l.confirm(s)

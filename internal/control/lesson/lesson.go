@@ -83,6 +83,7 @@ type Lesson struct {
 
 	exchange  *message.Exchange           // nil until a member sends a message
 	audiences map[string]message.Audience // the owner's, on a standby
+	comings   map[string]coming           // by member
 
 	mirroring              mirroring // on the owner
 	hosting                hosting   // on a standby
@@ -108,6 +109,7 @@ func New(config Config, now time.Time) *Lesson {
 		config: config, now: now, busyAt: now, keepaliveAt: now,
 		joins:        map[string]time.Time{},
 		departures:   map[string][]departure{},
+		comings:      map[string]coming{},
 		devices:      map[string]room.Device{},
 		complaints:   map[string]complaint{},
 		histories:    map[string]*quality.History{},

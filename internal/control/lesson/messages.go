@@ -34,7 +34,9 @@ func (l *Lesson) ReceiveMessageValue(s *Session, value []byte) {
 	}
 	if l.exchange == nil {
 		rules := messageRules{l}
-		l.exchange = &message.Exchange{Epoch: l.record.Epoch, Rules: rules, Undecided: rules.undecided, Count: l.countMessage, Audiences: l.audiences}
+		l.exchange = &message.Exchange{
+			Epoch: l.record.Epoch, Began: l.hearing.since, Rules: rules, Undecided: rules.undecided, Count: l.countMessage, Audiences: l.audiences,
+		}
 		l.updateMessages()
 	}
 	if err := l.exchange.Receive(l.now, s.member(), value); err != nil {
@@ -91,14 +93,14 @@ func (l *Lesson) parties() (parties []message.Party) {
 		case s != nil && s.features.Messages:
 			parties = append(parties, l.partyOf(s))
 		case s == nil && client != "":
-			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID, time.Time{})})
+			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID, time.Time{}), Came: l.comingOf(member.ID)})
 		}
 	}
 	return parties
 }
 
 func (l *Lesson) partyOf(s *Session) message.Party {
-	party := message.Party{Member: s.member(), Client: s.client, Link: l.downlink(s)}
+	party := message.Party{Member: s.member(), Client: s.client, Link: l.downlink(s), Came: l.comingOf(s.member())}
 	if silence := s.media.Silence(); s.stage == connected {
 		party.Gone, party.Heard = l.isGone(s.member(), l.now.Add(-silence)), silence < upkeepEvery
 	} else {

@@ -89,6 +89,14 @@ func (c *chat) useStandby() {
 	}
 }
 
+// sendToADyingOwner sends while another member waits. The owner's last second reaches nobody.
+func (c *chat) sendToADyingOwner(from, waiting string) {
+	c.change(waiting, func(m *room.Member) { m.Waiting = true })
+	c.send(from)
+	c.b.wait(time.Second)
+	c.useStandby()
+}
+
 func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 	wait := func(m *room.Member) { m.Waiting = true }
 	promote := func(r *room.Room) { r.Promote("b", 2) }
@@ -162,6 +170,19 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.mirror()
 			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "ann"}} })
 			c.useStandby()
+			c.write(promote)
+		}},
+		{"across a death, past one who was let in after the takeover", "[mum tom] ok", func(c *chat) {
+			c.sendToADyingOwner("ann", "bob")
+			c.write(promote)
+			c.change("bob", func(m *room.Member) { m.Waiting = false })
+		}},
+		{"across a death, past one who was let in before the takeover", "[mum tom] ok", func(c *chat) {
+			c.sendToADyingOwner("ann", "bob")
+			c.write(func(r *room.Room) {
+				r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay())}}
+			})
+			c.change("bob", func(m *room.Member) { m.Waiting = false })
 			c.write(promote)
 		}},
 		{"after a restart, before the tutor is back", "[bob tom] ok", func(c *chat) {

@@ -33,6 +33,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 	if record.Tenure() != old.Tenure() {
 		l.forgetTenure()
 	}
+	l.noteAdmissions(old, wasOwned)
 	for _, s := range slices.Clone(l.sessions) {
 		l.noteListed(s)
 		l.enforce(s, old)

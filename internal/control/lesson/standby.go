@@ -144,6 +144,7 @@ func (l *Lesson) hostGuest(guest Guest) {
 			l.emit(countGuestFailed)
 			return
 		}
+		l.noteClient(s.member(), s.client, message.Coming{Latest: s.began})
 		l.tellEveryone()
 	}
 	s.learnFeatures(guest.Features)

@@ -7,7 +7,8 @@ import (
 
 // A message is for the clients that it could reach when a relay first took it. The next relay must not add those who have come
 // since, and no clock could tell it exactly who they are. So a relay notes the audience by the sender's own numbers. The note
-// goes to the standbys, and to the sender, who hands it to the next relay before it posts again.
+// goes to the standbys, and to the sender, who hands it to the next relay before it posts again. ages.go covers the
+// messages that have no note yet.
 
 // fixAfter is when a message's audience is noted even though nobody has come. By then a relay that was already a former
 // owner when it took the message, and so knew too few clients, has found that out or is isolated.

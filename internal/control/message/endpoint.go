@@ -23,6 +23,7 @@ type Endpoint struct {
 	uplink       Uplink
 	posted       uint64 // the last seq that the uplink has taken
 	resumed      bool   // it has taken the value of resume
+	again        bool   // an uplink has done so before
 	audience     []byte // as a relay last gave it
 
 	epoch    uint64             // the highest heard of
@@ -90,7 +91,7 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	}
 }
 
-// resume tells the uplink's relay whom the pending messages are for, and which of the others' it need not send again.
+// resume tells the uplink's relay whom the pending messages are for, how old they are, and which of the others' it need not send again.
 func (e *Endpoint) resume(now time.Duration) (done bool) {
 	var has writer
 	for from, last := range e.received {
@@ -101,7 +102,10 @@ func (e *Endpoint) resume(now time.Duration) (done bool) {
 	if len(e.pending) == 0 {
 		e.audience = nil
 	}
-	return has == nil && e.audience == nil || e.uplink.Send(append(writer{kindResume}.bytes(e.audience), has...))
+	done = (has == nil && e.audience == nil || e.uplink.Send(append(writer{kindResume}.bytes(e.audience), has...))) &&
+		(!e.again || e.seq == 0 || e.uplink.Send(e.ages(now)))
+	e.again = e.again || done
+	return done
 }
 
 // Receive takes a value from any relay. The epoch is the highest in any route that the client has read.

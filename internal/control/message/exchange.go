@@ -22,6 +22,7 @@ type Party struct {
 	Gone bool
 	// Heard says that their packets are arriving, and so should their receipts.
 	Heard bool
+	Came  Coming
 }
 
 // Rules says who may send what now. Call Update after any change.
@@ -34,6 +35,8 @@ type Rules interface {
 // Exchange is a relay's part, for one room at one epoch.
 type Exchange struct {
 	Epoch uint64
+	// Began is when this relay took the room.
+	Began time.Time
 	Rules Rules
 	// Count gets each message's outcome. The code is empty if it was delivered.
 	Count func(Code)
@@ -56,6 +59,7 @@ type post struct {
 	seq     uint64
 	expires time.Time
 	named   bool // its sender chose the recipients
+	noted   bool // an earlier relay noted its audience
 	awaited int  // recipients
 	refusal Code
 	missed  []string // recipients who may not have it
@@ -79,7 +83,7 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 		x.mailboxes = append(x.mailboxes, box)
 	}
 	for _, left := range before {
-		left.doubts = nil
+		left.doubts, left.undated = nil, nil
 		left.drop(func(*post) bool { return true }, func(p *post) { x.pass(p, left.Member, p.named) })
 	}
 	for _, box := range x.mailboxes {
@@ -151,6 +155,8 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 		}
 	case kindResume:
 		x.resume(box, &r)
+	case kindAges:
+		x.takeAges(box, &r)
 	}
 	x.flush()
 	return nil
@@ -190,10 +196,12 @@ func (x *Exchange) accept(p *post, to []string) {
 	slices.Sort(to)
 	to = slices.Compact(to)
 	audience := x.Audiences[from.Client]
+	p.noted = p.seq <= audience.Through
 	for _, box := range x.mailboxes {
 		i, isNamed := slices.BinarySearch(to, box.Member)
 		if box != from {
-			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) || p.seq <= audience.after(box.client) {
+			cameLater := p.seq <= audience.after(box.client) || p.sentBefore(box.Came.Earliest)
+			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) || cameLater {
 				continue
 			}
 			x.address(p, box)
@@ -210,7 +218,7 @@ func (x *Exchange) accept(p *post, to []string) {
 func (x *Exchange) address(p *post, box *mailbox) {
 	switch from := p.from.Member; {
 	case box.hasHad(p):
-	case box.deaf():
+	case box.deaf(), p.mayPredate(box):
 		p.miss(box.Member)
 	default:
 		p.awaited++

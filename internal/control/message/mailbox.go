@@ -38,6 +38,10 @@ type mailbox struct {
 	reached   map[uint64]uint64
 	fixedHere bool     // this relay has added to its Audience
 	toldBy    Downlink // which has been given that
+	dates     []date   // by seq
+	asks      int      // for fresher ages, so far
+	undated   []string // the recipients who wait for those
+	asked     time.Time
 
 	// As a recipient.
 	queues     []*queue
@@ -90,6 +94,7 @@ func (b *mailbox) follow(party Party, now time.Time) {
 			q.items = append(unconfirmed, q.items...)
 		}
 		b.flight, b.flightCost, b.unanswered, b.nudgeDue = nil, 0, 0, false
+		b.asks, b.asked, b.undated = 0, time.Time{}, nil
 	}
 	b.Party = party
 }
@@ -124,7 +129,7 @@ func (b *mailbox) tell(seq uint64, outcome Error, now time.Time) {
 
 func (b *mailbox) holdsBackFrom(recipient string) bool {
 	unconfirmed := func(it *item) bool { return it != nil && it.live() }
-	return b.untold[recipient] > 0 || unconfirmed(b.doubts[recipient]) || unconfirmed(b.doubts[everyone])
+	return b.untold[recipient] > 0 || slices.Contains(b.undated, recipient) || unconfirmed(b.doubts[recipient]) || unconfirmed(b.doubts[everyone])
 }
 
 // next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // page is one client of a member, with what it has got.
@@ -18,6 +16,8 @@ type page struct {
 	member, client string
 	up, down       *pipe
 	stalled        bool
+	waited         bool
+	came           Coming
 	got            []*letter
 	sent           []*letter
 }
@@ -58,7 +58,7 @@ func newSchool(t testing.TB, size int) *school {
 
 func (s *school) load(i int) {
 	s.loads++
-	p := &page{member: fmt.Sprint("m", i), client: fmt.Sprint("c", s.loads), up: &pipe{}, down: &pipe{}}
+	p := &page{member: fmt.Sprint("m", i), client: fmt.Sprint("c", s.loads), up: &pipe{}, down: &pipe{}, waited: true}
 	p.OnMessage = func(_ string, content Content) {
 		n, _ := strconv.Atoi(content.Topic)
 		l := s.letters[n]
@@ -89,7 +89,11 @@ func (s *school) move(warm bool) {
 func (s *school) update() {
 	var parties []Party
 	for _, p := range s.pages {
-		parties = append(parties, Party{Member: p.member, Client: p.client, Link: p.down, Heard: true})
+		if now := (time.Time{}).Add(s.now); p.waited {
+			p.came = Coming{now, now}
+		}
+		p.waited = s.waiting[p.member]
+		parties = append(parties, Party{Member: p.member, Client: p.client, Link: p.down, Heard: true, Came: p.came})
 	}
 	s.x.Update(time.Time{}.Add(s.now), parties)
 	for _, l := range s.letters {
@@ -296,16 +300,47 @@ func TestTheNextRelaySendsNobodyWhatTheyHave(t *testing.T) {
 	}
 }
 
+// lastMoment has a relay take a message that one page does not confirm, and die. Member m2 waits.
+func lastMoment(t *testing.T, warm bool) (*school, *letter) {
+	s := newSchool(t, 4)
+	s.pages[1].stalled, s.waiting["m2"] = true, true
+	s.run(time.Second)
+	l := s.send(s.pages[0], 1)
+	s.run(10 * step)
+	s.move(warm)
+	s.pages[1].stalled = false
+	return s, l
+}
+
 func TestAMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
-	knownbug.Expect(t, "last-messages-reach-newcomers", func(t testing.TB) {
-		s := newSchool(t, 3)
-		s.pages[1].stalled, s.waiting["m2"] = true, true
-		s.update()
-		s.send(s.pages[0], 1)
-		s.run(step)
-		s.move(true)
-		clear(s.waiting)
-		s.update()
-		s.run(time.Second)
-	})
+	for _, warm := range []bool{false, true} {
+		for _, trip := range []time.Duration{0, 3 * time.Second} {
+			s, l := lastMoment(t, warm)
+			clear(s.waiting)
+			s.load(3)
+			s.update()
+			sender := s.pages[0]
+			s.now += ageStep
+			next := s.send(sender, 1)
+			sender.Flush(s.now, up{sender.up})
+			s.now += trip
+			s.run(time.Second)
+			for i, want := range [][]*letter{nil, {l, next}, {next}, {next}} {
+				if !slices.Equal(s.pages[i].got, want) || !l.settled || l.failure != nil || !next.settled || next.failure != nil {
+					t.Errorf("after a trip of %v, page %d has %d messages, of %+v and %+v", trip, i, len(s.pages[i].got), l, next)
+				}
+			}
+		}
+	}
+}
+
+func TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage(t *testing.T) {
+	s, l := lastMoment(t, false)
+	clear(s.waiting)
+	s.update()
+	s.pages[2].came.Earliest = time.Time{}
+	s.update()
+	if s.run(time.Second); l.failure == nil || !slices.Equal(l.failure.Members, []string{"m2"}) {
+		t.Errorf("the message is %+v", l)
+	}
 }

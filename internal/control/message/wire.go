@@ -95,6 +95,7 @@ const (
 	kindRepost
 	kindAudience
 	kindResume
+	kindAges
 )
 
 var errMalformed = errors.New("a malformed value on the lane of messages")

@@ -1,7 +1,7 @@
 // The page's part in lessons' messages. internal/control/message explains the protocol, and has this file's twin.
 
 import { LessonError } from "../errors.js";
-import { AUDIENCE, DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, RESUME, toBytes, write } from "./wire.js";
+import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, RESUME, toBytes, write } from "./wire.js";
 
 /** @typedef {{from: string, topic: string, data: string | Uint8Array<ArrayBuffer>}} LessonMessage `from` is a member's id */
 /** @typedef {string | ArrayBuffer | ArrayBufferView} MessageData */
@@ -22,6 +22,7 @@ const MAX_RECIPIENTS = 12;
 const MAX_PENDING = 8192;
 const MAX_PENDING_BYTES = 2 * 1024 * 1024;
 const LIFETIME_MS = 30_000;
+const AGE_STEP_MS = 20;
 
 /** @type {Record<string, string>} */
 const REASONS = {
@@ -45,6 +46,8 @@ export class Endpoint {
   #posted = 0;
   /** It has taken the value of `#resume`. */
   #resumed = false;
+  /** An uplink has done so before. */
+  #again = false;
   /** As a relay last gave it. */
   #audience = new Uint8Array();
   /** The highest heard of. */
@@ -121,13 +124,23 @@ export class Endpoint {
   }
 
   /**
-   * Tells a relay whom the pending messages are for, and which of the others' it need not send again.
+   * Tells a relay whom the pending messages are for, how old they are, and which of the others' it need not send again.
    * @param {Uplink} owner
    */
   #resume(owner) {
     const has = [...this.#received.values()].flatMap(({ from, client, seq, at }) => (this.#clock() - at < LIFETIME_MS ? [from, client, seq] : []));
     if (this.#pending.length === 0) this.#audience = new Uint8Array();
-    return has.length + this.#audience.length === 0 || owner.send(write(RESUME, this.#audience, ...has));
+    const done = (has.length + this.#audience.length === 0 || owner.send(write(RESUME, this.#audience, ...has))) &&
+      (!this.#again || this.#seq === 0 || owner.send(this.#ages()));
+    this.#again ||= done;
+    return done;
+  }
+
+  /** Of very many messages, those that were sent close together share the age of the last. */
+  #ages() {
+    const step = (/** @type {number} */ i) => (this.#pending.length > LIFETIME_MS / AGE_STEP_MS ? Math.floor(this.#pending[i]?.expires / AGE_STEP_MS) : i);
+    const age = (/** @type {number} */ expires) => Math.max(0, Math.floor(this.#clock() + LIFETIME_MS - expires));
+    return write(AGES, ...this.#pending.flatMap(({ seq, expires }, i) => (step(i) === step(i + 1) ? [] : [seq, age(expires)])));
   }
 
   /**

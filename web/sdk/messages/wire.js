@@ -1,6 +1,6 @@
 // The values that carry lessons' messages, as docs/protocol.md defines them. internal/control/message/wire.go is this file's twin.
 
-export const [POST, RECEIPT, DELIVERY, OUTCOME, REPOST, AUDIENCE, RESUME] = [1, 2, 3, 4, 5, 6, 7];
+export const [POST, RECEIPT, DELIVERY, OUTCOME, REPOST, AUDIENCE, RESUME, AGES] = [1, 2, 3, 4, 5, 6, 7, 8];
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true }); // or a leading U+FEFF would be lost

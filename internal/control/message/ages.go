@@ -1,0 +1,96 @@
+package message
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A relay may die before it has noted an Audience. So a sender also tells the next relay how old its messages are,
+// and that leaves out whoever has come since. An age that is slow on its way makes a message look younger, never older.
+
+const (
+	// Of more than mostAges messages, those within one ageStep share an age.
+	ageStep  = 20 * time.Millisecond
+	mostAges = int(Lifetime/ageStep) + 1
+	// mostAsks is how often a relay asks for fresher ages. After that a message counts as having been on its way for so long.
+	mostAsks = 3
+)
+
+// Coming says when a client could first get messages. The zero Coming rules nothing out.
+type Coming struct {
+	// What was sent before Earliest is not for the client.
+	Earliest time.Time
+	// What was sent from then until Latest may be. The client does not get it, and the sender is told so.
+	Latest time.Time
+}
+
+// date says that a sender's messages up to a seq had been sent by a time.
+type date struct {
+	seq uint64
+	by  time.Time
+}
+
+// ages returns the value that dates the pending messages.
+func (e *Endpoint) ages(now time.Duration) []byte {
+	w := writer{kindAges}
+	for i, p := range e.pending {
+		if len(e.pending) <= mostAges || i+1 == len(e.pending) || e.pending[i+1].expires/ageStep != p.expires/ageStep {
+			w = w.number(p.seq).number(uint64(max(0, now+Lifetime-p.expires) / time.Millisecond))
+		}
+	}
+	return w
+}
+
+// takeAges asks again if somebody's place in an audience depends on how long they took to come. Only they wait for that.
+func (x *Exchange) takeAges(from *mailbox, r *reader) {
+	var dates []date
+	for len(r.rest) > 0 && len(dates) < mostAges {
+		seq, ms := r.number(), min(r.number(), uint64(Lifetime.Milliseconds()))
+		by := x.now.Add(-time.Duration(ms) * time.Millisecond)
+		if earlier, known := from.sentBy(seq); known && earlier.Before(by) {
+			by = earlier
+		}
+		dates = append(dates, date{seq, by})
+	}
+	longestTrip := x.now.Sub(cmp.Or(from.asked, x.Began))
+	from.dates, from.undated = dates, nil
+	for _, box := range x.mailboxes {
+		if box == from || box.Came.Latest.IsZero() {
+			continue
+		}
+		box.drop(func(p *post) bool { return p.from == from && p.mayPredate(box) }, func(p *post) {
+			x.pass(p, box.Member, p.named || !p.sentBefore(box.Came.Earliest))
+		})
+		if from.asks < mostAsks && from.Link != nil && slices.ContainsFunc(dates, func(d date) bool {
+			lead := d.by.Sub(box.Came.Latest)
+			return lead >= 0 && lead < longestTrip
+		}) {
+			from.undated = append(from.undated, box.Member)
+		}
+	}
+	if from.undated == nil {
+		from.asks, from.asked = 0, time.Time{}
+		return
+	}
+	from.asks, from.asked = from.asks+1, x.now
+	from.Link.Send(Repost(x.Epoch))
+}
+
+// mayPredate reports whether a message whose audience is not noted may be from before a client came.
+func (p *post) mayPredate(box *mailbox) bool {
+	return !p.noted && p.sentBefore(box.Came.Latest)
+}
+
+func (b *mailbox) sentBy(seq uint64) (by time.Time, known bool) {
+	i, _ := slices.BinarySearchFunc(b.dates, seq, func(d date, seq uint64) int { return cmp.Compare(d.seq, seq) })
+	if i == len(b.dates) {
+		return by, false
+	}
+	return b.dates[i].by, true
+}
+
+func (p *post) sentBefore(t time.Time) bool {
+	by, known := p.from.sentBy(p.seq)
+	return known && by.Before(t)
+}
