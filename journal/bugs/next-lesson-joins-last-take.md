@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**What failed:** a longer memory would not have covered a new owner. By reading, the takes still merge while every recorder is at its `--max-lessons`.
+**What failed:** a longer memory would not have covered a new owner. The first fix still merged takes while every recorder was at its `--max-lessons`, since a full one asks for no lessons. The one that has stayed now gets the next take beyond its limit.

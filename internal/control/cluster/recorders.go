@@ -30,7 +30,7 @@ func (c *Cluster) ClaimUnrecorded(recorder string, limit int) (rooms []room.Room
 	var lessons []recorders.Lesson
 	for id, take := range c.toRecord() {
 		lacks := c.config.Hub.Recording(id).LacksRecorder || c.holdings.Overrun(id, int64(take))
-		lessons = append(lessons, recorders.Lesson{Room: id, Take: int64(take), LacksRecorder: lacks})
+		lessons = append(lessons, recorders.Lesson{Room: id, Take: int64(take), LacksRecorder: lacks, Stayed: c.holdings.Stayed(recorder, id, int64(take))})
 	}
 	for _, id := range c.claims.Claim(recorder, limit, lessons) {
 		if r := c.ownedRecord(id); r.Record && !r.Closed {

@@ -23,6 +23,8 @@ type Lesson struct {
 	Room          string
 	Take          int64
 	LacksRecorder bool
+	// Stayed says that the recorder who asks is there for an earlier take, and so needs no further space for this one.
+	Stayed bool
 }
 
 // Claims gives each lesson to one recorder at a time. The zero value is ready, and any goroutine may call it.
@@ -50,7 +52,7 @@ func (c *Claims) Claim(recorder string, limit int, lessons []Lesson) (rooms []st
 		if c.lessons[lesson.Room] == nil {
 			c.lessons[lesson.Room] = &claim{take: lesson.Take}
 		}
-		if each := c.lessons[lesson.Room]; each.isOffered(now, lesson) && len(rooms) < limit && each.give(now, recorder) {
+		if each := c.lessons[lesson.Room]; each.isOffered(now, lesson) && (len(rooms) < limit || lesson.Stayed) && each.give(now, recorder) {
 			each.take, rooms = lesson.Take, append(rooms, lesson.Room)
 		}
 	}

@@ -4,6 +4,7 @@ package recorders
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -96,6 +97,15 @@ func (h *Holdings) Overrun(room string, take int64) (overrun bool) {
 		}
 	}
 	return overrun
+}
+
+// Stayed reports whether one recorder has said that it is in a room for an earlier take.
+func (h *Holdings) Stayed(recorder, room string, take int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.reports[recorder].takes[room], func(held apiclient.HeldTake) bool {
+		return held.Live && !held.Covers(take) && held.Take < take
+	})
 }
 
 // Complete reports whether every recorder has had time to report, since this relay started, woke or was cut off.

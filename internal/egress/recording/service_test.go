@@ -70,8 +70,9 @@ func TestARelayOffersALessonWhoseRecorderIsThereForAnEarlierTake(t *testing.T) {
 	})
 	t.Cleanup(must(client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: token, Audio: true})).Close)
 	var claim apiclient.Claim
+	recorder, limit := "", 1
 	offered := func() bool {
-		claims, _ := node.ClaimLessons(ctx, 1)
+		claims, _ := node.ClaimLessonsAs(ctx, recorder, limit)
 		if len(claims.Lessons) == 0 {
 			return false
 		}
@@ -86,7 +87,10 @@ func TestARelayOffersALessonWhoseRecorderIsThereForAnEarlierTake(t *testing.T) {
 		_, _ = Record(ctx, Config{Room: "maths", URLs: claim.URLs, Token: claim.Token, Spool: spool, Told: func(client.Person) bool { return true }})
 	})
 	await(t, "the recorder's notes", func() bool { return len(must(a.Files(ctx, archive.Rooms))) > 0 || spool.Bytes() > 0 })
-	await(t, "a second offer", func() bool {
+	offeredAgain := func() bool {
 		return node.ReportHoldings(ctx, "one", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "maths", Take: claim.Take - 1, Live: true}}}) == nil && offered()
-	})
+	}
+	await(t, "a second offer", offeredAgain)
+	recorder, limit = "one", 0
+	await(t, "an offer to that recorder, though it is full", offeredAgain)
 }
