@@ -28,8 +28,8 @@ Each showed once on real processes, passed with its trigger left out, and passed
 
 All but the last are from reading alone.
 
-- While every recorder is at `--max-lessons`, none claims a room's next take. One that has stayed records it as the last.
-- If a bucket refuses a recorder's removals, as under Object Lock, an erasure in mid-take holds back that take's event.
+- While every recorder is at `--max-lessons`, none claims a room's next take. One that has stayed records it as the last. [Since fixed](bugs/next-lesson-joins-last-take.md).
+- If a bucket refuses a recorder's removals, as under Object Lock, an erasure in mid-take holds back that take's event. [Since fixed](bugs/object-lock-holds-back-a-take.md).
 - `expire` goes by a take's start, so a take that outlasts `--keep-days` loses its fresh files too.
 - A take that spans a change of archive has one event, which names one of the two.
 - A full directory archive takes no marker, and so counts as down, also for `--keep-days`.

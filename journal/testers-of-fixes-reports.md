@@ -25,7 +25,7 @@ Each showed in one run on real processes, and then in a test. All are fixed.
 ## Leads, from reading alone
 
 - The store keeps each erasure for `report-days` and two more, with no bound, and each starting node goes through all. A backend that erases every lesson would make millions.
-- Only a process that has seen a postdated note before its time counts it from when it was made. After that time and a restart, it would void the lessons in between. The store's list has no such rule, which matters in a cluster of one.
+- Only a process that has seen a postdated note before its time counts it from when it was made. After that time and a restart, it would void the lessons in between. The store's list has no such rule, which matters in a cluster of one. [Since fixed](bugs/postdated-erasure-voids-later-lessons.md).
 - `isCovered` goes by a part's first and last entry. A partner that was replaced for under 20 s has a hole there, and would still count as a replica.
 - The lobby asks once whether the lesson is recorded. If no node can read the room then, it says nothing, and its test would fail.
 - `sends_video` in a report is now false while nobody shows that picture, which the manual does not say.

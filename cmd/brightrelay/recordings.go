@@ -244,6 +244,7 @@ func (c *eraseRecordings) eraseArchive() error {
 }
 
 type expireRecordings struct {
+	Admin admin `embed:""`
 	inArchive
 	KeepDays int `env:"BRIGHTRELAY_KEEP_DAYS" required:"" placeholder:"N" help:"Keep each recording for so many days from its start."`
 }
@@ -257,11 +258,26 @@ func (c *expireRecordings) Run() error {
 	if err != nil {
 		return err
 	}
-	before := time.Now().UTC().AddDate(0, 0, -c.KeepDays)
+	before := c.now().UTC().AddDate(0, 0, -c.KeepDays)
 	files, err := recording.Expire(untilSignal(), a, before)
 	if err != nil {
 		return fmt.Errorf("some old recordings may be left, so repeat this: %w", err)
 	}
 	fmt.Printf("Removed %d files of recordings from before %s.\n", files, before.Format(time.RFC3339))
 	return nil
+}
+
+// now is the earlier of this machine's time and the cluster's, if one is given and answers.
+func (c *expireRecordings) now() time.Time {
+	if c.Admin.Keys == "" && c.Admin.APIKey == "" {
+		return time.Now()
+	}
+	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
+		return api.ClaimLessons(ctx, 0)
+	})
+	if err != nil || cluster.Time.IsZero() {
+		fmt.Fprintln(os.Stderr, "The cluster has not confirmed the time, so this machine's clock decides.")
+		return time.Now()
+	}
+	return slices.MinFunc([]time.Time{time.Now(), cluster.Passed()}, time.Time.Compare)
 }

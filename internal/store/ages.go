@@ -30,6 +30,8 @@ type ages struct {
 type ageMark struct {
 	Revision int64         `json:"r"`
 	Age      time.Duration `json:"ns"`
+	// Made is the time of day at age zero, in Unix seconds. Earlier releases leave it out.
+	Made int64 `json:"t,omitempty"`
 }
 
 // seenAges is the record of some revision, and a time after its write.
@@ -68,6 +70,25 @@ func (s *Store) AgeOf(revision int64) time.Duration {
 	return 0
 }
 
+// ProvenTime is the time of day, less all that it has gained on the store's running time within a span of that.
+// So it follows neither a clock that is set forward nor a stop, which look alike, until the span has passed. It is 1970 before KeepTime.
+func (s *Store) ProvenTime(span time.Duration) time.Time {
+	seen := s.ages.Load()
+	if seen == nil {
+		return time.Unix(0, 0)
+	}
+	proven := s.now()
+	for _, m := range slices.Backward(seen.Marks) {
+		if by := time.Unix(m.Made, 0).Add(m.Age + time.Since(seen.at)); m.Made != 0 && by.Before(proven) {
+			proven = by
+		}
+		if m.Age > span {
+			break
+		}
+	}
+	return proven
+}
+
 // KeepTime ages all records by the time since this node's last call, unless another node has done so meanwhile.
 // Agreed is the time of day if another node confirms it, and otherwise zero.
 func (s *Store) KeepTime(ctx context.Context, agreed time.Time) error {
@@ -83,6 +104,7 @@ func (s *Store) KeepTime(ctx context.Context, agreed time.Time) error {
 		if now.Marks = advanced(now.Marks, passed, s.latest.Load()); !agreed.IsZero() {
 			now.Agreed = agreed.UTC()
 		}
+		now.Marks[len(now.Marks)-1].Made = s.now().Unix()
 		value, err := json.Marshal(now.ages)
 		return []*pb.RequestOp{putOp(layout.Ages, value)}, err
 	})

@@ -49,7 +49,16 @@ func (s *Store) EachErasure(ctx context.Context, from time.Time, visit func(Eras
 	}
 }
 
+// RedateErasure gives an earlier time to one that a fast clock has dated.
+func (s *Store) RedateErasure(ctx context.Context, e Erasure, at time.Time) error {
+	if err := s.NoteErasure(ctx, Erasure{e.Room, at}); err != nil {
+		return err
+	}
+	key := erasuresFrom(e.At) + e.Room
+	return s.dropRange(ctx, key, key+"\x00", 0)
+}
+
 // DropErasures forgets those before a time.
 func (s *Store) DropErasures(ctx context.Context, before time.Time) error {
-	return s.dropRange(ctx, layout.Erasures, erasuresFrom(before))
+	return s.dropRange(ctx, layout.Erasures, erasuresFrom(before), 0)
 }

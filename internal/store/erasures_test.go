@@ -1,10 +1,12 @@
 package store_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -33,5 +35,19 @@ func TestErasuresAreReadInOrderOfTimeUntilTheyAreDropped(t *testing.T) {
 	surely(func() error { return s.DropErasures(ctx, time.Unix(11, 0)) })
 	if left := from(time.Time{}); all != "cab" || later != "ab" || left != "b" {
 		t.Errorf("all are %q, the later %q, and %q are left", all, later, left)
+	}
+}
+
+func TestATakeThatIsOldOnlyByTheClockOutlastsASweep(t *testing.T) {
+	t.Parallel()
+	s, ctx, take := storetest.New(t), t.Context(), room.Take{Started: 1000, Ended: 2000}
+	kept := patiently(t, func() (room.Take, error) {
+		if err := errors.Join(s.PutEndedTake(ctx, "maths", take), s.Sweep(ctx)); err != nil {
+			return room.Take{}, err
+		}
+		return s.EndedTake(ctx, "maths", take.Started)
+	})
+	if kept != take {
+		t.Errorf("it is now %+v", kept)
 	}
 }

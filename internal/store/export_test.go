@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Sweep does at once what takes two sweep intervals.
@@ -46,3 +48,10 @@ func (s *Store) Membership() []uint64 { return *s.membership.Load() }
 
 // ForgetVersion lets a test raise the version of one store many times.
 func (s *Store) ForgetVersion() { s.version.Store(0) }
+
+// PutEndedTake stores one.
+func (s *Store) PutEndedTake(ctx context.Context, id string, take room.Take) error {
+	value, _ := json.Marshal(take)
+	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(takeKey(id, take.Started), value)}})
+	return err
+}

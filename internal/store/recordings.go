@@ -57,7 +57,7 @@ func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Ba
 }
 
 func (s *Store) dropTakes(ctx context.Context) error {
-	return s.dropRange(ctx, layout.Takes, takeKey("", room.Millis(s.now().Add(-takeKept).UnixMilli())))
+	return s.dropRange(ctx, layout.Takes, takeKey("", room.Millis(s.now().Add(-takeKept).UnixMilli())), takeKept)
 }
 
 func archiveKey(location string) string {

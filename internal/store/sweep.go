@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -57,18 +58,22 @@ func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 }
 
 func (s *Store) dropReceipts(ctx context.Context, before int64) error {
-	return s.dropRange(ctx, layout.Receipts, receiptsFrom(before))
+	return s.dropRange(ctx, layout.Receipts, receiptsFrom(before), 0)
 }
 
-// dropRange goes in steps, since all other writes wait for each.
-func (s *Store) dropRange(ctx context.Context, from, until string) error {
+// dropRange goes in steps, since all other writes wait for each. It stops at a key that is not proven to have an age.
+func (s *Store) dropRange(ctx context.Context, from, until string, age time.Duration) error {
 	const step = 500
 	for more := true; more; {
 		old, err := s.read(ctx, &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(until), Limit: step, KeysOnly: true})
-		if err != nil || len(old.Kvs) == 0 {
+		due := old.GetKvs()
+		if young := slices.IndexFunc(due, func(kv *mvccpb.KeyValue) bool { return s.AgeOf(kv.ModRevision) < age }); young >= 0 {
+			due = due[:young]
+		}
+		if err != nil || len(due) == 0 {
 			return err
 		}
-		end := string(old.Kvs[len(old.Kvs)-1].Key) + "\x00"
+		end := string(due[len(due)-1].Key) + "\x00"
 		// The put makes a revision on every member, also on one where a damaged key leaves nothing to delete.
 		if _, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteRangeOp(from, end), putOp(layout.Barrier, nil)}}); err != nil {
 			return err

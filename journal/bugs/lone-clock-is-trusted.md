@@ -1,14 +1,22 @@
-# A wrong clock that runs alone deletes reports and recordings early
+# A wrong clock that ran alone deleted reports and recordings early
 
-**State:** open.
+**State:** fixed for a cluster's reports, takes and recordings. Open for tokens, and for `recordings expire` with no cluster.
 
 **Found by:** a model, while it fixed [the expiry of rooms](fast-clock-deletes-rooms.md).
 
-**How it showed:** in virtual time, a node whose clock jumped by a year deleted a fresh report. By reading, `recordings expire` does the same to recordings.
-A lone node also signs tokens by a clock that is ahead, or behind by less than the cluster was down. The only node that a cluster has ever had does so by any clock. Those tokens work at that node.
+**How it showed:** in virtual time, a node whose clock jumped by a year deleted a fresh report. By reading, `recordings expire` did the same to recordings, as did a recorder on a lone node's machine.
+The store's sweep also dropped the ends of takes by the time of day.
+A lone node signs tokens by a clock that is ahead, or behind by less than the cluster was down. The only node that a cluster has ever had does so by any clock. Those tokens work at that node.
 
-**Cause:** a cluster of one has no second clock to ask, and `recordings expire` asks no cluster.
+**Cause:** a cluster of one has no second clock to ask, and `recordings expire` asked no cluster.
 
-**Fix:** none. Reports could go by the store's running time, as rooms do. That has not been tried.
+**Fix:** each mark of the store's running time has the time of day. A node with no second clock deletes by `Store.ProvenTime`, which leaves out what its clock has gained on the running time.
+It believes a jump after `report-days` of running, or 30 days for recordings. Recorders go by that time, and so does `expire` if it has `--url` and `--keys`. A take's end is dropped by its revision's age.
 
-**Test:** `TestALoneNodeWhoseClockJumpsKeepsItsReports` in `internal/egress/report` is expected to fail. None plays the command or the tokens.
+**Test:** `TestALoneNodeWhoseClockJumpsKeepsItsReports` in `internal/egress/report`. `TestAClockThatWasSetForwardProvesNothingForASpan` and `TestATakeThatIsOldOnlyByTheClockOutlastsASweep` in `internal/store`.
+
+**Cost:** a cluster of one keeps reports and recordings longer, by the time for which it was stopped meanwhile.
+
+**What cannot be fixed:** a process that starts with one clock reads the same files and the same time, whether a year has passed or the clock is a year ahead. Deleting can wait for running time to tell.
+A token cannot, and neither can a command that runs for a second. No test can want both answers from one input.
+Going by the archive's newest file was ruled out: a school's last recordings would never expire.

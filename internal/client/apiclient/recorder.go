@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -25,7 +26,12 @@ type Claims struct {
 	Archive string `json:"archive,omitempty"`
 	// Time is the cluster's.
 	Time time.Time `json:"time,omitzero"`
+	// Proven has passed, even if the cluster's only clock was set forward.
+	Proven time.Time `json:"proven,omitzero"`
 }
+
+// Passed is the time to delete by. An older relay proves none.
+func (c Claims) Passed() time.Time { return cmp.Or(c.Proven, c.Time) }
 
 // Claim lets a recorder join one lesson.
 type Claim struct {

@@ -27,6 +27,8 @@ type Cluster interface {
 	// Forget declares a relay's process, or all that a store.Wait stands for, gone for good.
 	// Unless started names the process, it drops only a relay that no room waits for.
 	Forget(ctx context.Context, relay string, started *time.Time) error
+	// ProvenTime has passed, even if the only clock was set forward within the span.
+	ProvenTime(span time.Duration) time.Time
 	// ClaimUnrecorded returns some of this relay's rooms that lack their recorder, and then not again for a moment. It lists the relays' URLs too.
 	ClaimUnrecorded(recorder string, limit int) (rooms []room.Room, relays []string)
 	// Holdings is what the recorders have told this relay.

@@ -156,7 +156,7 @@ paths:
     post:
       operationId: claimLessons
       summary: For `brightrelay record`, claim this relay's lessons that lack a recorder
-      parameters: [{name: recorder, in: query, allowEmptyValue: true, schema: {type: string}, description: A lesson that this recorder has failed is offered to others first.}]
+      parameters: [{name: recorder, in: query, allowEmptyValue: true, schema: {type: string}, description: A lesson that this recorder has failed is offered to others first. A new take of a room that it records comes beyond the limit.}]
       requestBody:
         content: {application/json: {schema: {type: object, properties: {limit: {type: integer, minimum: 0, maximum: 100}}}}}
       responses:
@@ -174,6 +174,7 @@ paths:
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: The relay's setting.}
                   time: {type: string, format: date-time, description: The cluster's.}
+                  proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one it leaves out what the clock has gained on the running time in 30 days.}
         default: {$ref: "#/components/responses/Error"}
   /v1/recorders/{recorder}:
     parameters: [{name: recorder, in: path, required: true, schema: {type: string}}]

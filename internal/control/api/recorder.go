@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -16,6 +17,8 @@ import (
 const (
 	maxClaims   = 100
 	maxLocation = 4096
+	// doubtsClockFor is the time that an operator has to notice a lone node's wrong clock, before recordings expire by it.
+	doubtsClockFor = 30 * 24 * time.Hour
 	// maxHoldingsBody fits apiclient.MaxHeldTakes with the longest IDs.
 	maxHoldingsBody = 4 << 20
 )
@@ -35,6 +38,7 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	}
 	rooms, relays := s.Cluster.ClaimUnrecorded(recorder, asked.Limit)
 	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: s.Archive, Time: s.Clock.Now().UTC()}
+	claims.Proven = s.Cluster.ProvenTime(doubtsClockFor).UTC()
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
 		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})

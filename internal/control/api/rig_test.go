@@ -88,6 +88,8 @@ func (c *fakeCluster) Stays(_ context.Context, r room.Room) ([]room.Stay, error)
 
 func (c *fakeCluster) Holdings() *recorders.Holdings { return &c.holdings }
 
+func (*fakeCluster) ProvenTime(time.Duration) time.Time { return time.Now() }
+
 func (c *fakeCluster) ClaimUnrecorded(string, int) ([]room.Room, []string) {
 	return []room.Room{{ID: "a", Rules: room.Rules{Record: true}}}, nil
 }

@@ -63,6 +63,14 @@ func (c *Cluster) KnowsTime() bool {
 	return c.config.Clock.Corroborated() || c.hasJoined() && len(c.Partners()) == 0
 }
 
+// ProvenTime implements report.Cluster and api.Cluster.
+func (c *Cluster) ProvenTime(span time.Duration) time.Time {
+	if c.config.Clock.Corroborated() {
+		return c.config.Clock.Now()
+	}
+	return c.config.Store.ProvenTime(span)
+}
+
 // Partners implements report.Cluster.
 func (c *Cluster) Partners() []string {
 	return partners(c.config.Self, ask(c, func(p *plan.Planner, _ time.Duration) []store.Relay { return slices.Clone(p.Relays()) }))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -163,16 +164,41 @@ func (b *bucket) removeVersions(ctx context.Context, name string, versions []min
 	if err != nil {
 		return b.failure(name, err)
 	}
+	var refused []string
+	var refusal error
 	for result := range results {
-		err = cmp.Or(err, result.Err)
+		// These are the codes of Amazon's and of MinIO's Object Lock.
+		if code := minio.ToErrorResponse(result.Err).Code; code == minio.AccessDenied || code == "InvalidRequest" {
+			refused, refusal = append(refused, result.ObjectName), result.Err
+		} else {
+			err = cmp.Or(err, result.Err)
+		}
 	}
-	return b.failure(name, cmp.Or(err, ctx.Err()))
+	if err = cmp.Or(err, ctx.Err()); err == nil && refusal != nil && b.locksFiles(ctx) {
+		err = cmp.Or(b.hide(ctx, refused), ErrLocked)
+	}
+	return b.failure(name, cmp.Or(err, refusal))
+}
+
+func (b *bucket) locksFiles(ctx context.Context) bool {
+	lock, _, _, _, err := b.client.GetObjectLockConfig(ctx, b.name)
+	return err == nil && lock == "Enabled"
+}
+
+// hide takes keys out of the listings, and leaves their versions.
+func (b *bucket) hide(ctx context.Context, keys []string) error {
+	var removals errgroup.Group
+	removals.SetLimit(drainers)
+	for _, key := range keys {
+		removals.Go(func() error { return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}) })
+	}
+	return removals.Wait()
 }
 
 // Withdraw hides a file whose versions cannot be removed, as under Object Lock.
 func (b *bucket) Withdraw(ctx context.Context, name string) error {
-	if _, err := b.Remove(ctx, name); err == nil {
+	if _, err := b.Remove(ctx, name); unlessLocked(err) == nil {
 		return nil
 	}
-	return b.failure(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	return b.failure(name, b.hide(ctx, []string{b.prefix + name}))
 }

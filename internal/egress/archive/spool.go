@@ -205,7 +205,7 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 	}
 	for i, file := range files {
 		if !file.Made.After(erasedNow) {
-			_, failed[i] = s.archive.Remove(ctx, file.Name)
+			failed[i] = Void(ctx, s.archive, file.Name)
 		}
 	}
 	s.folders.Lock()

@@ -116,7 +116,7 @@ func (f folder) survivors(ctx context.Context, a archive.Archive, erased int64) 
 			captured, err = file.Made.Add(-staleAfter).UnixMilli(), nil
 		}
 		if err == nil && (captured < erased || len(segments) == 0) { // notes alone would still name who was there
-			_, err = a.Remove(ctx, file.Name)
+			err = archive.Void(ctx, a, file.Name)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -155,7 +155,7 @@ func (id takeID) eraseClosing(ctx context.Context, a archive.Archive, erased int
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err == nil && note.From < erased || errors.Is(err, fs.ErrPermission) {
-		_, err = a.Remove(ctx, id.closingName())
+		err = archive.Void(ctx, a, id.closingName())
 	}
 	return err
 }

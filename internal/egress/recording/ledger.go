@@ -81,8 +81,7 @@ func (l *ledger) Create(ctx context.Context, name string, data []byte) error {
 	}
 	captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil })
 	if captured < l.risk(f).erased {
-		_, err := l.Remove(ctx, name) // an earlier try may have written it
-		return err
+		return archive.Void(ctx, l, name) // an earlier try may have written it
 	}
 	err := archive.Ensure(ctx, l.Archive, name, data)
 	l.edit(f, func(e *entry) { e.unchecked[name], e.marked = captured, e.marked && err == nil })
@@ -122,7 +121,7 @@ func (l *ledger) review(ctx context.Context, f folder) error {
 	})
 	for name, captured := range written {
 		if captured < erased {
-			if _, err := l.Remove(ctx, name); err != nil {
+			if err := archive.Void(ctx, l, name); err != nil {
 				return err
 			}
 		}

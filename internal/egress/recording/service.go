@@ -215,7 +215,9 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 	defer s.mu.Unlock()
 	switch earlier := s.lessons[claim.Room]; {
 	case earlier != nil && claim.Take > earlier.take:
-		earlier.stop()
+		if earlier.stop(); s.succeeded {
+			return
+		}
 	case earlier != nil || len(s.lessons) >= s.MaxLessons:
 		return
 	}
@@ -259,7 +261,7 @@ func (s *Service) expire(ctx context.Context) error {
 	err := s.askRelays(func(relay *apiclient.Client) (bool, error) {
 		claims, err := relay.ClaimLessons(ctx, 0)
 		if !claims.Time.IsZero() {
-			times = append(times, claims.Time)
+			times = append(times, claims.Passed())
 		}
 		return len(times) > witnesses, err
 	})

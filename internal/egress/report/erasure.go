@@ -222,6 +222,13 @@ func (k *Keeper) followErasures(ctx context.Context) {
 	var latest time.Time
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		err := k.Erasures.EachErasure(ctx, latest.Add(-storedWithin), func(e store.Erasure) error {
+			if now := k.config.Now().Truncate(time.Millisecond); e.At.Sub(now) > storedWithin && k.Cluster.KnowsTime() {
+				// It would void lessons yet to come.
+				if err := k.Erasures.RedateErasure(ctx, e, now); err != nil {
+					return err
+				}
+				e.At = now
+			}
 			k.eraseInMemory(e.Room, e.At)
 			if e.At.Before(k.config.Now()) {
 				latest = e.At
@@ -233,7 +240,7 @@ func (k *Keeper) followErasures(ctx context.Context) {
 		}
 		now := k.config.Now()
 		k.mu.Lock()
-		maps.DeleteFunc(k.erased, func(_ string, at time.Time) bool { return now.Sub(at) > remembersFor })
+		maps.DeleteFunc(k.erased, func(_ string, at time.Time) bool { return now.Sub(at) > remembersFor || at.Sub(now) > storedWithin })
 		maps.DeleteFunc(k.moves, func(who memberOf, _ quality.Entry) bool { return k.erased[who.room].IsZero() })
 		k.mu.Unlock()
 	}

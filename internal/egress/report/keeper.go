@@ -57,12 +57,15 @@ type Cluster interface {
 	Draining() bool
 	// KnowsTime is false while the time of day rests on one clock that others could check.
 	KnowsTime() bool
+	// ProvenTime has passed, even if the only clock was set forward within the span.
+	ProvenTime(span time.Duration) time.Time
 }
 
 // Erasures is the store's list of them.
 type Erasures interface {
 	NoteErasure(ctx context.Context, e store.Erasure) error
 	EachErasure(ctx context.Context, from time.Time, visit func(store.Erasure) error) error
+	RedateErasure(ctx context.Context, e store.Erasure, at time.Time) error
 	DropErasures(ctx context.Context, before time.Time) error
 }
 
@@ -82,6 +85,7 @@ type Keeper struct {
 	dropped, failed     atomic.Uint64
 	partner             partner          // for copy alone
 	daySizes            map[string]int64 // for sweep alone
+	notesSweptAt        time.Time        // for sweep alone
 	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
 	diskUsed            atomic.Int64
 	measured            atomic.Bool // diskUsed includes what earlier processes wrote

@@ -76,6 +76,15 @@ func (l *erasureList) EachErasure(_ context.Context, from time.Time, visit func(
 	return err
 }
 
+func (l *erasureList) RedateErasure(_ context.Context, e store.Erasure, at time.Time) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.all, e); i >= 0 {
+		l.all[i].At = at
+	}
+	return nil
+}
+
 func (l *erasureList) DropErasures(_ context.Context, before time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -194,6 +203,8 @@ func (r *relay) Sweeps(context.Context) bool { return r.config.Relay == "c" }
 func (r *relay) Draining() bool { return r.draining.Load() }
 
 func (r *relay) KnowsTime() bool { return !r.unchecked.Load() }
+
+func (*relay) ProvenTime(time.Duration) time.Time { return time.Now() }
 
 func (r *relay) Processes(context.Context) (living string) {
 	for _, other := range r.others {

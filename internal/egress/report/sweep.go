@@ -13,6 +13,8 @@ import (
 const (
 	sweepEvery = 10 * time.Minute
 	day        = 24 * time.Hour
+	// erasuresOutlast the reports that they void by this.
+	erasuresOutlast = 2 * day
 	// blockBytes is the least that a file or a folder takes of a disk.
 	blockBytes = 4096
 )
@@ -23,10 +25,10 @@ func (k *Keeper) sweep(ctx context.Context) {
 		clear(k.daySizes)
 	}
 	if k.config.Disk != nil {
-		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx))
+		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx), k.expireNotes(ctx))
 	}
 	if k.Cluster.KnowsTime() && k.Cluster.Sweeps(ctx) {
-		err = errors.Join(err, k.Erasures.DropErasures(ctx, k.config.Now().Add(-k.config.Keep-2*day)), k.expireArchive(ctx))
+		err = errors.Join(err, k.Erasures.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
 	}
 	if err != nil && ctx.Err() == nil {
 		k.config.Log.Warn("reports will be expired or archived later", "error", err)
@@ -76,7 +78,26 @@ func (k *Keeper) endedAgo(folder string) time.Duration {
 func (k *Keeper) expire(ctx context.Context, a archive.Archive) error {
 	folders, err := days(ctx, a)
 	if err == nil && k.Cluster.KnowsTime() {
-		_, err = removeDays(ctx, a, slices.DeleteFunc(folders, func(folder string) bool { return k.endedAgo(folder) <= k.config.Keep }))
+		keep := k.config.Now().Sub(k.keptFrom())
+		_, err = removeDays(ctx, a, slices.DeleteFunc(folders, func(folder string) bool { return k.endedAgo(folder) <= keep }))
+	}
+	return err
+}
+
+func (k *Keeper) keptFrom() time.Time { return k.Cluster.ProvenTime(k.config.Keep).Add(-k.config.Keep) }
+
+// expireNotes removes the disk's notes of erasures once all that they void has expired. It reads each, and so runs once a day.
+func (k *Keeper) expireNotes(ctx context.Context) error {
+	if time.Since(k.notesSweptAt) < day || !k.Cluster.KnowsTime() {
+		return nil
+	}
+	k.notesSweptAt = time.Now()
+	before := k.keptFrom().Add(-erasuresOutlast)
+	rooms, err := k.config.Disk.Folders(ctx, erasures)
+	for _, folder := range rooms {
+		if err == nil {
+			err = errors.Join(ctx.Err(), archive.DropNotes(ctx, k.config.Disk, folder, before))
+		}
 	}
 	return err
 }
