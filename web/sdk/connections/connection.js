@@ -3,6 +3,7 @@ import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
 import { usableServers } from "./servers.js";
 import { CONTROL, ControlChannel } from "./channel.js";
+import { EarlyFrames } from "./early-frames.js";
 import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover/kept.js";
 import { nextOffer, versionOf } from "./lines.js";
@@ -64,6 +65,8 @@ export class Connection {
   onReceivers = () => {};
   /** @type {(hello: Envelope, sdp: string) => void} takes each answer until the connection is up, if it has a control channel */
   onHello = () => {};
+  /** @type {(members: string[]) => void} their screens must be sent again */
+  onMissedScreens = () => {};
 
   #peer;
   /** @type {ControlChannel | undefined} */
@@ -74,6 +77,7 @@ export class Connection {
   /** @type {Promise<unknown>} whole offers and lines come by different ways, and take turns */
   #negotiating = Promise.resolve();
   #packets = 0;
+  #earlyFrames = new EarlyFrames();
   /** @type {Report} */
   #report;
   #publisher = new Publisher();
@@ -212,7 +216,10 @@ export class Connection {
 
   /** @param {Output} output */
   publish(output) {
-    if (!this.#output) [this.heardAt, this.silentMs] = [performance.now(), 0];
+    if (!this.#output) {
+      [this.heardAt, this.silentMs] = [performance.now(), 0];
+      if (this.up) this.#earlyFrames.moved();
+    }
     this.#output = output;
     if (this.kept) this.#playAgain();
     if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
@@ -263,6 +270,8 @@ export class Connection {
     const packets = this.#packets;
     this.#packets = stats.reduce((sum, one) => sum + (one.type === "inbound-rtp" ? (one.packetsReceived ?? 0) : 0), 0);
     const rtp = this.#packets > packets;
+    const missed = this.kept || this.#output ? this.#earlyFrames.missed(stats, this.#offer) : [];
+    if (missed.length > 0) this.onMissedScreens(missed);
     if (this.kept) {
       if (this.#strays(stats, rtp)) this.#report("media");
       return this.rest();

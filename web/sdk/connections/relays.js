@@ -368,7 +368,20 @@ export class Relays {
     connection.onValue = (lane, value) => lane === MESSAGES && this.messages.receive(value, connection);
     connection.onEnvelope = (envelope) => [...this.#sockets.values()].find(({ id }) => id === envelope.socket)?.deliver(envelope);
     connection.onReceivers = () => this.#hooks.changed();
+    connection.onMissedScreens = (members) => this.#restartScreens(relay, members);
     this.#connections.set(relay, connection);
+  }
+
+  /**
+   * A page cannot ask for a keyframe, but a video that is viewed afresh begins with one.
+   * @param {string} relay
+   * @param {string[]} members
+   */
+  #restartScreens(relay, members) {
+    const others = this.#views.filter(({ member, track }) => track !== "screen" || !members.includes(member));
+    const views = [...others, ...members.map((member) => ({ member, track: "screen", size: "off" }))];
+    for (const socket of this.#sockets.values()) if (socket.relay === relay) socket.tell({ type: "view", views });
+    this.#tell();
   }
 
   /**
