@@ -66,15 +66,21 @@ type guest struct {
 	messages []client.Message
 	// cutFromOwner silences each path on which it has published by then.
 	cutFromOwner atomic.Bool
+	// Of all its paths so far, the first deafened send nothing.
+	paths, deafened atomic.Int32
 }
 
 type cuttable struct {
 	client.Path
 	cut       *atomic.Bool
 	published bool
+	deafened  func() bool
 }
 
 func (p *cuttable) Send(datagram []byte) {
+	if p.deafened() {
+		return
+	}
 	if !p.cut.Load() {
 		p.published = p.published || transport.Classify(datagram) == transport.RTP
 	} else if p.published {
@@ -109,7 +115,10 @@ func joinAs(t *testing.T, cluster *harness.Cluster, member string, publishes boo
 			OnRelay:   func(relay string, _ uint64) { locked(func() { g.relay, g.frames = relay, 0 }) },
 			OnPacket:  func(p *client.Packet) { locked(func() { g.take(p) }) },
 			OnMessage: func(m client.Message) { locked(func() { g.messages = append(g.messages, m) }) },
-		}, conduct, func(path client.Path) client.Path { return &cuttable{Path: path, cut: &g.cutFromOwner} })
+		}, conduct, func(path client.Path) client.Path {
+			number := g.paths.Add(1)
+			return &cuttable{Path: path, cut: &g.cutFromOwner, deafened: func() bool { return number <= g.deafened.Load() }}
+		})
 		return err
 	})
 	t.Cleanup(g.Close)

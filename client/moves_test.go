@@ -242,3 +242,15 @@ func TestAClientWhoseFlowsHaveAllDiedGetsNewConnectionsWithItsStandbysToo(t *tes
 		t.Errorf("it played %d frames beside dead standby connections", frames)
 	}
 }
+
+func TestClientsWithNoStandbysLeaveAnOwnerThatSendsAndDoesNotHear(t *testing.T) {
+	cluster := startLesson(t, 3)
+	cold := clienthooks.Conduct{NoStandby: true}
+	a, b := joinAs(t, cluster, "a", true, cold), joinAs(t, cluster, "b", true, cold)
+	b.await(t, "video", func() bool { return b.frames > 20 })
+	b.survives(t, 1, func(string) func() {
+		a.deafened.Store(a.paths.Load())
+		b.deafened.Store(b.paths.Load())
+		return func() {}
+	})
+}

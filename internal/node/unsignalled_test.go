@@ -252,7 +252,7 @@ func TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed(t *t
 	}
 }
 
-func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
+func TestALessonWithoutSignallingDoesNotTryAClosedStandby(t *testing.T) {
 	t.Parallel()
 	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
 	l.urls = append(l.urls, later)
@@ -260,18 +260,8 @@ func TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce(t *testing.T) {
 	l.join()
 	l.nodes["first"].refuse(l.tokens...)
 	closed := l.startClosed(later)
-	tried := awaitRoom(t, l.api, "maths", "move", func(r api.Room) bool { return r.Owner == "closed" })
-	t.Run("or not at all", func(t *testing.T) {
-		knownbug.Expect(t, "proxy-move-strands-members", func(t testing.TB) {
-			if tried.Owner == "closed" {
-				t.Errorf("a lesson whose media worked has moved to a closed port, at epoch %d", tried.Epoch)
-			}
-		})
-	})
-	back := awaitRoom(t, l.api, "maths", "come back", func(r api.Room) bool { return r.Owner == "first" })
-	awaitEvents(t, closed, 4, "unsignalled_stays")
-	if r := must(l.api.Room(t.Context(), "maths")); r.Epoch != back.Epoch {
-		t.Errorf("%+v became %+v", back, r)
+	if counts := awaitEvents(t, closed, 4, "owner_unsignalled", "unsignalled_stays"); counts["owner_unsignalled"] > 0 {
+		t.Errorf("the standby has asked for a lesson whose media works: %v", counts)
 	}
 }
 

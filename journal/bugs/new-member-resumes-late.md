@@ -6,8 +6,8 @@
 
 **How it showed:** [the audit](../../docs/audit.md) does not time these feeds, since after a fault they may take seconds more than the 3 s.
 
-**Cause:** not traced.
+**Cause:** by reading, and not by a trace. A direct client has no control channel. Each relay must offer it a new member over TCP, and get the answer, before it forwards that member. On a lossy link, a fault can come while the standby's offer is in back-off.
 
-**Fix:** none.
+**Fix:** none within that client's rules. Closing a stalled socket, as relays do for other clients, would end a direct session and its media. Promise 5 assumes standby connections, which do not have this wait.
 
-**Test:** none. The audit has such members, and could time them.
+**Test:** `TestADirectClientIsOfferedANewMemberThoughItsSocketStalls` in `internal/control/lesson`, expected to fail. The audit does not time these feeds.

@@ -1,6 +1,6 @@
 # A dead proxy moved a lesson to a standby that members' media could not reach
 
-**State.** Fixed where the members have tried that standby. One that was named or restarted after the proxy died is still tried once, which a test marks as expected to fail. No release had it: it came with [the move off a dead proxy](owners-proxy-dies.md).
+**State.** Fixed, but for one case: a client with no control channel, whose own network keeps it from a standby that others reach, and that was named after the proxy died. That standby is tried once. The bug came with [the move off a dead proxy](owners-proxy-dies.md).
 
 **Found by.** A model-run outside test.
 
@@ -12,8 +12,10 @@
 
 A member who has never been offered a connection there is no obstacle, since an owner without sockets can pass on no offer. If such a move fails and the room comes back, the owner asks that everybody be connected to the next relay first (`broughtBack`). So the room cannot tour several closed standbys either.
 
-**Test.** `TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed` and `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` in `internal/node`.
+A relay whose media no client has reached since it started asks the same. A client with a control channel gets its offers there, so it tries each new standby beforehand.
 
-**Cost.** Such a room keeps its sound and pictures, but its rosters and offers are stale until the proxy is back or that member leaves. A standby that was named or restarted after the proxy died knows nothing of the members' paths, nor of their failures at other standbys. The room may go there once, and those who cannot reach it are silent until it is back.
+**Test.** `TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed` and `TestALessonWithoutSignallingDoesNotTryAClosedStandby` in `internal/node`. `TestARoomThatHasComeBackMovesOnlyToAStandbyThatAllHaveTried` in `internal/control/lesson` has the open case as a subtest that is expected to fail.
+
+**Cost.** A room that stays keeps its sound and pictures. Its clients without a control channel have stale rosters and offers until the proxy is back, that member leaves, or some client has reached the new standby.
 
 **What failed.** Nothing that was built. To ask for a connection of every member would have kept a room for good from a sound standby that was named after the proxy died.

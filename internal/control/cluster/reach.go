@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 )
 
@@ -19,6 +21,13 @@ type reachRequest struct {
 }
 
 func (c *Cluster) onReach(asked reachRequest) ([]string, error) {
+	// A lesson whose media works is not staked on a port that no client has ever reached.
+	if !slices.ContainsFunc(c.config.Engine.Ports(), func(port shard.Port) bool { return port.ConnectedAt != 0 }) {
+		for id, question := range asked.Rooms {
+			question.Reached = append(question.Reached, question.Unsignalled...)
+			asked.Rooms[id] = question
+		}
+	}
 	return c.config.Hub.TellUnreached(asked.From, asked.Rooms), nil
 }
 

@@ -63,7 +63,7 @@ func (l *Lesson) TellUnheard(owner string, members []string) {
 			if _, carried := s.media.Contact(); carried {
 				way = reach.Media
 			}
-			anyProven = l.witness(s, nil, 0) || anyProven
+			anyProven = l.witness(s, nil) || anyProven
 		}
 	}
 	if len(members) < len(l.record.Clients) {
@@ -84,24 +84,36 @@ func (l *Lesson) TellUnheard(owner string, members []string) {
 func (l *Lesson) TellLossy(owner string, byMember map[string]reach.Count) {
 	for _, s := range l.sessions {
 		if count, isLossy := byMember[s.member()]; isLossy && l.record.Owner == owner {
-			l.witness(s, &count, l.jitter(reach.UnheardEvery))
+			l.witness(s, &count)
 		}
 	}
 }
 
-// witness takes the owner's report on a member, probes them after a delay, and makes a complaint of a proof.
-func (l *Lesson) witness(s *Session, owner *reach.Count, delay time.Duration) bool {
+// witness takes the owner's report on a member, probes them, and makes a complaint of a proof.
+func (l *Lesson) witness(s *Session, owner *reach.Count) bool {
 	contact, _ := s.media.Contact()
 	probe, proven := s.evidence.media.Report(l.now, contact, owner)
-	if probe && delay == 0 {
+	if probe && owner == nil {
 		s.media.Probe()
 	} else if probe {
-		l.after(delay, s.media.Probe)
+		for range owner.PerTurn() {
+			l.after(l.jitter(reach.UnheardEvery), s.media.Probe)
+		}
+	}
+	if proven && s.evidence.media.MayBeItsFlow(l.now, contact) && l.troubledAlone(s) {
+		return false
 	}
 	if proven {
 		l.complain(s.member(), l.record.Epoch)
 	}
 	return proven
+}
+
+// troubledAlone reports whether the owner has other members, and misses none of them. Its own fault would hit them too.
+func (l *Lesson) troubledAlone(s *Session) bool {
+	return len(l.sessions) > 1 && !slices.ContainsFunc(l.sessions, func(other *Session) bool {
+		return other != s && other.evidence.media.Troubled(l.now)
+	})
 }
 
 // noteUnreached takes a member's claim that their dials to an owner fail, unless one has just arrived

@@ -130,3 +130,41 @@ func TestAnOutageIsNoComplaintThoughReportsComeLateAndTheOthersGoQuietAtItsEnd(t
 		t.Errorf("%d complaints", len(emitted[Complained](l)))
 	}
 }
+
+func TestTroubleOfOneMembersMediaFlowIsNoComplaint(t *testing.T) {
+	ann, both := []string{"ann"}, []string{"ann", "bob"}
+	for name, c := range map[string]struct {
+		troubled          []string
+		tunnelled, queued bool
+		lasts             time.Duration
+		complains         bool
+	}{
+		"one stalled TURN connection": {ann, true, false, 1500 * time.Millisecond, false},
+		"one that stays cut":          {ann, true, false, 2 * time.Second, true},
+		"everybody's":                 {both, true, false, 1500 * time.Millisecond, true},
+		"one flow's full queue":       {ann, false, true, 10 * time.Second, false},
+		"a loss with no queue":        {ann, false, false, 2 * time.Second, true},
+		"the owner's full queue":      {both, false, true, 2 * time.Second, true},
+	} {
+		l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
+		l.put("ann", mirrored)
+		l.put("bob", mirrored)
+		for turn := range int(c.lasts / reach.UnheardEvery) {
+			l.SetTime(l.now.Add(reach.UnheardEvery))
+			counts := map[string]reach.Count{}
+			for _, member := range c.troubled {
+				peer := peerOf(l, member)
+				peer.contact, peer.carried = reach.Contact{Replies: uint64(turn), SinceMove: time.Hour, Tunnelled: c.tunnelled}, true
+				counts[member] = reach.Count{Probes: turn, Replies: turn / 4, Queued: c.queued}
+			}
+			if c.tunnelled {
+				l.TellUnheard(l.record.Owner, c.troubled)
+			} else {
+				l.TellLossy(l.record.Owner, counts)
+			}
+		}
+		if got := len(emitted[Complained](l)) > 0; got != c.complains {
+			t.Errorf("%s: complaint = %v", name, got)
+		}
+	}
+}

@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
+
+// promptsFor spans a client's dials to three nodes.
+const promptsFor = 2 * time.Second
 
 // Unreached is a relay's question about one room.
 type Unreached struct {
@@ -22,6 +26,7 @@ type Unreached struct {
 // Ask returns this relay's question and whom to ask, which may be nobody. It is due every reach.UnreachedEvery. An owner asks its standbys,
 // and a standby its owner: about media only if asStandby is set.
 func (l *Lesson) Ask(asStandby bool, quiet Quiet) (question Unreached, relays []string) {
+	l.promptSearch()
 	question = Unreached{Unsignalled: l.unsignalled(quiet), Reached: l.broughtBack(), Quiet: quiet.Relay}
 	if len(question.Unsignalled) == 0 && (l.owned() || asStandby) {
 		question = l.unreached()
@@ -97,4 +102,22 @@ func (l *Lesson) weighReach(proven, onOwner []string) (complained bool) {
 	heededAt := l.record.Complained
 	l.complain(slices.MinFunc(proven, func(a, b string) int { return heededAt[a].Compare(heededAt[b]) }), l.record.Epoch)
 	return true
+}
+
+// promptSearch is for an owner that has just stopped hearing everybody. Clients that still get its packets would not look for another
+// relay, and a standby that they are not connected to has no other proof that their links are up.
+func (l *Lesson) promptSearch() {
+	isWarm := func(s *standby) bool { return s.warm && s.name == l.record.Standby }
+	isNotMissed := func(s *Session) bool {
+		contact, carried := s.media.Contact()
+		return carried && (contact.SinceAny < reach.UnreachedEvery || contact.SinceAny > promptsFor)
+	}
+	if !l.owned() || l.record.Standby == "" || slices.ContainsFunc(l.mirroring.standbys, isWarm) || slices.ContainsFunc(l.sessions, isNotMissed) {
+		return
+	}
+	for _, s := range l.sessions {
+		if _, carried := s.media.Contact(); carried && s.mirrored() {
+			l.send(s, protocol.Message{Type: protocol.TypeIsolated})
+		}
+	}
 }

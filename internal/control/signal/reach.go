@@ -96,7 +96,9 @@ func (p *peer) watch(now time.Time, contact reach.Contact, keepsUp bool) reach.T
 		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
 	}
 	if turn.Lossy {
-		p.ProbeAfter(rand.N(reach.UnheardEvery))
+		for range turn.Count.PerTurn() {
+			p.ProbeAfter(rand.N(reach.UnheardEvery))
+		}
 	} else if turn.Probe {
 		p.Probe()
 	}

@@ -11,6 +11,8 @@ const (
 	mostShare = 0.6
 	// mostTurns bounds the memory and the work.
 	mostTurns = 100
+	// Extra probes add to a proof only over so many turns. In fewer, a relay whose replies merely trail the other's would seem to lack them.
+	extraAfter, extraWeight = 20, 0.7
 	// A lossy client is compared often, and chance would prove something in the end. So the bar rises each time that
 	// the turns so far have doubled, by what halves the odds. mostRaise keeps a proof in time for the resume.
 	raise, mostRaise = 0.4, 2.4
@@ -24,8 +26,8 @@ type Comparison struct {
 	ever  int       // turns so far, of all spans
 }
 
-// replies are those of one turn, which counts for weight turns.
-type replies struct{ asker, witness, weight float64 }
+// replies are those of one turn, which counts for weight turns. It had extra probes beside the one.
+type replies struct{ asker, witness, weight, extra float64 }
 
 func (c *Comparison) add(now time.Time, turn replies) {
 	c.ever++
@@ -37,10 +39,14 @@ func (c *Comparison) add(now time.Time, turn replies) {
 func (c *Comparison) proven(way Way) bool {
 	bar := way.provingTurns + min(raise*math.Log2(max(float64(c.ever)/mostTurns, 1)), mostRaise)
 	var sum replies
-	for _, turn := range slices.Backward(c.turns) {
-		sum = replies{sum.asker + turn.weight*turn.asker, sum.witness + turn.weight*turn.witness, sum.weight + turn.weight}
-		asker, witness := min(sum.asker/sum.weight, 1), min(sum.witness/sum.weight, 1)
-		contrast := sum.weight * (entropy((asker+witness)/2) - (entropy(asker)+entropy(witness))/2)
+	for i, turn := range slices.Backward(c.turns) {
+		sum = replies{sum.asker + turn.weight*turn.asker, sum.witness + turn.weight*turn.witness, sum.weight + turn.weight, sum.extra + turn.weight*turn.extra}
+		probes, weight := sum.weight+sum.extra, sum.weight
+		if len(c.turns)-i >= extraAfter {
+			weight += extraWeight * sum.extra
+		}
+		asker, witness := min(sum.asker/probes, 1), min(sum.witness/probes, 1)
+		contrast := weight * (entropy((asker+witness)/2) - (entropy(asker)+entropy(witness))/2)
 		if asker <= mostShare*witness && contrast >= bar {
 			return true
 		}

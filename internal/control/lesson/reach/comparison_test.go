@@ -80,16 +80,14 @@ func TestEveryFastFlapIsFoundOutInTime(t *testing.T) {
 }
 
 func TestAFastFlapIsFoundOutInTimeOnALossyLink(t *testing.T) {
-	knownbug.Expect(t, "short-flaps", func(t testing.TB) {
-		for seed := range uint64(10) {
-			own, from := loses(0.15, seed), time.Minute+time.Duration(seed)*time.Second
-			p := ordinary(func(at time.Duration) bool { return own(at) && (at < from || flapping(80*ms, 80*ms)(at)) }, own)
-			p.seed = seed
-			if after, _ := p.run(from + 2500*ms); after < from {
-				t.Errorf("a flap from %v on is not proven in time", from)
-			}
+	for seed := range uint64(10) {
+		own, from := loses(0.15, seed), time.Minute+time.Duration(seed)*time.Second
+		p := ordinary(func(at time.Duration) bool { return own(at) && (at < from || flapping(80*ms, 80*ms)(at)) }, own)
+		p.seed = seed
+		if after, _ := p.run(from + 2500*ms); after < from {
+			t.Errorf("a flap from %v on is not proven in time", from)
 		}
-	})
+	}
 }
 
 // The two relays' probes pass a client's own link at different times, however closely they keep step.
@@ -126,6 +124,7 @@ func TestAClientsOwnBadLinkMakesNoProofAndFewProbes(t *testing.T) {
 }
 
 // With one queue, the standby's probes share the losses of the media's flow. A queue for each flow serves them first.
+// This one is too short to show as a delay.
 func TestAClientsOwnFullQueueMakesNoProofIfItsRouterQueuesByFlow(t *testing.T) {
 	const dropped = 0.3
 	run := func(t testing.TB, toStandby func(seed uint64) link) {

@@ -32,6 +32,18 @@ const (
 type Count struct {
 	Probes  int `json:"probes"`
 	Replies int `json:"replies"`
+	// Dense says that the client is in a slump.
+	Dense bool `json:"dense,omitempty"`
+	// Queued is as in Contact.
+	Queued bool `json:"queued,omitempty"`
+}
+
+// PerTurn is how many probes each relay sends in this turn.
+func (c Count) PerTurn() int {
+	if c.Dense {
+		return slumpProbes
+	}
+	return 1
 }
 
 // Monitor is an owner's view of one client's media. It says when a comparison is worth its probes.
@@ -43,6 +55,8 @@ type Monitor struct {
 	running, unheard bool
 	turns            int
 	sampled          media.Delivery
+	slump            slump
+	dense            uint64 // as probed
 
 	earnedBy, restsUntil time.Time
 	calm                 bool // a silence has ended during this rest, so only a long one counts
@@ -50,7 +64,7 @@ type Monitor struct {
 
 // Turn is what an owner should do about one client now.
 type Turn struct {
-	// Probe asks for one. If Lossy, it should leave at a random time within the turn, or it could meet the same phase of a flap again and again.
+	// Probe asks for Count.PerTurn of them. If Lossy, each should leave at a random time within the turn, or it could meet the same phase of a flap again and again.
 	Probe bool
 	// Unheard says to tell the standbys of a silence. Lossy says to give the first one Count.
 	Unheard, Lossy bool
@@ -63,26 +77,31 @@ type Turn struct {
 func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	rests := now.Before(m.restsUntil)
 	due := m.probed >> (contact.RoundTrip / UnheardEvery) & 1 // the probe whose reply should have come in this turn
-	if m.probed <<= 1; m.running || contact.SinceFeedback < probeAfter {
+	asked := Count{Dense: m.dense>>(contact.RoundTrip/UnheardEvery)&1 == 1}.PerTurn()
+	if m.probed, m.dense = m.probed<<1, m.dense<<1; m.running || contact.SinceFeedback < probeAfter {
 		m.shortfall -= leak
 	}
-	m.shortfall = min(max(m.shortfall+healthyShare*float64(due)-float64(int(contact.Replies)-m.count.Replies), 0), mostShortfall)
+	m.shortfall = min(max(m.shortfall+healthyShare*float64(due)-float64(int(contact.Replies)-m.count.Replies)/float64(asked), 0), mostShortfall)
 	bar := runsFrom + runsFromInDebt*max(0, m.earnedBy.Sub(now)).Seconds()/(earnedIn*runFor).Seconds()
-	m.count.Replies = int(contact.Replies)
-	m.running = keepsUp && !contact.Tunnelled && !rests && (m.shortfall >= bar || m.running && m.shortfall > 0)
+	m.count.Replies, m.count.Queued = int(contact.Replies), contact.Queued
+	counts := keepsUp && !contact.Tunnelled
+	m.running = counts && !rests && (m.shortfall >= bar || m.running && m.shortfall > 0)
 	m.calm = rests && (m.calm || m.unheard && contact.SinceAny < unheardAfter)
 	m.unheard = contact.SinceAny >= unheardAfter && (!m.calm || contact.SinceAny >= 3*unheardAfter)
+	if m.count.Dense = counts && contact.SinceAny < slowAfter && m.slump.runs(now) && !m.unheard; m.count.Dense {
+		m.dense |= 1
+	}
 	m.turns++
 
-	turn := Turn{Unheard: m.unheard, Lossy: m.running && !m.unheard, Count: m.count, Sample: m.turns%sampleTurns == 0}
+	turn := Turn{Unheard: m.unheard, Lossy: m.running && !m.unheard || m.count.Dense, Count: m.count, Sample: m.turns%sampleTurns == 0}
 	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt, contact.SinceAny)
 	isQuiet := (m.unheard || !m.calm && contact.SinceAny >= probeAfter) && contact.SinceAny < 3*unheardAfter+slowAfter // it never slows before the standbys
-	if turn.Lossy && !isDue && !isQuiet {
+	if turn.Lossy && !m.count.Dense && !isDue && !isQuiet {
 		m.spend(now)
 	}
 	if turn.Probe = isDue || isQuiet || turn.Lossy; turn.Probe {
 		m.probedAt = now
-		m.count.Probes++
+		m.count.Probes += m.count.PerTurn()
 		m.probed |= 1
 	}
 	return turn
@@ -106,8 +125,11 @@ func (m *Monitor) spend(now time.Time) {
 // a queue that is counted in bytes drops media and no probes, whichever relay sends them.
 func (m *Monitor) Delivered(d media.Delivery) {
 	reported := d.Reported - m.sampled.Reported
-	if reported >= leastSample && d.Confirmed-m.sampled.Confirmed <= reported/2 {
-		m.shortfall = max(m.shortfall, sampledShortfall)
+	if reported >= leastSample {
+		share := float64(d.Confirmed-m.sampled.Confirmed) / float64(reported)
+		if m.slump.sample(share); share <= 0.5 {
+			m.shortfall = max(m.shortfall, sampledShortfall)
+		}
 	}
 	if reported >= leastSample || reported < 0 { // or its media has started afresh
 		m.sampled = d

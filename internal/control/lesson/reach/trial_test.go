@@ -67,6 +67,7 @@ type wire struct {
 func (w *wire) probe(at time.Duration) {
 	if w.probes = append(w.probes, at); w.link(at) && w.link(at+w.returnsAfter) {
 		w.flying = append(w.flying, at+w.rtt)
+		slices.Sort(w.flying)
 	}
 }
 
@@ -126,14 +127,14 @@ func (p trial) run(lasts time.Duration) (provenAt time.Duration, sent probes) {
 		if turn.Lossy {
 			leaves, count = func() time.Duration { return soon(at) }, &turn.Count
 		}
-		if turn.Probe {
+		for i := 0; turn.Probe && i < turn.Count.PerTurn(); i++ {
 			toOwner.probe(leaves())
 		}
 		if !turn.Unheard && !turn.Lossy {
 			continue
 		}
 		probe, proven := standby.Report(now, toStandby.contact(at), count)
-		if probe {
+		for i := 0; probe && i < turn.Count.PerTurn(); i++ {
 			toStandby.probe(leaves())
 		}
 		if proven {

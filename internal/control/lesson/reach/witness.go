@@ -11,6 +11,8 @@ const (
 	leastRepeat = 400 * time.Millisecond
 	// reportsWithin is the longest that a browser which gets no media takes to show its new address, less unheardAfter.
 	reportsWithin = 1300 * time.Millisecond
+	// flowRecoversIn spans three of TCP's repeats, and leaves time to resume if the path is cut after all.
+	flowRecoversIn = 1750 * time.Millisecond
 )
 
 // Witness is a standby's side of a Monitor. It probes in step with the owner, and compares their replies.
@@ -23,6 +25,7 @@ type Witness struct {
 	silentSince time.Time // the first report of the owner's silence, or zero
 	darkSince   time.Time // the last reply here, or else the first report
 	heldUntil   time.Time // the owner may have yet to hear what this standby has
+	queuedAt    time.Time // by the owner's last count that said so
 }
 
 // Report takes one of the owner's: its Count, or nil for a silence. It says whether to probe, and whether the owner is proven to fail the client.
@@ -43,6 +46,9 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 		if turn.asker, turn.weight = float64(owner.Replies-w.owners), lossyWeight; w.owners < 0 || turn.asker < 0 || now.Before(w.heldUntil) {
 			w.comparison.turns, turn.asker = nil, turn.witness // its earlier replies are unknown, or it has caught up
 		}
+		if turn.extra = float64(owner.PerTurn() - 1); owner.Queued {
+			w.queuedAt = now
+		}
 		w.owners, w.silentSince = owner.Replies, time.Time{}
 	case w.silentSince.IsZero():
 		w.silentSince = now
@@ -52,6 +58,15 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 	w.own = contact.Replies
 	w.comparison.add(now, turn)
 	return true, w.proven(now)
+}
+
+// Troubled reports whether the owner has lately missed the client.
+func (w *Witness) Troubled(now time.Time) bool { return now.Sub(w.reportedAt) < slowAfter }
+
+// MayBeItsFlow reports whether a proof may show only that the media's flow is worse off than an idle one: it fills a queue
+// of its own, or its TCP connection has stalled. That would follow the client to any relay.
+func (w *Witness) MayBeItsFlow(now time.Time, contact Contact) bool {
+	return now.Sub(w.queuedAt) < flowRecoversIn || contact.Tunnelled && now.Sub(w.silentSince) < flowRecoversIn
 }
 
 func (w *Witness) proven(now time.Time) bool {
