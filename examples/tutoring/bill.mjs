@@ -16,11 +16,17 @@ const quoted = (/** @type {string} */ text) => `'${text.replaceAll("'", "'\\''")
 /** @type {(a: Span, b: Span) => number} */
 const overlap = (a, b) => Math.max(0, Math.min(a.until, b.until) - Math.max(a.from, b.from));
 
+/** @type {(attendance: Attendance | undefined, member: string) => Span[]} */
+const spansOf = (attendance, member) => (attendance?.members.find(({ id }) => id === member)?.stays ?? [])
+  .map(({ from, until, estimated, ongoing }) => ({ from: Date.parse(from) / 1000, until: Date.parse(until) / 1000, estimated: estimated || ongoing }));
+
 /** A bill depends only on the set of its events, so neither their order nor a repeat can change it. */
 export class Bill {
   #booking;
   /** @type {Map<string, WebhookEvent>} */
   #events = new Map();
+  /** @type {Attendance[]} as last read from each earlier cluster */
+  #lastRead = [];
 
   /** @param {Booking} booking */
   constructor(booking) {
@@ -37,8 +43,19 @@ export class Bill {
     return members.every(({ id, stays }) => stays.every((stay) => this.#stays(id).some(({ from }) => from === Date.parse(stay.from) / 1000)));
   }
 
-  get lacksAnEnd() {
-    return this.#data("lesson.started").length > this.#data("lesson.ended").length;
+  /**
+   * Bills the stays for which a cluster that was lost sent no event.
+   * @param {Attendance} attendance
+   */
+  addLastRead(attendance) {
+    this.#lastRead.push(attendance);
+  }
+
+  /** Whether a lesson began of which no stay is known. */
+  get lacksALesson() {
+    const stays = peopleOf(this.#booking).flatMap(({ id }) => this.#stays(id));
+    const starts = [...this.#events.values()].filter(({ type }) => type === "lesson.started");
+    return starts.some(({ timestamp }) => !stays.some(({ from }) => from === Date.parse(timestamp) / 1000));
   }
 
   /**
@@ -53,7 +70,7 @@ export class Bill {
 
   /** Each student pays for their time with the tutor. It is empty until a lesson has ended. */
   text() {
-    if (this.#data("lesson.ended").length === 0) return "";
+    if (this.#data("lesson.ended").length + this.#lastRead.length === 0) return "";
     const { room, subject, tutor, students } = this.#booking;
     const taught = this.#stays(tutor.id);
     const lines = [`Bill for ${subject} (${room})`, `  Tutor ${tutor.name}: ${Math.round(sum(taught.map(({ from, until }) => until - from)))} s`];
@@ -81,8 +98,8 @@ export class Bill {
    * @returns {Span[]}
    */
   #stays(member) {
-    return this.#data("lesson.ended")
-      .flatMap(({ attendance }) => attendance?.members.find(({ id }) => id === member)?.stays ?? [])
-      .map(({ from, until }) => ({ from: Date.parse(from) / 1000, until: Date.parse(until) / 1000 }));
+    const billed = this.#data("lesson.ended").flatMap(({ attendance }) => spansOf(attendance, member));
+    const read = this.#lastRead.flatMap((attendance) => spansOf(attendance, member));
+    return [...billed, ...read.filter((span) => !billed.some(({ from }) => from === span.from))];
   }
 }

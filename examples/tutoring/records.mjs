@@ -32,9 +32,10 @@ export class Records {
   /**
    * Resolves once it is on the disk. A crash leaves all of it or none.
    * @param {T} record
+   * @param {string} [name] it starts with a time, and replaces an earlier record of that name
    */
-  async add(record) {
-    const path = join(this.#directory, `${Date.now()}-${randomUUID()}`);
+  async add(record, name = `${Date.now()}-${randomUUID()}`) {
+    const path = join(this.#directory, name);
     await writeFile(path, JSON.stringify(record), { flush: true });
     await rename(path, `${path}.json`);
     const directory = await open(this.#directory);

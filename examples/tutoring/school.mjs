@@ -6,7 +6,7 @@ import { Bill } from "./bill.mjs";
 import { fingerprint, isOver, peopleOf, roomFor } from "./booking.mjs";
 import { Records } from "./records.mjs";
 
-/** @import { API, WebhookEvent } from "@brightbay/brightrelay/server" */
+/** @import { API, Attendance, WebhookEvent } from "@brightbay/brightrelay/server" */
 /** @import { Booking } from "./booking.mjs" */
 
 const LOOK_EVERY_MS = 100;
@@ -24,6 +24,9 @@ export class School {
   #bookings;
   /** @type {Records<WebhookEvent>} */
   #events;
+  /** @type {Records<{room: string, attendance: Attendance}>} the last that was read of each room in each cluster */
+  #attendance;
+  #opened = Date.now();
   #api;
   #print;
 
@@ -33,6 +36,7 @@ export class School {
     this.#print = print;
     this.#bookings = new Records(join(directory, "bookings"));
     this.#events = new Records(join(directory, "events"));
+    this.#attendance = new Records(join(directory, "attendance"));
   }
 
   /** Prints the earlier bills. A `dev` cluster starts empty, so this also makes the rooms that are still needed. */
@@ -45,9 +49,18 @@ export class School {
       this.#rooms.add(booking.room);
     }
     for (const event of await this.#events.load()) this.#bills.get(event.data.room)?.add(event);
+    for (const { room, attendance } of await this.#attendance.load()) this.#bills.get(room)?.addLastRead(attendance);
     for (const [room, bill] of this.#bills) {
       if (bill.text()) this.#print(bill.text());
-      if (bill.lacksAnEnd) this.#print(`A lesson in ${room} is not billed, since its cluster was lost before it ended.`);
+      if (bill.lacksALesson) this.#print(`A lesson in ${room} is not billed, since its cluster was lost just as it began.`);
+    }
+  }
+
+  /** A `dev` cluster that is killed takes its attendance along. A real one keeps it, and needs none of this. */
+  async saveAttendance() {
+    for (const room of this.#rooms) {
+      const attendance = await this.#attendanceOf(room);
+      if (attendance && !this.#bills.get(room)?.covers(attendance)) await this.#attendance.add({ room, attendance }, `${this.#opened}-${room}`);
     }
   }
 
@@ -55,8 +68,8 @@ export class School {
   async close() {
     const ended = [];
     for (const room of this.#rooms) {
-      const attendance = await this.#api.attendance(room).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
-      if (!attendance) continue; // it has been deleted, or has expired
+      const attendance = await this.#attendanceOf(room);
+      if (!attendance) continue;
       ended.push({ room, attendance });
       await this.#api.deleteRoom(room);
     }
@@ -83,6 +96,14 @@ export class School {
     if (!bill || bill.has(event)) return;
     await this.#events.add(event);
     if (bill.add(event)) this.#print(bill.text());
+  }
+
+  /**
+   * There is none if the room has been deleted, or has expired.
+   * @param {string} room
+   */
+  #attendanceOf(room) {
+    return this.#api.attendance(room).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
   }
 
   /** @param {Booking} booking */

@@ -13,6 +13,7 @@ import { backend } from "./backend.mjs";
 import { School } from "./school.mjs";
 
 const BILLS_WITHIN_MS = 45_000;
+const SAVE_EVERY_MS = 2000;
 
 function build() {
   const checkout = join(import.meta.dirname, "../..");
@@ -77,6 +78,10 @@ async function main() {
   console.log(`Archive          ${cluster.archive}`);
   for (const { id, pid } of cluster.nodes) console.log(`Relay ${id.padEnd(10)} pid ${pid}`);
   console.log(`\nSchedule a lesson at ${origin}/`);
+  for (;;) {
+    await sleep(SAVE_EVERY_MS);
+    await school.saveAttendance().catch((error) => console.error(`Attendance was not saved: ${error.message}`));
+  }
 }
 
 await main().catch((error) => {

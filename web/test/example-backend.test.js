@@ -88,6 +88,19 @@ test("a lesson is booked once, and its links and its bill outlast a restart", as
   assert.equal((await second.post("/join", JSON.stringify({ secret: people[1].link.split("#")[1] }))).status, 200);
 });
 
+test("a lesson whose cluster is killed is billed once, from its last attendance", async (t) => {
+  const directory = mkdtempSync(join(scratch, "school"));
+  const { attendance } = ended({ tutor: [[0, 5], [10, 20]], "student-1": [[0, 5], [10, 20]] }).data;
+  Object.assign(attendance.members[1].stays[1], { ongoing: true });
+  const school = new School({ api: /** @type {any} */ ({ putRoom() {}, attendance: async () => attendance }), directory, print() {} });
+  await school.open();
+  const { room } = await school.book(parseBooking(FORM));
+  await school.saveAttendance();
+  const { type, data } = ended({ tutor: [[0, 5]], "student-1": [[0, 5]] });
+  await school.receive(/** @type {any} */ ({ id: "first", type, data: { room, ...data } }));
+  assert.match((await start(t, directory)).bills.join("\n"), /Ann: 900 s[^]*is estimated/);
+});
+
 test("a room that was deleted keeps no other lesson from being ended", async () => {
   const rooms = new Set();
   const api = /** @type {any} */ ({
