@@ -48,7 +48,8 @@ func TestARelayThatRestartsAfterLosingItsRoomBillsWhatOnlyItHeard(t *testing.T) 
 		return joined
 	}
 	ann := join(owner, "ann")
-	awaitRoom(t, owner.API(), "maths", "settle", func(r api.Room) bool { return r.Owner == owner.Name })
+	drainOthers(false)
+	awaitRoom(t, owner.API(), "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" })
 	for _, n := range others {
 		n.Kill()
 	}
@@ -60,7 +61,6 @@ func TestARelayThatRestartsAfterLosingItsRoomBillsWhatOnlyItHeard(t *testing.T) 
 	for _, n := range others {
 		must(0, n.Restart(harness.KeptDisk))
 	}
-	drainOthers(false)
 	join(others[0], "bob")
 	must(0, owner.Restart(harness.KeptDisk))
 	eventually(t, "bill her time", func(ctx context.Context) error {
