@@ -1,8 +1,16 @@
 package track
 
+import "time"
+
 // Denials counts, in the order of Sources, how often a member has lost or regained the permission for each. The source must be off
 // at both. Unlike the permission itself, a count still shows a mute to a client that was away until after it was lifted.
 type Denials [3]uint32
+
+// DenialsAt is the least that a count is after a loss at that time. So a count dates the last loss, and passes those that a store has lost.
+func DenialsAt(at time.Time) Denials {
+	seconds := uint32(at.Unix())
+	return Denials{seconds, seconds, seconds}
+}
 
 // Plus counts one more for each source of a set.
 func (d Denials) Plus(denied SourceSet) Denials {

@@ -10,7 +10,7 @@
 
 **Fix.** Only the caller knows when it gave up, and `Brightrelay-Deadline` says so. The manual had advised a wait of 20 s in its place, which was false.
 
-**Test.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline` in `internal/control/api`, and `TestAHeldCallWithNoDeadlineLandsLikeANewOneAndRevivesNoToken` in `internal/control/api`.
+**Test.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline` in `internal/control/api`, and `TestAHeldCallWithNoDeadlineIsRefusedAndItsRepeatRevivesNoToken` in `internal/control/api`.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # A mute that came and went in an outage left the devices on the air
 
-**State.** Fixed for this release's clients. Open for an earlier client, which is still heard at once if it has never sent its state, or if it returns to a relay that has no word of it, as after a cold failover.
+**State.** Fixed for every client that sends its `state`. Open for one that never does. It sends the same packets whether or not its user has acted, so a relay could only silence it for good.
 
 **Found by.** Model-run outside tests of the clients and of permissions.
 
@@ -12,9 +12,13 @@
 
 **Fix.** The API counts each loss and each return of a source in the member's record. A client switches off when a count rises, and repeats the counts in its state. Relays block the source until then, so nothing leaks before the roster arrives. For an earlier client, a state with the source off does the same, and the owner passes that on to its standbys.
 
-**Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
-`TestAnEarlierClientThatMissedAMuteStaysBlocked` in `internal/control/lesson` is expected to fail.
+A loss also raises the count to the time of day, in seconds. So a relay with no word of an earlier client, as after a cold failover, sees which sources it lost during its stay, and blocks those until it has switched them off.
+And a mute binds a client that saw higher counts before the store went back to a snapshot. A model tester suspected that of a restore, which is safe, since it revokes every token.
 
-**Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md).
+**Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
+`TestARelayWithNoWordOfAnEarlierClientBlocksWhatItLostInItsStay` and `TestAMuteBindsAClientThatSawCountsWhichTheStoreHasLost` in `internal/control/lesson`.
+`TestAClientThatNeverSaysItsStateStaysBlockedAfterAMute` beside them is expected to fail.
+
+**Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md). After a cold failover, an earlier client that was muted in its stay must switch on again, even if it had done so.
 
 **What failed.** The first fix counted only losses, and missed that Go member. A latch in the relay was once rejected, since it would silence a client that never sends its state. Such a client is now the one exception, so the audit's members still send through every mute. Having the Go client ignore `SetTrackState` under a lock was rejected, as tests use that to try the relay.

@@ -152,10 +152,11 @@ func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
 	} {
 		r.expect(c[0], c[1], http.StatusOK)
 		wantCode(t, c[1], mute(tutor, "pupil"), CodeForbidden)
-		r.expect(c[0], c[2], http.StatusOK)
+		r.repeated(c[0], c[2])
 	}
 	must(t, tutor.RemoveMember(ctx, "a", "pupil"))
 	must(t, r.RemoveMember(ctx, "a", "tutor"))
+	must(t, errOf(r.PutMember(ctx, "a", Member{ID: "pupil"})))
 	r.lesson("a")
 	wantCode(t, "a token from before a removal", mute(tutor, "pupil"), CodeForbidden)
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -128,6 +129,9 @@ func (s *server) upsert(r *http.Request, edit store.Change, adds ...MemberChange
 		stored, err = s.storeCall(ctx, r, edit, adds)
 		return err
 	})
+	if errors.Is(err, errMayPrecedeRestriction) {
+		wait.Sleep(r.Context(), doubtFor)
+	}
 	return stored, err
 }
 
@@ -141,17 +145,23 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			return refusal
 		}
 		if recalled := c.recall(record.Calls, now); !c.done { // a repeat still writes, which shows that the record is the latest
-			if refusal = c.refuseIfLate(*record, now, adds); refusal != nil {
-				return refusal
-			}
 			edited := record.Clone()
 			refusal = edit(&edited)
+			late := c.refuseIfLate(*record, now, adds)
+			if refusal == nil && c.isDoubted(record, edited, now) { // first, so that one repeat answers both
+				refusal = errMayPrecedeRestriction
+				return nil
+			} else if late != nil {
+				refusal = late
+				return late
+			}
 			if refusal = verdict(recalled, refusal, isRemoval, *record, edited); errors.Is(refusal, errForgotten) {
 				return refusal
 			} else if refusal == nil {
 				if room.Denials.Check(s.Store.Version()) == nil {
-					edited.CountDenials(*record)
+					edited.CountDenials(*record, now)
 				}
+				edited.NoteRulings(*record, r.PathValue("member"), byMember(r), now)
 				*record, c.mayBeStored = edited, true
 			}
 			record.Calls.Note(c.outcome(refusal, isRemoval, now), now)

@@ -98,10 +98,12 @@ func TestAnAdditionWithoutADeadlineMustBeShownToFollowTheRemoval(t *testing.T) {
 			expect("a call that may be older", held, addition, 503, false)
 			expect("its repeat", held, addition, 200, true)
 			expect("the removal", remover, removal, 200, false)
-			expect("a call after the removal's answer", remover, addition, 200, true)
+			expect("a call after the removal's answer", remover, addition, 503, false)
+			expect("its repeat", remover, addition, 200, true)
 			expect("a call that adds nobody", held, addition, 200, true)
 			expect("the removal", remover, removal, 200, false)
-			expect("a call on a new connection", r.dial(node), addition, 200, true)
+			expect("a call on a new connection", r.dial(node), addition, 503, false)
+			expect("its repeat on another", r.dial(node), addition, 200, true)
 		}
 	}
 	other := r.dial(node)

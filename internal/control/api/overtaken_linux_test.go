@@ -313,7 +313,7 @@ func TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline(t *tes
 	}
 }
 
-func TestAHeldCallWithNoDeadlineLandsLikeANewOneAndRevivesNoToken(t *testing.T) {
+func TestAHeldCallWithNoDeadlineIsRefusedAndItsRepeatRevivesNoToken(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")
 	node := r.listen()
@@ -323,7 +323,9 @@ func TestAHeldCallWithNoDeadlineLandsLikeANewOneAndRevivesNoToken(t *testing.T) 
 	time.Sleep(2 * together)
 	late := r.connect(node)
 	late.write(held)
-	if late.expect("the call", late.status(), http.StatusCreated); r.admits(old) {
+	late.expect("the call", late.status(), http.StatusServiceUnavailable)
+	late.write(held)
+	if late.expect("its repeat", late.status(), http.StatusCreated); r.admits(old) {
 		t.Error("the removed member's token works again")
 	}
 }

@@ -47,9 +47,7 @@ func refuseIfStale(given MemberChange, inList bool, before, after room.Room, now
 	will, _ := after.Member(given.ID)
 	present, next := versionOf(before, was), versionOf(after, will)
 	if given.Version == "" {
-		// A caller whose types lack the version drops it, and sends every other field of a read.
-		looksRead := inList && given.Name != nil && given.Role != "" && given.MayPublish != nil && given.Waiting != nil
-		if looksRead && (!existed || present.permissions != next.permissions) && before.Calls.Changed("members/"+given.ID, now) {
+		if inList && undoesRuling(given, before, will, now) {
 			return &Error{Code: CodeStale, Field: "members", Message: "the list would undo a recent change to " + given.ID +
 				"; send each member's version as you read it, or change that member by their own path"}
 		}
@@ -67,6 +65,18 @@ func refuseIfStale(given MemberChange, inList bool, before, after room.Room, now
 			" was read, and this would undo that; read the room again"}
 	}
 	return nil
+}
+
+// undoesRuling judges an entry of a list that has no versions, and so may have been read before a recent call on that member.
+func undoesRuling(given MemberChange, before room.Room, will room.Member, now time.Time) bool {
+	ruling := before.RuledAlone(given.ID, now)
+	was, existed := before.Member(given.ID)
+	// A caller whose types lack the version drops it, and sends every other field of a read.
+	looksRead := given.Name != nil && given.Role != "" && given.MayPublish != nil && given.Waiting != nil
+	if !existed { // a backend that removes someone and lists them again may mean to revoke their tokens
+		return ruling.Removed && (ruling.ByTutor || looksRead)
+	}
+	return looksRead && ((was.Denied^will.Denied)&ruling.Sources != 0 || was.Waiting != will.Waiting && ruling.Waiting)
 }
 
 // refuseStaleList goes by the members that have a version, if any has.

@@ -6,9 +6,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func (r *rig) putMember(m Member) (Member, error) {
@@ -104,26 +106,50 @@ func TestTheAnswerToAChangeUndoesNoMuteWhenItIsWrittenBack(t *testing.T) {
 
 func TestEachChangeOfAPermissionIsCountedOnce(t *testing.T) {
 	r := newNewestRig(t)
-	for _, kind := range []string{"list", "mute", "mute", "unmute", "list"} {
-		must(t, r.make(modelCall{kind, "ann"}, r.Client))
+	after := func(kinds ...string) track.Denials {
+		for _, kind := range kinds {
+			must(t, r.make(modelCall{kind, "ann"}, r.Client))
+		}
+		backup, err := surely(r, func(ctx context.Context) (BackupPage, error) { return r.Backup(ctx, "") })
+		must(t, err)
+		return backup.Rooms[0].Members[0].Denials
 	}
+	began, listed, muted := time.Now(), after("list"), after("mute")
+	lifted := after("mute", "unmute", "list")
 	must(t, errOf(r.putMember(Member{ID: "ann", Role: room.Observer})))
-	backup, err := surely(r, func(ctx context.Context) (BackupPage, error) { return r.Backup(ctx, "") })
-	if must(t, err); backup.Rooms[0].Members[0].Denials != [3]uint32{3, 3, 3} {
-		t.Errorf("the store has %+v", backup.Rooms[0].Members)
+	if last := after(); listed != (track.Denials{}) || track.DenialsAt(began).Above(muted) != 0 || lifted != muted.Plus(track.AllSources) || last.Above(lifted) != track.AllSources {
+		t.Errorf("the counts were %v, %v, %v and %v", listed, muted, lifted, last)
 	}
 }
 
-func TestAHeldCallWithNoDeadlineUndoesNoMute(t *testing.T) {
+func TestABareListFromAnEarlierReadUndoesNoRemoval(t *testing.T) {
 	r := newNewestRig(t)
-	must(t, r.make(modelCall{"list", "ann"}, r.Client))
-	held := func() { r.raw("PATCH /v1/rooms/a/members/ann", `{"may_publish":["microphone"]}`) }
-	must(t, r.make(modelCall{"mute", "ann"}, r.Client))
-	held()
-	muted := r.model()["ann"]
-	knownbug.Tolerate(t, "held-call-without-deadline", func(t testing.TB) { // a slow store refuses it
-		if !muted {
-			t.Error("the mute is undone")
-		}
+	bare := []Member{{ID: "ann", Name: "Ann"}, {ID: "tom", Name: "Tom", Role: room.Tutor}}
+	for _, list := range [][]Member{bare, bare[1:], bare} { // of two lists, the later is meant
+		must(t, errOf(r.putList("a", list...)))
+	}
+	token, err := surely(r, func(ctx context.Context) (Token, error) { return r.Token(ctx, "a", "tom", 0) })
+	must(t, err)
+	must(t, r.make(modelCall{"remove", "ann"}, &Client{URL: r.URL, Key: token.Token, HTTP: r.HTTP}))
+	wantCode(t, "the list", errOf(r.putList("a", bare...)), CodeStale)
+	must(t, errOf(r.putMember(bare[0])))
+	must(t, errOf(r.putList("a", bare...)))
+
+	must(t, r.make(modelCall{"remove", "ann"}, r.Client))
+	_, err = r.putList("a", bare...)
+	t.Run("by another holder of the API key", func(t *testing.T) {
+		knownbug.Tolerate(t, "stale-list-undoes-a-change", func(t testing.TB) { // the store runs in real time
+			if err == nil {
+				t.Error("she is a member again")
+			}
+		})
 	})
+}
+
+func TestAListWithoutVersionsMayChangeWhatNoRecentCallHas(t *testing.T) {
+	r := newNewestRig(t)
+	must(t, errOf(r.putList("a")))
+	must(t, errOf(r.putMember(Member{ID: "ann", Name: "Ann", Waiting: new(true)})))
+	must(t, r.make(modelCall{"mute", "ann"}, r.Client))
+	must(t, errOf(r.putList("a", Member{ID: "ann", Name: "Ann", Role: room.Student, MayPublish: []track.Source{}, Waiting: new(false)})))
 }

@@ -1,6 +1,8 @@
 package lesson
 
 import (
+	"time"
+
 	"github.com/brightbay/brightrelay/internal/control/negotiate"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -14,6 +16,8 @@ type heed struct {
 	counts track.Denials
 	// binds is false for a client that has never said its state. It has no way to switch a source off, or on again.
 	binds bool
+	// doubted are the sources that it lost in its stay, before this relay had word of it. It may have missed that.
+	doubted track.SourceSet
 }
 
 func (l *Lesson) heedOf(s *Session) *heed {
@@ -22,7 +26,9 @@ func (l *Lesson) heedOf(s *Session) *heed {
 	}
 	h := &heed{client: s.client, binds: s.features.Denials}
 	if !h.binds { // it cannot say which denials came before its stay
-		h.counts = l.memberOf(s).Denials
+		began := l.config.TimeOfDay().Add(-l.since(s.began) - time.Second) // a count has whole seconds
+		h.doubted = l.memberOf(s).Denials.Above(track.DenialsAt(began))
+		h.counts = h.counts.RaisedTo(l.memberOf(s).Denials, track.AllSources&^h.doubted)
 	}
 	l.heeded[s.member()] = h
 	return h
@@ -36,7 +42,8 @@ func (l *Lesson) reviewDenials(s *Session, member room.Member) {
 	case h.binds:
 		h.counts = h.counts.RaisedTo(member.Denials, track.SetOf(negotiate.SwitchedOff(s.state)...))
 	default:
-		h.counts = member.Denials
+		h.counts, s.unheeded = h.counts.RaisedTo(member.Denials, track.AllSources&^h.doubted), 0
+		return
 	}
 	s.unheeded = member.Denials.Above(h.counts)
 }

@@ -79,3 +79,49 @@ func TestAClientThatReadsNoCountsIsToldToSwitchOffWhatIsBlocked(t *testing.T) {
 		}
 	}
 }
+
+// muteBriefly takes Ann's microphone away and gives it back, as two calls would have some time ago.
+func (c *class) muteBriefly(ago time.Duration) {
+	c.write(func(r *room.Room) {
+		for _, denied := range []track.SourceSet{track.SetOf(track.Microphone), 0} {
+			before := r.Clone()
+			ann, _ := r.Member("ann")
+			ann.Denied = denied
+			_ = r.PutMember(ann)
+			r.CountDenials(before, c.a.config.TimeOfDay().Add(-ago))
+		}
+	})
+}
+
+func TestARelayWithNoWordOfAnEarlierClientBlocksWhatItLostInItsStay(t *testing.T) {
+	for ago, want := range map[time.Duration]track.SourceSet{10 * time.Second: track.SetOf(track.Microphone), time.Hour: 0} {
+		c := newClass(t, room.Rules{}, "bob")
+		say := func(state protocol.State) track.SourceSet {
+			c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &state})
+			c.pass(time.Second)
+			return peerOf(c.a, "ann").access.Denied
+		}
+		c.muteBriefly(ago)
+		c.enter("ann") // her stay is a minute old
+		if got := say(protocol.State{}); got != want {
+			t.Errorf("%v after a mute, %v is blocked", ago, got.List())
+		}
+		if say(protocol.State{AudioMuted: true}); say(protocol.State{}) != 0 {
+			t.Error("she cannot switch on again")
+		}
+	}
+}
+
+func TestAMuteBindsAClientThatSawCountsWhichTheStoreHasLost(t *testing.T) {
+	c := newClass(t, room.Rules{}, "bob")
+	c.muteBriefly(time.Minute)
+	seen, _ := c.stored.Member("ann")
+	c.change("ann", func(m *room.Member) { m.Denials = track.Denials{} })
+	c.enter("ann")
+	c.a.sessionOf("ann").features.Denials = true
+	c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{Denials: seen.Denials}})
+	c.muteBriefly(0)
+	if c.pass(time.Second); peerOf(c.a, "ann").access.Denied != track.SetOf(track.Microphone) {
+		t.Error("her microphone is on the air")
+	}
+}

@@ -10,30 +10,15 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-func TestAnEarlierClientThatMissedAMuteStaysBlocked(t *testing.T) {
-	microphone := track.SetOf(track.Microphone)
-	missMute := func(c *class) {
-		c.change("ann", func(m *room.Member) { m.Denials = m.Denials.Plus(microphone).Plus(microphone) })
-	}
-	for name, play := range map[string]func(*class){
-		"if it never says its state": func(c *class) { c.enter("ann"); missMute(c) },
-		"on a relay that has no word of it": func(c *class) {
-			missMute(c)
-			c.enter("ann")
-			c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{}})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newClass(t, room.Rules{}, "bob")
-			play(c)
-			c.pass(time.Second)
-			knownbug.Expect(t, "missed-mute-leaves-devices-on", func(t testing.TB) {
-				if peerOf(c.a, "ann").access.Denied != microphone {
-					t.Error("her microphone is on the air")
-				}
-			})
-		})
-	}
+func TestAClientThatNeverSaysItsStateStaysBlockedAfterAMute(t *testing.T) {
+	microphone, c := track.SetOf(track.Microphone), newClass(t, room.Rules{}, "ann", "bob")
+	c.change("ann", func(m *room.Member) { m.Denials = m.Denials.Plus(microphone).Plus(microphone) })
+	c.pass(time.Second)
+	knownbug.Expect(t, "missed-mute-leaves-devices-on", func(t testing.TB) {
+		if peerOf(c.a, "ann").access.Denied != microphone {
+			t.Error("her microphone is on the air")
+		}
+	})
 }
 
 func TestOfTwoEarlierClientsInTheirFirstJoinTheYoungerIsAdmitted(t *testing.T) {

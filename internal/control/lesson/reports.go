@@ -39,6 +39,7 @@ func (l *Lesson) takeState(s *Session, state protocol.State) {
 	l.heedOf(s).binds = true
 	s.channel.reports.state, s.reported.state = state, l.now
 	l.setState(s, state)
+	l.limit(s) // even a state that changes nothing binds it
 	l.passUpSoon(s)
 }
 

@@ -38,10 +38,11 @@ func (m Member) MayPublish() track.SourceSet {
 }
 
 // CountDenials must follow a change of the members.
-func (r *Room) CountDenials(before Room) {
+func (r *Room) CountDenials(before Room, now time.Time) {
 	for i, m := range r.Members {
 		if was, existed := before.Admit(m.ID, m.Incarnation); existed {
-			r.Members[i].Denials = was.Denials.Plus(was.MayPublish() ^ m.MayPublish())
+			counted := was.Denials.Plus(was.MayPublish() ^ m.MayPublish())
+			r.Members[i].Denials = counted.RaisedTo(track.DenialsAt(now), was.MayPublish()&^m.MayPublish())
 		}
 	}
 }

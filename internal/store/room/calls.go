@@ -88,11 +88,6 @@ func (calls Calls) MayHaveForgotten(since, now time.Time) bool {
 	return !until.Before(since) || now.Sub(since) > surelyKeptFor
 }
 
-// Changed reports whether a recent call has changed that part alone.
-func (calls Calls) Changed(part string, now time.Time) bool {
-	return slices.ContainsFunc(calls, func(c Call) bool { return c.Part == part && c.changed() && now.Sub(c.Sent) <= keepRemovalsFor })
-}
-
 // RivalBetween reports whether a call that this one may undo was sent in that time. Any forgotten change may have been one.
 func (calls Calls) RivalBetween(call Call, from, to time.Time) bool {
 	return between(calls.forgottenUntil(), from, to) ||

@@ -93,6 +93,8 @@ type Room struct {
 	Refused time.Time `json:"refused,omitzero"`
 	// Removed holds when each ID was last removed, for a few minutes. A call from before then must not add it.
 	Removed map[string]time.Time `json:"removed,omitempty"`
+	// Rulings are by member.
+	Rulings map[string]Ruling `json:"rulings,omitempty"`
 	// Calls holds the latest calls of the API. A late one must not undo them.
 	Calls Calls `json:"calls,omitempty"`
 	// Used is when the room was last changed, joined or left.
@@ -136,7 +138,7 @@ func (r Room) Clone() Room {
 	r.Members, r.Former = slices.Clone(r.Members), slices.Clone(r.Former)
 	r.Clients, r.Complained = slices.Clone(r.Clients), maps.Clone(r.Complained)
 	r.Removed, r.Calls = maps.Clone(r.Removed), slices.Clone(r.Calls)
-	r.Devices = maps.Clone(r.Devices)
+	r.Devices, r.Rulings = maps.Clone(r.Devices), maps.Clone(r.Rulings)
 	r.Attendance.Stays, r.Outbox.Events = slices.Clone(r.Attendance.Stays), slices.Clone(r.Outbox.Events)
 	for i := range r.Former {
 		r.Former[i].Clients = slices.Clone(r.Former[i].Clients)
