@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -40,7 +41,9 @@ func batchOps(b room.Batch) []*pb.RequestOp {
 		return nil
 	}
 	value, _ := json.Marshal(b) // it has only plain fields
-	return []*pb.RequestOp{putOp(fmt.Sprintf("%s%016d/%s", layout.Backlog, b.Events[0].Number, b.Outbox), checksum.WithSpare(value))}
+	// Two backups of one room can give different batches that start alike.
+	key := fmt.Sprintf("%s%016d/%s/%08x", layout.Backlog, b.Events[0].Number, b.Outbox, crc32.ChecksumIEEE(value))
+	return []*pb.RequestOp{putOp(key, checksum.WithSpare(value))}
 }
 
 // AddToBacklog stores events that need no room's record.

@@ -46,3 +46,14 @@ func TestABatchOutlastsTheLossOfEitherEndAndOfItsKey(t *testing.T) {
 		t.Errorf("the page is %+v", page)
 	}
 }
+
+func TestABatchReplacesNoOtherThatStartsAlike(t *testing.T) {
+	t.Parallel()
+	s, events := storetest.NewCluster(t, 1).Stores[0], []room.Event{{Number: 1}, {Number: 2}}
+	for _, some := range [][]room.Event{events, events[:1], events[:1]} {
+		patiently(t, func() (any, error) { return nil, s.RestoreBacklog(t.Context(), []room.Batch{{Events: some}}) })
+	}
+	if count := patiently(t, func() (int, error) { return s.CountBacklog(t.Context()) }); count != 2 {
+		t.Errorf("the backlog has %d batches", count)
+	}
+}

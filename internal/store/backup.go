@@ -143,7 +143,7 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 	return nil
 }
 
-// RestoreBacklog stores a backup's batches. Each gets the key that it had, so a repeat adds none.
+// RestoreBacklog stores a backup's batches. A key follows from its batch, so a repeat adds none.
 func (s *Store) RestoreBacklog(ctx context.Context, batches []room.Batch) error {
 	for len(batches) > 0 {
 		some := room.Fit(batches[:min(len(batches), maxOps)], room.RestoreBytes, room.Batch.Bytes)

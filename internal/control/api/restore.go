@@ -92,7 +92,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 			return nil, outcome.Err
 		case first.Part.From > 0: // an earlier call has counted it
 		case kept[first.ID]:
-			if result.Kept++; !isOwn && displaces(outcome.Room, first) {
+			if result.Kept++; displaces(outcome.Room, first) {
 				result.Displaced = append(result.Displaced, first.ID)
 			}
 		default:

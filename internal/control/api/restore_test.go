@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -32,4 +34,14 @@ func (r *rig) ownBackupOf(rooms ...room.Room) BackupPage {
 	must(r.t, err)
 	page.Rooms = rooms
 	return page
+}
+
+func TestARestoreOfTheStoresOwnBackupNamesARoomThatWasMadeAgain(t *testing.T) {
+	r, saved := newNewestRig(t), room.New("a", time.Now().Add(-time.Hour))
+	saved.NeedsTutor = true
+	backup := r.ownBackupOf(saved)
+	must(t, errOf(r.putList("a")))
+	if got, err := surely(r, func(ctx context.Context) (RestoreResult, error) { return r.Restore(ctx, backup) }); len(got.Displaced) != 1 {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

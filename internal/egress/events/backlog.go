@@ -2,6 +2,7 @@ package events
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -179,7 +180,11 @@ func (d *Dispatcher) remaining(stored store.StoredBatch) (b *batch, events []web
 		}
 	}
 	for _, e := range stored.Events {
-		if slices.Contains(b.waiting, e.Number) {
+		switch {
+		case !slices.Contains(b.waiting, e.Number):
+		case d.outdone(b.outbox, e):
+			b.skip(e.Number)
+		default:
 			events = append(events, render(stored.Room, b.outbox, e))
 		}
 	}
@@ -227,6 +232,7 @@ func (d *Dispatcher) forget(keys ...string) {
 		d.withdraw(d.batches[key])
 		delete(d.batches, key)
 	}
+	maps.DeleteFunc(d.endings, func(id endingID, e ending) bool { return d.awaited[eventID{id.outbox, e.number}] == nil })
 	d.turns = slices.DeleteFunc(d.turns, func(b *batch) bool { return len(b.waiting) == 0 })
 }
 

@@ -53,6 +53,7 @@ type Dispatcher struct {
 	batches map[string]*batch  // by key
 	turns   []*batch           // the same, in the order in which they were offered
 	awaited map[eventID]*batch
+	endings map[endingID]ending
 }
 
 // outbox is what has been offered of a room's events: all up to a number, of which some are not yet done.
@@ -71,7 +72,7 @@ type eventID struct {
 func New(config webhook.Config) (d *Dispatcher, err error) {
 	d = &Dispatcher{
 		log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), maxOffered: maxOffered,
-		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{},
+		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{}, endings: map[endingID]ending{},
 	}
 	config.Done = d.done
 	d.sender, err = webhook.New(config)
@@ -151,10 +152,7 @@ func (d *Dispatcher) done(name string, number uint64) {
 	if o := d.rooms[name]; o != nil {
 		o.waiting = slices.DeleteFunc(o.waiting, isIt)
 	}
-	if b := d.awaited[eventID{name, number}]; b != nil {
-		b.waiting = slices.DeleteFunc(b.waiting, isIt)
-		delete(d.awaited, eventID{name, number})
-	}
+	d.settle(eventID{name, number})
 }
 
 func render(roomID, outbox string, e room.Event) webhook.Event {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -12,6 +13,9 @@ func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 		if s.Open() {
 			r.Attendance.Stays[i].Until = r.estimate(s, MillisOf(at))
 		}
+	}
+	if r.Outbox.Lesson != 0 || len(r.Outbox.Events) > 0 {
+		r.Outbox.SavedAs = r.OutboxName()
 	}
 	return r
 }
@@ -111,5 +115,5 @@ func (r Room) LastEvents() Batch {
 	if r.Outbox.Lesson != 0 { // otherwise a second end would have another ID
 		r.settleAll()
 	}
-	return Batch{r.ID, r.OutboxName(), r.Outbox.Events}
+	return Batch{r.ID, cmp.Or(r.Outbox.SavedAs, r.OutboxName()), r.Outbox.Events}
 }

@@ -47,6 +47,8 @@ type Outbox struct {
 	Last   uint64  `json:"last,omitempty"`
 	// Lesson is the number of the running lesson's LessonStarted.
 	Lesson uint64 `json:"lesson,omitempty"`
+	// SavedAs is the OutboxName in a backup, whose room may be given another ID.
+	SavedAs string `json:"saved_as,omitempty"`
 	// LessonReports says that the cluster has that feature.
 	LessonReports bool `json:"lesson_reports,omitempty"`
 	// Restored are a backup's events, which the change in hand has brought back. The store writes them with it.

@@ -179,3 +179,13 @@ func TestARestoreRepeatsABillAsItWas(t *testing.T) {
 		}
 	})
 }
+
+func TestASavedRoomKeepsItsEventsIDsUnderAnotherID(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	saved := c.room.Clone().ForBackup(nil, c.now)
+	saved.ID = "maths-saved"
+	if got := saved.LastEvents(); got.Outbox != c.room.OutboxName() || got.Validate() != nil {
+		t.Errorf("%+v: %v", got, got.Validate())
+	}
+}
