@@ -41,8 +41,10 @@ func batchOps(b room.Batch) []*pb.RequestOp {
 		return nil
 	}
 	value, _ := json.Marshal(b) // it has only plain fields
-	// Two backups of one room can give different batches that start alike.
-	key := fmt.Sprintf("%s%016d/%s/%08x", layout.Backlog, b.Events[0].Number, b.Outbox, crc32.ChecksumIEEE(value))
+	key := fmt.Sprintf("%s%016d/%s", layout.Backlog, b.Events[0].Number, b.Outbox)
+	if len(b.Events) > 1 { // two backups of one room can give different batches that start alike
+		key += fmt.Sprintf("/%08x", crc32.ChecksumIEEE(value))
+	}
 	return []*pb.RequestOp{putOp(key, checksum.WithSpare(value))}
 }
 

@@ -1,6 +1,6 @@
 # A cut between regions leaves a lesson on two relays
 
-**State:** Open. The lesson is split until the cut heals. The former owner's time is then billed, unless it was 15 s or less, or that relay has restarted.
+**State:** Open. The lesson is split until the cut heals. The former owner's time [is then billed](cut-off-time-is-not-billed.md).
 
 **Found by:** a model tester.
 
@@ -8,10 +8,9 @@
 
 **Cause:** a relay without the store cannot tell a lost quorum, which lessons must outlast, from a cut behind which its rooms have moved. When it learned of the move, it dropped what it had heard.
 
-**Fix:** a relay that loses a room stores each time of over 15 s that it heard and no visit covers, as a visit of its own. That goes into the running lesson's bill, or else into a further one. The split stays: no relay reaches both sides, and ending the cut-off side's sessions would also end every lesson at a lost quorum.
+**Fix:** a relay that loses a room stores each time that it heard and no visit covers, as a visit of its own. That goes into the running lesson's bill, or else into a further one. The split stays: no relay reaches both sides, and ending the cut-off side's sessions would also end every lesson at a lost quorum.
 
 **Test:** `TestAFormerOwnersTimeIsBilledOnce` in `internal/store/room`. `TestACutBetweenItsMembersLeavesALessonOnOneRelay` in `internal/control/cluster/sim` is expected to fail.
-`TestAFormerOwnersLastSecondsAreBilled` in `internal/store/room` is expected to fail.
 
 **Cost:** one read of the room's earlier visits and one write, after such a cut.
 

@@ -19,3 +19,6 @@
 - A lease, without which a relay stops forwarding, would stop every lesson whenever the quorum is lost.
 - A relay could stop once its clients tell it that they have moved. Liars do not tell it.
 - A store could wait, after each start, for every relay that it lists. One dead relay would then hold up every change, and one that registered after the copy would still be missed.
+
+A second check of these arguments, by a model that had not made them, found no gap. The brief asks that changes and lessons outlast any one relay's crash. To the other nodes, a cut-off relay whose clients all say that they have left is such a crash, and to itself it is a lost quorum.
+Only waiting for an operator after every crash, or ending lessons with the quorum, would close it.

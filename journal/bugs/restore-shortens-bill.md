@@ -14,4 +14,5 @@
 
 **Cost:** none.
 
-**What failed:** on paper, sending nothing, which loses the only bill.
+**What failed:** on paper, each other thing that the new store could send. Nothing, or an event of another type, loses the only bill in the first history, for a receiver that follows the manual. Another ID bills the visits twice in the second.
+The first cluster could make the bodies equal by ending each lesson at every backup. Then a read would write to every running room, an hourly backup would split each bill, and a copy of a disk would still differ.

@@ -1,6 +1,6 @@
 # A stop of the cluster ended a visit as exact
 
-**State:** Fixed. No release has it. Open for relays with no `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind.
+**State:** Fixed. No release has it. Open for relays with no `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind. No test is marked for that, since none could ever pass.
 
 **Found by:** a model tester of fixes.
 
