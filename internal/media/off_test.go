@@ -7,7 +7,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -45,13 +44,12 @@ func TestAKeyframeThatCameWhileOffIsNotShownLater(t *testing.T) {
 	}
 }
 
-// Firefox sends silence for as long as it is muted.
-func TestAMutedMicrophoneIsNotForwardedAndComesBackAfterAnyTime(t *testing.T) {
+func TestAMutedMicrophoneIsNotForwardedAndCostsNoListenerItsConnection(t *testing.T) {
 	const voice = 50
 	p := newPresentation(t)
-	listener := &recorder{}
+	listener, own := &recorder{}, &recorder{}
 	speaker := p.room.Join(p.now, PeerConfig{
-		Output: &recorder{}, Tracks: []track.Track{{Source: track.Microphone, Codec: track.Opus, Encodings: []track.Encoding{{SSRC: voice}}}},
+		Output: own, Tracks: []track.Track{{Source: track.Microphone, Codec: track.Opus, Encodings: []track.Encoding{{SSRC: voice}}}},
 	})
 	p.viewer.View(p.now, speaker, track.Microphone, track.Large)
 	p.room.Join(p.now, PeerConfig{Output: listener}).View(p.now, speaker, track.Microphone, track.Large)
@@ -65,15 +63,19 @@ func TestAMutedMicrophoneIsNotForwardedAndComesBackAfterAnyTime(t *testing.T) {
 		return p.seen.packets[voice]
 	}
 	speak(10)
-	for _, muted := range []int{100, 40_000} {
+	for _, muted := range []int{100, 20_000, 20_000} {
 		speaker.SetOff(p.now, track.Sources)
-		if heard := speak(muted); heard > muted/keepInStep {
+		if heard := speak(muted); heard > 0 {
 			t.Errorf("%d of %d muted packets were forwarded", heard, muted)
 		}
 		speaker.SetOff(p.now, nil)
-		if heard := speak(10); heard != 10 || listener.desynced {
-			t.Errorf("after %d muted packets, %d of 10 were forwarded, and desynced is %v", muted, heard, listener.desynced)
+		if heard := speak(10); heard != 10 || listener.desynced || own.desynced {
+			t.Errorf("after %d muted packets, %d of 10 were forwarded, and desynced is %v and %v", muted, heard, listener.desynced, own.desynced)
 		}
+	}
+	speaker.SetOff(p.now, track.Sources)
+	if heard := speak(widestGap - maxSkipped); heard > 0 || listener.desynced || !own.desynced {
+		t.Errorf("%d muted packets were forwarded; the listener reconnects: %v, the speaker: %v", heard, listener.desynced, own.desynced)
 	}
 }
 
@@ -87,7 +89,7 @@ func (w *wiretap) SendRTP(header, payload []byte, _ uint64, _ time.Duration) {
 	w.packets = append(w.packets, slices.Concat(header, payload))
 }
 
-func TestWhatKeepsAViewerInStepHoldsNothingOfATrackThatIsOff(t *testing.T) {
+func TestATrackThatIsOffSendsNoPacketOfTheRelaysOwn(t *testing.T) {
 	for source, format := range map[track.Source]*codec.Codec{track.Microphone: codec.Opus, track.Camera: codec.VP8} {
 		const ssrc = 50
 		p, tap := newPresentation(t), &wiretap{}
@@ -108,41 +110,16 @@ func TestWhatKeepsAViewerInStepHoldsNothingOfATrackThatIsOff(t *testing.T) {
 		send(100)
 		tap.packets = nil
 		for range 3 * keepInStep {
-			sent := len(tap.packets)
-			if send(1); len(tap.packets) > sent { // asking for it again must not bring the original
-				h, _ := wire.ParseRTP(tap.packets[sent])
-				listener.ReceiveRTCP(p.now, wire.AppendNACK(nil, 1, own, []uint16{h.Seq}))
-			}
+			send(1)
+			listener.ReceiveRTCP(p.now, wire.AppendNACK(nil, 1, own, []uint16{p.seq}))
 		}
-		if len(tap.packets) != 3 {
-			t.Errorf("%s: %d packets were sent, want 3", source, len(tap.packets))
+		speaker.SetOff(p.now, nil)
+		p.room.keepViewersInStep(p.now)
+		if len(tap.packets) > 0 {
+			t.Errorf("%s: %d packets were sent, the first %x", source, len(tap.packets), tap.packets[0])
 		}
-		for _, packet := range tap.packets {
-			if h, ok := wire.ParseRTP(packet); !ok || h.SSRC != own || len(h.Payload(packet)) > 0 {
-				t.Errorf("%s: %x is not padding", source, packet)
-			}
+		if send(100); len(tap.packets) == 0 {
+			t.Errorf("%s did not come back", source)
 		}
 	}
-}
-
-func TestATrackThatIsOffSendsNoPacketOfTheRelaysOwn(t *testing.T) {
-	const ssrc = 50
-	p, tap := newPresentation(t), &wiretap{}
-	speaker := p.room.Join(p.now, PeerConfig{Output: &recorder{}, Tracks: plainTracks(ssrc)})
-	p.room.Join(p.now, PeerConfig{Output: tap}).viewAll(p.now, speaker)
-	for i := range 2 * keepInStep {
-		if i == 100 {
-			speaker.SetOff(p.now, track.Sources)
-		}
-		p.now, p.seq = p.now+20*ms, p.seq+1
-		speaker.ReceiveRTP(p.now, append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: codec.Opus.PayloadType, Seq: p.seq, SSRC: ssrc}), 1, 2, 3))
-		p.room.Tick(p.now)
-	}
-	knownbug.Expect(t, "padding-under-a-muted-number", func(t testing.TB) {
-		for _, packet := range tap.packets {
-			if h, _ := wire.ParseRTP(packet); h.SSRC == ssrc && h.PaddingSize > 0 {
-				t.Errorf("packet %d is not what its publisher sent", h.Seq)
-			}
-		}
-	})
 }

@@ -23,6 +23,9 @@ const (
 // stepEvery is how many numbers a room's streams may advance before its viewers are looked at out of turn.
 const stepEvery = 500
 
+// longestOffRun keeps a track that is off within its viewers' reach, even if it then jumps as far as it may.
+const longestOffRun = widestGap - maxSkipped - stepEvery
+
 // noteAdvance has the next tick look at the viewers only after a packet that is held, and so can be sent.
 func (r *Room) noteAdvance(numbers int64, held bool) {
 	r.advanced += numbers
@@ -42,16 +45,22 @@ func (r *Room) keepViewersInStep(now time.Duration) {
 }
 
 // keepInStep sends a stopped stream's odd packet, if the subscriber's SRTP would otherwise lose count.
-// For a track that its publisher has switched off, that is padding.
+// No packet of a track that is off may be sent. If that runs on, its publisher must start anew, or all its viewers would have to.
 func (sub *subscription) keepInStep(now time.Duration) {
 	if sub.flowing || sub.role == withdrawn || !sub.stream.video && !sub.stream.off && sub.role != idle {
 		return
 	}
 	packets := &sub.stream.packets
-	for seq := max(sub.repair.Next(), packets.First()); sub.index.behind(packets.End()-1) && seq < packets.End(); seq++ {
+	if sub.stream.off {
+		if sub.index.started() && packets.End()-sub.index.lastSent > longestOffRun {
+			sub.stream.up.peer.desync()
+		}
+		return
+	}
+	for seq := max(sub.repair.Next(), packets.First(), sub.stream.onFrom); sub.index.behind(packets.End()-1) && seq < packets.End(); seq++ {
 		if sub.index.behind(seq) && packets.Holds(packets.At(seq)) && sub.index.reach(seq) {
 			sub.skipTo(seq)
-			sub.down.sendFirstAs(now, sub, seq, !sub.stream.sentWhileOn(seq))
+			sub.down.sendFirst(now, sub, seq)
 			sub.repair.Spoil(seq, seq+1)
 			sub.brokenAt = max(sub.brokenAt, seq)
 			sub.watchRepairs()

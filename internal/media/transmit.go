@@ -19,16 +19,8 @@ var paddingPayload = [maxPadding]byte{maxPadding - 1: maxPadding}
 
 // sendFirst sends a packet's first copy, which earns tokens.
 func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
-	d.sendFirstAs(now, sub, seq, false)
-}
-
-// sendFirstAs may send padding in the packet's place. Then the caller must rule out any resend.
-func (d *downlink) sendFirstAs(now time.Duration, sub *subscription, seq int64, blank bool) {
 	p, transportSeq := sub.stream.packets.At(seq), d.path.NextNumber()
 	header, payload, flags := d.compose(now, sub, p, transportSeq)
-	if blank {
-		header, payload, flags = d.blank(sub, p, transportSeq), paddingPayload[:], 0
-	}
 	size := udpSize(header, payload)
 	d.bucket.Earn(size)
 	d.mediaBytes += uint64(size)
@@ -127,17 +119,6 @@ func (d *downlink) compose(now time.Duration, sub *subscription, p *history.Pack
 		header = wire.AppendTransportSeq(header, transportSeq)
 	}
 	return header, bytes[p.HeaderSize():], flags
-}
-
-// blank returns a header for padding that has a packet's numbers, and nothing of its content or level.
-func (d *downlink) blank(sub *subscription, p *history.Packet, transportSeq uint16) []byte {
-	h, _ := wire.ParseRTP(sub.stream.packets.Bytes(p)) // it was parsed when it came
-	h.Marker, h.PaddingSize = false, maxPadding
-	header := wire.AppendRTPHeader(d.core.header[:0], h)
-	if d.numbers(sub) {
-		header = wire.AppendTransportSeq(header, transportSeq)
-	}
-	return header
 }
 
 // ask returns how many numbers a packet asks to have reported. Audio never asks, since its repeats must be the same bytes.

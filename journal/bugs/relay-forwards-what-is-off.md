@@ -10,7 +10,7 @@
 
 **Fix:** Three rules.
 
-- The media core starts no subscription on a packet that came while its track was off (`internal/media/off.go`), and counts those packets as `dropped_switched_off`. The one in 4,000 that keeps a viewer's SRTP in step goes as padding.
+- The media core starts no subscription on a packet that came while its track was off (`internal/media/off.go`), and counts those packets as `dropped_switched_off`. The one in 4,000 that kept a viewer's SRTP in step went as padding, [until that was taken out](padding-under-a-muted-number.md).
 - So a switch must reach the relay. The SDK and the Go client send a `ping` behind it, and dial again if no `pong` comes in a second.
 - The SDK disables the sound of whoever it shows as muted. If sound keeps coming over a second after the last word from the socket, the roster is out of date, and it shows them as unmuted and plays them.
 
