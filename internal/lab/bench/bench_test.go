@@ -13,7 +13,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
@@ -26,9 +25,12 @@ const (
 	oneShard  = "--shards=1"
 )
 
+// stalledMS is the silence after which clients and relays suspect each other.
+const stalledMS = 250
+
 func play(t testing.TB, s *scenario.Scenario, options Options) *Result {
 	t.Helper()
-	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Args: append(options.Cluster.Args, oneShard)}
+	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Zones: options.Cluster.Zones, Args: append(options.Cluster.Args, oneShard)}
 	result, err := Run(t.Context(), s, options)
 	if err != nil {
 		t.Fatal(err)
@@ -65,7 +67,6 @@ func wantRightAnswers(t testing.TB, result *Result) {
 	if len(result.Part.Crashes) > 0 {
 		t.Error(result.Part.Crashes)
 	}
-	const stalledMS = 250 // the silence after which clients and relays suspect each other
 	if r.Harness.LagP99MS > stalledMS {
 		t.Skipf("the machine was too slow to judge joins and resumes: the load generator fell %.0f ms behind", r.Harness.LagP99MS)
 	}
@@ -154,39 +155,34 @@ events:
 
 func TestThePromisesHoldOnTURN(t *testing.T) {
 	t.Parallel()
-	wantPromisesOnTURN(t, parse(t, thinMedia+`
+	const faults = `
 name: turn
 relays: 3
+duration: 9s
+events:
+  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
+  - {at: 0s, remove_member: trios, share: 0.1}
+  - {at: 200ms, kill: busiest}
+`
+	t.Run("single connections", func(t *testing.T) {
+		t.Parallel()
+		wantPromisesOnTURN(t, parse(t, thinMedia+faults+`
 warmup: 1s
-duration: 9s
-rooms:
-  - {name: trios, count: 3, people: [{count: 2, link: clean}, {count: 1, link: wifi2}]}
-events:
-  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
-  - {at: 0s, remove_member: trios, share: 0.1}
-  - {at: 200ms, kill: busiest}
+rooms: [{name: trios, count: 3, people: [{count: 2, link: clean}, {count: 1, link: wifi2}]}]
 `))
-}
-
-func TestThePromisesHoldOnBonds(t *testing.T) {
-	t.Parallel()
-	bonded := parse(t, thinMedia+`
-name: bonds
-relays: 3
+	})
+	t.Run("bonds", func(t *testing.T) {
+		t.Parallel()
+		result := wantPromisesOnTURN(t, parse(t, thinMedia+faults+`
 warmup: 10s
-duration: 9s
 links: {stalling: {loss: 0.03, delay: 20ms, stall: {every: 1500ms, for: 130ms}}}
-rooms:
-  - {name: trios, count: 3, people: [{link: clean}, {count: 2, link: stalling}]}
-events:
-  - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
-  - {at: 0s, remove_member: trios, share: 0.1}
-  - {at: 200ms, kill: busiest}
-`)
-	knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
-		notes := wantPromisesOnTURN(t, bonded).Part.Notes
-		if !slices.ContainsFunc(notes, func(note string) bool { return strings.Contains(note, "bonds of TURN connections") }) {
+rooms: [{name: trios, count: 3, people: [{link: clean}, {count: 2, link: stalling}]}]
+`))
+		if !slices.ContainsFunc(result.Part.Notes, func(note string) bool { return strings.Contains(note, "bonds of TURN connections") }) {
 			t.Error("no bond grew")
+		}
+		if result.Report.Promises.Age.Checked == 0 {
+			t.Error("nothing was resent")
 		}
 	})
 }

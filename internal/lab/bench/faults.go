@@ -18,11 +18,16 @@ var disks = map[scenario.Disk]harness.Disk{
 	scenario.DiskKept: harness.KeptDisk, scenario.DiskEmpty: harness.EmptyDisk, scenario.DiskOld: harness.OldDisk,
 }
 
+// playFault hits the target's whole zone, if the relays have zones.
 func (r *run) playFault(ctx context.Context, e scenario.Event) error {
 	node, err := r.choose(ctx, e.Target, nil)
 	if err != nil {
 		return err
 	}
+	return inParallel(node.Zone(), func(n *harness.Node) error { return r.playFaultOn(ctx, e, n) })
+}
+
+func (r *run) playFaultOn(ctx context.Context, e scenario.Event, node *harness.Node) (err error) {
 	var routes []harness.Route
 	if e.Kind == scenario.CutOff {
 		if routes, err = r.routesToCut(ctx, e, node); err != nil {
@@ -85,6 +90,9 @@ func (r *run) routesToCut(ctx context.Context, e scenario.Event, node *harness.N
 			return nil, err
 		}
 		others = []int{other.Index}
+	}
+	for _, near := range node.Zone() {
+		others = slices.DeleteFunc(others, func(other int) bool { return other == near.Index })
 	}
 	in, out := node.Routes(others...)
 	switch e.Direction {
