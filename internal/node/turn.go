@@ -26,7 +26,7 @@ func (n *node) startTURN(sockets *sockets) (err error) {
 	}
 	config := turn.Config{
 		TCP: sockets.turn, TLS: sockets.turnTLS, TLSConfig: sockets.tls, SharedURL: n.sharedTURN,
-		Tunnels: n.engine.Tunnels(), Media: n.mediaPorts(), SpareConnections: n.turnConnections / 2,
+		Tunnels: n.engine.Tunnels(), Edge: n.engine.Edge(), Media: n.mediaPorts(), SpareConnections: n.turnConnections / 2,
 	}
 	if config.TCP != nil {
 		config.TCPAddress = n.public(n.TURNAdvertise, config.TCP)

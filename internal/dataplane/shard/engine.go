@@ -29,6 +29,7 @@ type Engine struct {
 	shards    []*shard
 	fastPath  *udp.FastPath // or nil
 	filter    *udp.Filter   // or nil
+	edge      *udp.Edge     // or nil
 	identity  *transport.Identity
 	knock     transport.Credentials
 	workers   *transport.Workers
@@ -127,6 +128,9 @@ func (e *Engine) openFilter() {
 		e.log.Warn("the deadline filter is off, so a packet can leave late if the relay is held up",
 			"error", err, "fix", "see The deadline filter in docs/deploying.md")
 	}
+	if e.edge, err = udp.OpenEdge(e.conns(), e.filter); err != nil {
+		e.log.Warn("a resend can leave after its age limit", "error", err, "fix", "see docs/kernel.md")
+	}
 	if err := udp.DropPrivileges(); err != nil {
 		e.log.Info("the process keeps its network capabilities", "error", err, "fix", "build it with CGO_ENABLED=0")
 	}
@@ -134,6 +138,9 @@ func (e *Engine) openFilter() {
 
 // Filtered reports whether the kernel drops each packet that would leave late: see udp.Filter.
 func (e *Engine) Filtered() bool { return e.filter != nil && e.filter.InForce() }
+
+// Edge is for the node's TURN service.
+func (e *Engine) Edge() *udp.Edge { return e.edge }
 
 func (e *Engine) conns() (conns []*udp.Conn) {
 	for _, s := range e.shards {
@@ -189,6 +196,7 @@ func (e *Engine) Close() {
 	if e.fastPath != nil {
 		e.fastPath.Close()
 	}
+	e.edge.Close()
 	if e.filter != nil {
 		e.filter.Close()
 	}

@@ -20,6 +20,8 @@ const (
 	// If a connection is reset within resetWithin of the client's last packet, the client is told to reconnect. A browser
 	// would take seconds to notice, and its room would move meanwhile. One that had stalled may be this relay's fault, and is left to the standbys.
 	resetWithin = 300 * time.Millisecond
+	// So it is if its last connection ends within expiredWithin of a cut for a late resend, which a short outage can cause.
+	expiredWithin = time.Second
 	// resetGrace lets a client that closed it say why, or go on by another path.
 	resetGrace = 300 * time.Millisecond
 )
@@ -110,9 +112,10 @@ func (s *Session) dropClosedLeg() {
 		delete(s.shard.byAddr, s.legAt)
 	}
 	s.path.Forget(s.legAt)
-	reset := s.leg.WasReset()
+	now := udp.Now()
+	reset := s.leg.WasReset() && now-s.path.Heard() < resetWithin || now-s.leg.ExpiredAt() < expiredWithin
 	s.leaveLeg()
-	if reset && s.peer != nil && udp.Now()-s.path.Heard() < resetWithin {
+	if reset && s.peer != nil {
 		s.shard.chores.after(resetGrace, func() {
 			if !s.path.Current().IsValid() {
 				s.fail(ErrTURNReset)

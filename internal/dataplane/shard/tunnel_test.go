@@ -126,6 +126,24 @@ func TestAResetOfTURNEndsTheSessionUnlessItHadStalled(t *testing.T) {
 	}
 }
 
+func TestACutForALateResendEndsTheSessionThoughItHadStalled(t *testing.T) {
+	r := newRig(t, 1)
+	cut, _ := r.pair(r.room(false))
+	r.clients = nil
+	s := cut.session
+	s.shard.call(func() {
+		s.legAt = s.path.Current()
+		s.leg = r.engine.Tunnels().Open(s.legAt, s.legAt, func() {})
+		s.path.Follow(udp.Now()-time.Second, s.legAt)
+		s.leg.NoteExpiry(udp.Now() + time.Minute) // however long this thread is held up
+		s.leg.Close()
+		s.dropClosedLeg()
+	})
+	if event := <-cut.events; event.Kind != Failed || !errors.Is(event.Err, ErrTURNReset) {
+		t.Errorf("it got %+v", event)
+	}
+}
+
 // A packet that is dated from before a silence is too old to be forwarded.
 func TestOneClientsDroppedPacketsAgeNoOtherRoomsRepairs(t *testing.T) {
 	for name, dropped := range map[string]func(*client) ([]byte, Counter){

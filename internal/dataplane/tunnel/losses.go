@@ -1,5 +1,7 @@
 package tunnel
 
+import "time"
+
 // repeatMemory is in segments: about a second of thin video with its audio.
 const repeatMemory = 100
 
@@ -38,3 +40,9 @@ func (l *Leg) NoteReset() { l.reset.Store(true) }
 
 // WasReset reports whether NoteReset has been called.
 func (l *Leg) WasReset() bool { return l.reset.Load() }
+
+// NoteExpiry says that the node is about to cut one of the leg's connections, to stop a late resend.
+func (l *Leg) NoteExpiry(now time.Duration) { l.expiredAt.Store(int64(now)) }
+
+// ExpiredAt is what NoteExpiry last said, or zero.
+func (l *Leg) ExpiredAt() time.Duration { return time.Duration(l.expiredAt.Load()) }

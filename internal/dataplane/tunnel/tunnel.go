@@ -77,6 +77,7 @@ type Leg struct {
 	ledger ledger
 
 	spread, stalled, wantsBond, reset atomic.Bool
+	expiredAt                         atomic.Int64
 	repeated                          atomic.Uint64
 }
 

@@ -36,6 +36,8 @@ type connections struct {
 	grace       time.Duration
 	refused     atomic.Uint64 // cut for passing a limit
 	stalled     atomic.Uint64 // and so cut
+	expired     atomic.Uint64 // cut for a resend
+	edge        *udp.Edge
 	sweep       *sweep
 	opened      chan struct{} // wakes the sweep
 
@@ -68,7 +70,10 @@ type connection struct {
 
 	// The limits of the packet that pion has been given.
 	goneBy, expires atomic.Int64
+	resend          atomic.Bool
+	writing         sync.Mutex // pion's replies come from another goroutine
 	flight          flight
+	resends         resends
 	// readInOrder is the kernel's count of segments out of order, when the reader last found none of them waiting.
 	readInOrder atomic.Uint32
 	readerWaits atomic.Bool

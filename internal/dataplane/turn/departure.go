@@ -2,6 +2,7 @@ package turn
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -30,7 +31,8 @@ const (
 )
 
 // clear waits until a parcel can go straight out, and reports whether it may.
-func (c *connection) clear(p tunnel.Parcel) bool {
+// It brings a resend's limit forward by its wait in the network device's queue.
+func (c *connection) clear(p *tunnel.Parcel) bool {
 	c.blockedSince = cmp.Or(c.blockedSince, udp.Now())
 	sendBy := c.blockedSince + unstampedWait
 	if p.SendBy != 0 {
@@ -40,8 +42,12 @@ func (c *connection) clear(p tunnel.Parcel) bool {
 		return false
 	}
 	c.blockedSince = 0
-	if p.Resend && !c.sendsBy(len(p.Packet), sendBy) {
-		return false
+	if p.Resend {
+		queued := c.queueWait()
+		p.SendBy, sendBy = p.SendBy-queued, sendBy-queued
+		if !c.sendsBy(len(p.Packet), sendBy) || !c.takesResend(sendBy-udp.Now()) {
+			return false
+		}
 	}
 	return p.SendBy == 0 || udp.Now() < sendBy
 }
@@ -76,19 +82,14 @@ func (c *connection) expect(limits tunnel.Limits) {
 	if !limits.Resend {
 		limits.SendBy = limits.GoneBy
 	}
+	c.resend.Store(limits.Resend)
 	c.goneBy.Store(int64(limits.GoneBy))
 	c.expires.Store(int64(limits.SendBy))
 }
 
 // Write notes how long the kernel may hold the packet that pion is writing.
 func (c *connection) Write(b []byte) (int, error) {
-	if expires := time.Duration(c.expires.Load()); expires != 0 && udp.Now()+udp.ExpiryMargin > expires {
-		// TLS cannot leave out a record, so a packet that has expired since clear takes the connection with it.
-		c.owner.stalled.Add(1)
-		c.cut()
-		return 0, os.ErrDeadlineExceeded
-	}
-	n, err := c.Conn.Write(b)
+	n, err := c.writeInTime(b)
 	f := &c.flight
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -100,6 +101,34 @@ func (c *connection) Write(b []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// writeInTime cuts the connection for a packet that has expired since clear, since TLS cannot leave out a record.
+func (c *connection) writeInTime(b []byte) (n int, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	switch expires := time.Duration(c.expires.Load()); {
+	case expires != 0 && udp.Now()+udp.ExpiryMargin > expires:
+		c.owner.stalled.Add(1)
+		err = os.ErrDeadlineExceeded
+	case expires != 0 && c.resend.Load():
+		if n, err = c.writeResend(b, expires); errors.Is(err, os.ErrDeadlineExceeded) {
+			c.noteExpiry()
+		}
+	default:
+		return c.Conn.Write(b)
+	}
+	if err != nil {
+		c.cut()
+	}
+	return n, err
+}
+
+func (c *connection) noteExpiry() {
+	c.owner.expired.Add(1)
+	c.flight.mu.Lock()
+	defer c.flight.mu.Unlock()
+	c.flight.leg.NoteExpiry(udp.Now())
 }
 
 func (c *connection) checkFlight() {

@@ -33,7 +33,7 @@ func (g *growth) stalled(now time.Duration, size int) bool {
 		g.stalls[stallsToGrow-1] = now
 	}
 	if size > bondSize/2 {
-		g.rest = 0
+		g.rest, g.restsUntil = 0, 0 // the client can open more, so those that are cut for late resends are soon replaced
 		return false
 	}
 	if g.stalls[0] == 0 || now-g.stalls[0] > stallsWithin || now < g.restsUntil {

@@ -30,3 +30,12 @@ func TestMoreConnectionsAreAskedForWhileStallsRecurAndEverLessOften(t *testing.T
 		}
 	}
 }
+
+func TestABondThatGrewIsRefilledWithoutARest(t *testing.T) {
+	var g growth
+	for i, size := range []int{1, 1, 1, bondSize, bondSize / 2} {
+		if asked := g.stalled(time.Duration(i+1)*time.Second, size); asked != (i == 2 || i == 4) {
+			t.Errorf("at stall %d, with %d connections, asked is %v", i, size, asked)
+		}
+	}
+}

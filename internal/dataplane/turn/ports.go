@@ -205,7 +205,7 @@ func (r *relaySocket) release(parcel tunnel.Parcel) bool {
 		r.all.refused.Add(1)
 		return false
 	}
-	if !client.clear(parcel) || !r.leg.Release(parcel) {
+	if !client.clear(&parcel) || !r.leg.Release(parcel) {
 		r.all.late.Add(1)
 		return false
 	}

@@ -11,8 +11,9 @@ import (
 // Other systems are for development. There, nothing is known of what waits in the kernel.
 
 type (
-	drain struct{}
-	sweep struct{}
+	drain   struct{}
+	resends struct{}
+	sweep   struct{}
 )
 
 func newSweep() (*sweep, error)      { return &sweep{}, nil }
@@ -27,6 +28,10 @@ func (c *connection) sendsBy(int, time.Duration) bool  { return true }
 func (c *connection) inspect() (condition, uint32)     { return free, 0 }
 func (c *connection) segments() (sent, repeats uint32) { return 0, 0 }
 func (c *connection) unacknowledged() uint64           { return 0 }
+
+func (c *connection) queueWait() time.Duration                           { return 0 }
+func (c *connection) takesResend(time.Duration) bool                     { return true }
+func (c *connection) writeResend(b []byte, _ time.Duration) (int, error) { return c.Conn.Write(b) }
 
 // readDated dates bytes by when they were read.
 func (c *connection) readDated(b []byte) (int, error) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/platform/portmux"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	Media []MediaPort
 	// Tunnels is shared with the shards behind those ports.
 	Tunnels *tunnel.Hub
+	// Edge is the shards' too, or nil.
+	Edge *udp.Edge
 	// SpareConnections bounds those that bonds hold beyond one each, so that they keep nobody out. With none left, no bond grows.
 	SpareConnections int
 }
@@ -64,6 +67,8 @@ type Stats struct {
 	RefusedConnections, RefusedAllocations, RefusedPackets uint64
 	// LatePackets could not leave in time. StalledConnections were cut, as the kernel held a packet for too long.
 	LatePackets, StalledConnections uint64
+	// ExpiredConnections were cut, as TCP would have sent a resend after its age limit.
+	ExpiredConnections uint64
 }
 
 // Server is a running TURN service.
@@ -89,6 +94,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("turn: %w", err)
 	}
+	conns.edge = config.Edge
 	s := &Server{passes: newPasses(), conns: conns}
 	s.ports = &mediaPorts{tunnels: config.Tunnels, passes: s.passes, bonds: map[bondKey]*bond{}, maxSpares: int64(config.SpareConnections)}
 	s.SetMedia(config.Media)
@@ -187,6 +193,7 @@ func (s *Server) Stats() Stats {
 		RefusedPackets:     s.ports.refused.Load(),
 		LatePackets:        s.ports.late.Load(),
 		StalledConnections: s.conns.stalled.Load(),
+		ExpiredConnections: s.conns.expired.Load(),
 	}
 }
 

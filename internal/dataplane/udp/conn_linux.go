@@ -19,8 +19,10 @@ type Conn struct {
 	noGSO   bool
 	clamped []string
 	clock   arrivalClock
-	fast    *fastConn // nil without a FastPath
-	filter  *Filter   // or nil
+	fast    *fastConn    // nil without a FastPath
+	filter  *Filter      // or nil
+	edge    *Edge        // or nil
+	timed   *timedWriter // or nil
 }
 
 // Listen binds a socket with kernel buffers of the given size, or of the system's

@@ -42,8 +42,8 @@ func OpenFilter(conns []*Conn, log *slog.Logger) (*Filter, error) {
 	return f, nil
 }
 
-// stamp returns the SCM_TXTIME of a message, or zero if it needs none.
-func (f *Filter) stamp(expires time.Duration) uint64 {
+// Stamp returns the filter's form of an expiry, or zero for none.
+func (f *Filter) Stamp(expires time.Duration) uint64 {
 	if f == nil || expires == 0 {
 		return 0
 	}

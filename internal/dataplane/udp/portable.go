@@ -157,6 +157,15 @@ func (*Filter) Drops() uint64 { return 0 }
 // Close does nothing on this system.
 func (*Filter) Close() {}
 
+// Edge does nothing on this system.
+type Edge struct{}
+
+// OpenEdge has nothing to open on this system.
+func OpenEdge([]*Conn, *Filter) (*Edge, error) { return &Edge{}, nil }
+
+// Close does nothing on this system.
+func (*Edge) Close() {}
+
 // DropPrivileges does nothing on this system.
 func DropPrivileges() error { return nil }
 

@@ -36,9 +36,23 @@ func (c *Conn) Send(o *Outbox) {
 	}
 	start, gso := o.now(), !c.noGSO
 	giveUp, filtered := start+fullBufferWait, c.filter != nil && c.filter.InForce()
+	queueUnread := c.edge != nil
 	for waiting := o.packets; len(waiting) > 0; {
 		call := waiting
-		if !filtered {
+		if queueUnread && waiting[0].isResend() {
+			c.allowForQueue(waiting)
+			queueUnread = false
+		}
+		switch {
+		case c.timed != nil && waiting[0].isResend():
+			c.sendTimed(o, waiting[:1])
+			waiting = waiting[1:]
+			continue
+		case c.timed != nil || queueUnread: // what comes before the first resend is in the queue when that is read
+			if n := slices.IndexFunc(waiting, outgoing.isResend); n > 0 {
+				call = waiting[:n]
+			}
+		case !filtered:
 			call = nextCall(waiting, start, gso)
 		}
 		fd, count := c.buildCall(o, call, gso)
@@ -81,6 +95,8 @@ func (c *Conn) Send(o *Outbox) {
 	o.reset()
 }
 
+func (p outgoing) isResend() bool { return p.expires != 0 }
+
 // settleLate follows a call that took until its messages' deadlines. The kernel does not say which of them
 // the filter dropped, so no packet of a late one may earn tokens.
 func (c *Conn) settleLate(o *Outbox, packets []outgoing, ends []int, now time.Duration, filtered bool) {
@@ -110,7 +126,7 @@ func (c *Conn) buildCall(o *Outbox, packets []outgoing, gso bool) (fd, count int
 	return c.fd, c.buildMessages(o, packets, gso)
 }
 
-// nextCall returns the leading packets that share a system call where no Filter is in force. A message near its
+// nextCall returns the leading packets that share a system call with no Filter or timed writes. A message near its
 // expiry gets one of its own: the thread can lose its processor inside a call, and this way
 // it has microseconds for that to happen, and makes only that message late.
 func nextCall(packets []outgoing, now time.Duration, gso bool) []outgoing {
@@ -136,7 +152,7 @@ func (c *Conn) buildMessages(o *Outbox, packets []outgoing, gso bool) (count int
 		if end > start+1 {
 			control.segment(first.size)
 		}
-		control.stamp(c.filter.stamp(o.firstExpiry(packets[start:end])))
+		control.stamp(c.filter.Stamp(o.firstExpiry(packets[start:end])))
 		control.source(first.local)
 		s.ends[count], start = end, end
 	}

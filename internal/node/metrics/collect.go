@@ -197,4 +197,5 @@ func (s sink) turn(stats turn.Stats) {
 	s.counter(name, help, stats.RefusedPackets, "what", "packet")
 	s.counter("turn_late_packets_total", "Packets dropped because a TURN client's connection could not take them in time.", stats.LatePackets)
 	s.counter("turn_stalled_connections_total", "TURN connections cut because they acknowledged nothing for seconds.", stats.StalledConnections)
+	s.counter("turn_expired_connections_total", "TURN connections cut because TCP would have sent a resend after its age limit.", stats.ExpiredConnections)
 }

@@ -25,6 +25,7 @@ const retryInterval = time.Second
 // Filter is an egress program (tcx) on the devices of the network namespace, also those that come later.
 type Filter struct {
 	drops    *ebpf.Map
+	streams  *ebpf.Map
 	program  *ebpf.Program
 	news     *netlink.Conn
 	lists    *rtnetlink.Conn
@@ -70,7 +71,10 @@ func (f *Filter) load(sockets []int) (err error) {
 	if f.drops, err = ebpf.NewMap(&ebpf.MapSpec{Name: "relay_late", Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: 1}); err != nil {
 		return err
 	}
-	f.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "relay_deadline", Type: ebpf.SchedCLS, Instructions: program(cookies, f.drops)})
+	if f.streams, err = newStreams(); err != nil {
+		return err
+	}
+	f.program, err = ebpf.NewProgram(&ebpf.ProgramSpec{Name: "relay_deadline", Type: ebpf.SchedCLS, Instructions: program(cookies, f.drops, f.streams)})
 	return err
 }
 
@@ -156,5 +160,5 @@ func (f *Filter) release() {
 	if f.lists != nil {
 		_ = f.lists.Close()
 	}
-	_, _ = f.program.Close(), f.drops.Close() // either may be nil
+	_, _, _ = f.program.Close(), f.drops.Close(), f.streams.Close() // any may be nil
 }

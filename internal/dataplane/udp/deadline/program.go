@@ -24,21 +24,19 @@ const (
 )
 
 // program drops a late packet from one of the sockets, and takes the stamp off a timely one, so that
-// no queue or receiver acts on it. It changes nothing in any other packet.
-func program(cookies []uint64, drops *ebpf.Map) asm.Instructions {
+// no queue or receiver acts on it. It also drops a TCP segment of an expired Span, and changes nothing in any other packet.
+func program(cookies []uint64, drops, streams *ebpf.Map) asm.Instructions {
 	const packet, stamp = asm.R6, asm.R7
 	code := asm.Instructions{
 		asm.Mov.Reg(packet, asm.R1),
 		asm.LoadMem(stamp, packet, tstampAt, asm.DWord),
-		asm.JEq.Imm(stamp, 0, "next"),
 		asm.FnGetSocketCookie.Call(),
+		asm.JEq.Imm(stamp, 0, "stream"),
 	}
 	for _, cookie := range cookies {
 		code = append(code, asm.LoadImm(asm.R1, int64(cookie), asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "own"))
 	}
-	return append(code,
-		asm.Ja.Label("next"),
-
+	return append(append(code, checkStream(streams)...),
 		asm.FnKtimeGetBootNs.Call().WithSymbol("own"),
 		asm.RSh.Imm(asm.R0, stampShift),
 		asm.JGE.Reg(asm.R0, stamp, "late"),

@@ -1,0 +1,211 @@
+//go:build linux
+
+// Package backlog says how long a packet would wait in a network device's queue (qdisc), which
+// lies behind the deadline filter. It needs no privilege. See journal/bugs/resends-leave-late.md.
+package backlog
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A reading is fresh for freshFor, or for noQueueFor if the device has no queue.
+	freshFor, noQueueFor = time.Millisecond, 100 * time.Millisecond
+	// The kernel answers under a lock that others can hold for long. So a sender waits
+	// for longestWait at most, and for no more than one part in waitShare of its time.
+	longestWait, waitShare = time.Millisecond, 10
+	// A machine can fill a queue much faster than its link drains it. So a wait is taken to grow
+	// unreadGrowth times as fast as its reading ages, by up to mostUnread.
+	unreadGrowth, mostUnread = 8, 100 * time.Millisecond
+	// A queue that was long in the last peakLasts may be as long again within refillTime.
+	peakLasts, refillTime = 10 * time.Second, 500 * time.Microsecond
+	// A device's rate is the lower of those over two spans, since it may have just fallen, or a shaper may have just allowed a burst.
+	shortSpan, longSpan = 20 * time.Millisecond, time.Second
+	// rateShare is how much of that rate is counted on.
+	rateShare = 0.8
+	// never is the wait in a queue that has not been seen to move.
+	never = time.Hour
+)
+
+// Watch reads the queues when it is asked. Any goroutine may use it.
+type Watch struct {
+	now     func() time.Duration
+	kernel  *kernel
+	reader  sync.WaitGroup
+	devices devices // the reader's
+	latest  atomic.Pointer[reading]
+	waitsAt atomic.Int64 // no sender waits before this
+
+	mu      sync.Mutex
+	pending chan struct{} // closed when the reading under way ends
+	closed  bool
+}
+
+// reading is not changed once it is published.
+type reading struct {
+	at time.Duration
+	devices
+	queues map[uint32]queue // by device index
+}
+
+type queue struct {
+	handle       uint32
+	held         int // bytes
+	latest       mark
+	short, long  span
+	peak, peakAt time.Duration // the longest recent wait
+}
+
+// span runs from its older mark to the queue's latest.
+type span struct{ older, newer mark }
+
+func (s span) movedTo(latest mark, length time.Duration) span {
+	if latest.at-s.newer.at < length {
+		return s
+	}
+	return span{s.newer, latest}
+}
+
+// perByte is in nanoseconds, and infinite if nothing was sent.
+func (s span) perByte(latest mark, length time.Duration) float64 {
+	return float64(max(latest.at-s.older.at, length)) / float64(latest.sent-s.older.sent)
+}
+
+type mark struct {
+	at   time.Duration
+	sent uint64 // bytes
+}
+
+// Open takes the first reading.
+func Open(now func() time.Duration) (*Watch, error) {
+	k, err := dial()
+	if err != nil {
+		return nil, err
+	}
+	w := &Watch{now: now, kernel: k}
+	w.latest.Store(&reading{})
+	if err := errors.Join(w.list(), w.read()); err != nil {
+		k.close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Wait is how long a packet from an address would be held, if so many bytes were sent just before it.
+func (w *Watch) Wait(from netip.Addr, ahead int) time.Duration {
+	from = from.Unmap().WithZone("")
+	if from.IsLoopback() {
+		return 0
+	}
+	r := w.latest.Load()
+	age := w.now() - r.at
+	wait, queued := r.wait(from, ahead, age)
+	if age > noQueueFor || queued && age > freshFor {
+		r = w.refresh()
+		wait, _ = r.wait(from, ahead, w.now()-r.at)
+	}
+	return wait
+}
+
+// refresh starts a reading, and returns it if it comes soon enough. Otherwise it returns the last.
+func (w *Watch) refresh() *reading {
+	w.mu.Lock()
+	if w.pending == nil && !w.closed {
+		pending := make(chan struct{})
+		w.pending = pending
+		w.reader.Go(func() {
+			_ = w.read() // after a failure the last reading ages, which lengthens every wait
+			close(pending)
+			if w.now()-w.devices.listedAt > listEvery {
+				_ = w.list() // the last list serves until one succeeds
+			}
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.pending = nil
+		})
+	}
+	pending := w.pending
+	w.mu.Unlock()
+	if began := w.now(); pending != nil && began >= time.Duration(w.waitsAt.Load()) {
+		select {
+		case <-pending:
+		case <-time.After(longestWait):
+		}
+		w.waitsAt.Store(int64(began + waitShare*min(w.now()-began, 2*longestWait)))
+	}
+	return w.latest.Load()
+}
+
+func (w *Watch) list() error {
+	listed, err := w.kernel.devices(w.now())
+	if err == nil {
+		w.devices = listed
+	}
+	return err
+}
+
+func (w *Watch) read() (err error) {
+	last, r := w.latest.Load(), &reading{at: w.now(), devices: w.devices}
+	if r.queues, err = w.kernel.queues(r.at); err != nil {
+		return err
+	}
+	for device, q := range r.queues {
+		r.queues[device] = q.after(last.queues[device])
+	}
+	w.latest.Store(r)
+	return nil
+}
+
+// after gives a queue that has just been read the marks of its last reading, unless it has been replaced since.
+func (q queue) after(last queue) queue {
+	q.short, q.long = last.short.movedTo(q.latest, shortSpan), last.long.movedTo(q.latest, longSpan)
+	if last.latest.at == 0 || last.handle != q.handle || last.latest.sent > q.latest.sent {
+		q.short, q.long = span{q.latest, q.latest}, span{q.latest, q.latest}
+	}
+	q.peak, q.peakAt = last.peak, last.peakAt
+	if wait := min(q.drainTime(0), mostUnread); wait >= q.peak || q.latest.at-q.peakAt > peakLasts {
+		q.peak, q.peakAt = wait, q.latest.at
+	}
+	return q
+}
+
+// wait allows for what may have come since a reading of that age.
+func (q queue) wait(ahead int, age time.Duration) time.Duration {
+	refilled := time.Duration(float64(q.peak) * min(1, float64(age)/float64(refillTime)))
+	return q.drainTime(ahead) + min(unreadGrowth*age+refilled, mostUnread)
+}
+
+// drainTime goes by what the device has lately sent, which is no more than it could.
+func (q queue) drainTime(ahead int) time.Duration {
+	if q.held == 0 {
+		return 0
+	}
+	perByte := max(q.short.perByte(q.latest, shortSpan), q.long.perByte(q.latest, longSpan))
+	return time.Duration(min(float64(q.held+ahead)*perByte/rateShare, float64(never)))
+}
+
+// wait goes by the device that has the address. One with no queue, such as a bond, a VLAN or a tunnel, may send by any card.
+func (r *reading) wait(from netip.Addr, ahead int, age time.Duration) (wait time.Duration, queued bool) {
+	if q, ok := r.queues[r.holders[from]]; ok {
+		return q.wait(ahead, age), true
+	}
+	for _, card := range r.cards {
+		if q, ok := r.queues[card]; ok {
+			wait, queued = max(wait, q.wait(ahead, age)), true
+		}
+	}
+	return wait, queued
+}
+
+// Close ends the readings.
+func (w *Watch) Close() {
+	w.mu.Lock()
+	w.closed = true
+	w.mu.Unlock()
+	w.reader.Wait()
+	w.kernel.close()
+}

@@ -1,0 +1,45 @@
+//go:build linux
+
+package backlog
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+func TestAWaitGoesByWhatTheDeviceHasLatelySent(t *testing.T) {
+	var q queue
+	for _, step := range []struct {
+		what        string
+		read        queue
+		ahead       int
+		age, wanted time.Duration
+	}{
+		{"empty", queue{latest: mark{1000 * ms, 0}}, 9000, 0, 0},
+		{"empty, but long unread", queue{latest: mark{2000 * ms, 1_000_000}}, 0, time.Second, mostUnread},
+		{"at 1 MB a second", queue{held: 40_000, latest: mark{2100 * ms, 1_100_000}}, 0, 0, 50 * ms},
+		{"at half that, behind a batch", queue{held: 20_000, latest: mark{2200 * ms, 1_150_000}}, 20_000, 0, 100 * ms},
+		{"after a burst", queue{held: 40_000, latest: mark{2250 * ms, 1_250_000}}, 0, 0, 50 * ms},
+		{"empty, but lately long", queue{latest: mark{2400 * ms, 1_400_000}}, 0, ms, 58 * ms},
+		{"calm again", queue{latest: mark{time.Minute, 3_000_000}}, 0, ms, 8 * ms},
+		{"replaced", queue{handle: 1, held: 1, latest: mark{2 * time.Minute, 4_000_000}}, 0, 0, never},
+	} {
+		q = step.read.after(q)
+		if got := q.wait(step.ahead, step.age); got.Round(ms) != step.wanted {
+			t.Errorf("%s: %v, want %v", step.what, got, step.wanted)
+		}
+	}
+}
+
+func TestOnlyQueuesOnThePacketsWayCount(t *testing.T) {
+	own, bonded := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	r := reading{devices: devices{holders: map[netip.Addr]uint32{own: 1, bonded: 3}, cards: []uint32{1, 2}}, queues: map[uint32]queue{1: {}, 2: {held: 1}}}
+	for from, want := range map[netip.Addr]time.Duration{own: 0, bonded: never} {
+		if got, _ := r.wait(from, 0, 0); got != want {
+			t.Errorf("from %v: %v, want %v", from, got, want)
+		}
+	}
+}

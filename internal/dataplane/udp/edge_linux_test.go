@@ -1,0 +1,119 @@
+package udp
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+)
+
+func openEdge(t *testing.T, conn *Conn, filter *Filter) {
+	edge, err := OpenEdge([]*Conn{conn}, filter)
+	t.Cleanup(edge.Close)
+	if err != nil && filter == nil && checkProcess(needs{major: 6, minor: 10}) != nil {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// shapedCall is on a link that takes 0.6 s for a packet of 1,200 bytes.
+func (n *network) shapedCall() *call {
+	c := n.socketCall(families[0])
+	shape := strings.Fields("qdisc add dev near root tbf rate 16kbit burst 1300 limit 4000")
+	if output, err := exec.CommandContext(n.Context(), "tc", shape...).CombinedOutput(); err != nil {
+		n.Skipf("the device takes no queue: %v: %s", err, output)
+	}
+	openEdge(n.T, c.relayConn, n.filter(c.relayConn))
+	return c
+}
+
+func TestNoResendLeavesLateFromAQueueThatWasEmpty(t *testing.T) {
+	isolated(t, func(n *network) {
+		c := n.shapedCall()
+		expires := Now() + 400*time.Millisecond
+		c.addDown(make([]byte, 1199), 0) // it takes the shaper's last tokens
+		c.addDown(make([]byte, 1200), expires)
+		c.addDown(make([]byte, 1201), 0)
+		c.relayConn.Send(c.out)
+		knownbug.Tolerate(n.T, "resends-leave-late", func(t testing.TB) {
+			if p := receive(n.T, c.clientConn, 2)[1]; len(p.Data) == 1200 && p.Arrival > expires {
+				t.Errorf("it left %v late", p.Arrival-expires)
+			}
+		})
+	})
+}
+
+func TestNoResendLeavesLateFromADevicesQueue(t *testing.T) {
+	isolated(t, func(n *network) {
+		c := n.shapedCall()
+		n.eventually("the queue was seen to be long", func() bool {
+			c.addDown(make([]byte, 1200), 0)
+			c.relayConn.Send(c.out)
+			return c.relayConn.edge.QueueWait(c.relayAddr.Addr(), 0) > time.Second
+		})
+		expires := Now() + 400*time.Millisecond
+		c.addDown([]byte("resend"), expires)
+		c.relayConn.Send(c.out)
+		in := NewInbox()
+		n.eventually("a resend passed the empty queue", func() (passed bool) {
+			c.addDown([]byte("later"), Now()+400*time.Millisecond)
+			c.relayConn.Send(c.out)
+			for _, p := range c.clientConn.Receive(in) {
+				if string(p.Data) == "resend" && p.Arrival > expires {
+					t.Fatalf("it left %v late", p.Arrival-expires)
+				}
+				passed = passed || string(p.Data) == "later"
+			}
+			return passed
+		})
+	})
+}
+
+func TestNoResendLeavesLateWithoutTheFilter(t *testing.T) {
+	for bound, host := range map[string]string{"127.0.0.1": "127.0.0.1", "::": "127.0.0.1", "::1": "::1"} {
+		t.Run(bound, func(t *testing.T) {
+			relay, client, out := listen(t, bound), listen(t, host), NewOutbox()
+			openEdge(t, relay, nil)
+			add := func(packet string, expires time.Duration) {
+				out.AddFrom([]byte(packet), client.Addr().Addr(), client.Addr(), expires)
+			}
+			add("late", holdUp(out)+400*time.Millisecond)
+			add("first", 0)
+			add("timely", Now()+time.Minute)
+			add("last", 0)
+			relay.Send(out)
+			for i, p := range receive(t, client, 3) {
+				if want := []string{"first", "timely", "last", ""}[i]; string(p.Data) != want {
+					t.Fatalf("got %q, want %q", p.Data, want)
+				}
+			}
+			if s := out.Stats; s.InGap != 0 || s.Expired != 1 || s.Packets != 3 {
+				t.Errorf("%+v", s)
+			}
+		})
+	}
+}
+
+func TestTheKernelRefusesATimedWriteThatIsHeldUpAfterTheLastLookAtTheClock(t *testing.T) {
+	conn := listen(t, "127.0.0.1")
+	openEdge(t, conn, nil)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	_, _ = conn.timed.write(-1, []byte("sets the timer"), Now()-time.Millisecond)
+	for fired := []unix.PollFd{{Fd: int32(conn.timed.timer), Events: unix.POLLIN}}; fired[0].Revents == 0; {
+		waitFor(fired, patience)
+	}
+	conn.timed.submit(pair[0], []byte("late"))
+	if n, _ := unix.Read(pair[1], make([]byte, 10)); n > 0 {
+		t.Error("it was written")
+	}
+}
