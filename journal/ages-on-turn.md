@@ -41,4 +41,4 @@ A relay that was changed to write each resend 10 ms after its expiry failed the 
 ## Through faults, on bonds
 
 `brightrelay bench --turn internal/lab/bench/testdata/bonded.yaml` has a kill, a pause, two cuts, removals and a change of budget. Three seeds asked for 82 bonds, and checked 446,752 packets, 10,001 resends and 343 resumes, with no violation.
-TCP itself is not lossy there. The test no longer covers bonds, since its links do not stall.
+TCP itself is not lossy there. The test's part `bonds` has stalling links, and fails if no bond grows or nothing is resent.

@@ -73,4 +73,4 @@ so the filter also leaves out devices that are down, and ports of bridges and bo
 
 - A packet can wait in the device's queue, or a hypervisor can pause the processor, after the filter has run.
 - A device has no filter for the millisecond or so after it comes up.
-- On TURN, the last step is a write to TCP, which the filter does not see.
+- On TURN, the last step is a write to TCP, which the filter did not see [until later](bugs/resends-leave-late.md).

@@ -33,6 +33,8 @@ The last row has the run's signs: a filter that is in force and drops nothing, a
 
 ## Why the queue is an assumption
 
+The relay has since learnt to [read the queue](bugs/resends-leave-late.md), an option that this table missed.
+
 | Option | Why not |
 | --- | --- |
 | A filter behind the queue | Linux has no such hook for a program. A queue that drops by time would replace the operator's. The card's ring and the host's queue come after either. |

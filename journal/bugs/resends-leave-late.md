@@ -1,14 +1,73 @@
-# A resend can leave after its age limit
+# A resend could leave after its age limit
 
-**State:** open.
+**State:** fixed for a stalled write, TCP's repeats, a device's backlog, and a pause with no filter. [Three narrower ways](#what-stays-open) are open.
 
 **Found by:** a model-run outside test of the packet path, and [the runs on many machines](../two-late-resends.md).
 
 **How it showed:** against a limit of 400 ms, resends left 430 ms old behind a full queue of the device, and 497 ms old when writes to TURN were held for 120 ms. TCP repeated one at 790 ms.
-In two runs with a zone lost, 831 and 46,598 [arrived too old](../whole-peak.md), and no capture showed when those had left.
+In two runs with a zone lost, 831 and 46,598 [arrived too old](../whole-peak.md).
 
-**Cause:** [the deadline filter](../deadline-filter.md) runs before the device's queue, needs a privilege, and does not see TCP. Without it, time can pass between the last look at the clock and the system call. TCP cannot take back what it was given.
+**Cause:** [the deadline filter](../deadline-filter.md) runs before the device's queue, needs a privilege, and did not see TCP. Without it, time can pass between the last look at the clock and the system call.
 
-**Fix:** none. [No margin bounds a queue](../two-late-resends.md#why-the-queue-is-an-assumption).
+## The fixes
 
-**Test:** `TestNoResendLeavesLateFromADevicesQueue` and `TestNoResendLeavesLateWithoutTheFilter` in `internal/dataplane/udp`, and `TestAResendThatIsHeldUpInItsWriteIsNotSent` in `internal/dataplane/turn`, are expected to fail. None plays TCP's repeats.
+- **TCP.** The filter is told where each resend lies in its stream, and drops any segment with bytes of an expired one. The stream cannot pass that place, so the node resets the connection. If that was the client's last, it is told to reconnect. A bond that has shrunk to half asks for more at once.
+  With no filter, a resend needs the time for its acknowledgement, and the connection is reset if that has not come 20 ms before the expiry.
+- **No filter.** One `io_submit` reads a timer and then writes. The read lands on the address of the write's bytes, so a timer that has fired makes the write fail. No signal or tracer can come between the two.
+- **The queue.** Before it resends, the relay reads the backlog of the device's queue over netlink, and takes the wait off the time that is left. The rate is what the device has lately sent, so it needs no setting. Another goroutine reads, since the kernel may answer under a lock that others hold for long.
+
+One viewer asked for every third packet when it was about 330 ms old, and a capture at the device gave the times. Each cell is one run, with eight or more at once on three cores.
+
+| Trigger | Late before | Late after |
+| --- | --- | --- |
+| Other traffic fills the queue for 100 ms, on UDP | 10 of 1,199 | 0 of 620 |
+| The same on TURN | 7 of 1,140 | 0 of 699 |
+| The same on UDP, with no filter | 9 of 1,144 | 0 of 564 |
+| Writes to TURN are held for 120 ms | 1 of 1,165 | 0 of 1,067 |
+| Outages of 300 ms on TURN | 6 of 1,033 | 0 of 129, up to the reset |
+| The same with no filter, afterwards asked at 200 ms | 11 of 1,045 | 0 of 420 |
+| `sendmmsg` and `io_submit` are held, on UDP with no filter | 11 of 1,188 | 0 of 912 |
+
+## The cost
+
+A queue that has lately been long costs up to the last 100 ms of repair, as the first rows show. With no filter, TURN loses the last round trip and 70 ms, and a resend takes four system calls. The CPU cost of these and of the readings was not measured.
+A client with one connection reconnects if an outage swallows a resend. Bonds lose connections, and open others.
+
+Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random loss both ways, once for each cell. Entries are resets; sound within 250 ms, %; frames that came, %. None reconnected. No browser's picture was measured.
+
+| Loss | Before | With the filter | Without |
+| --- | --- | --- | --- |
+| 8% | 0; 99.7; 100 | 58; 99.5; 99.9 | 188; 99.6; 99.9 |
+| 15% | 0; 97.1; 96 | 187; 96.9; 89 | 282; 89.7; 82 |
+
+## Where the old resends of the zone runs were held
+
+Those runs cannot be played again, so both places were built on one machine: a link of 1 Mbit/s with 9.6 s of buffer, and a viewer that sent no reports.
+
+| The buffer | Oldest packet at the client | Resends that left late, before | After |
+| --- | --- | --- | --- |
+| In the relay's own device | 7.9 s | 3 of 63, the oldest at 765 ms | 0 of 57 |
+| Beyond the relay's machine | 9.0 s | 0 of 384, the oldest at 105 ms | 0 of 385 |
+
+A queue of the relay's own convicts it while it fills. In the zone runs, witnesses behind the relays' queues timed 508,699 resends that had arrived up to 5 s old, and none had left late. That is the second row's sign, so the full tunnels between the machines most likely held them.
+The listed violations were those over 5 s old, about which `bench` asks no witness. This is an inference, since nothing timed those very packets.
+
+## What failed
+
+- **A margin on lossy TCP, for one repeat.** It saved few resets (55 for 65 at 8%), and refused most late repairs after any outage. With no filter it halved the frames at 15%, since the media core takes a dropped resend for a lost one.
+- **Trusting a reading of the queue for a millisecond.** A burst of 100 ms is written in about that time, and one resend in a thousand still left late. A reading's age now adds to the wait, the more so if the queue has lately been long.
+- **The rate over the last 20 ms alone.** A shaper's burst passed for the link's rate.
+- **Blanking a late repeat in place of the reset** was only reasoned. TLS would end the connection, and a second valid record would reuse its nonce.
+
+## What stays open
+
+1. **A queue that fills or slows after it was read,** or that cannot be seen: the card's ring, or the host's from inside a container or virtual machine. Linux runs no program behind the queue and cannot take a packet back, so only replacing the operator's queue could close this. A reading that the kernel withholds is taken to hide 100 ms at most.
+2. **With no filter, TCP can repeat a resend while the relay is paused.** `TCP_USER_TIMEOUT` counts only from the first repeat.
+3. **With no filter, the kernel can preempt the thread inside `io_submit`,** or hold the packet for a neighbour's address. Before Linux 6.10 that call cannot read a timer, so the whole gap remains, and the relay logs that. No test can force such a preemption.
+
+## Tests
+
+- `internal/dataplane/udp`: `TestNoResendLeavesLateFromADevicesQueue`, `TestNoResendLeavesLateWithoutTheFilter`, `TestTheKernelRefusesATimedWriteThatIsHeldUpAfterTheLastLookAtTheClock`.
+- `internal/dataplane/turn`: `TestAResendThatIsHeldUpInItsWriteIsNotSent`, `TestTCPRepeatsNoResendAfterItsAgeLimit`, `TestTCPRepeatsNoResendLateInAPause`, `TestAResendThatTCPRepairsInTimeKeepsItsConnection`, `TestABondThatGrewIsRefilledWithoutARest`.
+- `internal/dataplane/shard`: `TestACutForALateResendEndsTheSessionThoughItHadStalled`.
+- Expected to fail: `TestNoResendLeavesLateFromAQueueThatWasEmpty`, and the part `unfiltered` of `TestTCPRepeatsNoResendLateInAPause`.
