@@ -190,6 +190,7 @@ func (c *Client) Poll(now time.Duration) (next time.Duration) {
 	c.mail.Run()
 	if now >= c.ticked+tickEvery {
 		c.tick()
+		c.watchScreens()
 	}
 	c.flushMessages()
 	next = c.ticked + tickEvery

@@ -2,9 +2,11 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -67,6 +69,18 @@ func (c *Client) RequestKeyframe(member string, video Source) error {
 		}
 	})
 	return nil
+}
+
+func (c *Client) watchScreens() {
+	watcher, watches := c.network.(clienthooks.ScreenWatcher)
+	if !watches || c.live == nil {
+		return
+	}
+	for _, t := range c.live.offered {
+		if t.Source == Screen && (c.live.endpoint.Lacks(t.Track) || slices.Contains(c.paused, pausedVideo{t.member, Screen})) {
+			watcher.LacksScreen(t.member)
+		}
+	}
 }
 
 // assemble has a viewed track delivered to OnFrame.

@@ -41,6 +41,9 @@ type Director interface{ Conduct() Conduct }
 // Recorder is the Network of a client for whose frames nobody waits: see endpoint.Config.
 type Recorder interface{ Records() }
 
+// ScreenWatcher is a Network that must tell a lost screen from a still one. Poll calls it often while a member's latest picture is missing.
+type ScreenWatcher interface{ LacksScreen(member string) }
+
 // Tunneller is a Network that takes its Paths through TURN by itself. It is told a relay's servers just before it opens Paths to it.
 type Tunneller interface{ OfferedTURN([]protocol.ICEServer) }
 

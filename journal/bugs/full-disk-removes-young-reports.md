@@ -9,5 +9,6 @@
 **Cause:** reports share their disk with the store, which must not run out of space.
 
 **Fix:** none. With nowhere to put a report, either an old or a new one is lost. An archive has no such bound.
+No fix is possible: lessons can always make more reports in `report-days` than a fixed space holds. The other ways out are worse. Filling the disk stops the store, and refusing lessons costs more than their reports.
 
 **Test:** `TestAFullDiskKeepsEveryReportForItsDays` in `internal/egress/report` is expected to fail.

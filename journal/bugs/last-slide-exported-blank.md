@@ -1,6 +1,6 @@
 # A Go member's last slide was listed as lost, and was blank in the export
 
-**State:** fixed. What it cost is open: a lost screen can pass for a still one.
+**State:** fixed. A lost screen still passes for a still one if none of it reaches the relay.
 
 **Found by:** a model tester of the clients.
 
@@ -9,10 +9,11 @@
 **Cause:** a still picture was excused only if a segment followed it.
 
 **Fix:** a screen's silence is loss only while its member's other tracks are lost, or in the 5 s before a known break.
+That let a screen which alone was lost pass for a still one. So the recorder now notes when a later picture is known to be missing: a packet of it has come, the relay's reports count packets that have not, or the relay has paused the screen.
 
 **Test:** `TestASlideStandsUntilSomethingShowsALoss` in `internal/egress/recording`.
-`TestAScreenThatAloneIsLostUntilItsEndIsListedAsLost` in `internal/egress/recording` is expected to fail.
+`TestAScreenThatAloneIsLostUntilItsEndIsListedAsLost` in `internal/egress/recording`, and `TestAVideoLacksAPictureOnlyWhileSomethingShowsThat` in `internal/client/endpoint`, have the lost screen.
 
-**Cost:** if a screen alone is lost until its share ends, the manifest takes it for a still one. Nothing stored tells the two apart.
+**Cost:** one note for each such loss. If an uplink drops every packet of a screen and few of its sound, the recorder gets just what a still screen sends. To try: have the relay compare the publisher's count of packets with its own.
 
 **What failed:** nothing.

@@ -61,6 +61,17 @@ func (e *Endpoint) RequestKeyframe(t track.Track) {
 	}
 }
 
+// Lacks reports whether an assembled video is known to have a later picture than the last that was delivered.
+func (e *Endpoint) Lacks(t track.Track) bool {
+	var latest *incoming
+	for _, encoding := range t.Encodings {
+		if s := e.stream(encoding.SSRC); s != nil && s.frames != nil && s.highest != 0 && (latest == nil || s.lastPacketAt > latest.lastPacketAt) {
+			latest = s
+		}
+	}
+	return latest != nil && (latest.unheard || latest.needed <= latest.highest || latest.frames.depacketizer != nil || !latest.frames.next.Follows)
+}
+
 // hold keeps a video packet that the decoder cannot take yet.
 func (f *framer) hold(n int64, p *Packet) {
 	if len(f.held) > 2*Window {

@@ -103,6 +103,30 @@ func TestNoPictureComesBetweenALossAndTheNextKeyframe(t *testing.T) {
 	}
 }
 
+func TestAVideoLacksAPictureOnlyWhileSomethingShowsThat(t *testing.T) {
+	r, _ := assembling(t)
+	report := func(packets uint32) {
+		r.wait(time.Second)
+		r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Video, Packets: packets}))
+	}
+	for i, step := range []struct {
+		do    func()
+		lacks bool
+	}{
+		{func() { r.frame(1, keyStart); report(1); report(1) }, false},
+		{func() { report(2); report(2) }, true},
+		{func() { r.resend(2, deltaStart); report(2) }, false},
+		{func() { r.frame(4, deltaStart) }, true},
+		{func() { r.frame(5, keyStart); report(5); report(5) }, false},
+		{func() { r.forward(videoPacket(6, false, deltaStart)) }, true},
+	} {
+		step.do()
+		if lacks := slices.ContainsFunc(other.tracks(), r.Lacks); lacks != step.lacks {
+			t.Errorf("after step %d it is %t", i, lacks)
+		}
+	}
+}
+
 func opusFrame(n int) []byte { return []byte{0xf8, byte(n), byte(n >> 8)} }
 
 // sound forwards the nth 20 ms, with copies from so many frames before.

@@ -36,6 +36,9 @@ type incoming struct {
 	// The decoder has every packet from its last keyframe up to needed.
 	needed    int64
 	assembled bool // some frame has been complete
+	// The relay's last report counted so many packets, and unheard says that none of the latest has come.
+	reported uint32
+	unheard  bool
 
 	lastPacketAt, lastKeyframeAt time.Duration
 	keyframeTimestamp            uint32
@@ -79,7 +82,7 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 		s.start(now, firstCycle+int64(p.Seq))
 	}
 	n := wire.Extend(s.highest, p.Seq)
-	s.lastPacketAt = now
+	s.lastPacketAt, s.unheard = now, false
 	clockRate := codec.Opus.ClockRate
 	if s.video {
 		clockRate = codec.VP8.ClockRate

@@ -88,8 +88,14 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 	e.config.Output.SendRTCP(wire.AppendName(report, o.SSRC, e.name))
 }
 
+// overtakesBy is the most that a packet comes before a report that left earlier.
+const overtakesBy = 100 * time.Millisecond
+
 func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 	if s := e.stream(p.Sender()); s != nil && p.Kind == wire.KindSenderReport {
+		sent := p.SenderReport().Packets
+		s.unheard = s.unheard || int32(sent-s.reported) > 0 && s.lastPacketAt+overtakesBy < s.reception.senderReportAt
+		s.reported = sent
 		s.reception.senderNTP, s.reception.senderReportAt = p.SenderReport().NTP, now
 		if s.frames != nil {
 			s.frames.clock.onReport(now, p.SenderReport())

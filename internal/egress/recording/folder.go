@@ -88,6 +88,9 @@ func (f folder) capturedAt(name string, read func() ([]byte, error)) (int64, err
 	for _, c := range slices.Concat(n.Corrections, n.Provisional) {
 		at = min(at, c.Until)
 	}
+	for _, l := range n.LostScreens {
+		at = min(at, l.At)
+	}
 	return at, nil
 }
 

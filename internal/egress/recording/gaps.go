@@ -65,7 +65,7 @@ func (h history) gaps(whole Span, segments []Segment) []Gap {
 }
 
 // afterSegment is explain, less the time for which a slide stood. A still screen sends nothing, so its silence
-// is loss only once the member's link shows trouble, or just before frames that are known to follow a break.
+// is loss only once a picture is known to be missing or the member's link shows trouble, or just before frames that are known to follow a break.
 func (h history) afterSegment(span, whole Span, broken bool) []Gap {
 	gaps := h.explain(span)
 	if h.id.source != track.Screen || span.From == whole.From || len(gaps) == 0 || gaps[0].Cause != Loss {
@@ -74,6 +74,9 @@ func (h history) afterSegment(span, whole Span, broken bool) []Gap {
 	stood := gaps[0].Until
 	if broken && len(gaps) == 1 {
 		stood -= Loss.reachMS()
+	}
+	if at, lost := h.screenLostAt(span.From); lost {
+		stood = min(stood, at)
 	}
 	for _, trouble := range h.troubles {
 		if trouble.Until > span.From {

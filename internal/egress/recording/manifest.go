@@ -68,6 +68,7 @@ type stored struct {
 	states      []state
 	segments    map[trackID][]Segment // by number
 	corrections []trackCorrection
+	lostScreens []lostScreen
 }
 
 // stretch is a take with its sessions, or one session that has none.
@@ -176,6 +177,7 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 			last = each
 		}
 		s.corrections = append(s.corrections, each.Corrections...)
+		s.lostScreens = append(s.lostScreens, each.LostScreens...)
 		for _, state := range each.States {
 			s.states = append(s.states, state)
 			s.extend(Span{state.At, state.At})

@@ -30,13 +30,20 @@ var (
 // The kernel notes each arrival's time, so the relay sees no delay on the link.
 type network struct {
 	net.Dialer
-	paths []*socket
+	paths       []*socket
+	lacksScreen func(member string)
 }
 
 // Records makes it a clienthooks.Recorder.
 func (*network) Records() {}
 
-var _ clienthooks.Recorder = (*network)(nil)
+// LacksScreen makes it a clienthooks.ScreenWatcher.
+func (n *network) LacksScreen(member string) { n.lacksScreen(member) }
+
+var (
+	_ clienthooks.Recorder      = (*network)(nil)
+	_ clienthooks.ScreenWatcher = (*network)(nil)
+)
 
 type socket struct {
 	conn  *udp.Conn

@@ -73,7 +73,7 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 		return Stats{}, errors.New("a recorder needs a Room, a Spool and Told")
 	}
 	r := newRecorder(config)
-	sockets := &network{}
+	sockets := &network{lacksScreen: func(member string) { r.locked(func(now time.Time) { r.session.lackScreen(now, member) }) }}
 	lesson, err := client.New(client.Config{
 		URLs: config.URLs, Token: config.Token, TLS: config.TLS,
 		OnFrame:  func(f *client.Frame) { r.locked(func(time.Time) { r.session.add(f) }) },

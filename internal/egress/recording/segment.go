@@ -80,6 +80,7 @@ type notes struct {
 	Corrections []trackCorrection `json:"corrections,omitempty"`
 	// Provisional corrections hold only in a session's last notes.
 	Provisional []trackCorrection `json:"provisional,omitempty"`
+	LostScreens []lostScreen      `json:"lost_screens,omitempty"`
 }
 
 // Correction says that the frames within a Span belong later than they are stored, though not past its end.

@@ -46,6 +46,7 @@ type session struct {
 	told         map[string]int64 // since when, by member
 	unsaved      []state
 	corrections  []trackCorrection // unsaved too
+	lostScreens  []lostScreen      // likewise
 	reconsidered bool              // a provisional correction has changed since the last notes
 	notes        int               // files so far
 	cutters      map[trackID]*cutter
@@ -84,6 +85,8 @@ type cutter struct {
 	// provisional holds if the stream ends here. Frames up to settledAt have had such a correction, and get no other.
 	provisional Correction
 	settledAt   int64
+	lack        lostScreen
+	lackNoted   bool
 }
 
 func newSession(f folder, began time.Time) session {
@@ -263,15 +266,17 @@ func (s *session) flush(now time.Time) {
 	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
-	if states, corrections := s.unsaved, s.corrections; len(states)+len(corrections) > 0 || s.reconsidered {
-		s.unsaved, s.corrections, s.reconsidered = nil, nil, false
+	if states, corrections, screens := s.unsaved, s.corrections, s.lostScreens; len(states)+len(corrections)+len(screens) > 0 || s.reconsidered {
+		s.unsaved, s.corrections, s.lostScreens, s.reconsidered = nil, nil, nil, false
 		s.notes++
 		s.store(file{
-			name:   fmt.Sprintf("%s%06d.json", s.folder, s.notes),
-			encode: func() ([]byte, error) { return json.Marshal(notes{notesVersion, states, corrections, provisional}) },
+			name: fmt.Sprintf("%s%06d.json", s.folder, s.notes),
+			encode: func() ([]byte, error) {
+				return json.Marshal(notes{notesVersion, states, corrections, provisional, screens})
+			},
 			lost: func() {
 				s.unsaved, s.corrections = slices.Concat(states, s.unsaved), slices.Concat(corrections, s.corrections)
-				s.reconsidered = true
+				s.lostScreens, s.reconsidered = slices.Concat(screens, s.lostScreens), true
 			},
 		})
 	}
