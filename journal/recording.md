@@ -131,7 +131,7 @@ On two cores, with the relays and three pages, the range was −410 to 942 in tw
 | | The same | 70 | 55% | 99.6% |
 
 The join takes about 0.4%. The batched runs at 97.4% and 99.1% lost 1.2% and 0.6% in the middle of their tracks, and each also had a write that took over a second.
-I suspected that spilling to the spool starves the sockets, but the run with a stopped archive lost 0.8 s in 12,000. Other work shared the machine and its disk, and the cause is not known.
+I suspected that spilling to the spool starves the sockets, but the run with a stopped archive lost 0.8 s in 12,000. Other work shared the machine and its disk, and [a pause of the recorder](bugs/recorder-loses-media-under-load.md) later proved to lose media in just this way.
 
 Between the first two designs, clusters also began to be written with an unknown size, which spares ebml-go one copy. That was not measured by itself.
 

@@ -16,6 +16,8 @@ import (
 const (
 	// tutorLead is how much sooner than others' a tutor's video leaves a queue.
 	tutorLead = 100 * ms
+	// recorderMayStall is how long video goes on to a silent recorder as if it answered. After that another takes its place.
+	recorderMayStall = time.Second
 	// heldUntil is how long before its deadline a packet that an outage holds is sent after all.
 	heldUntil = 75 * ms
 )
@@ -57,6 +59,9 @@ func (d *downlink) init(p *Peer) {
 	d.bucket.Configure(p.room.budget)
 	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random)
 	d.path.FirstNumber = p.config.Numbering.transport
+	if p.config.Records {
+		d.path.ExcuseSilence(recorderMayStall)
+	}
 	d.repair = repair.NewLink(&p.room.budget, &d.bucket, &d.path, &d.core.Counters)
 }
 

@@ -47,6 +47,8 @@ type PeerConfig struct {
 	ID     string
 	Tutor  bool // a tutor's video is the last to be paused
 	Tracks []track.Track
+	// Records is set for a recorder. It can use what waits in its socket while it does not run.
+	Records bool
 	// Offered is how others' offers name the tracks, if not as Tracks does. It may have more
 	// of them, and other RTX SSRCs.
 	Offered []track.Track

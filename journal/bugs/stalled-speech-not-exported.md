@@ -22,3 +22,4 @@ A queue that stands shows only when it ends. So the export moves sound that over
 **What failed:** in a queue that grew slowly, the camera and the sound stopped their clocks at different moments, and the camera was then dated 60 ms early or more. It now keeps its last distance from its reports through a backlog.
 Keeping the old clock through every silence was not built: it would date the words after a mute into the mute.
 I had taken Chromium's sound to have send times too. A real browser behind a standing queue showed otherwise: the relay does not offer them for audio.
+To try: a sender report that waited in the queue shows its length. A browser's next may be 7 s away, so the sound must be corrected afterwards. Holding it so long would lose more than 5 s at a recorder's death.

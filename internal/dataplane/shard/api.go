@@ -45,6 +45,8 @@ type RoomConfig struct {
 type SessionConfig struct {
 	ID    string // names the member
 	Tutor bool
+	// Records is set for a recorder.
+	Records bool
 	// Early begins DTLS before Connect, so that the control channel can bring the answer. Until then, only its first lane works.
 	Early bool
 	// Prepared, with Early, waits for Connect for as long as the client is there, and weighs nothing until then.

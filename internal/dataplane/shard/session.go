@@ -205,7 +205,7 @@ func (s *Session) join() {
 	}
 	s.fedBack.Store(int64(udp.Now()))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
-		ID: s.config.ID, Tutor: s.config.Tutor, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
+		ID: s.config.ID, Tutor: s.config.Tutor, Records: s.config.Records, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
 		Numbering: s.numbering, Epoch: s.epoch,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,

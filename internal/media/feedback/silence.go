@@ -41,6 +41,7 @@ const (
 // silence follows how long a subscriber's feedback has been overdue.
 type silence struct {
 	overdue time.Duration
+	excused time.Duration
 	// outage holds new video back: a packet that waits costs no token, and adds to no storm.
 	outage    bool
 	outageAt  time.Duration // the last time that it did; zero once caught up
@@ -55,6 +56,9 @@ func (s *silence) brief() bool { return s.longest < briefOutage }
 func (s *silence) outageAfter() time.Duration {
 	return leastOutage + time.Duration(float64(outagePerLoss)*s.chance)
 }
+
+// ExcuseSilence has feedback count as overdue only so much later.
+func (p *Path) ExcuseSilence(d time.Duration) { p.silence.excused = d }
 
 // Heard takes RTCP of any kind from the subscriber.
 func (p *Path) Heard(now time.Duration) { p.silence.heardAt = min(p.silence.heardAt, now) }
@@ -94,7 +98,7 @@ func (p *Path) WatchSilence(now time.Duration, drained bool) (began bool) {
 	}
 	s.overdue = 0
 	if p.Reports() && !p.Ordered {
-		s.overdue = p.overdue(now)
+		s.overdue = max(0, p.overdue(now)-s.excused)
 	}
 	if !p.Dark() || !wasDark {
 		s.heardAt = unit.Never
