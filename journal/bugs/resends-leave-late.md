@@ -33,12 +33,14 @@ One viewer asked for every third packet when it was about 330 ms old, and a capt
 A queue that has lately been long costs up to the last 100 ms of repair, as the first rows show. With no filter, TURN loses the last round trip and 70 ms, and a resend takes four system calls. The CPU cost of these and of the readings was not measured.
 A client with one connection reconnects if an outage swallows a resend. Bonds lose connections, and open others.
 
-Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random loss both ways, once for each cell. Entries are resets; sound within 250 ms, %; frames that came, %. None reconnected. No browser's picture was measured.
+Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random loss both ways, once for each cell. Entries are resets; sound within 250 ms, %; frames that came, %. None reconnected.
 
 | Loss | Before | With the filter | Without |
 | --- | --- | --- | --- |
 | 8% | 0; 99.7; 100 | 58; 99.5; 99.9 | 188; 99.6; 99.9 |
 | 15% | 0; 97.1; 96 | 187; 96.9; 89 | 282; 89.7; 82 |
+
+Chromium passed four of the firewalls' cases on lossy or cut TURN, and played for a minute at 15% loss with no gap over 0.5 s. Those links have no delay, and its freezes were not measured.
 
 ## Where the old resends of the zone runs were held
 
