@@ -8,10 +8,10 @@ Each repeated, and passed with its trigger left out. Causes are from reading.
 
 | What happens | Rate | Cause |
 | --- | --- | --- |
-| An owner is cut from the store, and a student reloads before the room moves. Messages sent during the move are confirmed, and never reach that student. | 4 runs of 4, and 12 students of 24 | The record still names the earlier page. `parties` gives that one the mailbox, and `Exchange.Update` drops it as delivered when the real page enters. |
-| With store members 170 ms apart and no fault, sound nodes keep failing `/readyz`. | 3 of 3 | `readyWithin` is 1 s, for two reads of up to four round trips each. |
-| With regions 220 ms apart, no standby gets warm. A lost region's slowest viewer resumes after 3.2 to 4.7 s. | 3 of 3 | `MirrorWithin` is 200 ms, also for repeats. |
-| With regions 120 ms apart, an owner that is cut from the store still has its room after 46 s. A student cannot join it. | 3 of 6, and 1 of 5 at 150 ms | `lacksStore` needs 3 s of probes under 400 ms. A read through a follower takes about 490. |
+| An owner is cut from the store, and a student reloads before the room moves. Messages sent during the move are confirmed, and never reach that student. | 5 runs of 5, and 15 students of 30 | The record still names the earlier page. `parties` gives that one the mailbox, and `Exchange.Update` drops it as delivered when the real page enters. |
+| With store members 170 ms apart and no fault, sound nodes keep failing `/readyz`. | 4 of 4 | `readyWithin` is 1 s, for two reads of up to four round trips each. |
+| With regions 220 ms apart, no standby gets warm. A lost region's slowest viewer resumes after 3.2 to 4.7 s. | 4 of 4 | `MirrorWithin` is 200 ms, also for repeats. |
+| With regions 120 ms apart, an owner that is cut from the store still has its room after 46 s. A student cannot join it. | 3 of 7, and 1 of 5 at 150 ms | `lacksStore` needs 3 s of probes under 400 ms. A read through a follower takes about 490. |
 | At the store's quota, a relay that was stopped with SIGTERM cannot return. | 2 of 2 | It deletes its entry as it stops, and so counts as new. |
 
 Distances are round trips between each pair of three nodes. At 40, 110 and 150 ms, nodes were ready, and an owner with no store lost its room.
