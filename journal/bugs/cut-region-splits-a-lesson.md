@@ -15,3 +15,5 @@
 **Cost:** one read of the room's earlier visits and one write, after such a cut.
 
 **What failed:** nothing was tried in vain.
+
+**Why the split cannot be mended:** one member reaches only the former owner, another only the other relays, and no packet passes between those. So no rule can give the two each other's media. A standby that left the room alone would have to leave a dead owner's rooms too, since both look the same. A member who reaches both sides is told `isolated`, asks another node, and joins the others.

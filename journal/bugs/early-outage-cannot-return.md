@@ -1,6 +1,6 @@
 # A member who drops out just as the quorum is lost cannot return until it is back
 
-**State:** Open.
+**State:** Fixed for a link that fails. Open for a reload before the owner has said `isolated`, which takes up to 1.3 s.
 
 **Found by:** a model tester.
 
@@ -8,10 +8,12 @@
 
 **Cause:** an owner keeps places only for the sessions that it has when it notices the loss, after 0.8 s.
 
-**Fix:** none. A place is safe only while the record lists its client and nothing can take that off. Otherwise a removal could be acknowledged elsewhere while this relay lets the member back in. A client that leaves before it is told of the loss also tells other nodes, and the owner's own write that drops it may still land.
+**Fix:** a client whose session ends for its silence stays listed until the store has answered again. If the owner misses the store first, it keeps that place as it does a live session's. It has written nothing that drops the client, so the rule of [returning without the store](../return-without-the-store.md) holds as before.
 
-**Test:** `TestOneWhoLeavesJustBeforeTheOwnerMissesTheStoreCanReturn` in `internal/control/lesson`, which is expected to fail.
+A reload cannot be let in. Its `leave` has gone to other nodes too, and the owner cannot tell whether those have died or are only cut from it. In the second case they take the client off its list, and acknowledge a removal that this relay would then ignore. A `leave` that went to the owner alone would be lost in each crash, and leave the room's changes pending.
 
-**Cost:** none.
+**Test:** `TestOneWhoseLinkFailsJustBeforeTheOwnerMissesTheStoreCanReturn` in `internal/control/lesson`. It was not replayed on real nodes. `TestOneWhoLeavesJustBeforeTheOwnerMissesTheStoreCanReturn` there is expected to fail.
 
-**What failed:** nothing was built. Keeping a silent client listed for longer would cover the failed links, but would keep more changes pending after an owner's crash.
+**Cost:** a client that has vanished is listed for up to a second longer. If its owner crashes then, the room's changes are pending until that relay returns or is forgotten.
+
+**What failed:** letting in one such reload for each room was weighed, since the other members are still listed. But one removed member who falsely says `switched` would then get that person's media. Promise 4 must hold with one honest client.

@@ -11,3 +11,5 @@
 **Fix:** none.
 
 **Test:** `TestPicturesResumeInTimeOnFarLossyLinks` in `internal/lab/edgecases` plays that run, and may fail.
+
+**What failed:** asking for the packets before a first one that starts no keyframe changed nothing. In 150 runs of two pairs, the slowest resume averaged 1.1 s either way, and none was late.

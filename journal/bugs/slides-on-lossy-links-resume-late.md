@@ -21,4 +21,4 @@ The rest is real. A page is 128 packets and a try takes about a second, so a res
 
 **Cost.** A first page takes about 0.1 s longer on a clean link. Large cameras get less repair until it has come.
 
-**What failed.** No one of the rules did much alone. These gained nothing: more insurance for the page, a short round trip for its publisher, holding back the first request for a keyframe, and a limit of 1 Mbit/s. A first keyframe whose first packet is lost on the uplink still wastes a try, since no gap shows it.
+**What failed.** No one of the rules did much alone. These gained nothing: more insurance for the page, a short round trip for its publisher, holding back the first request for a keyframe, and a limit of 1 Mbit/s. A first keyframe whose first packet is lost on the uplink still wastes a try, since no gap shows it. Asking for the 16 numbers before a first packet that starts no keyframe gained too little to keep. Of 150 runs of two such lessons, 13 had a resume over 2.55 s, against 16. Traces of the nine slowest showed no one cause: each took three pages or more, and a viewer lost each of the earlier ones.

@@ -87,6 +87,11 @@ func handle[Request request, Reply any](c *Cluster, mux *http.ServeMux, path str
 	})
 }
 
+// callContext ends when a call to a peer should have, which may take so long within a region.
+func (c *Cluster) callContext(ctx context.Context, peer string, near time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, ask(c, func(p *plan.Planner, _ time.Duration) time.Duration { return p.CallWithin(peer, near) }))
+}
+
 func call[Reply any](ctx context.Context, c *Cluster, path string, asked request) (reply Reply, err error) {
 	relay := ask(c, func(p *plan.Planner, _ time.Duration) store.Relay { r, _ := p.Relay(asked.relay()); return r })
 	if relay.Name == "" {

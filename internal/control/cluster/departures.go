@@ -95,7 +95,7 @@ func (ds *departures) toCopy() (words []room.Departure) {
 // copyLeaves has a peer hold them too, since none can be stored before signal.MediaLifetime has passed.
 func (c *Cluster) copyLeaves(leaves []room.Departure) {
 	for _, peer := range ask(c, (*plan.Planner).StayersFirst) {
-		ctx, cancel := context.WithTimeout(context.Background(), tellWithin)
+		ctx, cancel := c.callContext(context.Background(), peer, tellWithin)
 		_, err := c.tell(ctx, tell{addressee: addressee{peer}, Leaves: leaves})
 		if cancel(); err == nil {
 			return

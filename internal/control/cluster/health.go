@@ -11,8 +11,6 @@ import (
 
 const (
 	probeStoreEvery = 400 * time.Millisecond
-	// promptStore is far above a healthy read, and below an election.
-	promptStore = 400 * time.Millisecond
 	// tellWithin drops a report of lost touch that is too old to be compared with the standby's probes.
 	tellWithin = 3 * reach.UnheardEvery
 )
@@ -34,7 +32,9 @@ func (c *Cluster) health() plan.Health {
 
 // probeStore notes when a quorum of the store last answered.
 func (c *Cluster) probeStore(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	var prompt, limit time.Duration
+	c.with(func(p *plan.Planner, _ time.Duration) { prompt, limit = p.ProbeWithin() })
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := c.now()
 	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-detect.PingEvery/2)
@@ -42,7 +42,7 @@ func (c *Cluster) probeStore(ctx context.Context) {
 		if err != nil {
 			p.StoreProbed(0, false)
 		} else {
-			p.StoreProbed(now-ago, now-began < promptStore)
+			p.StoreProbed(now-ago, now-began < prompt)
 		}
 	})
 }
@@ -54,5 +54,6 @@ func (c *Cluster) warnIfIsolated(context.Context) {
 		c.config.Hub.TellIsolated()
 	} else {
 		c.emptyInOutage.Clear()
+		c.config.Hub.TellStoreAnswered(time.Now().Add(-ask(c, (*plan.Planner).Storeless)))
 	}
 }

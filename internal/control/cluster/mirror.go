@@ -28,6 +28,8 @@ type remirrorRequest struct {
 
 // Mirror implements signal.Directory.
 func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (lesson.Hosted, error) {
+	ctx, cancel := c.callContext(ctx, standby, lesson.MirrorWithin)
+	defer cancel()
 	asked, usable := mirrorRequest{addressee: addressee{standby}, Mirror: m}, false
 	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
 	c.with(func(p *plan.Planner, now time.Duration) {

@@ -48,7 +48,7 @@ type (
 		Channel *Channel
 		Client  string
 	}
-	// CallStandby passes a Mirror to that relay's Host. Mirrored must follow, after MirrorWithin at the latest.
+	// CallStandby passes a Mirror to that relay's Host. Mirrored must follow: see MirrorWithin.
 	CallStandby struct {
 		Standby string
 		Mirror  Mirror

@@ -148,6 +148,7 @@ func (l *Lesson) Leave(member, client string) {
 	if s := l.sessionOf(member); s != nil && s.client == client {
 		l.leave(s)
 	} else if s == nil && l.device(member).Client == client { // its session may have ended with its socket
+		delete(l.dropouts, member)
 		l.releaseDevice(member, client)
 		l.reviewTutors(member)
 		l.updateMessages()
@@ -157,6 +158,7 @@ func (l *Lesson) Leave(member, client string) {
 func (l *Lesson) leave(s *Session) {
 	l.releaseDevice(s.member(), s.client)
 	l.end(s, nil)
+	delete(l.dropouts, s.member())
 	l.reviewTutors(s.member())
 }
 

@@ -77,6 +77,7 @@ type Lesson struct {
 	misfits      misfits
 	heeded       map[string]*heed
 	reservations map[string]reservation
+	dropouts     map[string]dropout
 	tutors       supervision
 
 	expectedTutors map[string]string // see expectTutors
@@ -115,6 +116,7 @@ func New(config Config, now time.Time) *Lesson {
 		histories:    map[string]*quality.History{},
 		pathless:     map[string]bool{},
 		reservations: map[string]reservation{},
+		dropouts:     map[string]dropout{},
 		unconnected:  map[string]bool{},
 		misfits:      misfits{},
 		heeded:       map[string]*heed{},

@@ -12,7 +12,7 @@ import (
 // Before it makes an offer, it gives each standby the answers so far, and fetches that standby's
 // offer. So whatever a viewer can play on the owner, it can play on the standbys too.
 const (
-	// MirrorWithin is all that a silent standby may add to a join.
+	// MirrorWithin is all that a silent standby may add to a join, beside the way to its region.
 	MirrorWithin = 200 * time.Millisecond
 	// A standby that is not warm is asked again after one to two pauses. They double between these,
 	// which also spreads the handshakes of a relay that returns.

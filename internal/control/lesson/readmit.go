@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,9 +23,31 @@ type reservation struct {
 	open bool
 }
 
+// dropout is a client whose session has just ended for its silence. The store may already be away, so it stays listed until StoreAnswered.
+type dropout struct {
+	client string
+	at     time.Time
+}
+
+func (l *Lesson) noteDropout(s *Session) {
+	if slices.Contains(l.record.Clients, s.client) {
+		l.dropouts[s.member()] = dropout{s.client, l.now}
+	}
+}
+
+// StoreAnswered says how long ago a quorum did. It is repeated in place of Isolated.
+func (l *Lesson) StoreAnswered(ago time.Duration) {
+	maps.DeleteFunc(l.dropouts, func(_ string, gone dropout) bool { return l.since(gone.at) > ago })
+}
+
 // Isolated says that this relay cannot reach the store. It is repeated for as long as that lasts.
 func (l *Lesson) Isolated() {
 	l.isolatedAt = l.now
+	for member, gone := range l.dropouts {
+		if _, held := l.reservations[member]; !held {
+			l.reservations[member] = reservation{client: gone.client}
+		}
+	}
 	for _, s := range l.sessions {
 		if s.role != Active {
 			continue
@@ -77,6 +100,9 @@ func (l *Lesson) admitted() (clients []string) {
 	}
 	for _, held := range l.reservations {
 		clients = append(clients, held.client)
+	}
+	for _, gone := range l.dropouts {
+		clients = append(clients, gone.client)
 	}
 	slices.Sort(clients)
 	return clients

@@ -1,7 +1,9 @@
 package lesson
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
@@ -61,4 +63,23 @@ func TestOneWhoLeavesJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
 			t.Error("no place is kept for her")
 		}
 	})
+}
+
+func TestOneWhoseLinkFailsJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
+	for answeredAgo, returns := range map[time.Duration]bool{700 * time.Millisecond: true, 0: false} {
+		c := newClass(t, room.Rules{}, "ann", "bob")
+		peerOf(c.a, "ann").silence = time.Minute
+		for c.a.Closed(c.channels["ann"]); c.a.sessionOf("ann") != nil; {
+			c.a.wait(10 * time.Millisecond)
+		}
+		c.a.wait(500 * time.Millisecond)
+		c.a.StoreAnswered(answeredAgo)
+		listed := slices.Contains(c.a.Presence().Clients, "ann/laptop")
+		c.a.Isolated()
+		back := c.channel("laptop", time.Minute)
+		back.Join.Seen.Epoch = c.stored.Epoch
+		if c.a.Join(back); listed != returns || (c.a.verdict(back) == "accepted") != returns {
+			t.Errorf("the store answered %v ago: listed = %v, and her dial is %q", answeredAgo, listed, c.a.verdict(back))
+		}
+	}
 }

@@ -111,6 +111,7 @@ func (l *Lesson) Drop(revision int64) {
 func (l *Lesson) forgetTenure() {
 	clear(l.devices)
 	clear(l.reservations)
+	clear(l.dropouts)
 	l.forgetHeeds()
 	l.hearing.since, l.hearing.last, l.deafness = l.now, nil, deafness{}
 	for _, s := range l.sessions {

@@ -147,6 +147,7 @@ func (l *Lesson) openPeer(s *Session) *protocol.Error {
 
 // seat puts a session that has its media and its party into the lesson.
 func (l *Lesson) seat(s *Session) {
+	delete(l.dropouts, s.member())
 	l.limit(s)
 	l.limitRecorder()
 	s.identity, s.revision = l.record.Identity, l.record.Revision

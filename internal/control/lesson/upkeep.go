@@ -28,6 +28,7 @@ func (l *Lesson) upkeep() {
 	}
 	for _, s := range slices.Clone(l.sessions) {
 		if s.role == Active && s.channel == nil && min(l.since(s.detachedAt), s.media.Silence()) > goneAfter {
+			l.noteDropout(s)
 			l.end(s, nil)
 			continue
 		}

@@ -145,3 +145,8 @@ func (h *Hub) TellUnreached(from string, questions map[string]lesson.Unreached) 
 
 // TellIsolated tells everyone whose media this relay carries that it cannot reach the store.
 func (h *Hub) TellIsolated() { h.each((*lesson.Lesson).Isolated) }
+
+// TellStoreAnswered tells the lessons when a quorum last did.
+func (h *Hub) TellStoreAnswered(at time.Time) {
+	h.each(func(l *lesson.Lesson) { l.StoreAnswered(time.Since(at)) })
+}

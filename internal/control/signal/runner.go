@@ -149,9 +149,7 @@ func (r *runner) admit(a lesson.Admit) {
 }
 
 func (r *runner) callStandby(a lesson.CallStandby) {
-	ctx, cancel := context.WithTimeout(context.Background(), lesson.MirrorWithin)
-	defer cancel()
-	hosted, err := r.hub.Directory.Mirror(ctx, a.Standby, a.Mirror)
+	hosted, err := r.hub.Directory.Mirror(context.Background(), a.Standby, a.Mirror)
 	if err != nil {
 		r.hub.count("mirrors_failed")
 	}

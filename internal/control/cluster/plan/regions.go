@@ -13,6 +13,10 @@ const (
 	roundTripMemory = 32
 	// Another region becomes the next one once its round trip is under this share of the present one's.
 	nearerFrom = 0.8
+	// longestRoundTrip is that to the far side of the world. More is a queue.
+	longestRoundTrip = 400 * time.Millisecond
+	// promptStore is far above a healthy read within a region, and below an election. A read through a follower takes readRoundTrips.
+	promptStore, readRoundTrips = 400 * time.Millisecond, 4
 )
 
 // regions is what a relay knows of the distances between them.
@@ -32,6 +36,21 @@ func (p *Planner) NoteRoundTrip(peer string, took time.Duration) {
 		mean := cmp.Or(p.regions.roundTrips[relay.Region], took)
 		p.regions.roundTrips[relay.Region] = mean + (took-mean)/roundTripMemory
 	}
+}
+
+// CallWithin adds the distance to a peer to the time that a call may take within a region. A long message takes TCP two round trips.
+func (p *Planner) CallWithin(peer string, near time.Duration) time.Duration {
+	relay, _ := p.ring.relay(peer)
+	return near + 2*min(p.regions.roundTrips[relay.Region], longestRoundTrip)
+}
+
+// ProbeWithin returns the time in which a probe of the store is prompt, and that after which it is given up. Its members may be in any region.
+func (p *Planner) ProbeWithin() (prompt, limit time.Duration) {
+	var way time.Duration
+	for _, roundTrip := range p.regions.roundTrips {
+		way = max(way, readRoundTrips*min(roundTrip, longestRoundTrip))
+	}
+	return promptStore + way, max(time.Second, promptStore+way)
 }
 
 // noteNextRegions finds the nearest region that takes lessons, and learns the others' from their relays.

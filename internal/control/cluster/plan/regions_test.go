@@ -21,3 +21,15 @@ func TestAChangeOfRegionAppliesToTheNextLessonHoweverSoonItFollows(t *testing.T)
 		}
 	}
 }
+
+func TestAReadThroughAFarFollowerIsPrompt(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 120 * time.Millisecond, 300 * time.Millisecond, time.Minute} {
+		f := newFixture(2)
+		f.SetRelays([]store.Relay{{Name: "n0", Region: "eu"}, {Name: "n1", Region: "us"}})
+		f.NoteRoundTrip("n1", roundTrip)
+		read := 4*min(roundTrip, 300*time.Millisecond) + 50*time.Millisecond
+		if prompt, limit := f.ProbeWithin(); read >= prompt || prompt > limit || limit >= storelessAfter {
+			t.Errorf("at %v, a probe is prompt within %v and given up after %v", roundTrip, prompt, limit)
+		}
+	}
+}

@@ -9,9 +9,9 @@ import (
 
 // These are as in package cluster.
 const (
-	stalePong               = time.Second
-	probeFresh, promptStore = 350 * ms, 400 * ms
-	judgeWithin             = 2 * detect.DeadAfter
+	stalePong   = time.Second
+	probeFresh  = 350 * ms
+	judgeWithin = 2 * detect.DeadAfter
 )
 
 func (p *process) tick() {
@@ -66,9 +66,10 @@ func (p *process) probeStore(next func()) {
 		return
 	}
 	began := p.w.now
-	p.w.store.read(p, time.Second, func() {}, func(ok bool) {
+	prompt, limit := p.planner.ProbeWithin()
+	p.w.store.read(p, limit, func() {}, func(ok bool) {
 		if ok {
-			p.planner.StoreProbed(p.now(), p.w.now-began < promptStore)
+			p.planner.StoreProbed(p.now(), p.w.now-began < prompt)
 		} else {
 			p.planner.StoreProbed(0, false)
 		}

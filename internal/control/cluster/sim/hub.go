@@ -79,10 +79,12 @@ func (h *host) step(event func(*lesson.Lesson)) {
 }
 
 func (p *process) warnIfIsolated() {
+	tell := func(l *lesson.Lesson) { l.StoreAnswered(p.planner.Storeless(p.now())) }
 	if p.planner.Isolated(p.now()) {
-		for _, id := range slices.Sorted(maps.Keys(p.hosts)) {
-			p.with(id, (*lesson.Lesson).Isolated)
-		}
+		tell = (*lesson.Lesson).Isolated
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.hosts)) {
+		p.with(id, tell)
 	}
 }
 
@@ -189,7 +191,7 @@ func (h *host) callStandby(a lesson.CallStandby) {
 		h.soon(func(l *lesson.Lesson) { l.Mirrored(a.Standby, lesson.Hosted{}) })
 		return
 	}
-	call(p, a.Standby, lesson.MirrorWithin, func(peer *process) (hosted lesson.Hosted) {
+	call(p, a.Standby, p.planner.CallWithin(a.Standby, lesson.MirrorWithin), func(peer *process) (hosted lesson.Hosted) {
 		if peer.joined {
 			peer.open(r.ID).step((*lesson.Lesson).Expect)
 			peer.apply(r)

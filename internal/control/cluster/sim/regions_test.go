@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/lesson"
 )
 
 // The regions lie on a line, so the middle one is the next to both others.
@@ -139,5 +140,23 @@ func TestALessonThatNamesNoRegionMovesOnceToItsLossiestMember(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestStandbysInFarRegionsGetWarm(t *testing.T) {
+	w := newWorldOf(1, 3, 120, func(i int) place {
+		return place{region: fmt.Sprint("region", i), zone: "only", at: time.Duration(min(i, 1)) * 110 * ms}
+	})
+	w.run(3 * time.Second)
+	l := w.pairsIn("region0", 1)[0]
+	w.run(8 * time.Second)
+	r := w.store.rooms[l.id]
+	if w.byName[r.Owner].region != "region0" || r.Standby == "" {
+		t.Fatalf("the room is on %v", r.Relays())
+	}
+	var ready []string
+	w.byName[r.Standby].process.with(l.id, func(l *lesson.Lesson) { ready = l.Presence().Ready })
+	if len(ready) != 2 {
+		t.Errorf("the standby is ready for %v", ready)
 	}
 }
