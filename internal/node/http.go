@@ -128,7 +128,7 @@ func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), readyWithin)
+	ctx, cancel := context.WithTimeout(r.Context(), max(readyWithin, 2*n.cluster.ReadWithin())) // it reads twice
 	defer cancel()
 	if err := n.cluster.Ready(ctx); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

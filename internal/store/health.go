@@ -37,8 +37,9 @@ func (e *endpoint) readWithin(ctx context.Context, limit time.Duration) error {
 }
 
 // MembersOut names the embedded members that cannot read through the quorum now. With one of three out, the store can spare no other.
-func (s *Store) MembersOut(ctx context.Context) []string {
-	const within = 500 * time.Millisecond // a list of relays waits this long for a dead member
+// A healthy member's read takes readWithin at most.
+func (s *Store) MembersOut(ctx context.Context, readWithin time.Duration) []string {
+	within := max(500*time.Millisecond, readWithin) // a list of relays waits this long for a dead member
 	out := make([]string, len(s.endpoints))
 	var asking sync.WaitGroup
 	for i, e := range s.endpoints {

@@ -178,7 +178,7 @@ func TestAMemberThatIsOutOfTheQuorumShowsAsOut(t *testing.T) {
 	c := storetest.NewCluster(t, 3)
 	s := c.Stores[0]
 	areOut := func(want string) func() bool {
-		return func() bool { return fmt.Sprint(s.MembersOut(t.Context())) == want }
+		return func() bool { return fmt.Sprint(s.MembersOut(t.Context(), 0)) == want }
 	}
 	eventually(t, "all to be in", areOut("[]"))
 	eventually(t, "the member's word", func() bool { return s.Stats().CaughtUp })

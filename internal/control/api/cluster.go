@@ -10,6 +10,8 @@ import (
 
 // Cluster is what the API needs from the relays.
 type Cluster interface {
+	// ReadWithin is the longest that a read of a healthy store takes.
+	ReadWithin() time.Duration
 	// AwaitApplied returns nil once every relay that may carry the room's media
 	// has applied r.Revision or a later one. Any error is answered as "pending".
 	AwaitApplied(ctx context.Context, r room.Room) error

@@ -16,7 +16,7 @@ const listWaitsWithin = time.Second
 
 func (s *server) listRelays(r *http.Request) (any, error) {
 	leader, out := make(chan string, 1), make(chan []string, 1)
-	go func() { out <- s.Store.MembersOut(r.Context()) }()
+	go func() { out <- s.Store.MembersOut(r.Context(), s.Cluster.ReadWithin()) }()
 	go func() { leader <- s.Store.Leader(r.Context()) }()
 	isCurrent := s.Cluster.KnowsRegistry(r.Context())
 	var waits []store.Wait

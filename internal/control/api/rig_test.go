@@ -53,6 +53,8 @@ func (c *fakeCluster) ZoneWithTheStore() string { return "" }
 
 func (c *fakeCluster) KnowsRegistry(context.Context) bool { return true }
 
+func (*fakeCluster) ReadWithin() time.Duration { return 0 }
+
 func (c *fakeCluster) Relays(context.Context) ([]Relay, error) {
 	return []Relay{{Name: "n0", Alive: true, Draining: c.draining.Load()}}, nil
 }

@@ -30,6 +30,12 @@ func (c *Cluster) health() plan.Health {
 	return h
 }
 
+// ReadWithin is the longest that a read of a healthy store takes from here.
+func (c *Cluster) ReadWithin() (prompt time.Duration) {
+	c.with(func(p *plan.Planner, _ time.Duration) { prompt, _ = p.ProbeWithin() })
+	return prompt
+}
+
 // probeStore notes when a quorum of the store last answered.
 func (c *Cluster) probeStore(ctx context.Context) {
 	var prompt, limit time.Duration

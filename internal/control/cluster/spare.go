@@ -21,7 +21,7 @@ func (c *Cluster) AwaitSpared(ctx context.Context) {
 	}
 	for votedAt, said := c.now(), false; ask(c, (*plan.Planner).OthersStay) && ctx.Err() == nil; {
 		entries, err := c.config.Store.Relays(ctx)
-		out := c.config.Store.MembersOut(ctx) // second, since a member that restarts withdraws its claim before it has caught up
+		out := c.config.Store.MembersOut(ctx, c.ReadWithin()) // second, since a member that restarts withdraws its claim before it has caught up
 		if !slices.Contains(out, c.name) {
 			votedAt = c.now()
 		} else if c.now()-votedAt > store.CallTimeout { // an election is shorter

@@ -167,6 +167,9 @@ func (s *school) step(happen func()) {
 	s.now = s.now.Add(schoolStep)
 	s.owner.SetTime(s.now)
 	s.standby.SetTime(s.now)
+	if s.storeUp() {
+		s.owner.StoreAnswered(0)
+	}
 	s.deliver()
 	happen()
 	s.deliver()
