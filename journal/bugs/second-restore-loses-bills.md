@@ -14,4 +14,4 @@
 
 **Cost:** events that both backups have may come twice. A restore also fails for a room that was made again on purpose, after restoring the rest.
 
-**What failed:** in the tester's case the estimate still came first, and the exact bill after it. Probably the receiver was back before the node had read the second batch. That is [the open bug of a repeated bill](restore-shortens-bill.md): restore the latest backup first.
+**What failed:** in the tester's case the estimate still came first, and the exact bill after it. The receiver was back 2 s after the second restore, and a node then reads the backlog only every 5 s. With 8 s, only the exact bill came, in one run. That is [the open bug of a repeated bill](restore-shortens-bill.md): restore the latest backup first.
