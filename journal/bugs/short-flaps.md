@@ -1,6 +1,6 @@
 # An owner whose link to its clients flapped fast kept its frozen lessons
 
-**State:** fixed on UDP, but for a tail of late resumes where every member loses 15%. Open where every member is on TURN.
+**State:** fixed, but for a tail of late resumes where every member loses 15%. `TestAFastFlapIsFoundOutInTimeThroughLongBursts` is expected to fail.
 
 **Found by:** the project itself, and a model-run outside test of resuming made it repeat.
 
@@ -51,3 +51,13 @@ With the loss in bursts of up to 150 ms, the worst of 100 still took over 13 s, 
 **Cost:** each relay sends a lossy client 75 checks a second during a slump, for 2.5 s at most, and for an eightieth of the time. An older standby proves nothing from such a run.
 
 **What failed:** the first version started the comparison afresh for a dense run, and reported no silence during one. That made clean members' proofs 0.5 s later, and gave 12 false ones. Dense turns now add to the same comparison.
+
+## Where every member is on TURN
+
+**Cause:** TCP loses no probe, so a flap shows only as one stall after another. A standby gave the owner time at each stall's start, as for a member's own outage, and added nothing up.
+
+**Fix:** a standby adds up a member's stalls with the owner for as long as its own connection has none. It complains once two members each have a second's worth, from two stalls or more (`reach/stalls.go`).
+
+**Test:** `TestShortStallsOnTURNAddUpOnlyIfTwoMembersHaveThemWithTheOwnerAlone` in `internal/control/lesson`. With two Chromiums on real nodes and a flap of 160 and 100 ms, 2 of 4 flaps were late before, and one of those never moved the room. After, 8 of 8 moved it, with a standstill of 2.7 s at most. Neither 50 s at 12% loss nor 14 pairs of outages that the two shared moved it.
+
+**Cost:** no further probe.

@@ -101,12 +101,19 @@ func (l *Lesson) witness(s *Session, owner *reach.Count) bool {
 		}
 	}
 	if proven && s.evidence.media.MayBeItsFlow(l.now, contact) && l.troubledAlone(s) {
-		return false
+		proven = false
 	}
-	if proven {
+	if proven = proven || l.stallsWithAnother(s); proven {
 		l.complain(s.member(), l.record.Epoch)
 	}
 	return proven
+}
+
+// stallsWithAnother reports a flap of the owner's link, as two members on TURN show it.
+func (l *Lesson) stallsWithAnother(s *Session) bool {
+	return s.evidence.media.KeepsStalling(l.now) && slices.ContainsFunc(l.sessions, func(other *Session) bool {
+		return other != s && other.evidence.media.KeepsStalling(l.now)
+	})
 }
 
 // troubledAlone reports whether the owner has other members, and misses none of them. Its own fault would hit them too.

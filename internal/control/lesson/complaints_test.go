@@ -168,3 +168,36 @@ func TestTroubleOfOneMembersMediaFlowIsNoComplaint(t *testing.T) {
 		}
 	}
 }
+
+func TestShortStallsOnTURNAddUpOnlyIfTwoMembersHaveThemWithTheOwnerAlone(t *testing.T) {
+	const period, unreported = 20, 9 // turns. A stall of 700 ms is reported from 250 ms on.
+	ann, both := []string{"ann"}, []string{"ann", "bob"}
+	for name, c := range map[string]struct {
+		stalled, want []string
+		turns, deaf   int // the standby has no reply to the first deaf reports of each stall
+	}{
+		"the owner's flap":       {both, both, 50, 1},
+		"one member's":           {ann, nil, 500, 1},
+		"a flap that they share": {both, nil, 500, 8},
+		"one stall":              {both, nil, period, 1},
+	} {
+		l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
+		for _, member := range both {
+			l.put(member, mirrored).media = &fakePeer{carried: true, contact: reach.Contact{SinceMove: time.Hour, Tunnelled: true}}
+		}
+		for turn := range c.turns {
+			if l.SetTime(l.now.Add(reach.UnheardEvery)); turn%period < unreported {
+				continue
+			}
+			for _, member := range c.stalled {
+				if turn%period >= unreported+c.deaf {
+					peerOf(l, member).contact.Replies++
+				}
+			}
+			l.TellUnheard(l.record.Owner, c.stalled)
+		}
+		if got := len(emitted[Complained](l)) > 0; got != (c.want != nil) || got && len(l.complaints) != len(c.want) {
+			t.Errorf("%s: complained = %v, and the complaints are %v", name, got, l.complaints)
+		}
+	}
+}

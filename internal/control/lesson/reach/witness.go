@@ -18,6 +18,8 @@ const (
 // Witness is a standby's side of a Monitor. It probes in step with the owner, and compares their replies.
 type Witness struct {
 	comparison Comparison
+	stalls     stalls
+	answeredAt time.Time // here, in one of those
 	reportedAt time.Time
 	own        uint64 // replies so far
 	owners     int    // the same, or -1 before its first count
@@ -41,6 +43,9 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 		w.comparison.turns, w.own, w.owners, w.silentSince = nil, contact.Replies, -1, time.Time{}
 	}
 	turn := replies{witness: float64(contact.Replies - w.own), weight: 1}
+	if contact.Tunnelled {
+		w.noteStall(now, gap, turn.witness > 0)
+	}
 	switch {
 	case owner != nil:
 		if turn.asker, turn.weight = float64(owner.Replies-w.owners), lossyWeight; w.owners < 0 || turn.asker < 0 || now.Before(w.heldUntil) {
