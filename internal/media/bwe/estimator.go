@@ -44,6 +44,8 @@ type Estimator struct {
 	fall   fall
 	route  route
 
+	delayFloor delayFloor
+
 	warnedUntil time.Duration
 
 	overfill overfill
@@ -94,6 +96,9 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 	}
 	if arrival.Received {
 		e.delay.add(s.At, arrival.At, int(s.Size), follows)
+		if e.delay.deep {
+			e.delayFloor.add(s.At, arrival.At-s.At)
+		}
 	}
 	if !s.Is(feedback.Probe) {
 		e.drops.add(s, arrival.Received, follows, e.delay.queue > congestedQueue)
