@@ -36,3 +36,20 @@ One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that l
 | A trial on any heavy loss | Two seconds of 40% radio loss cost 5.6 s of picture. Loss with no rise in the round trip must last 6 s. |
 | A trial at 8% of loss only for those at a floor | Half of one crowd never joined the trial, and later took the floor: 68% late frames on one seed of six. With those behind a queue too, 16 seeds of 16 had under 0.4%. |
 | Keeping the floor of 350 in a crowd while the queue is under 45 ms | The SDK's crowd gained nothing, and others had twice the late frames. |
+
+## Trials that are out of step
+
+A change to the pace after an outage drew the luck of `TestACrowdThatGathersSlowlyDrainsItsQueue` anew, and it failed. It had missed on 2 seeds of 16 before, too.
+The trace showed about 15 of 24 viewers on trial at any time, and 6 at their floors. Each trial failed because of the others. A trial waits for the rest of a crowd only behind a round trip of 400 ms, and this one was 390.
+
+It now waits from 250 ms. These are three draws of 48 crowds and 80 links with downloads. The third was made after the choice.
+
+| Rule | Crowds' late sound, % | Late frames beside downloads, % |
+| --- | --- | --- |
+| Before | 5.9, 3.0, 1.7 | 13.0, 14.7, 16.1 |
+| **Wait from 250 ms** | 1.5, 2.2, 0.1 | 14.5, 16.7, 17.3 |
+| Wait while the loss would starve a download | 1.4, 4.0 | 13.9, 15.3 |
+| Give the floor up when a trial begins | 3.5, 1.1 | 16.0, 18.0 |
+| End repeated trials at the same time of day | 8.4 | 13.6 |
+
+The third row looked best on the first draw, and was worse than nothing on the second. The first row's first draw already had the new pace.

@@ -26,6 +26,8 @@ const (
 	// A deep buffer may drop none of a paused viewer's small packets. While it stays full, the trial waits
 	// up to deepPatience for the rest of a crowd to join. Few frames would be in time behind it anyway.
 	deepPatience = 12 * time.Second
+	// lateRTT is that of such a buffer: it leaves no time to repair the sound.
+	lateRTT = 250 * ms
 	// One that fails is repeated at once if TCP would starve. Otherwise it is repeated
 	// when the time of day is a multiple of retrialEvery, so that a crowd makes it together.
 	retrialEvery = time.Minute
@@ -95,7 +97,7 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 		return began, false
 	}
 	c.rtt, c.queue = max(c.rtt, sender.RTT), max(c.queue, queue)
-	if stillFull := sender.RTT > max(unbearableQueue, c.rtt*3/4); heavy || stillFull && now-c.beganAt < deepPatience {
+	if stillFull := sender.RTT > max(lateRTT, c.rtt*3/4); heavy || stillFull && now-c.beganAt < deepPatience {
 		c.trialUntil = now + trialFor
 	}
 	if c.trialUntil-now > drainedFor {
