@@ -67,7 +67,7 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 	if code := CodeOf(err); code != CodeUnauthorized && code != "" {
 		c.unauthorized.Store(0)
 	} else if code != "" && c.ByToken && c.unauthorized.Add(1) <= int64(len(c.Others)) {
-		err = &url.Error{Op: method, URL: node, Err: err}
+		err = &doubtedError{err}
 	}
 	if repeatable(err) {
 		c.turn.CompareAndSwap(turn, turn+1) // calls that fail together move on by one

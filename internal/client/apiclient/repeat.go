@@ -25,18 +25,24 @@ type unsettledError struct {
 
 func (e *unsettledError) Unwrap() error { return e.error }
 
+// doubtedError is one node's refusal of a member's token, which another node may know.
+type doubtedError struct{ error }
+
+func (e *doubtedError) Unwrap() error { return e.error }
+
 func unanswered(err error) bool {
 	_, is := errors.AsType[*url.Error](err)
 	return is
 }
 
-// repeatable reports a failure that time may mend: pending, unavailable, busy, or no answer.
+// repeatable reports a failure that time may mend: pending, unavailable, busy, doubted, or no answer.
 func repeatable(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Spent {
 		return false
 	}
+	_, doubted := errors.AsType[*doubtedError](err)
 	code := CodeOf(err)
-	return unanswered(err) || code == CodePending || code == CodeUnavailable || code == CodeBusy
+	return unanswered(err) || doubted || code == CodePending || code == CodeUnavailable || code == CodeBusy
 }
 
 // Retry repeats call while its failure is repeatable. When ctx ends it returns the last error.
