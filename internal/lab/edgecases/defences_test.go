@@ -13,7 +13,7 @@ import (
 
 var (
 	// outageCare holds video through a silence, and catches up gently after it.
-	outageCare = removal{"feedback/silence.go", "s.overdue = p.overdue(now)", ""}
+	outageCare = removal{"feedback/silence.go", "s.overdue = max(0, p.overdue(now)-s.excused)", ""}
 	// socketStamps gives the estimator the time that a packet left, not the time that it was queued.
 	socketStamps = removal{"transmit.go", "s.At, s.Size = now,", "s.At, s.Size = now-d.repair.Waited,"}
 )
@@ -101,4 +101,16 @@ rooms: [{name: behind, count: 100, join_over: 3s, people: [{link: clean}, {link:
 events: [{at: 2s, outage: campus, for: 300ms}]
 expect: {campus.peak_load: {max: 1.2}}
 `, nil)
+}
+
+func TestLossyStudentsDoNotSwampTheirLinkAfterItsOutage(t *testing.T) {
+	t.Parallel()
+	if miss := firstMiss(t, `
+duration: 4s
+shared: {campus: {down: 1.25x, up: 2x}}
+rooms: [{name: behind, count: 30, join_over: 3s, people: [{link: clean}, {link: wifi8, via: campus, camera: false}]}]
+events: [{at: 2s, outage: campus, for: 300ms}]
+expect: {campus.peak_load: {max: 1.2}}`); miss != "" {
+		t.Error(miss)
+	}
 }

@@ -62,12 +62,6 @@ events: [{at: 2s, set_link: mobile, to: {down: 900kbps}}, {at: 10s, competing_fl
 
 func TestHardLinksMeetTheirBoundsOnEverySeed(t *testing.T) {
 	for bug, file := range map[string]string{
-		"storm-at-8-percent-loss": `
-duration: 4s
-shared: {campus: {down: 1.25x, up: 2x}}
-rooms: [{name: behind, count: 30, join_over: 3s, people: [{link: clean}, {link: wifi8, via: campus, camera: false}]}]
-events: [{at: 2s, outage: campus, for: 300ms}]
-expect: {campus.peak_load: {max: 1.2}}`,
 		"crowd-overloads-a-short-buffer": `
 duration: 5s
 warmup: 12s
