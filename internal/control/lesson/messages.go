@@ -35,7 +35,8 @@ func (l *Lesson) ReceiveMessageValue(s *Session, value []byte) {
 	if l.exchange == nil {
 		rules := messageRules{l}
 		l.exchange = &message.Exchange{
-			Epoch: l.record.Epoch, Began: l.hearing.since, Rules: rules, Undecided: rules.undecided, Count: l.countMessage, Audiences: l.audiences,
+			Epoch: l.record.Epoch, Began: l.hearing.since, Rules: rules, Undecided: rules.undecided, Suspended: rules.suspended,
+			Count: l.countMessage, Audiences: l.audiences,
 		}
 		l.updateMessages()
 	}
@@ -102,6 +103,7 @@ func (l *Lesson) parties() (parties []message.Party) {
 func (l *Lesson) partyOf(s *Session) message.Party {
 	party := message.Party{Member: s.member(), Client: s.client, Link: l.downlink(s), Came: l.comingOf(s.member())}
 	if silence := s.media.Silence(); s.stage == connected {
+		party.Listed = true
 		party.Gone, party.Heard = l.isGone(s.member(), l.now.Add(-silence)), silence < upkeepEvery
 	} else {
 		// A first try to connect is waited for. The tries after a failed one do not end an absence.
@@ -151,6 +153,11 @@ func (r messageRules) undecided(from, to string) bool {
 	sender, _ := r.record.Member(from)
 	recipient, _ := r.record.Member(to)
 	return !r.mayReach(sender, recipient)
+}
+
+// suspended reports whether only a tutor's absence keeps two members apart.
+func (r messageRules) suspended(from, to string) bool {
+	return !r.MayReach(from, to) && r.record.HasLetIn(from) && r.record.HasLetIn(to)
 }
 
 func (l *Lesson) downlink(s *Session) message.Downlink {

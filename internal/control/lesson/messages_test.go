@@ -134,6 +134,36 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.enter("bob")
 		}},
 		{"into a long one", "[mum tom] undelivered bob", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(23 * time.Second) }},
+		{"into a short one, in which the tutor reloads", "[bob mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.send("ann")
+			c.run(time.Second)
+			c.a.Leave("tom", "tom/laptop")
+			c.run(time.Second)
+			c.enter("tom")
+			c.enter("bob")
+		}},
+		{"just before the tutor reloads", "[bob mum] ok", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(time.Second); c.enter("tom") }},
+		{"just before the tutor leaves", "[mum] undelivered bob", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(17 * time.Second) }},
+		{"late in a long one, to one who is still on the roster", "[mum tom] undelivered bob", func(c *chat) {
+			for silence := time.Second; silence < 25*time.Second; silence += time.Second {
+				peerOf(c.a, "bob").silence, c.a.sessionOf("bob").detachedAt = silence, c.a.now // as while a socket stays open
+				c.run(time.Second)
+			}
+			c.send("ann")
+		}},
+		{"to one who reloaded at the last owner, unknown to the store", "[bob mum tom] ok", func(c *chat) {
+			c.run(5 * time.Second)
+			c.cutOff("bob")
+			c.send("ann")
+			c.run(time.Second)
+			dial := &Channel{Join: c.channels["bob"].Join, Claims: c.channels["bob"].Claims, Arrived: c.a.now}
+			dial.Join.Client, dial.Join.Age, dial.Join.Seen.Revision = "reloaded", 3*time.Second, c.stored.Revision
+			c.a.Join(dial)
+			c.write(func(r *room.Room) { r.AddClients([]string{dial.Client()}) })
+			c.a.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+			c.a.Connected(c.a.sessionOf("bob"))
+		}},
 		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(23 * time.Second); c.send("ann") }},
 		{"after everybody's", "[bob mum tom] ok", func(c *chat) {
 			c.cutOff("ann", "bob", "mum", "tom")

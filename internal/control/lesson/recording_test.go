@@ -22,6 +22,19 @@ func TestTheRecorderGetsOnlyThoseWhoConfirmThatTheyWereTold(t *testing.T) {
 	}
 }
 
+func TestTheRecorderGetsAMemberWhoConnectsAgain(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann", room.RecorderID)
+	first := c.channels["ann"]
+	c.a.Receive(first, protocol.Message{Type: protocol.TypeState, State: &protocol.State{Told: true}})
+	old, again := c.a.sessionOf("ann"), &Channel{Join: first.Join, Claims: first.Claims, Arrived: c.a.now}
+	again.Join.Features.SaysAll = true
+	c.a.Join(again)
+	c.a.Admitted(again, Admission{Record: c.stored.Clone(), Route: c.route()})
+	if c.a.sessionOf("ann") == old || !reaches(c.a, "ann", room.RecorderID) {
+		t.Errorf("her session is %+v, and the recorder lacks %v", c.a.sessionOf("ann"), peerOf(c.a, room.RecorderID).access.Hidden)
+	}
+}
+
 func TestALessonLacksARecorderThatHasFallenSilent(t *testing.T) {
 	c := newClass(t, room.Rules{Record: true}, "ann")
 	before := c.a.Recording()

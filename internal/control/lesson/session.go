@@ -149,10 +149,10 @@ func (l *Lesson) openPeer(s *Session) *protocol.Error {
 func (l *Lesson) seat(s *Session) {
 	delete(l.dropouts, s.member())
 	l.limit(s)
-	l.limitRecorder()
 	s.identity, s.revision = l.record.Identity, l.record.Revision
 	s.negotiation = newNegotiation(0)
 	l.sessions = append(l.sessions, s)
+	l.limitRecorder()
 	l.applyFormats()
 	if l.owned() {
 		l.setRole(s, Active)

@@ -20,6 +20,8 @@ type Party struct {
 	Link Downlink
 	// Gone says that they have been away for too long to be waited for.
 	Gone bool
+	// Listed says that the others see them on the roster, and so must be told what they miss while Gone.
+	Listed bool
 	// Heard says that their packets are arriving, and so should their receipts.
 	Heard bool
 	Came  Coming
@@ -42,6 +44,8 @@ type Exchange struct {
 	Count func(Code)
 	// Undecided, unless nil, reports that the Rules let one member reach another only for now. Such messages wait.
 	Undecided func(from, to string) bool
+	// Suspended, unless nil, reports that the Rules keep one from another only for now. Messages from before wait for suspendedFor.
+	Suspended func(from, to string) bool
 	// Isolated says that the room may have moved without this relay's knowing.
 	Isolated bool
 	// Audiences are by the sending Party.Client. Start it with the last owner's.
@@ -84,13 +88,27 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 	}
 	for _, left := range before {
 		left.doubts, left.undated = nil, nil
-		left.drop(func(*post) bool { return true }, func(p *post) { x.pass(p, left.Member, p.named) })
+		left.drop(func(*post) bool { return true }, func(p *post) { x.bequeath(p, left.Member) })
 	}
 	for _, box := range x.mailboxes {
 		x.review(box)
 		x.reviewAudience(box)
 	}
 	x.flush()
+}
+
+// bequeath ends the wait for a client that has gone. The member's next one may have been at another relay when the message was sent.
+func (x *Exchange) bequeath(p *post, member string) {
+	next, taken := x.mailboxOf(member), p.expires.Add(-Lifetime)
+	switch {
+	case next == nil || next.Came.Latest.IsZero() || p.noted || !taken.After(next.Came.Earliest) || p.sentBefore(next.Came.Earliest):
+		x.pass(p, member, p.named)
+	case taken.Before(next.Came.Latest):
+		x.pass(p, member, true)
+	case !p.settled:
+		x.address(p, next)
+		x.pass(p, member, false)
+	}
 }
 
 // review gives up what a mailbox may no longer get, or has waited too long for.
@@ -104,6 +122,11 @@ func (x *Exchange) review(box *mailbox) {
 		}
 		q.held = x.undecided(from, box.Member)
 		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
+		if refusal == "" && x.Suspended != nil && x.Suspended(from, box.Member) {
+			box.suspend(q)
+			box.drop(func(p *post) bool { return p.from.Member == from && p.expires.Sub(x.now) < Lifetime-suspendedFor }, func(p *post) { x.pass(p, box.Member, true) })
+			continue
+		}
 		awaited := refusal == "" && reaches && !box.Gone && !box.deaf()
 		if awaited && !box.overdue() {
 			continue
@@ -201,7 +224,7 @@ func (x *Exchange) accept(p *post, to []string) {
 		i, isNamed := slices.BinarySearch(to, box.Member)
 		if box != from {
 			cameLater := p.seq <= audience.after(box.client) || p.sentBefore(box.Came.Earliest)
-			if isNamed != p.named || box.Gone || !x.Rules.MayReach(from.Member, box.Member) || cameLater {
+			if isNamed != p.named || box.Gone && !box.Listed || !x.Rules.MayReach(from.Member, box.Member) || cameLater {
 				continue
 			}
 			x.address(p, box)
@@ -218,7 +241,7 @@ func (x *Exchange) accept(p *post, to []string) {
 func (x *Exchange) address(p *post, box *mailbox) {
 	switch from := p.from.Member; {
 	case box.hasHad(p):
-	case box.deaf(), p.mayPredate(box):
+	case box.Gone, box.deaf(), p.mayPredate(box):
 		p.miss(box.Member)
 	default:
 		p.awaited++

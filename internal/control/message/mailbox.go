@@ -16,6 +16,8 @@ const (
 	deafAfter = 20 * time.Second
 	// largestTakes is added for a message of MaxData, which a thin link carries in about deafAfter. The sum is within Lifetime.
 	largestTakes = 6 * time.Second
+	// suspendedFor outlasts a reload of the tutor's page.
+	suspendedFor = 15 * time.Second
 	// longestUpdate is the most that one Update counts towards those, since this relay may have been paused.
 	longestUpdate = 3 * time.Second
 )
@@ -222,6 +224,18 @@ func (b *mailbox) cancel(from string) {
 		b.Link.Cancel(deliveryFrom(from, 0))
 		b.nudgeDue = true
 	}
+}
+
+// suspend holds a queue, and puts its unconfirmed messages back in it.
+func (b *mailbox) suspend(q *queue) {
+	b.cancel(q.from)
+	var again []*item
+	for _, it := range b.flight {
+		if it.sender() == q.from {
+			again, it.post = append(again, &item{post: it.post}), nil
+		}
+	}
+	q.items, q.held = append(again, q.items...), true
 }
 
 func (b *mailbox) each(do func(*item)) {
