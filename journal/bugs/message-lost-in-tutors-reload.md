@@ -12,6 +12,6 @@
 
 **Test:** The cases with a tutor who reloads or leaves of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`.
 
-**Cost:** such a send can take 15 s to fail. If the room also moves while the tutor is away, the next relay still skips that student.
+**Cost:** such a send can take 15 s to fail.
 
-**What failed:** nothing.
+**What failed:** the first fix still lost the message if the room moved while the tutor was away. Its audience is now noted when the tutor goes.

@@ -145,6 +145,20 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		}},
 		{"just before the tutor reloads", "[bob mum] ok", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(time.Second); c.enter("tom") }},
 		{"just before the tutor leaves", "[mum] undelivered bob", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(17 * time.Second) }},
+		{"into a short one, in which the room moves while the tutor is away", "[mum] undelivered bob", func(c *chat) {
+			c.cutOff("bob")
+			c.send("ann")
+			c.a.Leave("tom", "tom/laptop")
+			c.mirror()
+			c.write(func(r *room.Room) {
+				r.Clients = slices.DeleteFunc(r.Clients, func(client string) bool { return client == "tom/laptop" })
+				r.Attendance.Stays = []room.Stay{{Member: "bob"}}
+				delete(r.Devices, "tom")
+			})
+			c.useStandby()
+			c.write(promote)
+			c.run(17 * time.Second)
+		}},
 		{"late in a long one, to one who is still on the roster", "[mum tom] undelivered bob", func(c *chat) {
 			for silence := time.Second; silence < 25*time.Second; silence += time.Second {
 				peerOf(c.a, "bob").silence, c.a.sessionOf("bob").detachedAt = silence, c.a.now // as while a socket stays open

@@ -47,7 +47,7 @@ func (x *Exchange) audienceGrows(from *mailbox) bool {
 	})
 }
 
-// reviewAudience notes a sender's before anybody joins it.
+// reviewAudience notes a sender's before anybody joins it, and when somebody in it is suspended.
 func (x *Exchange) reviewAudience(from *mailbox) {
 	reached := map[uint64]uint64{}
 	fixed := Audience{After: from.reached}
@@ -60,6 +60,8 @@ func (x *Exchange) reviewAudience(from *mailbox) {
 	for _, box := range x.mailboxes {
 		if box != from && x.Rules.MayReach(from.Member, box.Member) {
 			reached[box.client] = 0
+		} else if _, was := from.reached[box.client]; was && !x.Isolated && x.suspended(from.Member, box.Member) {
+			fixed.Through = from.accepted
 		}
 	}
 	if x.audienceGrows(from) {

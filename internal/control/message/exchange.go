@@ -122,7 +122,7 @@ func (x *Exchange) review(box *mailbox) {
 		}
 		q.held = x.undecided(from, box.Member)
 		refusal, reaches := x.Rules.Refusal(from), x.Rules.MayReach(from, box.Member)
-		if refusal == "" && x.Suspended != nil && x.Suspended(from, box.Member) {
+		if refusal == "" && x.suspended(from, box.Member) {
 			box.suspend(q)
 			box.drop(func(p *post) bool { return p.from.Member == from && p.expires.Sub(x.now) < Lifetime-suspendedFor }, func(p *post) { x.pass(p, box.Member, true) })
 			continue
@@ -141,6 +141,10 @@ func (x *Exchange) review(box *mailbox) {
 
 func (x *Exchange) undecided(from, to string) bool {
 	return x.Undecided != nil && x.Undecided(from, to)
+}
+
+func (x *Exchange) suspended(from, to string) bool {
+	return x.Suspended != nil && x.Suspended(from, to)
 }
 
 // Close sends no more.
@@ -224,7 +228,8 @@ func (x *Exchange) accept(p *post, to []string) {
 		i, isNamed := slices.BinarySearch(to, box.Member)
 		if box != from {
 			cameLater := p.seq <= audience.after(box.client) || p.sentBefore(box.Came.Earliest)
-			if isNamed != p.named || box.Gone && !box.Listed || !x.Rules.MayReach(from.Member, box.Member) || cameLater {
+			reaches := x.Rules.MayReach(from.Member, box.Member) || p.noted && x.suspended(from.Member, box.Member)
+			if isNamed != p.named || box.Gone && !box.Listed || !reaches || cameLater {
 				continue
 			}
 			x.address(p, box)
@@ -245,7 +250,7 @@ func (x *Exchange) address(p *post, box *mailbox) {
 		p.miss(box.Member)
 	default:
 		p.awaited++
-		box.add(from, &item{post: p}).held = x.undecided(from, box.Member)
+		box.add(from, &item{post: p}).held = x.undecided(from, box.Member) || x.suspended(from, box.Member)
 	}
 }
 
