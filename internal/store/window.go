@@ -10,6 +10,8 @@ const (
 	minWindow, firstWindow = 2, 8
 	// A change that takes resendAfter is sent twice. These keep below that, also when the window has just doubled.
 	quickChange, slowChange = resendAfter / 4, resendAfter * 2 / 3
+	// A change that takes promptChange, just after others that did not, is the first sign of a rush.
+	promptChange = quickChange / 2
 	// regrowth is what a change adds where a refusal takes one place, so in a lasting overload there is one refusal for 16 changes.
 	regrowth = 1.0 / 16
 	// After recoveredAfter with no refusal, it doubles with each round trip. A crowd would otherwise outgrow it.
@@ -28,13 +30,13 @@ const (
 type window struct {
 	timed bool
 
-	mu             sync.Mutex
-	size           float64
-	refusedAt      time.Time
-	slowAt         time.Time
-	mean           time.Duration // of the latest changes
-	inUse          int
-	urgent, others list.List // of *waiter, the oldest first
+	mu               sync.Mutex
+	size             float64
+	refusedAt        time.Time
+	slowAt, promptAt time.Time
+	mean             time.Duration // of the latest changes
+	inUse            int
+	urgent, others   list.List // of *waiter, the oldest first
 }
 
 type waiter struct {
@@ -115,6 +117,12 @@ func (w *window) leave(took time.Duration, timedOut bool) {
 func (w *window) followMembers(took time.Duration) {
 	const weight = 4
 	w.mean += (took - w.mean) / weight
+	// Places that were never in use prove nothing. A rush would fill them with more than can be done before it is given up.
+	if took < promptChange {
+		w.promptAt = time.Now()
+	} else if time.Since(w.promptAt) < recoveredAfter {
+		w.size, w.promptAt = min(w.size, max(firstWindow, float64(w.inUse))), time.Time{}
+	}
 	narrowTo := func(least, by float64) {
 		w.size, w.slowAt = min(w.size, max(least, min(w.size, float64(w.inUse))-by)), time.Now()
 	}

@@ -172,6 +172,21 @@ func TestStarvedMembersKeepStoringThroughARushAndHaveTimeForATakeover(t *testing
 	})
 }
 
+func TestStarvedMembersKeepStoringFromTheStartOfARush(t *testing.T) {
+	const able = 200 // changes a second
+	least := able
+	synctest.Test(t, func(*testing.T) {
+		s := newCrowdedStore(oneAtATime(time.Second / able))
+		for range 12 {
+			least = min(least, s.offer(12, 6*able, 1))
+		}
+		time.Sleep(CallTimeout)
+	})
+	if least < able/2 {
+		t.Errorf("%d were stored in its worst second", least)
+	}
+}
+
 func TestSlowDisksAreNotTakenForARush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const syncTakes, offered = 200 * time.Millisecond, 600
