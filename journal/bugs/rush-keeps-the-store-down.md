@@ -1,6 +1,6 @@
 # A waiting crowd keeps the store down
 
-**State.** Partly fixed. The store keeps taking changes, but a few people of running lessons can still lose their sound for long when the leader dies amid the crowd. A model tester saw 12.7 s and 15.0 s in two runs. That is not traced, and no test shows it.
+**State.** Fixed, in two steps. On nodes as starved as these, a resume can still take a few seconds over its 3 s.
 
 **Found by.** A model-run outside test, at a952c4fe.
 
@@ -17,3 +17,20 @@ And each node's threads took 15% of the core, where a member's one thread got 4%
 
 **What failed.** The first guess was that the crowd's calls to the store kept it down, and that new joins had to be refused without asking it. A profile put those calls at under 5% of a node's time, so that was not built.
 Skipping connections whose client has gone made the silences longer, and would lose a `leave` that a closing page has posted.
+
+## Starved standbys never found the death
+
+**Found by.** A model tester of the first fix. The store took changes, but running lessons were silent for 12.7 s and 15.0 s. With eight busy jobs on the core in place of two, it was 16.7 s.
+
+**Cause.** The store was back after 4 s, and one standby took its rooms then. Two others took theirs after 13 to 17 s, when the dead node had started again.
+A gap of 200 ms in a node's own ticks made it listen afresh, and made each witness seem to have just come back from a partition. A starved node has such gaps several times a second, so it never had 750 ms of unbroken silence.
+Between its gaps it did take sound peers for dead, whose heartbeats stood still while their shards forwarded.
+
+**Fix.** A silence adds up across a node's stalls, each of which counts for 200 ms at most, and is believed from 1.5 s on (`halting.go` in `detect`). A pause of over 1 s still starts it afresh.
+While the shortage is shared, a halting owner keeps its rooms for 2.5 s unless its clients search for them. That is the rule for a zone's blip.
+
+**Test.** `TestStarvedRelaysFindTheLeadersDeathInARushAndNoOther` in `internal/control/cluster/sim`.
+
+**Cost.** Among starved relays, a real death waits for its clients' word, which takes 1 s in place of 0.75.
+
+**What failed.** The store was the first suspect again. The times of each node's takeovers showed that it was not.

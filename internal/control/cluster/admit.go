@@ -40,11 +40,18 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		}
 	}
 	j := &joiner{claims: claims, client: client, seen: seen}
+	if seen.Epoch == 0 && ask(c, func(p *plan.Planner, now time.Duration) bool { return p.PutsOff(now, claims.Room) }) {
+		return c.admitBriefly(ctx, j)
+	}
+	return c.admit(ctx, j)
+}
+
+func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Route, error) {
 	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
 	if err == nil && j.refusal == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
 		orphan := r
-		if r, err = c.join(ctx, []*joiner{j}, orphan); err == nil && slices.Contains(orphan.Clients, client) { // or its lesson may be long over
+		if r, err = c.join(ctx, []*joiner{j}, orphan); err == nil && slices.Contains(orphan.Clients, j.client) { // or its lesson may be long over
 			c.reportMove(r.ID, r.Owner, plan.Arrival{From: orphan.Owner, Cause: plan.Dead, Clients: orphan.Clients})
 		}
 	}
@@ -54,8 +61,7 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 	case errors.Is(err, store.ErrNotFound):
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
 	case errors.Is(err, plan.ErrFull):
-		c.count("refused_full", 1)
-		return r, protocol.Route{}, protocol.NewError(protocol.CodeFull, err.Error())
+		return r, protocol.Route{}, c.refuseAsFull()
 	case err != nil:
 		return r, protocol.Route{}, err
 	}
@@ -64,6 +70,11 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		return r, route, errors.New("the room's owner is not known here yet")
 	}
 	return r, route, nil
+}
+
+func (c *Cluster) refuseAsFull() error {
+	c.count("refused_full", 1)
+	return protocol.NewError(protocol.CodeFull, plan.ErrFull.Error())
 }
 
 // peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.

@@ -92,6 +92,8 @@ type Cluster struct {
 	unbilled sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
 	emptyInOutage sync.Map
+	// enquiries maps a room to its latest *enquiry.
+	enquiries sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
 	rebuildTellers sync.Map
 	// inCompanyUntil is how long a peer of the same store shows that this node is no leftover.
@@ -137,7 +139,7 @@ func New(config Config) *Cluster {
 		c.counters[takeoverCounter(why)] = 0
 	}
 	for _, name := range []string{
-		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
+		"refused_full", "newcomers_put_off", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
 		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped", "mirrors_throttled",
 	} {
 		c.counters[name] = 0

@@ -8,6 +8,8 @@ import (
 const (
 	// longQueue is the least delay, beyond a path's own, that shows a full network.
 	longQueue = 100 * time.Millisecond
+	// shortQueue is more than a scheduler adds to every pong.
+	shortQueue = 8 * time.Millisecond
 	// standsAfter tells a queue from a pause, whose late pongs all come at once.
 	standsAfter = 250 * time.Millisecond
 	// drift, for each pong, lets a longer route become the usual one within minutes.

@@ -60,7 +60,8 @@ type Detector struct {
 	awakeSince         time.Duration
 	lastStall          time.Duration
 	pingsPerPong       float64
-	rounds             int // of pings
+	rounds             int               // of pings
+	lately             [lateRounds]tally // by round
 	// The store has answered promptly every time from storeSince to storeAt.
 	storeSince, storeAt time.Duration
 }
@@ -73,13 +74,16 @@ type peer struct {
 	// heard is when it was last known to forward, and steadySince starts the
 	// unbroken run that ends there.
 	heard, steadySince time.Duration
-	vouched            time.Duration // when a witness last heard it
-	confirmed          time.Duration // when a witness last found it silent
-	accused            time.Duration // when most clients last could not reach it
-	report             Report
-	loss               lossMeter
-	delay              delayMeter
-	buried             bool // a witness has confirmed its long silence, and nobody has heard it since
+	// unheardFor is its silence across this node's stalls, which has been short since regularSince.
+	unheardFor, regularSince time.Duration
+
+	vouched   time.Duration // when a witness last heard it
+	confirmed time.Duration // when a witness last found it silent
+	accused   time.Duration // when most clients last could not reach it
+	report    Report
+	loss      lossMeter
+	delay     delayMeter
+	buried    bool // a witness has confirmed its long silence, and nobody has heard it since
 }
 
 func (p *peer) alive(now time.Duration) bool { return now-p.heard < DeadAfter }
@@ -138,7 +142,7 @@ type Ping struct {
 
 // Tick returns the pings that are due. Stall is that of this node's own shards.
 func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
-	if now-d.lastTick > stalledAfter || stall > stalledAfter {
+	if d.listened(now-d.lastTick, stall); now-d.lastTick > stalledAfter || stall > stalledAfter {
 		if d.awakeSince = now; d.lastTick != 0 {
 			d.lastStall = now
 		}
@@ -181,7 +185,8 @@ func (d *Detector) Tick(now, stall time.Duration) (pings []Ping) {
 		}
 		pings = append(pings, ping)
 	}
-	if d.rounds++; d.Queue(now) > 0 { // a full queue drops the end of each burst, which must not always be the same peers'
+	d.rounds++
+	if d.lately[d.rounds%lateRounds] = (tally{}); d.Queue(now) > 0 { // a full queue drops the end of each burst, which must not always be the same peers'
 		first := d.rounds % len(pings)
 		return slices.Concat(pings[first:], pings[:first])
 	}
@@ -224,6 +229,10 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 	if now-witness.heard > DeadAfter {
 		witness.steadySince = now
 	}
+	if witness.unheardFor > longSilence/2 || witness.heard == 0 {
+		witness.regularSince = now
+	}
+	witness.unheardFor = min(witness.unheardFor, r.Stall)
 	d.notePong(witness)
 	witness.heard, witness.report = max(witness.heard, now-r.Stall), r
 	for name, ago := range t.HeardAgo {
@@ -231,16 +240,25 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 			p.vouched = max(p.vouched, now-ago)
 		}
 	}
-	// When a partition heals, everyone has just been silent to everyone else.
-	if now-witness.steadySince < DeadAfter {
-		return
-	}
 	for _, name := range t.Silent {
-		// The queue that has held this pong up may be all that keeps the two from hearing a third.
-		if p := d.peers[name]; p != nil && (!witness.delay.late() || min(d.silence(now, p), now-p.vouched) >= congestedDeadAfter) {
+		if p := d.peers[name]; p != nil && d.believes(now, witness, p) {
 			p.confirmed = now
 		}
 	}
+}
+
+// believes reports whether to take a witness's word that a peer is silent.
+func (d *Detector) believes(now time.Duration, witness, p *peer) bool {
+	since := witness.steadySince
+	if d.outlastsStalls(now, p) {
+		since = witness.regularSince
+	}
+	// When a partition heals, everyone has just been silent to everyone else.
+	if now-since < DeadAfter {
+		return false
+	}
+	// The queue that has held this pong up may be all that keeps the two from hearing a third.
+	return !witness.delay.late() || min(d.silence(now, p), now-p.vouched) >= congestedDeadAfter
 }
 
 // Accuse notes that most clients reach this node, and not the peer.
@@ -274,10 +292,14 @@ func (d *Detector) Silence(now time.Duration, name string) time.Duration {
 }
 
 func (d *Detector) silence(now time.Duration, p *peer) time.Duration {
-	if p == nil || now-d.lastTick > stalledAfter {
-		return 0
+	var silence time.Duration
+	if p != nil && now-d.lastTick <= stalledAfter {
+		silence = now - max(p.heard, p.watchedSince, d.awakeSince)
 	}
-	return now - max(p.heard, p.watchedSince, d.awakeSince)
+	if p != nil && d.outlastsStalls(now, p) {
+		silence = max(silence, p.unheardFor)
+	}
+	return silence
 }
 
 // Overdue reports whether a peer has been silent for longer than its load explains. Others may still hear it.
@@ -341,7 +363,7 @@ func (d *Detector) verdict(now time.Duration, name string, patient bool) Verdict
 		return Alive
 	}
 	silence := min(d.silence(now, p), now-p.vouched)
-	witnessed := now-p.confirmed < DoubtAfter
+	witnessed := now-p.confirmed < DoubtAfter || d.outlastsStalls(now, p) && now-p.confirmed < pausedAfter
 	// A node that hears none of several peers has more likely lost its heartbeats than they their lives.
 	alone := d.storeAt-max(d.storeSince, now-silence) >= aloneAfter && (now-p.accused < DoubtAfter || !d.expectsSeveral(now))
 	if silence >= p.deadAfter(patient) && (witnessed || alone) {

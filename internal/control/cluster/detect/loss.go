@@ -9,11 +9,14 @@ const (
 	mostPerPong = 4
 	// dropMemory is in pongs of all peers, and so under half a second.
 	dropMemory = 16
+	// lateRounds of pings take a second or two. Loss in fewer than leastRounds of them is one hitch.
+	lateRounds, leastRounds = 16, 4
 )
 
 // lossMeter compares pings with pongs. It does not pair them, so a late pong makes up for its gap.
 type lossMeter struct {
 	unanswered   int
+	lastRound    int // in which a ping was missed
 	pings, pongs float64
 }
 
@@ -36,8 +39,49 @@ func (d *Detector) Loss(now time.Duration, name string) (loss float64, known boo
 // notePong counts the pings that it has taken to get one.
 func (d *Detector) notePong(from *peer) {
 	d.pingsPerPong += (float64(min(from.loss.unanswered, mostPerPong)) - d.pingsPerPong) / dropMemory
+	if round := &d.lately[d.rounds%lateRounds]; from.loss.unanswered <= mostPerPong {
+		round.pings, round.pongs = round.pings+from.loss.unanswered, round.pongs+1
+	}
+	if from.loss.unanswered > 1 {
+		from.loss.lastRound = d.rounds
+	}
 	from.loss.answered()
 }
 
 // PingsPerPong is how many it has just taken to get an answer, from the peers that still give one.
 func (d *Detector) PingsPerPong() float64 { return d.pingsPerPong }
+
+// tally counts the pongs of one round, and the pings that they have taken.
+type tally struct{ pings, pongs int }
+
+// RecentLoss is that of the last rounds' pings, to the peers that still answer.
+type RecentLoss struct {
+	Share float64
+	// Everywhere says that it lasts, and meets nearly all of them, as this node's own would. Queued says that their pongs all wait a little.
+	Everywhere, Queued bool
+}
+
+// RecentLoss sums up the last second or two.
+func (d *Detector) RecentLoss(now time.Duration) RecentLoss {
+	var pings, pongs, lossyRounds, peers, lossy, queued int
+	for _, round := range d.lately {
+		if pings, pongs = pings+round.pings, pongs+round.pongs; round.pings > round.pongs {
+			lossyRounds++
+		}
+	}
+	for _, p := range d.byName {
+		if !p.expected(now) || now-p.heard > aloneAfter {
+			continue
+		}
+		if peers++; d.rounds-p.loss.lastRound < lateRounds {
+			lossy++
+		}
+		if p.delay.latest-p.delay.least >= shortQueue {
+			queued++
+		}
+	}
+	return RecentLoss{
+		Share:      float64(max(0, pings-pongs)) / float64(max(1, pings)),
+		Everywhere: lossyRounds >= leastRounds && 4*lossy >= 3*peers, Queued: peers > 0 && queued == peers,
+	}
+}

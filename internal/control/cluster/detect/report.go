@@ -35,7 +35,7 @@ type Report struct {
 	Congested bool `json:"congested,omitempty"`
 	// Choked says that its media has lately held up its heartbeats, which puts that beyond doubt.
 	Choked bool `json:"choked,omitempty"`
-	// Dropped says that it has lost half of its heartbeats within the last minute, while it had lessons.
+	// Dropped says that it has lost heartbeats within the last minute, as it would behind a full network.
 	Dropped bool `json:"dropped,omitempty"`
 	// Wary says that its Limit is lowered for a full network, which may yet prove brief.
 	Wary bool `json:"wary,omitempty"`

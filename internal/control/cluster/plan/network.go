@@ -27,11 +27,12 @@ const (
 
 // network is what a relay has learnt of its own. It forgets that after shunFor without congestion.
 type network struct {
-	full                bool
-	fullFor, chokedFor  time.Duration // in all
-	congestedAt         time.Duration
-	carries             int // streams, with some to spare
-	pingedAt, droppedAt time.Duration
+	full                   bool
+	fullFor, chokedFor     time.Duration // in all
+	congestedAt, excusedAt time.Duration
+	carries                int // streams, with some to spare
+	pingedAt, droppedAt    time.Duration
+	overflow               overflow
 }
 
 func (n *network) remembered(now time.Duration) bool { return now-n.congestedAt < shunFor }
@@ -61,17 +62,32 @@ func (p *Planner) noteNetwork(now time.Duration) {
 	if !n.remembered(now) {
 		n.fullFor, n.chokedFor = 0, 0
 	}
-	lasts := p.overload.common() && now-p.overload.spells[p.self.Name].since >= believedAfter
-	full := p.health.Congested && p.health.People > 0 && (n.remembered(now) || lasts || p.HeartbeatsQueue(now))
+	loss := p.Peers.RecentLoss(now)
+	if n.overflow.note(now, loss, p.rooms.owned+p.rooms.standbys, p.mayFillNetwork()) && !n.choked(now) {
+		n.congestedAt, n.excusedAt = 0, now
+	}
+	lasts := p.overload.common() && now-max(p.overload.spells[p.self.Name].since, n.excusedAt) >= believedAfter
+	full := p.health.Congested && p.health.People > 0 && (n.remembered(now) || lasts || p.HeartbeatsQueue(now) || p.HeartbeatsDrop(now))
 	if full && !n.full {
 		n.carries = n.bound(now, p.overload.safeLoad)
 	}
 	if n.full = full; full {
 		n.congestedAt, n.fullFor = now, n.fullFor+detect.PingEvery
 	}
-	if p.OwnQueue(now) > 0 {
+	if p.OwnQueue(now) > 0 || full && n.overflow.proven(now, loss) {
 		n.chokedFor += detect.PingEvery
 	}
+}
+
+// PutsOff reports whether a room's newcomers should not wait for the store here, since their dials may be what fills the network.
+func (p *Planner) PutsOff(now time.Duration, id string) bool {
+	return p.rooms.held[id] == nil && p.amongFullNetworks(now)
+}
+
+// amongFullNetworks reports whether this relay's network has lately been full, or others' are.
+func (p *Planner) amongFullNetworks(now time.Duration) bool {
+	congested := func(r detect.Report) bool { return r.Congested }
+	return p.network.remembered(now) || p.overload.common() && (p.health.Congested || p.anyPeer(now, congested))
 }
 
 // HeartbeatsQueue reports whether this relay's heartbeats wait in a queue, and not for its own processor.
@@ -79,19 +95,23 @@ func (p *Planner) HeartbeatsQueue(now time.Duration) bool {
 	return p.shortage.away < seldomAway && p.Peers.Queue(now) > 0
 }
 
-// noteDrops leaves out the heartbeats that are lost for lack of CPU.
+// mayFillNetwork reports whether lost heartbeats could be this relay's media's doing, and not that of its processor.
+func (p *Planner) mayFillNetwork() bool {
+	return p.health.People >= leastLoad && p.shortage.away < seldomAway
+}
+
 func (p *Planner) noteDrops(now time.Duration) {
-	if p.Peers.PingsPerPong() >= droppingFrom && p.health.People >= leastLoad && p.shortage.away < seldomAway {
+	if p.Peers.PingsPerPong() >= droppingFrom && p.mayFillNetwork() {
 		p.network.droppedAt = now
 	}
 }
 
 func (n *network) drops(now time.Duration) bool { return now-n.droppedAt < shortageLasts }
 
-// HeartbeatsDrop reports whether this relay loses half of its heartbeats, as most of its peers have done too.
+// HeartbeatsDrop reports whether this relay loses half of its heartbeats, or some since its load rose, as most of its peers have done too.
 // Loss at fewer is taken for a bad link, which their rooms should leave.
 func (p *Planner) HeartbeatsDrop(now time.Duration) bool {
-	if !p.network.drops(now) {
+	if !p.network.drops(now) && !p.network.overflow.present(now) {
 		return false
 	}
 	heard := keep(p.Peers.Watched(), func(name string) bool { return p.Peers.HeardSince(now-provenAfter, name) })

@@ -66,6 +66,12 @@ func (p *Planner) RationsPackets(time.Duration) bool {
 	return p.health.Congested && p.overload.common()
 }
 
+// mayBeOverloaded reports whether a peer's silence may be the shortage that all have. Its media goes first, and so outlasts its heartbeats.
+func (p *Planner) mayBeOverloaded(now time.Duration, peer string) bool {
+	shared := p.overload.common() || now-p.shortage.keepsTimeSince < provenAfter
+	return shared && p.Peers.LastReport(peer).Halting && p.Peers.HeardSince(now-blipLasts, peer)
+}
+
 // relievesOverload reports whether a move would be for the owner's load, whatever cause that shows as.
 func (p *Planner) relievesOverload(why Cause, owner string) bool {
 	r := p.Peers.LastReport(owner)

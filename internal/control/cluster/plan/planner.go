@@ -181,7 +181,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Delivers: p.health.Delivers,
-		Wary: p.network.wary(now), Choked: p.network.choked(now), Dropped: now-p.network.droppedAt < shunFor,
+		Wary: p.network.wary(now), Choked: p.network.choked(now), Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,

@@ -98,6 +98,7 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		count(h, l.of(h), 1)
 	}
 	p.lineup = &l
+	crowded := p.amongFullNetworks(now)
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
 		if len(changes) >= p.pace(now, h) {
@@ -113,7 +114,7 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		if survey := h.surveys.next; survey != nil {
 			next = []*standby{present[0], l.relay(survey.Relay)}
 		} else if next == nil {
-			mayBalance := !p.RationsPackets(now) && (!storeBusy || len(changes) < busyPerRound)
+			mayBalance := !crowded && (!storeBusy || len(changes) < busyPerRound)
 			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, mayBalance)
 		}
 		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
@@ -150,7 +151,8 @@ func (l *lineup) relay(name string) *standby {
 		name: name, verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
 	}
 	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
-	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles || p.lacksStore(l.now, name)
+	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles ||
+		p.lacksStore(l.now, name) && !p.relievesOverload(Storeless, name)
 	if p.Draining() || p.shortage.starved(l.now) {
 		s.space = r.Capacity - r.Reserved
 	}

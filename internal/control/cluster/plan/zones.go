@@ -79,25 +79,25 @@ func (p *Planner) AwaitedAsBlip(now time.Duration) bool {
 	return shortest >= detect.DeadAfter && shortest < blipLasts
 }
 
-// blips returns the dead owners of these rooms that may only be cut from this zone. Heartbeats cannot tell that from the loss
-// of their zone, but clients can: they search for a room after a second without its media.
+// blips returns the dead owners of these rooms that may only be cut from this zone, or overloaded. Heartbeats cannot tell that
+// from their loss, but clients can: they search for a room after a second without its media.
 func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]room.Presence) map[string]bool {
 	lead := map[string]int{} // of the rooms that search, over the share that it takes
 	for _, h := range rooms {
-		if !p.mayBeBlip(now, h.Owner) {
+		if !p.mayBeBlip(now, h.Owner) && !p.mayBeOverloaded(now, h.Owner) {
 			continue
 		}
 		n, present := lead[h.Owner], presence[h.ID]
 		if isSearched(present) {
 			n += searchingOneIn - 1
-		} else if p.isNext(now, h) && len(present.Ready) > 0 {
+		} else if (p.isNext(now, h) || !p.mayBeBlip(now, h.Owner)) && len(present.Ready) > 0 {
 			n--
 		}
 		lead[h.Owner] = n
 	}
 	blips := map[string]bool{}
 	for owner, n := range lead {
-		blips[owner] = n <= 0
+		blips[owner] = n < 0 || n == 0 && p.mayBeBlip(now, owner)
 	}
 	return blips
 }
@@ -105,6 +105,9 @@ func (p *Planner) blips(now time.Duration, rooms []*held, presence map[string]ro
 // sitsOutBlip reports whether a room's clients would say so if they had lost it, and have not. Those of a room that
 // has just begun have no connection to say it by, and so lose no time. But a room that has only now come to name this relay may show that the cut has healed.
 func (p *Planner) sitsOutBlip(now time.Duration, h *held, present room.Presence) bool {
+	if !p.mayBeBlip(now, h.Owner) {
+		return !isSearched(present) // in a rush most rooms have just begun, and the others speak for them
+	}
 	return !isSearched(present) && (len(present.Ready) > 0 || !p.isNext(now, h) || now-h.namedAt < 2*detect.PingEvery)
 }
 

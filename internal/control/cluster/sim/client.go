@@ -89,7 +89,11 @@ func (w *world) apiNode() *process {
 			return n.process
 		}
 	}
-	return w.nodes[slices.IndexFunc(w.nodes, (*node).running)].process
+	i := slices.IndexFunc(w.nodes, (*node).running)
+	if i < 0 { // all stand still just now
+		i = slices.IndexFunc(w.nodes, func(n *node) bool { return n.process != nil })
+	}
+	return w.nodes[i].process
 }
 
 func (l *class) tick() {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // shortQueue is that of a network which drops its excess almost at once.
@@ -120,12 +118,22 @@ func TestADipWithShortQueuesIsSatOutOnceItsLossHasShown(t *testing.T) {
 }
 
 func TestNetworksWithShortQueuesRefuseACrowdInTime(t *testing.T) {
-	skipUnderRace(t)
-	t.Parallel()
-	knownbug.Expect(t, "full-network-moves-rooms", func(t testing.TB) {
-		w := newWorld(1, 9, 3, 600)
-		if onCards(crowdAndZoneLoss).play(w, shortQueue); len(w.violations) > 0 {
-			t.Error(w.violations[0])
+	onSharedCards(t, 9, 3, []time.Duration{shortQueue}, crowdAndZoneLoss)
+}
+
+// Their loss begins with the crowd, as a full network's would.
+func TestLinksThatAreMerelyBadRefuseNobody(t *testing.T) {
+	simulate(t, []size{{5, 3}}, func(w *world) {
+		w.fillWithPairs(10)
+		w.promised, w.loss = false, 0.07
+		for range len(w.lessons) {
+			w.after(w.between(0, 10*time.Second), func() { w.newLesson(2, time.Second) })
+		}
+		w.run(25 * time.Second)
+		for _, l := range w.lessons {
+			if !l.clients[0].playing {
+				w.violate("refused", "%s has not begun", l.id)
+			}
 		}
 	})
 }

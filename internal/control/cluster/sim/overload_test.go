@@ -85,3 +85,62 @@ func TestDrainsEndWhenManyRelaysAreStarvedInTurn(t *testing.T) {
 		w.expectAllPlaying()
 	})
 }
+
+// haltAll has every relay stand still for most of the time, as in a rush on busy hosts, until stop is called. That is no cause to lose a room.
+func (w *world) haltAll() (stop func()) {
+	hitch, stopped := pause, false
+	hitch.harmless = true
+	for _, n := range w.nodes {
+		var halt func()
+		halt = func() {
+			if n.faltering = !stopped; n.faltering && n.process != nil {
+				lasts := w.between(210*ms, 260*ms)
+				w.after(lasts, w.inflict(hitch, n))
+				w.after(lasts+w.between(100*ms, 200*ms), halt)
+			}
+		}
+		w.after(w.between(0, 300*ms), halt)
+	}
+	return func() { stopped = true }
+}
+
+func TestStarvedRelaysFindTheLeadersDeathInARushAndNoOther(t *testing.T) {
+	simulate(t, []size{{6, 3}}, func(w *world) {
+		w.fillWithPairs(10)
+		w.promised = false
+		first := len(w.lessons)
+		var change func()
+		change = func() { w.change(pick(w, w.lessons[:first]), func() {}); w.after(200*ms, change) }
+		change()
+		stop := w.haltAll()
+		w.run(2 * time.Second)
+		w.mistaken = 0 // the first hitch comes with no warning
+		for range first {
+			w.after(w.between(0, 3*time.Second), func() { w.newLesson(2, time.Second) })
+		}
+		w.run(4 * time.Second)
+
+		// Its shards go first, so they still forward while nothing else of it runs.
+		busiest := w.nodes[len(w.nodes)-1]
+		busiest.mute, busiest.deaf = true, true
+		w.run(1800 * ms)
+		busiest.mute, busiest.deaf = false, false
+		w.run(3 * time.Second)
+
+		leader := w.store.leader
+		restart := w.inflict(crash, leader)
+		if !w.runUntil(5*time.Second, func() bool { return w.load[leader.name] == 0 }) {
+			w.violate("resume", "%s still has %d streams", leader.name, w.load[leader.name])
+		}
+		stop()
+		restart()
+		w.run(10 * time.Second)
+		before := w.acknowledgements
+		if w.run(2 * time.Second); w.acknowledgements-before < 9 {
+			w.violate("store", "it acknowledged %d changes of 10 after the rush", w.acknowledgements-before)
+		}
+		if w.expectAllPlaying(); w.mistaken > 0 {
+			w.violate("mistaken", "%d rooms were taken from sound relays as dead", w.mistaken)
+		}
+	})
+}
