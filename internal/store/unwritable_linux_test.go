@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
@@ -148,13 +149,36 @@ func TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog(t *testing.T) {
 	}
 }
 
-// foundBeside founds a store while the first disk has a fault. That starts the first member.
-func foundBeside(t *testing.T, fault func(*storetest.Cluster) (mend func())) {
+func TestAStoreIsFoundedThoughAnEmptyDiskIsReadOnly(t *testing.T) {
+	t.Parallel()
+	if !withOwnMounts(t) {
+		return
+	}
+	c := unfounded(t)
+	mount(t, c.Dir(0), "tmpfs", "", unix.MS_RDONLY)
+	c.Start(1)
+	c.Start(2)
+	knownbug.Expect(t, "first-disk-read-only", func(t testing.TB) {
+		if err := c.TryStart(0); err != nil {
+			t.Fatal("the others wait for a member that has refused to start: ", err)
+		}
+		storetest.AwaitReady(t, c.Stores[1])
+	})
+}
+
+// unfounded returns three stopped members with empty disks.
+func unfounded(t *testing.T) *storetest.Cluster {
 	c := storetest.NewCluster(t, 3)
 	stopAll(c)
 	for i := range c.Stores {
 		must(t, os.RemoveAll(filepath.Join(c.Dir(i), "store", "etcd")))
 	}
+	return c
+}
+
+// foundBeside founds a store while the first disk has a fault. That starts the first member.
+func foundBeside(t *testing.T, fault func(*storetest.Cluster) (mend func())) {
+	c := unfounded(t)
 	mend := fault(c)
 	c.Start(1)
 	c.Start(2)

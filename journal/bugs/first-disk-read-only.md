@@ -14,6 +14,7 @@ A disk can be mended at any moment, so a founder first says in its answers that 
 A member of an earlier release never says that it cannot write, and is not passed over.
 
 **Test:** `TestAStoreIsFoundedThoughTheFirstDiskTakesNoWrites` in `internal/store`. In `internal/store/member`, `TestAMemberSaysThatItFoundsTheStoreAndThenAsksAgain` and `TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites`.
+`TestAStoreIsFoundedThoughAnEmptyDiskIsReadOnly` in `internal/store` is expected to fail.
 
 **Cost:** one more survey at the founding.
 

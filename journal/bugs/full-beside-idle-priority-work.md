@@ -12,7 +12,7 @@ Four reruns refused nobody, but in each the limit of one relay of three fell to 
 
 **Fix.** Time of work with a positive nice value counts as left, unless the relay has such a value itself. That relay's limit was then 132 to 142, in four runs of four.
 
-**Test.** `TestTimeOfLowerPriorityWorkIsLeftToARelay` in `internal/control/capacity`.
+**Test.** `TestTimeOfLowerPriorityWorkIsLeftToARelay` in `internal/control/capacity`. `TestTimeOfWorkUnderSchedIdleIsLeftToARelay` is expected to fail.
 
 **Cost.** A niced job that does not yield, because its value is small or it is in another cgroup, shows only in the shards' waits. That was not measured.
 

@@ -1,6 +1,6 @@
 # When many relays' networks are full at once, rooms move without end
 
-**State.** Fixed for a network that queues. Partly open for one that drops its excess at once.
+**State.** Fixed for a crowd, behind long and short queues. Open for a sudden dip behind short ones, and for the time that takeovers need when a zone's loss fills the networks.
 
 **Found by.** [The whole peak](../whole-peak.md) on 40 virtual machines, and again by a model-run outside test of a952c4fe on five relays with shaped links.
 
@@ -16,19 +16,23 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 - A congested peer, or one whose last pong was late, gets 1.5 s of silence. A late pong's testimony counts only after as long. A congested relay's pings say that it works, and go out in a rotating order.
 - A short queue shows only as loss. A relay with 12 people or more bears silence longer the more heartbeats it loses itself, and is congested once it and most of its peers have lost half.
 - Every move for a congested owner's load follows the rule for relief, whether it shows as a complaint, deafness, a lost store or loss.
+- A loss of 6% is enough if it came with more rooms and meets nearly all peers (`overflow.go` in `plan`). Refusals are final only once rationing has ended it, or a queue shows. Otherwise it is excused after 6 s.
+- Behind full networks a newcomer gets `unavailable` after 250 ms, while the store's decision goes on and serves the next dial. A client that waits dials twice a second, and one that is put off every 3 s. The answers to 100 waiting people fell from over 300 packets a second a relay to under 180.
+- No standby is changed for balance, or for a lost store that congestion explains, while any neighbour's network is full. A relay with space had kept sending handshakes to those without.
 
-**Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, and `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`.
+**Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`, and `TestANewcomerBehindAFullNetworkIsAnsweredBeforeTheStoreAndRefusedAtItsNextDial`.
 
 **Cost.** A real death during congestion is found after 1.5 s, in place of 0.3. After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
-A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each.
+A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each. Milder loss that begins on all links while lessons come delays those by 6 s, and a burst of it that soon ends passes for a dip.
+A latecomer who dials a relay without their room may need a second round of dials.
 
 **What failed.** At first the learnt limit ended all at once. In the simulator the waiting crowd then tripled three relays' load within a second, past what their sound alone could carry.
 Telling newcomers to try again for 15 s cost the running lessons their video: on real processes those dials drew as many packets as the media. They then stalled the store, which a final refusal needs. So they get `full` once any relay's heartbeats have waited for 1 s.
 Shedding at a fixed pace after a fixed second was too slow for a zone's loss, in one seed of three.
 Refusing on the clients' word alone fails `bench storm`, since one hitch of the load generator looks like congestion.
+The lower bar for loss first went by the sum over all peers. One lossy zone then passed for full networks everywhere, and kept its lessons.
+While such refusals were never final, 86 of 120 newcomers tried for 20 s and were never told `full`.
 
 **What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
-With queues of 20 ms, congestion shows so late that over twice as many lessons get in as fit: `TestNetworksWithShortQueuesRefuseACrowdInTime` is expected to fail. The first 300 ms of a sudden dip also passed for one relay's death in one seed of four.
-A lower bar for loss would close the cluster on links that are merely bad. Next, ration at a lower bar, and believe it only if that ends the loss.
-A network that cannot carry the sound and the answers to a crowd's dials stays full until they leave. With thin media and queues of 1 s, the store then took a quarter of its changes or less in two runs of four, and was back within 6 s.
-None of this has run on 40 machines.
+With queues of 20 ms, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
+None of this has run on 40 machines. [Twenty-one nodes on one machine](../twenty-one-nodes.md) have.
