@@ -35,4 +35,4 @@ While such refusals were never final, 86 of 120 newcomers tried for 20 s and wer
 
 **What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
 With queues of 20 ms, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
-None of this has run on 40 machines. [Twenty-one nodes on one machine](../twenty-one-nodes.md) have.
+None of this has run on 40 machines. On [twenty-one nodes of one machine](../twenty-one-nodes.md), a zone's loss [stalled the store for far longer](full-links-stall-the-log.md).

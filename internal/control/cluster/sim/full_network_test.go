@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // shortQueue is that of a network which drops its excess almost at once.
@@ -113,6 +115,22 @@ func TestADipWithShortQueuesIsSatOutOnceItsLossHasShown(t *testing.T) {
 		limit(2)
 		if moves += w.movesIn(4 * time.Second); moves > len(w.lessons)/10 {
 			w.violate("restless", "%d rooms moved %d times", len(w.lessons), moves)
+		}
+	})
+}
+
+func TestTheStartOfADipWithShortQueuesPassesForNoDeath(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	knownbug.Expect(t, "full-network-moves-rooms", func(t testing.TB) {
+		for seed := range uint64(12) {
+			w := newWorld(seed+1, 5, 1, 600)
+			onCards(func(w *world, limit func(float64)) {
+				limit(0.5)
+				if w.run(time.Second); w.mistaken > 0 {
+					t.Fatalf("%d rooms were taken from sound relays as dead", w.mistaken)
+				}
+			}).play(w, shortQueue)
 		}
 	})
 }
