@@ -1,6 +1,6 @@
 # When many relays' networks are full at once, rooms move without end
 
-**State.** Fixed for a crowd, behind long and short queues. Open for a sudden dip behind short ones, and for the time that takeovers need when a zone's loss fills the networks.
+**State.** Partly fixed. A crowd is refused in time behind long and short queues, but can still harm running lessons or the store for some seconds.
 
 **Found by.** [The whole peak](../whole-peak.md) on 40 virtual machines, and again by a model-run outside test of a952c4fe on five relays with shaped links.
 
@@ -34,5 +34,7 @@ The lower bar for loss first went by the sum over all peers. One lossy zone then
 While such refusals were never final, 86 of 120 newcomers tried for 20 s and were never told `full`.
 
 **What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
-With queues of 20 ms, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
+Putting newcomers off made that rarer, but in one run the store still took no change for 9 s: behind such a queue, even a dial that is answered at once lasts long enough for its client to make more.
+With queues of 20 ms, one run still had 4 of 100 people silent for over 3 s. The simulator shows neither of these, since it has no TCP and no bursts.
+With those queues, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
 None of this has run on 40 machines. On [twenty-one nodes of one machine](../twenty-one-nodes.md), a zone's loss [stalled the store for far longer](full-links-stall-the-log.md).
