@@ -1,6 +1,6 @@
 # A waiting crowd keeps the store down
 
-**State.** Fixed, in two steps. On nodes as starved as these, a resume can still take a few seconds over its 3 s.
+**State.** Fixed, in two steps. On nodes as starved as these, a resume still took 2.8 to 3.7 s in three runs, and 9.7 s in one that shared its cores with a build.
 
 **Found by.** A model-run outside test, at a952c4fe.
 

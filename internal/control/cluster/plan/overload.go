@@ -62,8 +62,10 @@ func (o *overload) common() bool { return len(o.spells) >= commonAmong || o.ever
 func (o *overload) wasShort(relay string) bool { return o.spells[relay] != spell{} }
 
 // RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go.
-func (p *Planner) RationsPackets(time.Duration) bool {
-	return p.health.Congested && p.overload.common()
+// A short queue gives no warning, so one that has overflowed stays rationed while that is remembered.
+func (p *Planner) RationsPackets(now time.Duration) bool {
+	overflowed := p.network.choked(now) && now-p.network.overflow.at < shunFor
+	return (p.health.Congested || overflowed) && p.overload.common()
 }
 
 // mayBeOverloaded reports whether a peer's silence may be the shortage that all have. Its media goes first, and so outlasts its heartbeats.
