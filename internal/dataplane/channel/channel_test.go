@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -143,27 +142,30 @@ func TestLossDelaysASmallValueLittle(t *testing.T) {
 }
 
 func TestAnOutageDrawsOnlyProbesAndEndsAtOnce(t *testing.T) {
+	for more := time.Duration(0); more < lateProbeEvery; more += 20 * ms { // it may end just after a probe
+		p := openPair(t)
+		p.cut = true
+		check(t, p.client.Send(Messages, numbered(1, MaxValue)))
+		p.run(time.Minute)
+		if count, total := len(p.client.datagrams), len(slices.Concat(p.client.datagrams...)); count > 5+4*60 || total > 6000+4*60*64 {
+			t.Fatalf("%d datagrams and %d bytes went into the outage", count, total)
+		}
+		p.run(more)
+		p.cut = false
+		if p.run(probeEvery + 400*ms); len(p.relay.got[Messages]) != 1 {
+			t.Errorf("after a minute and %v, the value has not arrived", more)
+		}
+	}
+}
+
+func TestProbesKeepTheirPaceThroughAnOutageThatMessagesMustOutlast(t *testing.T) {
 	p := openPair(t)
 	p.cut = true
-	check(t, p.client.Send(Messages, numbered(1, MaxValue)))
-	p.run(time.Minute)
-	total := 0
-	for _, datagram := range p.client.datagrams {
-		total += len(datagram)
-	}
-	if count := len(p.client.datagrams); count > 20+4*60 || total > 10_000+4*60*70 {
-		t.Errorf("%d datagrams and %d bytes went into the outage", count, total)
-	}
-	t.Run("and no more than one short flight", func(t *testing.T) {
-		knownbug.Expect(t, "more-control-traffic-in-an-outage", func(t testing.TB) {
-			if count := len(p.client.datagrams); count > 5+4*60 || total > 6000+4*60*64 {
-				t.Errorf("%d datagrams and %d bytes", count, total)
-			}
-		})
-	})
-	p.cut = false
-	if p.run(probeEvery + 400*ms); len(p.relay.got[Messages]) != 1 {
-		t.Error("the value has not arrived")
+	check(t, p.client.Send(Messages, numbered(1, 100)))
+	p.run(15 * time.Second)
+	p.client.datagrams = nil
+	if p.run(time.Second); len(p.client.datagrams) != 4 {
+		t.Errorf("%d probes in a second", len(p.client.datagrams))
 	}
 }
 

@@ -33,6 +33,9 @@ const (
 	// After so many repeats with no answer, only probes go into the outage.
 	maxUnanswered = 12
 	probeEvery    = 250 * time.Millisecond
+	// After so many, the outage is past the 15 s that messages must outlast, and the peer has most likely gone.
+	longUnanswered = 80
+	lateProbeEvery = 400 * time.Millisecond
 	// sparingProbeEvery is over a usual round trip, so most values need no probe.
 	sparingProbeEvery = 120 * time.Millisecond
 
@@ -82,6 +85,9 @@ func (l *lane) repeated(now time.Duration) {
 	// Behind a queue of seconds the peer is heard all the time, and quick repeats would only lengthen it.
 	if l.unanswered, l.fruitless = l.unanswered+1, l.fruitless+1; l.fruitless >= maxUnanswered {
 		l.repeatAt = now + max(l.repeatEvery, probeEvery)
+	}
+	if l.unanswered >= longUnanswered {
+		l.repeatAt = now + max(l.repeatEvery, lateProbeEvery)
 	}
 }
 

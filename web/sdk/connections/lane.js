@@ -10,12 +10,16 @@ const MAX_FRAGMENT = MAX_FRAME - FRAME_HEADER - WINDOW_FRAGMENTS / 8 - FRAGMENT_
 const [MAX_VALUE, MAX_BACKLOG, FRAGMENT_COST] = [64 << 10, 256 << 10, 64];
 const [MAX_UNANSWERED, MAX_FLIGHT, MAX_URGENT_SENDS] = [12, 7000, 8];
 const [REPEAT_OVER_UDP_MS, REPEAT_OVER_TCP_MS, PROBE_MS] = [40, 500, 250];
+const [LONG_UNANSWERED, LATE_PROBE_MS] = [80, 400];
 
 /** @typedef {{flags: number, data: Uint8Array}} Piece */
 /** @typedef {Piece & {key: string, size: number, offset: number, sends: number, begins: boolean, confirmed: boolean}} Fragment */
 
 /** How far one 16-bit number is ahead of another. */
 const ahead = (/** @type {number} */ number, /** @type {number} */ of) => ((number - of) << 16) >> 16;
+
+/** The least time between repeats, after so many with no answer. */
+const probeMs = (/** @type {number} */ unanswered) => (unanswered < MAX_UNANSWERED ? 0 : unanswered < LONG_UNANSWERED ? PROBE_MS : LATE_PROBE_MS);
 
 /** A frame that is being written. */
 class Frame {
@@ -241,7 +245,7 @@ export class Lane {
     this.#in.appendReceipt(frame);
     const repeats = out.queue.length > 0 && (this.#repeatAt <= now || (this.#hasRoom && !out.sent));
     if (this.#hasRoom) out.appendFragments(frame, repeats);
-    if (repeats) this.#repeatAt = now + Math.max(this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS, ++this.#unanswered < MAX_UNANSWERED ? 0 : PROBE_MS);
+    if (repeats) this.#repeatAt = now + Math.max(this.overTcp ? REPEAT_OVER_TCP_MS : REPEAT_OVER_UDP_MS, probeMs(++this.#unanswered));
     if (repeats || out.offset > offset) frame.bytes[0] |= WANTS_ANSWER;
     frame.bytes.set([out.offset >> 8, out.offset], 1);
     this.#owesAnswer = false;
