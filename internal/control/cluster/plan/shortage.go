@@ -145,6 +145,12 @@ func (p *Planner) bearsLag(now time.Duration, peer string) bool {
 	return p.shortage.saturated(now) && lasted < lagBorneFor || p.shortage.halting(now) && lasted < shedsAloneFor
 }
 
+// carriesLoad reports whether a peer has anything to shed. One that its clients have never reached has not, so no wait would cure it.
+func (p *Planner) carriesLoad(peer string) bool {
+	r := p.Peers.LastReport(peer)
+	return r.Streams > 0 || r.Deaf
+}
+
 // awaitsShedding reports whether to wait before taking rooms from a peer that misses its clients. If it and this relay are both past their
 // limits, and one sheds video, its socket may only be overflowing, and its rooms would do the same to this one's.
 // While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read, or its lag lasts.

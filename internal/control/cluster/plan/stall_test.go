@@ -60,3 +60,15 @@ func TestAStallDoesNotOpenARelayThatClientsCannotReach(t *testing.T) {
 		t.Error("it is fit")
 	}
 }
+
+func TestNoLessonWaitsForTheSheddingOfAnOwnerThatForwardsNothing(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(5)
+	f.health.Saturated = true
+	f.report("n1", func(r *detect.Report) { r.People, r.Saturated, r.Lagging = 5, true, true })
+	f.run(time.Second)
+	f.Complained(f.now, "0")
+	if f.take(f.decide(map[string]room.Presence{"0": {Epoch: 1, Complaining: []string{"tutor"}}})) != 1 {
+		t.Error("the room stays where its tutor cannot connect")
+	}
+}

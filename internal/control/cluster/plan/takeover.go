@@ -210,7 +210,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 		if place < 0 || place > 0 && why != Far && (why.gradual() || why == Complaint && len(present.Complaining) == 0) {
 			continue
 		}
-		if (why == Deaf || why == Complaint) && p.awaitsShedding(now, h.Owner) {
+		if (why == Deaf || why == Complaint) && p.carriesLoad(h.Owner) && p.awaitsShedding(now, h.Owner) {
 			ignored++
 			continue
 		}
