@@ -217,6 +217,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	defer s.holdAll()()
 	file := fmt.Sprint(s.backup, ".", s.api.recorder.Now().Milliseconds())
 	s.api.steady.Lock()
+	began := s.api.recorder.Now()
 	s.command("backup", file)
 	lessons := slices.Concat(s.lessons, s.moderated)
 	former := make([][]*seat, len(lessons))
@@ -228,7 +229,7 @@ func (s *school) rebuild(replace func() error, stopsAll bool, awaits func(output
 	err := replace()
 	s.earlierStopped.Store(stopsAll)
 	restored := record.Write{Began: s.api.recorder.Now()}
-	s.api.recorder.Edit(func(r *record.Record) { r.Rebuilt = restored.Began })
+	s.api.recorder.Edit(func(r *record.Record) { r.Rebuilds = append(r.Rebuilds, record.Span{From: began, To: restored.Began}) })
 	if err == nil {
 		restored.Acked = s.commandUntil(awaits, "restore", file, fmt.Sprint("--earlier-nodes-stopped=", stopsAll))
 	}

@@ -159,7 +159,7 @@ func (p *player) node(letter rune) *lab.Node {
 	}
 	if p.letters[letter] == nil {
 		owner, standby := p.busiest()
-		name := map[rune]string{'R': owner, 'S': standby}[letter]
+		name := map[rune]string{'R': owner, 'S': standby, 'M': p.moderatedOwner()}[letter]
 		if letter == 'L' {
 			name = p.leader()
 		}
@@ -192,6 +192,16 @@ func (p *player) busiest() (owner, standby string) {
 		owner = chosen.Name
 	}
 	return owner, standbys[owner]
+}
+
+// moderatedOwner gives the owner of the first moderated lesson, if there is one.
+func (p *player) moderatedOwner() string {
+	for _, l := range p.moderated {
+		if seats := l.present(); len(seats) > 0 {
+			return seats[0].Standing().Owner
+		}
+	}
+	return ""
 }
 
 // leader asks each node once, since there may be none.

@@ -27,6 +27,8 @@ var shortRounds = []shortRound{
 	{seed: 41},
 	// Only the owner's heartbeats are left to say that it has lost its clients.
 	{seed: 1, script: "cut R * tcp; cut R c; w 4; chg"},
+	// Few drawn rounds strand a moderated lesson, and only that shows a mute that is acknowledged too soon.
+	{seed: 1, script: "side M bbbb; cut M *; w 20"},
 }
 
 // spareRounds are played only for as long as no round has been judged.

@@ -3,12 +3,14 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
 )
 
-const largestPacket = 1500
+// hopAdds is the most that a relay adds to a packet: its transport-wide number, and the header of RTX.
+const hopAdds = 8 + 2
 
 // charge is what one packet does to a person's budget.
 type charge struct {
@@ -23,9 +25,10 @@ func (t *trial) budget() *Check {
 	charges := map[record.Person][]charge{}
 	unseen := 0
 	for _, session := range t.Sessions {
+		got, last := map[record.ID]bool{}, session.Opened
 		eachCopy(session, func(packet *record.Packet, resend bool) {
-			// What the real network lost may all have been media.
-			next := charge{at: packet.At, session: session, media: int(packet.Unseen) * largestPacket}
+			next := charge{at: packet.At, session: session, media: t.mostUnseen(session, got, int(packet.Unseen), record.Span{From: last, To: packet.At})}
+			got[packet.ID], last = true, packet.At
 			unseen += int(packet.Unseen)
 			if resend {
 				next.resent = int(packet.Size)
@@ -67,6 +70,29 @@ func (t *trial) budget() *Check {
 	}
 	c.Note = fmt.Sprintf("; at most %.1f%% of a burst used; %d packets unseen", 100*closest, unseen)
 	return c
+}
+
+// mostUnseen is the most media that so many packets can have held, which the network lost in a gap:
+// the largest of those that the relay then had for the session, and that it had not got.
+func (t *trial) mostUnseen(to *record.Session, got map[record.ID]bool, packets int, gap record.Span) (bytes int) {
+	if packets == 0 {
+		return 0
+	}
+	sizes := map[record.ID]int{}
+	for _, from := range t.Sessions {
+		if !feeds(from, to) {
+			continue
+		}
+		for _, p := range from.Sent {
+			if p.At != 0 && p.At > gap.From-ResumeLimit && p.Began <= gap.To && !got[p.ID] {
+				sizes[p.ID] = max(sizes[p.ID], int(p.Size)+hopAdds)
+			}
+		}
+	}
+	for _, size := range slices.Sorted(maps.Values(sizes))[max(0, len(sizes)-packets):] {
+		bytes += size
+	}
+	return bytes
 }
 
 // pendingRestore gives the spell of the relay for which writes[i] stayed pending, if that is a rebuild's restore.

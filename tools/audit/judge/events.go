@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,20 +18,24 @@ type told struct {
 }
 
 // Events checks that each lesson and each stay has all of its events once, and that the stays hold whoever was sent media.
-// A rebuild may lose any from before it.
+// A rebuild may lose those that no event had named by its backup.
 func Events(r *record.Record) *Check {
 	c := &Check{Name: "events", Unit: "stays and lessons", optional: !r.EventsDue}
 	if !r.EventsDue {
 		return c
 	}
 	bodies, types, until := map[string]string{}, map[told][]string{}, map[told]record.Time{}
-	sinceRebuild := map[string]bool{}
+	sinceRebuild, named := map[string]bool{}, map[told]record.Time{}
+	var rebuilt record.Time
+	for _, rebuild := range r.Rebuilds {
+		rebuilt = rebuild.To
+	}
 	for _, e := range r.Events {
-		firstSinceRebuild := e.At > r.Rebuilt && !sinceRebuild[e.ID]
-		sinceRebuild[e.ID] = e.At > r.Rebuilt
+		firstSinceRebuild := e.At > rebuilt && !sinceRebuild[e.ID]
+		sinceRebuild[e.ID] = e.At > rebuilt
 		if body, repeated := bodies[e.ID]; repeated {
 			// A restore ends a lesson as of its backup, and the earlier store may have ended it a moment later.
-			restored := firstSinceRebuild && e.Timestamp.Sub(r.Began.Round(0)) < r.Rebuilt && e.Type != "lesson.started" && e.Type != "member.joined"
+			restored := firstSinceRebuild && e.Timestamp.Sub(r.Began.Round(0)) < rebuilt && e.Type != "lesson.started" && e.Type != "member.joined"
 			if body != e.Body && !restored {
 				c.fail(e.At, "%s was both %s and %s", e.ID, body, e.Body)
 			}
@@ -40,7 +45,7 @@ func Events(r *record.Record) *Check {
 		bodies[e.ID] = e.Body
 		name := func(member string, from time.Time) told {
 			what := told{e.Data.Room, member, from.Sub(r.Began.Round(0))}
-			types[what] = append(types[what], e.Type)
+			types[what], named[what] = append(types[what], e.Type), cmp.Or(named[what], e.At)
 			return what
 		}
 		switch e.Type {
@@ -64,7 +69,7 @@ func Events(r *record.Record) *Check {
 		if what.member == "" {
 			want = []string{"lesson.ended", "lesson.started", "report.ready"}
 		}
-		if slices.Sort(got); what.from > r.Rebuilt {
+		if slices.Sort(got); !mayBeLost(r, record.Span{From: what.from, To: named[what]}) {
 			if c.Checked++; !slices.Equal(got, want) {
 				c.fail(what.from, "%s/%s began, and has the events %v", what.room, what.member, got)
 			}
@@ -74,11 +79,16 @@ func Events(r *record.Record) *Check {
 	return c
 }
 
+// mayBeLost reports whether a rebuild came between the start of something and the time by which it was certainly stored.
+func mayBeLost(r *record.Record, unstored record.Span) bool {
+	return slices.ContainsFunc(r.Rebuilds, unstored.Overlaps)
+}
+
 // checkArrivals takes the first media of each device. Later it may be served by a former owner, of which the cluster knows nothing.
 func checkArrivals(c *Check, r *record.Record, until map[told]record.Time) {
 	first := map[record.Person]record.Time{}
 	for _, s := range r.Sessions {
-		if at, known := first[s.Person]; len(s.Played) > 0 && s.Since > r.Rebuilt && (!known || s.Played[0].At < at) {
+		if at, known := first[s.Person]; len(s.Played) > 0 && (!known || s.Played[0].At < at) {
 			first[s.Person] = s.Played[0].At
 		}
 	}
@@ -87,7 +97,7 @@ func checkArrivals(c *Check, r *record.Record, until map[told]record.Time) {
 		for stay, end := range until {
 			billed = billed || stay.room == person.Room && stay.member == person.Member && stay.from-attendanceWithin < at && at < end+attendanceWithin
 		}
-		if !billed {
+		if !billed && !mayBeLost(r, record.Span{From: person.Since, To: at + attendanceWithin}) {
 			c.fail(at, "%v played media, and no stay holds that", person)
 		}
 	}

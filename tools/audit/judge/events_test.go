@@ -20,14 +20,15 @@ func TestEachLostOrChangedEventFails(t *testing.T) {
 		`"lesson.ended","data":{"room":"r","started":FROM,"attendance":{"members":[{"id":"bob","stays":[{"from":FROM}]}]}}`,
 		`"report.ready","data":{"room":"r","started":FROM}`,
 	} {
-		e := record.Event{ID: fmt.Sprint(i), Body: `{"type":` + strings.ReplaceAll(body, "FROM", `"2030-01-01T00:00:01Z"`) + "}"}
+		e := record.Event{ID: fmt.Sprint(i), At: 2 * time.Second, Body: `{"type":` + strings.ReplaceAll(body, "FROM", `"2030-01-01T00:00:01Z"`) + "}"}
 		if err := json.Unmarshal([]byte(e.Body), &e); err != nil {
 			t.Fatal(err)
 		}
 		all = append(all, e)
 	}
+	var rebuilds []record.Span
 	violations := func(events ...record.Event) int {
-		return Events(&record.Record{Began: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), EventsDue: true, Events: events, Sessions: []*record.Session{
+		return Events(&record.Record{Began: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), EventsDue: true, Events: events, Rebuilds: rebuilds, Sessions: []*record.Session{
 			{Person: record.Person{Room: "r", Member: "bob", Since: 1}, Played: []record.Play{{At: 2 * time.Second}}},
 		}}).Violations
 	}
@@ -40,10 +41,15 @@ func TestEachLostOrChangedEventFails(t *testing.T) {
 	for i := range all {
 		spoilt = append(spoilt, slices.Delete(slices.Clone(all), i, i+1))
 	}
-	for i, events := range spoilt {
-		if violations(events...) == 0 {
-			t.Errorf("case %d passes", i)
+	for _, rebuilds = range [][]record.Span{nil, {span(30_000, 35_000)}} {
+		for i, events := range spoilt {
+			if violations(events...) == 0 {
+				t.Errorf("case %d passes, with the rebuilds %v", i, rebuilds)
+			}
 		}
+	}
+	if rebuilds = []record.Span{span(500, 5000)}; violations(all[:2]...) > 0 {
+		t.Error("a lesson that began after the backup must outlast the rebuild")
 	}
 }
 
@@ -54,7 +60,7 @@ func TestARestoreMayChangeAnEndingOnce(t *testing.T) {
 		r := &record.Record{Began: began, EventsDue: true}
 		for i, body := range bodies {
 			if at := time.Duration(i+1) * time.Second; body == '|' {
-				r.Rebuilt = at
+				r.Rebuilds = []record.Span{{To: at}}
 			} else {
 				r.Events = append(r.Events, record.Event{ID: "1", At: at, Body: string(body), Type: "lesson.ended", Timestamp: began})
 			}

@@ -64,6 +64,7 @@ type trial struct {
 func Judge(r *record.Record) Verdict {
 	t := &trial{Record: r, open: newOpenBugs()}
 	t.indexPackets()
+	t.nameRepairs()
 	t.indexWrites()
 	t.indexFeeds()
 	t.indexMoves()

@@ -14,6 +14,19 @@ func TestAFaultlessRecordPasses(t *testing.T) {
 	}
 }
 
+func unname(p *record.Packet) *record.Packet {
+	p.SSRC, p.Kind, p.RTX = 0, record.Unnamed, true
+	return p
+}
+
+func TestFaultlessRTXOfAStreamThatWasNeverOfferedPasses(t *testing.T) {
+	r := lesson()
+	unname(resend(r.Sessions[bobOld], 20, 10*ms))
+	if v := Judge(r); v.Violated() {
+		t.Fatal(v)
+	}
+}
+
 func TestEveryCheckCanFail(t *testing.T) {
 	cases := []struct {
 		check, name string
@@ -24,6 +37,15 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"identical", "no decryption", func(_ *record.Record, s *record.Session) { s.Received[3].Kind = record.Garbled }},
 		{"identical", "another room's packet", func(r *record.Record, _ *record.Session) {
 			r.Sessions = append(r.Sessions, &record.Session{Person: record.Person{Room: "other"}, Relay: "old", Received: r.Sessions[bobOld].Received[:1]})
+		}},
+		{"identical", "changed RTX of a stream that was never offered", func(_ *record.Record, s *record.Session) { unname(resend(s, 20, 50*ms)).Content++ }},
+		{"identical", "such RTX that nobody sent", func(_ *record.Record, s *record.Session) { unname(resend(s, 20, 50*ms)).Timestamp++ }},
+		{"age", "such RTX, late", func(_ *record.Record, s *record.Session) { unname(resend(s, 20, 401*ms)) }},
+		{"budget", "behind skipped numbers that can have held no media", func(r *record.Record, s *record.Session) {
+			tighten(r)
+			for i := range 3 {
+				resend(s, 30, millis(10+i)).Unseen = 1000
+			}
 		}},
 		{"nonces", "a repeat encrypted anew", func(_ *record.Record, s *record.Session) { resend(s, 20, 50*ms).Wire++ }},
 		{"budget", "a short window in a thrifty run", func(r *record.Record, s *record.Session) {

@@ -58,6 +58,7 @@ func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int
 		}
 		switch arrived := slices.Contains(got, number); {
 		case post.Code == "unsupported" && !t.MessagesDue:
+		case !arrived && t.wentToAnotherDevice(from, to, got, number):
 		case slices.ContainsFunc(torn, post.Overlaps):
 			// Later ones need not wait for someone who has left, but the sender must learn of the first that is lost.
 			confirmed := post.Code == "" || post.Code == "undelivered" && !slices.Contains(post.Missed, to.Member)
@@ -72,6 +73,17 @@ func (t *trial) wantDelivered(c *Check, from, to record.Correspondent, got []int
 			c.Checked++
 		}
 	}
+}
+
+// wentToAnotherDevice reports whether the member got a message on the device before or after this one. Both hear a relay for a moment.
+func (t *trial) wentToAnotherDevice(from, to record.Correspondent, got []int, number int) bool {
+	if len(got) > 0 && got[0] < number && number < got[len(got)-1] {
+		return false
+	}
+	return slices.ContainsFunc(t.Correspondents, func(other record.Correspondent) bool {
+		return other.Room == to.Room && other.Member == to.Member &&
+			slices.ContainsFunc(other.Letters, func(l record.Letter) bool { return l.Sender == from.Person && l.Number == number })
+	})
 }
 
 // longestOutage is what messages are promised to outlast.

@@ -35,7 +35,21 @@ func TestEachLostRepeatedOrForbiddenMessageFails(t *testing.T) {
 	torn := func(e ends) {
 		e.to.Letters, e.to.Epochs, e.from.Epochs = e.to.Letters[:1], map[uint64]record.Time{1: 10 * ms}, map[uint64]record.Time{2: 160 * ms}
 	}
+	// handOver gives one message to a later device instead.
+	handOver := func(member string, number int) func(ends) {
+		return func(e ends) {
+			other := record.Correspondent{Person: record.Person{Room: "r", Member: member, Since: 50 * ms}, Letters: []record.Letter{e.to.Letters[number]}}
+			e.to.Letters = slices.Delete(e.to.Letters, number, number+1)
+			e.Writes = append(e.Writes, change("c", record.Value{Name: "C"}, 1))
+			e.Correspondents = append(e.Correspondents, other)
+		}
+	}
+	if violations(handOver("b", 0))+violations(handOver("b", 2)) > 0 {
+		t.Error("a change of devices fails")
+	}
 	for name, spoil := range map[string]func(ends){
+		"given to someone else": handOver("c", 2),
+		"astray in mid-stream":  handOver("b", 1),
 		"lost":                  func(e ends) { e.to.Letters = slices.Delete(e.to.Letters, 1, 2) },
 		"lost in a tear unsaid": torn,
 		"repeated":              func(e ends) { e.to.Letters = append(e.to.Letters, e.to.Letters[2]) },

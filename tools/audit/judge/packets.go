@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/brightbay/brightrelay/tools/audit/record"
@@ -15,6 +14,10 @@ type original struct {
 	born record.Time
 	// order is its place in its stream.
 	order int
+}
+
+func (o *original) wasSentAs(packet record.Packet) bool {
+	return slices.ContainsFunc(o.copies, func(p *record.Packet) bool { return p.Content == packet.Content })
 }
 
 func (t *trial) indexPackets() {
@@ -46,16 +49,34 @@ func (t *trial) indexPackets() {
 	}
 }
 
+// feeds reports whether a relay may forward one session's packets to another.
+func feeds(from, to *record.Session) bool {
+	return from.Room == to.Room && from.Member != to.Member && from.Relay == to.Relay
+}
+
+// nameRepairs finds the stream of each RTX packet whose offer never came, by its number and content. All checks then judge it.
+func (t *trial) nameRepairs() {
+	for _, session := range t.Sessions {
+		for i, packet := range session.Received {
+			if packet.Kind != record.Unnamed {
+				continue
+			}
+			for ssrc, source := range t.sources {
+				packet.SSRC, packet.Kind = ssrc, record.Video
+				if sent := t.published[packet.ID]; sent != nil && feeds(source, session) && sent.wasSentAs(packet) && sent.copies[0].Kind == record.Video {
+					session.Received[i] = packet
+				}
+			}
+		}
+	}
+}
+
 // identical wants every packet to be one that someone else in the room sent to that relay.
 func (t *trial) identical() *Check {
 	c := &Check{Name: "identical", Unit: "packets"}
-	unnamed := 0
 	for _, session := range t.Sessions {
 		for _, packet := range session.Received {
-			if packet.Kind == record.Unnamed {
-				unnamed++
-			}
-			if packet.Kind == record.Probe || packet.Kind == record.Unnamed {
+			if packet.Kind == record.Probe {
 				continue
 			}
 			c.Checked++
@@ -65,14 +86,13 @@ func (t *trial) identical() *Check {
 				c.fail(packet.At, "%v got %d bytes from %s that do not decrypt or parse", session.Person, packet.Size, session.Relay)
 			case sent == nil:
 				c.fail(packet.At, "%v got %+v, which nobody sent", session.Person, packet.ID)
-			case source.Room != session.Room || source.Member == session.Member || source.Relay != session.Relay:
+			case !feeds(source, session):
 				c.fail(packet.At, "%v on %s got a packet of %v on %s", session.Person, session.Relay, source.Person, source.Relay)
-			case !slices.ContainsFunc(sent.copies, func(p *record.Packet) bool { return p.Content == packet.Content }):
+			case !sent.wasSentAs(packet):
 				c.fail(packet.At, "%v got %+v changed (RTX %v)", session.Person, packet.ID, packet.RTX)
 			}
 		}
 	}
-	c.Note = fmt.Sprintf("; %d more came as RTX or probes of a stream whose offer never did", unnamed)
 	return c
 }
 

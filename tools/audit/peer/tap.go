@@ -223,11 +223,12 @@ func (t *tap) open(datagram []byte, ours bool) (_ record.Packet, number uint16) 
 	if !ok {
 		return garbled, 0
 	}
-	packet := record.Packet{Kind: record.Unnamed}
+	var packet record.Packet
 	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || t.offered[ssrcOf(plain)] {
 		packet = t.codecs.describe(plain)
 	} else {
 		t.early[len(t.log.Received)] = slices.Clone(plain)
+		packet = t.codecs.describeUnnamed(plain)
 	}
 	if !t.numbered {
 		t.numbered, t.nextTransport = true, number

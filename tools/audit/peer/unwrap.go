@@ -65,11 +65,24 @@ func removeTransportNumber(packet []byte) (rest []byte, number uint16, ok bool) 
 
 // describe undoes RTX (RFC 4588), and names and hashes what is left. It overwrites packet.
 func (c *codecs) describe(packet []byte) record.Packet {
+	media, isRTX := c.repairs[ssrcOf(packet)]
+	return c.describeAs(packet, media, isRTX)
+}
+
+// describeUnnamed is for RTX whose stream is unknown.
+func (c *codecs) describeUnnamed(packet []byte) record.Packet {
+	described := c.describeAs(packet, 0, true)
+	if described.Kind == record.Video {
+		described.Kind = record.Unnamed
+	}
+	return described
+}
+
+func (c *codecs) describeAs(packet []byte, media uint32, isRTX bool) record.Packet {
 	_, payload, ok := headerSize(packet)
 	if !ok {
 		return record.Packet{Kind: record.Garbled}
 	}
-	media, isRTX := c.repairs[binary.BigEndian.Uint32(packet[8:])]
 	if isRTX {
 		size := len(packet) - payload
 		if packet[0]&paddingBit != 0 {
@@ -86,11 +99,13 @@ func (c *codecs) describe(packet []byte) record.Packet {
 		binary.BigEndian.PutUint32(packet[8:], media)
 		packet = slices.Delete(packet, payload, payload+2)
 	}
-	described := record.Packet{RTX: isRTX, Content: maphash.Bytes(hashSeed, packet), ID: record.ID{
+	described := record.Packet{RTX: isRTX, ID: record.ID{
 		Seq:       binary.BigEndian.Uint16(packet[2:]),
 		Timestamp: binary.BigEndian.Uint32(packet[4:]),
 		SSRC:      binary.BigEndian.Uint32(packet[8:]),
 	}}
+	clear(packet[8:rtpHeaderSize])
+	described.Content = maphash.Bytes(hashSeed, packet)
 	if packet[1]&^markerBit != c.opus {
 		described.Kind = record.Video
 		part, ok := readPart(packet[payload:])

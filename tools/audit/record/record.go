@@ -47,10 +47,10 @@ type Record struct {
 	Crowded []Span
 	Stalls  []Span
 	Mishaps []Mishap
-	// EventsDue says that every lesson has been ended, so that Events must be whole. Rebuilt is when the store was last emptied.
+	// EventsDue says that every lesson has been ended, so that Events must be whole. Each of the Rebuilds runs from the start of its backup to that of its restore.
 	Events    []Event
 	EventsDue bool
-	Rebuilt   Time
+	Rebuilds  []Span
 	// MessagesDue says that the cluster's version has lessons' messages.
 	Correspondents []Correspondent
 	MessagesDue    bool
@@ -117,7 +117,7 @@ const (
 	Video
 	Probe
 	Garbled // It did not decrypt or parse.
-	Unnamed // It is RTX or a probe, on an SSRC that no offer to this client ever named.
+	Unnamed // It is RTX that no offer to this client ever named, so its ID lacks the SSRC.
 )
 
 // ID names a packet. The timestamp tells one lap of the sequence numbers from the next.
@@ -135,7 +135,7 @@ type Packet struct {
 	At Time
 	// Began is when the system call for a sent packet began.
 	Began Time
-	// Content is a hash of the packet without what a hop adds, and Wire of the datagram.
+	// Content is a hash of the packet without its SSRC and what a hop adds, and Wire of the datagram.
 	Content, Wire uint64
 	Size          uint16
 	// Unseen counts the transport-wide numbers that were skipped before this packet.

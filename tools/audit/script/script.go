@@ -62,8 +62,8 @@ func (s Script) String() string {
 type argument struct{ pattern, usage string }
 
 var (
-	nodes   = argument{` (\*|[1-6A-FLRS]+)`, " NODES"}
-	party   = argument{` (\*|c|[1-6A-FLRS]+)`, " NODES|c"}
+	nodes   = argument{` (\*|[1-6A-FLMRS]+)`, " NODES"}
+	party   = argument{` (\*|c|[1-6A-FLMRS]+)`, " NODES|c"}
 	seconds = argument{` \d+(\.\d+)?(-\d+(\.\d+)?)?`, " SECONDS"}
 	percent = argument{` [1-9]\d?`, " PERCENT"}
 	traffic = argument{` (tcp|udp|store|peer)`, " tcp|udp|store|peer"}
