@@ -20,7 +20,6 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/link"
 )
 
@@ -271,12 +270,13 @@ func TestALessonWithOnlyItsChannelsStaysAwayFromAClosedStandby(t *testing.T) {
 	l.urls = append(l.urls, later)
 	l.join()
 	l.nodes["first"].refuse(l.tokens...)
-	l.startClosed(later)
-	knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
-		for end := time.Now().Add(12 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) { // a move takes 9 s
-			if r, err := l.api.Room(t.Context(), "maths"); err != nil || r.Owner != "first" {
-				t.Fatalf("the room is %+v: %v", r, err)
-			}
-		}
-	})
+	closed := l.startClosed(later)
+	awaitRoom(t, l.api, "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" })
+	time.Sleep(12 * time.Second) // a move takes 9 s
+	// A swamped machine moves rooms for other causes too, so the standby's count is judged, and not the owner's name.
+	if counts := awaitEvents(t, closed, 0, "owner_unsignalled"); counts["owner_unsignalled"] > 0 {
+		t.Errorf("the standby has asked for a lesson whose media works: %v", counts)
+	}
+	l.expectNews()
+	awaitRoom(t, l.api, "maths", "be where it began", func(r api.Room) bool { return r.Owner == "first" })
 }
