@@ -171,4 +171,4 @@ The tests that fed the merger offsets of up to 400 ms out went with the second w
 - A browser with no cover applies the rule to what it polls ten times a second.
 - The element's move into or out of a cover is not ordered frame by frame. A worker that lags the page by several frames at that moment could repeat them. We have not seen it.
 - A sender with an earlier SDK and page-made frames can still part its clocks.
-- Firefox's covers pass the browser tests, but its steps back were not counted. Nor were the sender reports of Firefox or Safari compared with the truth.
+- Firefox has no capture times, so [arrivals must bear its offset out](bugs/wrong-offset-steps-back.md). Its steps back in long lessons were not counted. Nor were the sender reports of Firefox or Safari compared with the truth.

@@ -5,10 +5,13 @@ import { test } from "node:test";
 import { LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "../sdk/rendering/frame-order.js";
 import { Merger } from "../sdk/rendering/merge.js";
 import { Timeline } from "../sdk/rendering/timeline.js";
-import { certainBug } from "./lib/known-bug.js";
 
 /** Between the two encodings' timestamps. */
 const OFFSET = 3_012_051_327;
+
+/** @typedef {{at: number, captured: number}[]} Shown */
+const stepsBack = (/** @type {Shown} */ shown) => shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured);
+const longestStill = (/** @type {Shown} */ shown) => Math.max(...shown.slice(1).map(({ at }, i) => at - shown[i].at));
 
 /**
  * Plays a camera through a merger. The small encoding has every other one, 40 ms after its capture.
@@ -65,12 +68,18 @@ test("the picture does not step back between frames that are close together, as 
   }
 });
 
-test("nor does it step back if the offset is far out", certainBug("wrong-offset-steps-back", () => {
-  for (const error of [250, -350]) {
-    const shown = merge((captured) => (captured > 2000 && captured < 2700 ? 2950 : captured + 250), error);
-    assert.deepEqual(shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured), [], `with the offset ${error} ms out`);
+test("nor does it step back if the offset is far out, and the large encoding returns", () => {
+  for (const error of [-1000, -400, -350, -140, -50, 50, 140, 250, 400, 1000]) {
+    for (const stallMs of [200, 330, 700, 1500]) {
+      for (const late of [2250 + stallMs, Infinity]) {
+        const shown = merge((captured) => (captured > 2000 && captured < 2000 + stallMs ? late : captured + 250), error);
+        const what = `a stall of ${stallMs} ms until ${late}, with the offset ${error} ms out`;
+        assert.deepEqual([stepsBack(shown), shown.at(-1)?.small], [[], false], what);
+        assert.ok(longestStill(shown) <= 200 + Math.abs(error), `${what}: it stood still for ${longestStill(shown)} ms`);
+      }
+    }
   }
-}));
+});
 
 /** @param {number} bufferMs as for `merge` */
 function coversInStep(bufferMs) {
@@ -130,10 +139,6 @@ function change(from, ways, offsetAt = 0) {
   for (let next; (next = events.sort((a, b) => a.at - b.at).shift()) && next.at < 4000; next.then()) now = next.at;
   return shown;
 }
-
-/** @typedef {ReturnType<typeof change>} Shown */
-const stepsBack = (/** @type {Shown} */ shown) => shown.filter(({ captured }, i) => captured < shown[i - 1]?.captured);
-const longestStill = (/** @type {Shown} */ shown) => Math.max(...shown.slice(1).map(({ at }, i) => at - shown[i].at));
 
 test("a change of encoding goes forward, whichever has the longer buffer, and though the new one starts with a backlog", () => {
   for (const from of [LARGE, SMALL]) {

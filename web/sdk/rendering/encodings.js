@@ -79,7 +79,8 @@ export class Encodings {
     }
     const hasChoice = size !== "off" && receivers.length > 1;
     if (hasChoice) this.#look(); // each look waits for another of the browser's threads
-    const offset = offsetBetween(this.#encodings[LARGE]?.stamps, this.#encodings[SMALL]?.stamps) ?? link.smallOffset;
+    const stamped = offsetBetween(this.#encodings[LARGE]?.stamps, this.#encodings[SMALL]?.stamps);
+    const offset = stamped ?? link.smallOffset;
     const Maker = hasChoice && this.#source === "camera" && performance.now() >= this.#uncoveredUntil && (Cover.usable ? Cover : CanvasCover.usable && CanvasCover);
     this.wantsCover = Boolean(Maker && size === "large" && link.loss);
     this.#followCover(size);
@@ -96,7 +97,7 @@ export class Encodings {
     const bufferMs = bufferFor(this.#source, this.#source === "microphone" ? (link.voiceLoss ?? link.loss) : link.loss, link.pageMs);
     // A cover holds the small frames itself, and can still use one that comes late. It must not fall behind an element that still plays them.
     const holdsSmall = size === "large" && (this.covered || this.#playing === this.#encodings[LARGE]);
-    this.#cover?.configure({ offset, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
+    this.#cover?.configure({ offset, exact: stamped !== undefined, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
     receivers.forEach((receiver, rank) => buffer(receiver, rank === SMALL && this.covered ? null : bufferMs));
   }
 

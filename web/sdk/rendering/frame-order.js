@@ -1,5 +1,5 @@
 // Tells which of two frames of a camera was captured first, though each encoding has an RTP clock of its own.
-// Only the sender's stamps count. Arrivals say nothing, since either encoding may wait in a queue. See journal/frame-order.md.
+// Only the sender's stamps can show that. Arrivals cannot, since either encoding may wait in a queue. See journal/frame-order.md.
 
 /** The encodings' ranks. */
 export const [LARGE, SMALL] = [0, 1];

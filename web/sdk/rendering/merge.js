@@ -7,6 +7,7 @@ import { capturedAfter, follows, LARGE, SMALL } from "./frame-order.js";
 /**
  * @typedef {object} MergeSettings
  * @property {number} [offset] the small encoding's RTP timestamp less the large one's, once it is known
+ * @property {boolean} [exact] whether the offset is from the frames' own capture times. If not, their arrivals must bear it out.
  * @property {number} [soundMs] how long the sound is buffered. Without it, a small frame waits for nothing.
  */
 
@@ -28,7 +29,7 @@ const REPORT_EVERY_MS = 500;
 export class Merger {
   /** @type {MergeSettings} */
   #settings = {};
-  /** @type {{frame: Frame, at: number}} */
+  /** @type {{frame: Frame & Partial<Timing>, at: number}} */
   #shown;
   /** The last large frame, shown or not. @type {Frame & Timing | undefined} */
   #large;
@@ -37,6 +38,7 @@ export class Merger {
   /** Small frames, the oldest first. @type {{frame: Frame & Timing, show: () => void}[]} */
   #waiting = [];
   #stalled;
+  #largeIsBehind = false;
   #wakeAt = Infinity;
   #reported = { rank: NaN, at: 0 };
   #clock;
@@ -68,10 +70,13 @@ export class Merger {
    */
   large(timing, show) {
     const frame = { ...timing, rank: LARGE, at: this.#clock.now() };
+    // It has waited for the sound, which counts if its arrival was not seen.
+    frame.unqueued = Math.min(frame.unqueued, frame.at - (this.#settings.soundMs ?? 0));
     this.#large = frame;
     if (this.#lags.push(frame.at - frame.time) > KEPT) this.#lags.shift();
     this.#stalled = false;
-    if (this.#isNew(frame)) this.#show(frame, show);
+    this.#largeIsBehind = !this.#isNew(frame);
+    if (!this.#largeIsBehind) this.#show(frame, show);
     this.#cover();
   }
 
@@ -85,9 +90,14 @@ export class Merger {
     this.#cover();
   }
 
-  /** @param {Frame} frame */
+  /**
+   * A queue can make a frame arrive as if it were newer, so arrivals only ever hold one back.
+   * @param {Frame & Timing} frame
+   */
   #isNew(frame) {
-    return follows(frame, this.#shown.frame, this.#settings.offset);
+    const [{ offset, exact }, shown] = [this.#settings, this.#shown.frame];
+    const seemsOlder = !exact && frame.rank !== shown.rank && frame.unqueued < (shown.unqueued ?? -Infinity);
+    return !seemsOlder && follows(frame, shown, offset);
   }
 
   /**
@@ -108,12 +118,15 @@ export class Merger {
    * @param {Frame & Timing} small
    */
   #dueAt(small) {
-    const { offset, soundMs } = this.#settings;
+    const { offset, exact, soundMs } = this.#settings;
     if (soundMs === undefined) return 0;
     const [large, withSound] = [this.#large, small.earliest + soundMs];
     if (!large) return withSound;
     const lag = this.#lags.slice().sort((a, b) => a - b)[this.#lags.length >> 2];
-    const withLarge = large.time + capturedAfter(small, large, offset) + lag + GUARD_MS;
+    const [byOffset, byArrival] = [capturedAfter(small, large, offset) + GUARD_MS, small.unqueued - large.unqueued];
+    // Large frames that return must catch up by both measures.
+    const afterMs = exact || Number.isNaN(byOffset) ? byOffset : Math.max(byArrival, this.#largeIsBehind ? byOffset : -Infinity);
+    const withLarge = large.time + afterMs + lag;
     return Number.isNaN(withLarge) ? withSound : Math.min(withLarge, Math.max(withSound, large.at + LAPSE_MS));
   }
 
