@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/choice"
 	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
@@ -33,9 +34,10 @@ func (c *Client) noteQuality(report *protocol.Quality) {
 	}
 }
 
-// chooseTransport leaves the choice to any Network but the system's.
+// chooseTransport leaves the choice to any Network whose sockets are not the system's, since a trial uses those.
 func (c *Client) chooseTransport() {
-	if _, own := c.network.(*systemNetwork); !own || c.config.ForceTURN {
+	_, records := c.network.(clienthooks.Recorder)
+	if _, own := c.network.(*systemNetwork); !own && !records || c.config.ForceTURN {
 		return
 	}
 	var try, reconnect bool
