@@ -18,7 +18,7 @@ import (
 
 const (
 	replicas = 2
-	// Lost replicas are made again once the living relays have been the same for settleFor, which outlasts a restart, and else every repairEvery.
+	// Lost replicas are made again settleFor after a change of the living relays, which outlasts a restart, and else every repairEvery.
 	watchEvery, settleFor, repairEvery = 10 * time.Second, time.Minute, time.Hour
 	// batchFiles go in one call, which gets shareWithin.
 	batchFiles, shareWithin = 32, 4 * time.Second
@@ -29,27 +29,39 @@ var errNoTaker = errors.New("no other relay takes reports")
 // tendReplicas is for a relay that has a disk and no archive.
 func (k *Keeper) tendReplicas(ctx context.Context) {
 	var processes string
-	var due, movedAt time.Time
+	var due, changedAt, movedAt time.Time
 	for wait.Sleep(ctx, watchEvery) {
 		if folders, _ := days(ctx, k.config.Disk); len(folders) == 0 {
 			continue
 		}
-		switch now := k.Cluster.Processes(ctx); {
+		if now := k.Cluster.Processes(ctx); now != processes {
+			if processes, changedAt = now, time.Now(); due.IsZero() || time.Until(due) > settleFor {
+				due = changedAt.Add(settleFor)
+			}
+		}
+		switch unsettled := time.Since(changedAt) < settleFor; {
 		case k.emptiesDisk():
 			if time.Since(movedAt) > settleFor {
 				_ = k.handOver(ctx) // the next try, or the relay's stop, deals with what is left
 				movedAt = time.Now()
 			}
-		case now != processes:
-			processes, due = now, time.Now().Add(settleFor)
-		case !time.Now().Before(due):
+		case time.Now().Before(due):
+		case unsettled && time.Since(due) < settleFor && k.missesRelay(ctx): // one that is just restarting needs no copies
+		default:
 			pause := repairEvery
 			if k.repair(ctx) != nil {
 				pause = sweepEvery
 			}
-			due = time.Now().Add(pause)
+			if due = time.Now().Add(pause); unsettled {
+				due = changedAt.Add(settleFor)
+			}
 		}
 	}
+}
+
+func (k *Keeper) missesRelay(ctx context.Context) bool {
+	_, dead, _ := k.Cluster.Living(ctx)
+	return len(dead) > 0
 }
 
 func (k *Keeper) emptiesDisk() bool {

@@ -227,3 +227,22 @@ func TestAnArchiveThatHangsCountsAsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestALostDisksReportsAreCopiedWhileAnotherRelayKeepsRestarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := startInZones(t, nil, nil, "", "", "", "")
+		a, d := relays[0], relays[3]
+		a.teach(time.Minute)
+		time.Sleep(5 * time.Minute)
+		a.kill()
+		a.restart(t, func(c *Config) { c.Disk = directory(t) })
+		for range 2 {
+			time.Sleep(41 * time.Second)
+			d.kill()
+			d.restart(t)
+		}
+		if holders := slices.DeleteFunc(partsOn(relays...), func(n int) bool { return n == 0 }); len(holders) != replicas {
+			t.Errorf("the disks have %v files", partsOn(relays...))
+		}
+	})
+}
