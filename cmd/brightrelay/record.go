@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -63,6 +64,9 @@ func (c *recordCommand) serve(ctx context.Context, services *errgroup.Group, loc
 	if c.Archive == "" {
 		s.Succeed = func(location string) error { return c.serve(ctx, services, location) }
 	}
+	if c.Spool == "" {
+		s.OtherSpools = defaultSpools
+	}
 	if s.Credentials, err = c.reread(); err != nil {
 		return err
 	}
@@ -92,5 +96,17 @@ func (c *recordCommand) spools(location string) (string, error) {
 		return c.Spool, nil
 	}
 	cache, err := os.UserCacheDir()
-	return filepath.Join(cache, "brightrelay", fmt.Sprintf("spool-%.8x", sha256.Sum256([]byte(location)))), err
+	return filepath.Join(cache, fmt.Sprintf("%s%.8x", spoolInCache, sha256.Sum256([]byte(location)))), err
+}
+
+const spoolInCache = "brightrelay/spool-"
+
+// defaultSpools lists those of every location, since an archive may have been moved.
+func defaultSpools() (dirs []string) {
+	cache, _ := os.UserCacheDir() // no recorder starts without it
+	names, _ := fs.Glob(os.DirFS(cache), spoolInCache+"*")
+	for _, name := range names {
+		dirs = append(dirs, filepath.Join(cache, name))
+	}
+	return dirs
 }

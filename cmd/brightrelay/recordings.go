@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,7 +16,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
-	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -27,6 +25,8 @@ type recordingsCommand struct {
 	Export   exportRecording  `cmd:"" help:"Make one playable file of a recording, through ffmpeg."`
 	Erase    eraseRecordings  `cmd:"" help:"Remove a room's recordings and reports, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
+
+	ForgetArchive forgetArchive `cmd:"" help:"Have erasures no longer look in an archive that is gone for good."`
 }
 
 // inArchive holds the flag of the commands that need only the archive.
@@ -169,77 +169,6 @@ func (c *exportRecording) Run() error {
 	if blanks > 0 {
 		return errors.New("the videos named above are blank in that file")
 	}
-	return nil
-}
-
-type eraseRecordings struct {
-	Admin   admin  `embed:""`
-	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
-	Room    string `arg:""`
-
-	// What the cluster has said: how far its clock is ahead of this one, and whether a recorder has used the archive.
-	ahead time.Duration
-	used  bool
-}
-
-// Run erases all that it can reach, whatever else fails.
-func (c *eraseRecordings) Run() error {
-	if c.Admin.Keys == "" && c.Admin.APIKey == "" {
-		if c.Archive == "" {
-			return errors.New("give --archive, or the cluster's --url and --keys, or both")
-		}
-		fmt.Fprintln(os.Stderr, "Reports on the relays' own disks are erased only with --url and --keys.")
-		return c.eraseArchive()
-	}
-	_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		cluster, err := api.ClaimLessons(ctx, 0)
-		if c.Archive = cmp.Or(c.Archive, cluster.Archive); err == nil {
-			c.learn(ctx, api, cluster)
-			err = api.EraseReport(ctx, c.Room)
-		}
-		return cluster, err
-	})
-	if err == nil {
-		fmt.Printf("The cluster has erased its reports of the room %s.\n", c.Room)
-	}
-	if c.Archive != "" {
-		return errors.Join(err, c.eraseArchive())
-	} else if err == nil {
-		fmt.Println("It names no archive. If a recorder has its own, give that as --archive.")
-	}
-	return err
-}
-
-// learn does without an answer, as an erasure that is given no cluster does.
-func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, cluster apiclient.Claims) {
-	if !cluster.Time.IsZero() {
-		c.ahead = time.Until(cluster.Time).Truncate(time.Second)
-	}
-	if c.Archive != "" {
-		use, _ := api.UseArchive(ctx, apiclient.ArchiveUse{Location: archive.FullLocation(c.Archive)})
-		c.used = c.used || use.Used
-	}
-}
-
-func (c *eraseRecordings) eraseArchive() error {
-	a, err := (&inArchive{c.Archive}).openRoom(c.Room)
-	if err != nil {
-		return err
-	}
-	if c.used {
-		archive.RequireMarker(a)
-	}
-	files, err := archive.EraseAt(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
-	reports, failed := report.Erase(untilSignal(), a, c.Room, time.Now().Add(c.ahead))
-	files, err = files+reports, cmp.Or(err, failed)
-	if err != nil {
-		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
-	}
-	if files == 0 {
-		fmt.Printf("Nothing was erased here: %s has no files of the room %s.\n", c.Archive, c.Room)
-		return nil
-	}
-	fmt.Printf("Erased %d files of the room %s.\n", files, c.Room)
 	return nil
 }
 

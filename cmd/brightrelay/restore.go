@@ -69,7 +69,7 @@ func (c *restoreCommand) Run() error {
 	}))
 }
 
-// pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog.
+// pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog. The first has the archives, and each has some erasures.
 type pager struct {
 	rest api.BackupPage
 	run  string
@@ -96,7 +96,8 @@ func (p *pager) next() api.BackupPage {
 	if most == 0 {
 		page.Backlog = room.Fit(p.rest.Backlog, p.bytes, room.Batch.Bytes)
 	}
-	if page.HasBills() {
+	page.Erasures = page.Erasures[:min(len(page.Erasures), p.rooms)]
+	if page.HasBills() || len(page.Erasures)+len(page.Archives) > 0 {
 		page.Version = compat.Newest
 	}
 	return page
@@ -106,14 +107,15 @@ func (p *pager) next() api.BackupPage {
 func (p *pager) shrink(page api.BackupPage) bool {
 	p.rooms, p.bytes = smallPageRooms, room.RestoreBytes
 	small := p.next()
-	return len(small.Rooms)+len(small.Backlog) < len(page.Rooms)+len(page.Backlog)
+	return len(small.Rooms)+len(small.Backlog)+len(small.Erasures) < len(page.Rooms)+len(page.Backlog)+len(page.Erasures)
 }
 
 // pass goes past a page that is stored, and reports whether another follows.
 func (p *pager) pass(page api.BackupPage) bool {
 	p.done += len(page.Rooms)
 	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
-	return len(p.rest.Rooms)+len(p.rest.Backlog) > 0
+	p.rest.Erasures, p.rest.Archives = p.rest.Erasures[len(page.Erasures):], nil
+	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures) > 0
 }
 
 // pendingPage is stored, and was answered as pending on some relays.

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/platform/durable"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func (n *node) prepareReports() (err error) {
@@ -29,7 +30,7 @@ func (n *node) prepareReports() (err error) {
 		if config.Archive, err = archive.Open(n.Archive); err != nil {
 			return wrong("archive", "%w", err)
 		}
-		n.archive = config.Archive
+		n.archive, config.Location = config.Archive, archive.FullLocation(n.Archive)
 	}
 	if n.hasReportDisk() {
 		var volume unix.Statfs_t
@@ -54,23 +55,51 @@ func (n *node) hasReportDisk() bool {
 	return n.DataDir != "" && !isArchive && (n.ReportDiskMB > 0 || err == nil)
 }
 
-// identifyArchive keeps reports from an empty mount point. The node's end does not wait for it, since a file system may hang.
+// reconsiderEvery a node asks whether a restore has shown its archive to be a mount point.
+const reconsiderEvery = 5 * time.Second
+
+// identifyArchive keeps reports from an empty mount point, and tells the store where erasures must look.
+// The node's end does not wait for it, since a file system may hang.
 func (n *node) identifyArchive() {
-	if !archive.IsDirectory(n.archive, n.Archive) {
+	if n.archive == nil {
 		return
 	}
 	archive.RequireMarker(n.archive)
 	ctx, cancel := context.WithCancel(context.Background())
 	n.atEnd(cancel)
+	isDirectory := archive.IsDirectory(n.archive, n.Archive)
 	go func() {
-		location, warn := archive.FullLocation(n.Archive), rate.Sometimes{Interval: time.Minute}
-		for ok := true; ok; ok = wait.Sleep(ctx, time.Second) {
-			_, err := archive.Identify(ctx, n.archive, func() (bool, error) { return n.store.KnowsArchive(ctx, location) })
-			if err == nil && n.store.NoteArchive(ctx, location) == nil {
-				return
-			} else if err != nil && ctx.Err() == nil {
+		var noted room.Archive
+		warn := rate.Sometimes{Interval: time.Minute}
+		for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+			var err error
+			use, settled := room.Archive{Location: archive.FullLocation(n.Archive), Reports: true}, true
+			if isDirectory { // a relay's key need not reach a bucket's marker
+				use.ID, settled, err = n.identifyDirectory(ctx, use.Location)
+			}
+			if err == nil && use != noted && n.store.NoteArchives(ctx, use) == nil {
+				noted = use
+			}
+			switch pause = time.Second; {
+			case err != nil && ctx.Err() == nil:
 				warn.Do(func() { n.log.Warn("the archive cannot be used yet", "error", err) })
+			case use == noted && settled:
+				return
+			case use == noted:
+				pause = reconsiderEvery
 			}
 		}
 	}()
+}
+
+func (n *node) identifyDirectory(ctx context.Context, location string) (id string, settled bool, err error) {
+	settled, _ = archive.Reconsider(n.archive, func() []string { // it is tried again
+		_, earlier, _ := n.store.KnowsArchive(ctx, location)
+		return earlier
+	})
+	id, err = archive.Identify(ctx, n.archive, func() (bool, error) {
+		used, _, err := n.store.KnowsArchive(ctx, location)
+		return used, err
+	})
+	return id, settled, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestAReportOutlastsTheRelayAndTheRoomWithNoArchive(t *testing.T) {
@@ -95,6 +96,26 @@ func TestANodeTakesNoEmptyMountPointForTheArchive(t *testing.T) {
 	if left := must(os.ReadDir(point)); len(left) > 0 {
 		t.Errorf("it wrote %v beneath the mount", left)
 	}
+}
+
+func TestARestoreShowsANodeThatItsArchiveIsAMountPoint(t *testing.T) {
+	t.Parallel()
+	point := t.TempDir()
+	n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
+	awaitFiles := func(what string, want int) {
+		eventually(t, what, func(context.Context) error {
+			if files := must(os.ReadDir(point)); len(files) != want {
+				return fmt.Errorf("it has %v", files)
+			}
+			return nil
+		})
+	}
+	awaitFiles("take the directory for a new archive", 1)
+	eventually(t, "restore", func(ctx context.Context) error {
+		_, err := n.API().Restore(ctx, api.BackupPage{Archives: []room.Archive{{Location: point, ID: "1"}}, EarlierNodesStopped: true})
+		return err
+	})
+	awaitFiles("take its marker back", 0)
 }
 
 func TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	RoomsAtOnce = 16
 	// inBacklog begins a cursor that is past the rooms. No ID has it.
 	inBacklog = "/"
+	// inErasures begins one that is past the backlog, whose keys begin with digits.
+	inErasures = "//"
 )
 
 // reader reads a running store, or the disk of a stopped member.
@@ -36,8 +38,10 @@ func (s *Store) reader() reader { return reader{s.read, s.noteUnreadable} }
 
 // Backup is what a store is rebuilt from, or a page of that.
 type Backup struct {
-	Rooms   []room.Room
-	Backlog []room.Batch
+	Rooms    []room.Room
+	Backlog  []room.Batch
+	Erasures []Erasure
+	Archives []room.Archive
 	// Unreadable has the keys of what it lacks.
 	Unreadable []string
 	Origin     Origin
@@ -69,7 +73,9 @@ func (b *backupReading) fill(ctx context.Context, bytes int64) error {
 	b.space.Store(bytes)
 	for step := 2 * RoomsAtOnce; ; step = min(2*step, longestStep) { // a few rooms may fill the page
 		add := b.addRooms
-		if strings.HasPrefix(b.Next, inBacklog) {
+		if strings.HasPrefix(b.Next, inErasures) {
+			add = b.addErasures
+		} else if strings.HasPrefix(b.Next, inBacklog) {
 			add = b.addBacklog
 		}
 		if err := add(ctx, step); err != nil || b.Next == "" || b.space.Load() <= 0 {
@@ -138,8 +144,32 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 		b.space.Add(-int64(len(kv.Value)))
 	}
 	if !found.More {
-		b.Next = ""
+		b.Next = inErasures
 	}
+	return nil
+}
+
+// addErasures ends the backup with the archives, which are few.
+func (b *backupReading) addErasures(ctx context.Context, limit int) error {
+	after := layout.Erasures + strings.TrimPrefix(b.Next, inErasures)
+	found, err := b.read(ctx, &pb.RangeRequest{Key: []byte(after + "\x00"), RangeEnd: prefixEnd(layout.Erasures), Limit: int64(limit), Revision: b.revision})
+	if err != nil {
+		return err
+	}
+	erasures, unreadable := decodeAll(found.Kvs, decodeJSON[Erasure], b.note)
+	b.Erasures, b.Unreadable = append(b.Erasures, erasures...), append(b.Unreadable, unreadable...)
+	for _, kv := range found.Kvs {
+		b.Next = inErasures + strings.TrimPrefix(string(kv.Key), layout.Erasures)
+		b.space.Add(-int64(len(kv.Value)))
+	}
+	if found.More {
+		return nil
+	}
+	if found, err = b.read(ctx, &pb.RangeRequest{Key: []byte(layout.Archives), RangeEnd: prefixEnd(layout.Archives), Revision: b.revision}); err != nil {
+		return err
+	}
+	b.Archives, unreadable = decodeAll(found.Kvs, decodeJSON[room.Archive], b.note)
+	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
 	return nil
 }
 

@@ -4,18 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Erasure says that a room's reports up to a time must go. It is kept for the relays that were away.
-type Erasure struct {
-	Room string    `json:"room"`
-	At   time.Time `json:"at"`
-}
+// Erasure is kept until the reports that it voids have expired.
+type Erasure = room.Erasure
 
 func erasuresFrom(at time.Time) string {
 	return fmt.Sprintf("%s%016d/", layout.Erasures, max(at.UnixMilli(), 0))
@@ -23,9 +22,27 @@ func erasuresFrom(at time.Time) string {
 
 // NoteErasure stores one.
 func (s *Store) NoteErasure(ctx context.Context, e Erasure) error {
-	value, _ := json.Marshal(e) // it has only plain fields
-	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(erasuresFrom(e.At)+e.Room, value)}})
-	return err
+	return s.NoteErasures(ctx, []Erasure{e})
+}
+
+// NoteErasures stores a backup's. A repeat adds none.
+func (s *Store) NoteErasures(ctx context.Context, all []Erasure) error {
+	return putAll(ctx, s, all, func(e Erasure) string { return erasuresFrom(e.At) + e.Room })
+}
+
+// putAll stores small values that have only plain fields.
+func putAll[T any](ctx context.Context, s *Store, all []T, keyOf func(T) string) error {
+	for some := range slices.Chunk(all, maxOps) {
+		var writes []*pb.RequestOp
+		for _, each := range some {
+			value, _ := json.Marshal(each)
+			writes = append(writes, putOp(keyOf(each), value))
+		}
+		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EachErasure visits those from a time on, the earliest first, and stops at an error.
@@ -51,7 +68,7 @@ func (s *Store) EachErasure(ctx context.Context, from time.Time, visit func(Eras
 
 // RedateErasure gives an earlier time to one that a fast clock has dated.
 func (s *Store) RedateErasure(ctx context.Context, e Erasure, at time.Time) error {
-	if err := s.NoteErasure(ctx, Erasure{e.Room, at}); err != nil {
+	if err := s.NoteErasure(ctx, Erasure{Room: e.Room, At: at}); err != nil {
 		return err
 	}
 	key := erasuresFrom(e.At) + e.Room

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,21 +57,4 @@ func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Ba
 
 func (s *Store) dropTakes(ctx context.Context) error {
 	return s.dropRange(ctx, layout.Takes, takeKey("", room.Millis(s.now().Add(-takeKept).UnixMilli())), takeKept)
-}
-
-func archiveKey(location string) string {
-	return fmt.Sprintf("%s%.16x", layout.Archives, sha256.Sum256([]byte(location)))
-}
-
-// NoteArchive remembers that a node or a recorder has used the archive at a location.
-func (s *Store) NoteArchive(ctx context.Context, location string) error {
-	value, _ := json.Marshal(map[string]string{"location": location})
-	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(archiveKey(location), value)}})
-	return err
-}
-
-// KnowsArchive reports whether NoteArchive has been called for a location.
-func (s *Store) KnowsArchive(ctx context.Context, location string) (bool, error) {
-	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(archiveKey(location))})
-	return len(found.GetKvs()) > 0, err
 }

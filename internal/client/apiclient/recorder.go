@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// All of these calls are for `brightrelay record`. A take is named by its start in Unix milliseconds.
+// All of these calls are for `brightrelay record` and `recordings`. A take is named by its start in Unix milliseconds.
 // Before cluster version 3 there are none, and zero stands for all that a room has recorded.
 
 // ClaimRequest asks one relay for up to Limit of its lessons that lack a recorder.
@@ -96,6 +98,15 @@ type Announcement struct {
 type ArchiveUse struct {
 	Location string `json:"location"`
 	Used     bool   `json:"used"`
+	// ID is that of its marker. It goes in the query, since an older relay refuses a field that it does not know.
+	ID string `json:"-"`
+	// Earlier, in an answer, has the IDs that restored backups name at the location.
+	Earlier []string `json:"earlier,omitempty"`
+}
+
+// ArchiveList has every use that the cluster remembers.
+type ArchiveList struct {
+	Archives []room.Archive `json:"archives"`
 }
 
 // ClaimLessons is ClaimLessonsAs with no name.
@@ -125,5 +136,15 @@ func (c *Client) AnnounceRecording(ctx context.Context, roomID string, ready Rec
 
 // UseArchive notes a use if it is given one, and says whether there has been any.
 func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, error) {
-	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives", use)
+	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives?id="+use.ID, use)
+}
+
+// Archives lists where an erasure must look.
+func (c *Client) Archives(ctx context.Context) (ArchiveList, error) {
+	return request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives", nil)
+}
+
+// ForgetArchive takes a location off that list.
+func (c *Client) ForgetArchive(ctx context.Context, location string) error {
+	return c.do(ctx, http.MethodDelete, "/v1/archives?location="+url.QueryEscape(location), nil, nil)
 }

@@ -201,7 +201,10 @@ type BackupPage struct {
 	Rooms   []room.Room    `json:"rooms"`
 	// Backlog has the undelivered events that are in no room's record. It follows the last room.
 	Backlog []room.Batch `json:"backlog,omitempty"`
-	Next    string       `json:"next,omitempty"`
+	// Erasures and Archives follow the backlog. They say what must stay erased, and where an erasure must look.
+	Erasures []room.Erasure `json:"erasures,omitempty"`
+	Archives []room.Archive `json:"archives,omitempty"`
+	Next     string         `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Origin is on every page. It tells a restore which pages are of one backup.

@@ -44,7 +44,10 @@ func (s *server) backup(r *http.Request) (any, error) {
 
 // PageOf leaves out the cursor and the marks.
 func PageOf(b store.Backup) BackupPage {
-	return BackupPage{Version: compat.Newest, Rooms: append([]room.Room{}, b.Rooms...), Backlog: b.Backlog, Unreadable: b.Unreadable, Origin: &b.Origin}
+	return BackupPage{
+		Version: compat.Newest, Rooms: append([]room.Room{}, b.Rooms...), Backlog: b.Backlog, Erasures: b.Erasures, Archives: b.Archives,
+		Unreadable: b.Unreadable, Origin: &b.Origin,
+	}
 }
 
 func (s *server) instant(revision int64) string {

@@ -193,15 +193,31 @@ paths:
         "204": {description: "It counts for 30 s, or for 15 minutes if any take is unstored."}
         default: {$ref: "#/components/responses/Error"}
   /v1/archives:
+    get:
+      operationId: listArchives
+      summary: For `brightrelay recordings erase`, list the archives that nodes and recorders have used
+      responses:
+        "200":
+          description: A location may be listed several times.
+          content: {application/json: {schema: {type: object, required: [archives], properties: {archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: forgetArchive
+      summary: Have erasures no longer look in a former archive
+      parameters: [{name: location, in: query, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: It is not listed.}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: useArchive
+      parameters: [{name: id, in: query, allowEmptyValue: true, schema: {type: string}, description: That of the archive's marker.}]
       summary: For `brightrelay record`, note or ask whether an archive has been used
       requestBody:
         content: {application/json: {schema: {type: object, required: [location], properties: {location: {type: string}, used: {type: boolean}}}}}
       responses:
         "200":
-          description: Whether any recorder has used it.
-          content: {application/json: {schema: {type: object, required: [used], properties: {location: {type: string}, used: {type: boolean}}}}}
+          description: Whether it has been used, and the IDs that restored backups name there.
+          content: {application/json: {schema: {type: object, required: [used], properties: {earlier: {type: array, items: {type: string}}, location: {type: string}, used: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/recordings:
     parameters: [{$ref: "#/components/parameters/room"}]
@@ -631,6 +647,8 @@ components:
       properties:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         backlog: {type: array, items: {type: object}, description: Undelivered events. They follow the last room. Keep them as they are.}
+        erasures: {type: array, items: {type: object}, description: The erasures of reports. They follow the backlog. Keep them as they are.}
+        archives: {type: array, items: {type: object}, description: The archives that have been used. They are on the last page. Keep them as they are.}
         version: {type: integer, description: The newest cluster version of the program that made the page. A page without it is of an earlier release and lacks the backlog.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}

@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	maxClaims   = 100
-	maxLocation = 4096
+	maxClaims = 100
 	// doubtsClockFor is the time that an operator has to notice a lone node's wrong clock, before recordings expire by it.
 	doubtsClockFor = 30 * 24 * time.Hour
 	// maxHoldingsBody fits apiclient.MaxHeldTakes with the longest IDs.
@@ -90,8 +89,8 @@ func (s *server) getTake(r *http.Request) (any, error) {
 }
 
 func checkLocation(location string) error {
-	if location == "" || len(location) > maxLocation {
-		return invalid("location", "must have 1 to %d bytes", maxLocation)
+	if location == "" || len(location) > room.MaxLocation {
+		return invalid("location", "must have 1 to %d bytes", room.MaxLocation)
 	}
 	return nil
 }
@@ -117,16 +116,4 @@ func (s *server) announceRecording(r *http.Request) (any, error) {
 	return apiclient.Announcement{Announced: true}, s.Store.AnnounceTake(r.Context(), room.Millis(take), room.Batch{Room: id, Outbox: outbox, Events: []room.Event{{
 		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(s.Clock.Now().UnixMilli()), Started: room.Millis(started), Location: ready.Location,
 	}}})
-}
-
-func (s *server) useArchive(r *http.Request) (any, error) {
-	use, err := readBody[apiclient.ArchiveUse](r, maxBody)
-	if err := cmp.Or(err, checkLocation(use.Location)); err != nil {
-		return nil, err
-	}
-	if use.Used {
-		return use, s.Store.NoteArchive(r.Context(), use.Location)
-	}
-	use.Used, err = s.Store.KnowsArchive(r.Context(), use.Location)
-	return use, err
 }

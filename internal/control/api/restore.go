@@ -39,6 +39,11 @@ func (s *server) restore(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !isOwn && r.URL.Query().Get("stored") != "true" { // or else an archive that was forgotten would return
+		if err := s.restoreArchives(ctx, page); err != nil {
+			return nil, err
+		}
+	}
 	var firsts []room.Room
 	parts := map[string][]room.Room{}
 	for _, saved := range page.Rooms {
@@ -121,6 +126,9 @@ func (s *server) checkPage(ctx context.Context, page BackupPage) error {
 	}
 	if len(page.Rooms) > MaxRestoreRooms {
 		return invalid("rooms", "must be at most %d in a call", MaxRestoreRooms)
+	}
+	if err := cmp.Or(validateEach("erasures", page.Erasures), validateEach("archives", page.Archives)); err != nil {
+		return err
 	}
 	if err := cmp.Or(validateEach("rooms", page.Rooms), validateEach("backlog", page.Backlog)); err != nil || !page.HasBills() {
 		return err

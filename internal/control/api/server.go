@@ -82,6 +82,8 @@ func (s *server) routes() map[string]handler {
 		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
+		"GET /v1/archives":                             s.listArchives,
+		"DELETE /v1/archives":                          plainChange(s.forgetArchive, "location"),
 		"POST /v1/archives":                            s.useArchive,
 		"GET /v1/rooms/{room}/recordings":              s.getTake,
 		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
@@ -99,7 +101,7 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
-	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings",
+	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archives",
 }
 
 // NewHandler returns the handler for every path under /v1/.

@@ -28,8 +28,10 @@ type File[Room any] struct {
 	Taken   time.Time     `json:"taken"`
 	Origin  *store.Origin `json:"origin,omitempty"`
 	// Mark is known to the store from this backup on.
-	Mark    string       `json:"mark,omitempty"`
-	Backlog []room.Batch `json:"backlog,omitempty"`
+	Mark     string         `json:"mark,omitempty"`
+	Backlog  []room.Batch   `json:"backlog,omitempty"`
+	Erasures []room.Erasure `json:"erasures,omitempty"`
+	Archives []room.Archive `json:"archives,omitempty"`
 	// Rooms must come last, for Write.
 	Rooms []Room `json:"rooms"`
 }
@@ -99,7 +101,7 @@ func KeepUnlessSuperseded(path string, backup api.RawBackupPage) (aside string, 
 		return "", err
 	}
 	var earlier File[roomKey]
-	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms)+len(earlier.Backlog) == 0 || supersedes(backup, earlier) {
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms)+len(earlier.Backlog)+len(earlier.Erasures)+len(earlier.Archives) == 0 || supersedes(backup, earlier) {
 		return "", nil //nolint:nilerr // nothing could be restored from it
 	}
 	aside = path + earlier.Taken.UTC().Format(".20060102T150405.000Z")

@@ -64,15 +64,22 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 			saved.Rooms, firsts[r.ID] = append(saved.Rooms, r), record
 		}
 	}
-	for i, batch := range backup.Backlog {
-		if err := batch.Validate(); err != nil {
-			problems = append(problems, fmt.Errorf("batch %d of the backup's backlog was not restored: %w", i+1, err))
-		} else {
-			saved.Backlog = append(saved.Backlog, batch)
-		}
-	}
+	saved.Backlog = keepValid(backup.Backlog, "batch", "backlog", &problems)
+	saved.Erasures = keepValid(backup.Erasures, "entry", "erasures", &problems)
+	saved.Archives = keepValid(backup.Archives, "entry", "archives", &problems)
 	saved.Origin = cmp.Or(backup.Origin, store.OriginOfRooms(saved.Rooms))
 	return saved, errors.Join(problems...), nil
+}
+
+func keepValid[T interface{ Validate() error }](items []T, noun, list string, problems *[]error) (valid []T) {
+	for i, item := range items {
+		if err := item.Validate(); err != nil {
+			*problems = append(*problems, fmt.Errorf("%s %d of the backup's %s was not restored: %w", noun, i+1, list, err))
+		} else {
+			valid = append(valid, item)
+		}
+	}
+	return valid
 }
 
 // decodeRooms uses every core, since a year's attendance takes a minute on one.

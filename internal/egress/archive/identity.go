@@ -7,6 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 )
 
 // marker is a file of random text at the top of an archive. It tells one archive from another, and a volume from its empty mount point.
@@ -39,7 +43,37 @@ func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string
 	} else if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%.16x", sha256.Sum256(text)), nil
+	return idOf(text), nil
+}
+
+func idOf(marker []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(marker)) }
+
+// ownMarker is what Identify writes. Any other text is the operator's word that the archive is the right one.
+var ownMarker = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
+// Reconsider takes back a marker that was written on a mount point, because a store that awaited its restore knew of no archive there.
+// Earlier returns the IDs that restored backups name at the location. Call it before Identify, and again until it is settled.
+func Reconsider(a Archive, earlier func() []string) (settled bool, err error) {
+	d, isDirectory := a.(*directory)
+	if !isDirectory {
+		return true, nil
+	}
+	root, err := os.OpenRoot(d.root) // so that a volume which is mounted meanwhile keeps its marker
+	if err != nil {
+		return false, err
+	}
+	defer root.Close()
+	text, err := root.ReadFile(marker)
+	if err != nil {
+		return false, unlessMissing(err)
+	}
+	if _, err := root.Stat(filepath.Clean(Rooms)); !errors.Is(err, fs.ErrNotExist) || !ownMarker.Match(text) {
+		return true, nil
+	}
+	if ids := earlier(); len(ids) == 0 || slices.Contains(ids, idOf(text)) {
+		return len(ids) > 0, nil
+	}
+	return false, unlessMissing(root.Remove(marker))
 }
 
 // RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.

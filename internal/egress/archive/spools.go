@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -135,15 +137,21 @@ func (s *Spools) Identified(id string) error {
 }
 
 // Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
-func (s *Spools) Adopt() error {
+// It also looks in other directories of spools on the same disk. There, only a label shows that files are for this archive.
+func (s *Spools) Adopt(others ...string) (err error) {
 	if err := s.relock(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(filepath.Dir(s.Dir()))
-	for _, entry := range entries {
-		if dir := filepath.Join(filepath.Dir(s.Dir()), entry.Name()); entry.IsDir() && isSpool(dir) {
-			if failed := s.adopt(dir); !errors.Is(failed, fileutil.ErrLocked) {
-				err = errors.Join(err, failed)
+	parents := append([]string{filepath.Dir(s.Dir())}, others...)
+	slices.Sort(parents)
+	for _, parent := range slices.Compact(parents) {
+		entries, unlisted := os.ReadDir(parent)
+		err = errors.Join(err, unlisted)
+		for _, entry := range entries {
+			if dir := filepath.Join(parent, entry.Name()); entry.IsDir() && isSpool(dir) {
+				if failed := s.adopt(dir); !errors.Is(failed, fileutil.ErrLocked) {
+					err = errors.Join(err, failed)
+				}
 			}
 		}
 	}
@@ -176,6 +184,9 @@ func (s *Spools) adopt(dir string) error {
 		return err
 	}
 	defer f.lock.Close()
+	if len(f.files) > 0 && filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label)) {
+		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one", dir, cmp.Or(f.label.Place, "which it does not name"))
+	}
 	if len(f.files) > 0 && !s.label.takes(f.label) {
 		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or remove the file %q there to have them uploaded here", dir, f.label.Place, labelFile)
 	}

@@ -36,6 +36,8 @@ type Service struct {
 	Reread func() (Credentials, error)
 	// Succeed, unless nil, starts another Service for the archive that the relays have come to name. This one then only finishes its work.
 	Succeed func(location string) error
+	// OtherSpools, unless nil, lists more directories in which recorders may have left files for this archive.
+	OtherSpools func() []string
 	// Location is where Archive was opened.
 	Location   string
 	Archive    archive.Archive
@@ -77,7 +79,7 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	s.name, s.ledger, s.record = rand.Text(), newLedger(s.Archive), Record
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
 	s.archives = map[string]string{}
-	id, _ := s.identify(context.Background()) // Run goes on trying, and tells
+	id, _, _ := s.identify(context.Background()) // Run goes on trying, and tells
 	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id}
 	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
 		return "", err
@@ -139,36 +141,45 @@ func (s *Service) farewell(ctx context.Context) {
 	}
 }
 
-func (s *Service) identify(ctx context.Context) (string, error) {
+// identify also says whether the ID is settled: see archive.Reconsider.
+func (s *Service) identify(ctx context.Context) (id string, settled bool, err error) {
+	known := sync.OnceValues(func() (apiclient.ArchiveUse, error) { return s.useArchive(ctx, apiclient.ArchiveUse{}) })
+	settled, _ = archive.Reconsider(s.Archive, func() []string { use, _ := known(); return use.Earlier }) // it is tried again
 	reading, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
-	return archive.Identify(reading, s.Archive, func() (bool, error) {
-		used, err := s.useArchive(ctx, false)
-		return used, unlessOlder(err)
+	id, err = archive.Identify(reading, s.Archive, func() (bool, error) {
+		use, err := known()
+		return use.Used, unlessOlder(err)
 	})
+	return id, settled, err
 }
 
-func (s *Service) useArchive(ctx context.Context, uses bool) (used bool, err error) {
-	err = s.askRelays(func(relay *apiclient.Client) (bool, error) {
-		answer, err := relay.UseArchive(ctx, apiclient.ArchiveUse{Location: s.Location, Used: uses})
-		used = answer.Used
+func (s *Service) useArchive(ctx context.Context, use apiclient.ArchiveUse) (answer apiclient.ArchiveUse, err error) {
+	use.Location = s.Location
+	err = s.askRelays(func(relay *apiclient.Client) (done bool, err error) {
+		answer, err = relay.UseArchive(ctx, use)
 		return err == nil, err
 	})
-	return used, err
+	return answer, err
 }
 
-// keepIdentifying goes on until the spool has the archive's ID, and the cluster knows that the archive is in use.
+// keepIdentifying goes on until the archive's ID is settled, the spool has it, and the cluster knows that the archive is in use.
 func (s *Service) keepIdentifying(ctx context.Context) {
 	ctx, done := context.WithCancel(ctx)
+	noted := map[string]bool{}
 	s.chore(ctx, spoolsEvery, func(ctx context.Context) error {
-		id, err := s.identify(ctx)
-		if err != nil {
+		id, settled, err := s.identify(ctx)
+		if err != nil && len(noted) == 0 {
 			return err
 		}
 		s.spoolsMu.Lock()
-		unlabelled := s.spools.Identified(id)
+		unlabelled := s.spools.Identified(id) // which is empty again if its marker was taken back
 		s.spoolsMu.Unlock()
-		if _, err = s.useArchive(ctx, true); err == nil && unlabelled == nil {
+		if err == nil && !noted[id] {
+			_, err = s.useArchive(ctx, apiclient.ArchiveUse{Used: true, ID: id})
+			noted[id] = err == nil
+		}
+		if settled && err == nil && unlabelled == nil {
 			done()
 		}
 		return errors.Join(unlabelled, unlessOlder(err))
@@ -178,7 +189,11 @@ func (s *Service) keepIdentifying(ctx context.Context) {
 func (s *Service) tendSpools(ctx context.Context) error {
 	s.spoolsMu.Lock()
 	defer s.spoolsMu.Unlock()
-	return errors.Join(s.spools.Adopt(), s.takeStock(ctx))
+	var others []string
+	if s.OtherSpools != nil {
+		others = s.OtherSpools()
+	}
+	return errors.Join(s.spools.Adopt(others...), s.takeStock(ctx))
 }
 
 // takeStock works out the holdings from what is in the spool. It needs spoolsMu held.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Invariant: an erasure takes every entry up to its time, and every member who has not been heard since. It takes nothing else, however late it is applied.
@@ -26,6 +28,8 @@ const (
 	maxLead = time.Second
 	// followEvery a relay looks for erasures that it has missed. One is in the store within storedWithin of its time.
 	followEvery, storedWithin = time.Minute, time.Minute
+	// rereadEvery it goes through them all, since a restore brings earlier ones.
+	rereadEvery = time.Hour
 	// remembersFor outlasts a silent member's connection, and the entries on their way to a partner.
 	remembersFor = 10 * time.Minute
 )
@@ -147,7 +151,7 @@ func purge(ctx context.Context, a archive.Archive, folder string, erased time.Ti
 	return err
 }
 
-// Erase removes a room's reports from every relay and the archive. It does what it can, and fails if any of them, or the store, did not answer.
+// Erase removes a room's reports from every relay, and every archive that one has used. It does what it can, and fails if any of them, or the store, did not answer.
 func (k *Keeper) Erase(ctx context.Context, room string) error {
 	now := k.config.Now().Truncate(time.Millisecond)
 	g, err := k.askEveryRelay(ctx, Request{Room: room})
@@ -164,10 +168,22 @@ func (k *Keeper) Erase(ctx context.Context, room string) error {
 	if g, err = k.askEveryRelay(ctx, Request{Room: room, Erase: at}); err == nil && len(g.missing) > 0 {
 		err = fmt.Errorf("%s did not answer", strings.Join(slices.Sorted(slices.Values(g.missing)), ", "))
 	}
-	if err = errors.Join(err, unnoted, k.eraseIn(ctx, k.config.Archive, room, at)); err != nil {
+	if err = errors.Join(err, unnoted, k.eraseIn(ctx, k.config.Archive, room, at), k.eraseElsewhere(ctx, store.Erasure{Room: room, At: at})); err != nil {
 		return store.UnavailableError(fmt.Sprintf("some of the room's reports may be left: %v", err))
 	}
 	return nil
+}
+
+// eraseElsewhere reaches the archives that this node has yet to get, or that the cluster had before.
+func (k *Keeper) eraseElsewhere(ctx context.Context, e store.Erasure) error {
+	uses, unlisted := k.Erasures.Archives(ctx)
+	uses = slices.DeleteFunc(uses, func(use room.Archive) bool { return !use.Reports })
+	_, err := k.elsewhere.run(ctx, func() (Reply, error) {
+		return Reply{}, archive.EraseElsewhere(ctx, uses, k.config.Location, k.config.Archive, func(_ string, a archive.Archive) error {
+			return eraseUpTo(ctx, a, e.Room, e.At)
+		})
+	})
+	return errors.Join(unlisted, err)
 }
 
 func (k *Keeper) eraseIn(ctx context.Context, place archive.Archive, room string, at time.Time) error {
@@ -219,8 +235,11 @@ func (k *Keeper) passMove(e quality.Entry) (move quality.Entry, ok bool) {
 
 // followErasures applies those that this relay was not asked for, because it had left the cluster, or that it failed in.
 func (k *Keeper) followErasures(ctx context.Context) {
-	var latest time.Time
+	var latest, beganAt time.Time
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		if time.Since(beganAt) >= rereadEvery {
+			latest, beganAt = time.Time{}, time.Now()
+		}
 		err := k.Erasures.EachErasure(ctx, latest.Add(-storedWithin), func(e store.Erasure) error {
 			if now := k.config.Now().Truncate(time.Millisecond); e.At.Sub(now) > storedWithin && k.Cluster.KnowsTime() {
 				// It would void lessons yet to come.
@@ -256,4 +275,27 @@ func (k *Keeper) catchUp(ctx context.Context, e store.Erasure) error {
 		return err
 	}
 	return k.eraseIn(ctx, k.config.Disk, e.Room, e.At)
+}
+
+// catchUpArchive applies the erasures of which the archive has no note, as when it was down, or is a copy from before them.
+func (k *Keeper) catchUpArchive(ctx context.Context) error {
+	if k.config.Archive == nil || time.Since(k.caughtUpAt) < rereadEvery {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
+	defer cancel()
+	var failed error // one room's holds back no other
+	err := k.Erasures.EachErasure(ctx, time.Time{}, func(e store.Erasure) error {
+		failed = cmp.Or(failed, k.change(ctx, k.config.Archive, func(ctx context.Context) error {
+			if noted, err := erasedAt(ctx, k.config.Archive, e.Room); err != nil || noted.After(e.At) || e.At.After(k.config.Now()) {
+				return err
+			}
+			return eraseUpTo(ctx, k.config.Archive, e.Room, e.At)
+		}))
+		return ctx.Err()
+	})
+	if err = cmp.Or(err, failed); err == nil {
+		k.caughtUpAt = time.Now()
+	}
+	return err
 }

@@ -2,12 +2,18 @@ package report
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // eraseAnyhow goes straight to the archive where that holds all, as the command does without the cluster.
@@ -140,4 +146,41 @@ func TestAnErasureByAFastClockVoidsNoLessonToCome(t *testing.T) {
 	if at := must(erasedAt(t.Context(), shared, "physics")); time.Until(at).Abs() > time.Hour {
 		t.Errorf("it counts from %v", at)
 	}
+}
+
+func TestAnErasureReachesAnArchiveThatItsNodeLacksOrFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		location, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
+		shared := must(archive.Open(location))
+		id := must(archive.Identify(t.Context(), shared, func() (bool, error) { return false, nil }))
+		a, b, c := startRelays(t, nil, func(c *Config) {
+			if c.Relay == "a" {
+				c.Archive, c.Location = shared, location
+			}
+		})
+		a.Erasures.(*erasureList).archives = []room.Archive{{Location: location, ID: id, Reports: true}, {Location: filepath.Join(away, "of-a-recorder")}}
+		a.teach(time.Minute)
+		if time.Sleep(time.Minute); countParts(shared) == 0 {
+			t.Fatal("there is nothing to erase")
+		}
+		must(0, errors.Join(os.Rename(location, away), os.Mkdir(location, 0o700)))
+		if b.Erase(t.Context(), "maths") == nil {
+			t.Error("an erasure passed while the archive was not mounted")
+		}
+		must(0, errors.Join(os.Remove(location), os.Rename(away, location), b.Erase(t.Context(), "maths")))
+		expectNothing(t, a, b, c)
+	})
+}
+
+func TestARestoredErasureIsAppliedThoughALaterOneCameFirst(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(time.Minute)
+		restored := store.Erasure{Room: "maths", At: time.Now()}
+		time.Sleep(10 * time.Minute)
+		must(0, c.Erase(t.Context(), "physics"))
+		time.Sleep(2 * followEvery)
+		must(0, c.Erasures.NoteErasure(t.Context(), restored))
+		time.Sleep(rereadEvery)
+		expectNothing(t, a, b, c)
+	})
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Relay string
 	// Archive is the cluster's, and Disk this node's own. Either may be nil.
 	Archive, Disk archive.Archive
+	// Location is Archive's.
+	Location string
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -61,8 +63,9 @@ type Cluster interface {
 	ProvenTime(span time.Duration) time.Time
 }
 
-// Erasures is the store's list of them.
+// Erasures is the store's list of them, and of the archives that they must reach.
 type Erasures interface {
+	Archives(ctx context.Context) ([]room.Archive, error)
 	NoteErasure(ctx context.Context, e store.Erasure) error
 	EachErasure(ctx context.Context, from time.Time, visit func(store.Erasure) error) error
 	RedateErasure(ctx context.Context, e store.Erasure, at time.Time) error
@@ -86,11 +89,12 @@ type Keeper struct {
 	partner             partner          // for copy alone
 	daySizes            map[string]int64 // for sweep alone
 	notesSweptAt        time.Time        // for sweep alone
+	caughtUpAt          time.Time        // the archive, with the erasures; for sweep alone
 	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
 	diskUsed            atomic.Int64
 	measured            atomic.Bool // diskUsed includes what earlier processes wrote
 	toArchive, toDisk   lanes
-	expiring            turns
+	expiring, elsewhere turns
 	stopping, emptied   atomic.Bool
 
 	mu       sync.Mutex
@@ -117,6 +121,7 @@ func NewKeeper(config Config) *Keeper {
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
 		eachRefused: perkey.NewLimiter[refused](time.Second, 100), moves: map[memberOf]quality.Entry{},
 		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
+		elsewhere: make(turns, maxUses),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func must[T any](value T, err error) T {
@@ -53,8 +54,13 @@ type relay struct {
 
 // erasureList stands in for the store.
 type erasureList struct {
-	mu  sync.Mutex
-	all []store.Erasure
+	mu       sync.Mutex
+	all      []store.Erasure
+	archives []room.Archive
+}
+
+func (l *erasureList) Archives(context.Context) ([]room.Archive, error) {
+	return slices.Clone(l.archives), nil
 }
 
 func (l *erasureList) NoteErasure(_ context.Context, e store.Erasure) error {

@@ -28,7 +28,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx), k.expireNotes(ctx))
 	}
 	if k.Cluster.KnowsTime() && k.Cluster.Sweeps(ctx) {
-		err = errors.Join(err, k.Erasures.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
+		err = errors.Join(err, k.catchUpArchive(ctx), k.Erasures.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
 	}
 	if err != nil && ctx.Err() == nil {
 		k.config.Log.Warn("reports will be expired or archived later", "error", err)

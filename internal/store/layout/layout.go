@@ -21,9 +21,9 @@ const (
 	// Attendance holds the lessons before a room's last, and Backlog the events that no room's owner will deliver.
 	Attendance = root + "attendance/" // + room + "/" + page
 	Backlog    = root + "backlog/"    // + first event's number + "/" + outbox
-	// Takes holds the ends of recordings that have yet to be announced, and Archives the archives in use.
+	// Takes holds the ends of recordings that have yet to be announced, and Archives the archives that have been used.
 	Takes    = root + "takes/"    // + start + "/" + room
-	Archives = root + "archives/" // + hash
+	Archives = root + "archives/" // + hash + "/" + use
 	// Erasures holds those of reports, for as long as a relay that was away may have one.
 	Erasures = root + "erasures/" // + time + "/" + room
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.

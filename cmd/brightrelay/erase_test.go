@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+type noReports struct{ api.Reports }
+
+func (noReports) Erase(context.Context, string) error { return nil }
+
+func TestEraseReachesEveryArchiveThatWasUsedOrFails(t *testing.T) {
+	captureOutput(t)
+	s, ctx := emptyStore(t, compat.Newest), t.Context()
+	former, moved, gone, present := t.TempDir(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "present")
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: present, Reports: noReports{}}))
+	defer node.Close()
+	flags := admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
+	for _, location := range []string{former, moved, gone} {
+		a, err := archive.Open(location)
+		must(t, err)
+		id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
+		_, unnoted := ask(&flags, func(ctx context.Context, c *api.Client) (apiclient.ArchiveUse, error) {
+			return c.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true, ID: id})
+		})
+		must(t, errors.Join(err, unnoted, a.Create(ctx, "rooms/a/1", nil)))
+	}
+	must(t, errors.Join(os.Rename(moved, present), os.RemoveAll(gone), os.Mkdir(gone, 0o700)))
+	if (&eraseRecordings{Admin: flags, Room: "a"}).Run() == nil {
+		t.Error("it passed while an archive was not mounted")
+	}
+	for _, location := range []string{former, present} {
+		if _, err := os.Stat(filepath.Join(location, "rooms/a/1")); err == nil {
+			t.Errorf("the file in %s is left", location)
+		}
+	}
+	must(t, (&forgetArchive{Admin: flags, Place: gone}).Run())
+	must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run())
+	if (&forgetArchive{Admin: flags, Place: present}).Run() == nil || (&forgetArchive{Admin: flags, Place: former + "x"}).Run() == nil {
+		t.Error("the present archive, or a misspelt one, was forgotten")
+	}
+}
+
+func (noRelays) ClaimUnrecorded(string, int) ([]room.Room, []string) { return nil, nil }
+
+func (noRelays) ProvenTime(time.Duration) time.Time { return time.Now() }
+
+func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
+	s, rebuilt := emptyStore(t, compat.Newest), emptyCluster(t, compat.Newest)
+	var erasures []store.Erasure
+	for i := range 2*api.MaxRestoreRooms + 1 {
+		erasures = append(erasures, store.Erasure{Room: fmt.Sprint("r", i), At: time.Now().Add(-time.Hour)})
+	}
+	patiently(t, func() (int, error) {
+		return 0, errors.Join(s.NoteErasures(t.Context(), erasures), s.NoteArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
+	})
+	file := filepath.Join(t.TempDir(), "rooms.json")
+	must(t, (&backupCommand{Admin: serveAPI(t, s), File: outputFile(file)}).Run())
+	must(t, (&restoreCommand{Admin: rebuilt, File: file, EarlierNodesStopped: true}).Run())
+	got := backupBy(t, backupCommand{Admin: rebuilt})
+	if len(got.Erasures) != len(erasures) || len(got.Archives) != 1 || got.Archives[0] != (room.Archive{Location: "/a", ID: "1", Reports: true, Restored: true}) {
+		t.Errorf("it has %d erasures, and the archives %+v", len(got.Erasures), got.Archives)
+	}
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func (s *server) useArchive(r *http.Request) (any, error) {
+	use, err := readBody[apiclient.ArchiveUse](r, maxBody)
+	if err := cmp.Or(err, checkLocation(use.Location)); err != nil {
+		return nil, err
+	}
+	if !use.Used {
+		use.Used, use.Earlier, err = s.Store.KnowsArchive(r.Context(), use.Location)
+		return use, err
+	}
+	noted := room.Archive{Location: use.Location, ID: r.URL.Query().Get("id")}
+	if noted.Validate() != nil {
+		return nil, invalid("id", "must be up to 64 hexadecimal digits")
+	}
+	return use, s.Store.NoteArchives(r.Context(), noted)
+}
+
+func (s *server) listArchives(r *http.Request) (any, error) {
+	uses, err := s.Store.Archives(r.Context())
+	return apiclient.ArchiveList{Archives: append([]room.Archive{}, uses...)}, err
+}
+
+func (s *server) forgetArchive(r *http.Request) (any, error) {
+	location := r.URL.Query().Get("location")
+	if err := checkLocation(location); err != nil {
+		return nil, err
+	}
+	if location == s.Archive {
+		return nil, invalid("location", "is this node's archive")
+	}
+	return nil, s.Store.ForgetArchive(r.Context(), location)
+}
+
+// restoreArchives stores those of another store's backup, and its erasures.
+func (s *server) restoreArchives(ctx context.Context, page BackupPage) error {
+	for i := range page.Archives {
+		page.Archives[i].Restored = true
+	}
+	if err := s.Store.NoteArchives(ctx, page.Archives...); err != nil {
+		return err
+	}
+	return s.Store.NoteErasures(ctx, page.Erasures)
+}

@@ -1,0 +1,45 @@
+package room
+
+import (
+	"errors"
+	"regexp"
+	"time"
+)
+
+// Erasure says that a room's reports up to a time must go. It is kept for the relays that were away.
+type Erasure struct {
+	Room string    `json:"room"`
+	At   time.Time `json:"at"`
+}
+
+// Validate is for one from a backup.
+func (e Erasure) Validate() error {
+	if e.Room == "" || e.At.UnixMilli() <= 0 {
+		return errors.New("it needs a room and a time")
+	}
+	return nil
+}
+
+// MaxLocation bounds an archive's, in bytes.
+const MaxLocation = 4096
+
+// Archive is one use of a location, which may therefore have any room's files.
+type Archive struct {
+	Location string `json:"location"`
+	// ID is that of the marker that was there, if it is known.
+	ID string `json:"id,omitempty"`
+	// Reports says that the user was a node.
+	Reports bool `json:"reports,omitempty"`
+	// Restored says that the use was known to an earlier store.
+	Restored bool `json:"restored,omitempty"`
+}
+
+var archiveID = regexp.MustCompile(`^[0-9a-f]{0,64}$`)
+
+// Validate is for one from a backup or a recorder.
+func (a Archive) Validate() error {
+	if a.Location == "" || len(a.Location) > MaxLocation || !archiveID.MatchString(a.ID) {
+		return errors.New("it needs a location, and any ID must be hexadecimal")
+	}
+	return nil
+}
