@@ -97,6 +97,7 @@ func (c *claim) withdraw(now time.Duration, sub *subscription) {
 	}
 	c.setView(now, view, c.adaptive)
 	sub.setRole(now, withdrawn)
+	sub.leftAfter = sub.index.lastSent
 }
 
 func (c *claim) end() {

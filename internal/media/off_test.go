@@ -123,3 +123,25 @@ func TestATrackThatIsOffSendsNoPacketOfTheRelaysOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewersReturnToATrackThatIsOffCostsItsPublisherNothing(t *testing.T) {
+	for seed, published := range plainTracks(videoSSRC) {
+		v := newViewedStream(t, published, uint64(seed))
+		v.view(track.Large)
+		v.play(400 * ms)
+		v.viewer.Withdraw(v.now, v.ssrc)
+		v.play(hastyCycle * 2 / 5)
+		v.publisher.SetOff(v.now, track.Sources)
+		v.view(track.Large)
+		for end := v.now + time.Second; v.now < end; v.now += TickInterval {
+			v.room.Tick(v.now)
+		}
+		if v.publisher.config.Output.(*recorder).desynced {
+			t.Errorf("the publisher must reconnect, though it sent nothing while its %s was off", v.id)
+		}
+		v.publisher.SetOff(v.now, nil)
+		if got := v.play(time.Second); got < 500 || v.link.desynced {
+			t.Errorf("the %s came back with %d packets, desynced %v", v.id, got, v.link.desynced)
+		}
+	}
+}

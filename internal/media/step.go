@@ -52,7 +52,7 @@ func (sub *subscription) keepInStep(now time.Duration) {
 	}
 	packets := &sub.stream.packets
 	if sub.stream.off {
-		if sub.index.started() && packets.End()-sub.index.lastSent > longestOffRun {
+		if sub.index.lastSent > sub.leftAfter && packets.End()-sub.index.lastSent > longestOffRun {
 			sub.stream.up.peer.desync()
 		}
 		return

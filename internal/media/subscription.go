@@ -44,13 +44,15 @@ type subscription struct {
 	// decoded is about the last number that the subscriber's decoder has had, or zero.
 	decoded, refreshFrom int64
 	behindAt             time.Duration // when a costly frame was last late
-
+	// leftAfter is the last number sent before the subscriber was withdrawn, or served elsewhere. The gap after it is not the publisher's doing.
+	leftAfter int64
 }
 
 func (c *claim) newSubscription(s *stream) *subscription {
 	d := c.down
 	earlier := d.peer.config.Numbering.viewed[s.ssrc]
 	sub := &subscription{down: d, stream: s, claim: c, viewer: s.requests.NewViewer(), index: earlier.index, decoded: earlier.decoded}
+	sub.leftAfter = sub.index.lastSent
 	sub.repair = d.repair.NewTrack(repair.Stream{
 		Packets: &s.packets, Keyframes: &s.keyframes, Video: s.video, Small: s.small, Screen: s.isScreen(), Numbered: d.numbers(sub),
 	}, sub)

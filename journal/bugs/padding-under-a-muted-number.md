@@ -16,6 +16,7 @@ The difference is room for the largest jump that a publisher may make.
 | Reconnecting the viewers when the track returns | One member could cost all the others their connections. |
 | Padding on the RTX stream | It has its own rollover count, and audio has none. |
 
-**Cost:** a client that sends while muted, against the protocol, reconnects after seven minutes of audio or two of video. It does so once in a mute, since no viewer has started on its new stream. The SDK sends nothing while muted.
+**Cost:** a client that sends while muted, against the protocol, reconnects after seven minutes of audio or two of video. It does so once in a mute, since no viewer has started on its new stream. The SDK sends nothing while muted, except in Firefox on a page that forbids its worker. That sent five packets a second, which would take about 70 minutes.
+The first form of the rule [blamed publishers who had sent nothing](returning-viewer-reconnects-publisher.md).
 
 **Test:** `TestATrackThatIsOffSendsNoPacketOfTheRelaysOwn` and `TestAMutedMicrophoneIsNotForwardedAndCostsNoListenerItsConnection` in `internal/media`. They replace two tests that required or allowed the padding.
