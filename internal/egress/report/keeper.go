@@ -104,6 +104,7 @@ type Keeper struct {
 	holder   string                     // the process that took the last Copy
 	uncopied bool                       // some entries were too many to wait in unsent
 	unshared []*part                    // sealed ones that no other relay has
+	heard    map[string]time.Time       // when each other process last sent a Copy, if that was within silentFor
 	erased   map[string]time.Time       // the recent erasures, by room
 	moves    map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
 }
@@ -121,7 +122,7 @@ func NewKeeper(config Config) *Keeper {
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
 		eachRefused: perkey.NewLimiter[refused](time.Second, 100), moves: map[memberOf]quality.Entry{},
 		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
-		elsewhere: make(turns, maxUses),
+		elsewhere: make(turns, maxUses), heard: map[string]time.Time{},
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	copyEvery, copyWithin = time.Second, 2 * time.Second
 	// A relay looks for a better partner this often, and sooner while it has none.
 	reviewEvery, searchEvery = 30 * time.Second, 2 * time.Second
+	// A partner writes what it has of a relay that has sent nothing for silentFor, since its memory may hold the only copy.
+	silentFor = 5 * time.Second
 	// maxUnsent is 20 s of a full relay's entries.
 	maxUnsent = 20_000
 )
@@ -74,11 +76,11 @@ func (k *Keeper) copy(ctx context.Context) {
 		}
 	}
 	k.mu.Lock()
-	unsent := k.unsent
+	unsent, relies := k.unsent, k.reliesOnPartner()
 	k.unsent = Copy{}
 	k.mu.Unlock()
 	if k.partner.name != "" {
-		if len(unsent.Entries)+len(unsent.Archived) == 0 || k.send(ctx, k.partner.name, unsent) == nil {
+		if len(unsent.Entries)+len(unsent.Archived) == 0 && !relies || k.send(ctx, k.partner.name, unsent) == nil {
 			return
 		}
 		k.partner = partner{}
@@ -88,6 +90,16 @@ func (k *Keeper) copy(ctx context.Context) {
 	entries := slices.Concat(unsent.Entries, k.unsent.Entries)
 	k.unsent.Entries = entries[max(0, len(entries)-maxUnsent/2):] // for the next partner
 	k.uncopied = k.uncopied || len(entries) > maxUnsent/2
+}
+
+// reliesOnPartner reports whether any of this relay's entries is unwritten. Even an empty Copy then shows each that the other lives. It needs mu held.
+func (k *Keeper) reliesOnPartner() bool {
+	for from := range k.open {
+		if from.process == k.process {
+			return true
+		}
+	}
+	return slices.ContainsFunc(k.sealed, func(p *part) bool { return p.Relay == k.config.Relay && !k.isOld(p) })
 }
 
 // noteHolder takes the process that gets this relay's copies now, if any. What that lacks is sealed, and so goes to the archive or to two disks at once.
@@ -159,6 +171,7 @@ func (k *Keeper) hold(data []byte) error {
 	if k.stopping.Load() {
 		return errors.New("this node is stopping")
 	}
+	k.heard[c.Process] = time.Now()
 	for _, e := range c.Entries {
 		if e.Sample != nil || e.Event != nil { // a later release may have other kinds
 			k.add(source{e.Room, c.Relay, c.Process}, e)

@@ -246,3 +246,24 @@ func TestALostDisksReportsAreCopiedWhileAnotherRelayKeepsRestarting(t *testing.T
 		}
 	})
 }
+
+func TestAReportOutlastsTwoCrashesSoonAfterItsLesson(t *testing.T) {
+	for _, relayFirst := range []bool{true, false} {
+		for _, shared := range []archive.Archive{nil, directory(t)} {
+			synctest.Test(t, func(t *testing.T) {
+				a, b, c := startRelays(t, shared, nil)
+				time.Sleep(copyEvery / 2)
+				if a.teach(40 * time.Second); !relayFirst {
+					a, b = b, a
+				}
+				time.Sleep(copyEvery)
+				for _, r := range []*relay{a, b} {
+					r.kill()
+					r.restart(t)
+					time.Sleep(9 * time.Second)
+				}
+				expectSeconds(t, c.latest(), 40)
+			})
+		}
+	}
+}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,9 @@ func (k *Keeper) isDue(p *part) bool {
 func (k *Keeper) seal(due func(*part) bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	maps.DeleteFunc(k.heard, func(_ string, at time.Time) bool { return time.Since(at) > silentFor })
 	for key, p := range k.open {
-		if due(p) {
+		if due(p) || key.process != k.process && k.heard[key.process].IsZero() {
 			delete(k.open, key)
 			k.sealed = append(k.sealed, p)
 		}
