@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -135,4 +136,31 @@ func TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn(t *testing.T) {
 			t.Errorf("%s: want %v", name, test.want)
 		}
 	}
+}
+
+func TestARestartedRelayStillWaitsForADeadRecordersSpool(t *testing.T) {
+	t.Parallel()
+	n := harnesstest.Start(t, 1, "--shards", "1").Nodes[0]
+	eventually(t, "report the spool", func(ctx context.Context) error {
+		return n.API().ReportHoldings(ctx, "dead", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "maths", Unstored: true}}})
+	})
+	announces := func() bool {
+		var got apiclient.Announcement
+		eventually(t, "get an answer", func(ctx context.Context) (err error) {
+			got, err = n.API().AnnounceRecording(ctx, "maths", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})
+			return err
+		})
+		return got.Announced
+	}
+	if announces() {
+		t.Fatal("it did not wait even before its restart")
+	}
+	n.Kill()
+	must(0, n.Restart(harness.KeptDisk))
+	forgot := announces()
+	knownbug.Expect(t, "restart-forgets-a-dead-recorders-spool", func(t testing.TB) {
+		if forgot {
+			t.Error("it has forgotten the spool")
+		}
+	})
 }

@@ -17,3 +17,4 @@ which all was synced. Salvage reads on past the bad length.
 
 **What failed.** Any whole record after the end is no proof, since a power loss can keep a later sector and lose an earlier one. A zeroed sector within the last
 two writes, and a length that becomes zero at the very end of a sector there, can look exactly like that, so they pass as a tear.
+A salvage then lacks those writes and exits 0. That would explain [one that a model tester saw](../testers-of-2ed203ca-operator.md), which was not reproduced.
