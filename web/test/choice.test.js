@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -166,7 +165,7 @@ test("a person's choice", async (t) => {
   await closeWithoutErrors([tutor, student]);
 });
 
-test("with the control channel too, a mute stops the media and an unmute passes dead sockets", knownBug("checks-not-proven-steady"), async (t) => {
+test("with the control channel too, a mute stops the media and an unmute passes dead sockets", async (t) => {
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const { members } = await cluster.room({}, {});
   const tabs = await Promise.all(browsers.map((browser, i) => Tab.join(browser, cluster.info.api, members[i], [watchDevices, watchCanvases, meddleWithSockets])));

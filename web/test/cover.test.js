@@ -68,9 +68,9 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       super.addEventListener("message", ({ data }) => JSON.parse(data).people?.[0].small_offset && (alignedBy = lesson.relay));
     }
 
-    /** Chromium is never told the offset, as behind a stalled socket, or it is told one that is out by `skewMs`. So it must go by the frames' own times. @param {any[]} args */
+    /** The offset is out by `skewMs`. With none, Chromium is never told it, as behind a stalled socket, and must go by the frames' own times. @param {any[]} args */
     addEventListener(...[type, listener, options]) {
-      const hide = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" && "MediaStreamTrackGenerator" in window ? skewMs && value + 90 * skewMs : value);
+      const hide = (/** @type {string} */ key, /** @type {any} */ value) => (key === "small_offset" && (skewMs || "MediaStreamTrackGenerator" in window) ? skewMs && value + 90 * skewMs : value);
       const heed = (/** @type {any} */ event) => listener(type === "message" ? { data: JSON.stringify(JSON.parse(event.data, hide)) } : event);
       super.addEventListener(type, heed, options);
     }
@@ -156,6 +156,8 @@ async function join({ urls, token, epoch, camera = false, hint = "detail", rows 
       relay: () => lesson.relay,
       /** The frames since the last call. */
       shown: () => shown.splice(0),
+      /** Notes what is on screen from now on, for a browser that cannot read a track's frames. */
+      poll: () => void setInterval(() => shown.push({ captured: captureTime(video()), lines: video().videoHeight, width: video().videoWidth }), 30),
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
       /** The track in play gets no buffer, whatever the SDK asks for. */
@@ -513,7 +515,7 @@ test("loss and tiles", async (t) => {
     await closeWithoutErrors([tutor, student]);
   });
 
-  await t.test("with the control channel, or with an offset that is far out, a cover does not step back", knownBug("checks-not-proven-steady"), async () => {
+  await t.test("with the control channel, or with an offset that is far out, a cover does not step back", async () => {
     for (const options of [{ channel: true }, { skewMs: 250 }, { skewMs: -350 }]) {
       const { members } = await cluster.room({}, { link: lossy });
       const [tutor, student] = [await enter(chrome, members[0], { camera: true, channel: true }), await enter(chrome, members[1], options)];
@@ -524,6 +526,24 @@ test("loss and tiles", async (t) => {
         await showsLines(student, shown, lines);
       }
       assert.deepEqual(stepsBack(shown), [], JSON.stringify(options));
+      await closeWithoutErrors([tutor, student]);
+    }
+  });
+
+  await t.test("nor does Firefox's, which has no capture times to go by", knownBug("checks-not-proven-steady"), async (t) => {
+    const fox = await browserFor(t, firefox());
+    for (const skewMs of [600, -600]) {
+      const { members } = await cluster.room({}, { link: lossy });
+      const [tutor, student] = [await enter(chrome, members[0], { camera: true }, CORES.VP8), await enter(fox, members[1], { skewMs })];
+      await Promise.all([becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
+      await becomes(student, "moving", LARGE);
+      await call(student, "poll");
+      for (const fault of ["stall", "none"]) {
+        await call(tutor, "fault", fault);
+        await sleep(2 * STALL_MS);
+        await until("a picture from after the change", () => call(student, "ageMs"), (ms) => ms >= 0 && ms < 2 * STALL_MS);
+      }
+      assert.deepEqual(stepsBack(await call(student, "shown")), [], `with the offset ${skewMs} ms out`);
       await closeWithoutErrors([tutor, student]);
     }
   });

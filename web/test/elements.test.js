@@ -202,7 +202,7 @@ test("elements in Chromium", async (t) => {
   await closeWithoutErrors(tabs);
 });
 
-test("with the control channel too, the last picture stays through a move", knownBug("checks-not-proven-steady"), async (t) => {
+test("with the control channel too, the last picture stays through a move", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { id, members } = await cluster.room({}, {});
   const tabs = [await Tab.open(browser, `${cluster.info.api}/operator`), await Tab.open(browser, `${cluster.info.api}/operator`)];

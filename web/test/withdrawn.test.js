@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { breakSockets, meddleWithSockets, withoutChannel } from "./lib/sockets.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -148,7 +147,7 @@ test("withdrawn pictures, in Firefox, which keeps a receiver's last one", async 
   });
   await closeWithoutErrors(tabs);
 
-  await t.test("with the control channel too, a picture goes and does not come back", knownBug("checks-not-proven-steady"), async () => {
+  await t.test("with the control channel too, a picture goes and does not come back", async () => {
     const room = await cluster.room({}, {});
     const [watcher, sender] = [await Tab.open(fox, cluster.info.api), await Tab.open(chrome, cluster.info.api)];
     for (const [i, { urls, token }] of room.members.entries()) await [watcher, sender][i].page.evaluate(join, { urls, token });
