@@ -124,8 +124,8 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	}
 }
 
-func (c faultCase) play(t *testing.T) {
-	result := play(t, parse(t, thinMedia+fmt.Sprintf(`
+func (c faultCase) scenario(t *testing.T) *scenario.Scenario {
+	return parse(t, thinMedia+fmt.Sprintf(`
 name: fault
 relays: 3
 warmup: 1s
@@ -136,7 +136,11 @@ events:
   - {at: 0s, set_budget: trios, to: {ratio: 0.1, burst_bytes: 4000}}
   - {at: 0s, remove_member: trios, share: 0.1}
   - {at: 200ms, %s}
-`, c.event)), Options{Cold: c.cold})
+`, c.event))
+}
+
+func (c faultCase) play(t *testing.T) {
+	result := play(t, c.scenario(t), Options{Cold: c.cold})
 	r := result.Report
 	if c.cold {
 		expectLateColdResumes(t, result)

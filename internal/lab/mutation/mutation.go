@@ -2,6 +2,7 @@
 package mutation
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -13,16 +14,16 @@ import (
 	"github.com/goccy/go-yaml"
 )
 
-// takeOut shows that each test can fail. It is off since it takes minutes. Set it after a change to a listed mechanism: journal/switches.md.
-var takeOut = flag.Bool("take-out", false, "compile the code without each mechanism, and check that its test fails")
+// TakeOut shows that each test can fail. It is off since it takes minutes. Set it after a change to a listed mechanism: journal/switches.md.
+var TakeOut = flag.Bool("take-out", false, "compile the code without each mechanism, and check that its test fails")
 
-// edit replaces a text that its file has once.
-type edit struct{ File, Text, With string }
+// Edit replaces a text that its file has once.
+type Edit struct{ File, Text, With string }
 
 type mechanism struct {
 	Name, Package, Test string
-	Edit                edit   `yaml:",inline"`
-	Also                []edit // for a rule that is enforced in several places
+	Edit                Edit   `yaml:",inline"`
+	Also                []Edit // for a rule that is enforced in several places
 }
 
 // Check tests each mechanism in a YAML list. Without -take-out, it checks only that the list still matches the code.
@@ -34,8 +35,8 @@ func Check(t *testing.T, list string) {
 	for _, m := range mechanisms {
 		t.Run(m.Name, func(t *testing.T) {
 			t.Parallel()
-			overlay := overlayOf(t, append(m.Also, m.Edit))
-			if !*takeOut {
+			overlay := Overlay(t, append(m.Also, m.Edit))
+			if !*TakeOut {
 				return
 			}
 			printed, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay, "-run", m.Test, "github.com/brightbay/brightrelay/"+m.Package).CombinedOutput()
@@ -46,18 +47,18 @@ func Check(t *testing.T, list string) {
 	}
 }
 
-// overlayOf returns a file for the go command's -overlay.
-func overlayOf(t *testing.T, edits []edit) string {
+// Overlay returns a file for the go command's -overlay.
+func Overlay(t *testing.T, edits []Edit) string {
 	t.Helper()
 	replace := map[string]string{}
 	for _, e := range edits {
-		source, err := os.ReadFile(e.File)
+		original, err := filepath.Abs(e.File)
+		must(t, err)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
 		must(t, err)
 		if n := strings.Count(string(source), e.Text); n != 1 {
 			t.Fatalf("%s has %q %d times", e.File, e.Text, n)
 		}
-		original, err := filepath.Abs(e.File)
-		must(t, err)
 		replace[original] = filepath.Join(t.TempDir(), "changed.go")
 		must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.Text, e.With, 1)), 0o600))
 	}
