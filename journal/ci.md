@@ -86,7 +86,11 @@ Repeating one test with its inputs kept, on half its usual cores, found more tha
 | `TestEveryLinkOfTheManualLeadsSomewhere` | In a linked work tree `.git` is a file, and skipping it skipped the whole tree. | It skips only directories. |
 | `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` | Not found. Once, on four overloaded cores, the standby did not count four refusals in 45 s. Then 22 runs passed, up to 14 at a time. | None. The last try's timeout hid the counts, so `eventually` now also prints the error before it. |
 | `TestARoomChangesHandsOnlyThroughTheStore` | With about 60 nodes on four cores, it was once so slow that the relay ended a session for having no media. The tests' sockets never have any. | None. |
-| `TestARelayThatCannotCarryLessonsSaysSoAndTakesNone` | Under such load, a join was once refused as `full`, probably because the relays were starved. | None. |
+| `TestARelayThatCannotCarryLessonsSaysSoAndTakesNone` | A join is refused as `full`. A trace showed all three relays starved, at least two for over 10 s, with 2 to 4 of over 200 streams reserved. That is [the intended answer](bugs/stall-refuses-lessons.md) to lasting starvation. | None. |
+| `TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended` | With six copies under the race detector on four shared cores, joins miss their 10 s. The standby that was traced had neither heeded nor ignored a complaint by then. Why the proof is so slow was not found. | None. [Not waiting for the owner to shed](bugs/waits-for-an-empty-relay-to-shed.md) did not help. Nor did asking peers that are only unheard, which was undone. |
+| `client/moves_test.go` | With 75 nodes on four cores, stores had no quorum for a minute, and others missed the 3 s of a resume. That load is too great to show a cause. | None. |
+
+With that many nodes on one loopback device, the kernel also refused the deadline filter of further ones.
 
 ## A run that failed with no record
 
