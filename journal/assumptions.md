@@ -14,7 +14,7 @@ A bug that cannot be fixed belongs in the promise, with a test of how far the ha
 
 - **The twins.** A call that a proxy or a kernel held, and a new call with the same text. The order is linearizable, since a call with no answer never ends.
 - **Rejected.** Requiring a deadline, a nonce or `If-Match` closes it, and breaks every documented `curl`. An idempotency key does not help, since the held call is the first copy.
-- **The bound.** A deadline rules it out. Without one it [lifts a recent restriction only if it is repeated](bugs/held-call-without-deadline.md), and revives no token.
+- **The bound.** A deadline rules it out. Without one it [undoes a recent removal only if it is repeated](bugs/held-call-without-deadline.md), and revives no token.
 - **Tests.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline` and `TestAHeldCallWithNoDeadlineIsRefusedAndItsRepeatRevivesNoToken` in `internal/control/api`.
 
 ## A store that is copied, or a store of one on an old disk

@@ -152,7 +152,7 @@ func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
 	} {
 		r.expect(c[0], c[1], http.StatusOK)
 		wantCode(t, c[1], mute(tutor, "pupil"), CodeForbidden)
-		r.repeated(c[0], c[2])
+		r.expect(c[0], c[2], http.StatusOK)
 	}
 	must(t, tutor.RemoveMember(ctx, "a", "pupil"))
 	must(t, r.RemoveMember(ctx, "a", "tutor"))

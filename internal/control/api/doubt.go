@@ -8,38 +8,26 @@ import (
 
 // A call with no deadline may have been held anywhere, for any time. Only a caller who is still there repeats a refused call.
 //
-// Invariant: such a call lifts a recent restriction only as the repeat of one that was refused after that was made.
+// Invariant: such a call adds someone who was lately removed only if one that would have has been refused since.
 
-const (
-	// doubtFor is how long the refusal is held back. Tries that were held together arrive within it, and so are no repeats.
-	doubtFor = 2 * room.MaxSkew
-	// repeatWithin leaves a person time to run a command again.
-	repeatWithin = time.Minute
-)
+// doubtFor is how long the refusal is held back. Tries that were held together arrive within it, and so are no repeats.
+const doubtFor = 2 * room.MaxSkew
 
-var errMayPrecedeRestriction = &Error{
+var errMayBeHeld = &Error{
 	Code:    CodeUnavailable,
-	Message: "the call may have been sent before a removal, mute or other restriction that it would lift" + repeatIt,
+	Message: "the call adds a member who was removed in the last hour, and may have been sent before that" + repeatIt,
 }
 
 // isDoubted reports whether a change would break the invariant, and notes its refusal in the room.
-func (c *call) isDoubted(record *room.Room, edited room.Room, now time.Time) bool {
+func (c *call) isDoubted(record *room.Room, edited room.Room, now time.Time) (doubted bool) {
 	if c.hasDeadline {
 		return false
 	}
-	var restricted room.Millis
-	for _, id := range room.Restrictions(edited, *record) {
-		restricted = max(restricted, record.RestrictedAt(id, now))
+	sent := c.noted(now).Sent
+	for _, id := range room.Dropped(edited, *record) {
+		if first, ok := record.DoubtReturn(id, sent); ok && sent.Sub(first) < doubtFor-room.MaxSkew {
+			doubted = true
+		}
 	}
-	this := room.Call{ID: digest(c.id, restricted.Time().String()), Part: c.part, Sent: c.noted(now).Sent, Refused: true}
-	earlier, known := record.Calls.Find(this.ID)
-	switch since := this.Sent.Sub(earlier.Sent); {
-	case restricted == 0:
-		return false
-	case !known || since.Abs() > repeatWithin:
-		record.Calls.Note(this, now)
-	case since >= doubtFor-room.MaxSkew:
-		return false
-	}
-	return true
+	return doubted
 }

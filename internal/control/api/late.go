@@ -129,7 +129,7 @@ func (s *server) upsert(r *http.Request, edit store.Change, adds ...MemberChange
 		stored, err = s.storeCall(ctx, r, edit, adds)
 		return err
 	})
-	if errors.Is(err, errMayPrecedeRestriction) {
+	if errors.Is(err, errMayBeHeld) {
 		wait.Sleep(r.Context(), doubtFor)
 	}
 	return stored, err
@@ -149,7 +149,7 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			refusal = edit(&edited)
 			late := c.refuseIfLate(*record, now, adds)
 			if refusal == nil && c.isDoubted(record, edited, now) { // first, so that one repeat answers both
-				refusal = errMayPrecedeRestriction
+				refusal = errMayBeHeld
 				return nil
 			} else if late != nil {
 				refusal = late

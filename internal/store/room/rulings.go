@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,14 +14,13 @@ const (
 	keepRulingsFor = time.Hour
 	// maxRulings keeps the record small. The oldest is forgotten first.
 	maxRulings = 4 * MaxMembers
-	// wholeRoom stands for the Rules. It is no member's ID.
-	wholeRoom = "*"
 )
 
 // Ruling is what was lately decided about a member. A call that may be older must not undo it.
 type Ruling struct {
-	// Restricted is when they were last removed, muted or sent to wait.
-	Restricted Millis `json:"restricted,omitempty"`
+	// Gone is when they were last removed, by any path. Doubted is when a call to add them was first refused since.
+	Gone    Millis `json:"gone,omitempty"`
+	Doubted Millis `json:"doubted,omitempty"`
 	// Alone is when a call on their own path last removed them, or changed a permission. The rest says which those have changed.
 	Alone   Millis          `json:"alone,omitempty"`
 	Sources track.SourceSet `json:"sources,omitempty"`
@@ -30,18 +30,14 @@ type Ruling struct {
 	ByTutor bool `json:"by_tutor,omitempty"`
 }
 
-func (r Ruling) last() Millis { return max(r.Restricted, r.Alone) }
+func (r Ruling) last() Millis { return max(r.Gone, r.Alone) }
 
-// Restrictions lists whom a change restricts. With the rooms swapped, it lists whom it frees.
-func Restrictions(before, after Room) (ids []string) {
+// Dropped lists whom a change removes. With the rooms swapped, it lists whom it adds.
+func Dropped(before, after Room) (ids []string) {
 	for _, was := range before.Members {
-		if m, stays := after.Member(was.ID); !stays || was.MayPublish()&^m.MayPublish() != 0 || m.Waiting && !was.Waiting || was.Role == Tutor && m.Role != Tutor {
+		if _, stays := after.Member(was.ID); !stays {
 			ids = append(ids, was.ID)
 		}
-	}
-	closesSooner := !after.Closes.IsZero() && !before.ClosedBy(after.Closes)
-	if after.NeedsTutor && !before.NeedsTutor || closesSooner {
-		ids = append(ids, wholeRoom)
 	}
 	return ids
 }
@@ -54,24 +50,24 @@ func (r *Room) NoteRulings(before Room, path string, byTutor bool, at time.Time)
 		return
 	}
 	maps.Copy(rulings, r.Rulings)
-	restricted := Restrictions(before, *r)
+	gone := Dropped(before, *r)
 	if path != "" {
 		was, existed := before.Member(path)
 		m, stays := r.Member(path)
 		if !stays || existed && (m.Denied != was.Denied || m.Waiting != was.Waiting) {
 			recent := r.RuledAlone(path, at)
 			rulings[path] = Ruling{
-				Restricted: rulings[path].Restricted, Alone: now, ByTutor: byTutor,
+				Alone: now, ByTutor: byTutor,
 				Sources: recent.Sources | (m.Denied ^ was.Denied), Waiting: recent.Waiting || m.Waiting != was.Waiting, Removed: !stays,
 			}
 		}
-		if !stays || m == was && (m.Denied != 0 || m.Waiting) { // it may be said again because a call that lifts it got no answer
-			restricted = append(restricted, path)
+		if !stays && !existed { // a call that adds them may have got no answer
+			gone = append(gone, path)
 		}
 	}
-	for _, id := range restricted {
+	for _, id := range gone {
 		ruling := rulings[id]
-		ruling.Restricted = now
+		ruling.Gone, ruling.Doubted = now, 0
 		rulings[id] = ruling
 	}
 	r.Rulings = latestRulings(rulings, now)
@@ -98,10 +94,13 @@ func (r Room) RuledAlone(id string, at time.Time) Ruling {
 	return Ruling{}
 }
 
-// RestrictedAt is zero unless an ID from Restrictions has a recent one.
-func (r Room) RestrictedAt(id string, at time.Time) Millis {
-	if restricted := r.Rulings[id].Restricted; MillisOf(at) <= restricted.add(keepRulingsFor) {
-		return restricted
+// DoubtReturn notes a try to add someone who was lately removed, and returns when the first was. It reports false for anyone else.
+func (r *Room) DoubtReturn(id string, at time.Time) (first time.Time, ok bool) {
+	ruling := r.Rulings[id]
+	if MillisOf(at) > ruling.Gone.add(keepRulingsFor) {
+		return time.Time{}, false
 	}
-	return 0
+	ruling.Doubted = cmp.Or(ruling.Doubted, MillisOf(at))
+	r.Rulings[id] = ruling
+	return ruling.Doubted.Time(), true
 }
