@@ -48,3 +48,14 @@ func (l *Lesson) limitRecorder() {
 		l.limit(s)
 	}
 }
+
+// introduceToRecorder must come before a member's media may reach the recorder, which drops all of one whom its roster shows as untold.
+func (l *Lesson) introduceToRecorder(s *Session) {
+	recorder := l.sessionOf(room.RecorderID)
+	if recorder == nil || s.justIntroduced {
+		return
+	}
+	s.justIntroduced = true
+	l.after(announceEvery, func() { s.justIntroduced = false })
+	l.sendRosterTo(recorder)
+}

@@ -46,3 +46,22 @@ func TestALessonLacksARecorderThatHasFallenSilent(t *testing.T) {
 		t.Error(before, during, after)
 	}
 }
+
+func TestTheRecorderLearnsThatAMemberWasToldBeforeItGetsTheirMedia(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann", room.RecorderID)
+	confirm := func(told bool) {
+		c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{Told: told}})
+	}
+	confirm(true)
+	if ann := c.roster(room.RecorderID).People[0]; !reaches(c.a, "ann", room.RecorderID) || !ann.State.Told {
+		t.Errorf("the recorder is shown %+v", ann)
+	}
+	rosters := func() int { return len(c.a.sent(c.channels[room.RecorderID], protocol.TypeRoster)) }
+	before := rosters()
+	for i := range 6 {
+		confirm(i%2 == 1)
+	}
+	if more := rosters() - before; more != 0 {
+		t.Errorf("a client's flood brought the recorder %d more rosters at once", more)
+	}
+}

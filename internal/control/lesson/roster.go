@@ -83,7 +83,10 @@ func (l *Lesson) setState(s *Session, state protocol.State) {
 
 func (l *Lesson) showState(s *Session, state protocol.State) {
 	if s.state != state {
-		s.state = state
+		newlyTold := state.Told && !s.state.Told
+		if s.state = state; newlyTold {
+			l.introduceToRecorder(s)
+		}
 		l.announceSoon(rosterDue | offersDue)
 		l.limit(s)
 		l.limitRecorder()

@@ -84,7 +84,9 @@ type Session struct {
 	paused      []pause
 	needs       *track.Needs // nil until the packet path has said
 	smallOffset *uint32
-	messaging   messaging
+
+	justIntroduced bool // to the recorder, so that a client who toggles Told floods nobody
+	messaging      messaging
 
 	lines        linesState
 	linesVersion int // of the last that were sent
