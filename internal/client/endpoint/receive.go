@@ -120,7 +120,7 @@ func (e *Endpoint) accept(now time.Duration, s *incoming, p *Packet) {
 
 func (s *incoming) start(now time.Duration, first int64) {
 	s.highest, s.reception.first = first, first
-	s.requests = requests{newest: first, keyframeDue: now + keyframeWait}
+	s.requests = requests{newest: first, keyframeDue: now + keyframeWait, sent: sentCount{highest: first - 1}}
 }
 
 // assemble follows what a decoder could play, to know when it is stuck.
@@ -146,7 +146,7 @@ func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) 
 			if s.frames != nil && first > s.needed {
 				s.frames.skipTo(first)
 			}
-			s.needed = max(s.needed, first)
+			s.needed, s.requests.sent.newest = max(s.needed, first), 0
 		} else if complete && !s.assembled {
 			e.requestKeyframe(s)
 		}

@@ -94,6 +94,38 @@ func TestKeyframeIsAskedForOnlyAfterTheStallAndEndsTheNACKs(t *testing.T) {
 	}
 }
 
+func TestAStillScreenIsAskedForOnlyAfterALoss(t *testing.T) {
+	// Each case follows a first slide, and returns how many packets the relay has then sent.
+	for name, c := range map[string]struct {
+		next func(*rig) uint32
+		asks bool
+	}{
+		"no change":                  {func(*rig) uint32 { return 1 }, false},
+		"a whole slide":              {func(r *rig) uint32 { r.frame(2, deltaStart); return 2 }, false},
+		"a lost slide":               {func(*rig) uint32 { return 2 }, true},
+		"a lost slide after a whole": {func(r *rig) uint32 { r.frame(2, deltaStart); return 3 }, true},
+		"a slide without its end":    {func(r *rig) uint32 { r.forward(videoPacket(2, false, deltaStart)); return 2 }, true},
+		"a slide after a gap":        {func(r *rig) uint32 { r.frame(3, deltaStart); return 2 }, true},
+	} {
+		r := newRig(t, endpoint.Config{})
+		r.Forget(other.tracks()...)
+		r.View(track.Track{Source: track.Screen, Encodings: []track.Encoding{{SSRC: other.Video}}}, track.Large, r.deliver)
+		rest := func(sent uint32) {
+			for range 8 {
+				r.wait(time.Second)
+				r.tell(&rtcp.SenderReport{SSRC: other.Video, PacketCount: sent})
+			}
+		}
+		r.frame(1, keyStart)
+		rest(1)
+		before := len(r.plis())
+		rest(c.next(r))
+		if asked := len(r.plis()); before != 0 || (asked > 0) != c.asks {
+			t.Errorf("%s: %d requests before it, and %d in all", name, before, asked)
+		}
+	}
+}
+
 func TestStreamThatStartsWithoutAKeyframeAsksAtOnce(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
 	r.frame(5, deltaStart)

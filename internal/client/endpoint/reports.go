@@ -95,6 +95,7 @@ func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 	if s := e.stream(p.Sender()); s != nil && p.Kind == wire.KindSenderReport {
 		sent := p.SenderReport().Packets
 		s.unheard = s.unheard || int32(sent-s.reported) > 0 && s.lastPacketAt+overtakesBy < s.reception.senderReportAt
+		s.requests.sent.reported(now, int32(sent-s.reported), s.highest)
 		s.reported = sent
 		s.reception.senderNTP, s.reception.senderReportAt = p.SenderReport().NTP, now
 		if s.frames != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // Chromium's limits on asking for packets and keyframes.
@@ -34,9 +35,24 @@ type requests struct {
 	missing     []missing // in rising order
 	keyframeDue time.Duration
 	listDue     time.Duration // when all missing audio may be asked for again
+	sent        sentCount
 
 	spamDue time.Duration
 	recent  []int64 // for Quirks.NACKEverything: newest as of the last few ticks
+}
+
+// sentCount follows the relay's count of packets, which shows a loss that no later packet does.
+type sentCount struct {
+	newest  int64 // the number that the count has reached
+	highest int64 // the stream's, at the last report
+	grewAt  time.Duration
+}
+
+func (c *sentCount) reported(now time.Duration, more int32, highest int64) {
+	if more > 0 {
+		c.newest, c.grewAt = max(c.newest, c.highest)+int64(more), now
+	}
+	c.highest = highest
 }
 
 type missing struct {
@@ -153,9 +169,19 @@ func (e *Endpoint) checkStall(now time.Duration, s *incoming) {
 	if s.needed == 0 {
 		r.keyframeDue = now + keyframeWait
 	}
-	if now-s.lastPacketAt < inactiveAfter && (s.lastKeyframeAt == 0 || now-s.lastKeyframeAt >= keyframeWait) {
+	if s.mayBeStuck(now) && (s.lastKeyframeAt == 0 || now-s.lastKeyframeAt >= keyframeWait) {
 		e.requestKeyframe(s)
 	}
+}
+
+// mayBeStuck is for a video that has had no frame for a while. A screen may just be still, so it needs a sign of a later picture.
+func (s *incoming) mayBeStuck(now time.Duration) bool {
+	if s.name.Track != track.Screen {
+		return now-s.lastPacketAt < inactiveAfter
+	}
+	r := &s.requests
+	lacks := s.unheard || s.mark(s.highest)&markEndsFrame == 0 || s.needed <= max(s.highest, r.sent.newest)
+	return lacks && now-max(s.lastPacketAt, r.sent.grewAt) < inactiveAfter
 }
 
 func (e *Endpoint) requestKeyframe(s *incoming) {
