@@ -113,7 +113,11 @@ func Start(config Config) (*Server, error) {
 		add(s.conns.watch(config.TCP), "turn:"+config.TCPAddress)
 	}
 	if config.TLS != nil {
-		add(tls.NewListener(s.conns.watch(config.TLS), config.TLSConfig), "turns:"+config.TLSAddress)
+		listen := tls.NewListener
+		if _, err := netip.ParseAddrPort(config.TLSAddress); err == nil {
+			listen = portmux.OptionalTLS // Firefox uses TLS only to a host name. The media is encrypted either way.
+		}
+		add(listen(s.conns.watch(config.TLS), config.TLSConfig), "turns:"+config.TLSAddress)
 	}
 
 	// pion's messages carry user names, and strangers could flood them.

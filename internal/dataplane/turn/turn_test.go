@@ -130,6 +130,21 @@ func TestForwardsBothWaysOverTCPAndTLS(t *testing.T) {
 	}
 }
 
+func TestTheTLSPortTakesPlainTURNOnlyIfItIsAdvertisedByAddress(t *testing.T) {
+	config := start(t).config
+	for address, takes := range map[string]bool{"127.0.0.1:5349": true, "[::1]:5349": true, "localhost:5349": false} {
+		config.TCP, config.TLS, config.TLSAddress = nil, listenTCP(t), address
+		closeAtEnd(t, must(Start(config)))
+		conn := closeAtEnd(t, must(net.Dial("tcp", config.TLS.Addr().String())))
+		_ = conn.SetDeadline(time.Now().Add(patience))
+		must(conn.Write(stun.MustBuild(stun.TransactionID, stun.BindingRequest).Raw))
+		reply := make([]byte, 1500)
+		if n, err := conn.Read(reply); stun.IsMessage(reply[:n]) != takes {
+			t.Errorf("at %s the reply is %x, %v", address, reply[:n], err)
+		}
+	}
+}
+
 func TestClientThatComesOverIPv6ReachesIPv4Media(t *testing.T) {
 	listener, err := net.Listen("tcp6", "[::1]:0")
 	if err != nil {
