@@ -136,6 +136,9 @@ func (c *Channel) Due(lane Lane) time.Duration {
 	return unit.Never
 }
 
+// Hurry makes what a lane has yet to have confirmed due at once.
+func (c *Channel) Hurry(lane Lane) { c.lanes[lane].hurry() }
+
 // Poll appends a lane's next datagram to dst. Call it until it appends nothing.
 // It allocates nothing if dst has room for MaxDatagram.
 func (c *Channel) Poll(now time.Duration, lane Lane, dst []byte) []byte {

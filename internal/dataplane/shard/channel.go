@@ -27,6 +27,8 @@ const (
 	channelIntake = 1000
 	// maxEarlyValues is how many may wait for the handshake.
 	maxEarlyValues = 32
+	// lastCopies of a session's last datagram are all lost once in 300 times, at a random loss of 15%.
+	lastCopies = 3
 )
 
 // controlChannel is a session's channel, with its limits.
@@ -185,10 +187,18 @@ func (s *Session) pollChannel(now time.Duration) (due time.Duration) {
 	return max(now+media.TickInterval/2, min(c.due(channel.Control), c.due(channel.Messages)))
 }
 
-// sendLastValues gives the signalling that is still due one datagram, since it may say why the session ends.
+// sendLastValues gives the signalling that is unconfirmed one datagram, since it may say why the session ends.
+// No receipt can come any more, so that datagram is repeated at once.
 func (s *Session) sendLastValues() {
-	if now := udp.Now(); s.channel != nil && s.channel.Err() == nil && s.channel.Due(channel.Control) <= now {
-		s.sendOnChannel(s.channel.Poll(now, channel.Control, s.shard.outbox.Buffer()))
+	if s.channel == nil || s.channel.Err() != nil {
+		return
+	}
+	s.channel.Hurry(channel.Control)
+	if now := udp.Now(); s.channel.Due(channel.Control) <= now {
+		last := bytes.Clone(s.channel.Poll(now, channel.Control, s.shard.outbox.Buffer()))
+		for range lastCopies {
+			s.sendOnChannel(append(s.shard.outbox.Buffer(), last...))
+		}
 	}
 }
 

@@ -14,6 +14,10 @@ func (c *client) receiveOnChannel(datagram []byte) {
 	if c.channel == nil {
 		return
 	}
+	if c.channelLoses > 0 {
+		c.channelLoses--
+		return
+	}
 	if c.channel.Receive(datagram, func(_ channel.Lane, value []byte) { c.values = append(c.values, bytes.Clone(value)) }) == channel.None {
 		c.channelBytes += len(datagram)
 	}
@@ -66,11 +70,16 @@ func TestAChannelKeepsToItsShareOfAThinLink(t *testing.T) {
 	}
 }
 
-func TestTheLastValueLeavesBeforeItsSessionCloses(t *testing.T) {
+func TestTheLastValueLeavesBeforeItsSessionCloses(t *testing.T) { closeWithAValue(t, 0) }
+
+func TestTheLastValueOutlivesTwoLostDatagrams(t *testing.T) { closeWithAValue(t, 2) }
+
+func closeWithAValue(t *testing.T, lost int) {
 	r, c := openWithChannel(t, false)
 	c.connect()
 	c.session.SendValue(channel.Control, []byte("welcome"))
 	r.until("the first value", func() bool { return len(c.values) == 1 })
+	c.channelLoses = lost
 	c.session.SendValue(channel.Control, []byte("removed"))
 	c.session.Close()
 	r.until("the last value", func() bool { return len(c.values) == 2 })

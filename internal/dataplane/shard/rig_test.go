@@ -115,6 +115,7 @@ type client struct {
 	values       [][]byte // that it has brought
 	relayGot     chan []byte
 	channelBytes int
+	channelLoses int // so many of its next datagrams
 
 	audioIndex    uint64
 	audioReceived int
