@@ -1,6 +1,6 @@
 # A kept connection brings back the delay of its last epoch
 
-**State:** open. It came with [kept connections](moves-in-a-row.md), and has stayed within the 3 s. A fix was built, and taken out because it broke the 3 s.
+**State:** fixed for sound, and open for the picture. It came with [kept connections](moves-in-a-row.md), and has stayed within the 3 s. A fix for both was taken out because it broke the 3 s.
 
 **Found by:** a model-run outside test of that fix, in about 230 relay faults with Chromium and Firefox.
 
@@ -10,7 +10,7 @@ The picture ran 0.8 to 1.1 s late, and was still 0.3 to 0.5 s late after 20 s. W
 **Cause:** a receiver keeps its history of delays while the connection rests. By the browsers' statistics, the sound's buffer aimed at 0.9 and 1.2 s in the first second of the reuse, and at 40 to 80 ms on a new connection.
 A video receiver has a history of its own: with only the sound's cleared, the picture still waited 0.5 to 0.6 s.
 
-**Fix:** none.
+**Fix:** the attempt below, for the sound's receivers alone. Sound then started with a buffer of 80 ms in Chromium and Firefox. A still screen reappeared within 1.6 s in 12 moves in a row in each. The picture keeps its history, so it may lag the sound for a while. That was not measured.
 
 **The attempt (b5cd06b):** half a second into its rest, the SDK answers the connection's last offer again with other SSRCs, and then as it was. Both browsers then make each receiver's stream anew. Nothing is sent to the relay,
 so the connection stays warm with no signalling. The SDK also forgets how long pages of slides took on it, which sized a screen's buffer.
@@ -18,7 +18,7 @@ so the connection stays warm with no signalling. The SDK also forgets how long p
 In the case above, sound was then back after 0.40 and 0.43 s, and the picture ran 0.1 to 0.2 s late. Transforms still got their frames at 10% loss, and video still decrypted after 89,000 packets, when its numbers had wrapped.
 At 15% loss, 15 faults soon after a takeover gave 30 resumes with a median of 1.23 s and a worst of 2.14 s. Side by side without the fix, those were 1.32 and 2.65 s.
 
-**Test:** `web/test/delay.test.js` makes the sound late in Chromium and Firefox, and moves the room until it is back. It is expected to fail: sound starts with a buffer of 1.5 to 1.8 s, against a limit of 400 ms.
+**Test:** `web/test/delay.test.js` makes the sound late in Chromium and Firefox, and moves the room until it is back. Without the fix, sound starts with a buffer of 1.5 to 1.8 s, against a limit of 400 ms. No test has the picture.
 
 **What the attempt cost:** two negotiations in the page after each move, 40 to 180 ms in all with two members, and 100 to 370 ms with eight. On clean links Firefox shows a reused connection's picture about 70 ms later, at the median of 50 moves each way.
 A takeover that falls between the two answers loses its first packets. Forced, that gave pictures after 0.7 to 1.9 s. A connection that serves again before it is renewed keeps its history, as one does that never rested.

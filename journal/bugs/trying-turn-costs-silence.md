@@ -1,6 +1,6 @@
 # Trying a TURN that cannot be reached costs seconds of silence
 
-**State:** open.
+**State:** fixed in the SDK. Open in the Go client, which leaves a path that is too narrow for video without a test.
 
 **Found by:** [a model tester](../choosing-a-transport.md#what-a-model-tester-found).
 
@@ -8,6 +8,10 @@
 
 **Cause:** the SDK gives up UDP before TURN has connected.
 
-**Fix:** none. Keeping UDP until then has not been tried.
+**Fix:** UDP that still delivers is kept until a path test has passed through TURN. In Chromium, the longest gap behind such a firewall fell from 2.4 to 0.3 s, in one run each.
 
-**Test:** `web/test/transport.test.js`: "trying a TURN that cannot be reached costs no silence" is expected to fail.
+**Test:** `web/test/transport.test.js`: "trying a TURN that cannot be reached costs no silence", and the case `small-packets-and-turn-closed` of `tools/viewer/firewalls`. The Go client has none that is expected to fail.
+
+**Cost:** the move to TURN waits for one WebSocket and that test. If they take over 8 s, the lesson stays on UDP, and tries again after 30 s or more.
+
+**What failed:** the connection's own credentials cannot serve the test, since they open allocations for only two minutes. It takes those of `/v1/check`.

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -70,7 +69,7 @@ async function join({ urls, token }) {
   } });
 }
 
-test("a lesson whose sound was late moves away, and back", knownBug("reuse-brings-back-delay"), async (t) => {
+test("a lesson whose sound was late moves away, and back", async (t) => {
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const { id, members } = await cluster.room({}, {});
   const tabs = await Promise.all(browsers.map(async (browser, i) => {

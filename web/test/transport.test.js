@@ -77,6 +77,7 @@ class School {
 
   async #signal() {
     const [socket, { now, sockets, relays }] = [this.world.socket("a"), this.world];
+    for (const check of this.world.checks.splice(0)) check.onmessage({ data: JSON.stringify({ ice_servers: this.iceServers }) });
     if (!this.#since.has(socket)) {
       this.#since.set(socket, now);
       const connection = socket.url.searchParams.get("connection") ?? `a${sockets.length}`;
@@ -119,10 +120,20 @@ for (const udp of /** @type {const} */ (["blocked", "stun"])) {
   });
 }
 
-test("where only the handshake is stopped, a join takes under 3 s", certainBug("blocked-handshake-slows-a-join", async (t) => {
+test("where only the handshake is stopped, a join takes under 3 s", async (t) => {
   const school = await new School(t, { udp: "path tests" }).run(10);
   assert.ok(school.changedAt < 3000, `it took ${school.changedAt} ms`);
+});
+
+test("so it does on a lossy link", certainBug("blocked-handshake-slows-a-join", async (t) => {
+  const school = await new School(t, { udp: "path tests", tcpLoses: true }).run(10);
+  assert.ok(school.changedAt < 3000, `it took ${school.changedAt} ms`);
 }));
+
+test("a handshake that is slow on a lossy link keeps UDP", async (t) => {
+  const school = await new School(t, { udp: "path tests", tcpLoses: true }).run(2.9);
+  assert.equal((await school.run(10, { udp: "open" })).transports, "udp");
+});
 
 test("UDP that is cut in the lesson is left within 3 s, and used again when it is restored", async (t) => {
   const school = await new School(t).run(10);
@@ -207,12 +218,14 @@ test("UDP is used again once it is no longer throttled", certainBug("stays-on-tu
   assert.equal(school.transports, "udp turn udp");
 }));
 
-test("trying a TURN that cannot be reached costs no silence", certainBug("trying-turn-costs-silence", async (t) => {
+test("trying a TURN that cannot be reached costs no silence", async (t) => {
   const school = await new School(t, { quality: { limit_bps: 150_000 }, turnIsOpen: false }).run(2);
   let silentMs = 0;
   for (let step = 0; step < 230; step++) if (!(await school.run(0.1)).world.relays.flowing) silentMs += 100;
   assert.ok(silentMs <= 500, `no media flowed for ${silentMs} ms`);
-}));
+  assert.ok(school.world.connections.some(({ config }) => config.iceServers), "TURN was tried");
+  assert.equal((await school.run(60, { turnIsOpen: true })).transports, "udp turn");
+});
 
 test("a radio that loses TCP's packets too keeps UDP, and is not loaded with a speed test", async (t) => {
   const school = await new School(t, { quality: { loss: 0.3 }, tcpLoses: true }).run(120);

@@ -12,7 +12,7 @@
  * @property {number} [seconds] of the lesson. In the last few, both must get full sound and picture
  * @property {number} [moves] of the room, at most, beyond one for each death. To a standby, a cut flow looks like the owner's fault
  * @property {string} [fails] the error's reason or code, in place of a lesson
- * @property {string[]} [settings] the nodes'
+ * @property {string[]} [settings] the nodes', in which ADDRESS stands for each one's own
  * @property {boolean} [tutorUnseen] the tutor has no camera
  * @property {boolean} [ipv6Only]
  * @property {boolean} [proxied]
@@ -47,9 +47,13 @@ export const CASES = {
   "lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, connections: [4, 8], seconds: 45 },
   "relay-dies-behind-small-proxy": { proxied: true, proxyLimit: 12, rules: { up: proxyOnly }, then: [[5, "kill"]], transports: "turn", gapS: 3, seconds: 15 },
   "relay-dies-behind-lossy-small-proxy": { ...lossyProxy, proxyLimit: 12, then: [[12, "kill"]], gapS: 3, seconds: 30 },
+  "turn-by-address": { ...blocked, rules: noUDP, settings: ["--turn-tls-listen=:5349", "--turn-tls-advertise=ADDRESS:5349"] },
   "ipv6-only": { ...blocked, ipv6Only: true },
-  "tiny-packets": { rules: { both: ["udp length > 300 drop"] }, transports: "turn", joinS: 8, gapS: 1 },
+  "tiny-packets": { rules: { both: ["udp length > 300 drop"] }, transports: "turn", joinS: 3, gapS: 1 },
   "small-packets": { rules: { both: ["udp length > 1100 drop"] }, transports: "udp turn", gapS: 1.5, seconds: 30 },
+  "small-packets-and-turn-closed": {
+    rules: { both: ["udp length > 1100 drop"], up: ["tcp dport 5349 drop"] }, settings: ["--turn-tls-listen=:5349"], then: [[25, {}]], transports: "udp", gapS: 1, seconds: 45,
+  },
   "small-packets-up": { rules: { up: ["udp length > 1000 drop"] }, transports: "udp turn", gapS: 1.5, seconds: 35 },
   policed: { rules: { both: [policed(160)] }, transports: "udp turn", seconds: 35 },
   "policed-down": { rules: { down: [policed(400)] }, transports: "udp turn", seconds: 35 },

@@ -84,7 +84,7 @@ export class Network {
     for (const relay of RELAYS) {
       this.#relays.set(relay, this.start(relay, [
         binary, "serve", `--name=${relay}`, `--url=https://${relay}.test`, `--media-advertise=${ipv4(relay)}`, "--shards=1",
-        `--keys=${keys}`, `--data-dir=${this.#stage.scratch}/${relay}`, `--store-members=${store}`, ...settings,
+        `--keys=${keys}`, `--data-dir=${this.#stage.scratch}/${relay}`, `--store-members=${store}`, ...settings.map((one) => one.replace("ADDRESS", ipv4(relay))),
       ]));
     }
     await sleep(REGISTER_MS);

@@ -10,7 +10,7 @@ import { nextOffer, versionOf } from "./lines.js";
 import { Publisher } from "../devices/publisher.js";
 import { decodeRED } from "../rendering/redundancy.js";
 import { answer } from "./reports.js";
-import { setAside, takeUp, trackOf } from "../rendering/reuse.js";
+import { setAside, takeUp, trackOf, withOtherSoundSources } from "../rendering/reuse.js";
 import { helloOf } from "./ticket.js";
 import { announceEnd } from "../devices/still.js";
 import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdrawn.js";
@@ -26,6 +26,8 @@ import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdr
 const FIRST_ANNOUNCEMENT_MS = 100_000;
 /** SCTP's receipts, which a page does not see, follow the channel's frames for up to this long. */
 const RECEIPTS_WITHIN_MS = 500;
+/** A kept connection renews its sound's receivers so long into its rest, since that work would hold up the next relay's first picture. */
+const RENEW_AFTER_MS = 500;
 
 /** The PeerConnection with one relay, and what that relay has said about the lesson. It reports nothing once it is closed. */
 export class Connection {
@@ -85,6 +87,7 @@ export class Connection {
   #output;
   #negotiated = false;
   #closed = false;
+  #renewAt = Infinity;
   /** A closed PeerConnection never settles the promises that it has given. @type {Set<(value: undefined) => void>} */
   #waiting = new Set();
   /** @type {number | undefined} */
@@ -197,6 +200,11 @@ export class Connection {
     return this.#negotiated && ["new", "checking", "failed"].includes(this.#peer.iceConnectionState);
   }
 
+  /** Whether ICE has found a path, and DTLS has yet to finish. */
+  get handshaking() {
+    return this.#negotiated && !this.pathless && this.#peer.connectionState === "connecting";
+  }
+
   /** Whether the browser has found an address of its own, which on TURN is an allocation. */
   get gathered() {
     return Boolean(this.#peer.localDescription?.sdp.includes("a=candidate:"));
@@ -228,6 +236,7 @@ export class Connection {
   /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
   keep() {
     [this.kept, this.#output, this.#bytes] = [true, undefined, undefined];
+    this.#renewAt = performance.now() + RENEW_AFTER_MS;
     Object.assign(this, { beating: false, roster: undefined, rosterAt: 0, paused: new Map() });
     this.rest();
     this.#peer.getReceivers().forEach(setAside);
@@ -274,6 +283,7 @@ export class Connection {
     if (missed.length > 0) this.onMissedScreens(missed);
     if (this.kept) {
       if (this.#strays(stats, rtp)) this.#report("media");
+      else if (performance.now() >= this.#renewAt) this.#renewSound();
       return this.rest();
     }
     if (!this.#output) {
@@ -347,9 +357,28 @@ export class Connection {
     for (const resolve of this.#waiting) resolve(undefined);
   }
 
+  /** Has the browser forget how late the last epoch's sound was. The relay sees none of this. */
+  #renewSound() {
+    this.#renewAt = Infinity;
+    this.#inTurn(async () => {
+      if (!this.kept || !this.up) return; // it may have been put to use while it waited
+      const { sdp: real = "" } = this.#offer;
+      for (const sdp of [withOtherSoundSources(real), real]) {
+        await this.#setOffer({ sdp });
+        await answer(this.#peer, sdp);
+      }
+      await this.#publisher.answered();
+    });
+  }
+
+  /** @param {Description} offer */
+  #setOffer(offer) {
+    return this.bond?.offer(this.#peer, offer) ?? this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp });
+  }
+
   /** @param {Description} offer */
   async #negotiate(offer) {
-    await (this.bond?.offer(this.#peer, offer) ?? this.#peer.setRemoteDescription({ type: "offer", sdp: offer.sdp }));
+    await this.#setOffer(offer);
     if (!this.#channel && offer.sdp?.includes("\nm=application ")) this.#openChannel();
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
     for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);

@@ -1,4 +1,5 @@
 import { Age } from "./age.js";
+import { Answers } from "./answers.js";
 import { MESSAGES } from "./channel.js";
 import { Connection } from "./connection.js";
 import { Demand } from "../devices/demand.js";
@@ -27,10 +28,6 @@ import { worker } from "../worker.js";
 const TICK_MS = 100;
 /** A reading costs up to 2 ms of script. While the owner is heard, a takeover is unlikely, and the standbys get fewer. */
 const READ_STANDBYS_EVERY_MS = 250;
-/** A swamped device needs seconds to answer an offer. One that takes longer than this is stuck. */
-const LONGEST_ANSWER_MS = 10_000;
-/** A prepared connection needs no answer, and has about this long for its first m-lines and its sound. */
-const FIRST_SOUND_MS = 200;
 /** While nobody sends media, a silence costs nothing, and a busy relay's signs of life are few. */
 const IDLE_SILENCE_MS = 2000;
 /** Long enough to fall back to TURN on a lossy link. */
@@ -72,10 +69,14 @@ export class Relays {
   #denials;
   /** @type {(() => void) | undefined} */
   #stopTicker;
-  /** Offers are answered strictly in order. */
-  #answering = Promise.resolve();
-  /** The time spent on earlier answers for a connection that was not up, and when the present one began. */
-  #setup = { ms: 0, since: Infinity };
+  #answers = new Answers({
+    open: (part) => {
+      this.#step({ kind: "offer", relay: part.relay, connection: part.connection }, part);
+      return this.#connections.get(part.relay);
+    },
+    inUse: (socket) => this.#sockets.get(socket.url) === socket,
+    answered: () => this.#hooks.changed(),
+  });
   /** @type {string} */
   #client;
   /** @type {Preparation | undefined} until the first connection is opened */
@@ -110,7 +111,7 @@ export class Relays {
     this.#token = token;
     this.#hooks = hooks;
     this.messages.pace.onBusy = () => this.owner?.publish(this.#output);
-    this.#transport = new Transport(forceTurn, () => this.#startOver());
+    this.#transport = new Transport(forceTurn, () => this.#startOver(), () => this.#token);
     this.#diagnosis = new Diagnosis(urls.map(baseURL));
   }
 
@@ -134,7 +135,7 @@ export class Relays {
 
   /** How long this device's own work on offers has held up its connections. That says nothing of a relay or the way to it. */
   get answeringMs() {
-    return this.#setup.ms + Math.min(Math.max(0, performance.now() - this.#setup.since), LONGEST_ANSWER_MS);
+    return this.#answers.setupMs;
   }
 
   start() {
@@ -462,7 +463,7 @@ export class Relays {
         this.#givenUp.clear();
         break;
       case "offer":
-        this.#answer(socket, connection, message);
+        this.#answers.answer(socket, connection, message);
         break;
       case "roster":
         connection.roster = [...(message.people ?? []), ...(message.waiting ?? [])];
@@ -496,41 +497,5 @@ export class Relays {
         connection.publish(this.#output);
         break;
     }
-  }
-
-  /**
-   * @param {Socket} socket
-   * @param {Connection} own the connection with the relay that made the offer
-   * @param {Offer} offer
-   */
-  #answer(socket, own, offer) {
-    const openParts = () => (offer.standbys ?? []).flatMap((part) => {
-      this.#step({ kind: "offer", relay: part.relay, connection: part.connection }, part);
-      const connection = this.#connections.get(part.relay);
-      return connection?.id === part.connection ? [{ connection, part }] : [];
-    });
-    // While a person waits for the owner's connection, the standbys' would take two thirds of the processor from it.
-    const opened = own.beating ? openParts() : undefined;
-    socket.busySince = performance.now();
-    own.onHello = (hello, sdp) => {
-      if (socket.open) socket.send({ type: "hello", sdp });
-      socket.ticket?.postHello(hello);
-      own.send(hello);
-    };
-    this.#answering = this.#answering.then(async () => {
-      if (this.#sockets.get(socket.url) !== socket) return; // the next socket brings a newer offer, which this one would hold up
-      if (!own.up) this.#setup.since = performance.now();
-      const ownAnswer = own.answer(offer);
-      if (!opened) await (offer.sdp || !own.up ? ownAnswer : new Promise((resolve) => setTimeout(resolve, FIRST_SOUND_MS)));
-      const parts = opened ?? (socket.closed.aborted ? [] : openParts());
-      const [sdp, ...standbys] = await Promise.all([
-        ownAnswer,
-        ...parts.map(async ({ connection, part }) => ({ relay: part.relay, sdp: await connection.answer(part) })),
-      ]);
-      this.#setup = { ms: this.answeringMs, since: Infinity };
-      socket.busySince = Infinity;
-      socket.send({ type: "answer", id: offer.id, sdp, standbys: standbys.filter(({ sdp }) => sdp) });
-      this.#hooks.changed();
-    });
   }
 }

@@ -3,7 +3,7 @@
 
 import { Inquiry } from "./inquiry.js";
 import { Starvation } from "./starvation.js";
-import { PathTest } from "./trials.js";
+import { PathTest, TurnTest, tcpIsSteady } from "./trials.js";
 
 /** @import { LinkReport } from "../protocol.js" */
 /** @import { Connection } from "./connection.js" */
@@ -25,6 +25,10 @@ const [DEAD_FLOW_MS, OUTLASTS_MS] = [3500, 1000];
 const CHOKED_LOSS = 0.5;
 /** One dead flow may be a NAT's restart, and one slow handshake a busy relay. */
 const MISSES_TO_LEAVE = 2;
+/** On a link that loses nothing, a handshake that lags a whole path test by this much is being stopped. */
+const HANDSHAKE_LAG_MS = 1200;
+/** TURN has this long to show that it can be reached, before UDP that still delivers is given up for it. */
+const TURN_TEST_MS = 8000;
 /** UDP that has served this long is forgiven its past. */
 const FORGIVEN_AFTER_MS = 300_000;
 /** How long UDP is left alone, by how often it has been left. Where only trying it shows whether it works, that begins at the third. */
@@ -47,6 +51,7 @@ export class Transport {
   fault;
   #forced;
   #reconnect;
+  #token;
 
   #departures = 0;
   #leftAt = 0;
@@ -62,6 +67,10 @@ export class Transport {
   #watchedSince = 0;
   /** @type {Inquiry | undefined} on UDP */
   #inquiry;
+  /** @type {{steady: boolean} | undefined} what a row of pings has shown while the handshake lags */
+  #tcp;
+  /** @type {{fault: Fault, test: TurnTest} | undefined} why UDP is to be left, once TURN has passed a test */
+  #leaving;
   /** How long the relay had not heard us, though we send, by the report that came at a time. */
   #unheard = { ms: 0, at: 0 };
   #starvation = new Starvation();
@@ -76,10 +85,12 @@ export class Transport {
   /**
    * @param {boolean} forced to use TURN alone
    * @param {() => void} reconnect gives up every connection
+   * @param {() => string} token the member's latest
    */
-  constructor(forced, reconnect) {
+  constructor(forced, reconnect, token) {
     this.#forced = forced;
     this.#reconnect = reconnect;
+    this.#token = token;
   }
 
   /**
@@ -99,6 +110,7 @@ export class Transport {
     if (owner !== this.#watched) this.#watch(owner);
     if (owner?.viaTurn) this.#replaceIfReset(owner, socket);
     if (!owner || this.#forced) return;
+    this.#leaveIfTurnWorks(owner);
     if (owner.viaTurn) this.#judgeTurn(owner);
     else this.#judgeUDP(owner, socket, all);
   }
@@ -114,9 +126,9 @@ export class Transport {
     const sending = this.#starvation.measure(owner.bytes, report);
     this.#unheard = { ms: sending ? (report.unheard_ms ?? 0) : 0, at: performance.now() };
     this.#choked = !owner.viaTurn && Math.max(report.loss ?? 0, report.uplink_loss ?? 0) >= CHOKED_LOSS;
-    if (owner.viaTurn || owner.iceServers.length === 0 || performance.now() < this.#turnHeldUntil) return;
-    if (report.narrow_path) this.#leaveUDP("narrow", owner);
-    else if (this.#starvation.tcpIsBetter(socket, report)) this.#leaveUDP("starved", owner);
+    if (owner.viaTurn || this.#leaving || owner.iceServers.length === 0 || performance.now() < this.#turnHeldUntil) return;
+    const fault = report.narrow_path ? "narrow" : this.#starvation.tcpIsBetter(socket, report) && "starved";
+    if (fault) this.#leaving = { fault, test: new TurnTest(socket.url, this.#token(), owner.candidates) };
   }
 
   /**
@@ -149,6 +161,8 @@ export class Transport {
   #watch(owner) {
     this.#inquiry?.close();
     this.#test?.close();
+    this.#leaving?.test.close();
+    this.#leaving = this.#tcp = undefined;
     [this.#watched, this.#watchedSince, this.#inquiry, this.#test] = [owner, performance.now(), undefined, undefined];
     [this.#unheard.ms, this.#testAt, this.#failedTests, this.#stalls] = [0, this.#watchedSince + FIRST_TEST_MS, 0, []];
     this.#starvation.restart();
@@ -177,7 +191,36 @@ export class Transport {
     } else if (silentMs >= DEAD_FLOW_MS && knownAt - this.#inquiry.openAt >= OUTLASTS_MS) {
       this.#missed(owner);
       this.#reconnect();
+    } else if (verdict === "open" && socket && !all.some(({ up }) => up) && this.#handshakeIsStopped(owner, socket, now - this.#inquiry.openAt)) {
+      this.#leaveUDP("cut", owner);
     }
+  }
+
+  /**
+   * Loss, a busy relay and a busy device all slow a handshake too, but they also make pings uneven.
+   * @param {Connection} owner
+   * @param {Socket} socket
+   * @param {number} lagMs since a path test passed
+   */
+  #handshakeIsStopped(owner, socket, lagMs) {
+    if (!owner.handshaking) return false;
+    if (!this.#tcp) {
+      const tcp = (this.#tcp = { steady: false });
+      tcpIsSteady(socket).then((steady) => Object.assign(tcp, { steady }));
+    }
+    return this.#tcp.steady && lagMs >= HANDSHAKE_LAG_MS;
+  }
+
+  /** @param {Connection} owner */
+  #leaveIfTurnWorks(owner) {
+    if (!this.#leaving) return;
+    const { fault, test } = this.#leaving;
+    const passed = test.advance();
+    if (!passed && performance.now() - test.begunAt < TURN_TEST_MS) return;
+    test.close();
+    this.#leaving = undefined;
+    if (passed) this.#leaveUDP(fault, owner);
+    else this.#abandonTurn();
   }
 
   /** @param {Connection} owner it failed, though a path test passed */

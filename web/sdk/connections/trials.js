@@ -1,5 +1,8 @@
 // Ways to try UDP and TCP beside a lesson, without disturbing its connections. docs/protocol.md defines both.
 
+import { Question } from "../check/question.js";
+import { usableServers } from "./servers.js";
+
 const PATH_TEST = { ufrag: "pathtest", password: "pathtestpathtestpathtest" };
 const SPEED_TEST_BYTES = 128 << 10;
 
@@ -39,6 +42,39 @@ export class PathTest {
 
   close() {
     this.#peer.close();
+  }
+}
+
+/** Finds out whether TURN leads to a node's media port. It asks for a check's credentials, since a connection's own soon expire. */
+export class TurnTest {
+  begunAt = performance.now();
+  #closing = new AbortController();
+  #question;
+  #candidates;
+  /** @type {PathTest | undefined} */
+  #path;
+
+  /**
+   * @param {string} url the node's, for WebSockets
+   * @param {string} token
+   * @param {string[]} candidates lines of its offer
+   */
+  constructor(url, token, candidates) {
+    this.#candidates = candidates;
+    this.#question = new Question(url, token, this.#closing.signal);
+    this.#question.connect();
+  }
+
+  /** Call it at each tick. It says whether the test has passed. */
+  advance() {
+    const servers = this.#question.reply?.ice_servers;
+    if (servers) this.#path ??= new PathTest(this.#candidates, { iceServers: usableServers(servers), iceTransportPolicy: "relay" });
+    return Boolean(this.#path?.passed);
+  }
+
+  close() {
+    this.#path?.close();
+    this.#closing.abort();
   }
 }
 

@@ -46,3 +46,14 @@ export function takeUp(receiver) {
   earlier.set(receiver, receiver.getSynchronizationSources()[0]?.rtpTimestamp);
   trackOf(receiver).enabled = true;
 }
+
+/**
+ * An offer with other SSRCs for its sound. A receiver remembers how late its packets were, and would buffer as long in the next epoch.
+ * No call clears that, but a browser starts afresh when the SSRC changes. Video is spared, since it could lose a still screen's only keyframe.
+ * @param {string} offer
+ */
+export function withOtherSoundSources(offer) {
+  const shift = Math.ceil(Math.random() * 2 ** 31);
+  const shifted = (/** @type {string} */ ssrc) => (Number(ssrc) + shift) % 2 ** 32;
+  return offer.split(/(?=^m=)/m).map((section) => (section.startsWith("m=audio") ? section.replace(/^a=ssrc:(\d+)/gm, (_, ssrc) => `a=ssrc:${shifted(ssrc)}`) : section)).join("");
+}

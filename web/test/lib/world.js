@@ -11,6 +11,8 @@ export class World {
   now = 0;
   /** @type {FakeSocket[]} */
   sockets = [];
+  /** @type {FakeSocket[]} those to /v1/check */
+  checks = [];
   /** @type {FakeConnection[]} */
   connections = [];
   /** @type {string[]} */
@@ -23,7 +25,7 @@ export class World {
 
   /** @param {TestContext} t */
   constructor(t) {
-    const { sockets, connections } = this;
+    const { sockets, checks, connections } = this;
     this.#timers = t.mock.timers;
     t.mock.timers.enable({ apis: ["setInterval"] });
     t.mock.method(performance, "now", () => this.now);
@@ -34,7 +36,7 @@ export class World {
         /** @param {string} url */
         constructor(url) {
           super(url);
-          sockets.push(this);
+          (this.url.pathname === "/v1/check" ? checks : sockets).push(this);
         }
       },
       RTCPeerConnection: class extends FakeConnection {
@@ -90,6 +92,8 @@ class FakeSocket extends EventTarget {
   readyState = 1;
   /** @type {Record<string, unknown>[]} */
   sent = [];
+  /** @type {(event: {data: string}) => void} */
+  onmessage = () => {};
 
   /** @param {string} url */
   constructor(url) {
