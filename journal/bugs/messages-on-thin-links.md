@@ -1,6 +1,6 @@
 # Many messages can cost sound on a thin link
 
-**State:** open. It has no test, since only a browser's concealed sound has shown it.
+**State:** open. `web/test/thin-link.test.js` plays the first row, and is expected to fail. In one run it concealed 2.7%, against none at one message a second.
 
 **Seen** once each, in 16 s, with `web/test/measure-messages.js --link clean`:
 
