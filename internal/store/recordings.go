@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
@@ -43,10 +42,7 @@ func (s *Store) EndedTake(ctx context.Context, id string, started room.Millis) (
 	if err != nil || len(found.Kvs) == 0 {
 		return take, err
 	}
-	if err := unmarshal(found.Kvs[0], func(value []byte) error { return json.Unmarshal(value, &take) }); errors.Is(err, ErrUnreadable) {
-		s.noteUnreadable(err) // its recording must still be announced
-	}
-	return take, nil
+	return decodeOrZero[room.Take](found.Kvs[0], s.noteUnreadable), nil // its recording must be announced either way
 }
 
 // AnnounceTake stores a batch with a take's event, and forgets the take.
