@@ -99,6 +99,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A restore lengthened finished visits in rooms that it kept](own-restore-lengthens-a-visit.md)
 - [A restore repeats a bill with shorter visits](restore-shortens-bill.md)
 - [After a snapshot, a new lesson was billed under an old lesson's ID](snapshot-reuses-bill-id.md)
+- [A rebuilt store forgets the archives and the erasures](rebuild-forgets-archives-and-erasures.md)
+- [Restores lost undelivered bills, repeated one, and skipped a room in silence](second-restore-loses-bills.md)
 
 ## The store: damaged data
 
@@ -157,6 +159,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Past its limit the store collapsed](overload-collapses-store.md)
 - [Refusals said that the store had no quorum when it had one](refusals-blame-the-store.md)
 - [An embedded member with too little CPU to refuse still collapses](starved-member-collapses.md)
+- [The store takes no change for long after a zone's loss has filled the links](full-links-stall-the-log.md)
 
 ## An external etcd
 
@@ -219,6 +222,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Media between a direct client and a new member may resume late](new-member-resumes-late.md)
 - [On TURN, one resume never came](resume-on-turn-never-came.md)
 - [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
+- [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
 
 ## Rooms that moved for no good reason
 
@@ -271,6 +275,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [At the whole peak, resumes are late and joins are slow](peak-has-not-passed.md)
 - [A waiting crowd keeps the store down](rush-keeps-the-store-down.md)
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
+- [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
 
 ## Joining, reconnecting and changing device
 
@@ -301,6 +306,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The SDK stays on TURN after UDP is no longer throttled](stays-on-turn-after-throttling.md)
 - [A new connection told the others that its member had left](switch-shows-false-leave.md)
 - [Trying a TURN that cannot be reached costs seconds of silence](trying-turn-costs-silence.md)
+- [A viewer's return to a track that was off made its publisher reconnect](returning-viewer-reconnects-publisher.md)
 
 ## Retransmission and bandwidth
 
@@ -338,6 +344,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Media that waited in TURN left after a mute or a removal](turn-sends-after-mute.md)
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
+- [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
 
 ## Pictures in the browser
 
@@ -434,6 +441,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A closing time in the past cut bills short, and invented a lesson](past-closing-time-cuts-bills.md)
 - [A stop of the cluster ended a visit as exact](stop-ends-a-visit-as-exact.md)
 - [A visit that was not yet stored was dropped, or hid the lesson before it](unstored-visits-dropped.md)
+- [Time on a relay that had no store was not billed](cut-off-time-is-not-billed.md)
+- [In an upgrade, an event was repeated with another body](event-has-two-bodies.md)
 
 ## Lesson reports
 
@@ -451,6 +460,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A report is lost with the two relays that keep it](reports-leave-with-their-relays.md)
 - [Reports lose a lesson, and name nothing as missing](reports-lose-a-lesson-silently.md)
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
+- [A lost disk's reports are not copied while a relay keeps restarting](restarts-starve-report-copies.md)
+- [A second crash cuts a report short](second-crash-cuts-a-report.md)
 
 ## Messages and recordings
 
@@ -503,6 +514,17 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An empty mount point passed for the archive](unmounted-archive-takes-media.md)
 - [A take that nobody recorded was listed as a pause](unrecorded-take-passes-for-pause.md)
 - [After a rolling upgrade, messages were confirmed and reached nobody](upgrade-drops-messages.md)
+- [An erasure succeeds and leaves files in another archive](erasure-misses-an-archive.md)
+- [A tutor's reload dropped a message between students, and its send succeeded](message-lost-in-tutors-reload.md)
+- [After 20 s of a member's outage, sends succeeded though they missed them](messages-confirmed-past-20-s.md)
+- [Moving an archive strands the default spool](moved-archive-strands-spool.md)
+- [The recorder dropped a newcomer's first keyframe](newcomers-first-second-lost.md)
+- [Under Object Lock, erased files stayed readable and held back their take's event](object-lock-holds-back-a-take.md)
+- [An erasure by a fast clock voided later lessons](postdated-erasure-voids-later-lessons.md)
+- [A recorder whose UDP is blocked records nothing](recorder-has-no-turn.md)
+- [A member who connected again was left out of the recording](recorder-loses-reconnected-member.md)
+- [A student who reloaded just before a move missed confirmed messages](reload-before-move-loses-messages.md)
+- [A restart of the relays forgets a dead recorder's spool](restart-forgets-a-dead-recorders-spool.md)
 
 ## Security, and clients that misbehave
 
@@ -593,3 +615,4 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Some checks in real time had been eased, and their strict forms are not proven steady](checks-not-proven-steady.md)
 - [The rig's cuts let a connection through now and then](cuts-of-the-rig-leak.md)
 - [Tests of a cut-off owner failed when the second standby took the room](tests-expect-the-first-standby.md)
+- [The audit reported a lost message when a member changed devices](audit-judges-messages-by-device.md)
