@@ -30,8 +30,19 @@ One viewer asked for every third packet when it was about 330 ms old, and a capt
 
 ## The cost
 
-A queue that has lately been long costs up to the last 100 ms of repair, as the first rows show. With no filter, TURN loses the last round trip and 70 ms, and a resend takes four system calls. The CPU cost of these and of the readings was not measured.
-A client with one connection reconnects if an outage swallows a resend. Bonds lose connections, and open others.
+A queue that has lately been long costs up to the last 100 ms of repair, as the first rows show. With no filter, TURN loses the last round trip and 70 ms, and a resend takes four system calls.
+A client with one connection reconnects if an outage swallows a resend, so [needless ones are avoided](needless-resend-resets-turn.md). Bonds lose connections, and open others.
+
+A tester played 50 people on `wifi8` for 15 s, against one shard behind a queue of 1 Gbit/s. The two builds ran side by side on three busy cores, once for each row.
+Entries are the relay's CPU, s; resends dropped as expired, of about 45,000; late frames, %.
+
+| The relay | 2ed203ca | After |
+| --- | --- | --- |
+| With the filter | 6.4; 1,045; 0.00 | 7.9; 4,708; 0.07 |
+| Without | 6.3; 641; 0.00 | 8.2; 4,781; 0.08 |
+| With the filter, and 400 idle devices, half with queues | 6.0; 226; 0.07 | 11.4; 7,045; 0.55 |
+
+Each reading lists the queues of all devices, so asking for one would cost less. With no filter, a killed relay's socket closed after 104 ms for 21, presumably since the kernel first frees the `io_submit` contexts.
 
 Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random loss both ways, once for each cell. Entries are resets; sound within 250 ms, %; frames that came, %. None reconnected.
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/counter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 const (
@@ -104,5 +105,15 @@ func (t *Track) believeNACK(now time.Duration, seq int64, record *delivery) bool
 	if record.flying&FirstCopy != 0 && !record.overtaken && t.reported() {
 		t.link.path.SuspectNeighbours(now, record.transportSeq)
 	}
-	return t.onCopiesLost(now, seq, record, record.nacked(now, t.link.path.RTT()+crossingSlack))
+	return t.onCopiesLost(now, seq, record, record.nacked(now, t.crossingTime()))
+}
+
+// crossingTime is how long after a copy's send a NACK may come that left before the copy arrived. One TCP connection stalls both
+// for any time, and a needless resend that it then holds too long costs the connection. So there the report is awaited.
+func (t *Track) crossingTime() time.Duration {
+	path := t.link.path
+	if path.Ordered && !path.Spread && t.reported() {
+		return unit.Never
+	}
+	return path.RTT() + crossingSlack
 }

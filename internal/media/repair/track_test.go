@@ -139,3 +139,27 @@ func TestAPatientViewersLateNACKBreaksNoChainWhileAReportMayStillConfirmThePacke
 		}
 	}
 }
+
+func TestOnOneTCPConnectionOnlyAReportShowsARepairToBeLost(t *testing.T) {
+	for name, c := range map[string]struct{ ordered, spread, overtaken, resent, believed bool }{
+		"repaired on the uplink": {ordered: true, overtaken: true},
+		"resent":                 {ordered: true, resent: true},
+		"sent in order":          {ordered: true, believed: true},
+		"on a bond":              {ordered: true, spread: true, overtaken: true, believed: true},
+		"on UDP":                 {overtaken: true, believed: true},
+	} {
+		r := newRig()
+		r.link.path.Ordered, r.link.path.Spread = c.ordered, c.spread
+		if r.delivery(r.next).overtaken = c.overtaken; c.resent {
+			r.OnSent(r.now, r.next)
+		}
+		now := r.now + 250*ms
+		if _, refused := r.OnNACK(now, r.next); refused == c.believed {
+			t.Errorf("%s: the NACK is refused: %v", name, refused)
+		}
+		r.OnLost(now, r.next, r.delivery(r.next).last)
+		if need, _ := r.Need(r.next); need != Lost {
+			t.Errorf("%s: after the report, its need is %d", name, need)
+		}
+	}
+}
