@@ -121,8 +121,31 @@ func (c *forgetArchive) Run() error {
 	if err != nil {
 		return err
 	} else if !known {
-		return fmt.Errorf("the cluster remembers no archive at %s", location)
+		return unknownArchive(location)
 	}
 	fmt.Printf("Erasures no longer look in %s. None of its files was removed.\n", location)
 	return nil
+}
+
+type adoptArchive forgetArchive
+
+func (c *adoptArchive) Run() error {
+	location := archive.FullLocation(c.Place)
+	use, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.ArchiveUse, error) {
+		if use, err := api.UseArchive(ctx, apiclient.ArchiveUse{Location: location}); err != nil || !use.Used {
+			return use, err
+		}
+		return api.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true})
+	})
+	if err != nil {
+		return err
+	} else if !use.Used {
+		return unknownArchive(location)
+	}
+	fmt.Printf("Erasures now remove files from %s too.\n", location)
+	return nil
+}
+
+func unknownArchive(location string) error {
+	return fmt.Errorf("the cluster remembers no archive at %s", location)
 }

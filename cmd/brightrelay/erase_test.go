@@ -54,6 +54,42 @@ func TestEraseReachesEveryArchiveThatWasUsedOrFails(t *testing.T) {
 	}
 }
 
+func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
+	captureOutput(t)
+	for _, isRebuild := range []bool{false, true} {
+		s, ctx := emptyStore(t, compat.Newest), t.Context()
+		production, own := t.TempDir(), t.TempDir()
+		a, err := archive.Open(production)
+		must(t, err)
+		id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
+		must(t, errors.Join(err, a.Create(ctx, "rooms/a/1", nil), os.CopyFS(own, os.DirFS(production))))
+		node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: own, Reports: noReports{}}))
+		t.Cleanup(node.Close)
+		flags := admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
+		patiently(t, func() (int, error) {
+			return 0, s.NoteArchives(ctx, room.Archive{Location: production, ID: id, Restored: true})
+		})
+		has := func(location string) bool {
+			_, err := os.Stat(filepath.Join(location, "rooms/a/1"))
+			return err == nil
+		}
+		if err := (&eraseRecordings{Admin: flags, Room: "a"}).Run(); err == nil || !has(production) || has(own) {
+			t.Fatalf("it said %v; production has the file: %t, and its own archive: %t", err, has(production), has(own))
+		}
+		if (&adoptArchive{Admin: flags, Place: production + "x"}).Run() == nil {
+			t.Error("a misspelt archive was adopted")
+		}
+		if isRebuild {
+			must(t, (&adoptArchive{Admin: flags, Place: production}).Run())
+		} else {
+			must(t, (&forgetArchive{Admin: flags, Place: production}).Run())
+		}
+		if must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run()); has(production) == isRebuild {
+			t.Errorf("adopted: %t, and the file is there: %[1]t", isRebuild)
+		}
+	}
+}
+
 func (noRelays) ClaimUnrecorded(string, int) ([]room.Room, []string) { return nil, nil }
 
 func (noRelays) ProvenTime(time.Duration) time.Time { return time.Now() }

@@ -26,7 +26,8 @@ type recordingsCommand struct {
 	Erase    eraseRecordings  `cmd:"" help:"Remove a room's recordings and reports, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 
-	ForgetArchive forgetArchive `cmd:"" help:"Have erasures no longer look in an archive that is gone for good."`
+	ForgetArchive forgetArchive `cmd:"" help:"Have erasures no longer look in an archive that is gone for good, or is another cluster's."`
+	AdoptArchive  adoptArchive  `cmd:"" help:"Let erasures remove files from an archive that only a restored backup names."`
 }
 
 // inArchive holds the flag of the commands that need only the archive.

@@ -8,7 +8,7 @@
 
 **Cause.** The default spool's directory is named by the archive's location, so the labels with its ID were never read.
 
-**Fix.** A recorder with no `--spool` looks in the default spools of all locations. It takes the files whose label names its archive, and logs the others.
+**Fix.** A recorder with no `--spool` looks in the default spools of all locations. It takes the files whose label names its archive at [a place that its cluster has used](trial-cluster-erases-production.md), and logs the others.
 
 **Test.** `TestAMovedArchiveGetsTheSpoolOfItsFormerLocation`.
 

@@ -1,6 +1,6 @@
 # A rebuilt store forgets the archives and the erasures
 
-**State.** Fixed.
+**State.** Fixed, but for the files that Cost names. The fix caused [another bug](trial-cluster-erases-production.md).
 
 **Found by.** A model tester, at 2ed203ca, on real processes: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -12,8 +12,9 @@
 A node or a recorder takes back a marker if a restored backup names only other IDs at that location, a program wrote the marker, and the directory has no recordings. The directory then counts as not mounted. The manual's way to start an empty archive writes other text, and so still works.
 
 **Test.** `TestErasuresAndArchivesOutlastARebuild`, `TestARestoredErasureIsAppliedThoughALaterOneCameFirst`, `TestARestoreShowsANodeThatItsArchiveIsAMountPoint`, `TestOnlyAMarkerThatARestoreShowsToBeMistakenIsTakenBack`.
+`TestNoRecordingFromBeforeARestoreStaysBeneathAMountPoint` is expected to fail.
 
 **Cost.** While a directory has no recordings, each node reads one range of the store every 5 s, and each recorder one every second.
-What is written before the restore, or within 5 s of it, can still go beneath the mount point. So can everything after a salvage of a store that 2ed203ca wrote last, since that has no IDs. An erasure after the backup must be repeated, like any later change.
+What is written before the restore, or within 5 s of it, can still go beneath the mount point. Once a recording is there, later ones follow it. So can everything after a salvage of a store that 2ed203ca wrote last, since that has no IDs. An erasure after the backup must be repeated, like any later change.
 
 **What failed.** Three designs were ruled out. A note in the data directory is missing on new machines. Writing the marker only with the first file fails because a refused join makes a report. Removing the marker in the restore reaches only one machine's mount point.

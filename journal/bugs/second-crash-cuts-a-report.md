@@ -1,6 +1,6 @@
 # A second crash cuts a report short
 
-**State.** Fixed.
+**State.** Fixed for crashes over 7 s apart. Open for closer ones.
 
 **Found by.** A model tester, once, at 2ed203ca: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -10,6 +10,6 @@
 
 **Fix.** A relay calls its partner each second while any of its entries is unwritten. A partner writes what it holds of a process that has been silent for 5 s.
 
-**Test.** `TestAReportOutlastsTwoCrashesSoonAfterItsLesson`.
+**Test.** `TestAReportOutlastsTwoCrashesSoonAfterItsLesson`. `TestAReportThatTwoCrashesAtOnceCutShortSaysSo` is expected to fail.
 
 **Cost.** About 20 empty calls after a relay's last lesson, and more files after a stall or a change of partner. If both die within 7 s, the unwritten entries are still lost, and the report does not say so.

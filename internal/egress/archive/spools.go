@@ -56,8 +56,10 @@ type Spools struct {
 	*Spool
 	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
 	Replaced []string
-	label    Label
-	own      *lockedFolder
+	// Owns reports whether the recorder's cluster has itself used a place. Adopt needs it for other directories.
+	Owns  func(place string) bool
+	label Label
+	own   *lockedFolder
 }
 
 type lockedFolder struct {
@@ -137,7 +139,8 @@ func (s *Spools) Identified(id string) error {
 }
 
 // Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
-// It also looks in other directories of spools on the same disk. There, only a label shows that files are for this archive.
+// It also looks in other directories of spools on the same disk. There, a label must name this archive at a place that the cluster owns,
+// since a trial cluster's copy of an archive has the same ID.
 func (s *Spools) Adopt(others ...string) (err error) {
 	if err := s.relock(); err != nil {
 		return err
@@ -184,7 +187,10 @@ func (s *Spools) adopt(dir string) error {
 		return err
 	}
 	defer f.lock.Close()
-	if len(f.files) > 0 && filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label)) {
+	if filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label) || !s.Owns(f.label.Place)) {
+		if len(f.files) == 0 {
+			return nil
+		}
 		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one", dir, cmp.Or(f.label.Place, "which it does not name"))
 	}
 	if len(f.files) > 0 && !s.label.takes(f.label) {

@@ -145,15 +145,16 @@ func TestAMovedArchiveGetsTheSpoolOfItsFormerLocation(t *testing.T) {
 	a := &flaky{Archive: must(Open(t.TempDir()))}
 	a.set(full)
 	var dirs []string
-	for _, label := range []Label{{"moved", "/small", "1"}, {"another", "/b", "2"}, {"unlabelled", "", ""}} {
+	for _, label := range []Label{{"moved", "/small", "1"}, {"another", "/b", "2"}, {"unlabelled", "", ""}, {"copied", "/production", "1"}} {
 		dirs = append(dirs, t.TempDir())
 		earlier := must(OpenSpools(a, dirs[len(dirs)-1], label, 100, nil))
 		check(t, errors.Join(earlier.Put(RoomFolder(label.Recorder)+"1", []byte("x")), earlier.Close()))
 	}
 	s := must(OpenSpools(a, t.TempDir(), Label{"next", "/large", "1"}, 100, nil))
 	defer s.Close()
+	s.Owns = func(place string) bool { return place != "/production" }
 	err := s.Adopt(dirs...)
-	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/moved/1"}) || strings.Count(fmt.Sprint(err), "for another archive") != 2 {
+	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/moved/1"}) || strings.Count(fmt.Sprint(err), "for another archive") != 3 {
 		t.Errorf("it took %q, and said %v", got, err)
 	}
 }

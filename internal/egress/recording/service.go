@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -87,7 +88,20 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	if archive.IsDirectory(s.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
+	s.spools.Owns = s.ownsArchive
 	return s.spools.Dir(), nil
+}
+
+// ownsArchive is false while the cluster cannot say.
+func (s *Service) ownsArchive(place string) (owns bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	defer cancel()
+	_ = s.askRelays(func(relay *apiclient.Client) (bool, error) { // it is asked again
+		list, err := relay.Archives(ctx)
+		owns = slices.ContainsFunc(list.Archives, func(use room.Archive) bool { return !use.Restored && archive.PlaceOf(use.Location) == place })
+		return err == nil, err
+	})
+	return owns
 }
 
 // Run returns once ctx has ended or the cluster refuses this recorder, and all that was recorded is in the archive or the spool.

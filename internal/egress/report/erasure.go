@@ -176,8 +176,10 @@ func (k *Keeper) Erase(ctx context.Context, room string) error {
 
 // eraseElsewhere reaches the archives that this node has yet to get, or that the cluster had before.
 func (k *Keeper) eraseElsewhere(ctx context.Context, e store.Erasure) error {
-	uses, unlisted := k.Erasures.Archives(ctx)
-	uses = slices.DeleteFunc(uses, func(use room.Archive) bool { return !use.Reports })
+	all, unlisted := k.Erasures.Archives(ctx)
+	uses := slices.DeleteFunc(slices.Clone(all), func(use room.Archive) bool {
+		return !slices.ContainsFunc(all, func(other room.Archive) bool { return other.Reports && other.Location == use.Location })
+	})
 	_, err := k.elsewhere.run(ctx, func() (Reply, error) {
 		return Reply{}, archive.EraseElsewhere(ctx, uses, k.config.Location, k.config.Archive, func(_ string, a archive.Archive) error {
 			return eraseUpTo(ctx, a, e.Room, e.At)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -183,4 +184,49 @@ func TestARestoredErasureIsAppliedThoughALaterOneCameFirst(t *testing.T) {
 		time.Sleep(rereadEvery)
 		expectNothing(t, a, b, c)
 	})
+}
+
+func TestANodeErasesInARestoredArchiveOnlyOnceItsClusterHasUsedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		production, use, trial := startBesideProduction(t)
+		use.Restored = true
+		list := trial.Erasures.(*erasureList)
+		list.archives = []room.Archive{use}
+		if err := trial.Erase(t.Context(), "maths"); err == nil || countParts(production) == 0 || !must(erasedAt(t.Context(), production, "maths")).IsZero() {
+			t.Fatalf("it said %v, and left %d files", err, countParts(production))
+		}
+		list.archives = append(list.archives, room.Archive{Location: use.Location})
+		if must(0, trial.Erase(t.Context(), "maths")); countParts(production) > 0 {
+			t.Error("an adopted archive keeps the report")
+		}
+	})
+}
+
+func TestACopyOfAStoreErasesNothingInTheOriginalsArchive(t *testing.T) {
+	var left int
+	synctest.Test(t, func(t *testing.T) {
+		production, use, trial := startBesideProduction(t)
+		trial.Erasures.(*erasureList).archives = []room.Archive{use}
+		_ = trial.Erase(t.Context(), "maths") // it may refuse
+		left = countParts(production)
+	})
+	knownbug.Expect(t, "trial-cluster-erases-production", func(t testing.TB) {
+		if left == 0 {
+			t.Error("production's report is gone")
+		}
+	})
+}
+
+// startBesideProduction starts a cluster whose archive has a report, and returns a relay of another.
+func startBesideProduction(t *testing.T) (archive.Archive, room.Archive, *relay) {
+	location := t.TempDir()
+	production := must(archive.Open(location))
+	id := must(archive.Identify(t.Context(), production, func() (bool, error) { return false, nil }))
+	a, _, _ := startRelays(t, production, nil)
+	a.teach(time.Minute)
+	if time.Sleep(5 * time.Minute); countParts(production) == 0 {
+		t.Fatal("there is nothing to erase")
+	}
+	trial, _, _ := startRelays(t, nil, nil)
+	return production, room.Archive{Location: location, ID: id, Reports: true}, trial
 }

@@ -3,6 +3,7 @@ package room
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,11 @@ type Archive struct {
 	Reports bool `json:"reports,omitempty"`
 	// Restored says that the use was known to an earlier store.
 	Restored bool `json:"restored,omitempty"`
+}
+
+// OwnsArchive reports whether this cluster itself has used a location. One that only a backup names may be a running cluster's.
+func OwnsArchive(uses []Archive, location string) bool {
+	return slices.ContainsFunc(uses, func(use Archive) bool { return use.Location == location && !use.Restored })
 }
 
 var archiveID = regexp.MustCompile(`^[0-9a-f]{0,64}$`)
