@@ -160,6 +160,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Refusals said that the store had no quorum when it had one](refusals-blame-the-store.md)
 - [An embedded member with too little CPU to refuse still collapses](starved-member-collapses.md)
 - [The store takes no change for long after a zone's loss has filled the links](full-links-stall-the-log.md)
+- [At the store's quota, a restarted relay could not return](quota-keeps-restarted-relay-out.md)
 
 ## An external etcd
 
