@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -198,6 +199,55 @@ func TestShortStallsOnTURNAddUpOnlyIfTwoMembersHaveThemWithTheOwnerAlone(t *test
 		}
 		if got := len(emitted[Complained](l)) > 0; got != (c.want != nil) || got && len(l.complaints) != len(c.want) {
 			t.Errorf("%s: complained = %v, and the complaints are %v", name, got, l.complaints)
+		}
+	}
+}
+
+// A lossy link stalls each of its connections now and then, so some of its stalls miss the standby's by chance.
+func TestLossyMembersOnTURNMustStallForLongerToMoveARoom(t *testing.T) {
+	const period, unreported = 20, 9 // turns
+	both := []string{"ann", "bob"}
+	for name, c := range map[string]struct {
+		lossyAgo  time.Duration
+		stalls    int
+		complains bool
+	}{
+		"chance":           {40 * time.Second, 3, false},
+		"the owner's flap": {40 * time.Second, 5, true},
+		"no longer lossy":  {70 * time.Second, 3, true},
+		"only now lossy":   {0, 3, false},
+	} {
+		l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
+		for _, member := range both {
+			l.put(member, mirrored).media = &fakePeer{carried: true, contact: reach.Contact{SinceMove: time.Hour, Tunnelled: true}}
+		}
+		stall := func(deaf int) {
+			for turn := range period {
+				if l.SetTime(l.now.Add(reach.UnheardEvery)); turn >= unreported+deaf {
+					peerOf(l, "ann").contact.Replies++
+					peerOf(l, "bob").contact.Replies++
+				}
+				if turn >= unreported {
+					l.TellUnheard(l.record.Owner, both)
+				}
+			}
+		}
+		if c.lossyAgo > 0 {
+			stall(9)
+		}
+		l.SetTime(l.now.Add(c.lossyAgo))
+		for range c.stalls {
+			stall(1)
+		}
+		check := func(t testing.TB) {
+			if got := len(emitted[Complained](l)) > 0; got != c.complains {
+				t.Errorf("%s: complaint = %v", name, got)
+			}
+		}
+		if c.lossyAgo > 0 {
+			check(t)
+		} else {
+			t.Run(name, func(t *testing.T) { knownbug.Expect(t, "lossy-turn-members-move-rooms", check) })
 		}
 	}
 }

@@ -8,6 +8,8 @@ const (
 	stallsFrom, stallLeak = time.Second, 0.25
 	// One stall may be the client's own outage.
 	leastStalls = 2
+	// A client is lossy for lossyFor after its connection with the standby has stalled. Chance gives it a second of stalls with the owner alone.
+	lossyFor, lossyStallsFrom = time.Minute, 2 * time.Second
 )
 
 // stalls adds up an owner's silences, for as long as the standby's own connection has none.
@@ -24,10 +26,10 @@ func (s *stalls) add(gap, unanswered time.Duration) {
 	if gap > Media.lapse {
 		s.count, gap = s.count+1, unheardAfter
 	}
-	s.sum = min(s.sum+gap, 2*stallsFrom)
+	s.sum = min(s.sum+gap, lossyStallsFrom)
 }
 
-func (w *Witness) noteStall(now time.Time, gap time.Duration, answered bool) {
+func (w *Witness) noteStall(now time.Time, gap, roundTrip time.Duration, answered bool) {
 	if answered {
 		w.answeredAt = now
 	}
@@ -35,10 +37,17 @@ func (w *Witness) noteStall(now time.Time, gap time.Duration, answered bool) {
 	if !w.silentSince.IsZero() {
 		unanswered = min(now.Sub(w.silentSince), now.Sub(w.answeredAt))
 	}
+	if min(unanswered, now.Sub(w.silentSince)-roundTrip) >= unheardAfter {
+		w.stalledAt = now
+	}
 	w.stalls.add(gap, unanswered)
 }
 
 // KeepsStalling reports whether a client's TURN connection with the owner does, while that with this standby is sound.
 func (w *Witness) KeepsStalling(now time.Time) bool {
-	return w.stalls.count >= leastStalls && w.stalls.sum >= stallsFrom && now.Sub(w.answeredAt) < slowAfter
+	bar := stallsFrom
+	if now.Sub(w.stalledAt) < lossyFor {
+		bar = lossyStallsFrom
+	}
+	return w.stalls.count >= leastStalls && w.stalls.sum >= bar && now.Sub(w.answeredAt) < slowAfter
 }

@@ -20,6 +20,7 @@ type Witness struct {
 	comparison Comparison
 	stalls     stalls
 	answeredAt time.Time // here, in one of those
+	stalledAt  time.Time // here too
 	reportedAt time.Time
 	own        uint64 // replies so far
 	owners     int    // the same, or -1 before its first count
@@ -44,7 +45,7 @@ func (w *Witness) Report(now time.Time, contact Contact, owner *Count) (probe, p
 	}
 	turn := replies{witness: float64(contact.Replies - w.own), weight: 1}
 	if contact.Tunnelled {
-		w.noteStall(now, gap, turn.witness > 0)
+		w.noteStall(now, gap, contact.RoundTrip, turn.witness > 0)
 	}
 	switch {
 	case owner != nil:
