@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -32,4 +33,34 @@ func TestAReadThroughAFarFollowerIsPrompt(t *testing.T) {
 			t.Errorf("at %v, a probe is prompt within %v and given up after %v", roundTrip, prompt, limit)
 		}
 	}
+}
+
+func TestARelayIsNotIsolatedWhileItReadsThroughAFarFollower(t *testing.T) {
+	const ms = time.Millisecond
+	apart := func(roundTrip time.Duration) *fixture {
+		f := newFixture(2)
+		f.SetRelays([]store.Relay{{Name: "n0", Region: "eu"}, {Name: "n1", Region: "us"}})
+		f.NoteRoundTrip("n1", roundTrip)
+		f.StoreProbed(f.now, true)
+		return f
+	}
+	for roundTrip, c := range map[time.Duration]struct{ sound, isolated time.Duration }{
+		0:           {800 * ms, 801 * ms},
+		40 * ms:     {800 * ms, 801 * ms},
+		220 * ms:    {400*ms + 4*220*ms, 1400 * ms},
+		time.Minute: {1500 * ms, 1501 * ms},
+	} {
+		f := apart(roundTrip)
+		if early, late := f.Isolated(f.now+c.sound), f.Isolated(f.now+c.isolated); early || !late {
+			t.Errorf("at %v, isolated is %v after %v, and %v after %v", roundTrip, early, c.sound, late, c.isolated)
+		}
+	}
+	t.Run("on the far side of the world", func(t *testing.T) {
+		f := apart(350 * ms)
+		knownbug.Expect(t, "far-relays-say-isolated", func(t testing.TB) {
+			if f.Isolated(f.now + 400*ms + 4*350*ms) {
+				t.Error("it is isolated between two answers")
+			}
+		})
+	})
 }

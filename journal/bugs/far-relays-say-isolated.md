@@ -1,0 +1,17 @@
+# Between far regions, sound owners said that they had lost the store
+
+**State:** fixed for round trips up to about 270 ms.
+
+**Found by:** a model, by reading. A model tester showed it on real nodes.
+
+**How it showed:** three nodes were 220 ms apart, with no fault. Two of them told their members `isolated` 8 and 10 times in 40 s. Joins there took up to 4.6 s. 2ed203ca does the same.
+
+**Cause:** a relay was isolated after 800 ms with no answer from the store. It waits 400 ms between probes, and a read through a follower takes up to four round trips.
+
+**Fix:** that time follows the distance between the regions, up to 1.5 s. It can be no longer, since a message's audience is fixed after 2 s.
+
+**Test:** `TestARelayIsNotIsolatedWhileItReadsThroughAFarFollower` in `internal/control/cluster/plan`. Its case at 350 ms is expected to fail. In one run on real nodes nobody was told, and joins took 2.4 s at most. One of two runs of 2ed203ca was as quiet, so that run alone proves little.
+
+**Cost:** between regions over 75 ms apart, an owner notices a lost quorum up to 0.7 s later.
+
+**What failed:** nothing.
