@@ -12,7 +12,7 @@
 That let a screen which alone was lost pass for a still one. So the recorder now notes when a later picture is known to be missing: a packet of it has come, the relay's reports count packets that have not, or the relay has paused the screen.
 
 **Test:** `TestASlideStandsUntilSomethingShowsALoss` in `internal/egress/recording`.
-`TestAScreenThatAloneIsLostUntilItsEndIsListedAsLost` in `internal/egress/recording`, and `TestAVideoLacksAPictureOnlyWhileSomethingShowsThat` in `internal/client/endpoint`, have the lost screen.
+`TestAScreenThatAloneIsLostUntilItsEndIsListedAsLost` in `internal/egress/recording`, and `TestAVideoLacksAPictureOnlyWhileSomethingShowsThat` in `internal/client/endpoint`, have the lost screen. `TestAScreenThatItsUplinkDropsIsListedAsLost` is expected to fail.
 
 **Cost:** one note for each such loss. If an uplink drops every packet of a screen and few of its sound, the recorder gets just what a still screen sends. To try: have the relay compare the publisher's count of packets with its own.
 

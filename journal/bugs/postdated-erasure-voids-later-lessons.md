@@ -13,6 +13,6 @@ And a lone node whose clock was set back after an erasure kept no report of that
 
 **Test:** `TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader` in `internal/egress/archive`, and `TestAnErasureBeforeALoneClockIsSetBackVoidsNoLaterLesson` in `internal/egress/report`.
 
-**Cost:** a clock that is wrongly set back looks the same as one that is corrected. If the archive shares it, an erasure no longer voids files that still wait in a spool.
+**Cost:** a clock that is wrongly set back looks the same as one that is corrected. So [a spool does not follow it](set-back-clock-spares-spooled-files.md).
 
 **What failed:** going by a note's date alone was ruled out. On an archive with a slow clock, every erasure would miss its last files.

@@ -50,14 +50,27 @@ func ErasedAt(ctx context.Context, a Archive, room string) (time.Time, error) {
 }
 
 // LastNote is the latest time that is noted in a folder, or zero.
-func LastNote(ctx context.Context, a Archive, folder string) (last time.Time, err error) {
+func LastNote(ctx context.Context, a Archive, folder string) (time.Time, error) {
+	return lastNote(ctx, a, folder, true)
+}
+
+// spoolErasedAt is ErasedAt by the archive's clock as it then was. Files that were spooled before keep their dates if it is set back.
+func spoolErasedAt(ctx context.Context, a Archive, room string) (time.Time, error) {
+	return lastNote(ctx, a, erasures+Escape(room)+"/", false)
+}
+
+func lastNote(ctx context.Context, a Archive, folder string, followSetBack bool) (last time.Time, err error) {
 	files, err := a.Files(ctx, folder)
 	for _, note := range files {
 		at, ok := timeOfNote(note.Name)
 		if !ok {
 			continue
 		}
-		if existed, early := seenEarly(ctx, a, note, at, files); early && at.Sub(existed) > mostAhead {
+		existed, early := seenEarly(ctx, a, note, at, files)
+		if !followSetBack {
+			existed = note.Made
+		}
+		if early && at.Sub(existed) > mostAhead {
 			at = existed.Add(time.Second) // a bucket counts whole seconds
 		}
 		if at.After(last) {

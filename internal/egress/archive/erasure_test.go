@@ -12,6 +12,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader(t *testing.T) {
@@ -25,6 +26,35 @@ func TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader(t *testing.T) 
 		check(t, os.Rename(filepath.Join(dir, erasures, "a"), filepath.Join(dir, erasures, "b"))) // so that no memory of it helps
 		if at := must(ErasedAt(ctx, a, "b")); !at.Equal(made.Add(time.Second)) {
 			t.Errorf("it counts from %v after it was made", at.Sub(made))
+		}
+	})
+}
+
+// spooledAroundASetBack has a clock go back by an hour after an erasure. It reports whether a spooled file of some date reaches the archive.
+func spooledAroundASetBack(t *testing.T, afterErasure time.Duration) bool {
+	ctx, dir, disk, name, erased := t.Context(), t.TempDir(), t.TempDir(), RoomFolder("a")+"1", time.Now().Add(time.Hour)
+	a := must(Open(dir))
+	must(EraseAt(ctx, a, "a", erased))
+	check(t, os.Chtimes(filepath.Join(dir, must(a.Files(ctx, erasures))[0].Name), erased, erased))
+	must(ErasedAt(ctx, a, "a"))
+	s := must(NewSpool(a, disk, 100, nil))
+	check(t, s.disk.Create(ctx, name, []byte("x")))
+	check(t, os.Chtimes(filepath.Join(disk, name), erased, erased.Add(afterErasure)))
+	check(t, s.drain(ctx, RoomFolder("a")))
+	return len(must(a.Files(ctx, Rooms))) > 0
+}
+
+func TestASpooledFileOutlastsNoErasureThoughTheClockIsSetBack(t *testing.T) {
+	if before, after := spooledAroundASetBack(t, -time.Minute), spooledAroundASetBack(t, time.Minute); before || !after {
+		t.Errorf("a file from before it is kept: %t, and one from after it: %t", before, after)
+	}
+}
+
+func TestAFileThatIsSpooledAfterTheClockWasSetBackIsKept(t *testing.T) {
+	kept := spooledAroundASetBack(t, -30*time.Minute)
+	knownbug.Expect(t, "set-back-clock-spares-spooled-files", func(t testing.TB) {
+		if !kept {
+			t.Error("the earlier erasure voids it")
 		}
 	})
 }

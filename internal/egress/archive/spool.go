@@ -160,7 +160,7 @@ func (s *Spool) drain(ctx context.Context, folder string) error {
 	if err != nil || len(files) == 0 {
 		return cmp.Or(err, s.removeEmpty(ctx, folder))
 	}
-	erased, err := ErasedAt(ctx, s.archive, RoomOf(folder))
+	erased, err := spoolErasedAt(ctx, s.archive, RoomOf(folder))
 	for batch := range slices.Chunk(files, 16*drainers) {
 		if err == nil {
 			erased, err = s.move(ctx, batch, erased)
@@ -200,7 +200,7 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 	firstFailure := uploads.Wait()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*directWithin)
 	defer cancel()
-	if erasedNow, err = ErasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
+	if erasedNow, err = spoolErasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
 		return erased, err
 	}
 	for i, file := range files {

@@ -1,0 +1,17 @@
+# A clock that was set back let spooled files outlast an erasure
+
+**State:** fixed. Its cost is open.
+
+**Found by:** the model that fixed [postdated erasures](postdated-erasure-voids-later-lessons.md), as that fix's cost. A model tester reproduced it with files whose dates it set.
+
+**How it showed:** a file waited in a spool, its room was erased, and the machine's clock went back by an hour. The file then reached the archive.
+
+**Cause:** the note counted from its witness, which has the clock's new time. The spooled file kept its date by the old time, and so seemed to follow the erasure.
+
+**Fix:** a spool ignores the witness's date. It still corrects a note that is ahead of its own file's date.
+
+**Test:** `TestASpooledFileOutlastsNoErasureThoughTheClockIsSetBack` in `internal/egress/archive`.
+
+**Cost:** until that clock reaches the erasure's time again, a later lesson of the room loses the files that have to wait in a spool. `TestAFileThatIsSpooledAfterTheClockWasSetBackIsKept` is expected to fail. To try: store with each spooled file the notes that its session had seen.
+
+**What failed:** voiding only the files that are dated in the future was ruled out by reasoning. It misses a spool that is emptied after the clock has caught up.
