@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -50,4 +51,23 @@ func TestATakeThatIsOldOnlyByTheClockOutlastsASweep(t *testing.T) {
 	if kept != take {
 		t.Errorf("it is now %+v", kept)
 	}
+}
+
+// A room's last erasure voids all that its earlier ones do.
+func TestTheListOfErasuresDoesNotGrowWithEachOne(t *testing.T) {
+	t.Parallel()
+	s, ctx := storetest.New(t), t.Context()
+	var all []store.Erasure
+	for second := range int64(1000) {
+		all = append(all, store.Erasure{Room: "maths", At: time.Unix(second, 0)})
+	}
+	kept := patiently(t, func() (count int, err error) {
+		err = errors.Join(s.NoteErasures(ctx, all), s.EachErasure(ctx, time.Time{}, func(store.Erasure) error { count++; return nil }))
+		return count, err
+	})
+	knownbug.Expect(t, "erased-report-comes-back", func(t testing.TB) {
+		if kept == len(all) {
+			t.Errorf("it keeps all %d", kept)
+		}
+	})
 }

@@ -12,7 +12,7 @@
 
 An owner knows exactly when someone came to it. For an earlier coming it has only the record's attendance, or the age in a mirror, and those may be late. A message that they place just before the coming is not delivered, and its sender is told `undelivered`. So doubt costs neither a leak nor a silent loss.
 
-**Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` and `TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage` in `internal/control/message`, and the cases "across a death" of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`.
+**Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` and `TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage` in `internal/control/message`, and the cases "across a death" of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`. `TestAnOldSendersMessageOfARelaysLastMomentReachesNoNewcomer` is expected to fail.
 
 **Cost:** One small value at each new connection. If someone came at about the time of a pending message, its sender's messages to them wait up to three more round trips. Older relays ignore the value. A sender of version 0.5 gives no ages, so its messages of a relay's last 4 s can still reach a newcomer. So can any, if a page reloads on a second relay that dies before the sender or a mirror has reached it.
 

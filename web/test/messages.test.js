@@ -58,6 +58,14 @@ test("a page drops repeats, cancelled values and a former owner's, and posts aga
   await sent;
 });
 
+test("a page that is asked says what it has, even if that is nothing", () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  endpoint.flush(uplink);
+  endpoint.receive(uplink, 1, write(REPOST, 1, 0));
+  endpoint.flush(uplink);
+  assert.deepEqual(state.sent, [write(RESUME, new Uint8Array())]);
+});
+
 test("a page tells each new relay its messages' audience and what it has, before it posts again", () => {
   const { endpoint, uplink, state } = newEndpoint();
   endpoint.send("x");

@@ -102,7 +102,7 @@ func (e *Endpoint) resume(now time.Duration) (done bool) {
 	if len(e.pending) == 0 {
 		e.audience = nil
 	}
-	done = (has == nil && e.audience == nil || e.uplink.Send(append(writer{kindResume}.bytes(e.audience), has...))) &&
+	done = (e.epoch == 0 || e.uplink.Send(append(writer{kindResume}.bytes(e.audience), has...))) &&
 		(!e.again || e.seq == 0 || e.uplink.Send(e.ages(now)))
 	e.again = e.again || done
 	return done

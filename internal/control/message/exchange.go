@@ -137,6 +137,10 @@ func (x *Exchange) review(box *mailbox) {
 			x.pass(p, box.Member, refusal == "" && (p.named || reaches))
 		})
 	}
+	if box.unsure && box.Link != nil && box.askedBy != box.Link {
+		box.askedBy, box.nudgeDue = box.Link, true
+		box.Link.Send(Repost(x.Epoch)) // which draws a resume
+	}
 }
 
 func (x *Exchange) undecided(from, to string) bool {
@@ -178,7 +182,7 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 		}
 	case kindReceipt:
 		if epoch, number := r.number(), r.number(); epoch == x.Epoch {
-			box.confirm(number, now, func(p *post) { x.pass(p, member, false) })
+			box.confirm(number, now, func(it *item) { x.confirmed(box, it) })
 		}
 	case kindResume:
 		x.resume(box, &r)
@@ -195,14 +199,24 @@ func (x *Exchange) resume(box *mailbox, r *reader) {
 	if audience := noted.audience(); !noted.short {
 		x.Audiences[box.Client] = x.Audiences[box.Client].Narrow(audience)
 	}
-	box.has = map[stream]uint64{}
+	box.has, box.unsure = map[stream]uint64{}, false
 	for len(r.rest) > 0 {
 		from, seq := stream{r.text(), r.number()}, r.number()
 		if sender := x.mailboxOf(from.member); sender != nil && sender.client == from.client {
 			box.has[from] = seq
 		}
 	}
-	box.drop(box.hasHad, func(p *post) { x.pass(p, box.Member, false) })
+	box.each(func(it *item) {
+		if it.post != nil && box.hasHad(it.post) {
+			x.confirmed(box, it)
+		}
+	})
+}
+
+func (x *Exchange) confirmed(box *mailbox, it *item) {
+	p, missed := it.post, box.mayLack(it)
+	it.post = nil
+	x.pass(p, box.Member, missed)
 }
 
 func (x *Exchange) accept(p *post, to []string) {

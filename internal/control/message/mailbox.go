@@ -51,6 +51,8 @@ type mailbox struct {
 	flight     []*item
 	flightCost int
 	has        map[stream]uint64 // the last seq that it had from earlier relays
+	unsure     bool              // has is from before the last suspension that may have left a hole
+	askedBy    Downlink          // which has asked for it since
 	nudgeDue   bool              // see next
 	unanswered time.Duration     // for how long it has been heard while it owed a receipt, up to counted
 	counted    time.Time
@@ -73,6 +75,9 @@ type item struct {
 	cost    int
 	onLink  string // the sender of a delivery that the link may still be sending, even if it is dropped
 	nudge   bool
+	again   *item // takes the place of one that was suspended in flight
+	// holed says that a later delivery was cancelled with this one. If only that arrived, the client takes this one for a repeat.
+	holed bool
 }
 
 func (it *item) sender() string {
@@ -137,7 +142,7 @@ func (b *mailbox) holdsBackFrom(recipient string) bool {
 // next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.
 func (b *mailbox) next() *item {
 	// Cancelled values draw no receipt. An empty outcome does, and it must not wait for the window that they fill.
-	if b.nudgeDue && !slices.ContainsFunc(b.flight, func(it *item) bool { return it.nudge }) {
+	if b.nudgeDue && !b.nudged() {
 		b.nudgeDue = false
 		return &item{outcome: writer{}.number(0).text("").list(nil), nudge: true}
 	}
@@ -150,6 +155,9 @@ func (b *mailbox) next() *item {
 			q.items = deleteEarly(q.items, 0)
 		}
 		if len(q.items) == 0 || q.held || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
+			continue
+		}
+		if q.items[0].holed && b.nudged() { // the resume must be from before it is sent again
 			continue
 		}
 		if best == nil || q.served < best.served {
@@ -168,6 +176,10 @@ func (b *mailbox) next() *item {
 	return it
 }
 
+func (b *mailbox) nudged() bool {
+	return slices.ContainsFunc(b.flight, func(it *item) bool { return it.nudge })
+}
+
 func (b *mailbox) send(it *item, epoch, number uint64) {
 	it.number, b.flight, b.flightCost = number, append(b.flight, it), b.flightCost+it.cost
 	if p := it.post; p != nil {
@@ -182,16 +194,25 @@ func deliveryFrom(member string, capacity int) writer {
 	return append(make(writer, 0, capacity), kindDelivery).text(member)
 }
 
-// confirm takes a receipt for all values up to a number.
-func (b *mailbox) confirm(number uint64, now time.Time, delivered func(*post)) {
+// confirm takes a receipt for all values up to a number. Of the cancelled ones, it shows only that very one to have come whole.
+func (b *mailbox) confirm(number uint64, now time.Time, confirmed func(*item)) {
 	for len(b.flight) > 0 && b.flight[0].number <= number {
 		it := b.flight[0]
 		b.unanswered, b.counted = 0, now
 		b.flight, b.flightCost, it.outcome = deleteEarly(b.flight, 0), b.flightCost-it.cost, nil
+		if it.again != nil && it.number == number {
+			it = it.again
+			it.holed = false
+		}
 		if it.post != nil {
-			delivered(it.post)
+			confirmed(it)
 		}
 	}
+}
+
+// mayLack reports whether a later message may have overtaken a delivery that the client has confirmed.
+func (b *mailbox) mayLack(it *item) bool {
+	return it.holed && (b.unsure || it.post.seq < b.lastHad(it.post.from))
 }
 
 // overdue reports whether what is in flight is given up.
@@ -210,7 +231,9 @@ func (b *mailbox) inFlight(p *post) bool {
 	return slices.ContainsFunc(b.flight, func(it *item) bool { return it.post == p })
 }
 
-func (b *mailbox) hasHad(p *post) bool { return p.seq <= b.has[stream{p.from.Member, p.from.client}] }
+func (b *mailbox) lastHad(from *mailbox) uint64 { return b.has[stream{from.Member, from.client}] }
+
+func (b *mailbox) hasHad(p *post) bool { return p.seq <= b.lastHad(p.from) }
 
 // cancel takes one sender's messages back from the link.
 func (b *mailbox) cancel(from string) {
@@ -232,8 +255,14 @@ func (b *mailbox) suspend(q *queue) {
 	var again []*item
 	for _, it := range b.flight {
 		if it.sender() == q.from {
-			again, it.post = append(again, &item{post: it.post}), nil
+			next := &item{post: it.post, holed: it.holed}
+			if again, it.post = append(again, next), nil; !it.holed {
+				it.again = next
+			}
 		}
+	}
+	for i := range len(again) - 1 {
+		again[i].holed, b.unsure, b.askedBy = true, true, nil
 	}
 	q.items, q.held = append(again, q.items...), true
 }

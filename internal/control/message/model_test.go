@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // page is one client of a member, with what it has got.
@@ -15,6 +18,8 @@ type page struct {
 	Endpoint
 	member, client string
 	up, down       *pipe
+	link           Downlink // unless nil, what a relay has of down
+	old            bool     // it sends no resume and no ages, as version 0.5
 	stalled        bool
 	waited         bool
 	came           Coming
@@ -93,7 +98,7 @@ func (s *school) update() {
 			p.came = Coming{now, now}
 		}
 		p.waited = s.waiting[p.member]
-		parties = append(parties, Party{Member: p.member, Client: p.client, Link: p.down, Heard: true, Came: p.came})
+		parties = append(parties, Party{Member: p.member, Client: p.client, Link: cmp.Or[Downlink](p.link, p.down), Heard: true, Came: p.came})
 	}
 	s.x.Update(time.Time{}.Add(s.now), parties)
 	for _, l := range s.letters {
@@ -128,6 +133,9 @@ func (s *school) run(d time.Duration) {
 			}
 			p.Flush(s.now, up{p.up})
 			for _, value := range p.up.take(1000) {
+				if p.old && (value[0] == kindResume || value[0] == kindAges) {
+					continue
+				}
 				if err := s.x.Receive(time.Time{}.Add(s.now), p.member, value); err != nil {
 					s.t.Fatal(err)
 				}
@@ -301,7 +309,7 @@ func TestTheNextRelaySendsNobodyWhatTheyHave(t *testing.T) {
 }
 
 // lastMoment has a relay take a message that one page does not confirm, and die. Member m2 waits.
-func lastMoment(t *testing.T, warm bool) (*school, *letter) {
+func lastMoment(t testing.TB, warm bool) (*school, *letter) {
 	s := newSchool(t, 4)
 	s.pages[1].stalled, s.waiting["m2"] = true, true
 	s.run(time.Second)
@@ -332,6 +340,16 @@ func TestAMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnOldSendersMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
+	knownbug.Expect(t, "last-messages-reach-newcomers", func(t testing.TB) {
+		s, _ := lastMoment(t, true)
+		s.pages[0].old = true
+		clear(s.waiting)
+		s.update()
+		s.run(time.Second)
+	})
 }
 
 func TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage(t *testing.T) {

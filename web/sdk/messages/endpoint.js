@@ -130,7 +130,7 @@ export class Endpoint {
   #resume(owner) {
     const has = [...this.#received.values()].flatMap(({ from, client, seq, at }) => (this.#clock() - at < LIFETIME_MS ? [from, client, seq] : []));
     if (this.#pending.length === 0) this.#audience = new Uint8Array();
-    const done = (has.length + this.#audience.length === 0 || owner.send(write(RESUME, this.#audience, ...has))) &&
+    const done = (this.#epoch === 0 || owner.send(write(RESUME, this.#audience, ...has))) &&
       (!this.#again || this.#seq === 0 || owner.send(this.#ages()));
     this.#again ||= done;
     return done;
