@@ -12,5 +12,5 @@ Each node could then send 1.4 times its packets, behind a queue of 0.2 s that th
 | The load falls, and the zone returns | All had sound and video again. The store took no change in the remaining 37 s, and the seven nodes were not ready. |
 | Afterwards | All 69 acknowledged rooms were there. |
 
-So refusing works, and the store's recovery [does not](bugs/full-links-stall-the-log.md). Three more runs, with attempts at a fix, had silences of 33 to 48 s.
+So refusing works, and the store's recovery [does not](bugs/full-links-stall-the-log.md). Three more runs, with attempts at a fix, had silences of 33 to 48 s. That file has the later runs, in which it recovers late.
 The cores were 80 to 100% busy, and thin media makes the store a far larger share of a link than it is in service. Both make this harsher than real machines.

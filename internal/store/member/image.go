@@ -18,8 +18,6 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // An image is a member's whole state: its log's metadata, snapshot and hard state,
@@ -74,9 +72,7 @@ func (m *server) openImage(ctx context.Context, live bool) (image, error) {
 		return image{found.Log, data}, err
 	}
 	if live {
-		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-		defer cancel()
-		if _, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(layout.Barrier)}); err != nil {
+		if err := etcd.writeBarrier(ctx); err != nil {
 			return image{}, fmt.Errorf("no quorum: %w", err)
 		}
 	}

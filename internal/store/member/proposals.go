@@ -16,15 +16,21 @@ const proposalWait = 4 * heartbeat
 //
 // Raft holds a forwarded proposal until it has a leader. Four of them would keep out the very heartbeats and
 // votes that give it one. So they are dropped: raft allows that, and a call that gets no answer is sent again.
-type promptRaft struct{ *etcdserver.EtcdServer }
+type promptRaft struct {
+	*etcdserver.EtcdServer
+	appends *singleAppends
+}
 
-// takePostsPromptly must come before etcd starts, and before its handlers are made.
-func takePostsPromptly(etcd *etcdserver.EtcdServer) {
-	(*private[rafthttp.Transporter](etcd, "r", "transport")).(*rafthttp.Transport).Raft = promptRaft{etcd}
+// filterMessages must come before etcd starts, and before its handlers are made.
+func filterMessages(etcd *etcdserver.EtcdServer) {
+	transport := private[rafthttp.Transporter](etcd, "r", "transport")
+	appends := &singleAppends{Transporter: *transport}
+	(*transport).(*rafthttp.Transport).Raft = promptRaft{etcd, appends}
+	*transport = appends
 }
 
 func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {
-	if m.GetType() != raftpb.MsgProp {
+	if r.appends.received(m); m.GetType() != raftpb.MsgProp {
 		return r.EtcdServer.Process(ctx, m)
 	}
 	if r.Lead() == 0 {

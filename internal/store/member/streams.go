@@ -45,11 +45,12 @@ func (s *streams) serve(raft http.Handler, w http.ResponseWriter, r *http.Reques
 	raft.ServeHTTP(w, r)
 }
 
+// reset spares a stream that is only slow. Raft would begin its append again, and never get to the end.
 func (s *streams) reset(peer string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for conn, reader := range s.readers {
-		if reader == peer {
+		if reader == peer && !connlimit.Delivers(conn, readTimeout) {
 			connlimit.Reset(conn)
 		}
 	}

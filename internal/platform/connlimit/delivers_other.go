@@ -1,0 +1,11 @@
+//go:build !linux
+
+package connlimit
+
+import (
+	"net"
+	"time"
+)
+
+// Delivers is known only on Linux.
+func Delivers(net.Conn, time.Duration) bool { return false }
