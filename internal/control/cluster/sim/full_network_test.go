@@ -142,18 +142,47 @@ func TestNetworksWithShortQueuesRefuseACrowdInTime(t *testing.T) {
 // Their loss begins with the crowd, as a full network's would.
 func TestLinksThatAreMerelyBadRefuseNobody(t *testing.T) {
 	simulate(t, []size{{5, 3}}, func(w *world) {
-		w.fillWithPairs(10)
-		w.promised, w.loss = false, 0.07
-		for range len(w.lessons) {
-			w.after(w.between(0, 10*time.Second), func() { w.newLesson(2, time.Second) })
-		}
-		w.run(25 * time.Second)
-		for _, l := range w.lessons {
-			if !l.clients[0].playing {
-				w.violate("refused", "%s has not begun", l.id)
-			}
+		w.admitsAllDespite(func() { w.loss = 0.07 })
+	})
+}
+
+func TestABurstOfLossRefusesNobody(t *testing.T) {
+	simulate(t, []size{{5, 3}}, func(w *world) {
+		w.admitsAllDespite(func() { w.burstOfLoss(3 * time.Second) })
+	})
+}
+
+func TestASecondBurstOfLossRefusesNobody(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	w := newWorld(1, 5, 3, 600)
+	w.admitsAllDespite(func() { w.burstOfLoss(time.Second); w.burstOfLoss(7 * time.Second) })
+	knownbug.Expect(t, "burst-of-loss-refuses-lessons", func(t testing.TB) {
+		if len(w.violations) > 0 {
+			t.Error(w.violations[0])
 		}
 	})
+}
+
+func (w *world) burstOfLoss(in time.Duration) {
+	w.after(in, func() { w.loss = 0.1 })
+	w.after(in+2*time.Second, func() { w.loss = 0 })
+}
+
+// admitsAllDespite doubles the lessons of relays that have space for them.
+func (w *world) admitsAllDespite(fault func()) {
+	w.fillWithPairs(10)
+	w.promised = false
+	fault()
+	for range len(w.lessons) {
+		w.after(w.between(0, 10*time.Second), func() { w.newLesson(2, time.Second) })
+	}
+	w.run(25 * time.Second)
+	for _, l := range w.lessons {
+		if !l.clients[0].playing {
+			w.violate("refused", "%s has not begun", l.id)
+		}
+	}
 }
 
 func crowdAndZoneLoss(w *world, limit func(float64)) {
