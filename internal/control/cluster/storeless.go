@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
@@ -16,7 +19,7 @@ import (
 // Lessons outlast a quorum or a cut. These files let them be billed even if their relay restarts before the store is back.
 const ownPulseFile, unbilledFile = "pulse", "unbilled"
 
-// ownPulse has, by room, when each member was last connected to this relay while it had no store.
+// ownPulse has, by room, when each member was last connected to this relay while it had no store. An owner has its firstAbsences.
 type ownPulse map[string]room.LastSeen
 
 // pulseAlone stands in for the store's pulse, and keeps on disk the visits that the store may lack.
@@ -28,8 +31,9 @@ func (c *Cluster) pulseAlone(ctx context.Context) {
 			clear(pulse)
 		} else {
 			for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
-				pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now())
-				if late := c.unstored(c.ownedRecord(id)); len(late.Spans) > 0 {
+				late := c.unstored(c.ownedRecord(id))
+				pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now(), late.Spans...)
+				if len(late.Spans) > 0 {
 					visits = append(visits, late)
 				}
 			}
@@ -52,11 +56,23 @@ func (c *Cluster) recallUnbilled() bool {
 	return len(saved) > 0
 }
 
-func (p ownPulse) note(id string, present room.Presence, at time.Time) {
+func (p ownPulse) note(id string, present room.Presence, at time.Time, unstored ...room.Span) {
 	if p[id] == nil {
 		p[id] = room.LastSeen{}
 	}
 	p[id].Note(present.Ready, room.MillisOf(at)) // Clients also has those whose places are only kept
+	maps.Copy(p[id], firstAbsences(unstored))
+}
+
+// firstAbsences returns when each member's first visit ends. An estimate must stop there, since their later ones are billed from the spans.
+func firstAbsences(spans []room.Span) room.LastSeen {
+	ends := room.LastSeen{}
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b room.Span) int { return cmp.Compare(a.From, b.From) }) {
+		if end, heard := ends[s.Member]; !heard || s.From.Time().Sub(end.Time()) <= room.LeaveAfter {
+			ends[s.Member] = max(end, s.Until)
+		}
+	}
+	return ends
 }
 
 func (p ownPulse) write(dir string) {

@@ -22,3 +22,14 @@ func TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave(t *testing.T) {
 		t.Errorf("it is %v, want %v", got, want)
 	}
 }
+
+func TestAnOwnersPulseCoversNoAbsence(t *testing.T) {
+	pulse := ownPulse{}
+	pulse.note("maths", room.Presence{Ready: []string{"ann/1", "bob/1"}}, time.Unix(48, 0), []room.Span{
+		{Member: "ann", From: 38_000, Until: 48_000}, {Member: "ann", From: 1000, Until: 14_000},
+		{Member: "bob", From: 1000, Until: 14_000}, {Member: "bob", From: 24_000, Until: 48_000},
+	}...)
+	if got, want := pulse["maths"], (room.LastSeen{"ann": 14_000, "bob": 48_000}); !reflect.DeepEqual(got, want) {
+		t.Errorf("it is %v, want %v", got, want)
+	}
+}

@@ -3,6 +3,8 @@ package room
 import (
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen(t *testing.T) {
@@ -22,4 +24,18 @@ func TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen(t *testing.T) {
 			t.Errorf("%s: the visits are %+v", name, s)
 		}
 	}
+}
+
+func TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft(t *testing.T) {
+	began := time.Unix(1_000_000, 0)
+	at := func(seconds Millis) Millis { return MillisOf(began) + 1000*seconds }
+	r := New("maths", began)
+	_ = r.SetMember("ann", "", Student)
+	r.Attendance = Attendance{Started: at(0), Observed: at(5), Stays: []Stay{{Member: "ann", From: at(0), Until: at(5), Opened: at(0)}}}
+	r.Observe(Presence{Stop: Span{From: at(8), Until: at(60)}, RanOn: LastSeen{"ann": at(48)}}, at(61).Time())
+	knownbug.Expect(t, "absence-in-an-outage-is-billed", func(t testing.TB) {
+		if s := r.Attendance.Stays[0]; s.Until != at(48) {
+			t.Errorf("she left after 48 s, and her visit lasts %d ms", s.Until-s.From)
+		}
+	})
 }
