@@ -39,3 +39,5 @@ The API's tests of held calls and lists without versions, and the restarted rela
 ## Not run
 
 Browsers, a real client of 0.5 in a cold failover, the example after a kill, and a damaged batch on a real disk.
+
+A script that makes 20,000 visits a room gave no verdict on three busy cores: before the change to held calls, after it, and on 2ed203ca.

@@ -20,7 +20,7 @@ A call with no deadline adds them only if such a call has been refused since. Th
 **What failed.** An earlier attempt refused once with no delay, so a stalled proxy's second try passed. It was taken out, because it also refuses fresh calls. That cost is now accepted for a removed member, where release 0.5 already refused some fresh calls.
 
 The rule at first also covered mutes, the waiting room, roles, `closes` and `needs_tutor`. A model tester ran the released manual's `curl` lines against it, and the one that admits a student got 503. So did every plain unmute.
-A script that made 2,500 admissions a room, and did retry, no longer ended in its time. That harmed plain use to guard against a rare fault, so it was taken out, and a held call can lift a mute again.
+A program that did retry lost a second for each. That harmed plain use to guard against a rare fault, so it was taken out, and a held call can lift a mute again.
 The repeat also had to be the same bytes, within a minute. A retry after 61 s was refused again, and so were four of four whose body had a fresh time in it. The refusal is now noted with the member.
 
 Two rules would close the rest, since the repeat would bear something from the node. One is to require a deadline. The other is a redirect to a path that has one, which `fetch` and Go follow, and `curl` and Python's `http.client` do not.
