@@ -193,6 +193,11 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester tries the fixes to reports and pages](testers-of-fixes-reports.md)
 - [A model tester's check of the fixes to the store, backups and versions](testers-of-fixes-store.md)
 - [A test of the fixes to capture times, eased checks and the test runner](testers-of-fixes-strictness.md)
+- [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)
+- [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
+- [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
+- [Testing the fixes to failover](testers-of-fixes-failover.md)
+- [Testing the fixes for late resends](testers-of-fixes-late-resends.md)
 - [A model tester on the clients and connectors, at 2ed203ca](testers-of-2ed203ca-clients.md)
 - [A model tester of the core, at 2ed203ca](testers-of-2ed203ca-core.md)
 - [A model tester on the operator's tools, at 2ed203ca](testers-of-2ed203ca-operator.md)

@@ -44,3 +44,9 @@ The rounds find the known faults of the release bcdecc3. Played from seed 1 upwa
 | 117 | The same in a partition, on the side with a minority of the store. | `removed`, `budget` |
 
 The last two are rare, so a few hundred rounds can miss a fault of their kind.
+
+## Thirteen seeds on 33677f92
+
+Seeds 49473012 to 49473024 ran once each, on five cores that other work shared. Six passed.
+Seeds 49473018 to 49473023 had no violation, but were inconclusive: the audit itself stalled for 1.6 to 13 s.
+Seed 49473013 failed `unrepaired` once, which is [the open bug of small budgets](bugs/small-budget-resumes-late.md) by the judge's rule. Its record was not read.

@@ -15,6 +15,20 @@ No cost shows beyond the spread. The new build passed all 15 runs. Version 0.5 f
 
 These scenarios have no TURN, recorder or outage of the store. Each bug's entry has the costs there.
 
+## After the fixes to late resends, failover and overload
+
+Two scenarios ran again in the same way, on 46843c19. All twelve runs passed.
+
+| Scenario | Figure | 0.5 | 46843c19 |
+| --- | --- | --- | --- |
+| `failover` | Median resume | 513 to 516 ms | 521 to 540 ms |
+| `failover` | Longest resume | 1.41 to 1.91 s | 1.42 to 1.69 s |
+| `storm` | Late frames | 0.68 to 0.73% | 0.76 to 1.08% |
+| `storm` | Recovery | 867 to 879 ms | 884 to 920 ms |
+
+So the median resume is about 15 ms later, and the storm a little worse. [The lower pace after an outage](bugs/storm-at-8-percent-loss.md) would explain the second, but was not timed alone.
+Loopback has no queue, so these runs may not show [the cost of reading one](bugs/resends-leave-late.md).
+
 ## The outside tests' scripts
 
 The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.

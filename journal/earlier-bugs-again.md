@@ -39,3 +39,15 @@ Their files have 1,739 lines, against 1,929 on 9cdb8be, and now also hold attend
 | Announcing a forget | 60 | A deaf node could again forget a relay that others hear. |
 | Storing all pages before waiting | 80 | One lost relay would hold up each page of a restore. |
 | Pinging two live devices | 70 | A dial that was given up could replace the device in use. |
+
+## On 2ed203ca
+
+All 126 scripts ran once, three at a time on five shared cores, and 112 were right.
+
+| Scripts | Result | Why |
+| --- | --- | --- |
+| `known-56-two-liars`, `known-57-false-complaint`, `known-25-small-budget`, `known-28-slow-disks` | Wrong | Each is an open bug. |
+| `late-over-mptcp`, `forget-expires-lesson`, `delete-in-an-upgrade`, `no-alert-in-an-upgrade` | No verdict | As above. |
+| `stale-etcd-read`, `unreadable-relay` | No verdict | `etcdctl` was not installed. |
+| `failover-floods-shared-link`, `storm-on-lossy-links` | No verdict | `bench` was inconclusive. |
+| `death-on-slow-cores`, `slow-cores-move-rooms` | No verdict | The machine was too busy. |

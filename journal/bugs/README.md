@@ -224,6 +224,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN, one resume never came](resume-on-turn-never-came.md)
 - [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
 - [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
+- [Lossy members on TURN moved a room off a sound relay](lossy-turn-members-move-rooms.md)
 
 ## Rooms that moved for no good reason
 
@@ -277,6 +278,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A waiting crowd keeps the store down](rush-keeps-the-store-down.md)
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 - [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
+- [A short burst of loss makes a sound cluster refuse lessons](burst-of-loss-refuses-lessons.md)
 
 ## Joining, reconnecting and changing device
 
@@ -308,6 +310,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A new connection told the others that its member had left](switch-shows-false-leave.md)
 - [Trying a TURN that cannot be reached costs seconds of silence](trying-turn-costs-silence.md)
 - [A viewer's return to a track that was off made its publisher reconnect](returning-viewer-reconnects-publisher.md)
+- [A needless resend cost a student on TURN their connection](needless-resend-resets-turn.md)
 
 ## Retransmission and bandwidth
 
@@ -346,6 +349,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
+- [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
+- [On a lossy link, a tutor's reload still lost confirmed messages](tutors-reload-leaves-a-hole.md)
 
 ## Pictures in the browser
 
@@ -444,6 +449,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A visit that was not yet stored was dropped, or hid the lesson before it](unstored-visits-dropped.md)
 - [Time on a relay that had no store was not billed](cut-off-time-is-not-billed.md)
 - [In an upgrade, an event was repeated with another body](event-has-two-bodies.md)
+- [An absence during a store outage is billed if the relay restarts](absence-in-an-outage-is-billed.md)
 
 ## Lesson reports
 
@@ -526,6 +532,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A member who connected again was left out of the recording](recorder-loses-reconnected-member.md)
 - [A student who reloaded just before a move missed confirmed messages](reload-before-move-loses-messages.md)
 - [A restart of the relays forgets a dead recorder's spool](restart-forgets-a-dead-recorders-spool.md)
+- [A clock that was set back let spooled files outlast an erasure](set-back-clock-spares-spooled-files.md)
+- [A restore drill erases production's recordings](trial-cluster-erases-production.md)
 
 ## Security, and clients that misbehave
 
