@@ -224,7 +224,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN, one resume never came](resume-on-turn-never-came.md)
 - [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
 - [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
-- [Lossy members on TURN moved a room off a sound relay](lossy-turn-members-move-rooms.md)
+- [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
 
 ## Rooms that moved for no good reason
 
@@ -236,6 +236,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A short outage of a member on TURN moved the room](turn-outage-moves-room.md)
 - [A short outage between zones moves a lesson that has no standby connection yet](blip-moves-a-cold-lesson.md)
 - [A member's stalled TURN connection, or a firewall that cuts flows, moves the room](own-trouble-moves-a-room.md)
+- [Lossy members on TURN moved a room off a sound relay](lossy-turn-members-move-rooms.md)
 - [A room moves when everyone in it comes back from an outage](shared-outage-moves-rooms.md)
 - [A room once left a healthy relay for no known cause](untraced-needless-move.md)
 
@@ -349,8 +350,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
-- [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
-- [On a lossy link, a tutor's reload still lost confirmed messages](tutors-reload-leaves-a-hole.md)
+- [After a failover, a send can fail for someone who came later](newcomer-is-named-undelivered.md)
 
 ## Pictures in the browser
 
@@ -523,6 +523,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [After a rolling upgrade, messages were confirmed and reached nobody](upgrade-drops-messages.md)
 - [An erasure succeeds and leaves files in another archive](erasure-misses-an-archive.md)
 - [A tutor's reload dropped a message between students, and its send succeeded](message-lost-in-tutors-reload.md)
+- [On a lossy link, a tutor's reload still lost confirmed messages](tutors-reload-leaves-a-hole.md)
 - [After 20 s of a member's outage, sends succeeded though they missed them](messages-confirmed-past-20-s.md)
 - [Moving an archive strands the default spool](moved-archive-strands-spool.md)
 - [The recorder dropped a newcomer's first keyframe](newcomers-first-second-lost.md)

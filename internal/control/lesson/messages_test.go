@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/message"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -34,6 +35,17 @@ type chat struct {
 	endpoints map[string]*message.Endpoint
 	got       []string
 	outcome   string
+}
+
+func newChat(t *testing.T) *chat {
+	t.Helper()
+	c := &chat{endpoints: map[string]*message.Endpoint{"ann": {}, "bob": {}, "mum": {}, "tom": {}}}
+	c.class = newClass(t, room.Rules{NeedsTutor: true}, slices.Sorted(maps.Keys(c.endpoints))...)
+	for id, end := range c.endpoints {
+		end.OnMessage = func(string, message.Content) { c.got = append(c.got, id) }
+	}
+	c.used = c.a
+	return c
 }
 
 func (c *chat) send(from string, to ...string) {
@@ -269,12 +281,7 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c := &chat{endpoints: map[string]*message.Endpoint{"ann": {}, "bob": {}, "mum": {}, "tom": {}}}
-			c.class = newClass(t, room.Rules{NeedsTutor: true}, slices.Sorted(maps.Keys(c.endpoints))...)
-			for id, end := range c.endpoints {
-				end.OnMessage = func(string, message.Content) { c.got = append(c.got, id) }
-			}
-			c.used = c.a
+			c := newChat(t)
 			test.do(c)
 			c.run(time.Second)
 			if slices.Sort(c.got); fmt.Sprint(c.got, " ", c.outcome) != test.want {
@@ -291,4 +298,25 @@ func TestAClassThatSendsNoMessagesIsSentNoValues(t *testing.T) {
 	if c.a.exchange != nil || len(c.a.sessions) != 2 || slices.ContainsFunc(c.a.sessions, sent) {
 		t.Errorf("the relay has done %+v", c.a.actions)
 	}
+}
+
+func TestAfterAMoveNoSendFailsForOneWhoJoinedSecondsLater(t *testing.T) {
+	c := newChat(t)
+	c.send("ann")
+	c.b.wait(3 * time.Second)
+	c.write(func(r *room.Room) {
+		r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay())}}
+	})
+	c.b.wait(time.Second)
+	c.useStandby()
+	c.write(func(r *room.Room) { r.Promote("b", 2) })
+	c.run(time.Second)
+	if slices.Sort(c.got); !slices.Equal(c.got, []string{"mum", "tom"}) {
+		t.Fatalf("%v got it", c.got)
+	}
+	knownbug.Expect(t, "newcomer-is-named-undelivered", func(t testing.TB) {
+		if c.outcome != "ok" {
+			t.Errorf("the sender is told %s", c.outcome)
+		}
+	})
 }
