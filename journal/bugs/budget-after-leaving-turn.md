@@ -13,3 +13,6 @@
 **Test.** `TestASessionSettlesWithTheLegThatItLeaves` and `TestASessionThatLeavesKeepsNoTokensOfWhatWaits`.
 
 **Cost.** A packet that still leaves by the old connection earns nothing.
+
+**It came back** in one run of three, once [a lost resend cut its connection](resends-leave-late.md). The kernel calls a socket that has been reset writable, so the packets that waited for it counted as sent, though each write failed.
+Such a socket now clears nothing: `TestNoPacketIsClearedForAConnectionThatWasCut`. That cause is from reading, and the run was not traced.

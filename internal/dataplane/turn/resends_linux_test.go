@@ -156,3 +156,16 @@ func TestAResendThatTCPRepairsInTimeKeepsItsConnection(t *testing.T) {
 		})
 	})
 }
+
+// A packet that is cleared counts as sent, and so keeps its tokens.
+func TestNoPacketIsClearedForAConnectionThatWasCut(t *testing.T) {
+	eachEdge(t, func(t *testing.T, r resending) {
+		first := tunnel.Parcel{Packet: []byte("media"), Limits: tunnel.Limits{SendBy: udp.Now() + time.Minute, GoneBy: udp.Now() + time.Minute}}
+		if !r.clear(&first) {
+			t.Fatal("it was not cleared before the cut")
+		}
+		if r.cut(); r.clear(&first) {
+			t.Error("it was cleared")
+		}
+	})
+}

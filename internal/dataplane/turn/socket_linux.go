@@ -49,14 +49,17 @@ func (c *connection) configure() {
 	})
 }
 
-// ready also has the kernel wake Go's poller once the socket is.
-func ready(fd uintptr, events int16) bool {
-	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
-	for err == unix.EINTR {
-		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+// poll returns those of the events that have come, and any error or end. It also has the kernel wake Go's poller at the next.
+func poll(fd uintptr, events int16) int16 {
+	socket := []unix.PollFd{{Fd: int32(fd), Events: events}}
+	for {
+		if _, err := unix.Poll(socket, 0); err != unix.EINTR {
+			return socket[0].Revents
+		}
 	}
-	return n != 0
 }
+
+func ready(fd uintptr, events int16) bool { return poll(fd, events) != 0 }
 
 // readDated keeps `arrival` at the earliest that is possible for the bytes that it returns.
 func (c *connection) readDated(b []byte) (int, error) {
@@ -130,14 +133,21 @@ func (c *connection) awaitBytes() (waited bool) {
 }
 
 // awaitAllSent reports whether the kernel has sent all that it was given, now or within a time.
-func (c *connection) awaitAllSent(within time.Duration) (sent bool) {
-	if c.control(func(fd int) { sent = ready(uintptr(fd), unix.POLLOUT) }); sent || within <= 0 {
-		return sent
+// A connection that has ended is writable too, but sends nothing more.
+func (c *connection) awaitAllSent(within time.Duration) bool {
+	if events := c.writability(); events != 0 || within <= 0 {
+		return events == unix.POLLOUT
 	}
 	// A deadline would also fail pion's own writes, and a TLS connection does not survive that.
 	return c.drained.wait(within, func() {
 		_ = c.raw.Write(func(fd uintptr) bool { return ready(fd, unix.POLLOUT) })
-	})
+	}) && c.writability()&^unix.POLLOUT == 0
+}
+
+func (c *connection) writability() int16 {
+	events := int16(unix.POLLHUP) // once it is closed
+	c.control(func(fd int) { events = poll(uintptr(fd), unix.POLLOUT) })
+	return events
 }
 
 // sendsBy reports whether a packet would leave by then: both of TCP's windows have room, and the pause that pacing makes after the last one ends in time.
