@@ -350,7 +350,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
-- [After a failover, a send can fail for someone who came later](newcomer-is-named-undelivered.md)
 
 ## Pictures in the browser
 
@@ -524,6 +523,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An erasure succeeds and leaves files in another archive](erasure-misses-an-archive.md)
 - [A tutor's reload dropped a message between students, and its send succeeded](message-lost-in-tutors-reload.md)
 - [On a lossy link, a tutor's reload still lost confirmed messages](tutors-reload-leaves-a-hole.md)
+- [After a failover, a send can fail for someone who came later](newcomer-is-named-undelivered.md)
 - [After 20 s of a member's outage, sends succeeded though they missed them](messages-confirmed-past-20-s.md)
 - [Moving an archive strands the default spool](moved-archive-strands-spool.md)
 - [The recorder dropped a newcomer's first keyframe](newcomers-first-second-lost.md)
