@@ -193,6 +193,8 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester tries the fixes to reports and pages](testers-of-fixes-reports.md)
 - [A model tester's check of the fixes to the store, backups and versions](testers-of-fixes-store.md)
 - [A test of the fixes to capture times, eased checks and the test runner](testers-of-fixes-strictness.md)
+- [A short test of the fixes to joins and TURN](testers-of-fixes-joins.md)
+- [A test of the fixes for starved relays and full networks](testers-of-fixes-starved-relays.md)
 - [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)

@@ -29,6 +29,8 @@ Two scenarios ran again in the same way, on 46843c19. All twelve runs passed.
 So the median resume is about 15 ms later, and the storm a little worse. [The lower pace after an outage](bugs/storm-at-8-percent-loss.md) would explain the second, but was not timed alone.
 Loopback has no queue, so these runs may not show [the cost of reading one](bugs/resends-leave-late.md).
 
+On 3c7fdafd, `own-queue` and `thin` passed three runs of three. `lossy` [missed a bound in two](bugs/checks-of-lossy-miss-narrowly.md). Version 0.5 passed all nine.
+
 ## The outside tests' scripts
 
 The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.

@@ -626,3 +626,4 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The rig's cuts let a connection through now and then](cuts-of-the-rig-leak.md)
 - [Tests of a cut-off owner failed when the second standby took the room](tests-expect-the-first-standby.md)
 - [The audit reported a lost message when a member changed devices](audit-judges-messages-by-device.md)
+- [`bench lossy` narrowly misses a bound in some runs](checks-of-lossy-miss-narrowly.md)
