@@ -9,7 +9,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/turn/turnclient"
 )
+
+// turnTrial is how long TURN has to answer. A handshake on a lossy link takes seconds.
+const turnTrial = 8 * time.Second
 
 // delivery is what a connection keeps for the choice between UDP and TURN.
 type delivery struct {
@@ -40,13 +44,18 @@ func (c *Client) chooseTransport() {
 	if _, own := c.network.(*systemNetwork); !own && !records || c.config.ForceTURN {
 		return
 	}
-	var try, reconnect bool
+	var try choice.Trial
+	var reconnect bool
 	if owner := c.used; owner != nil && len(owner.flows) > 0 && len(owner.servers) > 0 {
 		d := owner.delivery
 		try, reconnect = c.chooser.Tick(c.now, choice.Connection{Up: owner == c.live, Silent: max(c.now-d.heardAt, d.unheard), Narrow: d.narrow})
 	}
-	if try {
+	switch try {
+	case choice.UDP:
 		c.tryUDP()
+	case choice.TURN:
+		c.tryTURN(c.used.servers)
+	case choice.NoTrial:
 	}
 	for _, each := range c.connections {
 		if reconnect || len(each.flows) > 0 && each.delivery.viaTURN != each.wantsTURN() {
@@ -65,5 +74,15 @@ func (c *Client) tryUDP() {
 	go func() {
 		verdict := choice.Try(context.Background(), url, c.config.TLS, ports) // it ends within seconds
 		c.mail.Post(func() { c.chooser.Tried(c.now, verdict) })
+	}()
+}
+
+func (c *Client) tryTURN(servers []protocol.ICEServer) {
+	config := turnclient.Config{Servers: servers, Dial: c.network.DialContext, TLS: c.config.TLS}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), turnTrial)
+		defer cancel()
+		err := turnclient.Reach(ctx, config)
+		c.mail.Post(func() { c.chooser.TriedTURN(c.now, err == nil) })
 	}()
 }

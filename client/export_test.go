@@ -73,3 +73,25 @@ func PrepareThrough(ctx context.Context, config Config, wrap func(net.Conn) net.
 func (c *Client) FailFirstStandby() {
 	c.mail.Post(func() { c.step(failover.Event{Kind: failover.Failed, Relay: c.machine.Route().Standbys[0].ID}) })
 }
+
+// JoinBehind is JoinThrough with its UDP sent to the address that via gives for a relay's. It still chooses its transport.
+func JoinBehind(ctx context.Context, config Config, wrap func(net.Conn) net.Conn, via func(netip.AddrPort) netip.AddrPort) (*Client, error) {
+	network := &systemNetwork{}
+	c, err := New(config, divertedNetwork{wrappedNetwork{network, wrap}, via})
+	if err != nil {
+		return nil, err
+	}
+	network.client = c
+	return c.start(ctx)
+}
+
+type divertedNetwork struct {
+	Network
+	via func(netip.AddrPort) netip.AddrPort
+}
+
+func (divertedNetwork) Records() {}
+
+func (n divertedNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
+	return n.Network.Open(n.via(relay), flow)
+}

@@ -1,6 +1,6 @@
 # Trying a TURN that cannot be reached costs seconds of silence
 
-**State:** fixed in the SDK. Open in the Go client, which leaves a path that is too narrow for video without a test.
+**State:** fixed.
 
 **Found by:** [a model tester](../choosing-a-transport.md#what-a-model-tester-found).
 
@@ -10,7 +10,9 @@
 
 **Fix:** UDP that still delivers is kept until a path test has passed through TURN. In Chromium, the longest gap behind such a firewall fell from 2.4 to 0.3 s, in one run each.
 
-**Test:** `web/test/transport.test.js`: "trying a TURN that cannot be reached costs no silence", and the case `small-packets-and-turn-closed` of `tools/viewer/firewalls`. The Go client has none that is expected to fail.
+The Go client left a path that is too narrow for video without any test, and was silent for 4 s at each try of a shut TURN. It now first sends TURN a binding request, which needs no credentials. A TURN that answers that and then refuses the allocation still costs it those seconds. Only a node at its limit does so.
+
+**Test:** `web/test/transport.test.js`: "trying a TURN that cannot be reached costs no silence", and the case `small-packets-and-turn-closed` of `tools/viewer/firewalls`. For the Go client, `TestANarrowPathIsKeptWhileTURNIsTriedInVain` in `client`, which failed without the fix, and `TestANarrowPathIsLeftForTURN`.
 
 **Cost:** the move to TURN waits for one WebSocket and that test. If they take over 8 s, the lesson stays on UDP, and tries again after 30 s or more.
 

@@ -34,6 +34,16 @@ const (
 	Open
 )
 
+// Trial is the transport to try beside the lesson.
+type Trial uint8
+
+// The trials. One of UDP must end in Tried, and one of TURN in TriedTURN.
+const (
+	NoTrial Trial = iota
+	UDP
+	TURN
+)
+
 type fault uint8
 
 const (
@@ -58,21 +68,21 @@ type Chooser struct {
 	departures, misses int
 	turnHeldUntil      time.Duration // since it found no path
 
-	trying          bool
-	verdict         Verdict
-	triedAt, openAt time.Duration
+	trying, tryingTURN bool
+	verdict            Verdict
+	triedAt, openAt    time.Duration
 }
 
 // TURN reports whether connections should go through TURN.
 func (c *Chooser) TURN() bool { return c.fault != none }
 
-// Tick says whether to begin a trial, which must end in Tried, and whether to replace the connections though TURN has not changed.
-func (c *Chooser) Tick(now time.Duration, owner Connection) (try, reconnect bool) {
+// Tick says which trial to begin, and whether to replace the connections though TURN has not changed.
+func (c *Chooser) Tick(now time.Duration, owner Connection) (try Trial, reconnect bool) {
 	due := c.triedAt + retryAfter
 	switch {
 	case c.fault == blocked && c.verdict == Open:
 		c.change(now, none)
-		return false, false
+		return NoTrial, false
 	case c.fault == blocked && owner.Up:
 		every := tryEvery
 		if now-c.changedAt > eagerFor {
@@ -80,28 +90,41 @@ func (c *Chooser) Tick(now time.Duration, owner Connection) (try, reconnect bool
 		}
 		due = max(c.triedAt+every, c.changedAt+holds[min(c.departures, len(holds)-1)])
 	case c.TURN():
-		return false, false
-	case owner.Narrow && now >= c.turnHeldUntil:
-		c.change(now, unusable)
-		return false, false
+		return NoTrial, false
+	case owner.Narrow && !c.tryingTURN && now >= c.turnHeldUntil: // it still carries sound
+		c.tryingTURN = true
+		return TURN, false
 	case owner.Silent < setupDoubt, owner.Up && owner.Silent < silenceDoubt:
 		if c.verdict = Outage; now-max(c.changedAt, c.triedAt) > forgivenAfter {
 			c.departures, c.misses = 0, 0
 		}
-		return false, false
+		return NoTrial, false
 	case c.verdict == Blocked && (!owner.Up || owner.Silent >= silenceProof):
 		if owner.Up {
 			c.departures++
 		}
 		c.change(now, blocked)
-		return false, false
+		return NoTrial, false
 	case owner.Up && owner.Silent >= deadFlow && c.longOpen(now):
 		c.missed(now)
-		return false, true
+		return NoTrial, true
 	}
-	try = !c.trying && now >= due
-	c.trying = c.trying || try
-	return try, false
+	if c.trying || now < due {
+		return NoTrial, false
+	}
+	c.trying = true
+	return UDP, false
+}
+
+// TriedTURN takes whether TURN answered.
+func (c *Chooser) TriedTURN(now time.Duration, answered bool) {
+	switch c.tryingTURN = false; {
+	case c.TURN():
+	case answered:
+		c.change(now, unusable)
+	default:
+		c.holdTURN(now)
+	}
 }
 
 // Tried takes a trial's verdict.
@@ -135,12 +158,17 @@ func (c *Chooser) missed(now time.Duration) {
 	switch c.misses++; {
 	case c.misses < missesToLeave:
 	case c.TURN():
-		c.departures++
-		c.turnHeldUntil = now + holds[min(c.departures+2, len(holds)-1)] // a narrow path is better than none
+		c.holdTURN(now)
 		c.change(now, none)
 	default:
 		c.change(now, unusable)
 	}
+}
+
+// holdTURN stays off a TURN that found no path: a narrow one is better than none.
+func (c *Chooser) holdTURN(now time.Duration) {
+	c.departures++
+	c.turnHeldUntil = now + holds[min(c.departures+2, len(holds)-1)]
 }
 
 func (c *Chooser) change(now time.Duration, to fault) {

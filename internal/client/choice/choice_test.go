@@ -7,7 +7,7 @@ import (
 )
 
 // network is what passes at a time.
-type network struct{ noTCP, noUDP, cutsFlows, narrow, noTURN bool }
+type network struct{ noTCP, noUDP, cutsFlows, narrow, noTURN, noAllocation bool }
 
 // changes runs a lesson for two minutes, and returns the seconds in which it changed its transport.
 func changes(at func(second int) network) (seconds []int) {
@@ -17,7 +17,7 @@ func changes(at func(second int) network) (seconds []int) {
 	var openedAt, heardAt, trialEnds time.Duration
 	for now := tick; now < 2*time.Minute; now += tick {
 		n, was := at(int(now.Seconds())), c.TURN()
-		if was && !n.noTCP && !n.noTURN || !was && !n.noUDP && (!n.cutsFlows || now-openedAt < 3*time.Second) {
+		if was && !n.noTCP && !n.noTURN && !n.noAllocation || !was && !n.noUDP && (!n.cutsFlows || now-openedAt < 3*time.Second) {
 			up, heardAt = true, now
 			c.Connected()
 		}
@@ -31,8 +31,12 @@ func changes(at func(second int) network) (seconds []int) {
 			c.Tried(now, Open)
 		}
 		try, reconnect := c.Tick(now, Connection{Up: up, Silent: now - heardAt, Narrow: n.narrow && !was})
-		if try {
+		switch try {
+		case UDP:
 			trialEnds = now + trial
+		case TURN:
+			c.TriedTURN(now, !n.noTCP && !n.noTURN)
+		case NoTrial:
 		}
 		if !up && now-openedAt > setup {
 			c.Stalled(now)
@@ -60,7 +64,8 @@ func TestATransportIsLeftOnlyIfTheOtherWouldDeliver(t *testing.T) {
 		"an outage":                 {network{noUDP: true, noTCP: true}, 10, 30, nil},
 		"each flow is cut":          {network{cutsFlows: true}, 0, 120, []int{12}},
 		"too narrow":                {network{narrow: true}, 5, 120, []int{5}},
-		"narrow, and TURN is shut":  {network{narrow: true, noTURN: true}, 5, 120, []int{5, 9, 39, 43}},
+		"narrow, and TURN is shut":  {network{narrow: true, noTURN: true}, 5, 120, nil},
+		"narrow, and TURN is full":  {network{narrow: true, noAllocation: true}, 5, 120, []int{5, 9, 39, 43}},
 		"TURN shut, and UDP opened": {network{noUDP: true, noTURN: true}, 0, 6, []int{1, 5}},
 	} {
 		got := changes(func(second int) network {

@@ -77,14 +77,11 @@ func (p *Path) Grow(servers []protocol.ICEServer) {
 }
 
 func (p *Path) connect(servers []protocol.ICEServer, more bool) error {
-	if len(servers) == 0 || len(servers[0].URLs) == 0 {
-		return ErrNotOffered
-	}
-	server, url := servers[0], servers[0].URLs[0]
-	uri, err := stun.ParseURI(url)
+	uri, err := firstURI(servers)
 	if err != nil {
-		return fmt.Errorf("TURN at %s: %w", url, err)
+		return err
 	}
+	server := servers[0]
 	bond, count := cmp.Or(server.Bond, &protocol.Bond{Username: server.Username, Credential: server.Credential}), 1
 	if more {
 		count = min(bond.Connections, maxConnections)
@@ -98,7 +95,7 @@ func (p *Path) connect(servers []protocol.ICEServer, more bool) error {
 		}
 		go func() {
 			if err := p.run(p.ctx, uri, p.config, bond, outbox); p.drop(outbox) == 0 && p.ctx.Err() == nil {
-				p.config.Failed(fmt.Errorf("TURN at %s: %w", url, err))
+				p.config.Failed(fmt.Errorf("TURN at %s: %w", server.URLs[0], err))
 			}
 		}()
 	}
@@ -142,12 +139,38 @@ func (p *Path) drop(outbox chan []byte) (left int) {
 // Close ends the connections, and with them the allocations.
 func (p *Path) Close() { p.stop() }
 
-func (p *Path) run(ctx context.Context, uri *stun.URI, config Config, bond *protocol.Bond, outbox chan []byte) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	conn, err := config.Dial(ctx, "tcp", net.JoinHostPort(uri.Host, strconv.Itoa(uri.Port)))
+func firstURI(servers []protocol.ICEServer) (*stun.URI, error) {
+	if len(servers) == 0 || len(servers[0].URLs) == 0 {
+		return nil, ErrNotOffered
+	}
+	uri, err := stun.ParseURI(servers[0].URLs[0])
+	if err != nil {
+		return nil, fmt.Errorf("TURN at %s: %w", servers[0].URLs[0], err)
+	}
+	return uri, nil
+}
+
+// Reach finds out whether TURN answers. It makes no allocation, so it works after the credentials have expired.
+func Reach(ctx context.Context, config Config) error {
+	uri, err := firstURI(config.Servers)
 	if err != nil {
 		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	client, err := dial(ctx, uri, config, &protocol.Bond{})
+	if err != nil {
+		return err
+	}
+	_, err = client.SendBindingRequest()
+	return err
+}
+
+// dial's client lasts as long as ctx.
+func dial(ctx context.Context, uri *stun.URI, config Config, bond *protocol.Bond) (*pion.Client, error) {
+	conn, err := config.Dial(ctx, "tcp", net.JoinHostPort(uri.Host, strconv.Itoa(uri.Port)))
+	if err != nil {
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	stream := conn
@@ -164,15 +187,23 @@ func (p *Path) run(ctx context.Context, uri *stun.URI, config Config, bond *prot
 		family = pion.RequestedAddressFamilyIPv4
 	}
 	client, err := pion.NewClient(&pion.ClientConfig{
-		TURNServerAddr: conn.RemoteAddr().String(), Conn: pion.NewSTUNConn(stream), RTO: repeatAfter, RequestedAddressFamily: family,
+		STUNServerAddr: conn.RemoteAddr().String(), TURNServerAddr: conn.RemoteAddr().String(),
+		Conn: pion.NewSTUNConn(stream), RTO: repeatAfter, RequestedAddressFamily: family,
 		Username: bond.Username, Password: bond.Credential,
 		LoggerFactory: &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled},
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	context.AfterFunc(ctx, client.Close)
-	if err := client.Listen(); err != nil {
+	return client, client.Listen()
+}
+
+func (p *Path) run(ctx context.Context, uri *stun.URI, config Config, bond *protocol.Bond, outbox chan []byte) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	client, err := dial(ctx, uri, config, bond)
+	if err != nil {
 		return err
 	}
 	allocation, err := client.Allocate()
