@@ -10,7 +10,7 @@
 
 **Fix:** A final error is sent first, and a closing session sends its unconfirmed signalling in one last datagram, three times.
 
-**Test:** `TestARemovedMemberIsToldWhyWhileTheirConnectionIsOpen` in `internal/control/lesson`, and `TestTheLastValueLeavesBeforeItsSessionCloses` and `TestTheLastValueOutlivesTwoLostDatagrams` in `internal/dataplane/shard`.
+**Test:** `TestARemovedMemberIsToldWhyWhileTheirConnectionIsOpen` in `internal/control/lesson`, and `TestTheLastValueLeavesBeforeItsSessionCloses` and `TestTheLastValueOutlivesTwoLostDatagrams` in `internal/dataplane/shard`. `TestTheLastValueOutlivesABurstOfLoss` there is expected to fail.
 
 **Cost:** Three datagrams. If they are lost, or the browser has no control channel, the reason comes with the next dial that gets through. On a link so thin that the channel repeats nothing unasked, a reason that has left once is not sent again.
 

@@ -3,9 +3,11 @@ package shard
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -70,11 +72,27 @@ func TestAChannelKeepsToItsShareOfAThinLink(t *testing.T) {
 	}
 }
 
-func TestTheLastValueLeavesBeforeItsSessionCloses(t *testing.T) { closeWithAValue(t, 0) }
+func TestTheLastValueLeavesBeforeItsSessionCloses(t *testing.T) { awaitTheLastValue(t, 0) }
 
-func TestTheLastValueOutlivesTwoLostDatagrams(t *testing.T) { closeWithAValue(t, 2) }
+func TestTheLastValueOutlivesTwoLostDatagrams(t *testing.T) { awaitTheLastValue(t, 2) }
 
-func closeWithAValue(t *testing.T, lost int) {
+func TestTheLastValueOutlivesABurstOfLoss(t *testing.T) {
+	r, c := closeWithAValue(t, 10)
+	closed := udp.Now()
+	r.until("a second to pass", func() bool { return udp.Now()-closed > time.Second })
+	knownbug.Expect(t, "removed-member-sees-reconnecting", func(t testing.TB) {
+		if len(c.values) != 2 {
+			t.Error("the reason never came")
+		}
+	})
+}
+
+func awaitTheLastValue(t *testing.T, lost int) {
+	r, c := closeWithAValue(t, lost)
+	r.until("the last value", func() bool { return len(c.values) == 2 })
+}
+
+func closeWithAValue(t *testing.T, lost int) (*rig, *client) {
 	r, c := openWithChannel(t, false)
 	c.connect()
 	c.session.SendValue(channel.Control, []byte("welcome"))
@@ -82,5 +100,5 @@ func closeWithAValue(t *testing.T, lost int) {
 	c.channelLoses = lost
 	c.session.SendValue(channel.Control, []byte("removed"))
 	c.session.Close()
-	r.until("the last value", func() bool { return len(c.values) == 2 })
+	return r, c
 }
