@@ -34,6 +34,9 @@ type admin struct {
 	tls    *tls.Config
 }
 
+// hasKey is false if no cluster is to be called.
+func (a *admin) hasKey() bool { return a.Keys != "" || a.APIKey != "" }
+
 func (a *admin) connect() error {
 	urls := strings.Split(strings.ReplaceAll(a.URL, " ", ""), ",")
 	if err := checkNodeURLs("--url", urls...); err != nil {
@@ -49,7 +52,7 @@ func (a *admin) connect() error {
 			roots.AppendCertsFromPEM(authority)
 		}
 	}
-	if key == "" && a.Keys == "" {
+	if !a.hasKey() {
 		return errors.New("give --keys DIR or --api-key, or set BRIGHTRELAY_KEYS or BRIGHTRELAY_API_KEY")
 	}
 	if key == "" {

@@ -20,9 +20,10 @@ type eraseRecordings struct {
 	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
 	Room    string `arg:""`
 
-	// What the cluster has said: how far its clock is ahead of this one, and which archives it has used.
-	ahead time.Duration
-	uses  []room.Archive
+	// What the cluster has said: how far its clock is ahead of this one, which archive it has, and which it has used.
+	ahead   time.Duration
+	present string
+	uses    []room.Archive
 }
 
 // Run erases all that it can reach, whatever else fails.
@@ -30,7 +31,7 @@ func (c *eraseRecordings) Run() error {
 	if err := room.ValidateID("room", c.Room); err != nil {
 		return err
 	}
-	if c.Admin.Keys == "" && c.Admin.APIKey == "" {
+	if !c.Admin.hasKey() {
 		if c.Archive == "" {
 			return errors.New("give --archive, or the cluster's --url and --keys, or both")
 		}
@@ -55,7 +56,7 @@ func (c *eraseRecordings) Run() error {
 }
 
 func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, cluster apiclient.Claims) error {
-	if !cluster.Time.IsZero() {
+	if c.present = archive.FullLocation(cluster.Archive); !cluster.Time.IsZero() {
 		c.ahead = time.Until(cluster.Time).Truncate(time.Second)
 	}
 	list, err := api.Archives(ctx)
@@ -82,7 +83,8 @@ func (c *eraseRecordings) eraseArchives() (err error) {
 			err = c.eraseIn(c.Archive, own)
 		}
 	}
-	if err = errors.Join(err, archive.EraseElsewhere(untilSignal(), c.uses, location, own, c.eraseIn)); err != nil {
+	reach := archive.Reach{Own: own, Location: location, Present: []string{c.present}}
+	if err = errors.Join(err, reach.EraseElsewhere(untilSignal(), c.uses, c.eraseIn)); err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
 	}
 	return nil
@@ -127,22 +129,35 @@ func (c *forgetArchive) Run() error {
 	return nil
 }
 
-type adoptArchive forgetArchive
+type adoptArchive struct {
+	forgetArchive
+	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"The recorders' present archive, if the nodes have none."`
+}
 
 func (c *adoptArchive) Run() error {
 	location := archive.FullLocation(c.Place)
+	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
+		return api.ClaimLessons(ctx, 0)
+	})
+	if err != nil {
+		return err
+	}
+	heir := archive.FullLocation(cmp.Or(cluster.Archive, c.Archive))
+	if heir == "" {
+		return errors.New("the node has no archive: give the recorders' present one as --archive")
+	}
 	use, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.ArchiveUse, error) {
 		if use, err := api.UseArchive(ctx, apiclient.ArchiveUse{Location: location}); err != nil || !use.Used {
 			return use, err
 		}
-		return api.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true})
+		return api.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true, Heir: heir})
 	})
 	if err != nil {
 		return err
 	} else if !use.Used {
 		return unknownArchive(location)
 	}
-	fmt.Printf("Erasures now remove files from %s too.\n", location)
+	fmt.Printf("Erasures in %s now remove files from %s too.\n", heir, location)
 	return nil
 }
 

@@ -34,7 +34,7 @@ func TestEraseReachesEveryArchiveThatWasUsedOrFails(t *testing.T) {
 		must(t, err)
 		id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
 		_, unnoted := ask(&flags, func(ctx context.Context, c *api.Client) (apiclient.ArchiveUse, error) {
-			return c.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true, ID: id})
+			return c.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true, ID: id, Stamp: archive.UseOf(ctx, a, location, id).Stamp})
 		})
 		must(t, errors.Join(err, unnoted, a.Create(ctx, "rooms/a/1", nil)))
 	}
@@ -56,7 +56,8 @@ func TestEraseReachesEveryArchiveThatWasUsedOrFails(t *testing.T) {
 
 func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
 	captureOutput(t)
-	for _, isRebuild := range []bool{false, true} {
+	for _, c := range []struct{ isRebuild, isCopy bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		isRebuild := c.isRebuild
 		s, ctx := emptyStore(t, compat.Newest), t.Context()
 		production, own := t.TempDir(), t.TempDir()
 		a, err := archive.Open(production)
@@ -67,7 +68,7 @@ func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
 		t.Cleanup(node.Close)
 		flags := admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
 		patiently(t, func() (int, error) {
-			return 0, s.NoteArchives(ctx, room.Archive{Location: production, ID: id, Restored: true})
+			return 0, s.NoteArchives(ctx, room.Archive{Location: production, ID: id, Heir: production, Restored: !c.isCopy})
 		})
 		has := func(location string) bool {
 			_, err := os.Stat(filepath.Join(location, "rooms/a/1"))
@@ -76,11 +77,11 @@ func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
 		if err := (&eraseRecordings{Admin: flags, Room: "a"}).Run(); err == nil || !has(production) || has(own) {
 			t.Fatalf("it said %v; production has the file: %t, and its own archive: %t", err, has(production), has(own))
 		}
-		if (&adoptArchive{Admin: flags, Place: production + "x"}).Run() == nil {
+		if (&adoptArchive{forgetArchive: forgetArchive{flags, production + "x"}}).Run() == nil {
 			t.Error("a misspelt archive was adopted")
 		}
 		if isRebuild {
-			must(t, (&adoptArchive{Admin: flags, Place: production}).Run())
+			must(t, (&adoptArchive{forgetArchive: forgetArchive{flags, production}}).Run())
 		} else {
 			must(t, (&forgetArchive{Admin: flags, Place: production}).Run())
 		}

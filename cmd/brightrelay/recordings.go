@@ -27,7 +27,7 @@ type recordingsCommand struct {
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 
 	ForgetArchive forgetArchive `cmd:"" help:"Have erasures no longer look in an archive that is gone for good, or is another cluster's."`
-	AdoptArchive  adoptArchive  `cmd:"" help:"Let erasures remove files from an archive that only a restored backup names."`
+	AdoptArchive  adoptArchive  `cmd:"" help:"Let erasures remove files from a former archive of this cluster."`
 }
 
 // inArchive holds the flag of the commands that need only the archive.
@@ -199,7 +199,7 @@ func (c *expireRecordings) Run() error {
 
 // now is the earlier of this machine's time and the cluster's, if one is given and answers.
 func (c *expireRecordings) now() time.Time {
-	if c.Admin.Keys == "" && c.Admin.APIKey == "" {
+	if !c.Admin.hasKey() {
 		return time.Now()
 	}
 	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {

@@ -58,6 +58,9 @@ func (n *node) hasReportDisk() bool {
 // reconsiderEvery a node asks whether a restore has shown its archive to be a mount point.
 const reconsiderEvery = 5 * time.Second
 
+// stampWithin is how long a bucket that hangs can keep itself off the store's list.
+const stampWithin = time.Second
+
 // identifyArchive keeps reports from an empty mount point, and tells the store where erasures must look.
 // The node's end does not wait for it, since a file system may hang.
 func (n *node) identifyArchive() {
@@ -73,11 +76,14 @@ func (n *node) identifyArchive() {
 		warn := rate.Sometimes{Interval: time.Minute}
 		for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 			var err error
-			use, settled := room.Archive{Location: archive.FullLocation(n.Archive), Reports: true}, true
+			location, id, settled := archive.FullLocation(n.Archive), "", true
 			if isDirectory { // a relay's key need not reach a bucket's marker
-				use.ID, settled, err = n.identifyDirectory(ctx, use.Location)
+				id, settled, err = n.identifyDirectory(ctx, location)
 			}
-			if err == nil && use != noted && n.store.NoteArchives(ctx, use) == nil {
+			looking, cancel := context.WithTimeout(ctx, stampWithin)
+			use := archive.UseOf(looking, n.archive, location, id)
+			cancel()
+			if use.Reports = true; err == nil && use != noted && n.store.NoteArchives(ctx, use) == nil {
 				noted = use
 			}
 			switch pause = time.Second; {

@@ -16,11 +16,17 @@ func usesOf(location string) string {
 	return fmt.Sprintf("%s%.16x", layout.Archives, sha256.Sum256([]byte(location)))
 }
 
+func keyOfUse(a room.Archive) string {
+	key := fmt.Sprintf("%s/%s/%t/%t", usesOf(a.Location), a.ID, a.Reports, a.Restored)
+	if a.Server+a.Stamp+a.Heir != "" {
+		key += "/" + digestOf(a.Server, a.Stamp, a.Heir)
+	}
+	return key
+}
+
 // NoteArchives remembers uses. None replaces another.
 func (s *Store) NoteArchives(ctx context.Context, uses ...room.Archive) error {
-	return putAll(ctx, s, uses, func(a room.Archive) string {
-		return fmt.Sprintf("%s/%s/%t/%t", usesOf(a.Location), a.ID, a.Reports, a.Restored)
-	})
+	return putAll(ctx, s, uses, keyOfUse)
 }
 
 // Archives returns the uses of every location. It fails if one cannot be read.
@@ -54,4 +60,15 @@ func (s *Store) archivesIn(ctx context.Context, from string, until []byte) ([]ro
 // ForgetArchive drops a location's uses.
 func (s *Store) ForgetArchive(ctx context.Context, location string) error {
 	return s.dropRange(ctx, usesOf(location), string(prefixEnd(usesOf(location)+"/")), 0)
+}
+
+// ForgetOtherServers drops a bucket's uses on all servers but one, and says whether there were any.
+func (s *Store) ForgetOtherServers(ctx context.Context, location, server string) (found bool, err error) {
+	uses, err := s.archivesIn(ctx, usesOf(location), prefixEnd(usesOf(location)+"/"))
+	for _, use := range uses {
+		if key := keyOfUse(use); err == nil && use.Server != "" && use.Server != server {
+			found, err = true, s.dropRange(ctx, key, key+"\x00", 0)
+		}
+	}
+	return found, err
 }

@@ -98,8 +98,9 @@ type Announcement struct {
 type ArchiveUse struct {
 	Location string `json:"location"`
 	Used     bool   `json:"used"`
-	// ID is that of its marker. It goes in the query, since an older relay refuses a field that it does not know.
-	ID string `json:"-"`
+	// These are as in room.Archive, where Heir is the relay's own archive unless it is given.
+	// They go in the query, since an older relay refuses a field that it does not know.
+	Server, ID, Stamp, Heir string `json:"-"`
 	// Earlier, in an answer, has the IDs that restored backups name at the location.
 	Earlier []string `json:"earlier,omitempty"`
 }
@@ -136,7 +137,8 @@ func (c *Client) AnnounceRecording(ctx context.Context, roomID string, ready Rec
 
 // UseArchive notes a use if it is given one, and says whether there has been any.
 func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, error) {
-	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives?id="+use.ID, use)
+	query := url.Values{"server": {use.Server}, "id": {use.ID}, "stamp": {use.Stamp}, "heir": {use.Heir}}
+	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives?"+query.Encode(), use)
 }
 
 // Archives lists where an erasure must look.

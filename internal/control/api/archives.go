@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -18,9 +19,10 @@ func (s *server) useArchive(r *http.Request) (any, error) {
 		use.Used, use.Earlier, err = s.Store.KnowsArchive(r.Context(), use.Location)
 		return use, err
 	}
-	noted := room.Archive{Location: use.Location, ID: r.URL.Query().Get("id")}
+	query := r.URL.Query()
+	noted := room.Archive{Location: use.Location, Server: query.Get("server"), ID: query.Get("id"), Stamp: query.Get("stamp"), Heir: cmp.Or(query.Get("heir"), archive.FullLocation(s.Archive))}
 	if noted.Validate() != nil {
-		return nil, invalid("id", "must be up to 64 hexadecimal digits")
+		return nil, invalid("id", "and stamp must be up to 64 hexadecimal digits, and server and heir up to %d bytes", room.MaxLocation)
 	}
 	return use, s.Store.NoteArchives(r.Context(), noted)
 }
@@ -35,7 +37,10 @@ func (s *server) forgetArchive(r *http.Request) (any, error) {
 	if err := checkLocation(location); err != nil {
 		return nil, err
 	}
-	if location == s.Archive {
+	if location == archive.FullLocation(s.Archive) {
+		if found, err := s.Store.ForgetOtherServers(r.Context(), location, archive.ServerOf(location)); found || err != nil {
+			return nil, err
+		}
 		return nil, invalid("location", "is this node's archive")
 	}
 	return nil, s.Store.ForgetArchive(r.Context(), location)

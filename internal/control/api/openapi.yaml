@@ -206,11 +206,15 @@ paths:
       summary: Have erasures no longer look in a former archive
       parameters: [{name: location, in: query, required: true, schema: {type: string}}]
       responses:
-        "204": {description: It is not listed.}
+        "204": {description: "It is not listed. Of the node's own bucket, only the uses on other servers go."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: useArchive
-      parameters: [{name: id, in: query, allowEmptyValue: true, schema: {type: string}, description: That of the archive's marker.}]
+      parameters:
+        - {name: id, in: query, allowEmptyValue: true, schema: {type: string}, description: That of the archive's marker.}
+        - {name: stamp, in: query, allowEmptyValue: true, schema: {type: string}, description: Tells that marker from its copies.}
+        - {name: server, in: query, allowEmptyValue: true, schema: {type: string}, description: A bucket's.}
+        - {name: heir, in: query, allowEmptyValue: true, schema: {type: string}, description: The location whose erasures may reach this one too. The default is the node's archive.}
       summary: For `brightrelay record`, note or ask whether an archive has been used
       requestBody:
         content: {application/json: {schema: {type: object, required: [location], properties: {location: {type: string}, used: {type: boolean}}}}}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -17,15 +18,30 @@ import (
 type keeperRequest struct {
 	addressee
 	report.Request
+	// From and Started name the process that asks. Earlier releases leave them out.
+	From    string    `json:"from,omitempty"`
+	Started time.Time `json:"started,omitzero"`
 }
 
 // AskKeeper implements report.Cluster.
 func (c *Cluster) AskKeeper(ctx context.Context, relay string, r report.Request) (report.Reply, error) {
-	return call[report.Reply](ctx, c, keeperPath, keeperRequest{addressee{relay}, r})
+	return call[report.Reply](ctx, c, keeperPath, keeperRequest{addressee{relay}, r, c.name, c.config.Self.Started})
 }
 
+// onKeeper lets no process erase that this relay's registry lacks, since a copy of the store lists this relay too.
 func (c *Cluster) onKeeper(r keeperRequest) (report.Reply, error) {
-	return c.config.Reports.Answer(context.Background(), r.Request)
+	stranger := r.From != "" && r.Room != "" && !ask(c, func(p *plan.Planner, _ time.Duration) bool {
+		relay, _ := p.Relay(r.From)
+		return relay.Started.Equal(r.Started)
+	})
+	if stranger && !r.Erase.IsZero() {
+		return report.Reply{}, errors.New("the relay that asks is not registered here")
+	}
+	reply, err := c.config.Reports.Answer(context.Background(), r.Request)
+	if stranger {
+		reply.Archive = ""
+	}
+	return reply, err
 }
 
 // Living implements report.Cluster.

@@ -47,7 +47,7 @@ func isBucket(location string) bool { return strings.Contains(location, "://") }
 
 // FullLocation makes a directory's path absolute.
 func FullLocation(location string) string {
-	if absolute, err := filepath.Abs(location); err == nil && !isBucket(location) {
+	if absolute, err := filepath.Abs(location); err == nil && location != "" && !isBucket(location) {
 		return absolute
 	}
 	return location

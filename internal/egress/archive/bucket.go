@@ -29,8 +29,16 @@ const (
 )
 
 type bucket struct {
-	client       *minio.Client
-	name, prefix string
+	client                 *minio.Client
+	location, name, prefix string
+}
+
+// ServerOf is where this process finds a bucket. A directory has none.
+func ServerOf(location string) string {
+	if !isBucket(location) {
+		return ""
+	}
+	return strings.TrimSuffix(cmp.Or(os.Getenv(endpointVariable), "https://s3.amazonaws.com"), "/")
 }
 
 // openBucket takes its keys from the environment alone.
@@ -43,7 +51,7 @@ func openBucket(location string) (*bucket, error) {
 	if id == "" || secret == "" {
 		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	server, err := url.Parse(cmp.Or(os.Getenv(endpointVariable), "https://s3.amazonaws.com"))
+	server, err := url.Parse(ServerOf(location))
 	if err != nil || server.Host == "" || strings.Trim(server.Path, "/") != "" || server.Scheme != "http" && server.Scheme != "https" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
 	}
@@ -57,7 +65,7 @@ func openBucket(location string) (*bucket, error) {
 		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
 		Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: bucketTries,
 	})
-	return &bucket{client: client, name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, err
+	return &bucket{client: client, location: location, name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, err
 }
 
 func (b *bucket) failure(name string, err error) error {

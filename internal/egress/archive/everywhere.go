@@ -4,44 +4,70 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-var errInherited = errors.New("only a restored backup names it, so it was left alone: " +
-	"run `brightrelay recordings adopt-archive` if this cluster replaces the backup's, or `forget-archive` if it is a trial")
+// Invariant: the store says where an erasure is needed, and never by itself that it is allowed, since a store may be a copy.
+// That follows from a setting: the location is one, or has been tied to one by room.Archive.Heir.
 
-// EraseElsewhere erases at each location of some uses, apart from that of the caller's own archive, which may be nil.
-// It fails for each that is out of reach, unless its ID was found at another: it has then been moved, or is mounted elsewhere on this machine.
-// It also fails for each that the cluster does not own, and changes nothing there.
-func EraseElsewhere(ctx context.Context, uses []room.Archive, ownLocation string, own Archive, erase func(location string, a Archive) error) (err error) {
-	uses = slices.DeleteFunc(slices.Clone(uses), func(use room.Archive) bool { return use.Location == ownLocation })
-	reached, unreached := []Archive{own}, map[string]error{}
+var (
+	errNotOwn = errors.New("no running node has it, so it may be another cluster's and was left alone: " +
+		"run `brightrelay recordings adopt-archive` if it is this cluster's, or `forget-archive` if this is a trial or it is gone")
+	errOtherServer = errors.New("it was on another S3 server: erase there too, with that " + endpointVariable)
+)
+
+// Reach is what an erasure has been given.
+type Reach struct {
+	// Own, unless nil, is the archive at Location. The caller erases there.
+	Own      Archive
+	Location string
+	// Present has the settings of running nodes.
+	Present []string
+}
+
+// EraseElsewhere erases at each other location of some uses that is the cluster's own. It fails for any that is not, or is out of reach,
+// unless that is one of the erased archives under another name: it has then been moved, or is mounted elsewhere on this machine.
+func (r Reach) EraseElsewhere(ctx context.Context, uses []room.Archive, erase func(location string, a Archive) error) (err error) {
+	var reached []Archive
+	if r.Own != nil {
+		reached = append(reached, r.Own)
+	}
+	missed := map[string]error{r.Location: nil}
 	for _, use := range uses {
-		if _, tried := unreached[use.Location]; tried {
+		if _, tried := missed[use.Location]; tried {
 			continue
 		}
-		a, failed := openUsed(use.Location)
-		if unreached[use.Location] = failed; failed == nil && !room.OwnsArchive(uses, use.Location) {
-			err = errors.Join(err, fmt.Errorf("the archive %s: %w", use.Location, errInherited))
-		} else if failed == nil {
+		a, failed := r.open(uses, use.Location)
+		if missed[use.Location] = failed; failed == nil {
 			reached, err = append(reached, a), errors.Join(err, notErased(use.Location, erase(use.Location, a)))
 		}
 	}
+	judged := map[[2]string]bool{}
 	for _, use := range uses {
-		if unreached[use.Location] != nil && slices.ContainsFunc(reached, func(a Archive) bool { return hasID(ctx, a, use.ID) }) {
-			delete(unreached, use.Location)
+		place, cause := [2]string{use.Location, use.Server}, missed[use.Location]
+		if cause == nil && use.Stamp != "" && use.Server != ServerOf(use.Location) {
+			cause = fmt.Errorf("%w, %s", errOtherServer, use.Server)
 		}
-	}
-	for location, failed := range unreached {
-		err = errors.Join(err, notErased(location, failed))
+		if cause == nil || judged[place] {
+			continue
+		}
+		judged[place] = true
+		if !slices.ContainsFunc(uses, func(same room.Archive) bool {
+			return place == [2]string{same.Location, same.Server} && slices.ContainsFunc(reached, func(a Archive) bool { return r.isUsed(ctx, a, same) })
+		}) {
+			err = errors.Join(err, notErased(use.Location, cause))
+		}
 	}
 	return err
 }
 
-func openUsed(location string) (Archive, error) {
-	if isBucket(location) {
+func (r Reach) open(uses []room.Archive, location string) (Archive, error) {
+	if !room.OwnsArchive(uses, location, slices.Concat(r.Present, []string{r.Location})) {
+		return nil, errNotOwn
+	} else if isBucket(location) {
 		return Open(location)
 	}
 	d := &directory{root: location}
@@ -49,17 +75,25 @@ func openUsed(location string) (Archive, error) {
 	return d, d.check()
 }
 
-func hasID(ctx context.Context, a Archive, id string) bool {
-	if a == nil {
-		return false
+// isUsed reports whether an archive is the very one of a use. A directory that nodes have now needs only its ID,
+// since it cannot be forgotten, and not every file server keeps a stamp.
+func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
+	if !isBucket(use.Location) && slices.Contains(r.Present, use.Location) {
+		text, err := a.Read(ctx, marker)
+		return err == nil && idOf(text) == use.ID
 	}
-	text, err := a.Read(ctx, marker)
-	return err == nil && idOf(text) == id
+	stamp, err := StampOf(ctx, a)
+	if b, ok := a.(*bucket); ok && errors.Is(err, fs.ErrPermission) { // a relay's key need not reach the marker
+		return b.location == use.Location
+	}
+	return err == nil && stamp == use.Stamp
 }
 
 func notErased(location string, cause error) error {
 	if cause == nil {
 		return nil
+	} else if errors.Is(cause, errNotOwn) {
+		return fmt.Errorf("the cluster's store names the archive %s, but %w", location, cause)
 	}
 	return fmt.Errorf("the cluster has also used the archive %s (if that is gone for good, see `brightrelay recordings forget-archive`): %w", location, cause)
 }

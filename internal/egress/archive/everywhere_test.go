@@ -4,24 +4,69 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func neverUsed() (bool, error) { return false, nil }
 
-func TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted(t *testing.T) {
-	original, copied := t.TempDir(), t.TempDir()
-	uses := []room.Archive{{Location: original, ID: must(Identify(t.Context(), must(Open(original)), neverUsed))}}
-	check(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, filepath.Join(t.TempDir(), "away")), os.Mkdir(original, 0o700)))
-	err := EraseElsewhere(t.Context(), uses, copied, must(Open(copied)), func(string, Archive) error { return nil })
-	knownbug.Expect(t, "erasure-misses-an-archive", func(t testing.TB) {
-		if err == nil {
-			t.Error("it passed")
-		}
+// used returns a new archive at a location, and its use by a cluster that has gone on to another.
+func used(t *testing.T, location, heir string) (Archive, room.Archive) {
+	a := must(Open(location))
+	use := UseOf(t.Context(), a, location, must(Identify(t.Context(), a, neverUsed)))
+	use.Heir = heir
+	return a, use
+}
+
+func eraseBeside(t *testing.T, own string, uses ...room.Archive) (erased []string, err error) {
+	err = Reach{Own: must(Open(own)), Location: own}.EraseElsewhere(t.Context(), uses, func(location string, _ Archive) error {
+		erased = append(erased, location)
+		return nil
 	})
+	return erased, err
+}
+
+func TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted(t *testing.T) {
+	original, copied, moved := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	_, use := used(t, original, copied)
+	check(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, moved), os.Mkdir(original, 0o700)))
+	if _, err := eraseBeside(t, copied, use); err == nil {
+		t.Error("it passed in the copy")
+	}
+	if _, err := eraseBeside(t, moved, use); err != nil {
+		t.Error("it failed in the original, under another name:", err)
+	}
+}
+
+func TestAFormerArchiveIsErasedOnlyBesideItsHeir(t *testing.T) {
+	former, production, trial := t.TempDir(), t.TempDir(), t.TempDir()
+	_, adopted := used(t, former, production)
+	_, present := used(t, production, "")
+	check(t, os.CopyFS(trial, os.DirFS(production)))
+	if erased, err := eraseBeside(t, trial, adopted, present); len(erased) > 0 || !errors.Is(err, errNotOwn) {
+		t.Errorf("a copy of the store erased in %q, and said %v", erased, err)
+	}
+	if erased, err := eraseBeside(t, production, adopted, present); len(erased) != 1 || err != nil {
+		t.Errorf("the original erased in %q, and said %v", erased, err)
+	}
+}
+
+func TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer(t *testing.T) {
+	const location = "s3://lessons"
+	archivetest.Start(t, "lessons")
+	a, use := used(t, location, "")
+	t.Setenv(endpointVariable, strings.Replace(use.Server, "127.0.0.1", "localhost", 1))
+	if _, err := eraseBeside(t, location, use); err != nil || ServerOf(location) == use.Server {
+		t.Error("it failed at another address of the same server:", err)
+	}
+	must(a.Remove(t.Context(), marker)) // as the other server's bucket has none of this one's files
+	if _, err := eraseBeside(t, location, use); !errors.Is(err, errOtherServer) {
+		t.Error("it got", err)
+	}
 }
 
 func TestNoRecordingFromBeforeARestoreStaysBeneathAMountPoint(t *testing.T) {

@@ -31,6 +31,8 @@ type Label struct {
 	Place    string `json:"place"`
 	// Archive is what Identify returned, if it has answered.
 	Archive string `json:"archive,omitempty"`
+	// URL is the first that the recorder was given.
+	URL string `json:"url,omitempty"`
 }
 
 // PlaceOf adds a bucket's server to its location.
@@ -56,8 +58,8 @@ type Spools struct {
 	*Spool
 	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
 	Replaced []string
-	// Owns reports whether the recorder's cluster has itself used a place. Adopt needs it for other directories.
-	Owns  func(place string) bool
+	// Owns reports whether a spool is of the recorder's cluster. Adopt needs it for other directories.
+	Owns  func(Label) bool
 	label Label
 	own   *lockedFolder
 }
@@ -139,7 +141,7 @@ func (s *Spools) Identified(id string) error {
 }
 
 // Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
-// It also looks in other directories of spools on the same disk. There, a label must name this archive at a place that the cluster owns,
+// It also looks in other directories of spools on the same disk. There, a label must name this archive and be the cluster's own,
 // since a trial cluster's copy of an archive has the same ID.
 func (s *Spools) Adopt(others ...string) (err error) {
 	if err := s.relock(); err != nil {
@@ -187,11 +189,11 @@ func (s *Spools) adopt(dir string) error {
 		return err
 	}
 	defer f.lock.Close()
-	if filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label) || !s.Owns(f.label.Place)) {
+	if filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label) || !s.Owns(f.label)) {
 		if len(f.files) == 0 {
 			return nil
 		}
-		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one", dir, cmp.Or(f.label.Place, "which it does not name"))
+		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or if it was moved here, run `brightrelay recordings adopt-archive`", dir, cmp.Or(f.label.Place, "which it does not name"))
 	}
 	if len(f.files) > 0 && !s.label.takes(f.label) {
 		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or remove the file %q there to have them uploaded here", dir, f.label.Place, labelFile)

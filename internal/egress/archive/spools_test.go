@@ -20,14 +20,14 @@ func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.
 	a.set(full)
 	others := map[string]*Spools{}
 	for _, label := range []Label{
-		{"another-place", "/b", ""}, {"another-archive", "/a", "2"}, {"unidentified", "/a", ""}, {"by-another-name", "/b", "1"}, {"running", "/a", "1"},
+		{"another-place", "/b", "", ""}, {"another-archive", "/a", "2", ""}, {"unidentified", "/a", "", ""}, {"by-another-name", "/b", "1", ""}, {"running", "/a", "1", ""},
 	} {
 		others[label.Recorder] = must(OpenSpools(a, dir, label, 100, nil))
 		check(t, others[label.Recorder].Put(RoomFolder(label.Recorder)+"1", []byte("x")))
 	}
 	defer others["running"].Close()
 	check(t, others["another-place"].Close())
-	s := must(OpenSpools(a, dir, Label{"next", "/a", "1"}, 100, nil))
+	s := must(OpenSpools(a, dir, Label{"next", "/a", "1", ""}, 100, nil))
 	defer s.Close()
 	for _, name := range []string{"another-archive", "unidentified", "by-another-name"} {
 		check(t, others[name].Close())
@@ -91,10 +91,10 @@ func TestAnErasureByAFastClockVoidsNoLaterLesson(t *testing.T) {
 func TestASpoolOutlastsTheClearingOfItsDirectory(t *testing.T) {
 	a, dir := &flaky{Archive: must(Open(t.TempDir()))}, t.TempDir()
 	a.set(full)
-	s := must(OpenSpools(a, dir, Label{"one", "/a", "1"}, 100, nil))
+	s := must(OpenSpools(a, dir, Label{"one", "/a", "1", ""}, 100, nil))
 	defer s.Close()
 	check(t, errors.Join(s.Put("rooms/a/1", []byte("lost")), os.RemoveAll(dir), s.Put("rooms/a/2", []byte("x")), s.Adopt()))
-	other := must(OpenSpools(a, dir, Label{"two", "/a", "1"}, 100, nil))
+	other := must(OpenSpools(a, dir, Label{"two", "/a", "1", ""}, 100, nil))
 	defer other.Close()
 	if s.Bytes() != 1 || other.Dir() == s.Dir() {
 		t.Errorf("it counts %d bytes, and another recorder got %s", s.Bytes(), other.Dir())
@@ -106,7 +106,7 @@ func TestANumberedFolderThatNoRecorderMadeIsLeftAlone(t *testing.T) {
 	check(t, os.Mkdir(filepath.Join(dir, "2030"), 0o700))
 	lastYear := must(Open(filepath.Join(dir, "2030")))
 	check(t, lastYear.Create(t.Context(), "rooms/a/1", []byte("x")))
-	s := must(OpenSpools(must(Open(t.TempDir())), dir, Label{"one", "/a", "1"}, 100, nil))
+	s := must(OpenSpools(must(Open(t.TempDir())), dir, Label{"one", "/a", "1", ""}, 100, nil))
 	defer s.Close()
 	check(t, s.Adopt())
 	if kept, top := names(lastYear, Rooms), must(os.ReadDir(filepath.Join(dir, "2030"))); len(kept) != 1 || len(top) != 1 {
@@ -117,11 +117,11 @@ func TestANumberedFolderThatNoRecorderMadeIsLeftAlone(t *testing.T) {
 func TestABucketWithANewMarkerStillGetsItsSpool(t *testing.T) {
 	a, dir := &flaky{Archive: must(Open(t.TempDir()))}, t.TempDir()
 	a.set(full)
-	first := must(OpenSpools(a, dir, Label{"one", "s3://a", "1"}, 100, nil))
+	first := must(OpenSpools(a, dir, Label{"one", "s3://a", "1", ""}, 100, nil))
 	check(t, errors.Join(first.Put("rooms/a/1", []byte("x")), first.Close()))
-	other := must(OpenSpools(a, dir, Label{"two", "s3://b", "2"}, 100, nil))
+	other := must(OpenSpools(a, dir, Label{"two", "s3://b", "2", ""}, 100, nil))
 	defer other.Close()
-	same := must(OpenSpools(a, dir, Label{"three", "s3://a", "3"}, 100, nil))
+	same := must(OpenSpools(a, dir, Label{"three", "s3://a", "3", ""}, 100, nil))
 	defer same.Close()
 	if other.Bytes() != 0 || same.Bytes() != 1 {
 		t.Errorf("another bucket gets %d bytes, and the same one %d", other.Bytes(), same.Bytes())
@@ -145,14 +145,14 @@ func TestAMovedArchiveGetsTheSpoolOfItsFormerLocation(t *testing.T) {
 	a := &flaky{Archive: must(Open(t.TempDir()))}
 	a.set(full)
 	var dirs []string
-	for _, label := range []Label{{"moved", "/small", "1"}, {"another", "/b", "2"}, {"unlabelled", "", ""}, {"copied", "/production", "1"}} {
+	for _, label := range []Label{{"moved", "/small", "1", ""}, {"another", "/b", "2", ""}, {"unlabelled", "", "", ""}, {"copied", "/production", "1", ""}} {
 		dirs = append(dirs, t.TempDir())
 		earlier := must(OpenSpools(a, dirs[len(dirs)-1], label, 100, nil))
 		check(t, errors.Join(earlier.Put(RoomFolder(label.Recorder)+"1", []byte("x")), earlier.Close()))
 	}
-	s := must(OpenSpools(a, t.TempDir(), Label{"next", "/large", "1"}, 100, nil))
+	s := must(OpenSpools(a, t.TempDir(), Label{"next", "/large", "1", ""}, 100, nil))
 	defer s.Close()
-	s.Owns = func(place string) bool { return place != "/production" }
+	s.Owns = func(l Label) bool { return l.Place != "/production" }
 	err := s.Adopt(dirs...)
 	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/moved/1"}) || strings.Count(fmt.Sprint(err), "for another archive") != 3 {
 		t.Errorf("it took %q, and said %v", got, err)

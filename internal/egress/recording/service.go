@@ -81,24 +81,28 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
 	s.archives = map[string]string{}
 	id, _, _ := s.identify(context.Background()) // Run goes on trying, and tells
-	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id}
+	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id, URL: s.API.URL}
 	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
 		return "", err
 	}
 	if archive.IsDirectory(s.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	s.spools.Owns = s.ownsArchive
+	s.spools.Owns = s.ownsSpool
 	return s.spools.Dir(), nil
 }
 
-// ownsArchive is false while the cluster cannot say.
-func (s *Service) ownsArchive(place string) (owns bool) {
+// ownsSpool reports whether a spool for another place is this cluster's: that has adopted the place, or has used it and is at the spool's URL.
+// A copy of the store has the same uses, but on one machine it has another URL. It is false while the cluster cannot say.
+func (s *Service) ownsSpool(label archive.Label) (owns bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
 	defer cancel()
 	_ = s.askRelays(func(relay *apiclient.Client) (bool, error) { // it is asked again
 		list, err := relay.Archives(ctx)
-		owns = slices.ContainsFunc(list.Archives, func(use room.Archive) bool { return !use.Restored && archive.PlaceOf(use.Location) == place })
+		owns = slices.ContainsFunc(list.Archives, func(use room.Archive) bool {
+			return !use.Restored && archive.PlaceOf(use.Location) == label.Place &&
+				(label.URL == s.API.URL || room.OwnsArchive(list.Archives, use.Location, []string{s.Location}))
+		})
 		return err == nil, err
 	})
 	return owns
@@ -190,7 +194,10 @@ func (s *Service) keepIdentifying(ctx context.Context) {
 		unlabelled := s.spools.Identified(id) // which is empty again if its marker was taken back
 		s.spoolsMu.Unlock()
 		if err == nil && !noted[id] {
-			_, err = s.useArchive(ctx, apiclient.ArchiveUse{Used: true, ID: id})
+			looking, cancel := context.WithTimeout(ctx, callWithin)
+			defer cancel()
+			use := archive.UseOf(looking, s.Archive, s.Location, id)
+			_, err = s.useArchive(ctx, apiclient.ArchiveUse{Used: true, Server: use.Server, ID: id, Stamp: use.Stamp})
 			noted[id] = err == nil
 		}
 		if settled && err == nil && unlabelled == nil {

@@ -158,7 +158,7 @@ func (k *Keeper) Erase(ctx context.Context, room string) error {
 	if err != nil {
 		return err
 	}
-	at := now
+	at, present := now, g.archives
 	for _, name := range g.Names {
 		if covers, _, _ := parseName(name); covers.Until.After(at) && covers.Until.Sub(now) < maxLead {
 			at = covers.Until
@@ -168,20 +168,21 @@ func (k *Keeper) Erase(ctx context.Context, room string) error {
 	if g, err = k.askEveryRelay(ctx, Request{Room: room, Erase: at}); err == nil && len(g.missing) > 0 {
 		err = fmt.Errorf("%s did not answer", strings.Join(slices.Sorted(slices.Values(g.missing)), ", "))
 	}
-	if err = errors.Join(err, unnoted, k.eraseIn(ctx, k.config.Archive, room, at), k.eraseElsewhere(ctx, store.Erasure{Room: room, At: at})); err != nil {
+	if err = errors.Join(err, unnoted, k.eraseIn(ctx, k.config.Archive, room, at), k.eraseElsewhere(ctx, present, store.Erasure{Room: room, At: at})); err != nil {
 		return store.UnavailableError(fmt.Sprintf("some of the room's reports may be left: %v", err))
 	}
 	return nil
 }
 
 // eraseElsewhere reaches the archives that this node has yet to get, or that the cluster had before.
-func (k *Keeper) eraseElsewhere(ctx context.Context, e store.Erasure) error {
+func (k *Keeper) eraseElsewhere(ctx context.Context, present []string, e store.Erasure) error {
 	all, unlisted := k.Erasures.Archives(ctx)
 	uses := slices.DeleteFunc(slices.Clone(all), func(use room.Archive) bool {
 		return !slices.ContainsFunc(all, func(other room.Archive) bool { return other.Reports && other.Location == use.Location })
 	})
 	_, err := k.elsewhere.run(ctx, func() (Reply, error) {
-		return Reply{}, archive.EraseElsewhere(ctx, uses, k.config.Location, k.config.Archive, func(_ string, a archive.Archive) error {
+		reach := archive.Reach{Own: k.config.Archive, Location: k.config.Location, Present: present}
+		return Reply{}, reach.EraseElsewhere(ctx, uses, func(_ string, a archive.Archive) error {
 			return eraseUpTo(ctx, a, e.Room, e.At)
 		})
 	})

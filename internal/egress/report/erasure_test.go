@@ -12,7 +12,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -195,7 +194,7 @@ func TestANodeErasesInARestoredArchiveOnlyOnceItsClusterHasUsedIt(t *testing.T) 
 		if err := trial.Erase(t.Context(), "maths"); err == nil || countParts(production) == 0 || !must(erasedAt(t.Context(), production, "maths")).IsZero() {
 			t.Fatalf("it said %v, and left %d files", err, countParts(production))
 		}
-		list.archives = append(list.archives, room.Archive{Location: use.Location})
+		list.archives = append(list.archives, room.Archive{Location: use.Location, Heir: trial.config.Location})
 		if must(0, trial.Erase(t.Context(), "maths")); countParts(production) > 0 {
 			t.Error("an adopted archive keeps the report")
 		}
@@ -203,16 +202,12 @@ func TestANodeErasesInARestoredArchiveOnlyOnceItsClusterHasUsedIt(t *testing.T) 
 }
 
 func TestACopyOfAStoreErasesNothingInTheOriginalsArchive(t *testing.T) {
-	var left int
 	synctest.Test(t, func(t *testing.T) {
 		production, use, trial := startBesideProduction(t)
 		trial.Erasures.(*erasureList).archives = []room.Archive{use}
-		_ = trial.Erase(t.Context(), "maths") // it may refuse
-		left = countParts(production)
-	})
-	knownbug.Expect(t, "trial-cluster-erases-production", func(t testing.TB) {
-		if left == 0 {
-			t.Error("production's report is gone")
+		err := trial.Erase(t.Context(), "maths")
+		if time.Sleep(rereadEvery); err == nil || countParts(production) == 0 {
+			t.Errorf("it said %v, and left %d files", err, countParts(production))
 		}
 	})
 }
@@ -227,6 +222,6 @@ func startBesideProduction(t *testing.T) (archive.Archive, room.Archive, *relay)
 	if time.Sleep(5 * time.Minute); countParts(production) == 0 {
 		t.Fatal("there is nothing to erase")
 	}
-	trial, _, _ := startRelays(t, nil, nil)
+	trial, _, _ := startRelays(t, directory(t), func(c *Config) { c.Location = "/trial" })
 	return production, room.Archive{Location: location, ID: id, Reports: true}, trial
 }

@@ -23,12 +23,15 @@ const (
 // gathered is the sum of several replies.
 type gathered struct {
 	Reply
-	holders, missing []string
+	holders, missing, archives []string
 }
 
 func (g *gathered) add(from string, reply Reply, err error) {
 	if err != nil {
 		g.missing = append(g.missing, from)
+	}
+	if reply.Archive != "" && !slices.Contains(g.archives, reply.Archive) {
+		g.archives = append(g.archives, reply.Archive)
 	}
 	if len(reply.Names) > 0 && from != theArchive {
 		g.holders = append(g.holders, from)

@@ -41,6 +41,7 @@ func (k *Keeper) readIn(ctx context.Context, place archive.Archive, room string,
 func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
 	held := k.inMemory(room)
 	reply, err := k.listIn(ctx, k.config.Disk, room)
+	reply.Archive = k.config.Location
 	for _, p := range held {
 		reply.Names = append(reply.Names, p.name())
 	}

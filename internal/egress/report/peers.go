@@ -41,6 +41,8 @@ type Reply struct {
 	Names  []string          `json:"names,omitempty"`
 	Erased time.Time         `json:"erased,omitzero"`
 	Parts  map[string][]byte `json:"parts,omitempty"`
+	// Archive is the location of the relay's, beside Names.
+	Archive string `json:"archive,omitempty"`
 	// Process answers a Copy, which is lost when that process ends.
 	Process string `json:"process,omitempty"`
 	// Takes answers an Offer, if the relay keeps reports on a disk and is not leaving.

@@ -27,25 +27,34 @@ const MaxLocation = 4096
 // Archive is one use of a location, which may therefore have any room's files.
 type Archive struct {
 	Location string `json:"location"`
+	// Server is a bucket's.
+	Server string `json:"server,omitempty"`
 	// ID is that of the marker that was there, if it is known.
 	ID string `json:"id,omitempty"`
+	// Stamp tells that marker from its copies.
+	Stamp string `json:"stamp,omitempty"`
+	// Heir is another location. Whoever is given that one may erase in this one too.
+	Heir string `json:"heir,omitempty"`
 	// Reports says that the user was a node.
 	Reports bool `json:"reports,omitempty"`
 	// Restored says that the use was known to an earlier store.
 	Restored bool `json:"restored,omitempty"`
 }
 
-// OwnsArchive reports whether this cluster itself has used a location. One that only a backup names may be a running cluster's.
-func OwnsArchive(uses []Archive, location string) bool {
-	return slices.ContainsFunc(uses, func(use Archive) bool { return use.Location == location && !use.Restored })
+// OwnsArchive reports whether a process that has been given some locations may remove files at one. A use alone does not show that:
+// it may have come with a backup or a copy of the store, from a cluster that is still running.
+func OwnsArchive(uses []Archive, location string, given []string) bool {
+	return slices.Contains(given, location) || slices.ContainsFunc(uses, func(use Archive) bool {
+		return use.Location == location && !use.Restored && use.Heir != "" && slices.Contains(given, use.Heir)
+	})
 }
 
 var archiveID = regexp.MustCompile(`^[0-9a-f]{0,64}$`)
 
 // Validate is for one from a backup or a recorder.
 func (a Archive) Validate() error {
-	if a.Location == "" || len(a.Location) > MaxLocation || !archiveID.MatchString(a.ID) {
-		return errors.New("it needs a location, and any ID must be hexadecimal")
+	if a.Location == "" || len(a.Location) > MaxLocation || len(a.Server) > MaxLocation || len(a.Heir) > MaxLocation || !archiveID.MatchString(a.ID) || !archiveID.MatchString(a.Stamp) {
+		return errors.New("it needs a location, and any ID or stamp must be hexadecimal")
 	}
 	return nil
 }
