@@ -1,12 +1,12 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -56,7 +56,7 @@ func (s *Store) AddToBacklog(ctx context.Context, b room.Batch) error {
 
 // Backlog returns up to limit batches. An empty from is the start.
 func (s *Store) Backlog(ctx context.Context, from string, limit int) (page BacklogPage, err error) {
-	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(cmp.Or(from, layout.Backlog)), RangeEnd: prefixEnd(layout.Backlog), Limit: int64(limit)})
+	found, err := s.reader().pageAfter(ctx, layout.Backlog, strings.TrimPrefix(from, layout.Backlog), limit, 0)
 	if err != nil {
 		return page, err
 	}
@@ -70,7 +70,7 @@ func (s *Store) Backlog(ctx context.Context, from string, limit int) (page Backl
 		return b, err
 	}, s.noteUnreadable)
 	if found.More {
-		page.Next = string(found.Kvs[len(found.Kvs)-1].Key) + "\x00"
+		page.Next = layout.Backlog + found.last
 	}
 	return page, nil
 }

@@ -129,8 +129,7 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 }
 
 func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
-	after := layout.Backlog + strings.TrimPrefix(b.Next, inBacklog)
-	found, err := b.read(ctx, &pb.RangeRequest{Key: []byte(after + "\x00"), RangeEnd: prefixEnd(layout.Backlog), Limit: int64(limit), Revision: b.revision})
+	found, err := b.pageAfter(ctx, layout.Backlog, strings.TrimPrefix(b.Next, inBacklog), limit, b.revision)
 	if err != nil {
 		return err
 	}
@@ -139,10 +138,8 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 	for _, stored := range batches {
 		b.Backlog = append(b.Backlog, stored.Batch)
 	}
-	for _, kv := range found.Kvs {
-		b.Next = inBacklog + strings.TrimPrefix(string(kv.Key), layout.Backlog)
-		b.space.Add(-int64(len(kv.Value)))
-	}
+	b.Next = inBacklog + found.last
+	b.space.Add(-found.bytes())
 	if !found.More {
 		b.Next = inErasures
 	}
@@ -151,21 +148,18 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 
 // addErasures ends the backup with the archives, which are few.
 func (b *backupReading) addErasures(ctx context.Context, limit int) error {
-	after := layout.Erasures + strings.TrimPrefix(b.Next, inErasures)
-	found, err := b.read(ctx, &pb.RangeRequest{Key: []byte(after + "\x00"), RangeEnd: prefixEnd(layout.Erasures), Limit: int64(limit), Revision: b.revision})
+	found, err := b.pageAfter(ctx, layout.Erasures, strings.TrimPrefix(b.Next, inErasures), limit, b.revision)
 	if err != nil {
 		return err
 	}
 	erasures, unreadable := decodeAll(found.Kvs, decodeJSON[Erasure], b.note)
 	b.Erasures, b.Unreadable = append(b.Erasures, erasures...), append(b.Unreadable, unreadable...)
-	for _, kv := range found.Kvs {
-		b.Next = inErasures + strings.TrimPrefix(string(kv.Key), layout.Erasures)
-		b.space.Add(-int64(len(kv.Value)))
-	}
+	b.Next = inErasures + found.last
+	b.space.Add(-found.bytes())
 	if found.More {
 		return nil
 	}
-	if found, err = b.read(ctx, &pb.RangeRequest{Key: []byte(layout.Archives), RangeEnd: prefixEnd(layout.Archives), Revision: b.revision}); err != nil {
+	if found, err = b.pageAfter(ctx, layout.Archives, "", 0, b.revision); err != nil {
 		return err
 	}
 	b.Archives, unreadable = decodeAll(found.Kvs, decodeJSON[room.Archive], b.note)

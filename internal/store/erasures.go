@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -48,8 +49,8 @@ func putAll[T any](ctx context.Context, s *Store, all []T, keyOf func(T) string)
 // EachErasure visits those from a time on, the earliest first, and stops at an error.
 func (s *Store) EachErasure(ctx context.Context, from time.Time, visit func(Erasure) error) error {
 	const page = 500
-	for key := erasuresFrom(from); ; {
-		found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(key), RangeEnd: prefixEnd(layout.Erasures), Limit: page})
+	for after := strings.TrimPrefix(erasuresFrom(from), layout.Erasures); ; {
+		found, err := s.reader().pageAfter(ctx, layout.Erasures, after, page, 0)
 		if err != nil {
 			return err
 		}
@@ -62,7 +63,7 @@ func (s *Store) EachErasure(ctx context.Context, from time.Time, visit func(Eras
 		if !found.More {
 			return nil
 		}
-		key = string(found.Kvs[len(found.Kvs)-1].Key) + "\x00"
+		after = found.last
 	}
 }
 

@@ -42,18 +42,14 @@ func (s *Store) List(ctx context.Context, after string, limit int, revision int6
 
 func (from reader) list(ctx context.Context, after string, limit int, revision int64) (Page, error) {
 	page := Page{More: true, Revision: revision}
-	for last := layout.Rooms + after; page.More && len(page.Rooms) == 0; {
-		response, err := from.read(ctx, &pb.RangeRequest{
-			Key: []byte(last + "\x00"), RangeEnd: prefixEnd(layout.Rooms), Limit: int64(limit), Revision: page.Revision,
-		})
+	for page.More && len(page.Rooms) == 0 {
+		response, err := from.pageAfter(ctx, layout.Rooms, after, limit, page.Revision)
 		if err != nil {
 			return Page{}, err
 		}
 		rooms, unreadable := decodeAll(response.Kvs, decodeRoom, from.note)
 		page = Page{rooms, append(page.Unreadable, unreadable...), response.More, cmp.Or(page.Revision, response.Header.Revision)}
-		if page.More {
-			last = string(response.Kvs[len(response.Kvs)-1].Key)
-		}
+		after = response.last
 	}
 	if page.More {
 		page.endAfter(len(page.Rooms))
