@@ -188,7 +188,7 @@ func (c *expireRecordings) Run() error {
 	if err != nil {
 		return err
 	}
-	before := c.now().UTC().AddDate(0, 0, -c.KeepDays)
+	before := c.now(a).UTC().AddDate(0, 0, -c.KeepDays)
 	files, err := recording.Expire(untilSignal(), a, before)
 	if err != nil {
 		return fmt.Errorf("some old recordings may be left, so repeat this: %w", err)
@@ -197,17 +197,21 @@ func (c *expireRecordings) Run() error {
 	return nil
 }
 
-// now is the earlier of this machine's time and the cluster's, if one is given and answers.
-func (c *expireRecordings) now() time.Time {
-	if !c.Admin.hasKey() {
-		return time.Now()
+// now is the earliest of this machine's time, the archive's, and the cluster's if one is given. Each counts only if it answers.
+func (c *expireRecordings) now(a archive.Archive) time.Time {
+	times := []time.Time{time.Now()}
+	if dated, err := archive.Now(context.Background(), a); err == nil { // a full archive must still expire
+		times = append(times, dated)
 	}
-	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		return api.ClaimLessons(ctx, 0)
-	})
-	if err != nil || cluster.Time.IsZero() {
-		fmt.Fprintln(os.Stderr, "The cluster has not confirmed the time, so this machine's clock decides.")
-		return time.Now()
+	if c.Admin.hasKey() {
+		cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
+			return api.ClaimLessons(ctx, 0)
+		})
+		if err != nil || cluster.Time.IsZero() {
+			fmt.Fprintln(os.Stderr, "The cluster has not confirmed the time, so this machine's clock and the archive's decide.")
+		} else {
+			times = append(times, cluster.Passed())
+		}
 	}
-	return slices.MinFunc([]time.Time{time.Now(), cluster.Passed()}, time.Time.Compare)
+	return slices.MinFunc(times, time.Time.Compare)
 }

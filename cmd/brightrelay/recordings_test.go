@@ -1,15 +1,20 @@
 package main
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestRecordingsAreErasedAndExpiredOnlyAsAsked(t *testing.T) {
@@ -41,4 +46,51 @@ func TestRecordingsAreErasedAndExpiredOnlyAsAsked(t *testing.T) {
 			t.Errorf("%s got %v, and left %q", step.command, err, rooms)
 		}
 	}
+}
+
+// datedBy lists its files as made just now, by a clock.
+type datedBy struct {
+	archive.Archive
+	now func() time.Time
+}
+
+func (d datedBy) Files(ctx context.Context, folder string) ([]archive.File, error) {
+	files, err := d.Archive.Files(ctx, folder)
+	for i := range files {
+		files[i].Made = d.now()
+	}
+	return files, err
+}
+
+// leadOfExpiry sets this machine's clock a year ahead, and returns how far the time of an expiry with no cluster follows.
+func leadOfExpiry(t *testing.T, isLocal bool) (lead time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, truth := t.TempDir(), time.Now()
+		a, err := archive.Open(dir)
+		must(t, err)
+		clock := func() time.Time { return truth }
+		if time.Sleep(365 * 24 * time.Hour); isLocal {
+			clock = time.Now
+		}
+		lead = (&expireRecordings{}).now(datedBy{a, clock}).Sub(truth)
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Errorf("it left %v", left)
+		}
+	})
+	return lead
+}
+
+func TestAnExpiryGoesByItsArchivesClockToo(t *testing.T) {
+	if lead := leadOfExpiry(t, false); lead != 0 {
+		t.Errorf("it is %v ahead", lead)
+	}
+}
+
+func TestAnExpiryOnItsOwnDiskWithNoClusterIgnoresAFastClock(t *testing.T) {
+	lead := leadOfExpiry(t, true)
+	knownbug.Expect(t, "lone-clock-is-trusted", func(t testing.TB) {
+		if lead > 0 {
+			t.Errorf("it is %v ahead", lead)
+		}
+	})
 }

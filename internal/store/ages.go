@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/platform/hostclock"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
@@ -24,13 +25,15 @@ type ages struct {
 	Marks []ageMark `json:"marks"`
 	// Agreed is the last time of day that two nodes' clocks both showed.
 	Agreed time.Time `json:"agreed,omitzero"`
+	// Written is the writer's machine's, at the write.
+	Written hostclock.Uptime `json:"written,omitzero"`
 }
 
 // ageMark says that a revision was at least so old when the record was written.
 type ageMark struct {
 	Revision int64         `json:"r"`
 	Age      time.Duration `json:"ns"`
-	// Made is the time of day at age zero, in Unix seconds. Earlier releases leave it out.
+	// Made is the time of day at age zero, in Unix seconds, plus each later stop whose length is known. Earlier releases leave it out.
 	Made int64 `json:"t,omitempty"`
 }
 
@@ -55,6 +58,18 @@ func advanced(marks []ageMark, passed time.Duration, revision int64) []ageMark {
 	return append(kept, ageMark{Revision: revision})
 }
 
+// noteStop takes the writer's uptime, of which so much has passed in running since the last write.
+// Within one boot the rest was a stop. That ages no record, but the time of day has really gained it.
+func (a *ages) noteStop(now hostclock.Uptime, ran time.Duration) {
+	stopped := max(0, now.Since(a.Written)-ran)
+	for i, m := range a.Marks {
+		if m.Made != 0 {
+			a.Marks[i].Made += int64(stopped / time.Second)
+		}
+	}
+	a.Written = now
+}
+
 func (a ages) of(revision int64) time.Duration {
 	if i := slices.IndexFunc(a.Marks, func(m ageMark) bool { return m.Revision >= revision }); i >= 0 {
 		return a.Marks[i].Age
@@ -71,7 +86,7 @@ func (s *Store) AgeOf(revision int64) time.Duration {
 }
 
 // ProvenTime is the time of day, less all that it has gained on the store's running time within a span of that.
-// So it follows neither a clock that is set forward nor a stop, which look alike, until the span has passed. It is 1970 before KeepTime.
+// So it follows neither a clock that is set forward nor a machine that was off, which look alike, until the span has passed. It is 1970 before KeepTime.
 func (s *Store) ProvenTime(span time.Duration) time.Time {
 	seen := s.ages.Load()
 	if seen == nil {
@@ -101,6 +116,7 @@ func (s *Store) KeepTime(ctx context.Context, agreed time.Time) error {
 		} else if current[0] != nil && (agreed.IsZero() || agreed.Sub(now.Agreed).Abs() < agreedWithin) {
 			return nil, nil
 		}
+		now.noteStop(hostclock.Up(), passed)
 		if now.Marks = advanced(now.Marks, passed, s.latest.Load()); !agreed.IsZero() {
 			now.Agreed = agreed.UTC()
 		}

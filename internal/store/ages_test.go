@@ -3,6 +3,9 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/platform/hostclock"
 )
 
 func TestAnAgeIsNeverTooHighAndAYearOfThemStaysSmall(t *testing.T) {
@@ -37,4 +40,36 @@ func TestAClockThatWasSetForwardProvesNothingForASpan(t *testing.T) {
 			t.Errorf("on day %d it is %v ahead", days, lead)
 		}
 	}
+}
+
+// lagAfterAStop has a lone node stop for ten days, and return in a boot with its clock ahead by some time. It returns how far the proven time is behind the truth.
+func lagAfterAStop(boot string, ahead time.Duration) time.Duration {
+	const day = 24 * time.Hour
+	began := time.Unix(1e9, 0)
+	seen := seenAges{at: time.Now(), ages: ages{Marks: []ageMark{{Made: began.Unix()}}, Written: hostclock.Uptime{Boot: "first", Lasted: time.Hour}}}
+	seen.noteStop(hostclock.Uptime{Boot: boot, Lasted: time.Hour + 11*day}, day)
+	seen.Marks = advanced(seen.Marks, day, 1)
+	s := &Store{now: func() time.Time { return began.Add(11*day + ahead) }}
+	s.ages.Store(&seen)
+	return began.Add(11 * day).Sub(s.ProvenTime(30 * day)).Round(time.Hour)
+}
+
+func TestALoneNodesStopCountsWhileItsMachineRuns(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 9000 * time.Hour} {
+		if lag := lagAfterAStop("first", ahead); lag != 0 {
+			t.Errorf("with a clock that is %v ahead, it lags by %v", ahead, lag)
+		}
+		if lag := lagAfterAStop("second", ahead); lag < 0 {
+			t.Errorf("after a reboot with a clock that is %v ahead, it leads by %v", ahead, -lag)
+		}
+	}
+}
+
+func TestALoneNodeWithNoTimeServiceDeletesOnTimeAfterItsMachineWasOff(t *testing.T) {
+	lag := lagAfterAStop("second", 0)
+	knownbug.Expect(t, "lone-node-keeps-too-long", func(t testing.TB) {
+		if lag > 0 {
+			t.Errorf("it deletes %v late", lag)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/report"
+	"github.com/brightbay/brightrelay/internal/platform/hostclock"
 	"github.com/brightbay/brightrelay/internal/store"
 )
 
@@ -81,8 +82,8 @@ func (c *Cluster) KnowsTime() bool {
 
 // ProvenTime implements report.Cluster and api.Cluster.
 func (c *Cluster) ProvenTime(span time.Duration) time.Time {
-	if c.config.Clock.Corroborated() {
-		return c.config.Clock.Now()
+	if now := c.config.Clock.Now(); c.config.Clock.Corroborated() || hostclock.Confirms(now) {
+		return now
 	}
 	return c.config.Store.ProvenTime(span)
 }

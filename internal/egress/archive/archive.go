@@ -3,7 +3,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -88,4 +90,21 @@ func Ensure(ctx context.Context, a Archive, name string, data []byte) error {
 		return err
 	}
 	return nil
+}
+
+// clockReadings holds a file for a moment, to be dated.
+const clockReadings = "clock/"
+
+// Now is the time by the archive's own clock, which for a bucket or a file server is another machine's.
+func Now(ctx context.Context, a Archive) (time.Time, error) {
+	folder := clockReadings + rand.Text() + "/"
+	if err := a.Create(ctx, folder+"now", nil); err != nil {
+		return time.Time{}, err
+	}
+	defer a.Withdraw(ctx, folder+"now") //nolint:errcheck // it is empty
+	files, err := a.Files(ctx, folder)
+	if len(files) == 0 {
+		return time.Time{}, cmp.Or(err, fs.ErrNotExist)
+	}
+	return files[0].Made, nil
 }
