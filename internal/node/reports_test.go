@@ -18,7 +18,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -155,12 +154,18 @@ func TestARestartedRelayStillWaitsForADeadRecordersSpool(t *testing.T) {
 	if announces() {
 		t.Fatal("it did not wait even before its restart")
 	}
-	n.Kill()
-	must(0, n.Restart(harness.KeptDisk))
-	forgot := announces()
-	knownbug.Expect(t, "restart-forgets-a-dead-recorders-spool", func(t testing.TB) {
-		if forgot {
-			t.Error("it has forgotten the spool")
-		}
+	eventually(t, "save it", func(context.Context) error {
+		_, err := os.Stat(filepath.Join(n.DataDir(), "spools"))
+		return err
 	})
+	n.Kill()
+	if must(0, n.Restart(harness.KeptDisk)); announces() {
+		t.Error("it has forgotten the spool")
+	}
+	eventually(t, "take over the spool", func(ctx context.Context) error {
+		return n.API().ReportHoldings(ctx, "next", apiclient.Holdings{Replaces: []string{"dead"}})
+	})
+	if !announces() {
+		t.Error("it waits for a spool that another recorder has emptied")
+	}
 }

@@ -134,6 +134,7 @@ func New(config Config) *Cluster {
 	c.wakeTakeovers, c.planner = mailbox.Ring(c.takeoverDue), plan.New(c.now(), config.Self)
 	c.planner.SetEntrances(plan.Entrances{ClusterURL: config.ClusterURL, StoreMembers: config.StoreMembers})
 	c.planner.SetTokenKeys(config.Keys.Tokens.IDs())
+	c.holdings.Recall(readOwn[map[string]recorders.Spool](config.DataDir, spoolsFile))
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	for _, why := range plan.Causes {
 		c.counters[takeoverCounter(why)] = 0
@@ -179,6 +180,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
 		tasks.Go(func() { c.pulseAlone(ctx) })
+		tasks.Go(func() { c.saveSpools(ctx) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

@@ -1,8 +1,9 @@
 // Package recorders is what one relay knows of the recorders: which has been given each lesson, and what each has yet to store.
-// It is all in memory, since recorders repeat it. See journal/recording.md.
+// Recorders repeat it, so only what they have in their spools must outlast a restart. See journal/recording.md.
 package recorders
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -36,15 +37,20 @@ type report struct {
 	heard, lapses time.Time
 }
 
+func newReport(takes []apiclient.HeldTake, heard time.Time) report {
+	r := report{takes: map[string][]apiclient.HeldTake{}, heard: heard, lapses: heard.Add(goneAfter)}
+	for _, held := range takes {
+		if r.takes[held.Room] = append(r.takes[held.Room], held); held.Unstored {
+			r.unstored, r.lapses = r.unstored+1, heard.Add(goneWithFilesAfter)
+		}
+	}
+	return r
+}
+
 // Report takes a recorder's word, unless there are too many recorders.
 func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken bool) {
 	now := time.Now()
-	fresh := report{takes: map[string][]apiclient.HeldTake{}, heard: now, lapses: now.Add(goneAfter)}
-	for _, held := range holdings.Takes {
-		if fresh.takes[held.Room] = append(fresh.takes[held.Room], held); held.Unstored {
-			fresh.unstored, fresh.lapses = fresh.unstored+1, now.Add(goneWithFilesAfter)
-		}
-	}
+	fresh := newReport(holdings.Takes, now)
 	defer h.lock()()
 	for _, earlier := range holdings.Replaces {
 		delete(h.reports, earlier)
@@ -121,4 +127,42 @@ func (h *Holdings) Unstored() (takes int) {
 		takes += r.unstored
 	}
 	return takes
+}
+
+// Spool is a recorder's unstored takes, as a relay saves them. Heard is rounded up, so that it seldom changes.
+type Spool struct {
+	Takes []apiclient.HeldTake `json:"takes"`
+	Heard time.Time            `json:"heard"`
+}
+
+// Spools returns those that are not empty, by recorder.
+func (h *Holdings) Spools() map[string]Spool {
+	defer h.lock()()
+	spools := map[string]Spool{}
+	for recorder, r := range h.reports {
+		if r.unstored == 0 {
+			continue
+		}
+		var takes []apiclient.HeldTake
+		for _, some := range r.takes {
+			for _, held := range some {
+				if held.Live = false; held.Unstored {
+					takes = append(takes, held)
+				}
+			}
+		}
+		slices.SortFunc(takes, func(a, b apiclient.HeldTake) int {
+			return cmp.Or(cmp.Compare(a.Room, b.Room), cmp.Compare(a.Take, b.Take))
+		})
+		spools[recorder] = Spool{takes, r.heard.Add(time.Minute - 1).Truncate(time.Minute).UTC()}
+	}
+	return spools
+}
+
+// Recall takes over an earlier process's Spools. It must come before any Report.
+func (h *Holdings) Recall(spools map[string]Spool) {
+	defer h.lock()()
+	for recorder, spool := range spools {
+		h.reports[recorder] = newReport(spool.Takes, time.Now().Add(min(0, time.Until(spool.Heard))))
+	}
 }

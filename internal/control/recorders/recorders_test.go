@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 const poll = 250 * time.Millisecond
@@ -104,4 +105,35 @@ func TestATakeIsOverrunOnlyWhileItsRoomIsRecordedAsAnEarlierOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unstoredAfter counts what a dead recorder has left, at a relay that restarts each minute.
+func unstoredAfter(t *testing.T, minutes int) (takes int) {
+	synctest.Test(t, func(*testing.T) {
+		h := &Holdings{}
+		h.Report("dead", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: 7, Live: true, Unstored: true}, {Room: "b", Take: 7}}})
+		for range minutes {
+			saved := h.Spools()
+			time.Sleep(time.Minute)
+			h = &Holdings{}
+			h.Recall(saved)
+		}
+		takes = h.Unstored()
+	})
+	return takes
+}
+
+func TestRestartsDoNotShortenTheWaitForASpool(t *testing.T) {
+	if takes := unstoredAfter(t, 14); takes != 1 {
+		t.Errorf("%d takes are unstored", takes)
+	}
+}
+
+func TestADeadRecordersSpoolCountsAsUnstoredUntilItIsUploaded(t *testing.T) {
+	takes := unstoredAfter(t, 17)
+	knownbug.Expect(t, "restart-forgets-a-dead-recorders-spool", func(t testing.TB) {
+		if takes == 0 {
+			t.Error("its alert has cleared")
+		}
+	})
 }
