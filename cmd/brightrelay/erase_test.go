@@ -13,6 +13,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -111,4 +112,19 @@ func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 	if len(got.Erasures) != len(erasures) || len(got.Archives) != 1 || got.Archives[0] != (room.Archive{Location: "/a", ID: "1", Reports: true, Restored: true}) {
 		t.Errorf("it has %d erasures, and the archives %+v", len(got.Erasures), got.Archives)
 	}
+}
+
+func TestAnErasureReachesAFormerArchiveOfVersion05(t *testing.T) {
+	captureOutput(t)
+	s, former := emptyStore(t, compat.Newest), t.TempDir()
+	a, err := archive.Open(former)
+	must(t, errors.Join(err, a.Create(t.Context(), "rooms/a/1", nil))) // that version left no marker, and told the store nothing
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: t.TempDir(), Reports: noReports{}}))
+	defer node.Close()
+	must(t, (&eraseRecordings{Admin: admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}, Room: "a"}).Run())
+	knownbug.Expect(t, "erasure-misses-an-archive", func(t testing.TB) {
+		if _, err := a.Read(t.Context(), "rooms/a/1"); err == nil {
+			t.Error("it passed, and the file is left")
+		}
+	})
 }

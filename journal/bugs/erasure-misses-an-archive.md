@@ -1,6 +1,6 @@
 # An erasure succeeds and leaves files in another archive
 
-**State.** Fixed, but for the archives that Cost names.
+**State.** Fixed, but for an archive that only version 0.5 used.
 
 **Found by.** A model tester, at 2ed203ca, on real processes: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -9,14 +9,15 @@
 **Cause.** Both went by the present setting of the one node that took the call.
 
 **Fix.** An erasure succeeds only if it has reached every place where the data may be. The store keeps each use of a location, with its marker's ID and whether a node was the user. The node erases reports at each location that a node has used, and the command erases everything at all of them.
-A location that is out of reach fails the erasure, unless its ID was found at another. `recordings forget-archive` takes one off the list. Each hour, one node also applies to its archive the erasures of which that has no note.
+A location that is out of reach fails the erasure, unless it was found at another. A copy has the same ID, so that goes by a stamp: the marker's inode and change time, or in a bucket its date.
+A bucket's use names its server, and one on another server needs the same stamp too. A former archive must be [adopted](trial-cluster-erases-production.md). `recordings forget-archive` takes one off the list. Each hour, one node also applies to its archive the erasures of which that has no note.
 
-**Test.** `TestAnErasureReachesAnArchiveThatItsNodeLacksOrFails`, `TestEraseReachesEveryArchiveThatWasUsedOrFails`.
-`TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted` is expected to fail. An archive of version 0.5 has no test, since that needs its program.
+**Test.** `TestAnErasureReachesAnArchiveThatItsNodeLacksOrFails`, `TestEraseReachesEveryArchiveThatWasUsedOrFails`, `TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted`, `TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer`.
+`TestAnErasureReachesAFormerArchiveOfVersion05` is expected to fail.
 
 **Cost.** Erasures fail while a former archive is out of reach and not forgotten, and at a node that cannot yet reach a new one. The archive is listed once an hour for each erasure that the store keeps.
-Version 0.5 noted no location, so an archive that only it has used is not known. If an archive is copied with its marker and the original is unmounted, it counts as moved.
-A location does not name its S3 server, so a bucket of the same name on a former server is missed too. That was found by reading.
+An archive that was moved to another file system must be forgotten at its former location. A node whose key cannot list the marker takes a bucket of its own name on any server for its own, and so does everyone if no use has a stamp.
+Version 0.5 noted no location, so an archive that it left before the upgrade is not known. No fix is possible: the store is the same whether or not there was one, and failing every erasure of an upgraded cluster would break the many that had none.
 
 **What failed.** Having every relay erase its own archive was ruled out. It misses an archive that no relay has any more, and has each list every day's folder within the 1.5 s of a call.
 One record for each location would not do, since a recorder's would replace a node's, and nodes need not reach a recorder's own archive.

@@ -174,7 +174,7 @@ paths:
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: The relay's setting.}
                   time: {type: string, format: date-time, description: The cluster's.}
-                  proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one it leaves out what the clock has gained on the running time in 30 days.}
+                  proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one with no time service it leaves out what the clock has gained on the machine's running time in 30 days.}
         default: {$ref: "#/components/responses/Error"}
   /v1/recorders/{recorder}:
     parameters: [{name: recorder, in: path, required: true, schema: {type: string}}]
@@ -593,7 +593,7 @@ components:
           type: array
           description: All that is kept of the room, the oldest first.
           items: {type: object, required: [from, until], properties: {from: {type: string, format: date-time}, until: {type: string, format: date-time}}}
-        missing: {type: array, items: {type: string}, description: "The relays, archive or files that could not be read. The report may lack what they hold."}
+        missing: {type: array, items: {type: string}, description: "The relays, archive or files that could not be read, and what crashes have lost. The report may lack what they hold."}
     MemberReport:
       type: object
       additionalProperties: false

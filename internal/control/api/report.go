@@ -40,7 +40,7 @@ func (s *server) report(r *http.Request) (any, error) {
 	if _, err = s.openRoom(r); err != nil && asError(err).Code == CodeNotFound {
 		message := "there is no such room, and no report of one"
 		if len(report.Missing) > 0 {
-			message += ", unless it is with these, which did not answer: " + strings.Join(report.Missing, ", ")
+			message += ", unless it is with these, which could not be read: " + strings.Join(report.Missing, ", ")
 		}
 		err = &Error{Code: CodeNotFound, Message: message}
 	}

@@ -16,7 +16,7 @@ type Report struct {
 	Members []Member  `json:"members"`
 	// Lessons lists all that is kept of the room, the oldest first.
 	Lessons []Period `json:"lessons"`
-	// Missing names the relays that did not answer, and the archive or file that could not be read. The report may lack what they hold.
+	// Missing names the relays that did not answer, the archive or file that could not be read, and what crashes have lost. The report may lack what they hold.
 	Missing []string `json:"missing,omitempty"`
 }
 

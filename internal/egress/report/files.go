@@ -58,10 +58,12 @@ func relayOf(name string) string {
 	return archive.Unescape(fields[len(fields)-1])
 }
 
+// parseName says whether a name is a part's. It has the time of a begun note too.
 func parseName(name string) (period quality.Period, samples int, ok bool) {
 	var from, until int64
-	_, err := fmt.Sscanf(path.Base(name), "%d-%d-%d-", &from, &until, &samples)
-	return quality.Period{From: time.UnixMilli(from).UTC(), Until: time.UnixMilli(until).UTC()}, samples, err == nil
+	base, isNote := strings.CutPrefix(path.Base(name), begunPrefix)
+	_, err := fmt.Sscanf(base, "%d-%d-%d-", &from, &until, &samples)
+	return quality.Period{From: time.UnixMilli(from).UTC(), Until: time.UnixMilli(until).UTC()}, samples, err == nil && !isNote
 }
 
 func roomOf(name string) string { return archive.Unescape(path.Base(path.Dir(name))) }

@@ -115,6 +115,7 @@ func (k *Keeper) LessonReport(ctx context.Context, room string, period quality.P
 
 func (k *Keeper) report(ctx context.Context, room string, wanted selection) (quality.Report, error) {
 	report := quality.Report{Room: room, Members: []quality.Member{}}
+	asked := k.config.Now()
 	g, err := k.askEveryRelay(ctx, Request{Room: room})
 	if err != nil {
 		return report, err
@@ -125,6 +126,7 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		return !ok || !covers.Until.After(g.Erased) || k.config.Now().Sub(covers.Until) > k.config.Keep
 	}
 	var period quality.Period
+	lost := g.lostParts(quality.Period{From: asked.Add(-k.config.Keep), Until: asked})
 	g.Names = slices.DeleteFunc(g.Names, gone)
 	if report.Lessons, period = choose(g.Names, g.Erased, wanted.period); len(report.Lessons) > 0 {
 		k.askRelays(ctx, g, g.holders, Request{Room: room, Read: &period})
@@ -141,6 +143,12 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		report.From, report.Until = period.From, period.Until
 		report.Members, unreadable = assemble(g.Parts, selection{period, wanted.oneLesson}, g.Erased)
 		g.missing = append(g.missing, unreadable...)
+	}
+	for name, most := range lost {
+		// With no period asked for, what follows the latest lesson that is left may be a later one.
+		if !most.Until.Before(period.From) && (wanted.period.From.IsZero() || most.Overlaps(wanted.period)) {
+			g.missing = append(g.missing, name)
+		}
 	}
 	report.Missing = slices.Compact(slices.Sorted(slices.Values(g.missing)))
 	return report, nil

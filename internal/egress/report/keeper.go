@@ -104,12 +104,16 @@ type Keeper struct {
 	holder   string                     // the process that took the last Copy
 	uncopied bool                       // some entries were too many to wait in unsent
 	unshared []*part                    // sealed ones that no other relay has
+	spent    []begun                    // the notes of parts that have been written
 	heard    map[string]time.Time       // when each other process last sent a Copy, if that was within silentFor
 	erased   map[string]time.Time       // the recent erasures, by room
 	moves    map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
 }
 
-type source struct{ room, relay, process string }
+type source struct {
+	room, relay, process string
+	placeless            bool // as in Copy
+}
 
 type memberOf struct{ room, member string }
 
@@ -149,7 +153,7 @@ func (k *Keeper) Add(e quality.Entry) {
 }
 
 func (k *Keeper) addOwn(e quality.Entry) {
-	k.add(source{e.Room, k.config.Relay, k.process}, e)
+	k.add(source{e.Room, k.config.Relay, k.process, false}, e)
 	if len(k.unsent.Entries) >= maxUnsent {
 		k.uncopied = true
 	} else if !k.isErased(e) {
@@ -210,6 +214,12 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.stopping.Store(true)
 		k.seal(func(*part) bool { return true })
 		k.writeSealed(last)
+	})
+	writers.Go(func() {
+		for wait.Sleep(ctx, writeEvery) {
+			k.noteBegun(ctx)
+			k.dropSpent(ctx)
+		}
 	})
 	writers.Go(func() {
 		if k.writesDisk() {

@@ -38,6 +38,7 @@ type part struct {
 	// While it is collected, all but each member's last sample are here, by ID.
 	packed      map[string]packed
 	packedCount int
+	begun       begun
 }
 
 func (p *part) add(e quality.Entry) {

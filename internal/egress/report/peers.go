@@ -54,6 +54,8 @@ type Copy struct {
 	Relay, Process string
 	Entries        []quality.Entry
 	Archived       []Archived
+	// Placeless says that the relay has neither an archive nor a disk.
+	Placeless bool
 }
 
 // Archived says that the entries that this process made for a room up to a time need no copy any more.
@@ -129,7 +131,7 @@ func (k *Keeper) noteHolder(holder string) {
 func (k *Keeper) send(ctx context.Context, relay string, c Copy) error {
 	ctx, cancel := context.WithTimeout(ctx, copyWithin)
 	defer cancel()
-	c.Relay, c.Process = k.config.Relay, k.process
+	c.Relay, c.Process, c.Placeless = k.config.Relay, k.process, len(k.places()) == 0
 	var data bytes.Buffer
 	if err := gob.NewEncoder(&data).Encode(c); err != nil {
 		return err
@@ -176,14 +178,15 @@ func (k *Keeper) hold(data []byte) error {
 	k.heard[c.Process] = time.Now()
 	for _, e := range c.Entries {
 		if e.Sample != nil || e.Event != nil { // a later release may have other kinds
-			k.add(source{e.Room, c.Relay, c.Process}, e)
+			k.add(source{e.Room, c.Relay, c.Process, c.Placeless}, e)
 		}
 	}
 	for _, done := range c.Archived {
-		if p := k.open[source{done.Room, c.Relay, c.Process}]; p != nil {
+		from := source{done.Room, c.Relay, c.Process, c.Placeless}
+		if p := k.open[from]; p != nil {
 			*p = *p.unpacked()
 			if p.keepOnly(quality.Period{From: done.Until.Add(time.Millisecond), Until: p.Until}); p.size() == 0 {
-				delete(k.open, source{done.Room, c.Relay, c.Process})
+				delete(k.open, from)
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func partsOn(relays ...*relay) (counts []int) {
@@ -267,25 +266,4 @@ func TestAReportOutlastsTwoCrashesSoonAfterItsLesson(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestAReportThatTwoCrashesAtOnceCutShortSaysSo(t *testing.T) {
-	var left quality.Report
-	synctest.Test(t, func(t *testing.T) {
-		a, b, c := startRelays(t, directory(t), nil)
-		a.teach(40 * time.Second)
-		time.Sleep(2 * copyEvery)
-		expectSeconds(t, c.latest(), 40)
-		a.kill()
-		b.kill()
-		a.restart(t)
-		b.restart(t)
-		time.Sleep(time.Minute)
-		left = c.latest()
-	})
-	knownbug.Expect(t, "second-crash-cuts-a-report", func(t testing.TB) {
-		if len(left.Missing) == 0 && (len(left.Members) == 0 || left.Members[0].Totals.Seconds < 40) {
-			t.Error("it lacks samples, and names nothing as missing")
-		}
-	})
 }

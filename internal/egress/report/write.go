@@ -88,6 +88,9 @@ func (k *Keeper) writePart(ctx context.Context, place archive.Archive, p *part) 
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if p.begun.place != nil {
+		k.spent = append(k.spent, p.begun)
+	}
 	k.sealed = slices.DeleteFunc(k.sealed, func(other *part) bool { return other == p })
 	if place == k.config.Archive && p.Relay == k.config.Relay {
 		k.unsent.Archived = append(k.unsent.Archived, Archived{p.Room, p.Until})
