@@ -44,13 +44,65 @@ func (l *Lesson) noteAdmissions(old room.Room, wasOwned bool) {
 	}
 }
 
+// Reading is a time on the clock of one Run of a standby's lesson.
+type Reading struct {
+	Run uint64        `json:"run"`
+	At  time.Duration `json:"at"`
+}
+
+// Comings tell a standby who has come lately, by its own clock, so that neither a slow call nor a wrong time of day dates them too late.
+type Comings struct {
+	// After is the standby's last Reading, plus the time since the owner got that.
+	After Reading                  `json:"after"`
+	Ages  map[string]time.Duration `json:"ages"` // by member, at that time
+}
+
+func (l *Lesson) reading() Reading { return Reading{l.mirroring.run, l.since(l.began)} }
+
+// comingsFor leaves out those that no pending message can predate.
+func (l *Lesson) comingsFor(s *standby) *Comings {
+	ages := map[string]time.Duration{}
+	for member, c := range l.comings {
+		if age := l.since(c.Earliest); age < message.Lifetime {
+			ages[member] = age
+		}
+	}
+	if len(ages) == 0 || s.readAt.IsZero() {
+		return nil
+	}
+	return &Comings{Reading{s.reading.Run, s.reading.At + l.since(s.readAt)}, ages}
+}
+
+func (l *Lesson) takeComings(told *Comings) {
+	now := l.reading()
+	if told == nil || told.After.Run != now.Run {
+		return
+	}
+	made := l.began.Add(min(told.After.At, now.At)) // clocks drift
+	for member, age := range told.Ages {
+		c := l.comings[member]
+		c.Earliest = later(c.Earliest, made.Add(-age))
+		l.comings[member] = c
+	}
+}
+
 // comingOf goes by the record for what this relay did not see as the owner.
 func (l *Lesson) comingOf(member string) message.Coming {
 	c := l.comings[member].Coming
 	if began := l.stayBegan(member); began.Before(l.hearing.since) {
-		c.Latest = later(c.Latest, began)
+		if c.Latest = later(c.Latest, began); l.isFirstStay(member) {
+			c.Earliest = later(c.Earliest, began.Add(-clocksDiffer))
+		}
 	}
+	c.Latest = later(c.Latest, c.Earliest)
 	return c
+}
+
+// isFirstStay reports whether the member has one stay, and no message can still be waiting for them from before it.
+func (l *Lesson) isFirstStay(member string) bool {
+	a := l.record.Attendance
+	own := slices.DeleteFunc(slices.Clone(a.Stays), func(s room.Stay) bool { return s.Member != member })
+	return len(own) == 1 && !own[0].Estimated && (a.Pages == 0 || l.config.TimeOfDay().Sub(a.Started.Time()) > awaitAtMost+message.Lifetime && a.Started != 0)
 }
 
 // stayBegan is when the member's last stay did, on this lesson's clock, or zero.

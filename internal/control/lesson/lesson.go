@@ -53,6 +53,7 @@ type Credentials interface {
 // Lesson is one room on this relay.
 type Lesson struct {
 	config Config
+	began  time.Time
 	now    time.Time
 	timers []timer // the earliest first
 
@@ -107,7 +108,7 @@ type timer struct {
 // New returns a lesson that has no record yet.
 func New(config Config, now time.Time) *Lesson {
 	l := &Lesson{
-		config: config, now: now, busyAt: now, keepaliveAt: now,
+		config: config, began: now, now: now, busyAt: now, keepaliveAt: now,
 		joins:        map[string]time.Time{},
 		departures:   map[string][]departure{},
 		comings:      map[string]coming{},

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/message"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -314,9 +313,67 @@ func TestAfterAMoveNoSendFailsForOneWhoJoinedSecondsLater(t *testing.T) {
 	if slices.Sort(c.got); !slices.Equal(c.got, []string{"mum", "tom"}) {
 		t.Fatalf("%v got it", c.got)
 	}
-	knownbug.Expect(t, "newcomer-is-named-undelivered", func(t testing.TB) {
-		if c.outcome != "ok" {
-			t.Errorf("the sender is told %s", c.outcome)
-		}
-	})
+	if c.outcome != "ok" {
+		t.Errorf("the sender is told %s", c.outcome)
+	}
+}
+
+// reload gives a member a new page at the owner.
+func (c *chat) reload(id string) {
+	c.a.Leave(id, id+"/laptop")
+	dial := &Channel{Join: c.channels[id].Join, Claims: c.channels[id].Claims, Arrived: c.a.now}
+	dial.Join.Client, dial.Join.Age = "reloaded", 10*time.Millisecond
+	c.a.Join(dial)
+	c.write(func(r *room.Room) { r.AddClients([]string{dial.Client()}) })
+	c.a.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+	c.a.Connected(c.a.sessionOf(id))
+}
+
+// sendAround has Ann send, in an outage of hers, just before and just after Bob comes. Then the room moves.
+func sendAround(t *testing.T, prepare, come func(*chat), mirrorTakes time.Duration) string {
+	c := newChat(t)
+	prepare(c)
+	c.pass(time.Minute)
+	var outcomes []string
+	send := func() {
+		c.endpoints["ann"].Send(c.a.since(dawn), nil, message.Content{}, func(err *message.Error) { outcomes = append(outcomes, fmt.Sprint(err)) })
+	}
+	wait := func(d time.Duration) { c.a.wait(d); c.b.wait(d) }
+	c.endpoints["ann"].Flush(0, uplink{c.a, c.a.sessionOf("ann")})
+	send()
+	wait(50 * time.Millisecond)
+	come(c)
+	wait(50 * time.Millisecond)
+	send()
+	wait(mirrorTakes)
+	c.pass(0)
+	c.pass(time.Second)
+	c.useStandby()
+	c.write(func(r *room.Room) { r.Promote("b", 2) })
+	c.run(time.Second)
+	slices.Sort(c.got)
+	return fmt.Sprint(c.got, outcomes)
+}
+
+func TestAStandbyKnowsWhichMessagesAreFromBeforeSomeoneCame(t *testing.T) {
+	const want = "[bob mum mum tom tom] [<nil> <nil>]"
+	if got := sendAround(t, func(*chat) {}, func(c *chat) { c.reload("bob") }, 0); got != want {
+		t.Errorf("around a reload: %s", got)
+	}
+	letIn := func(c *chat) {
+		c.write(func(r *room.Room) {
+			r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.a.config.TimeOfDay())}}
+		})
+		c.change("bob", func(m *room.Member) { m.Waiting = false })
+	}
+	if got := sendAround(t, func(c *chat) { c.change("bob", func(m *room.Member) { m.Waiting = true }) }, letIn, 0); got != want {
+		t.Errorf("around an admission: %s", got)
+	}
+}
+
+func TestASlowMirrorMakesNoSendSucceedThatANewcomerHasMissed(t *testing.T) {
+	got := sendAround(t, func(*chat) {}, func(c *chat) { c.reload("bob") }, 3*time.Second)
+	if want := `[mum mum tom tom] [<nil> undelivered: the message may not have reached ["bob"]]`; got != want {
+		t.Error(got)
+	}
 }

@@ -36,6 +36,8 @@ type standby struct {
 	warm     bool // by its last reply, every client is connected
 	retrying bool
 	pause    time.Duration
+	reading  Reading // in its last reply
+	readAt   time.Time
 }
 
 type round struct {
@@ -129,6 +131,7 @@ func (l *Lesson) beginRound() {
 	for _, standby := range m.standbys {
 		if standby.stale {
 			mirror := l.mirrorFor(standby.name, r.offers)
+			mirror.Comings = l.comingsFor(standby)
 			standby.stale, r.calls = false, append(r.calls, call{standby, len(mirror.Guests)})
 			l.emit(CallStandby{standby.name, mirror})
 		}
@@ -141,6 +144,9 @@ func (l *Lesson) Mirrored(standby string, hosted Hosted) {
 	r := l.mirroring.round
 	i := slices.IndexFunc(r.calls, func(c call) bool { return c.name == standby })
 	l.noteWarmth(r.calls[i].standby, hosted.Warm || r.calls[i].guests == 0)
+	if hosted.Clock != (Reading{}) {
+		r.calls[i].reading, r.calls[i].readAt = hosted.Clock, l.now
+	}
 	r.calls = slices.Delete(r.calls, i, i+1)
 	l.takeStandbysReports(hosted.Unheard)
 	for _, offer := range r.offers {

@@ -37,6 +37,7 @@ type Mirror struct {
 	Hearing room.Hearing `json:"hearing,omitzero"`
 	// Audiences say, by client, whom its messages so far are for.
 	Audiences map[string]message.Audience `json:"audiences,omitempty"`
+	Comings   *Comings                    `json:"comings,omitempty"`
 }
 
 // Guest is one of those clients.
@@ -76,7 +77,8 @@ type Hosted struct {
 	// Unheard holds, by client, a state that the standby was told and the owner seems to have missed.
 	Unheard map[string]StateReport `json:"unheard,omitempty"`
 	// Warm says that every guest is connected, and has answered the offer of every stream.
-	Warm bool `json:"warm,omitempty"`
+	Warm  bool    `json:"warm,omitempty"`
+	Clock Reading `json:"clock,omitzero"`
 }
 
 // hosting is a standby's side of mirroring.
@@ -106,6 +108,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.reviewFormats()
 	l.followTutors(m.Tutors)
 	l.audiences = m.Audiences
+	l.takeComings(m.Comings)
 	for _, s := range slices.Clone(l.sessions) {
 		if s.mirrored() && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)
@@ -196,7 +199,7 @@ func (l *Lesson) awaitReply(s *Session, began time.Time) {
 }
 
 func (l *Lesson) offerGuests(guests []Guest) Hosted {
-	hosted := Hosted{Offers: map[string]protocol.StandbySDP{}, Unheard: map[string]StateReport{}, Warm: true}
+	hosted := Hosted{Offers: map[string]protocol.StandbySDP{}, Unheard: map[string]StateReport{}, Warm: true, Clock: l.reading()}
 	for _, guest := range guests {
 		s := l.guestSession(guest)
 		hosted.Warm = hosted.Warm && s != nil && l.ready(s)
