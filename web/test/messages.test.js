@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { Lane } from "../sdk/connections/lane.js";
 import { Endpoint } from "../sdk/messages/endpoint.js";
 import { Pace } from "../sdk/messages/pace.js";
-import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, REPOST, RESUME, write } from "../sdk/messages/wire.js";
+import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, RECEIPT, REPOST, RESUME, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
@@ -56,6 +56,14 @@ test("a page drops repeats, cancelled values and a former owner's, and posts aga
   assert.equal(state.sent.filter(([kind]) => kind === POST).length, 2);
   endpoint.receive(uplink, 1, write(OUTCOME, 2 ** 40, 2, 1, "", []));
   await sent;
+});
+
+test("a receipt lists each value that has come whole from one relay, the last first", () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  const delivery = (/** @type {number} */ epoch, /** @type {number} */ number) => write(DELIVERY, "ann", epoch, number, 7, number, "", 1, "x");
+  for (const value of [delivery(1, 2), delivery(2, 3), delivery(2, 4).subarray(0, -1), delivery(2, 5)]) endpoint.receive(uplink, 1, value);
+  endpoint.flush();
+  assert.deepEqual(state.sent, [write(RECEIPT, 2, 5, 3)]);
 });
 
 test("a page that is asked says what it has, even if that is nothing", () => {

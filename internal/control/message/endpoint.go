@@ -28,8 +28,8 @@ type Endpoint struct {
 
 	epoch    uint64             // the highest heard of
 	received map[stream]arrival // the last
-	receipt  []byte             // that is due
-	sentBy   Uplink             // to which it is due
+	receipt  []uint64           // the numbers that are due, the last first
+	sentBy   Uplink             // to which they are due
 }
 
 type pending struct {
@@ -70,7 +70,7 @@ func (e *Endpoint) Send(now time.Duration, to []string, content Content, done fu
 // Flush sends what is due. The owner is the uplink to the relay that carries the lesson, or nil.
 func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	e.expire(now)
-	if e.receipt != nil && e.sentBy.Send(e.receipt) {
+	if e.receipt != nil && e.sentBy.Send(writer{kindReceipt}.number(e.epoch).numbers(e.receipt)) {
 		e.receipt, e.sentBy = nil, nil
 	}
 	if owner != e.uplink {
@@ -139,8 +139,11 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 	if take == nil || r.short || sentAt < max(epoch, e.epoch) {
 		return
 	}
+	if sentAt != e.epoch || number != 0 && from != e.sentBy {
+		e.receipt = nil
+	}
 	if e.epoch = sentAt; number != 0 {
-		e.receipt, e.sentBy = writer{kindReceipt}.number(sentAt).number(number), from
+		e.receipt, e.sentBy = slices.Insert(e.receipt, 0, number), from
 	}
 	e.expire(now)
 	take()

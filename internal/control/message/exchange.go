@@ -181,8 +181,8 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 			x.accept(&post{Content: content, from: box, seq: seq, expires: now.Add(Lifetime), named: to != nil}, to)
 		}
 	case kindReceipt:
-		if epoch, number := r.number(), r.number(); epoch == x.Epoch {
-			box.confirm(number, now, func(it *item) { x.confirmed(box, it) })
+		if epoch, numbers := r.number(), r.numbers(window/valueCost+1); epoch == x.Epoch && numbers != nil {
+			box.confirm(numbers, now, func(it *item) { x.confirmed(box, it) })
 		}
 	case kindResume:
 		x.resume(box, &r)

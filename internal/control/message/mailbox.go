@@ -194,13 +194,13 @@ func deliveryFrom(member string, capacity int) writer {
 	return append(make(writer, 0, capacity), kindDelivery).text(member)
 }
 
-// confirm takes a receipt for all values up to a number. Of the cancelled ones, it shows only that very one to have come whole.
-func (b *mailbox) confirm(number uint64, now time.Time, confirmed func(*item)) {
-	for len(b.flight) > 0 && b.flight[0].number <= number {
+// confirm takes a receipt for all values up to its first number. Of the cancelled ones, only those that it lists have come whole.
+func (b *mailbox) confirm(numbers []uint64, now time.Time, confirmed func(*item)) {
+	for len(b.flight) > 0 && b.flight[0].number <= numbers[0] {
 		it := b.flight[0]
 		b.unanswered, b.counted = 0, now
 		b.flight, b.flightCost, it.outcome = deleteEarly(b.flight, 0), b.flightCost-it.cost, nil
-		if it.again != nil && it.number == number {
+		if it.again != nil && slices.Contains(numbers, it.number) {
 			it = it.again
 			it.holed = false
 		}

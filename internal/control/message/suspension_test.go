@@ -59,3 +59,25 @@ func TestAMessageThatASuspensionCutsOffIsDeliveredOrFails(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheMessageThatASuspensionHasLostFails(t *testing.T) {
+	s := newSchool(t, 2)
+	sender, reader := s.pages[0], s.pages[1]
+	reader.link, reader.stalled = holey{pipe: reader.down}, true
+	s.update()
+	for range 5 {
+		s.send(sender, 1)
+	}
+	s.run(step)
+	s.x.Suspended = func(string, string) bool { return true }
+	s.update()
+	reader.down.values, reader.stalled = slices.Delete(reader.down.values, 2, 3), false // the others come at once, and draw one receipt
+	s.run(time.Second)
+	s.x.Suspended = nil
+	s.run(2 * time.Second)
+	for i, l := range sender.sent {
+		if lost := i == 2; !l.settled || (l.failure != nil) != lost || slices.Contains(reader.got, l) == lost {
+			t.Errorf("message %d is %+v", l.seq, l)
+		}
+	}
+}

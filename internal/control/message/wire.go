@@ -105,6 +105,14 @@ type writer []byte
 
 func (w writer) number(n uint64) writer { return binary.AppendUvarint(w, n) }
 
+// numbers must end a value, since they have no length.
+func (w writer) numbers(list []uint64) writer {
+	for _, n := range list {
+		w = w.number(n)
+	}
+	return w
+}
+
 func (w writer) text(s string) writer { return append(w.number(uint64(len(s))), s...) }
 
 func (w writer) bytes(b []byte) writer { return append(w.number(uint64(len(b))), b...) }
@@ -147,6 +155,13 @@ func (r *reader) number() uint64 {
 	}
 	r.rest = r.rest[size:]
 	return n
+}
+
+func (r *reader) numbers(most int) (list []uint64) {
+	for len(r.rest) > 0 && len(list) < most {
+		list = append(list, r.number())
+	}
+	return list
 }
 
 func (r *reader) length() int {

@@ -54,7 +54,7 @@ export class Endpoint {
   #epoch = 0;
   /** @type {Map<string, {from: string, client: number, seq: number, at: number}>} the last of each client of each member */
   #received = new Map();
-  /** @type {{value: Uint8Array, to: Uplink} | undefined} */
+  /** @type {{numbers: number[], to: Uplink} | undefined} that is due, with the last number first */
   #receipt;
   #deliver;
   #clock;
@@ -89,7 +89,7 @@ export class Endpoint {
   /** @param {Uplink} [owner] to the relay that carries the lesson */
   flush(owner) {
     this.#expire();
-    if (this.#receipt?.to.send(this.#receipt.value)) this.#receipt = undefined;
+    if (this.#receipt?.to.send(write(RECEIPT, this.#epoch, ...this.#receipt.numbers))) this.#receipt = undefined;
     if (owner !== this.#uplink) [this.#uplink, this.#posted, this.#resumed] = [owner, 0, false];
     if (!owner || !(this.#resumed ||= this.#resume(owner))) return;
     for (let i = this.#pending.findLastIndex(({ seq }) => seq <= this.#posted) + 1; i < this.#pending.length; i++) {
@@ -112,8 +112,9 @@ export class Endpoint {
     const take = this.#read(kind, member, reader);
     // A former owner may not have heard of a removal.
     if (!take || reader.short || sentAt < Math.max(epoch, this.#epoch)) return;
+    if (sentAt !== this.#epoch || (number && from !== this.#receipt?.to)) this.#receipt = undefined;
     this.#epoch = sentAt;
-    if (number) this.#receipt = { value: write(RECEIPT, sentAt, number), to: from };
+    if (number) (this.#receipt ??= { numbers: [], to: from }).numbers.unshift(number);
     this.#expire();
     take();
   }
