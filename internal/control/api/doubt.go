@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -18,8 +19,13 @@ var errMayBeHeld = &Error{
 	Message: "the call adds a member who was removed in the last hour, and may have been sent before that" + repeatIt,
 }
 
-// isDoubted reports whether a change would break the invariant, and notes its refusal in the room.
-func (c *call) isDoubted(record *room.Room, edited room.Room, now time.Time) (doubted bool) {
+// mayBeDoubted is false if the call need not be tried to know that noteDoubts would note nothing.
+func (c *call) mayBeDoubted(record room.Room, adds []MemberChange) bool {
+	return !c.hasDeadline && slices.ContainsFunc(adds, func(m MemberChange) bool { return record.Rulings[m.ID].Gone != 0 })
+}
+
+// noteDoubts notes in the record each try to add a removed member, and reports whether the change must be refused for one.
+func (c *call) noteDoubts(record *room.Room, edited room.Room, now time.Time) (doubted bool) {
 	if c.hasDeadline {
 		return false
 	}

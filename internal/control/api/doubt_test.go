@@ -100,11 +100,11 @@ func secondTryPasses(t *testing.T, later time.Duration) (passes bool) {
 	synctest.Test(t, func(t *testing.T) {
 		free, record := room.Room{Revision: 1, Members: []room.Member{{ID: "ann"}}}, room.Room{Revision: 2}
 		record.NoteRulings(free, "ann", false, time.Now())
-		if !(&call{arrived: time.Now()}).isDoubted(&record, free, time.Now()) {
+		if !(&call{arrived: time.Now()}).noteDoubts(&record, free, time.Now()) {
 			t.Error("the first try passes")
 		}
 		time.Sleep(later)
-		passes = !(&call{arrived: time.Now(), id: "with a new body"}).isDoubted(&record, free, time.Now())
+		passes = !(&call{arrived: time.Now(), id: "with a new body"}).noteDoubts(&record, free, time.Now())
 	})
 	return passes
 }

@@ -145,10 +145,11 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			return refusal
 		}
 		if recalled := c.recall(record.Calls, now); !c.done { // a repeat still writes, which shows that the record is the latest
-			edited := record.Clone()
-			refusal = edit(&edited)
-			late := c.refuseIfLate(*record, now, adds)
-			if refusal == nil && c.isDoubted(record, edited, now) { // first, so that one repeat answers both
+			if refusal = c.refuseIfLate(*record, now, adds); refusal != nil && !c.mayBeDoubted(*record, adds) {
+				return refusal
+			}
+			late, edited := refusal, record.Clone()
+			if refusal = edit(&edited); refusal == nil && c.noteDoubts(record, edited, now) { // first, so that one repeat answers both
 				refusal = errMayBeHeld
 				return nil
 			} else if late != nil {
