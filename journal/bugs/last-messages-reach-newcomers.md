@@ -1,6 +1,6 @@
 # A dead relay's last messages reached someone who came just after them
 
-**State:** fixed
+**State:** fixed, except for the two cases under its cost.
 
 **Found by:** A model, by reasoning about [the fix for audiences](admitted-member-gets-earlier-chat.md).
 
@@ -10,7 +10,7 @@
 
 **Fix:** Before it posts again, a sender says how old its messages are, and the relay leaves out whoever came since. That needs no margin: a delay makes a message look younger, so nobody who was owed it is left out. If a delay could have hidden a newcomer, the relay asks for fresher ages, up to three times. After that the message counts as having been on its way for the shortest of those trips, as it would with no fault.
 
-An owner knows exactly when someone came to it. For an earlier coming it has only the record's attendance, or the age in a mirror, and those may be late. A message that they place just before the coming is not delivered, and its sender is told `undelivered`. So doubt costs neither a leak nor a silent loss.
+An owner knows exactly when someone came to it. For an earlier coming it has [a mirror's bounds](newcomer-is-named-undelivered.md), or only the record's attendance, which may be late. A message that falls between the bounds is not delivered, and its sender is told `undelivered`. So doubt costs neither a leak nor a silent loss.
 
 **Test:** `TestAMessageOfARelaysLastMomentReachesNoNewcomer` and `TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage` in `internal/control/message`, and the cases "across a death" of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`. `TestAnOldSendersMessageOfARelaysLastMomentReachesNoNewcomer` is expected to fail.
 

@@ -1,14 +1,22 @@
-# After a failover, a send can fail for someone who came later
+# After a failover, a send failed for someone who came later
 
-**State:** open. It came with [the fix that keeps earlier messages from newcomers](last-messages-reach-newcomers.md), which stays, since that leak was worse.
+**State:** fixed where the next owner was told of the coming, or it was the member's first in the lesson. It came with [the fix that keeps earlier messages from newcomers](last-messages-reach-newcomers.md), and no release has it.
+Open if someone reloads or is let in at an owner that then tells no standby, because it is cut off or dies at once. A slow mirror, if it is the last, leaves the same doubt for as long as it took.
 
 **Found by:** a model tester of that fix, in a round of chat, reloads and faults that version 0.5 passes.
 
-**How it showed:** in two runs, two sends and then one of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked.
+**How it showed:** in three runs, one to five sends of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked. With the fix, three runs in a row had none.
 
-**Cause:** by reading, and by the test below. A new owner knows only the latest time at which someone joined or reloaded at the old one, since a mirror or a stay may be late.
-So it cannot rule out that they were there when a pending message was sent, however long before that was. It does not deliver it, and says so.
+**Cause:** a new owner knew only the latest time at which someone came to the old one, since a mirror or a stay may be late.
+So it could not rule out that they were there when a pending message was sent, however long before that was. It did not deliver it, and said so.
 
-**Fix:** none tried. The owner knows the exact time, and could put it in its mirrors.
+**Fix:** mirrors carry the age of each coming of the last 30 s. They are dated by the standby's own clock: its reading in its last reply, plus the time since the owner got that. So the standby's date is early by a round trip, and never late.
+A member's only stay in the record bounds their coming too, to the half second by which clocks may differ.
 
-**Test:** `TestAfterAMoveNoSendFailsForOneWhoJoinedSecondsLater` in `internal/control/lesson` is expected to fail.
+**Test:** `TestAStandbyKnowsWhichMessagesAreFromBeforeSomeoneCame`, `TestASlowMirrorMakesNoSendSucceedThatANewcomerHasMissed` and `TestAfterAMoveNoSendFailsForOneWhoJoinedSecondsLater` in `internal/control/lesson`.
+`TestNoSendFailsForOneWhoReloadedAtAnOwnerThatToldNoStandby` is expected to fail.
+
+**Cost:** a few dozen bytes in a mirror and its reply. Older relays ignore them.
+
+**What failed:** all on paper. The time of day in a mirror leaves half a second of doubt, which a busy chat always meets. An age alone is late by the call's delay, so a paused standby would skip a newcomer in silence.
+The same goes for what is open: the new page's own age, and its predecessor's `leave`, may each have been delayed.

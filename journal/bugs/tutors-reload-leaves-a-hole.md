@@ -12,6 +12,6 @@
 
 **Test:** `TestAMessageThatASuspensionCutsOffIsDeliveredOrFails` in `internal/control/message`.
 
-**Cost:** one round trip, and some false alarms: 13 sends failed in that run, and the student had 11 of those. A client of 0.5 does not answer, so any but the last of its cancelled messages can fail.
+**Cost:** one round trip, and [false alarms](tutors-reload-fails-delivered-sends.md), which are fixed since. A client of 0.5 does not answer, so any but the last of its cancelled messages can fail.
 
 **What failed:** a first version sent the messages again before the answer came, which then covered them too. The first script counted messages from just before the new tutor was present, which are rightly skipped. Letting messages in flight finish was ruled out, since students would get them with no tutor there.
