@@ -19,6 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -83,6 +84,22 @@ func visitedRoom(id string, visits room.Millis) room.Room {
 		r.Attendance.Stays = append(r.Attendance.Stays, room.Stay{Member: strings.Repeat("m", room.MaxIDLength), From: 1e12 + i, Until: 1e12 + i + 1, Final: true})
 	}
 	return r
+}
+
+// That command keeps only a page's rooms, and fails only if the page names something unreadable.
+func TestTheBackupCommandOfVersion05KeepsTheBacklogOrFails(t *testing.T) {
+	node := emptyCluster(t, compat.Newest)
+	backlog := []room.Batch{{Room: "maths", Outbox: "maths", Events: []room.Event{{Number: 1, Type: room.LessonEnded}}}}
+	must(t, restoreTo(t, node, api.BackupPage{Rooms: []room.Room{visitedRoom("maths", 1)}, Backlog: backlog}))
+	page, err := ask(&node, func(ctx context.Context, c *api.Client) (api.BackupPage, error) { return c.Backup(ctx, "") })
+	if err != nil || len(page.Rooms) != 1 || len(page.Backlog) != 1 {
+		t.Fatalf("the page is %+v, %v", page, err)
+	}
+	knownbug.Expect(t, "backups-drop-bills", func(t testing.TB) {
+		if len(page.Rooms[0].Outbox.Events) == 0 && len(page.Unreadable) == 0 {
+			t.Error("it drops the bill, and succeeds")
+		}
+	})
 }
 
 func TestEveryVisitAndEventSurvivesARestoreAndABackupInBoundedPages(t *testing.T) {

@@ -11,7 +11,7 @@
 **Fix:** none. A rolling upgrade to this release starts from a952c4fe, which expires no room by default. An evicted relay loses nothing, says why it exits, and rejoins once it is upgraded.
 If an older node comes first, the rebuilt cluster has its version. A restore then [no longer drops attendance](backups-drop-bills.md).
 
-**Test:** `TestAnOlderProgramThatRegistersAfterTheRiseIsEvicted` in `internal/node` shows the eviction. The deletion has no test, since it takes the program of 9cdb8be.
+**Test:** `TestAnOlderProgramThatRegistersAfterTheRiseIsEvicted` in `internal/node` shows the eviction. It cannot be expected to fail: a new cluster gets the very same calls, and must evict. The deletion has no test, since all of its code is in the program of 9cdb8be, which the tests cannot build.
 
 **Cost:** none.
 
