@@ -28,6 +28,37 @@ func awaitOwnPulse(t *testing.T, n *harness.Node, after time.Time) {
 	})
 }
 
+func TestAStandbyKeepsOnDiskTheVisitsThatItHearsWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 5, "--shards", "1")
+	members, relays := c.Nodes[:3], c.Nodes[3:]
+	for _, n := range members {
+		eventually(t, "set a drain", func(ctx context.Context) error { return n.API().Drain(ctx, n.Name, true) })
+	}
+	token := makeRoom(t, relays[0].API(), "maths", "ann")["ann"]
+	var ann *client.Client
+	eventually(t, "join", func(context.Context) (err error) {
+		ann, err = client.Join(t.Context(), client.Config{URLs: []string{relays[0].URL}, Token: token, Audio: true})
+		return err
+	})
+	t.Cleanup(ann.Close)
+	awaitRoom(t, relays[0].API(), "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" })
+	for _, n := range members {
+		n.Kill()
+	}
+	heard := time.Now().Add(2 * time.Second)
+	for _, n := range relays {
+		eventually(t, "save her visit", func(context.Context) error {
+			var saved []struct{ Spans []room.Span }
+			text, _ := os.ReadFile(filepath.Join(n.DataDir(), "unbilled"))
+			if json.Unmarshal(text, &saved) != nil || len(saved) != 1 || saved[0].Spans[len(saved[0].Spans)-1].Until.Time().Before(heard) {
+				return fmt.Errorf("%s has %q", n.Name, text)
+			}
+			return nil
+		})
+	}
+}
+
 func TestARelayThatRestartsAfterLosingItsRoomBillsWhatOnlyItHeard(t *testing.T) {
 	t.Parallel()
 	c := harnesstest.Start(t, 4, "--shards", "1")

@@ -1,6 +1,6 @@
 # An absence during a store outage is billed if the relay restarts
 
-**State:** fixed where the room's owner gets it back. Open for someone who left in the 15 s before the cluster was back: their estimate runs until then. By reading, a standby that gets the room instead still estimates across the absence. That was not run.
+**State:** fixed. Open for someone who leaves in a relay's last 5 s, or in an outage of under 15 s in all: their estimate runs until the cluster is back, which is up to 15 s more.
 
 **Found by:** a model tester of fixes. 2ed203ca has it too.
 
@@ -8,10 +8,14 @@
 
 **Cause:** [the relay's own pulse](empty-room-billed-until-restart.md) had only when each member was last connected, and the estimate ran to there. The relay also had [the exact times](cut-off-time-is-not-billed.md) on its disk, but those can only add to a bill.
 
-**Fix:** an owner's pulse for a member ends at their first absence of over 15 s. Their later visits are billed from the exact times.
+**Fix:** a pulse for a member ends at their first absence of over 15 s. Their later visits are billed from the exact times. Standbys keep both files too, since one of them may get the room.
+The pulse also has the relay's own last time. A member who had gone over 3 s before that gets nothing of the stop, however short it is.
 
-**Test:** `TestAnOwnersPulseCoversNoAbsence` in `internal/control/cluster`. `TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft` in `internal/store/room` is expected to fail.
+On real processes, the owner of three rooms never returned. Students who were there for 35 s in two visits had been billed 62 s in one, and now got 31 s in two. Those who left after 51 s, 7 s before the stop, had been billed 62 s, and now got 50 or 51. Each is one run.
 
-**Cost:** the later visit comes in a further bill if the lesson has ended by then.
+**Test:** `TestAnOwnersPulseCoversNoAbsence` in `internal/control/cluster`, `TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft` in `internal/store/room`, and `TestAStandbyKeepsOnDiskTheVisitsThatItHearsWithoutTheStore` in `internal/node`.
+`TestALeaveInARelaysLastSecondsEndsTheVisit` in `internal/store/room` is expected to fail.
 
-**What failed:** nothing was tried for what is open. The pulse does not say whether a member left or the relay died, and a stop of under 15 s must not split the visit of someone who returns. A mark for a leave is left to try.
+**Cost:** the later visit comes in a further bill if the lesson has ended by then. In an outage, a relay's file has its standby rooms too.
+
+**What failed:** on paper, ending every estimate at the member's last pulse. A stop of 14 s would then split the visit of someone who comes straight back.

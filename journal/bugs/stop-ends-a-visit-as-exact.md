@@ -1,6 +1,6 @@
 # A stop of the cluster ended a visit as exact
 
-**State:** Fixed. No release has it. Open for relays with no `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind. No test is marked for that, since none could ever pass.
+**State:** Fixed. No release has it. Open if neither the owner nor a standby has a `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind.
 
 **Found by:** a model tester of fixes.
 
@@ -11,7 +11,8 @@
 **Fix:** a stop only bounds the estimate, so the visit is marked. A relay that serves lessons without the store keeps [a pulse for each member](empty-room-billed-until-restart.md) on its own disk, and their stop begins after that.
 
 **Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` in `internal/control/cluster`.
+`TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled` in `internal/store/room` is expected to fail.
 
-**Cost:** a small file each 2 s in an outage. If the room's next owner has no such file, the rest is [a further visit](cut-off-time-is-not-billed.md), once the first owner is back.
+**Cost:** a small file each 2 s in an outage. If the room's next owner has no such file, the rest is [a further visit](cut-off-time-is-not-billed.md), once the first owner or [a standby](absence-in-an-outage-is-billed.md) is back.
 
 **What failed:** nothing was tried in vain.

@@ -19,10 +19,11 @@ import (
 // Lessons outlast a quorum or a cut. These files let them be billed even if their relay restarts before the store is back.
 const ownPulseFile, unbilledFile = "pulse", "unbilled"
 
-// ownPulse has, by room, when each member was last connected to this relay while it had no store. An owner has its firstAbsences.
+// ownPulse has, by room, when each member was last connected to this relay while it had no store, up to their firstAbsences.
 type ownPulse map[string]room.LastSeen
 
 // pulseAlone stands in for the store's pulse, and keeps on disk the visits that the store may lack.
+// A standby does so too, since it may get the room after a restart, and the owner may have no disk.
 func (c *Cluster) pulseAlone(ctx context.Context) {
 	pulse, hasSaved := ownPulse{}, c.recallUnbilled()
 	every(ctx, store.PulseEvery, func(context.Context) {
@@ -31,7 +32,7 @@ func (c *Cluster) pulseAlone(ctx context.Context) {
 			clear(pulse)
 		} else {
 			for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
-				late := c.unstored(c.ownedRecord(id))
+				late := c.unstored(ask(c, func(p *plan.Planner, _ time.Duration) room.Room { r, _ := p.Room(id); return r }))
 				pulse.note(id, c.config.Hub.Presence(id), c.config.Clock.Now(), late.Spans...)
 				if len(late.Spans) > 0 {
 					visits = append(visits, late)

@@ -18,7 +18,7 @@ func TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave(t *testing.T) {
 		pulse.note("art", room.Presence{Ready: []string{"bob/2"}}, time.Unix(int64(1+i), 0))
 		pulse.write(dir)
 	}
-	if got, want := readOwnPulse(dir), (ownPulse{"maths": {"ann": 2000, "bob": 1000}, "art": {"bob": 3000}}); !reflect.DeepEqual(got, want) {
+	if got, want := readOwnPulse(dir), (ownPulse{"maths": {"": 3000, "ann": 2000, "bob": 1000}, "art": {"": 3000, "bob": 3000}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("it is %v, want %v", got, want)
 	}
 }
@@ -29,7 +29,7 @@ func TestAnOwnersPulseCoversNoAbsence(t *testing.T) {
 		{Member: "ann", From: 38_000, Until: 48_000}, {Member: "ann", From: 1000, Until: 14_000},
 		{Member: "bob", From: 1000, Until: 14_000}, {Member: "bob", From: 24_000, Until: 48_000},
 	}...)
-	if got, want := pulse["maths"], (room.LastSeen{"ann": 14_000, "bob": 48_000}); !reflect.DeepEqual(got, want) {
+	if got, want := pulse["maths"], (room.LastSeen{"": 48_000, "ann": 14_000, "bob": 48_000}); !reflect.DeepEqual(got, want) {
 		t.Errorf("it is %v, want %v", got, want)
 	}
 }

@@ -21,8 +21,8 @@ type lateVisits struct {
 	due time.Duration
 }
 
-func (c *Cluster) unstored(owned room.Room) lateVisits {
-	return lateVisits{Room: owned.ID, Identity: owned.Identity, Created: owned.Created, Spans: owned.Unstored(c.config.Hub.Presence(owned.ID).Hearing)}
+func (c *Cluster) unstored(r room.Room) lateVisits {
+	return lateVisits{Room: r.ID, Identity: r.Identity, Created: r.Created, Spans: r.Unstored(c.config.Hub.Heard(r.ID))}
 }
 
 // keepUnbilled comes before a record is applied. A relay that was cut off may have served a room long after it moved.

@@ -77,7 +77,8 @@ func (l *Lesson) listenBefore(next room.Room) {
 	}
 }
 
-func (l *Lesson) heard() room.Hearing {
+// Heard returns the evidence up to now.
+func (l *Lesson) Heard() room.Hearing {
 	l.listen()
 	return l.hearing.Clone()
 }

@@ -54,7 +54,7 @@ func (l *Lesson) Presence() room.Presence {
 		p.Shard = l.media.Shard()
 	}
 	if l.owned() {
-		p.Hearing = l.heard()
+		p.Hearing = l.Heard()
 	}
 	slices.Sort(p.Complaining)
 	slices.Sort(p.Clients)

@@ -144,6 +144,12 @@ func (h *Hub) Presence(roomID string) (p room.Presence) {
 	return p
 }
 
+// Heard returns this relay's evidence of a room's attendance, even if it only stands by.
+func (h *Hub) Heard(roomID string) (heard room.Hearing) {
+	h.with(roomID, func(l *lesson.Lesson) { heard = l.Heard() })
+	return heard
+}
+
 // Recording says what keeps a room's lesson from being recorded.
 func (h *Hub) Recording(roomID string) (r lesson.Recording) {
 	h.with(roomID, func(l *lesson.Lesson) { r = l.Recording() })

@@ -94,25 +94,26 @@ func (r *Room) extend(s Stay, p Presence, limit, now Millis) (_ Stay, resumed Mi
 			continue
 		}
 		if span.From > s.due() {
-			if s = r.guess(s, last, p.stopFor(s.Member), p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
+			if s = r.guess(s, last, p, p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
 				return s, span.From
 			}
 		}
 		s.EndHeard = s.EndHeard || s.Estimated && min(span.Until, limit) > s.Until
 		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
 	}
-	return r.guess(s, last, p.stopFor(s.Member), p.Hearing.unwatched(s.Until, min(limit, now))), never
+	return r.guess(s, last, p, p.Hearing.unwatched(s.Until, min(limit, now))), never
 }
 
 // guess extends a stay, as an estimate, over the gaps in which the member may have been there unheard. Last is their latest span, if any.
 // A stop bounds the estimate. It proves no absence, since a lesson may have run on without the store.
-func (r *Room) guess(s Stay, last, stop Span, gaps []Span) Stay {
+func (r *Room) guess(s Stay, last Span, p Presence, gaps []Span) Stay {
+	stop := p.stopFor(s.Member)
 	for _, gap := range gaps {
 		cameBack := last.Listened < s.Opened && s.Opened < gap.Until
 		gone := !s.Open() || gap.From > s.due() || last.Ended && !cameBack
 		knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
 		if !gone && !knownSilent && gap.Until > gap.From.add(accuracy) {
-			if stopped := max(stop.From, gap.From); stop.Until > stopped.add(LeaveAfter) {
+			if stopped := max(stop.From, gap.From); stop.Until > stopped.add(LeaveAfter) || p.leftInStop(s.Member) && stop.Until > stopped {
 				gap.Until = min(gap.Until, stopped)
 			}
 			s.Until, s.Estimated, s.EndHeard = r.estimate(s, gap.Until), true, false

@@ -43,11 +43,21 @@ func (p Presence) stopFor(member string) Span {
 	return p.Stop
 }
 
+// leftInStop reports whether a member had gone while the relay ran on, so that the rest of the Stop hides nothing of them.
+func (p Presence) leftInStop(member string) bool {
+	seen, ran := p.RanOn[member], p.RanOn[theRelay]
+	return seen != 0 && seen.add(accuracy) < ran && p.Stop.From < ran && ran < p.Stop.Until
+}
+
 // LastSeen has when each member was last connected.
 type LastSeen map[string]Millis
 
+// theRelay has the time of the last Note. No member has that ID.
+const theRelay = ""
+
 // Note takes the clients that are connected at a time.
 func (l LastSeen) Note(clients []string, at Millis) {
+	l[theRelay] = at
 	for _, client := range clients {
 		l[memberOf(client)] = at
 	}

@@ -26,16 +26,43 @@ func TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen(t *testing.T) {
 	}
 }
 
-func TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft(t *testing.T) {
-	began := time.Unix(1_000_000, 0)
-	at := func(seconds Millis) Millis { return MillisOf(began) + 1000*seconds }
-	r := New("maths", began)
+// billedAfter returns the end of a visit that was stored after 5 s. The store was away from 8 s to 60 s, and then the relay starts.
+func billedAfter(ranOn LastSeen) time.Duration {
+	r := New("maths", Millis(0).Time())
 	_ = r.SetMember("ann", "", Student)
-	r.Attendance = Attendance{Started: at(0), Observed: at(5), Stays: []Stay{{Member: "ann", From: at(0), Until: at(5), Opened: at(0)}}}
-	r.Observe(Presence{Stop: Span{From: at(8), Until: at(60)}, RanOn: LastSeen{"ann": at(48)}}, at(61).Time())
+	r.Attendance = Attendance{Started: 1, Observed: 5000, Stays: []Stay{{Member: "ann", From: 1, Until: 5000, Opened: 1}}}
+	r.Observe(Presence{Stop: Span{From: 8000, Until: 60_000}, RanOn: ranOn}, Millis(61_000).Time())
+	return time.Duration(r.Attendance.Stays[0].Until) * time.Millisecond
+}
+
+func TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft(t *testing.T) {
+	ranOn := LastSeen{}
+	ranOn.Note([]string{"ann/1"}, 48_000)
+	if until := billedAfter(ranOn); until != 61*time.Second {
+		t.Errorf("she was there when her relay stopped, and may be back, but her visit ends at %v", until)
+	}
+	ranOn.Note(nil, 56_000)
+	if until := billedAfter(ranOn); until != 48*time.Second {
+		t.Errorf("she left after 48 s, and her visit ends at %v", until)
+	}
+}
+
+func TestALeaveInARelaysLastSecondsEndsTheVisit(t *testing.T) {
+	ranOn := LastSeen{}
+	ranOn.Note([]string{"ann/1"}, 48_000) // she leaves at 49 s, and the relay dies before its next note
+	until := billedAfter(ranOn)
 	knownbug.Expect(t, "absence-in-an-outage-is-billed", func(t testing.TB) {
-		if s := r.Attendance.Stays[0]; s.Until != at(48) {
-			t.Errorf("she left after 48 s, and her visit lasts %d ms", s.Until-s.From)
+		if until > 49*time.Second+accuracy {
+			t.Errorf("her visit ends at %v", until)
+		}
+	})
+}
+
+func TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled(t *testing.T) {
+	until := billedAfter(nil) // she stays until the relay dies at 40 s
+	knownbug.Expect(t, "stop-ends-a-visit-as-exact", func(t testing.TB) {
+		if until < 40*time.Second-accuracy {
+			t.Errorf("her visit ends at %v", until)
 		}
 	})
 }
