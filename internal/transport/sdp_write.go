@@ -93,6 +93,7 @@ const (
 	audioLevelURI    = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 	absSendTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	captureTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
+	videoTimingURI   = "http://www.webrtc.org/experiments/rtp-hdrext/video-timing"
 	transportSeqURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	reportRequestURI = "http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02"
 
@@ -239,6 +240,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
 	} else if w.setup == "active" { // It lets a viewer order the frames of two encodings from the first on.
 		w.line("a=extmap:%d %s", wire.ExtensionCaptureTime, captureTimeURI)
+	}
+	if c.Video && l == uplink && w.setup == "active" { // It tells a slow encoder from a camera that is stamped early.
+		w.line("a=extmap:%d %s", wire.ExtensionVideoTiming, videoTimingURI)
 	}
 	if c.Video && l == downlink && w.reportRequests {
 		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)

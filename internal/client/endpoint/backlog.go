@@ -44,7 +44,12 @@ func (d *pathDelay) add(now time.Duration, sendTime uint32) {
 
 func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest bool, rate int64) {
 	c := &s.frames.clock
-	before, backlog := c.transit, e.backlog(now, s, p, newest)
+	extensions, _ := wire.ParseExtensions(p.Bytes[:p.HeaderSize])
+	if extensions.HasAbsSendTime && newest {
+		s.frames.path.add(now, extensions.AbsSendTime)
+	}
+	c.encoder.add(now, time.Duration(extensions.EncodingMs)*time.Millisecond)
+	before, backlog := c.transit, e.backlog(now, s)
 	if c.onPacket(now, backlog, p.Timestamp, rate); c.catchUp.lasts(now) { // a video may explain the leap only now
 		c.transit.add(now, max(c.catchUp.from, now-c.elapsed-backlog), arrivalMemory)
 	}
@@ -54,12 +59,8 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 }
 
 // backlog is how long the network has held a packet, if that was long. A stream with no send times goes by its publisher's others.
-func (e *Endpoint) backlog(now time.Duration, s *incoming, p *Packet, newest bool) (backlog time.Duration) {
-	path := &s.frames.path
-	if extensions, _ := wire.ParseExtensions(p.Bytes[:p.HeaderSize]); extensions.HasAbsSendTime && newest {
-		path.add(now, extensions.AbsSendTime)
-	}
-	if path.least.known {
+func (e *Endpoint) backlog(now time.Duration, s *incoming) (backlog time.Duration) {
+	if path := &s.frames.path; path.least.known {
 		return path.backlog
 	}
 	for _, other := range e.streams {

@@ -17,7 +17,7 @@ const (
 	slipMemory, slipPackets = 200 * time.Millisecond, 10
 	// A report that puts a frame further than plausibleLag before its arrival is of another clock.
 	plausibleLag = time.Second
-	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent.
+	// encodingLag is how much longer than sound a camera's quickest frame may take to be sent, unless it says so.
 	encodingLag = 30 * time.Millisecond
 	// leastLeap is more than the quickest frames differ by.
 	leastLeap = 40 * time.Millisecond
@@ -34,17 +34,19 @@ const (
 type captureClock struct {
 	rate int64
 
-	timestamp uint32        // of the newest packet
-	elapsed   time.Duration // from the first packet's timestamp to that one
-	ticks     int64
-	transit   least         // arrival less elapsed
-	lately    least         // the same, over slipMemory
-	quick     time.Duration // elapsed, at the last packet that was nearly the quickest
-	level     least         // transit, over levelPeriod
-	steady    bool          // its last two whole periods agreed
-	leap      leap          // the last
-	spoken    time.Duration // a clock that runs by the packets of sound
-	catchUp   catchUp
+	timestamp  uint32        // of the newest packet
+	elapsed    time.Duration // from the first packet's timestamp to that one
+	ticks      int64
+	transit    least         // arrival less elapsed
+	lately     least         // the same, over slipMemory
+	quick      time.Duration // elapsed, at the last packet that was nearly the quickest
+	level      least         // transit, over levelPeriod
+	steady     bool          // its last two whole periods agreed
+	leap       leap          // the last
+	spoken     time.Duration // a clock that runs by the packets of sound
+	catchUp    catchUp
+	encoder    encoderDelay
+	wasAllowed time.Duration // by encoder, at quick
 
 	report wire.SenderReport
 	offset least // arrival less the report's time
@@ -81,11 +83,11 @@ func (c *captureClock) onPacket(now, backlog time.Duration, timestamp uint32, ra
 		transit -= min(backlog, max(0, transit-before.value()))
 	}
 	c.transit.add(now, transit, arrivalMemory)
-	if by := c.transit.value() - before.value(); before.known && by > leastLeap {
+	if by := c.transit.value() - before.value() - max(0, c.encoder.allowed()-c.wasAllowed); before.known && by > leastLeap {
 		c.leap = leap{by, now, c.quick}
 	}
 	if now-c.elapsed < c.transit.value()+leastLeap {
-		c.quick = c.elapsed
+		c.quick, c.wasAllowed = c.elapsed, c.encoder.allowed()
 	}
 	earlier := c.level
 	if c.level.add(now, now-c.elapsed, levelPeriod); c.level.began != earlier.began {
@@ -124,7 +126,7 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
 			}
 		}
-		c.doubted = lag - max(min(lag, sound+encodingLag), sound, sound+slip)
+		c.doubted = lag - max(min(lag, sound+c.encoder.allowed()), sound, sound+slip)
 	}
 	c.last = max(c.last, c.arrival(timestamp)-lag+c.doubted)
 	return c.last
@@ -135,7 +137,7 @@ func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 	c := &s.frames.clock
 	leap, provisional := c.leap, c.leap.by == 0
 	dated := c.last - leap.by // as the frames before it were
-	if rise := c.level.value() - c.transit.value(); provisional && c.steady && rise > leastLeap && rise < mostLeap {
+	if rise := c.level.value() - c.transit.value() - max(0, c.encoder.latest-c.wasAllowed); provisional && c.steady && rise > leastLeap && rise < mostLeap {
 		leap.by, leap.noticed, leap.after = rise, s.lastPacketAt, c.quick
 	}
 	if leap.by == 0 || s.name.Track != track.Camera {

@@ -198,15 +198,55 @@ func TestSoundIsFilledFromCopiesAndResendsAndEachLossIsTold(t *testing.T) {
 // Pictures take 25 ms longer than sound, and both stand in a queue for a while.
 func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 	// After a hiccup Chromium may stamp a camera early for good, and its reports agree.
-	wantInStep(t, 25*ms, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
+	wantInStep(t, 25*ms, false, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
 }
 
 func TestCaptureTimesAreInStepThoughPicturesTakeFarLongerThanSound(t *testing.T) {
-	knownbug.Expect(t, "slow-camera-dated-late", func(t testing.TB) { wantInStep(t, 150*ms, map[time.Duration]time.Duration{0: 10 * ms}) })
+	knownbug.Expect(t, "slow-camera-dated-late", func(t testing.TB) { wantInStep(t, 150*ms, false, map[time.Duration]time.Duration{0: 10 * ms}) })
 }
 
-// wantInStep takes how much longer pictures take, and the bound for each time by which they are stamped early.
-func wantInStep(t testing.TB, slower time.Duration, bounds map[time.Duration]time.Duration) {
+func TestCaptureTimesAreInStepIfASlowEncoderSaysHowLongItTakes(t *testing.T) {
+	wantInStep(t, 150*ms, true, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
+}
+
+// timedPicture is a header with a video-timing element, whose times count from the picture's timestamp.
+func timedPicture(h wire.RTP, began, packetized time.Duration) []byte {
+	header := append(wire.AppendRTPHeader(nil, h), 0xbe, 0xde, 0, 4, wire.ExtensionVideoTiming<<4|12, 1)
+	header[0] |= 0x10
+	for _, at := range []time.Duration{began, packetized, packetized, packetized, 0, 0} {
+		header = binary.BigEndian.AppendUint16(header, uint16(at.Milliseconds()))
+	}
+	return append(header, 0, 0)
+}
+
+func TestAnEncoderWhoseSpeedChangesDoesNotMoveItsCamera(t *testing.T) {
+	for from := 300; from < 400; from += 7 {
+		r, got := assembling(t)
+		for n := range 900 {
+			*got = nil
+			r.wait(20 * ms)
+			took := 5*ms + time.Duration(max(0, min(n-from, 12, 700-n)))*10*ms
+			sound, picture := wire.Ticks(r.now, 48_000), wire.Ticks(r.now-took, 90_000)
+			if n == 10 {
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: sound}))
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Video, NTP: wire.NTP(r.now - took), Timestamp: picture}))
+			}
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: sound}), opusFrame(n)...))
+			h := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: picture, Marker: true}
+			header := wire.AppendRTPHeader(nil, h)
+			if n%11 == 0 {
+				header = timedPicture(h, 0, took)
+			}
+			r.ReceiveRTP(r.now, append(header, keyStart...))
+			if f := (*got)[1]; (f.Captured-(r.now-took)).Abs() > 10*ms || f.Correction.By != 0 {
+				t.Fatalf("slowing from step %d, at step %d it is %v late, with %+v", from, n, f.Captured-(r.now-took), f.Correction)
+			}
+		}
+	}
+}
+
+// wantInStep takes how much longer pictures take, whether they say so, and the bound for each time by which they are stamped early.
+func wantInStep(t testing.TB, slower time.Duration, timed bool, bounds map[time.Duration]time.Duration) {
 	const path, drift = 30 * ms, 1.0002
 	const years = 127 * 365 * 24 * time.Hour
 	for early, within := range bounds {
@@ -232,7 +272,11 @@ func wantInStep(t testing.TB, slower time.Duration, bounds map[time.Duration]tim
 			h := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: stamp(taken[track.Microphone], 48_000)}
 			r.forward(append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
 			h = wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: stamp(taken[track.Camera]-early, 90_000), Marker: true}
-			r.forward(append(wire.AppendRTPHeader(nil, h), keyStart...))
+			header := wire.AppendRTPHeader(nil, h)
+			if timed && n%11 == 0 {
+				header = timedPicture(h, early, early+slower)
+			}
+			r.ReceiveRTP(r.now, append(header, keyStart...))
 			if len(*got) != 2 {
 				t.Fatalf("%d frames at step %d", len(*got), n)
 			}

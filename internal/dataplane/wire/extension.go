@@ -16,12 +16,17 @@ const (
 // withTimes is the bit of a request that asks for arrival times too.
 const withTimes = 1 << 15
 
+// A video-timing element has a byte of flags, and six times in milliseconds after the frame's own.
+const videoTimingSize = 13
+
 // Extensions holds the elements that Brightrelay reads.
 type Extensions struct {
 	HasAbsSendTime, HasTransportSeq bool
 	AbsSendTime                     uint32 // 24 bits; see AbsSendTime
 	TransportSeq                    uint16
 	CaptureTime                     uint64 // as NTP on the sender's clock, or zero
+	// EncodingMs is how long the frame took from the start of its encoding to its packets, or zero.
+	EncodingMs uint16
 	// HasRequest is set by any element with ExtensionReportRequest's id. Request is valid if it is the relay's.
 	HasRequest bool
 	Request    ReportRequest
@@ -63,6 +68,9 @@ func ParseExtensions(header []byte) (e Extensions, ok bool) {
 			e.HasAbsSendTime, e.AbsSendTime = true, uint24(value)
 		case id == ExtensionCaptureTime && size >= 8:
 			e.CaptureTime = binary.BigEndian.Uint64(value)
+		case id == ExtensionVideoTiming && size == videoTimingSize:
+			began, packetized := binary.BigEndian.Uint16(value[1:]), binary.BigEndian.Uint16(value[5:])
+			e.EncodingMs = max(began, packetized) - began
 		case id == ExtensionTransportSeq && size == 2:
 			e.HasTransportSeq, e.TransportSeq = true, binary.BigEndian.Uint16(value)
 		case id == ExtensionTransportSeq:

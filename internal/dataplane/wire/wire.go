@@ -10,6 +10,7 @@ const (
 	ExtensionCaptureTime   = 4 // publisher to subscriber
 	ExtensionTransportSeq  = 5 // relay to subscriber
 	ExtensionReportRequest = 6 // in its place, with a request for a report
+	ExtensionVideoTiming   = 7 // publisher to subscriber
 
 	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.
 	RelaySSRC = 0x62726c79
