@@ -10,7 +10,7 @@
 
 **Fix:** None. The SDK could only give up AV1, at 2 dB for every real camera. The [filmed clip](../av1-cameras.md#a-trap) showed no such fault.
 
-**Test:** `web/test/cover.test.js`: "no content hint", expected to fail. The fault comes by chance, and that test passed in its first two runs. The cover's test itself runs in both codecs.
+**Test:** `web/test/encodings.test.js`: "no content hint", expected to fail. The fault comes by chance, and that test passed in its first two runs. The cover's test itself runs in both codecs.
 
 **Cost:** None.
 

@@ -12,7 +12,7 @@ All of eight runs of a class of three ended so. In the classroom it was 5 pages 
 **Fix:** the cover draws in a task after the callback, and cancels its callbacks when it closes. Then 0 pages of 5 stopped, in five failovers each.
 On the page's prototypes, either running each callback in a task or cancelling callbacks at a change of source was enough, in two pages each.
 
-**Test:** `web/test/cover.test.js` fails if a captured canvas is drawn within a frame callback. It does not play the stop itself, which is a matter of chance.
+**Test:** `web/test/browsers.test.js` fails if a captured canvas is drawn within a frame callback. It does not play the stop itself, which is a matter of chance.
 
 **Cost:** a covered picture may be shown one refresh later. That was not measured.
 
