@@ -52,6 +52,7 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-gpu",
       "--disable-component-update",
+      "--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup", // each window would spend over a second of CPU on its address bar
       "--allow-loopback-in-peer-connection",
       "--autoplay-policy=no-user-gesture-required",
       allowDevices ? "--use-fake-ui-for-media-stream" : "--deny-permission-prompts",
