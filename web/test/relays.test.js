@@ -362,3 +362,30 @@ test("a short silence interrupts only a lesson in which someone else sends", asy
     });
   }
 });
+
+/** @param {import("node:test").TestContext} t */
+function inVisiblePage(t) {
+  Object.assign(globalThis, { document: { hidden: false } });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+}
+
+test("a page's own stall is no silence of its relay, and a real one after it still shows", async (t) => {
+  inVisiblePage(t);
+  const world = await joined(t);
+  world.connection("a").silent = true; // its packets wait in the browser's queues
+  await world.tick(1, 900);
+  assert.ok(world.relays.flowing);
+  await world.tick(4);
+  assert.ok(!world.relays.flowing);
+});
+
+test("a swamped page keeps a connection that is slow to come up, but not for ever", async (t) => {
+  inVisiblePage(t);
+  const world = new World(t);
+  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp: "blocked" });
+  const connection = world.connection("blocked");
+  await world.tick(7, 1000);
+  assert.notEqual(connection.connectionState, "closed");
+  await world.tick(2, 1000);
+  assert.equal(connection.connectionState, "closed");
+});

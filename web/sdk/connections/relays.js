@@ -14,7 +14,7 @@ import { baseURL, SOURCES } from "../protocol.js";
 import { NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
 import { newClientID, queryOf } from "./query.js";
 import { Socket } from "./socket.js";
-import { startTicker } from "./ticker.js";
+import { Stalls, startTicker } from "./ticker.js";
 import { Transport } from "./transport.js";
 import { PROCESSES_TRACKS } from "../abilities.js";
 import { worker } from "../worker.js";
@@ -82,6 +82,7 @@ export class Relays {
   /** @type {Preparation | undefined} until the first connection is opened */
   #preparation;
   #age = new Age();
+  #stalls = new Stalls();
   #dials = 0;
   #flowing = false;
   /** Media has flowed in this stay. */
@@ -222,6 +223,7 @@ export class Relays {
   #tick() {
     const now = performance.now();
     this.#age.advance();
+    this.#stalls.tick(now - this.answeringMs);
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner || connection.straying) connection.read();
@@ -244,7 +246,7 @@ export class Relays {
    * @param {InHand} [inHand]
    */
   #step(event, inHand = {}) {
-    const actions = this.#machine.step(performance.now() - this.answeringMs, event);
+    const actions = this.#machine.step(this.#stalls.leftOutOf(performance.now() - this.answeringMs), event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
     for (const action of actions) {
       if (action.kind !== "use" || actions.some((other) => other.kind === "keep" && other.relay === action.relay)) continue;

@@ -22,3 +22,26 @@ export function startTicker(tick, everyMs) {
   }
   return () => (timer = void clearInterval(timer));
 }
+
+/** A visible page's tick that takes longer has waited for the processor. */
+const LONGEST_TICK_MS = 250;
+
+/**
+ * Leaves a visible page's stalls out of a clock. What a relay sends meanwhile waits in the page's queues, so that time says nothing
+ * of the relay. A hidden page's ticks are slow on purpose.
+ */
+export class Stalls {
+  #ms = 0;
+  #tickedAt = performance.now();
+
+  /** @param {number} now */
+  tick(now) {
+    [this.#ms, this.#tickedAt] = [now - this.leftOutOf(now), now];
+  }
+
+  /** @param {number} now */
+  leftOutOf(now) {
+    const overdue = globalThis.document?.hidden === false ? now - this.#tickedAt - LONGEST_TICK_MS : 0;
+    return now - this.#ms - Math.max(0, overdue);
+  }
+}
