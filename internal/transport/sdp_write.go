@@ -238,7 +238,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	}
 	if !c.Video {
 		w.line("a=extmap:%d %s", wire.ExtensionAudioLevel, audioLevelURI)
-	} else if w.setup == "active" { // It lets a viewer order the frames of two encodings from the first on.
+	}
+	// It lets a viewer order the frames of two encodings from the first on, and tells a recorder of samples that a microphone has lost.
+	if (c.Video || l == uplink) && w.setup == "active" {
 		w.line("a=extmap:%d %s", wire.ExtensionCaptureTime, captureTimeURI)
 	}
 	if c.Video && l == uplink && w.setup == "active" { // It tells a slow encoder from a camera that is stamped early.

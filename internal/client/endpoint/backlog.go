@@ -22,7 +22,7 @@ func (e *Endpoint) patience() patience {
 	return patience{60 * time.Millisecond, audioWait} // a listener would hear more
 }
 
-// pathDelay measures a video's way here by its send times. Sound has none.
+// pathDelay measures a video's way here by its send times. Sound has none, but may have capture times.
 type pathDelay struct {
 	least        least         // arrival less send time
 	usual, level least         // the same, over the periods of a captureClock's transit and level
@@ -45,8 +45,14 @@ func (d *pathDelay) add(now time.Duration, sendTime uint32) {
 func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest bool, rate int64) {
 	c := &s.frames.clock
 	extensions, _ := wire.ParseExtensions(p.Bytes[:p.HeaderSize])
-	if extensions.HasAbsSendTime && newest {
-		s.frames.path.add(now, extensions.AbsSendTime)
+	if path := &s.frames.path; newest && extensions.HasAbsSendTime {
+		path.add(now, extensions.AbsSendTime)
+	} else if newest && !s.video {
+		if elapsed := c.followSlips(now, p, extensions.CaptureTime); c.slips.sure {
+			path.add(now, wire.AbsSendTime(max(0, elapsed)))
+		} else if c.slips.known {
+			*path = pathDelay{}
+		}
 	}
 	c.encoder.add(now, time.Duration(extensions.EncodingMs)*time.Millisecond)
 	before, backlog := c.transit, e.backlog(now, s)
@@ -60,7 +66,7 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 
 // backlog is how long the network has held a packet, if that was long. A stream with no send times goes by its publisher's others.
 func (e *Endpoint) backlog(now time.Duration, s *incoming) (backlog time.Duration) {
-	if path := &s.frames.path; path.least.known {
+	if path := &s.frames.path; path.least.known && !s.frames.clock.slips.known {
 		return path.backlog
 	}
 	for _, other := range e.streams {

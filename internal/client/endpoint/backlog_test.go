@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -12,7 +13,16 @@ import (
 )
 
 // speaker sends a packet of each track every 20 ms, and their reports every second. Unless live, it is heard by a recorder.
-type speaker struct{ camera, live bool }
+type speaker struct {
+	camera, live bool
+	captures     bool // its sound has capture times, as Chromium's does
+}
+
+// withCaptureTime takes a bare header.
+func withCaptureTime(header []byte, at time.Duration) []byte {
+	header[0] |= 0x10
+	return append(binary.BigEndian.AppendUint64(append(header, 0xbe, 0xde, 0, 3, wire.ExtensionCaptureTime<<4|7), wire.NTP(at)), 0, 0, 0)
+}
 
 func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 	send := func(h wire.RTP, rate int64, timed bool, payload []byte) {
@@ -20,6 +30,8 @@ func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 		header := wire.AppendRTPHeader(nil, h)
 		if timed {
 			header = wire.AppendAbsSendTime(header, sent+50*time.Second) // it wraps at 64 s
+		} else if s.captures && n%50 == 0 {
+			header = withCaptureTime(header, sent)
 		}
 		if r.ReceiveRTP(r.now, append(header, payload...)); n%50 == 49 {
 			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(sent), Timestamp: h.Timestamp}))
@@ -78,7 +90,7 @@ func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
 		"a standing queue": {all[:2], standingQueue},
 		"a growing queue":  {all[:2], growingQueue},
 	} {
-		for _, s := range c.speakers {
+		for _, s := range append([]speaker{{captures: true}, {captures: true, live: true}, {captures: true, camera: true}}, c.speakers...) {
 			t.Run(fmt.Sprintf("%s %+v", name, s), func(t *testing.T) { s.wantDatedThrough(t, c.trouble) })
 		}
 	}

@@ -45,6 +45,7 @@ type captureClock struct {
 	leap       leap          // the last
 	spoken     time.Duration // a clock that runs by the packets of sound
 	catchUp    catchUp
+	slips      slips
 	encoder    encoderDelay
 	wasAllowed time.Duration // by encoder, at quick
 
@@ -77,7 +78,7 @@ func (c *captureClock) onPacket(now, backlog time.Duration, timestamp uint32, ra
 		c.ticks += int64(int32(timestamp - c.timestamp))
 	}
 	c.rate, c.timestamp = rate, timestamp
-	c.elapsed = time.Duration(float64(c.ticks) / float64(rate) * float64(time.Second))
+	c.elapsed = time.Duration(float64(c.ticks)/float64(rate)*float64(time.Second)) + c.slips.at(timestamp-1)
 	before, transit := c.transit, now-c.elapsed
 	if before.known { // what a backlog explains is no change of the timestamps
 		transit -= min(backlog, max(0, transit-before.value()))
@@ -159,12 +160,16 @@ func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 	if by <= leastLeap {
 		return Correction{}
 	}
-	return Correction{Since: dated - (c.elapsed + c.since(timestamp, c.timestamp) - leap.after), By: by, Provisional: provisional}
+	return Correction{Since: dated - (c.elapsedAt(timestamp) - leap.after), By: by, Provisional: provisional}
 }
 
 // arrival is when a frame would have come, had it been as quick as the quickest of late.
 func (c *captureClock) arrival(timestamp uint32) time.Duration {
-	return c.transit.value() + c.elapsed + c.since(timestamp, c.timestamp)
+	return c.transit.value() + c.elapsedAt(timestamp)
+}
+
+func (c *captureClock) elapsedAt(timestamp uint32) time.Duration {
+	return c.elapsed + c.since(timestamp, c.timestamp) + c.slips.at(timestamp) - c.slips.at(c.timestamp-1)
 }
 
 // leastOffset goes by the quickest packet if every report was slower, as the first few may be. Frames would else be dated after they came.

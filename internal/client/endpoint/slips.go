@@ -1,0 +1,76 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+)
+
+const (
+	// leastSlip is more than the capture times of Web Audio waver by.
+	leastSlip = 25 * time.Millisecond
+	// mostSlips outlast the wait for a resend or a report.
+	mostSlips = 32
+	// A publisher that sends capture times repeats them every second, and whenever the timestamps part from them.
+	capturesWithin = 2 * time.Second
+)
+
+// slips is the time that a sound's timestamps have left out, by its abs-capture-time. A device that stalls loses samples, and a mute may stop them.
+// Arrivals show that too, but only after several packets, and they cannot tell it from a queue.
+type slips struct {
+	total  time.Duration
+	recent []slip
+
+	known  bool
+	origin time.Duration // a capture time, less its packet's elapsed
+	told   time.Duration // elapsed, at the last capture time
+	// sure says that no slip can be missing from total.
+	sure bool
+
+	seq     uint16        // of the newest packet
+	transit time.Duration // the same
+}
+
+type slip struct {
+	from uint32
+	by   time.Duration
+}
+
+// at is the time left out before a timestamp.
+func (s *slips) at(timestamp uint32) time.Duration {
+	total := s.total
+	for _, each := range s.recent {
+		if int32(timestamp-each.from) < 0 {
+			total -= each.by
+		}
+	}
+	return total
+}
+
+// followSlips takes a sound's newest packet, before onPacket. It returns what that will make of elapsed.
+func (c *captureClock) followSlips(now time.Duration, p *Packet, captureTime uint64) time.Duration {
+	s, elapsed := &c.slips, time.Duration(0)
+	if c.rate != 0 {
+		elapsed = c.elapsedAt(p.Timestamp)
+	}
+	if captureTime != 0 {
+		by := fromNTP(captureTime) - elapsed - s.origin
+		switch {
+		case !s.known || by < -mostLeap || by > now-elapsed-c.transit.value()+mostLeap: // it is of another clock
+			s.known, s.sure, s.origin = true, false, s.origin+by
+		case by.Abs() >= leastSlip:
+			// A frame is dated by its first sample, a packet's length before its timestamp.
+			from := p.Timestamp - uint32(codec.Opus.ClockRate/50)
+			s.recent = append(s.recent[max(0, len(s.recent)+1-mostSlips):], slip{from, by})
+			s.total, elapsed = s.total+by, elapsed+by
+			fallthrough
+		default:
+			s.sure = true
+		}
+		s.told = elapsed
+	} else if elapsed-s.told > capturesWithin || p.Seq != s.seq+1 && now-elapsed-s.transit > leastBacklog { // the missing packet may have told of a mute
+		s.sure = false
+	}
+	s.seq, s.transit = p.Seq, now-elapsed
+	return elapsed
+}

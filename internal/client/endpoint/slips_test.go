@@ -1,0 +1,80 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+)
+
+// slipping is a publisher whose sound's timestamps stand still for a while before step 310.
+type slipping struct {
+	by         time.Duration
+	soundEvery int  // steps of 20 ms, which are many in a pause of speech
+	lost       bool // the packet that tells of the slip
+	wrongBy    time.Duration
+}
+
+const slipAt = 310
+
+// play returns how late each step's sound and picture are dated, of those that came.
+func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
+	r, got := assembling(t)
+	taken, seq := map[uint32]map[uint32]int{other.Audio: {}, other.Video: {}}, uint16(0)
+	var times []time.Duration
+	var slip, wrong time.Duration
+	for n := range 700 {
+		if r.wait(20 * ms); n == slipAt {
+			slip, wrong = s.by, s.wrongBy
+			r.wait(slip)
+		}
+		times = append(times, r.now)
+		sound := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: seq, Timestamp: wire.Ticks(r.now-slip, 48_000)}
+		picture := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(r.now, 90_000), Marker: true}
+		for _, h := range []wire.RTP{sound, picture} {
+			if taken[h.SSRC][h.Timestamp] = n; n%250 == 10 {
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(r.now), Timestamp: h.Timestamp}))
+			}
+		}
+		if header := wire.AppendRTPHeader(nil, sound); n%s.soundEvery == slipAt%s.soundEvery {
+			if n%40 == slipAt%40 {
+				header = withCaptureTime(header, r.now+wrong+time.Duration(n%3)*5*ms)
+			}
+			if seq++; n != slipAt || !s.lost {
+				r.ReceiveRTP(r.now, append(header, opusFrame(n)...))
+			}
+		}
+		r.ReceiveRTP(r.now, append(wire.AppendRTPHeader(nil, picture), keyStart...))
+	}
+	sounds, pictures = map[int]time.Duration{}, map[int]time.Duration{}
+	for _, f := range *got {
+		if n := taken[f.SSRC][f.Timestamp]; f.SSRC == other.Audio {
+			sounds[n] = f.Captured + 20*ms - times[n]
+		} else {
+			pictures[n] = f.Captured - times[n]
+		}
+	}
+	return sounds, pictures
+}
+
+func TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip(t *testing.T) {
+	for name, s := range map[string]slipping{
+		"a stall":                     {by: 150 * ms, soundEvery: 1},
+		"a stall in a pause":          {by: 150 * ms, soundEvery: 20},
+		"a mute":                      {by: 5 * time.Second, soundEvery: 1},
+		"a mute whose end is lost":    {by: 5 * time.Second, soundEvery: 1, lost: true},
+		"capture times that leap on":  {soundEvery: 1, wrongBy: time.Hour},
+		"capture times that go back ": {soundEvery: 1, wrongBy: -2 * time.Second},
+	} {
+		sounds, pictures := s.play(t)
+		if len(sounds) < 699/s.soundEvery || len(pictures) != 700 {
+			t.Fatalf("%s: %d sounds and %d pictures came", name, len(sounds), len(pictures))
+		}
+		for n := range 700 {
+			if sounds[n].Abs() > 15*ms || pictures[n].Abs() > 15*ms {
+				t.Errorf("%s: at step %d the sound is %v late, and the picture %v", name, n, sounds[n], pictures[n])
+				break
+			}
+		}
+	}
+}
