@@ -46,26 +46,28 @@ function clapperboard() {
     tone.start();
     const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
     const paint = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    const stalls = Object.assign(window, { stalls: /** @type {Span[]} */ ([]) }).stalls;
-    let [last, onSince, audioBehind] = [Date.now(), 0, Infinity];
+    const { stalls, flashes } = Object.assign(window, { stalls: /** @type {Span[]} */ ([]), flashes: /** @type {number[]} */ ([]) });
+    // A canvas's own track has a picture only at the next paint, which on a busy machine is long after the beep.
+    const video = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
+    const camera = video.writable.getWriter();
+    let [last, onSince, offSince, ticks] = [Date.now(), 0, 0, 0];
     setInterval(() => {
-      // The audio has a thread of its own, whose clock falls behind when it stalls.
-      const behind = Date.now() - 1000 * audio.currentTime;
-      const stalled = Date.now() - last > 2.5 * 33 || behind - audioBehind > 20;
-      if (stalled) stalls.push({ from_ms: last, until_ms: Date.now() });
-      audioBehind = stalled ? behind : Math.min(audioBehind, behind);
+      if (Date.now() - last > 2.5 * 33) stalls.push({ from_ms: last, until_ms: Date.now() });
       last = Date.now();
-      const on = Date.now() % 1000 < 300;
-      onSince = on ? onSince || last : 0;
-      paint.fillStyle = `rgb(${Array(3).fill(on ? 235 - (last - onSince) / 2 : 20)})`; // by MS_PER_LEVEL
+      // A stall makes a flash or a pause longer, and never shorter.
+      if (onSince && last - onSince >= 280) [onSince, offSince] = [0, last];
+      else if (!onSince && last - offSince >= 680) flashes.push((onSince = last));
+      paint.fillStyle = `rgb(${Array(3).fill(onSince ? 235 - (last - onSince) / 2 : 20)})`; // by MS_PER_LEVEL
       paint.fillRect(0, 0, canvas.width, canvas.height);
       for (let i = 0; i < 60; i++) { // enough for several packets a frame
         paint.fillStyle = `hsl(${Math.random() * 360} 80% 50%)`;
         paint.fillRect(Math.random() * canvas.width, Math.random() * canvas.height * 0.4, 7, 7);
       }
-      gain.gain.value = on ? 0.25 : 0;
+      const frame = location.search.includes("slow") && ticks++ % 6 ? undefined : new VideoFrame(canvas, { timestamp: 1000 * performance.now() });
+      gain.gain.value = onSince ? 0.25 : 0;
+      if (frame) camera.write(frame).catch(() => {}); // it fails once the track has stopped
     }, 33);
-    return { audio: output.stream.getTracks()[0], video: canvas.captureStream(location.search.includes("slow") ? 5 : undefined).getTracks()[0] };
+    return { audio: output.stream.getTracks()[0], video };
   }
 }
 
@@ -99,7 +101,7 @@ const nearest = (/** @type {number[]} */ times, /** @type {number} */ at) => tim
 const isClearOf = (/** @type {Span[]} */ spans, /** @type {number} */ at) => !spans.some((span) => span.from_ms < at + FLASH_MS && span.until_ms > at - FLASH_MS);
 
 /**
- * A page that has stalled skips frames and samples, so it does not itself flash and beep together.
+ * A page that has stalled skips frames, so its picture may freeze by itself.
  * @param {Tab} tab
  * @returns {Promise<Span[]>}
  */
@@ -177,10 +179,10 @@ async function recordThroughDeaths(t, slow) {
   await sleep(PHASE_MS);
   process.kill(cluster.info.recorder_pid, "SIGKILL");
   const faults = [started, relayDied, recorderDied].map((at) => ({ from_ms: at - 2000, until_ms: at + 2000 }));
-  await Promise.all(tabs.map((tab) => until("enough flashes without a stall", async () => {
-    const spoilt = [...faults, ...(await stallsOf(tab))];
-    return Array.from({ length: (Date.now() - started) / 1000 }, (_, n) => 1000 * Math.ceil(started / 1000 + n)).filter((at) => isClearOf(spoilt, at)).length;
-  }, (count) => !JUDGES_SYNC || count >= 1.5 * LEAST_FLASHES))); // the links take some
+  await Promise.all(tabs.map((tab) => until("enough flashes", async () => {
+    const flashes = /** @type {number[]} */ (await tab.page.evaluate(() => Reflect.get(window, "flashes")));
+    return flashes.filter((at) => at > started && isClearOf(faults, at)).length;
+  }, (count) => count >= 1.5 * LEAST_FLASHES))); // the links take some
   await api.putRoom(id, { record: false });
   const stalls = await Promise.all(tabs.map(stallsOf));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
@@ -213,7 +215,7 @@ async function recordThroughDeaths(t, slow) {
     const stalled = stalls[i].map((stall) => ({ from_ms: stall.from_ms - Date.parse(began), until_ms: stall.until_ms - Date.parse(began) }));
     // The end may fall between a flash and its beep, as a gap may.
     const end = { from_ms: Math.min(...[microphone, camera].map(({ segments }) => segments[segments.length - 1].until_ms)), until_ms: Infinity };
-    const isWhole = (/** @type {number} */ at) => isClearOf([...microphone.gaps, ...camera.gaps, ...stalled, end], at);
+    const isWhole = (/** @type {number} */ at) => isClearOf([...microphone.gaps, ...camera.gaps, end], at);
     const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
     const flashes = flashesIn(levels);
     const heard = beeps(sound, tone);
@@ -225,7 +227,7 @@ async function recordThroughDeaths(t, slow) {
       // Every flash outside the listed gaps has its beep.
       late: [...new Set([...flashes.filter(isWhole), ...due.map((at) => nearest(flashes, at))])].map((flash) => Math.round(nearest(heard, flash) - flash)),
       unexcused: flashes.filter((at) => isClearOf([...microphone.gaps, ...camera.gaps], at)).map((flash) => Math.round(nearest(heard, flash) - flash)),
-      frozenAt: frozen(flashes),
+      frozenAt: frozen(flashes).filter((at) => isClearOf(stalled, at)),
       wouldNotice: frozen(flashesIn([...levels].fill(levels[from], from, from + 2 * FPS))).length > 0,
     };
   });
