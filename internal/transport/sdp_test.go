@@ -136,11 +136,11 @@ func FuzzSDP(f *testing.F) {
 	})
 }
 
-// Audio has no RTX, so a resend has its first SRTP index, and must have its first bytes.
+// Audio has no RTX, so a resend has its first SRTP index, and must have its first bytes. A level and a capture time are written once.
 func TestPublishedAudioHasNoExtensionThatAResendWouldChange(t *testing.T) {
 	sections := strings.Split(sampleOffer.Marshal(), "m=")
 	audio, video := sections[1], sections[2]
-	if strings.Count(audio, "a=extmap:") != 1 || !strings.Contains(audio, audioLevelURI) || !strings.Contains(video, absSendTimeURI) {
+	if strings.Count(audio, "a=extmap:") != 2 || !strings.Contains(audio, audioLevelURI) || !strings.Contains(audio, captureTimeURI) || !strings.Contains(video, absSendTimeURI) {
 		t.Errorf("the offer has\n%s%s", audio, video)
 	}
 }
