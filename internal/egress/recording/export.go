@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -105,8 +106,14 @@ func (e *Exporter) encode(ctx context.Context, r Recording, dir string, output [
 		_ = encoder.wait()
 		return err
 	}
-	return cmp.Or(encoder.wait(), err)
+	if err = cmp.Or(encoder.wait(), err); err == nil && unfinished.Match(encoder.log) {
+		return fmt.Errorf("ffmpeg: %s", bytes.TrimSpace(encoder.log))
+	}
+	return err
 }
+
+// unfinished is what ffmpeg 5 logs if its last writes fail, after which it exits 0. With -xerror, one bad packet of sound would end the export too.
+var unfinished = regexp.MustCompile(`Error (writing trailer|closing file)`)
 
 type process struct {
 	*exec.Cmd

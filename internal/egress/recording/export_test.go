@@ -165,6 +165,20 @@ func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
 }
 
 // BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
+func TestAnExportWhoseLastWritesFailLeavesNoFile(t *testing.T) {
+	a, dir, cramped := newArchive(t), t.TempDir(), filepath.Join(t.TempDir(), "ffmpeg")
+	e := exporter(t, a)
+	s := newScript(t, a, 0, sending("ann", track.Microphone))
+	s.sound("ann", 0, 2000, false)
+	s.finish(2000)
+	// The header fits, and so short a lesson has only one cluster.
+	check(t, os.WriteFile(cramped, []byte("#!/bin/sh\ntrap '' XFSZ\nulimit -f 2\nexec ffmpeg \"$@\"\n"), 0o700))
+	e.FFmpeg = cramped
+	if err := e.Export(t.Context(), recordings(a)[0], filepath.Join(dir, "x.webm")); !strings.Contains(fmt.Sprint(err), "too large") || len(must(os.ReadDir(dir))) > 0 {
+		t.Errorf("it got %v, and left %v", err, must(os.ReadDir(dir)))
+	}
+}
+
 func BenchmarkExport(b *testing.B) {
 	const lengthMS, runMS = 300_000, 10_000
 	a := must(archive.Open(b.TempDir()))
