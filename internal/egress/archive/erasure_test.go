@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,8 +31,9 @@ func TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader(t *testing.T) 
 	})
 }
 
-// spooledAroundASetBack has a clock go back by an hour after an erasure. It reports whether a spooled file of some date reaches the archive.
-func spooledAroundASetBack(t *testing.T, afterErasure time.Duration) bool {
+// spooledAroundASetBack has a clock go back by an hour after an erasure. It reports whether a spooled file of some date reaches the archive,
+// with or without a restart of its recorder.
+func spooledAroundASetBack(t *testing.T, afterErasure time.Duration, restarts bool) bool {
 	ctx, dir, disk, name, erased := t.Context(), t.TempDir(), t.TempDir(), RoomFolder("a")+"1", time.Now().Add(time.Hour)
 	a := must(Open(dir))
 	must(EraseAt(ctx, a, "a", erased))
@@ -40,18 +42,47 @@ func spooledAroundASetBack(t *testing.T, afterErasure time.Duration) bool {
 	s := must(NewSpool(a, disk, 100, nil))
 	check(t, s.disk.Create(ctx, name, []byte("x")))
 	check(t, os.Chtimes(filepath.Join(disk, name), erased, erased.Add(afterErasure)))
+	if !restarts {
+		s.spooled.Store(name, time.Now())
+	}
 	check(t, s.drain(ctx, RoomFolder("a")))
 	return len(must(a.Files(ctx, Rooms))) > 0
 }
 
 func TestASpooledFileOutlastsNoErasureThoughTheClockIsSetBack(t *testing.T) {
-	if before, after := spooledAroundASetBack(t, -time.Minute), spooledAroundASetBack(t, time.Minute); before || !after {
-		t.Errorf("a file from before it is kept: %t, and one from after it: %t", before, after)
+	for _, restarts := range []bool{false, true} {
+		if before, after := spooledAroundASetBack(t, -time.Minute, restarts), spooledAroundASetBack(t, time.Minute, restarts); before || !after {
+			t.Errorf("a file from before it is kept: %t, and one from after it: %t", before, after)
+		}
+	}
+}
+
+func TestARunningRecorderKeepsWhatItSpoolsAfterTheClockWasSetBack(t *testing.T) {
+	ctx, dir, erased := t.Context(), t.TempDir(), time.Now().Add(time.Hour)
+	a := &flaky{Archive: must(Open(dir))}
+	a.set(works)
+	must(EraseAt(ctx, a, "a", erased))
+	must(ErasedAt(ctx, a, "a"))
+	for i, at := range []time.Time{erased, time.Now().Add(-time.Minute)} { // the note, and its witness
+		check(t, os.Chtimes(filepath.Join(dir, must(a.Files(ctx, erasures))[i].Name), at, at))
+	}
+	s := must(NewSpool(a, t.TempDir(), 100, nil))
+	for i, erasedAgain := range []bool{false, true} {
+		name := fmt.Sprint(RoomFolder("a"), i)
+		a.set(full)
+		check(t, s.Put(name, []byte("x")))
+		if a.set(works); erasedAgain {
+			must(Erase(ctx, a, "a"))
+		}
+		check(t, s.drain(ctx, RoomFolder("a")))
+		if _, err := a.Read(ctx, name); (err != nil) != erasedAgain {
+			t.Errorf("erased again: %t, and reading it gives %v", erasedAgain, err)
+		}
 	}
 }
 
 func TestAFileThatIsSpooledAfterTheClockWasSetBackIsKept(t *testing.T) {
-	kept := spooledAroundASetBack(t, -30*time.Minute)
+	kept := spooledAroundASetBack(t, -30*time.Minute, true)
 	knownbug.Expect(t, "set-back-clock-spares-spooled-files", func(t testing.TB) {
 		if !kept {
 			t.Error("the earlier erasure voids it")

@@ -45,6 +45,7 @@ type Spool struct {
 	warn    rate.Sometimes
 	direct  chan struct{}
 	bytes   atomic.Int64
+	spooled sync.Map     // when this process wrote each file that waits, by name
 	folders sync.RWMutex // keeps an empty one from being removed under a write
 }
 
@@ -108,12 +109,14 @@ func (s *Spool) Put(name string, data []byte) error {
 	})
 	s.folders.RLock()
 	defer s.folders.RUnlock()
+	s.spooled.Store(name, time.Now())
 	err := ErrSpoolFull
 	if s.bytes.Add(int64(len(data))) <= s.limit {
 		err = cmp.Or(durable.MkdirPrivate(s.disk.root), s.disk.Create(context.Background(), name, data)) // a cache may be cleared at any time
 	}
 	if err != nil {
 		s.bytes.Add(-int64(len(data)))
+		s.spooled.Delete(name)
 		return fmt.Errorf("%w, and the archive failed: %w", err, cause)
 	}
 	return nil
@@ -160,13 +163,31 @@ func (s *Spool) drain(ctx context.Context, folder string) error {
 	if err != nil || len(files) == 0 {
 		return cmp.Or(err, s.removeEmpty(ctx, folder))
 	}
-	erased, err := spoolErasedAt(ctx, s.archive, RoomOf(folder))
+	erased, err := s.lastErasure(ctx, RoomOf(folder))
 	for batch := range slices.Chunk(files, 16*drainers) {
 		if err == nil {
 			erased, err = s.move(ctx, batch, erased)
 		}
 	}
 	return err
+}
+
+// erasure is a room's last, by the clock as it then was. If that has been set back and has not caught up, byNow is a time after it by the present clock.
+type erasure struct{ byThen, byNow time.Time }
+
+func (s *Spool) lastErasure(ctx context.Context, room string) (e erasure, err error) {
+	if e.byThen, err = spoolErasedAt(ctx, s.archive, room); err == nil && time.Until(e.byThen) > mostAhead {
+		e.byNow, err = ErasedAt(ctx, s.archive, room)
+	}
+	return e, err
+}
+
+// follows reports whether a file came after an erasure. Only the monotonic clock can show that its date is by the present clock.
+func (s *Spool) follows(file File, e erasure) bool {
+	if at, own := s.spooled.Load(file.Name); own && !e.byNow.IsZero() && (time.Since(at.(time.Time))-time.Since(file.Made)).Abs() < mostAhead/2 {
+		return file.Made.After(e.byNow)
+	}
+	return file.Made.After(e.byThen)
 }
 
 // removeEmpty removes the folders that a failed write has left, which would pass for files that wait.
@@ -181,12 +202,12 @@ func (s *Spool) removeEmpty(ctx context.Context, folder string) error {
 }
 
 // move uploads some of one room's files. It lets go of them only once it has seen that no erasure came meanwhile.
-func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erasedNow time.Time, err error) {
+func (s *Spool) move(ctx context.Context, files []File, erased erasure) (erasedNow erasure, err error) {
 	var uploads errgroup.Group
 	uploads.SetLimit(drainers)
 	failed := make([]error, len(files))
 	for i, file := range files {
-		if file.Made.After(erased) {
+		if s.follows(file, erased) {
 			uploads.Go(func() error {
 				data, err := s.disk.Read(ctx, file.Name)
 				if err == nil {
@@ -200,11 +221,11 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 	firstFailure := uploads.Wait()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*directWithin)
 	defer cancel()
-	if erasedNow, err = spoolErasedAt(ctx, s.archive, RoomOf(files[0].Name)); err != nil {
+	if erasedNow, err = s.lastErasure(ctx, RoomOf(files[0].Name)); err != nil {
 		return erased, err
 	}
 	for i, file := range files {
-		if !file.Made.After(erasedNow) {
+		if !s.follows(file, erasedNow) {
 			failed[i] = Void(ctx, s.archive, file.Name)
 		}
 	}
@@ -214,6 +235,7 @@ func (s *Spool) move(ctx context.Context, files []File, erased time.Time) (erase
 		if failed[i] == nil {
 			if failed[i] = s.disk.removeFile(file.Name); failed[i] == nil {
 				s.bytes.Add(-file.Size)
+				s.spooled.Delete(file.Name)
 			}
 		}
 	}
