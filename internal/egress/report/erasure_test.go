@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -208,6 +209,24 @@ func TestACopyOfAStoreErasesNothingInTheOriginalsArchive(t *testing.T) {
 		err := trial.Erase(t.Context(), "maths")
 		if time.Sleep(rereadEvery); err == nil || countParts(production) == 0 {
 			t.Errorf("it said %v, and left %d files", err, countParts(production))
+		}
+	})
+}
+
+func TestAnErasureReachesTheDiskOfARelayThatNeverReturns(t *testing.T) {
+	var left int
+	synctest.Test(t, func(t *testing.T) {
+		a, _, c := startRelays(t, nil, nil)
+		a.teach(time.Minute)
+		time.Sleep(time.Minute)
+		a.kill()
+		a.unlisted.Store(true)
+		must(0, c.Erase(t.Context(), "maths"))
+		left = countParts(a.config.Disk)
+	})
+	knownbug.Expect(t, "erased-report-comes-back", func(t testing.TB) {
+		if left > 0 {
+			t.Error("its disk has the report")
 		}
 	})
 }
