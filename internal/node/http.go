@@ -44,7 +44,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.HandleFunc("POST "+protocol.PreparePath, n.hub.ServePrepare)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, Observe: n.metrics.ObserveAPI, Log: n.log,
+		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, UsedArchive: n.usedArchive,
+		Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
 	mux.HandleFunc("POST /speedtest", speedTest)

@@ -49,6 +49,7 @@ type node struct {
 	events          *events.Dispatcher // may be nil
 	reports         *report.Keeper
 	archive         archive.Archive // may be nil
+	usedArchive     string          // its location, if an earlier process has used that
 
 	failed   chan error
 	cleanups []func() // run last to first

@@ -61,6 +61,9 @@ const reconsiderEvery = 5 * time.Second
 // stampWithin is how long a bucket that hangs can keep itself off the store's list.
 const stampWithin = time.Second
 
+// lastArchiveFile names the directory that this node last used, since a rebuilt store knows of none until its restore.
+const lastArchiveFile = "last-archive"
+
 // identifyArchive keeps reports from an empty mount point, and tells the store where erasures must look.
 // The node's end does not wait for it, since a file system may hang.
 func (n *node) identifyArchive() {
@@ -68,6 +71,10 @@ func (n *node) identifyArchive() {
 		return
 	}
 	archive.RequireMarker(n.archive)
+	location := archive.FullLocation(n.Archive)
+	if last, _ := os.ReadFile(filepath.Join(n.DataDir, lastArchiveFile)); n.DataDir != "" && string(last) == location {
+		n.usedArchive = location
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.atEnd(cancel)
 	isDirectory := archive.IsDirectory(n.archive, n.Archive)
@@ -76,7 +83,7 @@ func (n *node) identifyArchive() {
 		warn := rate.Sometimes{Interval: time.Minute}
 		for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 			var err error
-			location, id, settled := archive.FullLocation(n.Archive), "", true
+			id, settled := "", true
 			if isDirectory { // a relay's key need not reach a bucket's marker
 				id, settled, err = n.identifyDirectory(ctx, location)
 			}
@@ -84,7 +91,9 @@ func (n *node) identifyArchive() {
 			use := archive.UseOf(looking, n.archive, location, id)
 			cancel()
 			if use.Reports = true; err == nil && use != noted && n.store.NoteArchives(ctx, use) == nil {
-				noted = use
+				if noted = use; isDirectory && n.DataDir != "" && n.usedArchive == "" {
+					_ = durable.WritePrivate(filepath.Join(n.DataDir, lastArchiveFile), []byte(location)) // the store knows it too
+				}
 			}
 			switch pause = time.Second; {
 			case err != nil && ctx.Err() == nil:
@@ -105,7 +114,7 @@ func (n *node) identifyDirectory(ctx context.Context, location string) (id strin
 	})
 	id, err = archive.Identify(ctx, n.archive, func() (bool, error) {
 		used, _, err := n.store.KnowsArchive(ctx, location)
-		return used, err
+		return used || n.usedArchive != "", err
 	})
 	return id, settled, err
 }

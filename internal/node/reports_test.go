@@ -77,24 +77,30 @@ func TestAReportOutlastsTheRelayAndTheRoomWithNoArchive(t *testing.T) {
 
 func TestANodeTakesNoEmptyMountPointForTheArchive(t *testing.T) {
 	t.Parallel()
-	point := t.TempDir()
-	n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
-	eventually(t, "note the archive", func(ctx context.Context) error {
-		if use, err := n.API().UseArchive(ctx, apiclient.ArchiveUse{Location: point}); !use.Used {
-			return fmt.Errorf("it is not noted: %w", err)
+	for _, lost := range []string{lastArchiveFile, "store"} {
+		point := t.TempDir()
+		n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
+		isUsed := func(ctx context.Context) error {
+			if use, err := n.API().UseArchive(ctx, apiclient.ArchiveUse{Location: point}); !use.Used {
+				return fmt.Errorf("it is not noted: %w", err)
+			}
+			return nil
 		}
-		return nil
-	})
-	n.Kill()
-	must(0, errors.Join(os.RemoveAll(point), os.Mkdir(point, 0o700), n.Restart(harness.KeptDisk)))
-	eventually(t, "refuse the mount point", func(context.Context) error {
-		if !strings.Contains(string(must(os.ReadFile(n.DataDir()+".log"))), "mount it") {
-			return errors.New("its log does not say so")
+		eventually(t, "note the archive", func(ctx context.Context) error {
+			_, err := os.Stat(filepath.Join(n.DataDir(), lastArchiveFile))
+			return errors.Join(err, isUsed(ctx))
+		})
+		n.Kill()
+		must(0, errors.Join(os.RemoveAll(filepath.Join(n.DataDir(), lost)), os.RemoveAll(point), os.Mkdir(point, 0o700), n.Restart(harness.KeptDisk)))
+		eventually(t, "refuse the mount point without its "+lost, func(ctx context.Context) error {
+			if !strings.Contains(string(must(os.ReadFile(n.DataDir()+".log"))), "mount it") {
+				return errors.New("its log does not say so")
+			}
+			return isUsed(ctx)
+		})
+		if left := must(os.ReadDir(point)); len(left) > 0 {
+			t.Errorf("it wrote %v beneath the mount", left)
 		}
-		return nil
-	})
-	if left := must(os.ReadDir(point)); len(left) > 0 {
-		t.Errorf("it wrote %v beneath the mount", left)
 	}
 }
 

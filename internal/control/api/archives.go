@@ -17,6 +17,7 @@ func (s *server) useArchive(r *http.Request) (any, error) {
 	}
 	if !use.Used {
 		use.Used, use.Earlier, err = s.Store.KnowsArchive(r.Context(), use.Location)
+		use.Used = use.Used || use.Location == s.UsedArchive
 		return use, err
 	}
 	query := r.URL.Query()

@@ -43,6 +43,8 @@ type Config struct {
 	Tokens *token.Keyring
 	// Archive is where recorders write, unless they name another.
 	Archive string
+	// UsedArchive is a location that is known to have been used, whatever the store says.
+	UsedArchive string
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
