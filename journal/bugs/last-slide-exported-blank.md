@@ -14,6 +14,8 @@ That let a screen which alone was lost pass for a still one. So the recorder now
 **Test:** `TestASlideStandsUntilSomethingShowsALoss` in `internal/egress/recording`.
 `TestAScreenThatAloneIsLostUntilItsEndIsListedAsLost` in `internal/egress/recording`, and `TestAVideoLacksAPictureOnlyWhileSomethingShowsThat` in `internal/client/endpoint`, have the lost screen. `TestAScreenThatItsUplinkDropsIsListedAsLost` is expected to fail.
 
-**Cost:** one note for each such loss. If an uplink drops every packet of a screen and few of its sound, the recorder gets just what a still screen sends. To try: have the relay compare the publisher's count of packets with its own.
+**Cost:** one note for each such loss. If an uplink drops every packet of a screen and few of its sound, the recorder gets just what a still screen sends.
 
-**What failed:** nothing.
+**What failed:** having the relay compare the publisher's count of packets with its own was ruled out from libwebrtc's source. `GetFeedbackState` adds the RTX stream's packets and bytes to a sender report's counts.
+So a lost probe or resend would pass for a lost slide, and blank a still one again. Nor can the relay just pass that count on, since receivers ask for a stream's last packets by the count that they get.
+It needs the publisher to say when it last sent a picture, which is a new message for both clients, the relay and the recorder. That was not built.
