@@ -20,9 +20,9 @@ type eraseRecordings struct {
 	Archive string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
 	Room    string `arg:""`
 
-	// What the cluster has said: how far its clock is ahead of this one, which archive it has, and which it has used.
+	// What the cluster has said: how far its clock is ahead of this one, which archives it has, and which it has used.
 	ahead   time.Duration
-	present string
+	present []string
 	uses    []room.Archive
 }
 
@@ -56,7 +56,7 @@ func (c *eraseRecordings) Run() error {
 }
 
 func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, cluster apiclient.Claims) error {
-	if c.present = archive.FullLocation(cluster.Archive); !cluster.Time.IsZero() {
+	if c.present = []string{archive.FullLocation(cluster.Archive)}; !cluster.Time.IsZero() {
 		c.ahead = time.Until(cluster.Time).Truncate(time.Second)
 	}
 	list, err := api.Archives(ctx)
@@ -64,7 +64,7 @@ func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, clus
 		fmt.Fprintln(os.Stderr, "The node runs an earlier release, which lists no former archives. Give each as --archive.")
 		return nil
 	} else if err == nil {
-		c.uses = list.Archives
+		c.uses, c.present = list.Archives, append(c.present, list.Recording...)
 	}
 	return err
 }
@@ -83,7 +83,7 @@ func (c *eraseRecordings) eraseArchives() (err error) {
 			err = c.eraseIn(c.Archive, own)
 		}
 	}
-	reach := archive.Reach{Own: own, Location: location, Present: []string{c.present}}
+	reach := archive.Reach{Own: own, Location: location, Present: c.present}
 	if err = errors.Join(err, reach.EraseElsewhere(untilSignal(), c.uses, c.eraseIn)); err != nil {
 		return fmt.Errorf("the room may not be wholly erased, so repeat this: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -93,6 +94,36 @@ func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
 }
 
 func (noRelays) ClaimUnrecorded(string, int) ([]room.Room, []string) { return nil, nil }
+
+func (noRelays) Holdings() *recorders.Holdings { return &recorders.Holdings{} }
+
+type withRecorders struct {
+	noRelays
+	holdings recorders.Holdings
+}
+
+func (c *withRecorders) Holdings() *recorders.Holdings { return &c.holdings }
+
+func TestEraseReachesARecordersOwnArchiveOnlyOnceTheNodeHasHeardIt(t *testing.T) {
+	captureOutput(t)
+	s, ctx, own := emptyStore(t, compat.Newest), t.Context(), t.TempDir()
+	a, err := archive.Open(own)
+	must(t, err)
+	id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
+	must(t, errors.Join(err, a.Create(ctx, "rooms/a/1", nil)))
+	patiently(t, func() (int, error) { return 0, s.NoteArchives(ctx, archive.UseOf(ctx, a, own, id)) })
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: &withRecorders{noRelays: noRelays{store: s}}, APIKeys: []string{"key"}, Reports: noReports{}}))
+	defer node.Close()
+	for _, heard := range []bool{false, true} {
+		if heard { // a report with unstored files counts for minutes
+			must(t, (&api.Client{URL: node.URL, Key: "key"}).ReportHoldings(ctx, "r", apiclient.Holdings{Archive: own, Takes: []apiclient.HeldTake{{Room: "b", Unstored: true}}}))
+		}
+		err := (&eraseRecordings{Admin: admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}, Room: "a"}).Run()
+		if _, gone := a.Read(ctx, "rooms/a/1"); (err == nil) != heard || (gone != nil) != heard {
+			t.Errorf("heard: %t; it said %v, and reading the file gives %v", heard, err, gone)
+		}
+	}
+}
 
 func (noRelays) ProvenTime(time.Duration) time.Time { return time.Now() }
 

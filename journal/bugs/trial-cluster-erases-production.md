@@ -10,11 +10,11 @@ After the first fix, a trial on a copy of the store itself still did all that. O
 
 **Cause.** A backup's archives counted as the restored cluster's own. Nothing tells a drill from a rebuild, since the same commands make both. A copy of an archive has the same ID, so it passed for a move.
 
-**Fix.** The store says where an erasure is needed, and only a setting allows it. Files are removed in the archives of running nodes, in `--archive`, and in a location whose use names one of those as its heir.
+**Fix.** The store says where an erasure is needed, and only a setting allows it. Files are removed in the archives of running nodes and recorders, in `--archive`, and in a location whose use names one of those as its heir.
 A recorder's use and `recordings adopt-archive` name the node's archive so. A trial has another archive, so a copied adoption means nothing there. Any other location fails the erasure, and nothing there is changed.
 A relay erases, and names its archive, only for a process that its own registry lists. A recorder takes another location's spool only if that has its own `--url`, or the location is adopted. Expiry never left the archive that its process was given.
 
-**Test.** `TestATrialClusterErasesNothingInTheArchiveOfItsBackup`, `TestACopyOfAStoreErasesNothingInTheOriginalsArchive`, `TestAFormerArchiveIsErasedOnlyBesideItsHeir`, `TestARelayErasesNothingForAProcessThatOnlyACopyOfItsStoreLists`, `TestANodeErasesInARestoredArchiveOnlyOnceItsClusterHasUsedIt`, `TestAMovedArchiveGetsTheSpoolOfItsFormerLocation`.
+**Test.** `TestATrialClusterErasesNothingInTheArchiveOfItsBackup`, `TestACopyOfAStoreErasesNothingInTheOriginalsArchive`, `TestAFormerArchiveIsErasedOnlyBesideItsHeir`, `TestEraseReachesARecordersOwnArchiveOnlyOnceTheNodeHasHeardIt`, `TestARelayErasesNothingForAProcessThatOnlyACopyOfItsStoreLists`, `TestANodeErasesInARestoredArchiveOnlyOnceItsClusterHasUsedIt`, `TestAMovedArchiveGetsTheSpoolOfItsFormerLocation`.
 Each of these ran once on real processes, before and after the second fix. Afterwards the trial's erasure failed, and production's own succeeded.
 
 | The trial's store | Production lost before | After |
@@ -23,7 +23,7 @@ Each of these ran once on real processes, before and after the second fix. After
 | A copy of a running etcd | 8 recorded files and a report | Nothing |
 | The same, with no archive in production | The report on both relays' disks | Nothing |
 
-**Cost.** After a change of `archive` or a rebuild, erasures fail until each former archive is adopted or forgotten. If the nodes have no archive, `erase` needs the recorders' as `--archive`.
+**Cost.** After a change of `archive` or a rebuild, erasures fail until each former archive is adopted or forgotten. If the nodes have no archive and no recorder runs, `erase` needs the recorders' as `--archive`.
 A node that has just restarted can get `unavailable` for an erasure, until the others have seen its entry. A recorder asks a relay once a second while it sees a spool with its archive's ID that it may not take.
 A trial that is given production's `archive`, or the same path on another machine, counts as production. One that lists running relays can still use them in other ways, as its recorder can. That is why no store may be copied while its relays run.
 

@@ -53,6 +53,8 @@ type Holdings struct {
 	Takes []HeldTake `json:"takes,omitempty"`
 	// Replaces names the recorders whose spools this one has taken over.
 	Replaces []string `json:"replaces,omitempty"`
+	// Archive is its location. It goes in the query, since an older relay refuses a field that it does not know.
+	Archive string `json:"-"`
 }
 
 // HeldTake is one of those.
@@ -108,6 +110,8 @@ type ArchiveUse struct {
 // ArchiveList has every use that the cluster remembers.
 type ArchiveList struct {
 	Archives []room.Archive `json:"archives"`
+	// Recording has the locations of the recorders that are running.
+	Recording []string `json:"recording,omitempty"`
 }
 
 // ClaimLessons is ClaimLessonsAs with no name.
@@ -122,7 +126,7 @@ func (c *Client) ClaimLessonsAs(ctx context.Context, recorder string, limit int)
 
 // ReportHoldings replaces what one relay knows of a recorder.
 func (c *Client) ReportHoldings(ctx context.Context, recorder string, holdings Holdings) error {
-	return c.do(ctx, http.MethodPut, "/v1/recorders/"+url.PathEscape(recorder), holdings, nil)
+	return c.do(ctx, http.MethodPut, "/v1/recorders/"+url.PathEscape(recorder)+"?archive="+url.QueryEscape(holdings.Archive), holdings, nil)
 }
 
 // Take also answers for a room that has been deleted.

@@ -30,7 +30,7 @@ func (s *server) useArchive(r *http.Request) (any, error) {
 
 func (s *server) listArchives(r *http.Request) (any, error) {
 	uses, err := s.Store.Archives(r.Context())
-	return apiclient.ArchiveList{Archives: append([]room.Archive{}, uses...)}, err
+	return apiclient.ArchiveList{Archives: append([]room.Archive{}, uses...), Recording: s.Cluster.Holdings().Archives()}, err
 }
 
 func (s *server) forgetArchive(r *http.Request) (any, error) {

@@ -181,6 +181,7 @@ paths:
     put:
       operationId: reportHoldings
       summary: For `brightrelay record`, tell this relay the takes to which a recorder may still add files
+      parameters: [{name: archive, in: query, allowEmptyValue: true, schema: {type: string}, description: The recorder's.}]
       requestBody:
         content:
           application/json:
@@ -198,8 +199,8 @@ paths:
       summary: For `brightrelay recordings erase`, list the archives that nodes and recorders have used
       responses:
         "200":
-          description: A location may be listed several times.
-          content: {application/json: {schema: {type: object, required: [archives], properties: {archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
+          description: A location may be listed several times. Those of running recorders are in `recording` too.
+          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: forgetArchive

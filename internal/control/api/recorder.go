@@ -56,6 +56,9 @@ func (s *server) reportHoldings(r *http.Request) (any, error) {
 	if err := cmp.Or(err, room.ValidateID("recorder", r.PathValue("recorder"))); err != nil {
 		return nil, err
 	}
+	if holdings.Archive = r.URL.Query().Get("archive"); len(holdings.Archive) > room.MaxLocation {
+		return nil, invalid("archive", "must have up to %d bytes", room.MaxLocation)
+	}
 	if !s.Cluster.Holdings().Report(r.PathValue("recorder"), holdings) {
 		return nil, &Error{Code: CodeBusy, Message: "too many recorders report to this node"}
 	}

@@ -34,6 +34,7 @@ type Holdings struct {
 type report struct {
 	takes         map[string][]apiclient.HeldTake // by room
 	unstored      int
+	archive       string
 	heard, lapses time.Time
 }
 
@@ -51,6 +52,7 @@ func newReport(takes []apiclient.HeldTake, heard time.Time) report {
 func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken bool) {
 	now := time.Now()
 	fresh := newReport(holdings.Takes, now)
+	fresh.archive = holdings.Archive
 	defer h.lock()()
 	for _, earlier := range holdings.Replaces {
 		delete(h.reports, earlier)
@@ -127,6 +129,17 @@ func (h *Holdings) Unstored() (takes int) {
 		takes += r.unstored
 	}
 	return takes
+}
+
+// Archives lists the locations of the recorders that this process has heard lately.
+func (h *Holdings) Archives() (locations []string) {
+	defer h.lock()()
+	for _, r := range h.reports {
+		if r.archive != "" && !slices.Contains(locations, r.archive) {
+			locations = append(locations, r.archive)
+		}
+	}
+	return locations
 }
 
 // Spool is a recorder's unstored takes, as a relay saves them. Heard is rounded up, so that it seldom changes.

@@ -14,7 +14,7 @@ import (
 // That follows from a setting: the location is one, or has been tied to one by room.Archive.Heir.
 
 var (
-	errNotOwn = errors.New("no running node has it, so it may be another cluster's and was left alone: " +
+	errNotOwn = errors.New("nothing that is running has it, so it may be another cluster's and was left alone: " +
 		"run `brightrelay recordings adopt-archive` if it is this cluster's, or `forget-archive` if this is a trial or it is gone")
 	errOtherServer = errors.New("it was on another S3 server: erase there too, with that " + endpointVariable)
 )
@@ -24,7 +24,7 @@ type Reach struct {
 	// Own, unless nil, is the archive at Location. The caller erases there.
 	Own      Archive
 	Location string
-	// Present has the settings of running nodes.
+	// Present has the settings of running nodes and recorders.
 	Present []string
 }
 
@@ -75,7 +75,7 @@ func (r Reach) open(uses []room.Archive, location string) (Archive, error) {
 	return d, d.check()
 }
 
-// isUsed reports whether an archive is the very one of a use. A directory that nodes have now needs only its ID,
+// isUsed reports whether an archive is the very one of a use. A directory that is in use now needs only its ID,
 // since it cannot be forgotten, and not every file server keeps a stamp.
 func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
 	if !isBucket(use.Location) && slices.Contains(r.Present, use.Location) {

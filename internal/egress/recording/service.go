@@ -240,7 +240,7 @@ func (s *Service) takeStock(ctx context.Context) error {
 
 // publish has the relays told of a change in the holdings. It needs mu held.
 func (s *Service) publish() {
-	if now := (&apiclient.Holdings{Takes: s.ledger.held(), Replaces: s.replaced}); !reflect.DeepEqual(now, s.holdings.Load()) {
+	if now := (&apiclient.Holdings{Takes: s.ledger.held(), Replaces: s.replaced, Archive: s.Location}); !reflect.DeepEqual(now, s.holdings.Load()) {
 		s.holdings.Store(now)
 	}
 }
