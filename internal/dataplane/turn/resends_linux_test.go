@@ -6,8 +6,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
@@ -29,25 +28,14 @@ type resending struct {
 // eachEdge runs a test with the deadline filter and without, each in a process with a network of its own.
 func eachEdge(t *testing.T, test func(*testing.T, resending)) {
 	t.Parallel()
-	const inside = "BRIGHTRELAY_TEST_INSIDE"
 	for name, address := range map[string]string{"IPv4": "127.0.0.1:0", "IPv6": "[::1]:0", "unfiltered": "127.0.0.1:0"} {
 		t.Run(name, func(t *testing.T) {
-			if os.Getenv(inside) != "" {
+			if apart.Role() != "" {
 				test(t, openResending(t, address, name != "unfiltered"))
 				return
 			}
 			t.Parallel()
-			command := exec.Command("/proc/self/exe", "-test.v", "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-			command.Env = append(os.Environ(), inside+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
-			command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-			switch output, err := command.CombinedOutput(); {
-			case command.ProcessState == nil:
-				t.Skip("the kernel refuses a network namespace:", err)
-			case err != nil:
-				t.Fatalf("%v\n%s", err, output)
-			case strings.Contains(string(output), "--- SKIP"):
-				t.Skipf("%s", output)
-			}
+			apart.InOwnNetwork(t)
 		})
 	}
 }
@@ -60,11 +48,11 @@ func openResending(t *testing.T, address string, filtered bool) resending {
 		if filter, err = udp.OpenFilter([]*udp.Conn{must(udp.Listen(addrPort(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}), 0))}, slog.Default()); err != nil {
 			t.Skip("the kernel refuses the filter:", err) // package udp fails if it should not
 		}
-	}
-	conns := must(newConnections(time.Hour, 0))
-	if conns.edge, err = udp.OpenEdge(nil, filter); err != nil {
+	} else if err = udp.CheckTimedWrites(); err != nil {
 		t.Skip(err)
 	}
+	conns := must(newConnections(time.Hour, 0))
+	conns.edge = must(udp.OpenEdge(nil, filter))
 	tcp := must(net.Listen("tcp", address))
 	r := resending{client: must(net.Dial("tcp", tcp.Addr().String())).(*net.TCPConn)}
 	r.connection = must(conns.watch(tcp).Accept()).(*connection)

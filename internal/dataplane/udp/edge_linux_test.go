@@ -14,7 +14,7 @@ import (
 func openEdge(t *testing.T, conn *Conn, filter *Filter) {
 	edge, err := OpenEdge([]*Conn{conn}, filter)
 	t.Cleanup(edge.Close)
-	if err != nil && filter == nil && checkProcess(needs{major: 6, minor: 10}) != nil {
+	if err != nil && filter == nil && CheckTimedWrites() != nil {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp/frame"
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 )
 
 func TestFastPathCarriesPacketsWholeAndInOrder(t *testing.T) {
@@ -389,7 +390,7 @@ func TestDeviceThatIsMadeAnewIsTakenUpAgain(t *testing.T) {
 
 func TestKilledRelayLeavesNothingBehind(t *testing.T) {
 	quiet := slog.New(slog.DiscardHandler)
-	if os.Getenv(insideVariable) == "victim" {
+	if apart.Role() == "victim" {
 		// It has just the documented capabilities, with which the verifier is stricter than with root's.
 		runtime.LockOSThread()
 		const low, high = 1<<unix.CAP_NET_ADMIN | 1<<unix.CAP_NET_RAW, 1 << (unix.CAP_BPF - 32)
@@ -401,7 +402,7 @@ func TestKilledRelayLeavesNothingBehind(t *testing.T) {
 		return
 	}
 	isolated(t, func(n *network) {
-		victim := again(t, "victim")
+		victim := apart.Again(t, "victim")
 		_, _ = victim.StdinPipe()
 		output, _ := victim.StdoutPipe()
 		n.must(victim.Start())

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp/deadline"
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 )
 
 func (n *network) filter(conns ...*Conn) *Filter {
@@ -265,7 +266,7 @@ func TestFilterIsNotInForceUntilAFullDeviceHasRoom(t *testing.T) {
 }
 
 func TestKilledRelayLeavesNoFilter(t *testing.T) {
-	if os.Getenv(insideVariable) == "victim" {
+	if apart.Role() == "victim" {
 		// It has just the documented capabilities, with which the verifier is stricter than with root's.
 		runtime.LockOSThread()
 		const low, high = 1 << unix.CAP_NET_ADMIN, 1 << (unix.CAP_BPF - 32)
@@ -278,7 +279,7 @@ func TestKilledRelayLeavesNoFilter(t *testing.T) {
 	}
 	isolated(t, func(n *network) {
 		n.filter(listen(t, "::"))
-		victim := again(t, "victim")
+		victim := apart.Again(t, "victim")
 		_, _ = victim.StdinPipe()
 		output, _ := victim.StdoutPipe()
 		n.must(victim.Start())

@@ -9,41 +9,23 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 )
-
-const insideVariable = "BRIGHTRELAY_TEST_INSIDE"
-
-// again is this test in a process of its own, which finds role in insideVariable.
-func again(t *testing.T, role string) *exec.Cmd {
-	command := exec.Command("/proc/self/exe", "-test.v", "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-	command.Env = append(os.Environ(), insideVariable+"="+role, "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin", "GORACE=atexit_sleep_ms=0")
-	return command
-}
 
 // isolated runs a test in a process with a network of its own, so that no program can reach a device of the host.
 func isolated(t *testing.T, test func(*network)) {
-	if os.Getenv(insideVariable) != "" {
+	if apart.Role() != "" {
 		test(newNetwork(t))
 		return
 	}
 	t.Parallel()
-	command := again(t, "test")
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	output, err := command.CombinedOutput()
-	switch {
-	case command.ProcessState == nil:
-		t.Skip("the kernel refuses a network namespace:", err)
-	case err != nil:
-		t.Fatalf("%v\n%s", err, output)
-	case strings.Contains(string(output), "--- SKIP"):
-		t.Skipf("%s", output)
-	}
+	apart.InOwnNetwork(t)
 }
 
 // The relay's end of a network is the device "near". The clients are behind a gateway, which is the device "far" in another namespace.

@@ -42,6 +42,9 @@ type aioResult struct {
 
 const aioRead, aioWrite = 0, 1
 
+// CheckTimedWrites says why this kernel is too old for them, if it is.
+func CheckTimedWrites() error { return checkProcess(needs{major: 6, minor: 10}) }
+
 func newTimedWriter() (*timedWriter, error) {
 	timer, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err != nil {
@@ -55,7 +58,7 @@ func newTimedWriter() (*timedWriter, error) {
 	}
 	if results := w.submit(timer, []byte{0}); results[aioRead] != -int64(unix.EAGAIN) {
 		w.close()
-		return nil, errors.New("timed writes need Linux 6.10 or later")
+		return nil, errors.Join(errors.New("io_submit cannot time a write"), CheckTimedWrites())
 	}
 	return w, nil
 }

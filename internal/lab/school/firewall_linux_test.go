@@ -10,15 +10,16 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
 // behindFirewall starts a node of whose clients only STUN passes by UDP. Outside a network of its own, it runs the test there and returns nil.
 func behindFirewall(t *testing.T, flags ...string) *harness.Cluster {
-	if os.Getenv(insideVariable) == "" {
+	if apart.Role() == "" {
 		t.Parallel()
-		runIsolated(t)
+		t.Log(apart.InOwnNetwork(t))
 		return nil
 	}
 	if _, err := exec.LookPath("nft"); err != nil && os.Getenv("CI") == "" {

@@ -6,19 +6,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
-	"os"
 	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
@@ -34,7 +33,6 @@ const (
 	lateAfter                = 400 * time.Millisecond
 
 	framesPerSecond, audioPerSecond = 25, 50
-	insideVariable                  = "BRIGHTRELAY_TEST_INSIDE"
 	unexcused                       = "faults with no stall excused: "
 )
 
@@ -56,11 +54,12 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 		"shallow": {buffer: 15 * time.Millisecond, mostDropped: 0.2, leastTimely: 0.95},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if os.Getenv(insideVariable) == "" {
+			if apart.Role() == "" {
 				if runtime.NumCPU() >= 4 { // each link's people and relay take most of a core
 					t.Parallel()
 				}
-				output := runIsolated(t)
+				output := apart.InOwnNetwork(t)
+				t.Log(output)
 				t.Run("with no stall excused", func(t *testing.T) {
 					knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
 						if !strings.Contains(output, unexcused+"[]") {
@@ -141,20 +140,6 @@ func (full link) judge(t *testing.T, lessons []*lesson, samples []sample, elapse
 		faults = append(faults, "the link is not used")
 	}
 	return faults
-}
-
-func runIsolated(t *testing.T) string {
-	command := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-	command.Env = append(os.Environ(), insideVariable+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	output, err := command.CombinedOutput()
-	if command.ProcessState == nil {
-		t.Skip("the kernel refuses a network namespace:", err)
-	}
-	if t.Logf("%s", output); err != nil {
-		t.Fail()
-	}
-	return string(output)
 }
 
 func run(t *testing.T, line string) []byte {

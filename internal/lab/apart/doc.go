@@ -1,0 +1,2 @@
+// Package apart runs a test again in a process of its own, on Linux.
+package apart
