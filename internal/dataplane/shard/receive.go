@@ -250,7 +250,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		if s.leg != nil {
 			s.peer.SetBackdating(p.Arrival - entered.At)
 		}
-		s.peer.ReceiveHeldRTP(entered.At, media.Held{Itself: entered.Held, Others: entered.OthersHeld}, packet)
+		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
 		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -26,11 +27,8 @@ func NewHub() *Hub { return &Hub{key: rand.Uint64()} }
 // Arrival says when a client's packet reached the node.
 type Arrival struct {
 	// At is when TCP could deliver it.
-	At time.Duration
-	// Held is the longest that it may have waited in the kernel before that, behind a lost segment.
-	Held time.Duration
-	// OthersHeld is the longest that the client's other packets may have waited by then, on the other connections of a bond.
-	OthersHeld time.Duration
+	At   time.Duration
+	Held media.Held // before that
 }
 
 // StampArrival appends a packet's Arrival.
@@ -38,7 +36,7 @@ func (h *Hub) StampArrival(packet []byte, arrival Arrival) []byte {
 	if h == nil {
 		return packet
 	}
-	for _, field := range [...]time.Duration{arrival.At, arrival.Held, arrival.OthersHeld} {
+	for _, field := range [...]time.Duration{arrival.At, arrival.Held.Itself, arrival.Held.Others} {
 		packet = order.AppendUint64(packet, uint64(field))
 	}
 	return order.AppendUint64(packet, h.key)
@@ -50,7 +48,8 @@ func (h *Hub) Arrival(stamped []byte) (packet []byte, arrival Arrival, ok bool) 
 	if stamp == nil {
 		return packet, arrival, false
 	}
-	return packet, Arrival{At: time.Duration(order.Uint64(stamp)), Held: time.Duration(order.Uint64(stamp[8:])), OthersHeld: time.Duration(order.Uint64(stamp[16:]))}, true
+	held := media.Held{Itself: time.Duration(order.Uint64(stamp[8:])), Others: time.Duration(order.Uint64(stamp[16:]))}
+	return packet, Arrival{At: time.Duration(order.Uint64(stamp)), Held: held}, true
 }
 
 var order = binary.LittleEndian

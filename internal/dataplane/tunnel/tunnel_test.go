@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+
+	"github.com/brightbay/brightrelay/internal/media"
 )
 
 func TestOnlyTheNodesOwnStampIsRead(t *testing.T) {
-	hub, arrival := NewHub(), Arrival{At: time.Hour, Held: time.Second}
+	hub, arrival := NewHub(), Arrival{At: time.Hour, Held: media.Held{Itself: time.Second, Others: time.Minute}}
 	if packet, at, ok := hub.Arrival(hub.StampArrival([]byte("media"), arrival)); string(packet) != "media" || at != arrival || !ok {
 		t.Errorf("got %q at %v", packet, at)
 	}

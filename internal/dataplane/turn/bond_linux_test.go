@@ -196,7 +196,7 @@ func TestAPacketOnABondSaysHowLongTheOtherConnectionsHaveHeldTheirs(t *testing.T
 		packet := make([]byte, udp.MaxDatagram)
 		n, _, _ := shard.ReadFrom(packet)
 		_, arrival, _ := hub.Arrival(packet[:n])
-		return arrival.At - arrival.OthersHeld
+		return arrival.At - arrival.Held.Others
 	}
 	must(client.Write([]byte("held")))
 	stalled.awaitBytes()

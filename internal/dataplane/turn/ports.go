@@ -175,7 +175,7 @@ func (r *relaySocket) forward(packet []byte, to net.Addr, othersHeldSince time.D
 	for _, port := range r.ports {
 		if client := r.client.Load(); client != nil && port.Advertised == addrPort(to) {
 			arrival := client.arrival
-			arrival.OthersHeld = max(0, arrival.At-othersHeldSince)
+			arrival.Held.Others = max(0, arrival.At-othersHeldSince)
 			_, err := r.PacketConn.WriteTo(r.all.tunnels.StampArrival(slices.Clip(packet), arrival), net.UDPAddrFromAddrPort(port.Local))
 			return len(packet), err
 		}

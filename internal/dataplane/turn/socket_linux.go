@@ -73,7 +73,7 @@ func (c *connection) readDated(b []byte) (int, error) {
 	if n < len(b) {
 		c.emptyAt = began
 	}
-	c.arrival.Held = max(0, c.arrival.At-c.order.earliest(began, c.outOfOrder(), c.holdsNothing))
+	c.arrival.Held.Itself = max(0, c.arrival.At-c.order.earliest(began, c.outOfOrder(), c.holdsNothing))
 	if !c.order.broken {
 		c.readInOrder.Store(c.order.segments)
 	}
