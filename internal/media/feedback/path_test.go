@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 type nobody struct{}
@@ -108,5 +109,16 @@ func TestASilenceOnTCPIsNoOutage(t *testing.T) {
 		if p.WatchSilence(now+time.Second, true); p.Outage() == ordered || p.Dark() == ordered {
 			t.Errorf("ordered is %v, outage %v and dark %v", ordered, p.Outage(), p.Dark())
 		}
+	}
+}
+
+func TestOnlyALongSilenceTakesTheGainOffALossyLinksRepair(t *testing.T) {
+	paceOf := func(s silence) unit.Rate {
+		s.usualLoss = 0.15
+		return (&Path{silence: s}).GentlePace(1000 * unit.Kbps)
+	}
+	brief := paceOf(silence{overdue: 100 * ms})
+	if long, after := paceOf(silence{overdue: 300 * ms}), paceOf(silence{longest: 300 * ms}); long >= brief || after != long {
+		t.Errorf("the pace is %v in a brief silence, %v in a long one, and %v after that", brief, long, after)
 	}
 }

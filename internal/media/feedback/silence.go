@@ -24,8 +24,8 @@ const (
 	// the relay goes on without reports.
 	mutedAfter = time.Second
 
-	// gentleGain is the pace in a silence and after an outage, over the media. The link's usual
-	// repair comes on top, with no gain: it has no backlog. If all who shared the outage sent any faster, together they would swamp the link.
+	// gentleGain is the pace in a silence and after an outage, over the media. The link's usual repair comes on top, and has
+	// the gain too only while the silence is brief. If all who shared the outage sent any faster, together they would swamp the link.
 	gentleGain = 1.18
 	// Each loss takes leastCopies, and copiesPerLoss times the loss more.
 	leastCopies, copiesPerLoss = 1.25, 15
@@ -82,8 +82,12 @@ func (p *Path) Gentle() bool {
 
 // GentlePace is a little more than the link usually carries for this media.
 func (p *Path) GentlePace(demand unit.Rate) unit.Rate {
-	loss := p.silence.usualLoss
-	return demand.Times(gentleGain + loss*(leastCopies+copiesPerLoss*loss))
+	s := &p.silence
+	repair := s.usualLoss * (leastCopies + copiesPerLoss*s.usualLoss)
+	if max(s.longest, s.overdue) < briefOutage {
+		return demand.Times(gentleGain * (1 + repair))
+	}
+	return demand.Times(gentleGain + repair)
 }
 
 // WatchSilence brings the silence up to date, and reports whether an outage has begun.
