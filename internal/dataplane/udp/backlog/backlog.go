@@ -6,6 +6,8 @@ package backlog
 
 import (
 	"errors"
+	"maps"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,8 @@ const (
 	rateShare = 0.8
 	// never is the wait in a queue that has not been seen to move.
 	never = time.Hour
+	// These stand in for a device's index.
+	everyDevice, noDevice = 0, math.MaxUint32
 )
 
 // Watch reads the queues when it is asked. Any goroutine may use it.
@@ -47,7 +51,7 @@ type Watch struct {
 
 // reading is not changed once it is published.
 type reading struct {
-	at time.Duration
+	at time.Duration // when every device was last read
 	devices
 	queues map[uint32]queue // by device index
 }
@@ -88,7 +92,7 @@ func Open(now func() time.Duration) (*Watch, error) {
 	}
 	w := &Watch{now: now, kernel: k}
 	w.latest.Store(&reading{})
-	if err := errors.Join(w.list(), w.read()); err != nil {
+	if err := errors.Join(w.list(), w.read(everyDevice)); err != nil {
 		k.close()
 		return nil, err
 	}
@@ -101,24 +105,22 @@ func (w *Watch) Wait(from netip.Addr, ahead int) time.Duration {
 	if from.IsLoopback() {
 		return 0
 	}
-	r := w.latest.Load()
-	age := w.now() - r.at
-	wait, queued := r.wait(from, ahead, age)
-	if age > noQueueFor || queued && age > freshFor {
-		r = w.refresh()
-		wait, _ = r.wait(from, ahead, w.now()-r.at)
+	wait, stale := w.latest.Load().wait(from, ahead, w.now())
+	if stale != noDevice {
+		r := w.refresh(stale)
+		wait, _ = r.wait(from, ahead, w.now())
 	}
 	return wait
 }
 
 // refresh starts a reading, and returns it if it comes soon enough. Otherwise it returns the last.
-func (w *Watch) refresh() *reading {
+func (w *Watch) refresh(device uint32) *reading {
 	w.mu.Lock()
 	if w.pending == nil && !w.closed {
 		pending := make(chan struct{})
 		w.pending = pending
 		w.reader.Go(func() {
-			_ = w.read() // after a failure the last reading ages, which lengthens every wait
+			_ = w.read(device) // after a failure the last reading ages, which lengthens every wait
 			close(pending)
 			if w.now()-w.devices.listedAt > listEvery {
 				_ = w.list() // the last list serves until one succeeds
@@ -148,12 +150,18 @@ func (w *Watch) list() error {
 	return err
 }
 
-func (w *Watch) read() (err error) {
-	last, r := w.latest.Load(), &reading{at: w.now(), devices: w.devices}
-	if r.queues, err = w.kernel.queues(r.at); err != nil {
+func (w *Watch) read(device uint32) error {
+	last, now := w.latest.Load(), w.now()
+	queues, err := w.kernel.queues(now, device)
+	if err != nil {
 		return err
 	}
-	for device, q := range r.queues {
+	r := &reading{at: now, devices: w.devices, queues: queues}
+	if device != everyDevice {
+		r.at, r.queues = last.at, maps.Clone(last.queues)
+		delete(r.queues, device)
+	}
+	for device, q := range queues {
 		r.queues[device] = q.after(last.queues[device])
 	}
 	w.latest.Store(r)
@@ -189,16 +197,28 @@ func (q queue) drainTime(ahead int) time.Duration {
 }
 
 // wait goes by the device that has the address. One with no queue, such as a bond, a VLAN or a tunnel, may send by any card.
-func (r *reading) wait(from netip.Addr, ahead int, age time.Duration) (wait time.Duration, queued bool) {
-	if q, ok := r.queues[r.holders[from]]; ok {
-		return q.wait(ahead, age), true
+// It also says what must be read again.
+func (r *reading) wait(from netip.Addr, ahead int, now time.Duration) (wait time.Duration, stale uint32) {
+	ways := r.cards
+	if _, ok := r.queues[r.holders[from]]; ok {
+		ways = []uint32{r.holders[from]}
 	}
-	for _, card := range r.cards {
-		if q, ok := r.queues[card]; ok {
-			wait, queued = max(wait, q.wait(ahead, age)), true
+	if stale = noDevice; now-r.at > noQueueFor {
+		stale = everyDevice
+	}
+	for _, device := range ways {
+		q, ok := r.queues[device]
+		if !ok {
+			continue
+		}
+		age := now - q.latest.at
+		if wait = max(wait, q.wait(ahead, age)); age > freshFor && stale == noDevice {
+			stale = device
+		} else if age > freshFor {
+			stale = everyDevice
 		}
 	}
-	return wait, queued
+	return wait, stale
 }
 
 // Close ends the readings.

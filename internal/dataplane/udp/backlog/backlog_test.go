@@ -43,3 +43,17 @@ func TestOnlyQueuesOnThePacketsWayCount(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheQueueThatIsStaleIsReadAgain(t *testing.T) {
+	own, bonded := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	r := reading{devices: devices{holders: map[netip.Addr]uint32{own: 1, bonded: 3}, cards: []uint32{1, 2}}, queues: map[uint32]queue{1: {latest: mark{at: 10 * ms}}, 2: {}}}
+	for _, c := range []struct {
+		from netip.Addr
+		now  time.Duration
+		want uint32
+	}{{own, 10 * ms, noDevice}, {bonded, 10 * ms, 2}, {own, 20 * ms, 1}, {bonded, 20 * ms, everyDevice}, {own, time.Second, everyDevice}} {
+		if _, stale := r.wait(c.from, 0, c.now); stale != c.want {
+			t.Errorf("from %v at %v: device %d, want %d", c.from, c.now, stale, c.want)
+		}
+	}
+}

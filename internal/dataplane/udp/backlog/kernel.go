@@ -16,6 +16,9 @@ import (
 // listEvery is how often the devices and their addresses are listed again.
 const listEvery = time.Second
 
+// longestReply is the most that the kernel puts in one datagram of a list.
+const longestReply = 32 << 10
+
 const (
 	// The kernel's struct tcmsg, and the parent of a device's whole queue.
 	deviceAt, handleAt, parentAt, headerSize = 4, 8, 12, 20
@@ -41,7 +44,7 @@ func dial() (k *kernel, err error) {
 	if k.lists, err = rtnetlink.Dial(nil); err != nil {
 		return nil, err
 	}
-	if k.qdiscs, err = netlink.Dial(unix.NETLINK_ROUTE, nil); err != nil {
+	if k.qdiscs, err = netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{MessageBufferSize: longestReply}); err != nil {
 		_ = k.lists.Close()
 		return nil, err
 	}
@@ -73,16 +76,20 @@ func (k *kernel) devices(now time.Duration) (devices, error) {
 	return d, errors.Join(linksErr, addressesErr)
 }
 
-func (k *kernel) queues(now time.Duration) (map[uint32]queue, error) {
+// queues reads one device, or everyDevice. It asks for a list either way, since Linux tells every listener
+// on the machine its answer about one queue. An older kernel lists all devices regardless.
+func (k *kernel) queues(now time.Duration, device uint32) (map[uint32]queue, error) {
+	order, request := binary.NativeEndian, make([]byte, headerSize)
+	order.PutUint32(request[deviceAt:], device)
 	replies, err := k.qdiscs.Execute(netlink.Message{
-		Header: netlink.Header{Type: unix.RTM_GETQDISC, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, headerSize),
+		Header: netlink.Header{Type: unix.RTM_GETQDISC, Flags: netlink.Request | netlink.Dump}, Data: request,
 	})
 	if err != nil {
 		return nil, err
 	}
-	order, queues := binary.NativeEndian, map[uint32]queue{}
+	queues := map[uint32]queue{}
 	for _, reply := range replies {
-		if len(reply.Data) < headerSize || order.Uint32(reply.Data[parentAt:]) != root {
+		if len(reply.Data) < headerSize || order.Uint32(reply.Data[parentAt:]) != root || device != everyDevice && order.Uint32(reply.Data[deviceAt:]) != device {
 			continue
 		}
 		attributes, err := netlink.UnmarshalAttributes(reply.Data[headerSize:])
