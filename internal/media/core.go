@@ -67,6 +67,7 @@ type Core struct {
 	overflowedAt               time.Duration
 	thrifty, filling, rationed bool
 	readUntil                  time.Duration
+	sendMargin                 time.Duration
 	dayLead                    time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
@@ -114,6 +115,9 @@ func (c *Core) spaced(usual time.Duration) time.Duration {
 	}
 	return usual
 }
+
+// SetSendMargin says how long before its expiry the sender now drops a resend, so that the last copies are planned earlier.
+func (c *Core) SetSendMargin(margin time.Duration) { c.sendMargin = margin }
 
 // SetThrifty stops insurance, for a relay that is short of CPU. Packets that are known to be lost are still resent.
 func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }

@@ -84,6 +84,7 @@ func (d *downlink) allocate(now time.Duration) {
 	}
 	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
+	d.repair.SendMargin = d.core.sendMargin
 	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed
 }
 

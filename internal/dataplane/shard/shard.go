@@ -192,6 +192,7 @@ func (s *shard) step() {
 
 func (s *shard) tick() {
 	s.countTick(udp.Now())
+	s.core.SetSendMargin(s.outbox.Margin())
 	earlier, rested := s.conn.Loan(), false
 	s.receive()
 	for i := -warmAhead; i < 0; i++ {

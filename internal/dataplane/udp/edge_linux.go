@@ -84,12 +84,14 @@ func (e *Edge) Close() {
 }
 
 // allowForQueue brings each resend's expiry forward by its wait in the device's queue.
-func (c *Conn) allowForQueue(packets []outgoing) {
+func (c *Conn) allowForQueue(o *Outbox, packets []outgoing) {
 	ahead := 0
 	for i := range packets {
 		p := &packets[i]
 		if p.expires != 0 {
-			p.expires = max(1, p.expires-c.edge.QueueWait(c.source(p.local), ahead))
+			wait := c.edge.QueueWait(c.source(p.local), ahead)
+			p.expires = max(1, p.expires-wait)
+			o.noteQueued(wait)
 		}
 		ahead += p.size
 	}

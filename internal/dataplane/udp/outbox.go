@@ -44,6 +44,7 @@ type Outbox struct {
 	now     func() time.Duration
 	system  outboxSystem
 
+	queued    time.Duration // the mean that resends have lately allowed for a device's queue
 	slowCall  time.Duration // the longest of slowCalls that still counts
 	slowCalls [slowCallLasts/time.Second + 1]struct{ second, took time.Duration }
 }
@@ -105,6 +106,15 @@ func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }
 // tooLate reports whether something that expires then must not be sent now.
 func (o *Outbox) tooLate(expires, now time.Duration) bool {
 	return expires != 0 && now+ExpiryMargin+o.slowCall > expires
+}
+
+// Margin is how much sooner than ExpiryMargin resends are being dropped, for a busy machine or a device's queue.
+func (o *Outbox) Margin() time.Duration { return o.slowCall + o.queued }
+
+// noteQueued takes what a resend has allowed for the queue.
+func (o *Outbox) noteQueued(wait time.Duration) {
+	const memory = 32 // resends
+	o.queued += (min(wait, maxSlowCall) - o.queued) / memory
 }
 
 // drop counts a packet that is not sent.

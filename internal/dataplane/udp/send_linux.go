@@ -40,7 +40,7 @@ func (c *Conn) Send(o *Outbox) {
 	for waiting := o.packets; len(waiting) > 0; {
 		call := waiting
 		if queueUnread && waiting[0].isResend() {
-			c.allowForQueue(waiting)
+			c.allowForQueue(o, waiting)
 			queueUnread = false
 		}
 		switch {

@@ -117,7 +117,7 @@ func (t *Track) quietFrom(now time.Duration, seq int64) bool {
 	if until == unit.Never {
 		return true
 	}
-	if now >= until || now > t.link.PlayDeadline(oldest.born()) {
+	if now >= until || now > t.link.insuredUntil(oldest.born()) {
 		return false
 	}
 	t.lookAgain(until, seq)
@@ -127,7 +127,7 @@ func (t *Track) quietFrom(now time.Duration, seq int64) bool {
 // insurance returns when a packet that may have arrived is due again, and its rank then.
 func (t *Track) insurance(now time.Duration, seq int64, record *delivery) (due, rank time.Duration) {
 	born := t.born(seq)
-	deadline := t.link.PlayDeadline(born)
+	deadline := t.link.insuredUntil(born)
 	if now > deadline {
 		return unit.Never, 0
 	}

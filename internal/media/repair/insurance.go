@@ -150,7 +150,7 @@ func (t *Track) insure(now time.Duration, seq int64, record *delivery) (due time
 		return until, 0
 	}
 	l, video, born := t.link, t.stream.Video, t.born(seq)
-	deadline, accepted := l.PlayDeadline(born), t.accepted()
+	deadline, accepted := l.insuredUntil(born), t.accepted()
 	if !video {
 		deadline = min(deadline, born+audioDeadline)
 	}

@@ -168,3 +168,16 @@ func TestASmallEncodingIsInsuredFromTheStartOnlyOnAFarLossyLink(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCopyIsPlannedIntoTheSendersMargin(t *testing.T) {
+	const margin = 30 * ms
+	r, deadline := newDoubtfulRig()
+	r.link.SendMargin = margin
+	r.OnSent(deadline-margin-40*ms, r.next)
+	if r.rankAt(deadline-margin-5*ms) == unit.Never {
+		t.Error("the last copy is not due while it could leave")
+	}
+	if r.rankAt(deadline-margin+5*ms) != unit.Never {
+		t.Error("a copy is due that would be dropped")
+	}
+}

@@ -22,6 +22,7 @@ type Conditions struct {
 	Demand       unit.Rate     // of the streams that are not paused
 	PageDemand   unit.Rate     // of their screens, should a page come
 	Waited       time.Duration // in the pacer, by the last new video packet
+	SendMargin   time.Duration // a resend with less time left is dropped on its way out
 	Congested    bool
 	Fallen       bool // the link has just shrunk to under half of its rate
 	CarriesSmall bool // a small encoding is being sent
@@ -70,4 +71,10 @@ func (l *Link) Refusals() uint64 { return l.refusals }
 func (l *Link) PlayDeadline(born time.Duration) time.Duration {
 	const usefulAge = 400 * ms
 	return l.budget.Deadline(born) - max(0, l.budget.MaxAge-usefulAge)
+}
+
+// insuredUntil is the last time for a copy that is only a precaution. One that is planned into the sender's margin would never leave.
+func (l *Link) insuredUntil(born time.Duration) time.Duration {
+	const mostOfAge = 4 // a margin takes at most one part in so many
+	return min(l.PlayDeadline(born), l.budget.Deadline(born)-min(l.SendMargin, l.budget.MaxAge/mostOfAge))
 }
