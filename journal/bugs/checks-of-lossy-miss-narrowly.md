@@ -1,14 +1,31 @@
-# `bench lossy` narrowly misses a bound in some runs
+# `bench lossy` narrowly missed a bound in some runs
 
-**State:** open.
+**State:** fixed for the cause below. The bounds are thin, so a run on a starved machine can still miss one.
 
 **Found by:** the project's own measurements, run by a model.
 
 **How it showed:** two of three runs on 3c7fdafd failed. One had 2.004% of late frames in `mobile15_down`, against 2%, and the other 0.108% in `wifi8_both`, against 0.1%.
-Version 0.5 passed three runs between those, and had failed one of three before. In all, 1.02 to 1.11% of frames were late, against its 1.03 to 1.10%.
+Version 0.5 passed three runs between those, and had failed one of three before.
 
-**Cause:** not traced. [The lower pace after an outage](storm-at-8-percent-loss.md) is the first suspect: in `sim` it made 4.7% of frames late at 15% loss, against 4.5%. So few runs do not rule out chance.
+**Wrong guess:** [the lower pace after an outage](storm-at-8-percent-loss.md). With that one line put back, `sim lossy` gave the figures of 0.5 to the last digit. But the line moves neither of the two rows. These are late frames, %, over eight seeds:
 
-**Fix:** none tried. A link that is only briefly quiet could keep the earlier pace.
+| Pace | `wifi8_both` | `mobile15_down` | `mobile15_both` |
+| --- | --- | --- | --- |
+| 0.5 | 0.031 | 1.75 | 4.55 |
+| The lower one | 0.031 | 1.73 | 4.75 |
+| **The lower one only after 170 ms of silence** | 0.031 | 1.69 | 4.66 |
 
-**Test:** none but `brightrelay bench lossy`. The scenario meets its bounds in `sim`.
+**Cause:** a packet's last copy was planned for 10 ms before its deadline. But after a late wake, the socket drops resends by that much earlier for 2 s, up to 40 ms. [A device's queue](resends-leave-late.md) adds to that margin.
+The media core knew of neither, so one hitch of the machine cost every viewer their last copies. 0.5 has the same fault, and `sim` has no hitches.
+That this caused the two misses is an inference: their counters were not kept. With a fixed margin patched into `sim`, four seeds gave:
+
+| Margin | `wifi8_both` | Planned for | `mobile15_down` | Planned for |
+| --- | --- | --- | --- | --- |
+| 10 ms | 0.050 | 0.051 | 2.14 | 1.94 |
+| 25 ms | 0.100 | 0.038 | 3.49 | 2.23 |
+
+**Fix:** the shard tells the media core its margin, and insurance is planned ahead of it. The socket drops what it dropped before. A brief silence also keeps the earlier pace.
+
+**Cost:** while there is a margin, copies go out earlier, so more of them are needless.
+
+**Test:** `TestNoCopyIsPlannedIntoTheSendersMargin` in `internal/media/repair`, and `TestOnlyALongSilenceTakesTheGainOffALossyLinksRepair` in `internal/media/feedback`.

@@ -42,6 +42,9 @@ One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that l
 A change to the pace after an outage drew the luck of `TestACrowdThatGathersSlowlyDrainsItsQueue` anew, and it failed. It had missed on 2 seeds of 16 before, too.
 The trace showed about 15 of 24 viewers on trial at any time, and 6 at their floors. Each trial failed because of the others. A trial waits for the rest of a crowd only behind a round trip of 400 ms, and this one was 390.
 
+A later look at one hard link shows the cost more sharply: 2 Mbit/s, a buffer of 300 ms, and twelve viewers for 130 s in `sim`. Beside four downloads, pictures stood for 31% of the time against 12% in 0.5, and for 15 s at most against 6.
+Beside six it was 77% against 38%, and 52 s against 7. Beside two, nothing changed. A trial that has just failed could go without the wait, which is untried.
+
 It now waits from 250 ms. These are three draws of 48 crowds and 80 links with downloads. The third was made after the choice.
 
 | Rule | Crowds' late sound, % | Late frames beside downloads, % |

@@ -20,4 +20,4 @@ The last was not chosen, since it adds a constant and also slows the recovery of
 
 **Test:** `TestLossyStudentsDoNotSwampTheirLinkAfterItsOutage` in `internal/lab/edgecases`, on 60 seeds.
 
-**Cost:** at 15% loss a link often goes quiet by chance, and gets that pace. Over ten seeds, 4.7% of its frames were late, against 4.5%.
+**Cost:** at 15% loss a link often goes quiet by chance, and gets that pace. Over ten seeds, 4.7% of its frames were late, against 4.5%. So [a brief silence keeps the earlier pace](checks-of-lossy-miss-narrowly.md).
