@@ -18,14 +18,14 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)
 	mux.HandleFunc("POST "+snapshotPath, m.serveSnapshot)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("/", compressStreams(func(w http.ResponseWriter, r *http.Request) {
 		m.noteCaller(r)
 		if etcd := m.etcd.Load(); etcd != nil {
 			m.streams.serve(etcd.raft, thinReplies(w, r, etcd.behind), r)
 		} else {
 			http.Error(w, "this member is catching up", http.StatusServiceUnavailable)
 		}
-	})
+	}))
 	return m.signed(mux)
 }
 
