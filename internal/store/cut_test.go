@@ -13,22 +13,25 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-// refusing fails a write that holds a header. Raft's messages may come on a connection that a probe has opened.
+// refusing fails a write that holds one of some headers. Raft's messages may come on a connection that a probe has opened.
 type refusing struct {
-	to     io.Writer
-	header []byte
+	to      io.Writer
+	headers [][]byte
 }
 
 func (r refusing) Write(data []byte) (int, error) {
-	if bytes.Contains(data, r.header) {
+	if slices.ContainsFunc(r.headers, func(header []byte) bool { return bytes.Contains(data, header) }) {
 		return 0, io.ErrClosedPipe
 	}
 	return r.to.Write(data)
 }
 
-// deafTo returns an address that leads to a member, for all but the raft messages of one other.
-func deafTo(t *testing.T, c *storetest.Cluster, home string, other int) string {
-	sender := []byte("X-Peerurls: https://" + c.Members[fmt.Sprint("n", other)] + "\r\n")
+// deafTo returns an address that leads to a member, for all but the raft messages of some others.
+func deafTo(t *testing.T, c *storetest.Cluster, home string, others ...int) string {
+	var senders [][]byte
+	for _, other := range others {
+		senders = append(senders, []byte("X-Peerurls: https://"+c.Members[fmt.Sprint("n", other)]+"\r\n"))
+	}
 	security := c.Keys.ServerTLS()
 	security.NextProtos = []string{"h2", "http/1.1"}
 	carry := func(near *tls.Conn) {
@@ -41,7 +44,7 @@ func deafTo(t *testing.T, c *storetest.Cluster, home string, other int) string {
 			onward.NextProtos = []string{protocol}
 		}
 		if far, err := tls.Dial("tcp", home, onward); err == nil {
-			go func() { _, _ = io.Copy(refusing{far, sender}, near); far.Close() }()
+			go func() { _, _ = io.Copy(refusing{far, senders}, near); far.Close() }()
 			_, _ = io.Copy(near, far)
 		}
 	}
@@ -92,5 +95,26 @@ func TestAMemberStartsBetweenTwoThatCannotReachEachOther(t *testing.T) {
 			}
 			put(t, cluster.Stores[a], "later", "", "")
 		})
+	}
+}
+
+// It is not parallel, since five members and their failing calls are busy.
+func TestAMemberStartsBesideThreeOfFiveThatCannotReachEachOther(t *testing.T) {
+	cluster, routes := routedClusterOf(t, 5)
+	const restarted, absent, a, b, c = 0, 1, 2, 3, 4
+	saved := put(t, cluster.Stores[a], "saved", "", "")
+	stop(cluster, restarted, absent)
+	must(t, os.RemoveAll(cluster.Dir(restarted)))
+	for _, i := range []int{a, b, c} {
+		routes[i].divert(deafTo(t, cluster, routes[i].home, a, b, c))
+	}
+	eventually(t, "no leader", func() bool {
+		return !slices.ContainsFunc(cluster.Stores[a:], func(s *store.Store) bool { return s.Stats().HasLeader })
+	})
+
+	cluster.Start(restarted)
+	storetest.AwaitReady(t, cluster.Stores[restarted])
+	if got := get(t, cluster.Stores[restarted], "saved"); got.Revision != saved.Revision {
+		t.Errorf("got %+v, want %+v", got, saved)
 	}
 }

@@ -32,8 +32,10 @@ func (r *route) divert(to string) {
 }
 
 // routedCluster has each member behind a route.
-func routedCluster(t *testing.T) (c *storetest.Cluster, routes []*route) {
-	c = storetest.NewClusterBehind(t, 3, func(address string) string {
+func routedCluster(t *testing.T) (*storetest.Cluster, []*route) { return routedClusterOf(t, 3) }
+
+func routedClusterOf(t *testing.T, size int) (c *storetest.Cluster, routes []*route) {
+	c = storetest.NewClusterBehind(t, size, func(address string) string {
 		r, listener := &route{home: address}, listen(t)
 		r.to.Store(&address)
 		routes = append(routes, r)

@@ -47,7 +47,7 @@ func TestOneMemberFoundsTheStoreWhicheverDisksTakeWrites(t *testing.T) {
 	}
 }
 
-func TestAQuorumThatElectsNobodyIsPassedOverOnlyIfEveryMemberAnswers(t *testing.T) {
+func TestDisksAreComparedWithNoFenceOnlyIfEveryMemberAnswers(t *testing.T) {
 	running := func(last disk.Position, term uint64) status {
 		return status{Running: true, State: disk.State{Store: current, Last: last, Term: term}}
 	}

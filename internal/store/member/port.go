@@ -17,6 +17,7 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)
+	mux.HandleFunc("POST "+termPath+"{term}", m.serveTerm)
 	mux.HandleFunc("POST "+snapshotPath, m.serveSnapshot)
 	mux.HandleFunc("/", compressStreams(func(w http.ResponseWriter, r *http.Request) {
 		m.noteCaller(r)

@@ -53,6 +53,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 	logged := time.Now()
 	var failedDonor, misfitDonor string
 	var electingSince time.Time
+	var fenced fence
 	for ctx.Err() == nil {
 		answers, absences := m.survey(ctx, failedDonor)
 		if errors.Is(absences, disk.ErrNotChecked) || errors.Is(absences, errMisconfigured) {
@@ -65,7 +66,7 @@ func (m *server) recoverAndStart(ctx context.Context) error {
 		case electingSince.IsZero():
 			electingSince = time.Now()
 		case time.Since(electingSince) > electionPatience:
-			d, err = decideByDisks(m.config.Name, m.names(), answers) // they may reach each other only through this one
+			d, err = m.passOver(ctx, &fenced, answers)
 		}
 		// A founder says so first, and then asks all again. Of two that do, at least one hears of the other.
 		if m.declareFounding(ctx, err == nil && d.donor == "") {
