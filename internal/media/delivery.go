@@ -1,5 +1,7 @@
 package media
 
+import "time"
+
 // Delivery counts a peer's packets so far: those that its reports have covered or skipped, and those of them that are known to have arrived.
 type Delivery struct{ Reported, Confirmed int }
 
@@ -14,4 +16,10 @@ func (p *Peer) Queued() bool {
 	const longQueue, longestPath = 100 * ms, 400 * ms
 	last, least := p.down.path.RoundTrips()
 	return last-min(least, longestPath) > longQueue
+}
+
+// Losing reports whether the peer has lately missed a packet. That spans enough of even thin media to show a loss of a few percent.
+func (p *Peer) Losing(now time.Duration) bool {
+	const lately = 2 * time.Second
+	return p.down.path.LostAt != 0 && now-p.down.path.LostAt < lately
 }

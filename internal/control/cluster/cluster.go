@@ -162,7 +162,7 @@ func (c *Cluster) Run(parent context.Context) error {
 	if received(ctx, registryKnown) {
 		tasks.Go(func() { c.followRooms(ctx, sync.OnceFunc(func() { close(roomsKnown) })) })
 		tasks.Go(func() { every(ctx, detect.TickEvery, c.tick) })
-		tasks.Go(func() { every(ctx, detect.PingEvery, c.probeStore) })
+		tasks.Go(func() { keepProbing(ctx, c.storeIsFar, c.probeStore) })
 		tasks.Go(func() { every(ctx, checkRegistryEvery, c.checkRegistry) })
 	}
 	if received(ctx, roomsKnown) && c.settleClock(ctx) {

@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (
@@ -25,7 +27,7 @@ func (c *Cluster) health() plan.Health {
 	}
 	_, h.People = c.config.Hub.Sessions()
 	h.MaxConnections, h.StandbyFull = c.config.Hub.MaxConnections(), c.config.Hub.StandbyFull()
-	h.Congested = c.config.Hub.Congested()
+	h.Congested, h.Spared = c.config.Hub.Congested(), c.config.Hub.Spared()
 	h.Delivers = c.config.ReachesReceiver != nil && c.config.ReachesReceiver()
 	return h
 }
@@ -34,6 +36,24 @@ func (c *Cluster) health() plan.Health {
 func (c *Cluster) ReadWithin() (prompt time.Duration) {
 	c.with(func(p *plan.Planner, _ time.Duration) { prompt, _ = p.ProbeWithin() })
 	return prompt
+}
+
+// keepProbing makes one probe at a time, since a slow store needs no more calls. Only one that is far gets the next before it has answered.
+func keepProbing(ctx context.Context, isFar func() bool, probe func(context.Context)) {
+	var overlapping sync.WaitGroup
+	defer overlapping.Wait()
+	every(ctx, detect.PingEvery, func(ctx context.Context) {
+		if !isFar() {
+			probe(ctx)
+			return
+		}
+		overlapping.Go(func() { probe(ctx) })
+		wait.Sleep(ctx, probeStoreEvery)
+	})
+}
+
+func (c *Cluster) storeIsFar() bool {
+	return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.StoreIsFar() })
 }
 
 // probeStore notes when a quorum of the store last answered.

@@ -94,6 +94,7 @@ type Hub struct {
 	signalled   moment
 	congestion  reach.Congestion // belongs to Unheard
 	congested   atomic.Bool
+	spared      atomic.Bool
 
 	// mu is never held while a runner's lock is taken.
 	mu       sync.Mutex

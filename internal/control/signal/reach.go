@@ -70,12 +70,16 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 		}
 	}
 	h.congestion.AddHeartbeats(heartbeats)
+	h.spared.Store(h.congestion.Spared())
 	h.congested.Store(h.congestion.EndTurn(now))
 	return unheard, lossy
 }
 
 // Congested reports whether the relay's network was full at the last call of Unheard.
 func (h *Hub) Congested() bool { return h.congested.Load() }
+
+// Spared reports whether most clients were getting every packet then.
+func (h *Hub) Spared() bool { return h.spared.Load() }
 
 // warmAfter prepares the cache for the peers that follow the first. Each is cold, and a relay has thousands.
 func warmAfter(peers []*peer) {

@@ -34,6 +34,8 @@ type Contact struct {
 	Tunnelled bool
 	// Queued says that the client's last report came far later than its path's round trip explains.
 	Queued bool
+	// Losing says that it has reported a lost packet in the last 2 s.
+	Losing bool
 }
 
 // Contact describes the session's path, and says whether it has carried media.
@@ -43,7 +45,7 @@ func (s *Session) Contact() (Contact, bool) {
 	return Contact{
 		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
 		Replies: s.replies.Load(), RoundTrip: time.Duration(s.roundTripMS.Load()) * time.Millisecond, Tunnelled: s.tunnelled.Load(),
-		Queued: s.queued.Load(),
+		Queued: s.queued.Load(), Losing: s.losing.Load(),
 	}, fedBack != 0
 }
 

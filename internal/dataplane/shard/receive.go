@@ -258,6 +258,9 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 			if queued := s.peer.Queued(); queued != s.queued.Load() {
 				s.queued.Store(queued)
 			}
+			if losing := s.peer.Losing(p.Arrival); losing != s.losing.Load() {
+				s.losing.Store(losing)
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Session struct {
 	replies                        atomic.Uint64 // to probes
 	roundTripMS                    atomic.Uint32
 	ended, tunnelled, provenWide   atomic.Bool
-	hasChannel, queued             atomic.Bool
+	hasChannel, queued, losing     atomic.Bool
 
 	// These belong to the shard's thread. Every packet needs those before srtp.
 	shard     *shard

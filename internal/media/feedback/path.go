@@ -85,6 +85,8 @@ type Path struct {
 	probeEnd   int64         // the first number after the last probe
 	reportedAt time.Duration // zero while the subscriber is taken to send no reports
 	reportGap  time.Duration
+	// LostAt is when a report last missed or skipped a packet, or zero.
+	LostAt time.Duration
 	// The newest round trip and the least, as single samples. The mean starts from a guess, which on a far link is below any real one.
 	lastRTT, leastRTT time.Duration
 	silence           silence

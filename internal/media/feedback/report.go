@@ -43,6 +43,7 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 	p.noteReport(now, report.FeedbackCount(), first)
 	for n := max(p.unreported, p.sends.First()); n < first; n++ {
 		p.Feedback.Add(1, 0)
+		p.LostAt = now
 		s := p.sends.At(n)
 		p.streams[s.Stream].OnReportLost(now, s)
 	}
@@ -88,6 +89,7 @@ func (p *Path) onNews(now time.Duration, s *Send, received bool) {
 		p.Down.Add(0, 1)
 		return
 	}
+	p.LostAt = now
 	if (!p.silence.outage || p.silence.brief()) && !p.Overflows { // A long outage says nothing of the link that comes back.
 		p.Down.Add(1, 0)
 		p.noteMissed(s)

@@ -11,6 +11,12 @@ const (
 	WarnEvery = 500 * time.Millisecond
 )
 
+// StoreIsFar reports whether one sound read may outlast isolatedBy. Probes must then overlap.
+func (p *Planner) StoreIsFar() bool {
+	prompt, _ := p.ProbeWithin()
+	return prompt+probeSlack > isolatedBy
+}
+
 // Isolated reports whether this relay cannot reach the store.
 func (p *Planner) Isolated(now time.Duration) bool {
 	prompt, _ := p.ProbeWithin() // also the time between two answers of a far store, less the slack

@@ -63,7 +63,7 @@ func (p *Planner) noteNetwork(now time.Duration) {
 		n.fullFor, n.chokedFor = 0, 0
 	}
 	loss := p.Peers.RecentLoss(now)
-	if n.overflow.note(now, loss, p.rooms.owned+p.rooms.standbys, p.mayFillNetwork()) && !n.choked(now) {
+	if n.overflow.note(now, loss, p.rooms.owned+p.rooms.standbys, p.mayFillNetwork(), p.health.Spared) && !n.choked(now) {
 		n.congestedAt, n.excusedAt = 0, now
 	}
 	lasts := p.overload.common() && now-max(p.overload.spells[p.self.Name].since, n.excusedAt) >= believedAfter

@@ -31,9 +31,9 @@ const (
 type Health struct {
 	Stall                       time.Duration
 	Starved, Saturated, Lagging bool
-	// Congested says that its network is full.
-	Congested bool
-	Capacity  int // as measured
+	// Congested says that its network is full. Spared says that most of its clients lose no packet.
+	Congested, Spared bool
+	Capacity          int // as measured
 	// Reserve is the part of that which new lessons must leave, even if no neighbour's death could need it.
 	Reserve int
 	// Margin is the part that a neighbour's death must leave, in case the cores slow down too.

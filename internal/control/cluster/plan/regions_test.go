@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -55,12 +54,9 @@ func TestARelayIsNotIsolatedWhileItReadsThroughAFarFollower(t *testing.T) {
 			t.Errorf("at %v, isolated is %v after %v, and %v after %v", roundTrip, early, c.sound, late, c.isolated)
 		}
 	}
-	t.Run("on the far side of the world", func(t *testing.T) {
-		f := apart(350 * ms)
-		knownbug.Expect(t, "far-relays-say-isolated", func(t testing.TB) {
-			if f.Isolated(f.now + 400*ms + 4*350*ms) {
-				t.Error("it is isolated between two answers")
-			}
-		})
-	})
+	for roundTrip := time.Duration(0); roundTrip <= longestRoundTrip; roundTrip += 10 * ms {
+		if f := apart(roundTrip); !f.StoreIsFar() && f.Isolated(f.now+400*ms+4*roundTrip) || f.StoreIsFar() && roundTrip < 250*ms {
+			t.Errorf("at %v, probes overlap: %v", roundTrip, f.StoreIsFar())
+		}
+	}
 }

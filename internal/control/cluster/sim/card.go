@@ -15,7 +15,7 @@ const (
 	// thinReportEvery is how often such media is reported.
 	thinReportEvery = 200 * ms
 	// A card queues for deepestQueue. The rest are as in packages media and shard.
-	deepestQueue, longQueue, replyWithin = 3 * time.Second, 100 * ms, 2 * time.Second
+	deepestQueue, longQueue, replyWithin, losingLately = 3 * time.Second, 100 * ms, 2 * time.Second, 2 * time.Second
 )
 
 // card is a node's way out to its clients.
@@ -28,6 +28,8 @@ type card struct {
 	queue     time.Duration
 	dropShare float64
 	packets   float64 // since the last tick
+	// Until losingUntil, most of its clients have lately missed a packet.
+	losingUntil time.Duration
 }
 
 // peerQueue is how long a packet for another node waits.
@@ -47,5 +49,7 @@ func (c *card) transmit(now, elapsed time.Duration, people int) {
 	takes := time.Duration(offered / c.packetLimit * float64(time.Second))
 	queue := max(0, c.queue+takes-elapsed)
 	c.queue = min(queue, cmp.Or(c.depth, deepestQueue))
-	c.dropShare = float64(queue-c.queue) / float64(max(takes, 1))
+	if c.dropShare = float64(queue-c.queue) / float64(max(takes, 1)); c.dropShare > 0 {
+		c.losingUntil = now + losingLately
+	}
 }

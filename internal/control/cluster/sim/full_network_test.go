@@ -17,8 +17,8 @@ var longQueues = []time.Duration{200 * ms, time.Second}
 // onCards is a scenario. Limit lets every card send a share of what its first lessons need.
 type onCards func(w *world, limit func(share float64))
 
-// play gives each relay 20 pairs, and one queue for all that it sends.
-func (scenario onCards) play(w *world, depth time.Duration) {
+// shareCards gives each relay 20 pairs, and one queue for all that it sends.
+func (w *world) shareCards(depth time.Duration) (limit func(share float64)) {
 	w.fillWithPairs(20)
 	w.promised = false
 	calm := map[*node]int{}
@@ -26,11 +26,15 @@ func (scenario onCards) play(w *world, depth time.Duration) {
 		const heartbeats = 20 // a second, for each peer
 		n.shared, n.depth, calm[n] = true, depth, n.process.people*personPackets+heartbeats*(len(w.nodes)-1)
 	}
-	scenario(w, func(share float64) {
+	return func(share float64) {
 		for n, packets := range calm {
 			n.packetLimit = share * float64(packets)
 		}
-	})
+	}
+}
+
+func (scenario onCards) play(w *world, depth time.Duration) {
+	scenario(w, w.shareCards(depth))
 	if w.expectAllPlaying(); w.mistaken > 0 {
 		w.violate("mistaken", "%d rooms were taken from sound relays as dead", w.mistaken)
 	}
@@ -152,11 +156,22 @@ func TestABurstOfLossRefusesNobody(t *testing.T) {
 	})
 }
 
+func (w *world) twoBursts() { w.burstOfLoss(time.Second); w.burstOfLoss(7 * time.Second) }
+
 func TestASecondBurstOfLossRefusesNobody(t *testing.T) {
+	simulate(t, []size{{5, 3}}, func(w *world) { w.admitsAllDespite(w.twoBursts) })
+}
+
+func TestASecondBurstOfLossThatMeetsTheClientsTooRefusesNobody(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	w := newWorld(1, 5, 3, 600)
-	w.admitsAllDespite(func() { w.burstOfLoss(time.Second); w.burstOfLoss(7 * time.Second) })
+	w.admitsAllDespite(func() {
+		w.twoBursts()
+		for _, n := range w.nodes {
+			n.losingUntil = n.process.now() + 11*time.Second
+		}
+	})
 	knownbug.Expect(t, "burst-of-loss-refuses-lessons", func(t testing.TB) {
 		if len(w.violations) > 0 {
 			t.Error(w.violations[0])
@@ -195,10 +210,8 @@ func crowdAndZoneLoss(w *world, limit func(float64)) {
 		w.after(w.between(0, 20*time.Second), func() { w.newLesson(2, time.Second) })
 	}
 	outage := w.longestOutageIn(22 * time.Second)
-	zone := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.zone != w.store.leader.zone })
-	for _, n := range zone {
-		w.inflict(crash, n)
-	}
+	zone := w.zoneOf(w.store.leader)
+	w.inflictOnAll(crash, zone)
 	outage = max(outage, w.longestOutageIn(resumeWithin))
 	if slices.ContainsFunc(zone, func(n *node) bool { return w.load[n.name] > 0 }) {
 		w.violate("resume", "the lost zone still has lessons: %v", w.load)

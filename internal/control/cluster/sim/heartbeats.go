@@ -17,7 +17,7 @@ const (
 func (p *process) tick() {
 	p.transmit(p.now(), detect.TickEvery, p.people)
 	health := plan.Health{
-		Stall: p.stall(), Starved: p.overloaded() || p.faltering, Congested: p.congested,
+		Stall: p.stall(), Starved: p.overloaded() || p.faltering, Congested: p.congested, Spared: p.spared,
 		Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
 	}
 	if health.Starved {

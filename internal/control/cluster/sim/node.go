@@ -75,6 +75,7 @@ type process struct {
 
 	congestion reach.Congestion
 	congested  bool
+	spared     bool
 }
 
 func (n *node) start() {

@@ -41,6 +41,7 @@ func (p *process) reportUnheard() {
 	}
 	p.valve.Queue = p.planner.OwnQueue(p.now())
 	p.congestion.AddHeartbeats(reach.Heartbeats{Queued: p.planner.HeartbeatsQueue(p.now()), Dropped: p.planner.HeartbeatsDrop(p.now())})
+	p.spared = p.congestion.Spared()
 	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {

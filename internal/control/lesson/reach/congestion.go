@@ -19,6 +19,7 @@ const (
 // Congestion finds that a relay's own network is full, which shows as a queue on most of its clients' paths at once.
 type Congestion struct {
 	clients, reporting, queued int // in this turn
+	lossless                   int // of those that report
 	heartbeats                 Heartbeats
 	until                      time.Time
 }
@@ -29,8 +30,14 @@ func (c *Congestion) Add(contact Contact) {
 		if c.reporting++; contact.Queued {
 			c.queued++
 		}
+		if !contact.Losing {
+			c.lossless++
+		}
 	}
 }
+
+// Spared reports whether most of this turn's clients get every packet. Whatever drops the relay's heartbeats is then not its own network.
+func (c *Congestion) Spared() bool { return 2*c.lossless > c.clients }
 
 // Heartbeats is how a relay's fare on their way to the others.
 type Heartbeats struct{ Queued, Dropped bool }

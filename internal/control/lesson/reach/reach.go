@@ -17,4 +17,6 @@ type Contact struct {
 	Tunnelled bool
 	// Queued says that the client's last report came far later than its path's round trip explains.
 	Queued bool
+	// Losing says that it has reported a lost packet in the last 2 s.
+	Losing bool
 }
