@@ -20,5 +20,8 @@ A member of an earlier release never says that it cannot write, and is not passe
 
 **What failed:** only passing over the first member. Without the second survey, the test's member founds a store beside another.
 
+**Why the rest stays open:** two empty disks beside a read-only directory with no store are also what a cluster shows that has lost two disks, and whose third volume is not mounted.
+No member can tell the two apart. Founding in the second case would deny every acknowledged room while a disk still holds them. Waiting in the first costs a new cluster its start, with a message that names the directory.
+
 **Also fixed:** a model-run outside test of the fix found two more ways (2 of 2 each). With 40 MB free, the first disk passed the probe of 16 MB, and its member then failed again and again to make a log of 64 MB. And a disk that froze while its member waited for the others still founded, and hung.
 An empty disk is now probed for the log's size too, and again just before founding. The tests are `TestAStoreIsFoundedThoughTheFirstDiskHasNoSpaceForALog` in `internal/store`, and `TestAMemberWhoseDiskFailsWhileItWaitsLeavesTheFoundingToAnother` in `internal/store/member`.

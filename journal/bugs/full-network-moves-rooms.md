@@ -36,6 +36,7 @@ While rationing ended 5 s after the loss, the probes that came back overflowed t
 
 **What is left.** Before it has been full, a relay keeps no slack for a network that nobody has stated. If a zone's loss then fills queues of 1 s, the store stalls for some 3 s until video is shed, and a takeover that is not yet written waits as long.
 Putting newcomers off made that rarer, but in one run the store still took no change for 9 s: behind such a queue, even a dial that is answered at once lasts long enough for its client to make more.
-With queues of 20 ms, one run of three still had one person of 100 silent for 3.3 s. The simulator shows neither of these, since it has no TCP and no bursts.
+With queues of 20 ms, one run of three still had one person of 100 silent for 3.3 s. The simulator shows neither of these, since it has no TCP and no bursts. A crowd of three times the lessons within 2 s silenced none there, and one of twice as many cost the store 1.2 s at most.
+Real nodes show them in about one run of three, which takes 80 s and four idle cores, so they have no test.
 With those queues, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
 None of this has run on 40 machines. On [twenty-one nodes of one machine](../twenty-one-nodes.md), a zone's loss [stalled the store for far longer](full-links-stall-the-log.md).

@@ -14,5 +14,6 @@
 
 **Cost:** none.
 
-**What failed:** three ideas, on paper. A shared port (`SO_REUSEPORT`) gives the dead socket half of all connections, and lets two live nodes share an address.
+**What failed:** four ideas, on paper. A shared port (`SO_REUSEPORT`) gives the dead socket half of all connections, and lets two live nodes share an address.
 A parent that shuts the socket down helps only if it noticed the hang before it was killed. And with either, the new node would have to take a held lock for that of a dead member, though a running node looks the same.
+A parent could also keep the socket to itself, and hand each connection to its member. But a paused or starved parent would then cut off a sound member. And a relay writes its own files to that disk, so it can hang with its ports in the same way.

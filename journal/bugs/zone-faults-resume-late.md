@@ -10,4 +10,4 @@
 
 **Fix:** none.
 
-**Test:** none. Both showed only on real nodes.
+**Test:** none. Each showed in one run on real nodes, and with no cause there is no trigger to play. The simulator's `TestAFullClusterCarriesTheLossOfAZone` has the first fault, and resumes in time.

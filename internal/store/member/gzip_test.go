@@ -44,7 +44,10 @@ func TestAStreamCarriesRepeatsInFewBytes(t *testing.T) {
 		m.routes().ServeHTTP(countedWriter{w, w.(http.Flusher), &sent}, r)
 	}))
 	peer := http.Client{Transport: must(rafthttp.NewRoundTripper(transport.TLSInfo{}, time.Minute)), Timeout: time.Minute}
-	stream := must(peer.Get(port.URL + streamPrefix + "msgapp/1"))
+	stream, err := peer.Get(port.URL + streamPrefix + "msgapp/1")
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer stream.Body.Close()
 	for _, want := range messages {
 		got := make([]byte, len(want))
