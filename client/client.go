@@ -285,13 +285,7 @@ func (c *Client) end(err error) {
 	if c.Status() == Closed {
 		return
 	}
-	epoch := c.machine.IsolatedEpoch()
-	for _, s := range c.sockets {
-		if epoch == 0 || s.relay == c.machine.Route().Owner.ID {
-			s.send(protocol.Message{Type: protocol.TypeLeave, Epoch: epoch})
-		}
-		s.close()
-	}
+	c.sayLeave()
 	for _, media := range c.connections {
 		media.pollChannel(c.now) // no media follows, as "leave" promises
 		media.close()
