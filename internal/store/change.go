@@ -137,6 +137,9 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	after := before.Clone()
 	after.Outbox.On = after.Outbox.On || s.delivered != nil && s.Version() >= Attendance.Since
 	after.Outbox.LessonReports = after.Outbox.On && s.Version() >= room.LessonReports.Since
+	if stop := s.lastStop.Load(); stop != nil {
+		after.KnowOfStop(stop.Span())
+	}
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)

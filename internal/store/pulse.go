@@ -20,12 +20,30 @@ const PulseEvery = 2 * time.Second
 type pulse struct {
 	At time.Time `json:"at"`
 	Stop
+	// Idle says that only starting nodes have written since Stopped, so that the stop goes on.
+	Idle bool `json:"idle,omitempty"`
+}
+
+// ceased is when lessons were last known to run.
+func (p pulse) ceased() time.Time {
+	if p.Idle && !p.Stopped.IsZero() {
+		return p.Stopped
+	}
+	return p.At
 }
 
 // Stop is the last time for which a starting node found that the pulse had ceased.
 type Stop struct {
 	Stopped time.Time `json:"stopped,omitzero"`
 	Resumed time.Time `json:"resumed,omitzero"`
+}
+
+// Span begins when a pulse was due. It is zero if the stop's beginning is not known.
+func (s Stop) Span() room.Span {
+	if s.Stopped.IsZero() {
+		return room.Span{}
+	}
+	return room.Span{From: room.MillisOf(s.Stopped.Add(PulseEvery)), Until: room.MillisOf(s.Resumed)}
 }
 
 // everyOwnerPulses lets a stop show that no lesson ran.
@@ -41,6 +59,9 @@ func (s *Store) Pulse(ctx context.Context) error {
 // that outlasted every visit. The store may since be a snapshot, whose lessons have ended elsewhere.
 func (s *Store) Resume(ctx context.Context) (Stop, error) {
 	p, err := s.beat(ctx, true)
+	if err == nil {
+		s.lastStop.Store(&p.Stop)
+	}
 	return p.Stop, err
 }
 
@@ -52,9 +73,13 @@ func (s *Store) beat(ctx context.Context, starting bool) (p pulse, err error) {
 		case silence < PulseEvery/2:
 			return nil, nil
 		case starting && silence > room.LeaveAfter:
-			if p.Stop = (Stop{Resumed: now}); s.Version() >= everyOwnerPulses.Since {
-				p.Stopped = p.At
+			stop := Stop{Resumed: now}
+			if s.Version() >= everyOwnerPulses.Since {
+				stop.Stopped = p.ceased()
 			}
+			p.Stop, p.Idle = stop, true
+		case !starting:
+			p.Idle = false
 		}
 		p.At = now
 		value, err := json.Marshal(p)

@@ -40,7 +40,7 @@ func Salvage(ctx context.Context, dir string) (Backup, error) {
 
 // lostBy is when the pulse was due that a lost store never got. A file's date would not do, as a member outlives its quorum.
 func lostBy(p pulse, lastWritten []room.Room) time.Time {
-	last := room.MillisOf(p.At)
+	last := room.MillisOf(p.ceased())
 	for _, r := range lastWritten {
 		last = max(last, room.MillisOf(r.Used), r.Attendance.Observed)
 		for _, s := range r.Attendance.Stays {

@@ -8,7 +8,7 @@
 
 **Cause:** the estimate ran until a relay was back, or until the next checkpoint would have been due.
 
-**Fix:** the first node to start stores when the cluster's pulse ceased, and nobody counts as present from then until that start. If other nodes ran on, [their sweep](lesson-never-billed.md) gives the bound. A room whose own relays do not return with the cluster is still estimated until that sweep or its next join.
+**Fix:** the first node to start stores when the cluster's pulse ceased, and nobody counts as present from then until that start. If other nodes ran on, [their sweep](lesson-never-billed.md) gives the bound. A room whose own relays [return later, or never](staged-start-bills-the-stop.md), has the same bound.
 
 **Test:** `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
 

@@ -18,7 +18,7 @@ const staysWithin = time.Second
 func (c *Cluster) presence(id string) room.Presence {
 	present := c.config.Hub.Presence(id)
 	if c.hasJoined() && !c.stop.Stopped.IsZero() {
-		present.Stop = room.Span{From: room.MillisOf(c.stop.Stopped.Add(store.PulseEvery)), Until: room.MillisOf(c.stop.Resumed)}
+		present.Stop = c.stop.Span()
 		present.RanOn = c.ranOn[id]
 	}
 	return present

@@ -37,7 +37,9 @@ func (c *Cluster) noteStart(ctx context.Context) {
 
 // pulse tells the store that lessons are running, so that its disk can show until when they did.
 func (c *Cluster) pulse(ctx context.Context) {
-	if len(c.heldRooms(func(r *room.Room) bool { return r.Owner == c.name && r.Attendance.AnyoneThere() })) > 0 {
+	open := c.heldRooms(func(r *room.Room) bool { return r.Owner == c.name && r.Attendance.AnyoneThere() })
+	// The visits that a restart has found open are no sign that a stop is over.
+	if slices.ContainsFunc(open, func(id string) bool { return len(c.config.Hub.Presence(id).Clients) > 0 }) {
 		_ = c.config.Store.Pulse(ctx) // the next is as good
 	}
 }

@@ -104,6 +104,7 @@ type Attendance struct {
 	Earlier int `json:"earlier,omitempty"`
 
 	restored []Stay // by the change in hand
+	stop     Span   // see KnowOfStop
 }
 
 // AnyoneThere reports whether a stay is open.

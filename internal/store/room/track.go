@@ -11,6 +11,8 @@ const (
 	maxAwaited = MaxStays / 2
 	// strandedFor is how long a lesson outlasts all of its relays. They may only be cut off, and still be carrying it.
 	strandedFor = 15 * time.Minute
+	// sweptWithin is ample for a cluster that has started to find the rooms whose relays have not.
+	sweptWithin = 5 * time.Minute
 )
 
 // Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
@@ -51,6 +53,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 			r.trackAdmission(member, now)
 		}
 	}
+	a.stop = Span{}
 }
 
 // NoteStranded is for a room that has no live relay. That bounds the estimate of its open stays, and in time ends its lesson.
@@ -78,10 +81,19 @@ func (r *Room) releasedSince(before *Room) bool {
 	return r.Owner == "" || before.Owner == "" || r.Epoch != before.Epoch && len(before.Clients) > 0 && !kept
 }
 
+// KnowOfStop gives the change in hand, up to its Track, the last time for which the whole cluster stood still.
+func (r *Room) KnowOfStop(stop Span) { r.Attendance.stop = stop }
+
+// closedByEstimate takes relays that are found dead soon after a stop to have died in it. Any that are found later may have outlasted it.
 func (r *Room) closedByEstimate(s Stay, now Millis) Stay {
-	if s.Open() {
-		s.Until, s.Estimated, s.EndHeard, s.Opened = r.estimate(s, now), true, false, 0
+	if !s.Open() {
+		return s
 	}
+	a := r.Attendance
+	if known := max(s.Until, s.Opened, a.Observed); known.add(LeaveAfter) < a.stop.Until && cmp.Or(a.Lost, now) < a.stop.Until.add(sweptWithin) {
+		now = min(now, max(known, a.stop.From))
+	}
+	s.Until, s.Estimated, s.EndHeard, s.Opened = r.estimate(s, now), true, false, 0
 	return s
 }
 

@@ -28,6 +28,8 @@ type Cluster struct {
 	Members map[string]string
 	// QuotaBytes applies to the members that start from now on.
 	QuotaBytes int64
+	// Now, unless nil, is the time of day of the stores that open from now on.
+	Now func() time.Time
 
 	t     testing.TB
 	dir   string
@@ -97,7 +99,7 @@ func (c *Cluster) Client() *store.Store {
 
 func (c *Cluster) open(name string, listener net.Listener, dir string) (*store.Store, error) {
 	return store.Open(store.Config{
-		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys, QuotaBytes: c.QuotaBytes,
+		Name: name, Members: c.Members, Listener: listener, Dir: dir, Keys: c.Keys, QuotaBytes: c.QuotaBytes, Now: c.Now,
 		Log: slog.New(slog.NewTextHandler(memberLog{c.t}, nil)).With("node", name),
 	})
 }
