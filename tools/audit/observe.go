@@ -139,7 +139,7 @@ func (o *options) hold(ctx context.Context, load *school, prepared func() error,
 		return err
 	}
 	if !await(ctx, recoveryLimit, func() bool { return len(load.unsettled()) == 0 }) {
-		api.recorder.Mishap("not everyone could join in %v: %v", recoveryLimit, load.unsettled())
+		api.recorder.Timeout(recoveryLimit, "not everyone could join in %v: %v", recoveryLimit, load.unsettled())
 		trouble = func(*rand.Rand) error { return errBroken }
 	}
 	sleep(ctx, joinTime)

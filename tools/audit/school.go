@@ -222,7 +222,7 @@ func (s *school) awaitWhole() bool {
 		return steady()
 	})
 	if !whole && s.ctx.Err() == nil {
-		s.api.recorder.Mishap("not whole %v after every fault had ended: %s", recoveryLimit, lacking)
+		s.api.recorder.Timeout(recoveryLimit, "not whole %v after every fault had ended: %s", recoveryLimit, lacking)
 	}
 	return whole
 }

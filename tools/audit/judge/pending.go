@@ -46,7 +46,9 @@ func (t *trial) pending() *Check {
 func (t *trial) recovery() *Check {
 	c := &Check{Name: "recovery", Unit: "faults and changes", Checked: len(t.Faults) + len(t.Writes), Note: fmt.Sprintf("; %d faults", len(t.Faults))}
 	for _, mishap := range t.Mishaps {
-		c.fail(mishap.At, "%s", mishap.What)
+		// The audit carries every packet, so no cluster can work while it is behind.
+		stalled := t.stalled(record.Span{From: mishap.At - mishap.Waited, To: mishap.At}) > mishap.Waited/2
+		t.failUnlessStalled(c, stalled, mishap.At, "%s", mishap.What)
 	}
 	return c
 }

@@ -280,6 +280,8 @@ type Scrape struct {
 type Mishap struct {
 	At   Time
 	What string
+	// Waited is for how long the audit had waited in vain, if that is the mishap.
+	Waited time.Duration
 }
 
 // Save writes the record to a file.

@@ -33,5 +33,12 @@ func (r *Recorder) Edit(change func(*Record)) {
 
 // Mishap records a broken promise.
 func (r *Recorder) Mishap(format string, args ...any) {
-	r.Edit(func(rec *Record) { rec.Mishaps = append(rec.Mishaps, Mishap{r.Now(), fmt.Sprintf(format, args...)}) })
+	r.Timeout(0, format, args...)
+}
+
+// Timeout records the mishap that a wait has just ended in vain.
+func (r *Recorder) Timeout(waited time.Duration, format string, args ...any) {
+	r.Edit(func(rec *Record) {
+		rec.Mishaps = append(rec.Mishaps, Mishap{r.Now(), fmt.Sprintf(format, args...), waited})
+	})
 }
