@@ -25,7 +25,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 		clear(k.daySizes)
 	}
 	if k.config.Disk != nil {
-		err = errors.Join(k.expire(ctx, k.config.Disk), k.upload(ctx), k.trimDisk(ctx), k.expireNotes(ctx))
+		err = errors.Join(k.expire(ctx, k.config.Disk), k.uploadOrCount(ctx), k.trimDisk(ctx), k.expireNotes(ctx))
 	}
 	if k.Cluster.KnowsTime() && k.Cluster.Sweeps(ctx) {
 		err = errors.Join(err, k.catchUpArchive(ctx), k.Erasures.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
@@ -98,6 +98,15 @@ func (k *Keeper) expireNotes(ctx context.Context) error {
 		if err == nil {
 			err = errors.Join(ctx.Err(), archive.DropNotes(ctx, k.config.Disk, folder, before))
 		}
+	}
+	return err
+}
+
+// uploadOrCount keeps the alert up while reports wait on one disk, however few lessons end.
+func (k *Keeper) uploadOrCount(ctx context.Context) error {
+	err := k.upload(ctx)
+	if err != nil && ctx.Err() == nil {
+		k.failed.Add(1)
 	}
 	return err
 }
