@@ -8,10 +8,10 @@
 
 **Cause:** the alert needs over two failed writes in 30 minutes. A part that went to the disk counted once, and its later uploads not at all.
 
-**Fix:** each sweep whose upload fails counts too. There are three in that time.
+**Fix:** a sweep's failed upload counts too, and is repeated every 30 s.
 
 **Test:** `TestOneReportThatTheArchiveRefusesCountsUntilItIsThere` in `internal/egress/report`.
 
-**Cost:** on a quiet relay the alert takes about 20 minutes.
+**Cost:** on a quiet relay the alert can wait up to ten minutes for the first sweep.
 
-**What failed:** nothing.
+**What failed:** counting only the sweeps took about 20 minutes.

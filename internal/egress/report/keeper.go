@@ -89,6 +89,7 @@ type Keeper struct {
 	partner             partner          // for copy alone
 	daySizes            map[string]int64 // for sweep alone
 	notesSweptAt        time.Time        // for sweep alone
+	uploadFailed        bool             // for sweep alone
 	caughtUpAt          time.Time        // the archive, with the erasures; for sweep alone
 	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
 	diskUsed            atomic.Int64
@@ -225,7 +226,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		if k.writesDisk() {
 			_, _ = k.measureDisk(ctx) // each sweep tries again
 		}
-		for pause := time.Minute; wait.Sleep(ctx, pause); pause = sweepEvery {
+		for pause := time.Minute; k.awaitSweep(ctx, pause); pause = sweepEvery {
 			k.sweep(ctx)
 		}
 	})

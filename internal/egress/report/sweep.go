@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (
-	sweepEvery = 10 * time.Minute
-	day        = 24 * time.Hour
+	sweepEvery, uploadAgainAfter = 10 * time.Minute, 30 * time.Second
+	day                          = 24 * time.Hour
 	// erasuresOutlast the reports that they void by this.
 	erasuresOutlast = 2 * day
 	// blockBytes is the least that a file or a folder takes of a disk.
@@ -102,10 +103,19 @@ func (k *Keeper) expireNotes(ctx context.Context) error {
 	return err
 }
 
+// awaitSweep repeats a failed upload during a pause. It returns false once ctx has ended.
+func (k *Keeper) awaitSweep(ctx context.Context, pause time.Duration) bool {
+	due := time.Now().Add(pause)
+	for k.uploadFailed && time.Until(due) > uploadAgainAfter && wait.Sleep(ctx, uploadAgainAfter) {
+		_ = k.uploadOrCount(ctx) // the sweep logs it
+	}
+	return wait.Sleep(ctx, time.Until(due))
+}
+
 // uploadOrCount keeps the alert up while reports wait on one disk, however few lessons end.
 func (k *Keeper) uploadOrCount(ctx context.Context) error {
 	err := k.upload(ctx)
-	if err != nil && ctx.Err() == nil {
+	if k.uploadFailed = err != nil && ctx.Err() == nil; k.uploadFailed {
 		k.failed.Add(1)
 	}
 	return err
