@@ -161,10 +161,13 @@ func ReadSecrets(path string) ([]string, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	var secrets []string
-	for line := range strings.Lines(strings.ReplaceAll(text, "\r", "\n")) {
-		for word := range strings.FieldsSeq(line) {
+	for number, line := range strings.Split(text, "\n") {
+		for i, word := range strings.Fields(line) {
 			if strings.HasPrefix(word, "#") {
 				break
+			}
+			if i > 0 { // either word may be a note, which others could guess
+				return nil, fmt.Errorf("%s: line %d has more than one word: give each key its own line, and begin a note with #", path, number+1)
 			}
 			secrets = append(secrets, word)
 		}

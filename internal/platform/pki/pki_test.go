@@ -129,6 +129,19 @@ func TestACommentIsNoKey(t *testing.T) {
 	}
 }
 
+func TestANoteBesideAKeyIsRefused(t *testing.T) {
+	path := generate(t).Path(APIKeyFile)
+	key, note := strings.Repeat("k", token.MinKeyLength), "https://tickets.example.com/browse/OPS-1234"
+	for _, line := range []string{key + "  " + note, note + "\t" + key, key + " old", key + " " + note + " # two"} {
+		if err := os.WriteFile(path, []byte("# keys\r\n"+line+"\r\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadSecrets(path); err == nil || !strings.Contains(err.Error(), "line 2") || strings.Contains(err.Error(), key) {
+			t.Errorf("%q: %q, %v", line, got, err)
+		}
+	}
+}
+
 func TestADirectoryWithoutTheOptionalKeysLoadsAndCanBeGivenThem(t *testing.T) {
 	made := generate(t)
 	if err := errors.Join(os.Remove(made.Path(ReadOnlyKeyFile)), os.Remove(made.Path(WebhookKeyFile)), os.Chmod(made.Path(APIKeyFile), 0o640)); err != nil {

@@ -1,0 +1,17 @@
+# A note beside a key was a key too
+
+**State.** Fixed.
+
+**Found by.** [A model tester](../testers-of-8d1ad12d-operator.md), in 2 runs of 2. An earlier one had read it in the code.
+
+**How it showed.** A line of `api.key` had a key, and then a ticket's URL with no `#`. That URL, as a bearer token, created a room. It takes a note of 32 characters or more with no space.
+
+**Cause.** Every word of a key file was a key. [The fix for comments](commented-key.md) had left that as it was.
+
+**Fix.** `ReadSecrets`, which reads all five files of secrets, refuses a line with a second word. It names the line, and prints none of it.
+
+**Test.** `TestANoteBesideAKeyIsRefused` in `internal/platform/pki`.
+
+**Cost.** A node or a command with such a file stops until it is corrected. That includes two keys on one line, which the manual never allowed.
+
+**What failed.** Nothing. Taking only the first word was ruled out, since the note may stand first.
