@@ -114,7 +114,8 @@ groups:
         annotations:
           summary: >-
             Changes to {{ $value }} rooms stay pending until {{ $labels.relay }} returns.
-            If that machine is off for good, run: brightrelay relays forget {{ $labels.relay }}
+            If that machine is off for good, run: brightrelay relays forget {{ $labels.relay }} --started TIME.
+            `relays list` has that time, or after a restore the whole command.
       - alert: VideosPausedForCPU
         expr: increase(brightrelay_socket_rooms_shed_total[5m]) > 0 or sum without (shard) (brightrelay_shard_shed_streams) > 0
         labels: {severity: critical}

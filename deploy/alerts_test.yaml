@@ -79,7 +79,10 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, relay: b}
             exp_annotations:
-              summary: "Changes to 3 rooms stay pending until b returns. If that machine is off for good, run: brightrelay relays forget b"
+              summary: >-
+                Changes to 3 rooms stay pending until b returns.
+                If that machine is off for good, run: brightrelay relays forget b --started TIME.
+                `relays list` has that time, or after a restore the whole command.
 
   - name: the peer port is closed under running lessons, at one relay for TCP alone
     interval: 1m
