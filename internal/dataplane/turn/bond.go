@@ -102,19 +102,10 @@ func (b *bond) askForMore() {
 			m.cut()
 		}
 	}
-	if b.places() > 0 {
-		b.intake = newIntake(func() int {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			return b.places()
-		})
+	if places := min(bondSize-len(b.rotation.seats), int(b.all.maxSpares-b.all.spares.Load())); places > 0 {
+		b.intake = newIntake(places)
 		b.leg.RequestBond()
 	}
-}
-
-// places is how many more connections may join. It needs b.mu.
-func (b *bond) places() int {
-	return min(bondSize-len(b.rotation.seats), int(b.all.maxSpares-b.all.spares.Load()))
 }
 
 // awaitPlace reports whether a connection may found its user's bond, or join it.
@@ -163,8 +154,6 @@ func (b *bond) run() {
 			return
 		case transport.Classify(d.Packet) == transport.STUN:
 			to = b.routeSTUN(now, d.Packet)
-		case d.Resend:
-			media, to = d, b.rotation.carryResend(now)
 		default:
 			media, to = d, b.rotation.carry(now)
 		}
@@ -263,8 +252,6 @@ func (m *member) othersHeldSince() time.Duration {
 
 // inspect is asked only of a member whose check has been forwarded, which therefore has its client.
 func (m *member) inspect() (condition, uint32) { return m.client.Load().inspect() }
-
-func (m *member) holdsResend() bool { return m.client.Load().holdsResend() }
 
 func (m *member) Close() error {
 	b := m.bond

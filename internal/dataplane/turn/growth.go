@@ -47,23 +47,22 @@ func (g *growth) stalled(now time.Duration, size int) bool {
 // intake holds the requests of the connections that were asked for, and answers them all at once.
 // That also suits Chromium, which gives up those that are still opening as soon as one works.
 type intake struct {
-	free    func() int // places, of which more come free while it waits
+	places  int
 	timer   *time.Timer
 	decide  func()
 	decided chan struct{}
 
-	mu           sync.Mutex
-	came, places int
-	over         bool
+	mu   sync.Mutex
+	came int
+	over bool
 }
 
-func newIntake(free func() int) *intake {
-	in := &intake{free: free, decided: make(chan struct{})}
+func newIntake(places int) *intake {
+	in := &intake{places: places, decided: make(chan struct{})}
 	in.decide = sync.OnceFunc(func() {
-		places := free()
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		in.over, in.places = true, places
+		in.over = true
 		close(in.decided)
 	})
 	in.timer = time.AfterFunc(answerWithin, in.decide)
@@ -72,7 +71,6 @@ func newIntake(free func() int) *intake {
 
 // admits waits for the others, and reports whether one more connection may join the bond.
 func (in *intake) admits() bool {
-	places := in.free()
 	in.mu.Lock()
 	if in.over {
 		in.mu.Unlock()
@@ -80,10 +78,10 @@ func (in *intake) admits() bool {
 	}
 	in.came++
 	number := in.came
-	switch {
-	case number == 1:
+	switch number {
+	case 1:
 		in.timer.Reset(gatherFor)
-	case number >= places+headroom:
+	case in.places + headroom:
 		in.timer.Reset(0)
 	}
 	in.mu.Unlock()

@@ -2,10 +2,7 @@ package turn
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -41,25 +38,4 @@ func TestABondThatGrewIsRefilledWithoutARest(t *testing.T) {
 			t.Errorf("at stall %d, with %d connections, asked is %v", i, size, asked)
 		}
 	}
-}
-
-func TestARefillAlsoReplacesTheConnectionsThatWereCutWhileItGathered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var free, admitted atomic.Int32
-		free.Store(6)
-		in := newIntake(func() int { return int(free.Load()) })
-		free.Store(9)
-		var asking sync.WaitGroup
-		for range askedFor {
-			asking.Go(func() {
-				if in.admits() {
-					admitted.Add(1)
-				}
-			})
-			synctest.Wait()
-		}
-		if asking.Wait(); admitted.Load() != 9 {
-			t.Errorf("%d were admitted to 9 places", admitted.Load())
-		}
-	})
 }

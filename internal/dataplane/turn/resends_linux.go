@@ -172,14 +172,3 @@ func (c *connection) checkResends() {
 	}
 	_ = r.publish(c.owner.edge.Filter()) // it fails only if there is nothing to free
 }
-
-// holdsResend reports whether one may still cost the connection.
-func (c *connection) holdsResend() bool {
-	r := &c.resends
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.held) > 0 {
-		r.forget(c.info())
-	}
-	return len(r.held) > 0
-}

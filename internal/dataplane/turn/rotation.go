@@ -29,7 +29,6 @@ type condition uint8
 const (
 	free    condition = iota
 	heldUp            // it would wait behind a lost one, or the client's packets would
-	mixed             // it would put a resend and a first send on one connection
 	full              // it would wait for room in TCP's window
 	blocked           // another is waiting for that already, or the connection has closed
 )
@@ -39,14 +38,13 @@ type carrier interface {
 	comparable
 	// inspect also returns a count that grows with each loss.
 	inspect() (_ condition, losses uint32)
-	holdsResend() bool
 }
 
 // rotation chooses the connection of a bond that carries the next packet. The client answers by the same one.
 // Its methods return the zero carrier while it has none.
 type rotation[C carrier] struct {
 	seats           []*seat[C]
-	turn, repair    *seat[C] // repair has the turn for resends
+	turn            *seat[C]
 	network         uint32
 	mediaAt, lossAt time.Duration
 }
@@ -80,9 +78,6 @@ func (r *rotation[C]) remove(c C) {
 	if i := r.find(c); i >= 0 {
 		if r.turn == r.seats[i] {
 			r.turn = nil
-		}
-		if r.repair == r.seats[i] {
-			r.repair = nil
 		}
 		r.seats = slices.Delete(r.seats, i, i+1)
 	}
@@ -127,47 +122,27 @@ func (r *rotation[C]) steerAt(now time.Duration) time.Duration {
 	return r.turn.turnAt + 2*turnTime
 }
 
-// next is for anything but a resend.
-func (r *rotation[C]) next(now time.Duration) C { return r.take(now, &r.turn) }
-
-// carryResend gives resends turns of their own. One that expires costs its connection, and all that waits behind it there.
-func (r *rotation[C]) carryResend(now time.Duration) C {
-	if !r.spreads(now) {
-		return r.carry(now)
-	}
-	r.mediaAt = now
-	return r.take(now, &r.repair)
-}
-
-// take ends a turn if it is over. The next goes to the connection in the best condition that has rested longest.
-func (r *rotation[C]) take(now time.Duration, turn **seat[C]) (none C) {
+// next ends the turn if it is over. The next goes to the connection in the best condition that has rested longest.
+func (r *rotation[C]) next(now time.Duration) (none C) {
 	if len(r.seats) == 0 {
 		return none
 	}
-	if s := *turn; s != nil {
-		if found := r.inspect(now, s); !r.spreads(now) || found == free && now-s.turnAt < turnTime {
-			return s.carrier
+	if r.turn != nil {
+		if found := r.inspect(now, r.turn); !r.spreads(now) || found == free && now-r.turn.turnAt < turnTime {
+			return r.turn.carrier
 		}
 	}
 	slices.SortFunc(r.seats, func(a, b *seat[C]) int { return cmp.Compare(a.restedAt(), b.restedAt()) })
-	best, chosen := blocked+1, r.seats[0]
+	best := blocked + 1
 	for _, s := range r.seats {
-		if found := weigh(r.inspect(now, s), s.carrier.holdsResend(), turn == &r.repair); found < best {
-			if chosen, best = s, found; best == free {
+		if found := r.inspect(now, s); found < best {
+			if r.turn, best = s, found; best == free {
 				break
 			}
 		}
 	}
-	*turn, chosen.turnAt, chosen.unheard = chosen, now, min(chosen.unheard+1, mostUnheard)
-	return chosen.carrier
-}
-
-// weigh keeps the two kinds apart. A free connection's first sends are as good as delivered, but its resend may yet expire.
-func weigh(found condition, holdsResend, forResend bool) condition {
-	if forResend && found == heldUp && !holdsResend || !forResend && found <= heldUp && holdsResend {
-		return mixed
-	}
-	return found
+	r.turn.turnAt, r.turn.unheard = now, min(r.turn.unheard+1, mostUnheard)
+	return r.turn.carrier
 }
 
 func (r *rotation[C]) inspect(now time.Duration, s *seat[C]) condition {

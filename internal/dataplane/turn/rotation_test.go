@@ -9,13 +9,10 @@ type fakeCarrier struct {
 	condition condition
 	losses    uint32
 	turns     int
-	resend    bool // it holds one
 	silent    bool // the client's packets do not come by it
 }
 
 func (c *fakeCarrier) inspect() (condition, uint32) { return c.condition, c.losses }
-
-func (c *fakeCarrier) holdsResend() bool { return c.resend }
 
 type rotationRig struct {
 	rotation[*fakeCarrier]
@@ -126,30 +123,6 @@ func TestAPacketIsOvertakenOnlyByItsOwnStream(t *testing.T) {
 		// It is padded, and so ends in a length that SRTP has made into noise.
 		if got := n.overtaken([]byte{0xa0, 96, byte(p.seq >> 8), byte(p.seq), 11: p.ssrc, 0}); got != p.overtaken {
 			t.Errorf("%+v: got %v", p, got)
-		}
-	}
-}
-
-func TestNoFirstSendWaitsBehindAResendThatMayCostItsConnection(t *testing.T) {
-	r := newRotationRig(4)
-	if first := r.carry(r.now); r.carryResend(r.now) != first {
-		t.Error("a clean link's resend left its one connection")
-	}
-	r.noteLoss(r.now)
-	first, repair := r.carry(r.now), r.carryResend(r.now)
-	if repair == first || r.carry(r.now) != first || r.carryResend(r.now) != repair {
-		t.Fatal("the two kinds have no turns of their own")
-	}
-	for _, c := range r.carriers {
-		c.condition = heldUp
-	}
-	repair.condition, repair.resend = free, true
-	if r.send(time.Second); repair.turns != 0 {
-		t.Errorf("%d first sends went behind the resend", repair.turns)
-	}
-	for repair.condition = heldUp; r.now < time.Hour+2*time.Second; r.now += turnTime {
-		if r.carryResend(r.now) != repair {
-			t.Fatal("a resend went among first sends that are held up")
 		}
 	}
 }

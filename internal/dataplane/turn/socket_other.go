@@ -47,5 +47,3 @@ func CheckKernel() error { return nil }
 func (*connection) aborted() bool { return false }
 
 func (*connection) heldSince() time.Duration { return nothingHeld }
-
-func (*connection) holdsResend() bool { return false }
