@@ -42,9 +42,6 @@ One download on 1 Mbit/s with a buffer of 100 ms: 11% became 14%. Four on that l
 A change to the pace after an outage drew the luck of `TestACrowdThatGathersSlowlyDrainsItsQueue` anew, and it failed. It had missed on 2 seeds of 16 before, too.
 The trace showed about 15 of 24 viewers on trial at any time, and 6 at their floors. Each trial failed because of the others. A trial waits for the rest of a crowd only behind a round trip of 400 ms, and this one was 390.
 
-A later look at one hard link shows the cost more sharply: 2 Mbit/s, a buffer of 300 ms, and twelve viewers for 130 s in `sim`. Beside four downloads, pictures stood for 31% of the time against 12% in 0.5, and for 15 s at most against 6.
-Beside six it was 77% against 38%, and 52 s against 7. Beside two, nothing changed. A trial that has just failed could go without the wait, which is untried.
-
 It now waits from 250 ms. These are three draws of 48 crowds and 80 links with downloads. The third was made after the choice.
 
 | Rule | Crowds' late sound, % | Late frames beside downloads, % |
@@ -56,3 +53,15 @@ It now waits from 250 ms. These are three draws of 48 crowds and 80 links with d
 | End repeated trials at the same time of day | 8.4 | 13.6 |
 
 The third row looked best on the first draw, and was worse than nothing on the second. The first row's first draw already had the new pace.
+
+Those means hid a sharp cost, which a model found while it measured a figure for the manual. Beside several downloads in such a buffer, each trial waited, failed and was repeated at once.
+So a trial that follows a failed one in the same minute waits only from 400 ms. These are twelve viewers in `sim` for 130 s, each on 2 Mbit/s with a buffer of 300 ms. Entries are frozen %; the longest freeze, s.
+
+| Downloads | 0.5 | Every trial waits | **The first of a minute** |
+| --- | --- | --- | --- |
+| 4 | 12; 6 | 31; 15 | 23; 16 |
+| 6 | 38; 7 | 77; 52 | 54; 16 |
+| 12 | 82; 10 | 91; 17 | 85; 17 |
+
+That is still worse than 0.5. A new draw of 32 crowds behind 200 to 350 ms had 0.19% of late sound, against 0.17%.
+`TestDownloadsInADeepBufferDoNotStopAPictureForOneTrialAfterAnother` in `internal/lab/edgecases` has the middle row. Its part `nor for one` is expected to fail.

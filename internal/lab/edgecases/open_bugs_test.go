@@ -44,6 +44,28 @@ rooms: [{name: class, count: 24, people: [{link: mobile15, screen: true}, {link:
 	}
 }
 
+func TestDownloadsInADeepBufferDoNotStopAPictureForOneTrialAfterAnother(t *testing.T) {
+	t.Parallel()
+	longest := simulate(t, `
+seed: 1
+duration: 130s
+media: {adapts: true, video: 600kbps, client: sdk}
+links: {deep: {delay: 25ms, down: 2Mbps, up: 20Mbps, queue: 300ms}}
+rooms: [{name: pairs, count: 12, people: [{link: clean}, {link: deep, camera: false}]}]
+events: [{at: 2s, competing_flow: deep, flows: 6}]
+`, sim.Options{}).Report.Total.LongestFreezeMS
+	if longest > 25_000 {
+		t.Fatalf("a picture stopped for %v ms, which is more than one trial", longest)
+	}
+	t.Run("nor for one", func(t *testing.T) {
+		knownbug.Expect(t, "crowd-keeps-queue-full", func(t testing.TB) {
+			if longest > 10_000 {
+				t.Errorf("a picture stopped for %v ms", longest)
+			}
+		})
+	})
+}
+
 func TestADownloadInAShortBufferLeavesAPicture(t *testing.T) {
 	longest := simulate(t, `
 duration: 35s

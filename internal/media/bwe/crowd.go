@@ -97,7 +97,11 @@ func (c *crowd) observe(now, elapsed, queue time.Duration, sender Sender, floore
 		return began, false
 	}
 	c.rtt, c.queue = max(c.rtt, sender.RTT), max(c.queue, queue)
-	if stillFull := sender.RTT > max(lateRTT, c.rtt*3/4); heavy || stillFull && now-c.beganAt < deepPatience {
+	deep := lateRTT
+	if c.failedIn == period {
+		deep = unbearableQueue // it is more likely a download's, and one wait would follow another
+	}
+	if stillFull := sender.RTT > max(deep, c.rtt*3/4); heavy || stillFull && now-c.beganAt < deepPatience {
 		c.trialUntil = now + trialFor
 	}
 	if c.trialUntil-now > drainedFor {
