@@ -1,6 +1,6 @@
 # `bench lossy` narrowly missed a bound in some runs
 
-**State:** fixed for the cause below. The bounds are thin, so a run on a starved machine can still miss one.
+**State:** fixed for the cause below. The bounds are thin, so a run can still miss one by chance.
 
 **Found by:** the project's own measurements, run by a model.
 
@@ -25,6 +25,13 @@ That this caused the two misses is an inference: their counters were not kept. W
 | 25 ms | 0.100 | 0.038 | 3.49 | 2.23 |
 
 **Fix:** the shard tells the media core its margin, and insurance is planned ahead of it. The socket drops what it dropped before. A brief silence also keeps the earlier pace.
+
+On a quiet machine, `bench lossy` then ran four times in turn with 0.5, on the same CPU time. The bounds are narrow for both, and so few runs cannot rank them.
+
+| | Passed | `mobile15_down`, against 2% | `wifi8_both`, against 0.1% |
+| --- | --- | --- | --- |
+| 0.5 | 3 | 1.78, 1.75, 1.86, 1.97 | 0.068, 0.021, 0.111, 0.049 |
+| 8feacfdb | 4 | 1.83, 1.70, 1.95, 1.97 | 0.068, 0.024, 0.078, 0.031 |
 
 **Cost:** while there is a margin, copies go out earlier, so more of them are needless.
 

@@ -42,7 +42,7 @@ Entries are the relay's CPU, s; resends dropped as expired, of about 45,000; lat
 | Without | 6.3; 641; 0.00 | 8.2; 4,781; 0.08 |
 | With the filter, and 400 idle devices, half with queues | 6.0; 226; 0.07 | 11.4; 7,045; 0.55 |
 
-Each reading lists the queues of all devices, so asking for one would cost less. With no filter, a killed relay's socket closed after 104 ms for 21, presumably since the kernel first frees the `io_submit` contexts.
+Each reading then listed the queues of all devices. With no filter, a killed relay's socket closed after 104 ms for 21, presumably since the kernel first frees the `io_submit` contexts.
 
 Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random loss both ways, once for each cell. Entries are resets; sound within 250 ms, %; frames that came, %. None reconnected.
 
@@ -52,6 +52,42 @@ Three Go clients on bonds played for 80 s at a round trip of 60 ms, with random 
 | 15% | 0; 97.1; 96 | 187; 96.9; 89 | 282; 89.7; 82 |
 
 Chromium passed four of the firewalls' cases on lossy or cut TURN, and played for a minute at 15% loss with no gap over 0.5 s. Those links have no delay, and its freezes were not measured.
+
+## Winning the repair back
+
+**The queue.** Most of those drops were last copies, which were planned inside the margin that a reading's age adds. They are now [planned ahead of it](checks-of-lossy-miss-narrowly.md).
+A reading asks for one device, and lists all ten times a second. No margin is smaller than it was. The same 50 people gave these, in turn on four noisy cores:
+
+| The relay | CPU, s | Resends dropped, of about 46,000 |
+| --- | --- | --- |
+| 0.5 | 6.7 to 9.0 | 197 to 1,226 |
+| Before | 9.1 to 12.0 | 2,430 to 5,818 |
+| After | 11.4 to 11.9 | 1,405 to 1,799 |
+| Before, with 400 idle devices | 24.3 | 8,713 |
+| After, with them | 16.4 | 3,131 |
+
+The first two rows have four and five runs. The third has three, of a build that still peeked at each reply's size. Four runs on a swamped host are left out, two of them of the final build: 2,288 and 2,763 drops.
+The last two rows are single runs on that host. So the repair is mostly back, and the CPU is not.
+
+The CPU that remains goes to waking another thread for each reading, which happens once or twice a tick however many streams there are. Two cheaper ways were rejected by reasoning.
+Reading on the shard's own thread would stall its media behind the kernel's lock. `SIOCOUTQ` on its socket takes a full queue, which drops, for an empty one.
+
+**Bonds: not won back.** Four Go clients played for 60 or 75 s at 15% loss both ways and a round trip of 60 ms, with the filter. Breaks are about as common as without resets, but each costs more frames.
+The guess was that a reset also loses the first sends behind the resend. So resends got turns of their own, first sends avoided a connection that held one, and a refill counted its places when it admitted.
+Entries are the frames lost in gaps under 1.6 s, per hundred that came, one for each run. A column's runs were side by side on a busy host.
+
+| The relay | First set | Second | Third |
+| --- | --- | --- | --- |
+| 0.5 | 3.9, 4.8 | 6.9, 4.6 | 3.8, 4.6 |
+| **With resets** | 13.7, 10.1 | | 6.1, 7.1 |
+| And separate turns | 7.3, 9.7 | 9.5, 6.1 | 8.3, 5.7, 6.3, 7.6 |
+| And a refill at nine connections | 7.4, 5.6 | 6.7, 4.1 | |
+
+The first set looked like a gain, and the third did not bear it out. Separate turns also made a fifth more resets, so they were taken out again.
+The earlier refill had more pauses and a lower rate, and would restart a browser's ICE more often. It is the best lead for a quiet machine.
+Waiting 500 ms longer before a reset saved none. A margin for one repeat, or half of one, lost more frames. Dropping a resend that finds no free connection gained nothing.
+
+Longer gaps are the estimator's pauses. With them, the share of frames that came was 82 to 96% for 0.5, and 82 to 94% with resets. So the 96 and 89% above are single draws from wide ranges.
 
 ## Where the old resends of the zone runs were held
 
@@ -82,5 +118,6 @@ The listed violations were those over 5 s old, about which `bench` asks no witne
 
 - `internal/dataplane/udp`: `TestNoResendLeavesLateFromADevicesQueue`, `TestNoResendLeavesLateWithoutTheFilter`, `TestTheKernelRefusesATimedWriteThatIsHeldUpAfterTheLastLookAtTheClock`.
 - `internal/dataplane/turn`: `TestAResendThatIsHeldUpInItsWriteIsNotSent`, `TestTCPRepeatsNoResendAfterItsAgeLimit`, `TestTCPRepeatsNoResendLateInAPause`, `TestAResendThatTCPRepairsInTimeKeepsItsConnection`, `TestABondThatGrewIsRefilledWithoutARest`.
+- `internal/dataplane/udp/backlog`: `TestOnlyTheQueueThatIsStaleIsReadAgain`.
 - `internal/dataplane/shard`: `TestACutForALateResendEndsTheSessionThoughItHadStalled`.
 - Expected to fail: `TestNoResendLeavesLateFromAQueueThatWasEmpty`, and the part `unfiltered` of `TestTCPRepeatsNoResendLateInAPause`.
