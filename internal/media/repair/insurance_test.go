@@ -181,3 +181,13 @@ func TestNoCopyIsPlannedIntoTheSendersMargin(t *testing.T) {
 		t.Error("a copy is due that would be dropped")
 	}
 }
+
+func TestOnlyTheSmallEncodingStaysInsuredThroughAFall(t *testing.T) {
+	for _, c := range []struct{ small, fallen, insured bool }{{true, true, true}, {false, true, false}, {true, false, false}} {
+		r, deadline := newDoubtfulRig()
+		r.stream.Small, r.link.Fallen, r.link.Short, r.link.Congested = c.small, c.fallen, true, true
+		if insured := r.rankAt(deadline-60*ms) != unit.Never; insured != c.insured {
+			t.Errorf("%+v: insured %v", c, insured)
+		}
+	}
+}

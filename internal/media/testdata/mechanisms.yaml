@@ -1212,6 +1212,24 @@
   with: "if true {"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: fall-down-at-once
+  file: bwe/fall.go
+  text: "e.fall.level/startGain); carried > 0"
+  with: "e.fall.level/startGain); false"
+  package: internal/media/bwe
+  test: TestADownlinksFallIsReadFromItsArrivalsBeforeItLosesAny
+- name: fall-pauses-nacks
+  file: requests.go
+  text: "drowning || s.floods(now)"
+  with: "drowning"
+  package: internal/media
+  test: TestALargeCamerasLossesAreNotAskedForWhileItFloodsAFallenUplink
+- name: fall-insures-cover
+  file: repair/insurance.go
+  text: "bridges := l.Fallen &&"
+  with: "bridges := false &&"
+  package: internal/media/repair
+  test: TestOnlyTheSmallEncodingStaysInsuredThroughAFall
 - name: fall-warns-downlink
   file: orders.go
   text: "case d.estimator.Warned(now):"
