@@ -254,6 +254,12 @@ func TestEveryCheckCanFail(t *testing.T) {
 			strike(r, 8000, 11000, "third")
 			moveTo(r, 9000, "old")
 		}},
+		{"bystanders", "a move of all of a relay's lessons together", func(r *record.Record, _ *record.Session) {
+			load(r, "new", 8)
+			r.Routes = append(r.Routes, record.Route{At: 9100 * ms, Room: "on new", Epoch: 2, Owner: "old"})
+			strike(r, 8000, 11000, "third")
+			moveTo(r, 9000, "old")
+		}},
 		{"bystanders", "a move for a small difference of load that has not lasted", func(r *record.Record, _ *record.Session) {
 			load(r, "new", 8)
 			load(r, "old", 6)

@@ -136,7 +136,7 @@ func (t *trial) bystanders() *Check {
 			if f.Hit(m.from) {
 				break
 			}
-			if !t.evensOut(m) || m.to == f.Culprit && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
+			if !t.evensOut(m) || t.overshoots(m) || m.to == f.Culprit && m.at > f.From+drainTime && m.at < cmp.Or(f.Cured, never) {
 				t.failUnlessStalled(c, t.stallMayExplain(m), m.at, "%s left %s for %s at %.3fs (%s)", room, m.from, m.to, m.at.Seconds(), f.Blows[0].Step)
 				return
 			}
@@ -179,8 +179,39 @@ func (t *trial) evensOut(m move) bool {
 	return unevenOfLate >= short && (doubled || uneven >= long)
 }
 
-// streamsOn is a relay's load as docs/cluster.md counts it.
+// overshoots reports whether the rooms that went the same way at about that time left the load as uneven as it was, the other way round.
+// Each of a herd's moves would even it out alone.
+func (t *trial) overshoots(m move) bool {
+	const together, lately, step = time.Second, 5 * time.Second, 50 * time.Millisecond
+	var herd []string
+	for room := range t.moves {
+		if slices.ContainsFunc(t.movesIn(room, record.Span{From: m.at - together, To: m.at + together}), func(other move) bool { return other.from == m.from && other.to == m.to }) {
+			herd = append(herd, room)
+		}
+	}
+	for at := m.at - 1; at > m.at-lately; at -= step {
+		moved, streams := 0, t.streamsOf(at)
+		for _, room := range herd {
+			moved += streams[room]
+		}
+		if moved < t.streamsOn(m.from, at)-t.streamsOn(m.to, at) {
+			return false
+		}
+	}
+	return len(herd) > 1
+}
+
 func (t *trial) streamsOn(relay string, at record.Time) (streams int) {
+	for room, count := range t.streamsOf(at) {
+		if t.ownerAt(room, at) == relay {
+			streams += count
+		}
+	}
+	return streams
+}
+
+// streamsOf is each room's load as docs/cluster.md counts it.
+func (t *trial) streamsOf(at record.Time) map[string]int {
 	members := map[string]int{}
 	for name, writes := range t.writes {
 		if latest := possible(writes, record.Span{From: at, To: at}); latest[len(latest)-1].Value.Name != "" {
@@ -188,11 +219,9 @@ func (t *trial) streamsOn(relay string, at record.Time) (streams int) {
 		}
 	}
 	for room, count := range members {
-		if t.ownerAt(room, at) == relay {
-			streams += max(2, count*(count-1))
-		}
+		members[room] = max(2, count*(count-1))
 	}
-	return streams
+	return members
 }
 
 // drained wants a relay that drains to give its lessons up. One that kept them would pass every other check.
