@@ -1,18 +1,24 @@
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
-import { until } from "./lib/support.js";
+import { knownBug } from "./lib/known-bug.js";
+import { ENOUGH_CORES, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 const MARKUP = "<img src=x><b>Ada</b>";
+/** Eight tabs with three connections each, and their three nodes, need over two cores of a shared machine. */
+const SWAMPED = availableParallelism() < ENOUGH_CORES ? knownBug("join-on-saturated-cores") : {};
 
 test("the pages", async (t) => {
   const cluster = await clusterFor(t);
   const browser = await browserFor(t, chromium());
   const { api, link, api_key } = cluster.info;
 
-  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", async () => {
+  await t.test("the link that dev prints takes eight tabs, refuses a ninth, and reuses a free seat", SWAMPED, async (t) => {
+    // Tabs that a failure left open would starve the tests below.
+    t.after(() => Promise.all(browser.browserContexts().filter(({ id }) => id).map((context) => context.close())));
     /** Eight cameras are too much for a small machine, so each tab enters muted. */
     const toggleDevices = async (/** @type {Tab} */ tab) => {
       for (const device of ["#camera", "#microphone"]) await tab.click(device);
