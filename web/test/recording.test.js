@@ -28,7 +28,7 @@ const MS_PER_LEVEL = 2;
 const FLASH_MS = 300;
 /** Of each person, so many must be judged. */
 const LEAST_FLASHES = 10;
-/** On fewer cores the pages themselves skip frames and stall their sound, so a flash and its beep do not leave together. Their cameras are then slow, to leave the relays some time. */
+/** On fewer cores a flash is just over the bound in about one run of three. */
 const JUDGES_SYNC = availableParallelism() >= ENOUGH_CORES;
 
 /** Runs before a page's own code. Its devices flash and beep for 300 ms of each second. */
@@ -50,7 +50,7 @@ function clapperboard() {
     // A canvas's own track has a picture only at the next paint, which on a busy machine is long after the beep.
     const video = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
     const camera = video.writable.getWriter();
-    let [last, onSince, offSince, ticks] = [Date.now(), 0, 0, 0];
+    let [last, onSince, offSince] = [Date.now(), 0, 0];
     setInterval(() => {
       if (Date.now() - last > 2.5 * 33) stalls.push({ from_ms: last, until_ms: Date.now() });
       last = Date.now();
@@ -63,9 +63,8 @@ function clapperboard() {
         paint.fillStyle = `hsl(${Math.random() * 360} 80% 50%)`;
         paint.fillRect(Math.random() * canvas.width, Math.random() * canvas.height * 0.4, 7, 7);
       }
-      const frame = location.search.includes("slow") && ticks++ % 6 ? undefined : new VideoFrame(canvas, { timestamp: 1000 * performance.now() });
+      camera.write(new VideoFrame(canvas, { timestamp: 1000 * performance.now() })).catch(() => {}); // it fails once the track has stopped
       gain.gain.value = onSince ? 0.25 : 0;
-      if (frame) camera.write(frame).catch(() => {}); // it fails once the track has stopped
     }, 33);
     return { audio: output.stream.getTracks()[0], video };
   }
@@ -142,11 +141,7 @@ async function clusterWithEvents(t) {
   return { cluster, events: (/** @type {string} */ type) => [...received.values()].filter((event) => event.type === type).map(({ data }) => data) };
 }
 
-/**
- * @param {import("node:test").TestContext} t
- * @param {boolean} slow whether the cameras send five frames a second
- */
-async function recordThroughDeaths(t, slow) {
+test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", async (t) => {
   const folder = await mkdtemp(join(scratch, "recording-"));
   const { cluster, events } = await clusterWithEvents(t);
   const [{ archive, api_key, nodes }, file] = [cluster.info, join(folder, "-lesson: $(one).mp4")];
@@ -158,7 +153,7 @@ async function recordThroughDeaths(t, slow) {
   const tabs = [];
   for (const [i, tone] of TONES.entries()) {
     const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
-    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}${slow ? "&slow" : ""}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
     await tabs[i].click("#join");
   }
   await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
@@ -248,10 +243,7 @@ async function recordThroughDeaths(t, slow) {
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
     }
   });
-  await t.test("so it is beside a page's stalls, at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
+  await t.test("so it is at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
     for (const { unexcused } of people) assert.ok(unexcused.length >= LEAST_FLASHES && unexcused.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${unexcused} ms`);
   });
-}
-
-test("a recording outlasts a relay and a recorder, and exports with sound and picture in step", (t) => recordThroughDeaths(t, !JUDGES_SYNC));
-if (!JUDGES_SYNC) test("so it does on few cores at 30 frames a second", knownBug("recording-briefly-out-of-step"), (t) => recordThroughDeaths(t, false));
+});
