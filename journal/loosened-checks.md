@@ -94,3 +94,32 @@ Models that wrote none of these changes read them, and did not run them. Changes
 | `TestRoutersReportOfANarrowPathBinds` | It [no longer shows that one report is enough](bugs/narrow-path-test-failed-once.md). |
 | `web/test/lib/tab.js` | It takes clones of received tracks, ignores Firefox's cross-origin errors for `/sdk/index.js`, and takes a connection for left once its tracks are disabled. |
 | `TestSubscriberDoesNotStartAtAKeyframeWhoseChainIsBroken` | It gives the packet up by hand, so it no longer covers the timer that does. |
+
+## Loosened between 9cdb8be and a952c4fe
+
+A model tester listed 15 checks and 7 promises that had been weakened in that span. This is their state. The model that wrote this table changed rows L2, L4 and L5, and read the others' code without running it.
+
+| # | What had been loosened | State |
+| --- | --- | --- |
+| L1 | `moves.test.js` waited for the standbys of a member on TURN. | Restored, and a guard. It does not wait for them, and a second case loses their answers. |
+| L2 | Pictures lagged the sound by 25 ms, in place of 150. | The 150 ms and the bound of 10 are a guard for a publisher that states its encoder's time. Without that, the first form [is expected to fail](bugs/slow-camera-dated-late.md). |
+| L3 | `swing-av1` lost its bound on the longest freeze. | Restored to 2,500 ms. |
+| L4 | Under four cores, `recording.test.js` sent 5 frames a second. | Restored. It sends 30 on any machine, and is a guard. |
+| L5 | Its lip sync skipped small machines, stalls and the last 300 ms. | Stalls are judged again, as a guard. **In part:** the last 300 ms and machines of under four cores are judged by a part that may fail. |
+| L6 | The school's link was not judged around a stall. | **In part.** The downlink has a guard in virtual time. The first form [may fail](bugs/checks-not-proven-steady.md). |
+| L7 | The audit excused messages in a split of over 10 s. | It goes by the promised 15 s. |
+| L8 | A region's last 20 lessons started 400 ms apart. | Restored. They start at once. |
+| L9 | An outage could draw 260 datagrams and 26,800 bytes. | Restored to 245 and 21,360. |
+| L10 | `TestThePromisesHoldOnTURN` grew no bond. | Restored, as its part `bonds`. |
+| L11 | The cover was told no wrong offset. | Restored for Chromium, and for Firefox in virtual time. **In part:** the case in a real Firefox may fail. |
+| L12 | Some tests turned the control channel off. | The main cases also run with it, as guards. Not all do. |
+| L13 | A complaint could take 15 turns in place of 12, with three reports lost. | Restored to 12. |
+| L14 | The time limits of a lost SYN and of an unmute were deleted. | Restored, as `TestALostSYNCostsAQuarterOfASecond` and `TestAnUnmuteDoesNotWaitForAStalledWebSocket`. |
+| L15 | A lane of tests has eight cores in place of four. | Kept. Several tests [still fail on cores with no idle time](ci.md#more-causes-of-chance-failures). |
+| W1 | Age assumes that the network device sends at once. | [An open bug](bugs/resends-leave-late.md), with tests that may fail. |
+| W2 | Durable has five assumptions. | Kept. [The held call](bugs/held-call-without-deadline.md) and [liars and copies](bugs/removal-beside-liars-or-a-copy.md) are open bugs again, with tests that are expected to fail. |
+| W3 | Age assumed a filter that the manual's `docker run` lacked. | That command has the privileges. Without the filter it is part of W1's bug. |
+| W4 | A lost zone's lessons move after 1 s, and a deaf zone's half a second later. | Kept. The [final check](final-check.md) of 0.5 allowed 3.5 s for the latter, and was not played again for this table. |
+| W5 | A store of five restarts only with all five. | Kept, since four lost a removal. |
+| W6 | An event's repeat may differ after a restore. | Kept. The audit now allows that only for the first repeat after the restore, of an event from before it. |
+| W7 | A rolling upgrade starts only from the previous release. | Kept. |

@@ -185,5 +185,5 @@ The cover's insurance through a fall is not dead code. Without it `swing-av1` fr
 - With no loss there is no cover, and each fall stops the picture for about a second, or two on the way up in `sim`.
 - Behind a buffer of 400 ms, `sim` still freezes 6%.
 - A fall within 2 s of other trouble counts as none, and can still start a trial.
-- With `encoder_lags`, the worst of 480 falls stopped a picture for 1.2, 1.8 and 2.7 s on three seeds. So `swing-av1` has no bound on that.
-- Three rules each move `swing-av1` by little more than its seeds do, so no test fails without one of them: the downlink's quick detection, the pause in NACKs, and the cover's insurance through a fall.
+- With `encoder_lags`, the worst of 480 falls stopped a picture for 1.2, 1.8 and 2.7 s on three seeds. `swing-av1` holds its own seed to 2.5 s.
+- Three rules each move `swing-av1` by little more than its seeds do, so each has a test of its own and no scenario shows its gain: the downlink's quick detection, the pause in NACKs, and the cover's insurance through a fall.

@@ -1,6 +1,6 @@
 # A recording's sound and picture are briefly out of step
 
-**State:** narrowed from the last 2 to 4 s of a stream to its last second. That rest is open.
+**State:** narrowed from the last 2 to 4 s of a stream to its last second. That rest is open. Sound that slips in a stall is fixed for Chromium, and open for publishers whose audio has no capture times.
 
 **Found by:** a model tester, in one of six runs of `web/test/recording.test.js` on four cores of a busy machine.
 
@@ -58,5 +58,26 @@ The guess at a stream's end took off what the sound shared of a delay. In a paus
 That fits the flash at −125 ms above, though it does not prove its cause. The guess now also takes off what the video's send times put down to the network. `TestAQueueInAPauseOfSpeechIsNotTakenForACamerasLeap` fails without that.
 A queue inside the browser can still pass for a leap. Sound has no send times, so its slips are followed no sooner.
 
-`web/test/recording.test.js`: "beside a page's stalls" judges the same recording with only its listed gaps left out, on any machine, and may fail.
-Under four cores, a second run sends 30 frames a second, and may fail too.
+## Sound that says when it was taken
+
+On swamped cores the test failed because no flash was clear of a stall. Comparing each flash and each beep with the page's own clock, and not with each other, showed two causes.
+
+| What was wrong | By | Cause | Cure |
+| --- | --- | --- | --- |
+| Pictures were late, and the sound was right. | Often 100 to 600 ms | The test's. A canvas's track has a frame only at the next paint, which a starved page makes long after its timer. | The page makes each frame as it draws it. A stall no longer shortens a flash or a pause. |
+| Sound was early. | Up to 350 ms, and 125 against the picture | The product's. An audio thread with no real-time priority loses samples, and arrivals show that only after 10 to 20 packets. Run by root, Chromium has that priority, which had hidden most of this. | The relay offers `abs-capture-time` on published audio. |
+
+Chromium sends a capture time once a second, and whenever the timestamps part from it. It followed every slip in a trace to about 15 ms. A change of 25 ms or more now moves the sound's clock at that packet (`internal/client/endpoint/slips.go`).
+One that the packet's arrival rules out is taken for another clock's, and moves nothing.
+
+| Runs on a busy machine, with frames made as they are drawn | Sound behind picture, with no stall excused |
+| --- | --- |
+| Two on four cores, without the change and with no real-time audio | 12 flashes over 80 ms, and up to 125 |
+| Three on four cores with it, two of them with no real-time audio, and up to 107 stalls a page | −45 to 37 ms, over 197 flashes |
+| Three on two cores | −83 to 77 ms, with one flash over the bound |
+| Three on two cores, of which the host took about 40% | All failed. In two, the pictures did not play within a minute, as in one run without the change. The third lost 8 s, and was up to 505 ms out. |
+
+**Cost:** 16 bytes a second from a device. Web Audio's times waver, so 70% of its packets had one on a starved page, which is up to 6 kbit/s. A resend [has its first bytes](audio-resends-reuse-a-nonce.md).
+
+**Test:** `TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip`. `web/test/recording.test.js` no longer excuses any stall from its 80 ms, and so needs no flashes that are clear of one. It still leaves out each person's last 300 ms, and a freeze beside a stall.
+"So it is at the end" judges the same recording with only its listed gaps left out, on any machine, and may fail. The cameras send 30 frames a second on any machine again. With the new page, five a second lost more on two cores than 30 did.

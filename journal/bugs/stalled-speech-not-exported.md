@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds or empties slowly, if the member sends no video.
+**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds or empties slowly, if the member sends no video and its audio has no capture times, as Firefox's and the Go client's have none.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -13,8 +13,10 @@
 **Fix:** the first packet after a stall looks like one whose timestamp stood still in a mute. A video's send time tells the two apart, so a delay of over half a second that it explains no longer moves the stream's clock (`internal/client/endpoint/backlog.go`).
 Sound has no send time, and goes by the member's video. With none, sound whose transit leaps by over a second waits for as long as it is catching up, and is dated then.
 A queue that stands shows only when it ends. So the export moves sound that overlaps by 200 ms or more back into the time before it, over the last minute, and no longer drops it. Pauses take up that move first, so such speech can still be late.
+Chromium's audio now has [capture times](recording-briefly-out-of-step.md#sound-that-says-when-it-was-taken), which it sends at once if its timestamps have stood still. Without such word, a leap is a queue, and is treated as a video's is.
+If a packet is missing just before the leap, it may have had that word, and the sound waits as before.
 
-**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail.
+**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. The first plays each queue with capture times too. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail.
 `TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid` has the export.
 
 **Cost:** such sound reaches a recorder 300 ms after it has caught up, and at most 10 s late. [Other programs wait less](live-sound-held-back.md).
