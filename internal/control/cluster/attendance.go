@@ -21,6 +21,7 @@ func (c *Cluster) presence(id string) room.Presence {
 		present.Stop = c.stop.Span()
 		present.RanOn = c.ranOn[id]
 	}
+	c.outage.Load().bound(id, &present, c.config.Clock.Now())
 	return present
 }
 

@@ -22,13 +22,35 @@ const ownPulseFile, unbilledFile = "pulse", "unbilled"
 // ownPulse has, by room, when each member was last connected to this relay while it had no store, up to their firstAbsences.
 type ownPulse map[string]room.LastSeen
 
+// ownOutage is a time in which this relay ran on without the store. It never changes.
+type ownOutage struct {
+	room.Span
+	ranOn ownPulse
+}
+
+// bound makes the outage the stop of a room that this relay gets as it ends. That room's owner may have died as it began.
+func (o *ownOutage) bound(id string, present *room.Presence, now time.Time) {
+	if o != nil && o.ranOn[id] != nil && now.Sub(o.Until.Time()) < room.LeaveAfter {
+		present.Stop, present.RanOn = room.Span{From: o.From, Until: room.MillisOf(now)}, o.ranOn[id]
+	}
+}
+
+func (p ownPulse) outage(storeless time.Duration, now time.Time) *ownOutage {
+	o := &ownOutage{room.Span{From: room.MillisOf(now.Add(-storeless)), Until: room.MillisOf(now)}, ownPulse{}}
+	for id, seen := range p {
+		o.ranOn[id] = maps.Clone(seen)
+	}
+	return o
+}
+
 // pulseAlone stands in for the store's pulse, and keeps on disk the visits that the store may lack.
 // A standby does so too, since it may get the room after a restart, and the owner may have no disk.
 func (c *Cluster) pulseAlone(ctx context.Context) {
 	pulse, hasSaved := ownPulse{}, c.recallUnbilled()
 	every(ctx, store.PulseEvery, func(context.Context) {
 		var visits []lateVisits
-		if ask(c, (*plan.Planner).Storeless) <= writeWithin {
+		storeless := ask(c, (*plan.Planner).Storeless)
+		if storeless <= writeWithin {
 			clear(pulse)
 		} else {
 			for _, id := range c.heldRooms(func(r *room.Room) bool { return r.Attendance.AnyoneThere() }) {
@@ -38,6 +60,9 @@ func (c *Cluster) pulseAlone(ctx context.Context) {
 					visits = append(visits, late)
 				}
 			}
+		}
+		if storeless > room.LeaveAfter {
+			c.outage.Store(pulse.outage(storeless, c.config.Clock.Now()))
 		}
 		for late := range c.unbilled.Range {
 			visits = append(visits, *late.(*lateVisits))

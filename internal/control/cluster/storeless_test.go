@@ -33,3 +33,23 @@ func TestAnOwnersPulseCoversNoAbsence(t *testing.T) {
 		t.Errorf("it is %v, want %v", got, want)
 	}
 }
+
+func TestAStandbyThatOutlivesItsOwnerAndTheQuorumBillsOnlyWhatItHeard(t *testing.T) {
+	billed := func(takeover room.Millis) room.Millis {
+		r, pulse := room.New("maths", time.Unix(0, 0)), ownPulse{}
+		_ = r.SetMember("ann", "", room.Student)
+		r.Attendance = room.Attendance{Started: 1, Observed: 5000, Stays: []room.Stay{{Member: "ann", From: 1, Until: 5000, Opened: 1}}}
+		heard := room.Span{Member: "ann", From: 1, Until: 30_000, Listened: 30_000}
+		present := room.Presence{Hearing: room.Hearing{Spans: []room.Span{heard}, Watched: []room.Span{{From: 1, Until: 5000}}}}
+		pulse.note("maths", present, time.Unix(90, 0), heard)
+		pulse.outage(80*time.Second, time.Unix(90, 0)).bound("maths", &present, takeover.Time())
+		r.Observe(present, takeover.Time())
+		return r.Attendance.Stays[0].Until
+	}
+	if until := billed(92_000); until != 30_000 {
+		t.Errorf("she was last heard after 30 s, and is billed %d ms", until)
+	}
+	if until := billed(200_000); until != 200_000 {
+		t.Errorf("an owner that outlasted the outage was lost after 200 s, and she is billed %d ms", until)
+	}
+}
