@@ -38,7 +38,7 @@ type recordCommand struct {
 func (c *recordCommand) Run() error {
 	// This also reports a wrong URL or key at once.
 	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		return api.ClaimLessons(ctx, 0)
+		return api.ClaimLessons(ctx, "", 0)
 	})
 	if err != nil {
 		return err

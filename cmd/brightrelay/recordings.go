@@ -205,7 +205,7 @@ func (c *expireRecordings) now(a archive.Archive) time.Time {
 	}
 	if c.Admin.hasKey() {
 		cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-			return api.ClaimLessons(ctx, 0)
+			return api.ClaimLessons(ctx, "", 0)
 		})
 		if err != nil || cluster.Time.IsZero() {
 			fmt.Fprintln(os.Stderr, "The cluster has not confirmed the time, so this machine's clock and the archive's decide.")

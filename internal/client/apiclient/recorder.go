@@ -114,13 +114,8 @@ type ArchiveList struct {
 	Recording []string `json:"recording,omitempty"`
 }
 
-// ClaimLessons is ClaimLessonsAs with no name.
-func (c *Client) ClaimLessons(ctx context.Context, limit int) (Claims, error) {
-	return c.ClaimLessonsAs(ctx, "", limit)
-}
-
-// ClaimLessonsAs names the recorder in the query, since an older relay refuses a field that it does not know.
-func (c *Client) ClaimLessonsAs(ctx context.Context, recorder string, limit int) (Claims, error) {
+// ClaimLessons names the recorder in the query, since an older relay refuses a field that it does not know.
+func (c *Client) ClaimLessons(ctx context.Context, recorder string, limit int) (Claims, error) {
 	return request[Claims](ctx, c, http.MethodPost, "/v1/recordings?recorder="+url.QueryEscape(recorder), ClaimRequest{limit})
 }
 

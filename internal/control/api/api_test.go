@@ -29,7 +29,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.2)})), errOf(r.Relays(ctx)),
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
 		r.ReportHoldings(ctx, "one", apiclient.Holdings{}), errOf(r.Take(ctx, "gone", 1)), errOf(r.UseArchive(ctx, apiclient.ArchiveUse{Location: "/a"})),
-		errOf(r.ClaimLessons(ctx, 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
+		errOf(r.ClaimLessons(ctx, "", 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
 		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 2), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
 		errOf(r.Report(ctx, "gone", quality.Period{})), r.EraseReport(ctx, "gone"), errOf(r.Archives(ctx)), r.ForgetArchive(ctx, "/a"),
 	} {

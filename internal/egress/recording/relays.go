@@ -121,7 +121,7 @@ func (s *Service) giveUpIfIdle(refusal error) {
 }
 
 func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error {
-	claims, err := relay.API.ClaimLessonsAs(ctx, s.name, limit)
+	claims, err := relay.API.ClaimLessons(ctx, s.name, limit)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -295,7 +295,7 @@ func (s *Service) markAhead(ctx context.Context, f folder) {
 func (s *Service) expire(ctx context.Context) error {
 	times := []time.Time{time.Now()}
 	err := s.askRelays(func(relay *apiclient.Client) (bool, error) {
-		claims, err := relay.ClaimLessons(ctx, 0)
+		claims, err := relay.ClaimLessons(ctx, "", 0)
 		if !claims.Time.IsZero() {
 			times = append(times, claims.Passed())
 		}

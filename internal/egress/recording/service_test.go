@@ -37,7 +37,7 @@ func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
 
 	await(t, "the recorder", func() bool { return len(must(a.Files(ctx, unannounced))) > 0 })
 	for range 30 {
-		if time.Sleep(100 * time.Millisecond); len(must(node.ClaimLessons(ctx, 1)).Lessons) > 0 {
+		if time.Sleep(100 * time.Millisecond); len(must(node.ClaimLessons(ctx, "", 1)).Lessons) > 0 {
 			t.Fatal("the recorder of a silent lesson was taken for dead")
 		}
 	}
@@ -72,7 +72,7 @@ func TestARelayOffersALessonWhoseRecorderIsThereForAnEarlierTake(t *testing.T) {
 	var claim apiclient.Claim
 	recorder, limit := "", 1
 	offered := func() bool {
-		claims, _ := node.ClaimLessonsAs(ctx, recorder, limit)
+		claims, _ := node.ClaimLessons(ctx, recorder, limit)
 		if len(claims.Lessons) == 0 {
 			return false
 		}
