@@ -51,33 +51,39 @@ var everyOwnerPulses = compat.Feature{Name: "the pulse", Since: 3}
 
 // Pulse notes that lessons are running, unless another node has just done so.
 func (s *Store) Pulse(ctx context.Context) error {
-	_, err := s.beat(ctx, false)
+	_, err := s.beat(ctx, false, false)
+	return err
+}
+
+// PulseAfterOutage is Pulse for a node that has long had no store. It notes the stop, which it would otherwise hide from nodes that start just after it.
+func (s *Store) PulseAfterOutage(ctx context.Context) error {
+	_, err := s.beat(ctx, false, true)
 	return err
 }
 
 // Resume is Pulse for a node that starts. It returns the cluster's last stop
 // that outlasted every visit. The store may since be a snapshot, whose lessons have ended elsewhere.
 func (s *Store) Resume(ctx context.Context) (Stop, error) {
-	p, err := s.beat(ctx, true)
+	p, err := s.beat(ctx, true, true)
 	if err == nil {
 		s.lastStop.Store(&p.Stop)
 	}
 	return p.Stop, err
 }
 
-func (s *Store) beat(ctx context.Context, starting bool) (p pulse, err error) {
+func (s *Store) beat(ctx context.Context, starting, wasAway bool) (p pulse, err error) {
 	_, err = s.swap(ctx, []string{layout.Pulse}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		p = decodeOrZero[pulse](current[0], s.noteUnreadable)
 		now := s.now().UTC()
 		switch silence := now.Sub(p.At).Abs(); {
 		case silence < PulseEvery/2:
 			return nil, nil
-		case starting && silence > room.LeaveAfter:
+		case wasAway && silence > room.LeaveAfter:
 			stop := Stop{Resumed: now}
 			if s.Version() >= everyOwnerPulses.Since {
 				stop.Stopped = p.ceased()
 			}
-			p.Stop, p.Idle = stop, true
+			p.Stop, p.Idle = stop, starting
 		case !starting:
 			p.Idle = false
 		}

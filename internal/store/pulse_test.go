@@ -61,6 +61,15 @@ func TestAStopLastsThroughAStartInStagesUntilALessonRuns(t *testing.T) {
 	}
 }
 
+func TestAPulseAfterAnOutageHidesNoStopFromANodeThatStarts(t *testing.T) {
+	s, began := stoppedCluster(t)
+	s.now.Store(new(began.Add(time.Minute)))
+	patiently(t, func() (any, error) { return nil, s.PulseAfterOutage(t.Context()) })
+	if stop := startAt(t, s, began.Add(62*time.Second)); stop.Stopped.Sub(began) != 10*time.Second || stop.Resumed.Sub(began) != time.Minute {
+		t.Errorf("it finds %+v", stop)
+	}
+}
+
 func TestAVisitEndsWithTheStopThatItsRelaysDidNotReturnFrom(t *testing.T) {
 	release := func(r *room.Room, _ time.Time) { r.Release() }
 	strand := (*room.Room).NoteStranded

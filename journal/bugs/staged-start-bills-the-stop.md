@@ -12,6 +12,6 @@
 
 **Test:** `TestAStopLastsThroughAStartInStagesUntilALessonRuns` and `TestAVisitEndsWithTheStopThatItsRelaysDidNotReturnFrom` in `internal/store`.
 
-**Cost:** if a lesson outlasts the stop and all of its relays die in those five minutes, its estimate ends too early.
+**Cost:** if a lesson outlasts the stop and all of its relays die in those five minutes, its estimate [ends too early](standby-bills-lost-quorum.md).
 
 **What failed:** on paper, a list of past stops. An outage that a lesson outlasted would then cut its visits short at a later restart.

@@ -40,7 +40,11 @@ func (c *Cluster) pulse(ctx context.Context) {
 	open := c.heldRooms(func(r *room.Room) bool { return r.Owner == c.name && r.Attendance.AnyoneThere() })
 	// The visits that a restart has found open are no sign that a stop is over.
 	if slices.ContainsFunc(open, func(id string) bool { return len(c.config.Hub.Presence(id).Clients) > 0 }) {
-		_ = c.config.Store.Pulse(ctx) // the next is as good
+		pulse := c.config.Store.Pulse
+		if c.outage.Load().lastsUntil(c.config.Clock.Now()) {
+			pulse = c.config.Store.PulseAfterOutage
+		}
+		_ = pulse(ctx) // the next is as good
 	}
 }
 

@@ -28,9 +28,14 @@ type ownOutage struct {
 	ranOn ownPulse
 }
 
+// lastsUntil allows time for the takeovers that have waited for the store.
+func (o *ownOutage) lastsUntil(now time.Time) bool {
+	return o != nil && now.Sub(o.Until.Time()) < room.LeaveAfter
+}
+
 // bound makes the outage the stop of a room that this relay gets as it ends. That room's owner may have died as it began.
 func (o *ownOutage) bound(id string, present *room.Presence, now time.Time) {
-	if o != nil && o.ranOn[id] != nil && now.Sub(o.Until.Time()) < room.LeaveAfter {
+	if o.lastsUntil(now) && o.ranOn[id] != nil {
 		present.Stop, present.RanOn = room.Span{From: o.From, Until: room.MillisOf(now)}, o.ranOn[id]
 	}
 }

@@ -113,7 +113,9 @@ func (r *Room) guess(s Stay, last Span, p Presence, gaps []Span) Stay {
 		gone := !s.Open() || gap.From > s.due() || last.Ended && !cameBack
 		knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
 		if !gone && !knownSilent && gap.Until > gap.From.add(accuracy) {
-			if stopped := max(stop.From, gap.From); stop.Until > stopped.add(LeaveAfter) || p.leftInStop(s.Member) && stop.Until > stopped {
+			stopped := max(stop.From, gap.From)
+			ends := stop.Until > stopped.add(LeaveAfter) || p.leftInStop(s.Member) && stop.Until > stopped
+			if ends && r.Attendance.lostIn(stop, gap.Until) {
 				gap.Until = min(gap.Until, stopped)
 			}
 			s.Until, s.Estimated, s.EndHeard = r.estimate(s, gap.Until), true, false

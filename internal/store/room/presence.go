@@ -35,9 +35,9 @@ type Presence struct {
 	RanOn LastSeen
 }
 
-// stopFor leaves out of the Stop the time for which a member stayed on.
+// stopFor leaves out of the Stop the time for which a member stayed on. A relay notices its end a little late.
 func (p Presence) stopFor(member string) Span {
-	if seen := p.RanOn[member]; seen < p.Stop.Until {
+	if seen := p.RanOn[member]; seen < p.Stop.Until.add(LeaveAfter) {
 		p.Stop.From = max(p.Stop.From, seen)
 	}
 	return p.Stop

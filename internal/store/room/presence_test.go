@@ -27,11 +27,13 @@ func TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen(t *testing.T) {
 }
 
 // billedAfter returns the end of a visit that was stored after 5 s. The store was away from 8 s to 60 s, and then the relay starts.
-func billedAfter(ranOn LastSeen) time.Duration {
+func billedAfter(ranOn LastSeen) time.Duration { return billedAt(ranOn, 61_000) }
+
+func billedAt(ranOn LastSeen, at Millis) time.Duration {
 	r := New("maths", Millis(0).Time())
 	_ = r.SetMember("ann", "", Student)
 	r.Attendance = Attendance{Started: 1, Observed: 5000, Stays: []Stay{{Member: "ann", From: 1, Until: 5000, Opened: 1}}}
-	r.Observe(Presence{Stop: Span{From: 8000, Until: 60_000}, RanOn: ranOn}, Millis(61_000).Time())
+	r.Observe(Presence{Stop: Span{From: 8000, Until: 60_000}, RanOn: ranOn}, at.Time())
 	return time.Duration(r.Attendance.Stays[0].Until) * time.Millisecond
 }
 
@@ -45,6 +47,29 @@ func TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft(t *testing.T) {
 	if until := billedAfter(ranOn); until != 48*time.Second {
 		t.Errorf("she left after 48 s, and her visit ends at %v", until)
 	}
+}
+
+func TestAStopThatAMemberHasOutlastedEndsNoVisit(t *testing.T) {
+	ranOn := LastSeen{}
+	ranOn.Note([]string{"ann/1"}, 60_500)
+	if until := billedAfter(ranOn); until != 61*time.Second {
+		t.Errorf("her visit ends at %v", until)
+	}
+}
+
+func TestAStopEndsNoVisitWhoseRelaysWereLostLongAfterIt(t *testing.T) {
+	if until := billedAt(nil, 600_000); until != 10*time.Minute {
+		t.Errorf("her visit ends at %v", until)
+	}
+}
+
+func TestAStopEndsNoVisitWhoseRelaysWereLostTwoMinutesAfterIt(t *testing.T) {
+	until := billedAt(nil, 180_000)
+	knownbug.Expect(t, "standby-bills-lost-quorum", func(t testing.TB) {
+		if until != 3*time.Minute {
+			t.Errorf("her visit ends at %v", until)
+		}
+	})
 }
 
 func TestALeaveInARelaysLastSecondsEndsTheVisit(t *testing.T) {

@@ -84,13 +84,17 @@ func (r *Room) releasedSince(before *Room) bool {
 // KnowOfStop gives the change in hand, up to its Track, the last time for which the whole cluster stood still.
 func (r *Room) KnowOfStop(stop Span) { r.Attendance.stop = stop }
 
-// closedByEstimate takes relays that are found dead soon after a stop to have died in it. Any that are found later may have outlasted it.
+// lostIn takes relays that are found dead soon after a stop to have died in it. Any that are found later may have outlasted it.
+func (a Attendance) lostIn(stop Span, noticed Millis) bool {
+	return cmp.Or(a.Lost, noticed) < stop.Until.add(sweptWithin)
+}
+
 func (r *Room) closedByEstimate(s Stay, now Millis) Stay {
 	if !s.Open() {
 		return s
 	}
 	a := r.Attendance
-	if known := max(s.Until, s.Opened, a.Observed); known.add(LeaveAfter) < a.stop.Until && cmp.Or(a.Lost, now) < a.stop.Until.add(sweptWithin) {
+	if known := max(s.Until, s.Opened, a.Observed); known.add(LeaveAfter) < a.stop.Until && a.lostIn(a.stop, now) {
 		now = min(now, max(known, a.stop.From))
 	}
 	s.Until, s.Estimated, s.EndHeard, s.Opened = r.estimate(s, now), true, false, 0

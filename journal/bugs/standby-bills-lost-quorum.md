@@ -1,0 +1,19 @@
+# A lesson that died with the quorum was billed through the outage if a node ran on
+
+**State:** fixed. Its cost is open.
+
+**Found by:** a model tester, on real processes.
+
+**How it showed:** two of three nodes died, one of them the owner, and returned 80 s later. If the first standby had run on, a visit of 30 s was billed as an estimate of 92 s. It is now billed as 29 s.
+If a restarted node got the room while the survivor had lessons of its own, 31 s were billed as 94 s. That bill now ends with the owner's death.
+
+**Cause:** only a starting node learnt of [a stop](outage-billed-until-restart.md). A survivor knew of none, and its first pulse hid the stop from the others.
+
+**Fix:** a relay that has had no store for 15 s takes that time for the stop of the rooms that it gets as the store returns. Its first pulse notes the stop for the others. A member whom a relay served through a stop has outlasted it.
+
+**Test:** `TestAStandbyThatOutlivesItsOwnerAndTheQuorumBillsOnlyWhatItHeard` in `internal/control/cluster`, `TestAPulseAfterAnOutageHidesNoStopFromANodeThatStarts` in `internal/store`, and `TestAStopThatAMemberHasOutlastedEndsNoVisit` in `internal/store/room`.
+
+**Cost:** by reading, every outage of over 15 s now leaves a stop, where only some did. Say a lesson outlasts one, and its relays are lost in the next five minutes, with no write in between. A node that has started since, and has no pulse of its own for that room, ends the estimate at the outage.
+`TestAStopEndsNoVisitWhoseRelaysWereLostTwoMinutesAfterIt` in `internal/store/room` is expected to fail. A write to every room after an outage would mend it. That was not tried, since it would load a store that has only just returned.
+
+**What failed:** the first fix covered only the standby, and the second case still billed 94 s. On paper, noting a stop at every pulse after a silence: a quiet cluster's first lesson would seem older than a stop, and a restart could split its bill.
