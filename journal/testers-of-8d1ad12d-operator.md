@@ -26,7 +26,8 @@ In all twelve, each lesson that began had its events once, and one bill within 3
 | 2 | The cores were shared with my other runs. Two pictures stood for 3.1 and 3.8 s, and two reports named something as missing. |
 | 2 | The cores were overloaded, as far as I can tell. Gaps reached 9 and 15 s. In the second, eight lessons got `full`, and a muted student was heard twice, over 0.7 s after the mute. The same settings then passed. |
 
-I did not measure the cores in the last four, so their cause is not proven. In the runs that I did measure, the hypervisor took up to 28% of them.
+I did not measure the cores in the last four, so their cause is not proven. In the runs that I did measure, the hypervisor took up to 58% of them.
+A thirteenth run, to 790d81d0 with the four fixes, passed with 51 lessons. The four cases above passed there too.
 
 ## What else held
 
@@ -50,7 +51,7 @@ Seen:
 
 - Segments have no checksum. A zeroed tail in one cost a second of sound, and two zeroed sectors of video went unnoticed. Those exports exited 0. Seven other damaged files were refused.
 - A clean move seems to drop up to 2 s of a report's samples.
-- The muted student above. Once all nodes were of a952c4fe, and once they were mixed. I timed the frames at the starved client, and not on the wire.
+- The muted student above. Once all nodes were of a952c4fe, and once they were mixed. Their last frames came 1.1 and 1.3 s after the mute, at a starved client whose sound had gaps of seconds. That fits a delay, but I did not time the wire.
 - A rebuild bills nothing after the quorum was lost, as the manual says, though the relays keep that time on their disks.
 
 From reading:
