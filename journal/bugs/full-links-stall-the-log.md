@@ -67,5 +67,7 @@ Meanwhile the follower posted its messages, four to a round trip of 175 ms.
 ## What is left
 
 In the run in which the store kept working, the lost zone's last lessons were silent for 11 s. A congested relay's death is believed after 1.5 s, the leader's link dropped up to 44% of its packets, and a takeover is several slow calls.
+With both fixes, one run had the same 11 s, and stored some changes in every 3 s. About a third of the calls to living nodes failed.
+Two more had no idle CPU, and the load generator fell over 2 s behind. They stored changes throughout too, but had silences of 35 and 52 s, which began before the zone's loss. Twenty-one nodes were not run with these fixes.
 
 No test shows that. It takes twelve real nodes behind shaped links, and four idle cores for 75 s. The simulator has no TCP: there the same fault moves every lesson within 2.5 s, unless their sound alone does not fit.
