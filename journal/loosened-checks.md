@@ -105,7 +105,7 @@ A model tester listed 15 checks and 7 promises that had been weakened in that sp
 | L2 | Pictures lagged the sound by 25 ms, in place of 150. | The 150 ms and the bound of 10 are a guard for a publisher that states its encoder's time. Without that, the first form [is expected to fail](bugs/slow-camera-dated-late.md). |
 | L3 | `swing-av1` lost its bound on the longest freeze. | Restored to 2,500 ms. |
 | L4 | Under four cores, `recording.test.js` sent 5 frames a second. | Restored. It sends 30 on any machine, and is a guard. |
-| L5 | Its lip sync skipped small machines, stalls and the last 300 ms. | Stalls are judged again, as a guard. **In part:** the last 300 ms and machines of under four cores are judged by a part that may fail. |
+| L5 | Its lip sync skipped small machines, stalls and the last 300 ms. | **In part.** Stalls of the audio thread are judged again, as a guard. The page's stalls, the last 300 ms and machines of under four cores are judged by a part that [may fail](bugs/recording-briefly-out-of-step.md). |
 | L6 | The school's link was not judged around a stall. | **In part.** The downlink has a guard in virtual time. The first form [may fail](bugs/checks-not-proven-steady.md). |
 | L7 | The audit excused messages in a split of over 10 s. | It goes by the promised 15 s. |
 | L8 | A region's last 20 lessons started 400 ms apart. | Restored. They start at once. |

@@ -76,8 +76,9 @@ One that the packet's arrival rules out is taken for another clock's, and moves 
 | Three on four cores with it, two of them with no real-time audio, and up to 107 stalls a page | −45 to 37 ms, over 197 flashes |
 | Three on two cores | −83 to 77 ms, with one flash over the bound |
 | Three on two cores, of which the host took about 40% | All failed. In two, the pictures did not play within a minute, as in one run without the change. The third lost 8 s, and was up to 505 ms out. |
+| Six later ones on four cores, of which the host took between nothing and 55% | Five failed, with 64 to 139 stalls a page. Four lost over 5 s, and each had 3 to 12 flashes over 80 ms. They were not traced. The sixth had 24 stalls at most, and was within 38 ms. |
 
 **Cost:** 16 bytes a second from a device. Web Audio's times waver, so 70% of its packets had one on a starved page, which is up to 6 kbit/s. A resend [has its first bytes](audio-resends-reuse-a-nonce.md).
 
-**Test:** `TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip`. `web/test/recording.test.js` no longer excuses any stall from its 80 ms, and so needs no flashes that are clear of one. It still leaves out each person's last 300 ms, and a freeze beside a stall.
-"So it is at the end" judges the same recording with only its listed gaps left out, on any machine, and may fail. The cameras send 30 frames a second on any machine again. With the new page, five a second lost more on two cores than 30 did.
+**Test:** `TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip`. `web/test/recording.test.js` no longer excuses a stall of the audio thread, and needs ten flashes in step, whether or not beside a stall. It still excuses each person's last 300 ms, and a freeze or a miss beside a stall of the page. For a while it excused no miss, which the last row above showed to be too soon.
+"So it is beside a page's stalls" judges the same recording with only its listed gaps left out, on any machine, and may fail. The cameras send 30 frames a second on any machine again. With the new page, five a second lost more on two cores than 30 did.
