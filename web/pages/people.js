@@ -26,6 +26,18 @@ async function report(person, call) {
   await call.catch((error) => showProblem("call", callProblem(error instanceof LessonError ? error.code : "", nameOf(person))));
 }
 
+/**
+ * Asks within the page, since the browser's `confirm` would stop the lesson's script, and with it any failover.
+ * @param {Lesson} lesson
+ * @param {Person} person
+ */
+function askToRemove(lesson, person) {
+  const dialog = find("#removal", HTMLDialogElement);
+  setText(find("bdi", HTMLElement, dialog), nameOf(person));
+  find(".remove", HTMLElement, dialog).onclick = () => report(person, lesson.remove(person.id));
+  dialog.showModal();
+}
+
 /** One person's row in the list. It is changed in place, so that the focus stays. */
 class Row {
   root = element("li", {});
@@ -61,13 +73,12 @@ class Row {
     this.knock.hidden = !person.waiting;
     this.#admit.addEventListener("click", () => this.#admit.ariaDisabled || report(person, lesson.admit(person.id)));
     this.#lower.addEventListener("click", () => hands.lower(person.id));
-    this.#remove.addEventListener("click", () => {
-      if (confirm(`Remove ${nameOf(person)}? Their link will stop working.`)) report(person, lesson.remove(person.id));
-    });
-    this.#allowed.addEventListener("change", async () => {
+    this.#remove.addEventListener("click", () => askToRemove(lesson, person));
+    this.#allowed.addEventListener("change", async ({ target }) => {
       this.#calls++;
       this.update();
-      await report(person, lesson.allow(person.id, SOURCES.filter((_, i) => this.#boxes[i].checked)));
+      const only = SOURCES.find((_, i) => this.#boxes[i] === target); // the other boxes may be out of date
+      await report(person, lesson.allow(person.id, SOURCES.filter((_, i) => this.#boxes[i].checked), { only }));
       this.#calls--;
       this.update();
     });
@@ -145,6 +156,14 @@ export function setUpPeople(lesson, hands) {
     const seesAll = lesson.state === "connected" && !lesson.me.waiting && !lesson.awaitsTutor;
     find("#people ul", HTMLElement).dataset.empty = seesAll ? "Nobody else is here." : "You can't see who is here yet.";
   };
+  // A sign or a notice that comes or goes moves the whole list.
+  let top = 0;
+  const above = new ResizeObserver(() => {
+    const before = top;
+    top = find("#knocks", HTMLElement).getBoundingClientRect().top;
+    if (top !== before) for (const row of knocking) row.settle();
+  });
+  for (const selector of ["#signs", "#status", "#notice"]) above.observe(find(selector, HTMLElement));
   hands.addEventListener("change", update);
   for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality", "state", "awaitstutor"])) lesson.on(event, update);
   find("#open-people", HTMLElement).addEventListener("click", () => find("#people", HTMLDialogElement).showModal());

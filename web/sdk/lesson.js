@@ -255,10 +255,11 @@ export class Lesson extends Emitter {
    * For a tutor: says all that another member may publish. Like `admit` and `remove`, it resolves once that is in force.
    * @param {string} id
    * @param {readonly TrackSource[]} sources
+   * @param {{only?: TrackSource}} [options] changes that source alone, and leaves the others as they are by then
    */
-  async allow(id, sources) {
+  async allow(id, sources, { only } = {}) {
     if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera and screen");
-    await this.#tutorCalls.make("PATCH", id, { may_publish: [...sources] });
+    await this.#tutorCalls.make("PATCH", id, { may_publish: [...sources] }, only === undefined ? "" : `?${new URLSearchParams({ only })}`);
   }
 
   /**

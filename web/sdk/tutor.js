@@ -24,15 +24,16 @@ export class TutorCalls {
    * @param {"PATCH" | "DELETE"} method
    * @param {string} member
    * @param {object} [body]
+   * @param {string} [query] with its question mark
    */
-  make(method, member, body) {
+  make(method, member, body, query = "") {
     // A page may leave right after a call, which must still be made.
     const [known, age, earlier] = [this.#standing(), new Age(), this.#last.get(member)];
     let stored = () => {};
     const turn = new Promise((resolve) => (stored = () => resolve(undefined)));
     this.#last.set(member, turn);
     const hooks = { stored, awaited: () => this.#last.get(member) !== turn };
-    const call = Promise.resolve(earlier).then(() => send(this.#standing() ?? known, method, member, body, hooks, age));
+    const call = Promise.resolve(earlier).then(() => send(this.#standing() ?? known, method, member, query, body, hooks, age));
     call.then(stored, stored);
     return call;
   }
@@ -42,14 +43,15 @@ export class TutorCalls {
  * @param {Standing | undefined} standing
  * @param {string} method
  * @param {string} member
+ * @param {string} query
  * @param {object | undefined} body
  * @param {import("./caller.js").CallHooks} hooks
  * @param {Age} age
  */
-async function send(standing, method, member, body, hooks, age) {
+async function send(standing, method, member, query, body, hooks, age) {
   if (!standing) throw new LessonError("not_joined", "this needs a Lesson that has joined, and has not ended");
   try {
-    await new Caller(standing.urls, standing.token, WAIT_MS, fetch, true).call(method, memberPath(standing.room, member), body, hooks, age);
+    await new Caller(standing.urls, standing.token, WAIT_MS, fetch, true).call(method, memberPath(standing.room, member) + query, body, hooks, age);
   } catch (cause) {
     throw cause instanceof APIError ? new LessonError(CODES[cause.code] ?? cause.code, cause.message, { cause }) : cause;
   }

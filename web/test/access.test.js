@@ -65,7 +65,7 @@ test("who may do what", async (t) => {
     await Promise.all([student.shows("waiting room"), tutor.shows(`${MARKUP} is waiting`), student.isWarm(), tutor.isWarm()]);
     await Promise.all([isUnheard(student, tutor), isUnheard(tutor, student)]);
     assert.deepEqual(await student.stats("inbound-rtp", "video"), []);
-    await tutor.click("#knocks button");
+    await until("the admission", () => tutor.page.$eval("#knocks p", (knock) => (knock.querySelector("button")?.click(), knock.hidden)));
     await Promise.all([tutor.plays(1), student.plays(1)]);
 
     await tutor.click("#open-people");
@@ -77,8 +77,8 @@ test("who may do what", async (t) => {
     await student.click("#microphone");
     await tutor.plays(1);
 
-    await tutor.page.evaluate(() => void (window.confirm = () => true));
     await tutor.click("#people .remove");
+    await tutor.click("#removal .remove");
     await Promise.all([student.shows("no longer in this lesson"), tutor.shows("Everyone else has left")]);
     await closeWithoutErrors([tutor, student]);
   });

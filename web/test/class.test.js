@@ -73,6 +73,22 @@ test("a class", async (t) => {
   const [tutor, first, second] = tabs;
   const rejoin = (/** @type {Tab} */ tab) => tab.page.reload().then(() => press(tab, "#join"));
 
+  await t.test("Let in ignores a click once a notice or a sign has moved it", async () => {
+    await tutor.shows("is waiting");
+    for (const selector of ["#notice", "#closing"]) {
+      await until("a button at rest", () => tutor.page.$("#knocks [data-member=m2] button:not([aria-disabled])"));
+      const guarded = await tutor.page.$eval(selector, (line) => new Promise((resolve) => {
+        // Observers are called in the order of their making, so the page's has run.
+        const observer = new ResizeObserver(() => {
+          observer.disconnect();
+          resolve(document.querySelector("#knocks [data-member=m2] button")?.ariaDisabled);
+        });
+        requestAnimationFrame(() => (line.removeAttribute("hidden"), observer.observe(line)));
+      }));
+      assert.equal(guarded, "true", selector);
+    }
+  });
+
   await t.test("someone who waits is not told that the room is empty, and letting them in keeps the focus", async () => {
     await second.shows("waiting room");
     assert.match(await second.page.$eval("#people ul", (list) => getComputedStyle(list, "::before").content + list.dataset.empty), /can't see who/);
@@ -87,6 +103,30 @@ test("a class", async (t) => {
     }
     await rejoin(first);
     assert.doesNotMatch(await first.shows("turned your microphone off"), /screen sharing/);
+  });
+
+  await t.test("a box that is out of date lifts no lock", async () => {
+    await cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish: ["camera", "screen"] });
+    await until("their row", () => tutor.page.$("#people [data-member=m1]"));
+    await tutor.page.$eval("#people [data-member=m1] .allowed", (row) => {
+      const [microphone, camera, screen] = row.querySelectorAll("input");
+      microphone.checked = camera.checked = screen.checked = true; // as before a roster that has yet to come
+      camera.click();
+    });
+    const allowed = async () => (await cluster.api("GET", `rooms/${id}`)).members[1].may_publish;
+    assert.deepEqual(await until("the camera's lock", allowed, (sources) => !sources.includes("camera")), ["screen"]);
+  });
+
+  await t.test("the lesson goes on while the tutor is asked about a removal, and Cancel removes nobody", async (t) => {
+    const stopped = t.mock.fn((/** @type {import("puppeteer-core").Dialog} */ dialog) => dialog.dismiss());
+    tutor.page.once("dialog", stopped);
+    await press(tutor, "#open-people");
+    await press(tutor, "#people [data-member=m2] .remove");
+    assert.equal(stopped.mock.callCount(), 0, "the browser's own question stops the page's script");
+    await tutor.shows("Remove m2?");
+    await press(tutor, "#removal .primary");
+    await press(tutor, "#people .primary");
+    assert.equal((await cluster.api("GET", `rooms/${id}`)).members.length, 3);
   });
 
   await t.test("hands keep their order through reloads", async () => {

@@ -73,7 +73,7 @@ function showPeople(lesson) {
     $(".admit", tile).onclick = action(() => lesson.admit(person.id));
     $(".mute", tile).onclick = action(() => {
       const others = person.mayPublish.filter((source) => source !== "microphone");
-      return lesson.allow(person.id, person.mayPublish.includes("microphone") ? others : [...others, "microphone"]);
+      return lesson.allow(person.id, person.mayPublish.includes("microphone") ? others : [...others, "microphone"], { only: "microphone" });
     });
     tiles.set(person, tile);
     $("#tiles").append(tile);

@@ -99,6 +99,10 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 	if byMember(r) && permissions.Waiting != nil && *permissions.Waiting {
 		return nil, &Error{Code: CodeForbidden, Message: "a tutor can admit a member, but only the API key can make one wait"}
 	}
+	kept, err := keptSources(r)
+	if err != nil {
+		return nil, err
+	}
 	var m room.Member
 	_, err = s.update(r, func(record *room.Room) error {
 		var exists bool
@@ -107,12 +111,27 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 			_ = applyPermissions(permissions, &m)
 			return room.ErrNoMember
 		}
+		denied := m.Denied
 		if err := applyPermissions(permissions, &m); err != nil {
 			return err
 		}
+		m.Denied = m.Denied&^kept | denied&kept
 		return record.PutMember(m)
 	})
 	return s.loneMemberOf(r, m), err
+}
+
+// keptSources are those that a call leaves as they are, whatever its may_publish says.
+// The one to change is named in the query, since an older node would refuse a new field.
+func keptSources(r *http.Request) (track.SourceSet, error) {
+	only, named := r.URL.Query()["only"]
+	if !named {
+		return 0, nil
+	}
+	if len(only) != 1 || !slices.Contains(track.Sources, track.Source(only[0])) {
+		return 0, invalid("only", `must be one of "microphone", "camera" and "screen"`)
+	}
+	return track.AllSources &^ track.SetOf(track.Source(only[0])), nil
 }
 
 // loneMemberOf is the answer to a change of one member. Its version says nothing of the others.

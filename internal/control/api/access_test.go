@@ -122,6 +122,17 @@ func TestFourObserversFitBesideEightSeats(t *testing.T) {
 	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})))
 }
 
+func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
+	r := newRaisedRig(t)
+	r.expect("PATCH"+pupil+"?only=microphone", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
+	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera"]`)
+	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":["microphone","screen"]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
+	for _, query := range []string{"?only=", "?only=voice", "?only=camera&only=screen"} {
+		r.expect("PATCH"+pupil+query, `{"may_publish":[]}`, http.StatusBadRequest, `"field":"only"`)
+	}
+	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"may_publish":["camera","screen"]`)
+}
+
 func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
 	r, ctx := newRaisedRig(t), t.Context()
 	r.lesson("b")

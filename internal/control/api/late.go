@@ -102,7 +102,7 @@ func change(bodyLimit int, handle handler) handler {
 			return nil, errStale
 		}
 		c.body = string(body)
-		c.id = digest(r.Method, r.URL.Path, r.Header.Get(deadlineHeader), c.body)
+		c.id = digest(r.Method, r.URL.Path+r.URL.Query().Get("only"), r.Header.Get(deadlineHeader), c.body)
 		_, c.part, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/rooms/"), "/")
 		return handle(r)
 	}

@@ -71,6 +71,8 @@ paths:
       operationId: setPermissions
       security: [{apiKey: []}, {tutorToken: []}]
       summary: Mute a member, or let one in who waits
+      parameters:
+        - {name: only, in: query, schema: {type: string, enum: [microphone, camera, screen]}, description: "`may_publish` then changes that source alone. An older node changes all three."}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
       responses:
