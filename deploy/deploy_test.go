@@ -39,3 +39,8 @@ func TestEachWayToRunANodeGrantsWhatTheDeadlineFilterNeeds(t *testing.T) {
 	found(t, "kubernetes.yaml", `add: \[(BPF, NET_ADMIN)`)
 	found(t, "../docs/deploying.md", "docker run[^`]*(--user 0 --cap-add BPF --cap-add NET_ADMIN)")
 }
+
+// The set @system-service lacks the call, and a lone node would then delete late after each boot.
+func TestTheServiceMayAskWhetherATimeServiceKeepsTheClock(t *testing.T) {
+	found(t, "brightrelay.service", `(?m)^SystemCallFilter=.* (adjtimex)\b`)
+}

@@ -9,6 +9,7 @@
 **Cause:** it deleted by the store's running time, since a stop looks like a clock that was set forward.
 
 **Fix:** the kernel has two other witnesses. Its uptime cannot be set, so a stop within one boot now counts. And it says whether a time service keeps its clock, which setting it by hand ends. That counts as a second clock.
+The systemd unit [must allow that question](service-may-not-ask-about-the-clock.md).
 
 **Test:** `TestALoneNodesStopCountsWhileItsMachineRuns` in `internal/store`, and `TestUptimeAdvancesAndNoTimeServiceConfirmsAWrongTime`.
 `TestALoneNodeWithNoTimeServiceDeletesOnTimeAfterItsMachineWasOff` is expected to fail. On a real node that was stopped for 60 s, the time to delete by lagged 1.6 s. The test machine has no time service, so no run has had one.
