@@ -1,6 +1,6 @@
 # An erasure succeeds and leaves files in another archive
 
-**State.** Fixed, but for an archive that only version 0.5 used.
+**State.** Fixed, but for an archive that only version 0.5 used, and for [a clone's original that is out of sight](cloned-archive-hides-its-original.md).
 
 **Found by.** A model tester, at 2ed203ca, on real processes: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -13,7 +13,7 @@ A location that is out of reach fails the erasure, unless it was found at anothe
 A bucket's use names its server, and one on another server needs the same stamp too. A former archive must be [adopted](trial-cluster-erases-production.md). `recordings forget-archive` takes one off the list. Each hour, one node also applies to its archive the erasures of which that has no note.
 
 **Test.** `TestAnErasureReachesAnArchiveThatItsNodeLacksOrFails`, `TestEraseReachesEveryArchiveThatWasUsedOrFails`, `TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted`, `TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer`.
-`TestAnErasureReachesAFormerArchiveOfVersion05` is expected to fail.
+`TestAnErasureReachesAFormerArchiveOfVersion05` and `TestAnErasureFailsWhileAClonedVolumesOriginalIsNotMounted` are expected to fail.
 
 **Cost.** Erasures fail while a former archive is out of reach and not forgotten, and at a node that cannot yet reach a new one. The archive is listed once an hour for each erasure that the store keeps.
 An archive that was moved to another file system must be forgotten at its former location. A node whose key cannot list the marker takes a bucket of its own name on any server for its own, and so does everyone if no use has a stamp.

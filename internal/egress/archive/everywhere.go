@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -15,7 +17,7 @@ import (
 
 var (
 	errNotOwn = errors.New("nothing that is running has it, so it may be another cluster's and was left alone: " +
-		"run `brightrelay recordings adopt-archive` if it is this cluster's, or `forget-archive` if this is a trial or it is gone")
+		"if it is this cluster's, run `brightrelay recordings adopt-archive` or give it to `erase` as --archive; if this is a trial or it is gone, run `forget-archive`")
 	errOtherServer = errors.New("it was on another S3 server: erase there too, with that " + endpointVariable)
 )
 
@@ -78,7 +80,9 @@ func (r Reach) open(uses []room.Archive, location string) (Archive, error) {
 // isUsed reports whether an archive is the very one of a use. A directory that is in use now needs only its ID,
 // since it cannot be forgotten, and not every file server keeps a stamp.
 func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
-	if !isBucket(use.Location) && slices.Contains(r.Present, use.Location) {
+	if isApart(a, use.Location) {
+		return false
+	} else if !isBucket(use.Location) && slices.Contains(r.Present, use.Location) {
 		text, err := a.Read(ctx, marker)
 		return err == nil && idOf(text) == use.ID
 	}
@@ -87,6 +91,16 @@ func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
 		return b.location == use.Location
 	}
 	return err == nil && stamp == use.Stamp
+}
+
+// isApart reports whether a location shows itself to be another archive. A volume's clone and a bucket's replica keep even the stamp.
+func isApart(a Archive, location string) bool {
+	if b, ok := a.(*bucket); ok && isBucket(location) {
+		other, err := openBucket(location)
+		return err != nil || other.name != b.name || other.prefix != b.prefix
+	}
+	_, err := os.Stat(filepath.Join(location, marker))
+	return err == nil && !IsDirectory(a, location)
 }
 
 func notErased(location string, cause error) error {

@@ -42,6 +42,45 @@ func TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted(t *testing.T) {
 	}
 }
 
+// cloned returns an archive's use and its clone, whose marker has the same stamp as on a copy of a whole volume.
+func cloned(t *testing.T) (use room.Archive, clone string) {
+	original, clone := t.TempDir(), t.TempDir()
+	must(Identify(t.Context(), must(Open(original)), neverUsed))
+	check(t, os.Link(filepath.Join(original, marker), filepath.Join(clone, marker)))
+	_, use = used(t, original, "")
+	return use, clone
+}
+
+func TestNoArchiveStandsForAnotherThatIsStillThere(t *testing.T) {
+	use, clone := cloned(t)
+	if _, err := eraseBeside(t, clone, use); !errors.Is(err, errNotOwn) {
+		t.Error("in a clone it got", err)
+	}
+
+	reused, renamed := t.TempDir(), filepath.Join(t.TempDir(), "renamed")
+	_, first := used(t, reused, "")
+	check(t, errors.Join(os.Rename(reused, renamed), os.Symlink(renamed, reused)))
+	if _, err := eraseBeside(t, renamed, first); err != nil {
+		t.Error("it failed though the former path leads to the same archive:", err)
+	}
+	check(t, errors.Join(os.Remove(reused), os.Mkdir(reused, 0o700)))
+	_, second := used(t, reused, "")
+	if _, err := eraseBeside(t, renamed, first, second); !errors.Is(err, errNotOwn) {
+		t.Error("with a later archive at the former path it got", err)
+	}
+}
+
+func TestAnErasureFailsWhileAClonedVolumesOriginalIsNotMounted(t *testing.T) {
+	use, clone := cloned(t)
+	check(t, os.Rename(use.Location, filepath.Join(t.TempDir(), "away")))
+	_, err := eraseBeside(t, clone, use)
+	knownbug.Expect(t, "erasure-misses-an-archive", func(t testing.TB) {
+		if err == nil {
+			t.Error("it passed")
+		}
+	})
+}
+
 func TestAFormerArchiveIsErasedOnlyBesideItsHeir(t *testing.T) {
 	former, production, trial := t.TempDir(), t.TempDir(), t.TempDir()
 	_, adopted := used(t, former, production)
@@ -62,6 +101,14 @@ func TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer(t *testing.T) {
 	t.Setenv(endpointVariable, strings.Replace(use.Server, "127.0.0.1", "localhost", 1))
 	if _, err := eraseBeside(t, location, use); err != nil || ServerOf(location) == use.Server {
 		t.Error("it failed at another address of the same server:", err)
+	}
+	replicated := use // replication keeps a file's date, and so the stamp
+	replicated.Location = "s3://former"
+	if _, err := eraseBeside(t, location, replicated); !errors.Is(err, errNotOwn) {
+		t.Error("in a replica under another name it got", err)
+	}
+	if _, err := eraseBeside(t, location+"/", use); err != nil {
+		t.Error("it failed for another spelling:", err)
 	}
 	must(a.Remove(t.Context(), marker)) // as the other server's bucket has none of this one's files
 	if _, err := eraseBeside(t, location, use); !errors.Is(err, errOtherServer) {

@@ -19,7 +19,7 @@ func UseOf(ctx context.Context, a Archive, location, id string) room.Archive {
 	return room.Archive{Location: location, Server: ServerOf(location), ID: id, Stamp: stamp}
 }
 
-// StampOf tells an archive from a copy of it, which has the same ID, by what no copy of its marker keeps. It outlasts a rename or another mount.
+// StampOf tells an archive from a copy of it, which has the same ID, by what no copy of its files keeps. It outlasts a rename or another mount.
 func StampOf(ctx context.Context, a Archive) (string, error) {
 	switch a := a.(type) {
 	case *directory:
