@@ -263,6 +263,23 @@ func TestARecorderMakesWayOnceAllRelaysNameAnotherArchive(t *testing.T) {
 	})
 }
 
+func TestARecorderListsItsArchiveAgainInARebuiltStoreUntilItHasMadeWay(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.start(t.TempDir(), sound)
+		for _, named := range []string{"/archive", "/new"} {
+			w.locked(func() { w.archives["a"], w.archives["b"] = named, named })
+			time.Sleep(time.Minute)
+			w.locked(func() { w.listed = false })
+			time.Sleep(6 * time.Second)
+			w.locked(func() {
+				if w.listed != (named == "/archive") {
+					t.Errorf("while the nodes name %s, its own is listed: %t", named, w.listed)
+				}
+			})
+		}
+	})
+}
+
 func TestKeysThatCannotReadStillAnnounceATake(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.noReads = true

@@ -25,6 +25,7 @@ const (
 	// restAfterLoss leaves lessons to recorders that can store them. If there is none, the relays raise their alert.
 	restAfterLoss = 15 * time.Second
 	spoolsEvery   = time.Second
+	listedEvery   = 5 * time.Second
 	expireEvery   = time.Hour
 	// farewellWithin bounds what a recorder still does once it has been stopped, and its files are stored.
 	farewellWithin = 2 * time.Second
@@ -52,8 +53,9 @@ type Service struct {
 	record     func(context.Context, Config) (Stats, error)
 	tasks      sync.WaitGroup
 	stop       context.CancelFunc
-	holdings   atomic.Pointer[apiclient.Holdings] // another only when they have changed
-	outdatedAt time.Time                          // Location; only for followArchive
+	holdings   atomic.Pointer[apiclient.Holdings]   // another only when they have changed
+	use        atomic.Pointer[apiclient.ArchiveUse] // the last that the cluster was told of
+	outdatedAt time.Time                            // Location; only for followArchive
 
 	spoolsMu sync.Mutex
 	spools   *archive.Spools
@@ -116,6 +118,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.spools.Run(ctx) })
 	s.follow(ctx, nil)
 	s.keepIdentifying(ctx)
+	s.chore(ctx, listedEvery, s.stayListed, "the cluster cannot say whether erasures look in this archive")
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
@@ -196,15 +199,33 @@ func (s *Service) keepIdentifying(ctx context.Context) {
 		if err == nil && !noted[id] {
 			looking, cancel := context.WithTimeout(ctx, callWithin)
 			defer cancel()
-			use := archive.UseOf(looking, s.Archive, s.Location, id)
-			_, err = s.useArchive(ctx, apiclient.ArchiveUse{Used: true, Server: use.Server, ID: id, Stamp: use.Stamp})
-			noted[id] = err == nil
+			seen := archive.UseOf(looking, s.Archive, s.Location, id)
+			use := apiclient.ArchiveUse{Used: true, Server: seen.Server, ID: id, Stamp: seen.Stamp}
+			_, err = s.useArchive(ctx, use)
+			if noted[id] = err == nil; noted[id] {
+				s.use.Store(&use)
+			}
 		}
 		if settled && err == nil && unlabelled == nil {
 			done()
 		}
 		return errors.Join(unlabelled, unlessOlder(err))
 	}, "the archive cannot be identified")
+}
+
+// stayListed tells the cluster of the archive again, since a recorder can outlast a rebuild of the store.
+func (s *Service) stayListed(ctx context.Context) error {
+	s.mu.Lock()
+	use, succeeded := s.use.Load(), s.succeeded
+	s.mu.Unlock()
+	if use == nil || succeeded { // a former archive may be forgotten
+		return nil
+	}
+	known, err := s.useArchive(ctx, apiclient.ArchiveUse{})
+	if err == nil && !known.Used {
+		_, err = s.useArchive(ctx, *use)
+	}
+	return unlessOlder(err)
 }
 
 func (s *Service) tendSpools(ctx context.Context) error {

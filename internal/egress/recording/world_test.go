@@ -46,6 +46,7 @@ type world struct {
 	keyOnDisk string
 	deadRelay string
 	archives  map[string]string // that each relay names
+	listed    bool              // the store has a use of the recorders' archive
 	behind    time.Duration     // the cluster's clock, of the recorders'
 	noTakes   bool              // as before cluster version 3
 	running   int64
@@ -93,7 +94,10 @@ func (w *world) answer(r *http.Request) any {
 	case "GET /v1/time":
 		return nil
 	case "POST /v1/archives":
-		return apiclient.ArchiveUse{}
+		var use apiclient.ArchiveUse
+		read(&use)
+		w.listed = w.listed || use.Used
+		return apiclient.ArchiveUse{Used: w.listed}
 	case "POST /v1/recordings":
 		var asked apiclient.ClaimRequest
 		read(&asked)
