@@ -159,3 +159,17 @@ func TestAnErasureReachesAFormerArchiveOfVersion05(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeNamesItsArchiveByItsFullPath(t *testing.T) {
+	s := emptyStore(t, compat.Newest)
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: "./archive"}))
+	defer node.Close()
+	var claims apiclient.Claims
+	patiently(t, func() (_ int, err error) {
+		claims, err = (&api.Client{URL: node.URL, Key: "key"}).ClaimLessons(t.Context(), "", 0)
+		return 0, err
+	})
+	if want, _ := filepath.Abs("archive"); claims.Archive != want {
+		t.Errorf("it names %q, which a command in another directory takes for another place", claims.Archive)
+	}
+}

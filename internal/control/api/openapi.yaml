@@ -174,7 +174,7 @@ paths:
                     type: array
                     items: {type: object, properties: {room: {type: string}, created: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
-                  archive: {type: string, description: The relay's setting.}
+                  archive: {type: string, description: "The relay's setting, with a directory's full path."}
                   time: {type: string, format: date-time, description: The cluster's.}
                   proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one with no time service it leaves out what the clock has gained on the machine's running time in 30 days.}
         default: {$ref: "#/components/responses/Error"}

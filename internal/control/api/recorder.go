@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -36,7 +37,7 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 		return nil, err
 	}
 	rooms, relays := s.Cluster.ClaimUnrecorded(recorder, asked.Limit)
-	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: s.Archive, Time: s.Clock.Now().UTC()}
+	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: archive.FullLocation(s.Archive), Time: s.Clock.Now().UTC()}
 	claims.Proven = s.Cluster.ProvenTime(doubtsClockFor).UTC()
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
