@@ -13,6 +13,8 @@ Each repeated, and passed with its trigger left out. Others fixed them, and the 
 | The same, but a restarted node gets the room. The survivor's pulse for its own lessons hides the stop. | 2 of 4 | 3 of 3 right |
 | [A Go client closes with no open socket,](bugs/go-close-keeps-removal-pending.md) after its owner has died. The room's changes stay pending. | 4 of 6 | 3 of 3 right |
 
+The fix for the survivor's pulse [billed too little](bugs/standby-bills-lost-quorum.md) if all relays restarted soon after an outage: 21 s for 136, in 2 of 2. The tester mended most of that, and nobody else has checked the change.
+
 ## The rounds
 
 Thirteen rounds of 150 to 300 s had 9,464 clients and 108 faults, on three to six nodes. They used an earlier tester's load and checker.

@@ -1,6 +1,6 @@
 # A lesson that died with the quorum was billed through the outage if a node ran on
 
-**State:** fixed. Its cost is open.
+**State:** fixed. Part of its cost is open.
 
 **Found by:** a model tester, on real processes.
 
@@ -13,7 +13,11 @@ If a restarted node got the room while the survivor had lessons of its own, 31 s
 
 **Test:** `TestAStandbyThatOutlivesItsOwnerAndTheQuorumBillsOnlyWhatItHeard` in `internal/control/cluster`, `TestAPulseAfterAnOutageHidesNoStopFromANodeThatStarts` in `internal/store`, and `TestAStopThatAMemberHasOutlastedEndsNoVisit` in `internal/store/room`.
 
-**Cost:** by reading, every outage of over 15 s now leaves a stop, where only some did. Say a lesson outlasts one, and its relays are lost in the next five minutes, with no write in between. A node that has started since, and has no pulse of its own for that room, ends the estimate at the outage.
-`TestAStopEndsNoVisitWhoseRelaysWereLostTwoMinutesAfterIt` in `internal/store/room` is expected to fail. A write to every room after an outage would mend it. That was not tried, since it would load a store that has only just returned.
+**Cost:** every outage of over 15 s now leaves a stop, where only some did. Say a lesson outlasts one, and its relays are lost in the next five minutes, with no write in between. A node that has started since, and has no pulse of its own for that room, ends the estimate at the outage.
+`TestAStopEndsNoVisitWhoseRelaysWereLostTwoMinutesAfterIt` in `internal/store/room` is expected to fail.
+
+A model tester showed that on real processes. Relays with no `data-dir` lost the store for 25 s, and all restarted 90 s later. A visit of 136 s was billed as 21 s, in two runs of two, where 8d1ad12d billed all of it.
+So an owner now stores each lesson that has outlasted its outage, once: 16 a second, and none while the store is busy. `TestEachLessonThatOutlastsAnOutageIsStoredOnceAndFewAtATime` in `internal/control/cluster` shows that.
+The case is now billed whole, in two runs of two. The time until that write stays open. By that pace it is about 45 s for the last of 700 lessons, and longer with a busy store. That load was not measured.
 
 **What failed:** the first fix covered only the standby, and the second case still billed 94 s. On paper, noting a stop at every pulse after a silence: a quiet cluster's first lesson would seem older than a stop, and a restart could split its bill.

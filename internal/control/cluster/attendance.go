@@ -14,6 +14,9 @@ import (
 // staysWithin is how long a call of the API waits for an owner's word on attendance.
 const staysWithin = time.Second
 
+// outlastedPerRound spreads the writes of the lessons that have outlasted an outage: 16 a second for each relay.
+const outlastedPerRound = 4
+
 // presence adds to the hub's when the whole cluster last stood still.
 func (c *Cluster) presence(id string) room.Presence {
 	present := c.config.Hub.Presence(id)
@@ -42,11 +45,18 @@ func (c *Cluster) observeBeforeJoin(r *room.Room) {
 }
 
 // toObserve lists the rooms whose attendance needs a write, apart from those that get one anyway.
-func (c *Cluster) toObserve(presence map[string]room.Presence, written []string) []string {
-	now := c.config.Clock.Now()
+func (c *Cluster) toObserve(presence map[string]room.Presence, written []string, storeBusy bool) []string {
+	now, outage, outlasted := c.config.Clock.Now(), c.outage.Load(), 0
 	return c.heldRooms(func(r *room.Room) bool {
 		present, seen := presence[r.ID]
-		return (seen || len(r.Clients) == 0) && c.observes(r, present) && r.NeedsObserving(present, now) && !slices.Contains(written, r.ID)
+		if !seen && len(r.Clients) > 0 || !c.observes(r, present) || slices.Contains(written, r.ID) {
+			return false
+		}
+		if !storeBusy && outlasted < outlastedPerRound && outage.follows(r.Attendance) {
+			outlasted++
+			return true
+		}
+		return r.NeedsObserving(present, now)
 	})
 }
 

@@ -33,6 +33,11 @@ func (o *ownOutage) lastsUntil(now time.Time) bool {
 	return o != nil && now.Sub(o.Until.Time()) < room.LeaveAfter
 }
 
+// follows reports whether a running lesson's attendance was last stored before the outage ended. Any node that starts would end it there.
+func (o *ownOutage) follows(a room.Attendance) bool {
+	return o != nil && a.AnyoneThere() && max(a.Started, a.Observed) < o.Until
+}
+
 // bound makes the outage the stop of a room that this relay gets as it ends. That room's owner may have died as it began.
 func (o *ownOutage) bound(id string, present *room.Presence, now time.Time) {
 	if o.lastsUntil(now) && o.ranOn[id] != nil {
