@@ -101,6 +101,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [After a snapshot, a new lesson was billed under an old lesson's ID](snapshot-reuses-bill-id.md)
 - [A rebuilt store forgets the archives and the erasures](rebuild-forgets-archives-and-erasures.md)
 - [Restores lost undelivered bills, repeated one, and skipped a room in silence](second-restore-loses-bills.md)
+- [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)
 
 ## The store: damaged data
 
@@ -225,6 +226,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
 - [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
 - [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
+- [A notice moved "Let in", and the tutor admitted someone else](let-in-moves-under-a-notice.md)
+- [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
+- [On a lossy link, a tutor's reload failed sends that had arrived](tutors-reload-fails-delivered-sends.md)
 
 ## Rooms that moved for no good reason
 
@@ -280,6 +284,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 - [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
 - [A short burst of loss makes a sound cluster refuse lessons](burst-of-loss-refuses-lessons.md)
+- [`RoomsWaitForARelay` advised a command that is refused](alert-advises-a-refused-command.md)
+- [An export onto a disk that fills was cut short, and exited 0](export-on-a-full-disk.md)
 
 ## Joining, reconnecting and changing device
 
@@ -350,6 +356,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
+- [A Go client that closed with no open socket kept its room's changes pending](go-close-keeps-removal-pending.md)
+- [A lone node keeps recordings and reports too long](lone-node-keeps-too-long.md)
+- [A note beside a key was a key too](note-is-a-key.md)
+- [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
+- [Under systemd, a lone node never sees its time service](service-may-not-ask-about-the-clock.md)
 
 ## Pictures in the browser
 
@@ -449,6 +460,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Time on a relay that had no store was not billed](cut-off-time-is-not-billed.md)
 - [In an upgrade, an event was repeated with another body](event-has-two-bodies.md)
 - [An absence during a store outage is billed if the relay restarts](absence-in-an-outage-is-billed.md)
+- [A start in stages billed the time for which the cluster was down](staged-start-bills-the-stop.md)
+- [A lesson that died with the quorum was billed through the outage if a node ran on](standby-bills-lost-quorum.md)
 
 ## Lesson reports
 
@@ -468,6 +481,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
 - [A lost disk's reports are not copied while a relay keeps restarting](restarts-starve-report-copies.md)
 - [A second crash cuts a report short](second-crash-cuts-a-report.md)
+- [No alert fired while the archive took no report](unarchived-report-raises-no-alert.md)
 
 ## Messages and recordings
 
@@ -535,6 +549,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A restart of the relays forgets a dead recorder's spool](restart-forgets-a-dead-recorders-spool.md)
 - [A clock that was set back let spooled files outlast an erasure](set-back-clock-spares-spooled-files.md)
 - [A restore drill erases production's recordings](trial-cluster-erases-production.md)
+- [An erasure succeeds and leaves files in the original of a cloned archive](cloned-archive-hides-its-original.md)
+- [With a relative `archive`, an adoption has no effect](relative-archive-cannot-adopt.md)
 
 ## Security, and clients that misbehave
 
@@ -627,3 +643,4 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Tests of a cut-off owner failed when the second standby took the room](tests-expect-the-first-standby.md)
 - [The audit reported a lost message when a member changed devices](audit-judges-messages-by-device.md)
 - [`bench lossy` narrowly misses a bound in some runs](checks-of-lossy-miss-narrowly.md)
+- [The audit failed rounds in which its own network had fallen behind](audit-blames-its-own-backlog.md)
