@@ -119,6 +119,9 @@ func (c *Core) spaced(usual time.Duration) time.Duration {
 // SetSendMargin says how long before its expiry the sender now drops a resend, so that the last copies are planned earlier.
 func (c *Core) SetSendMargin(margin time.Duration) { c.sendMargin = margin }
 
+// SendMargin is the last that was set.
+func (c *Core) SendMargin() time.Duration { return c.sendMargin }
+
 // SetThrifty stops insurance, for a relay that is short of CPU. Packets that are known to be lost are still resent.
 func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }
 

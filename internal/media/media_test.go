@@ -312,6 +312,16 @@ func TestThriftReachesEachViewersRepair(t *testing.T) {
 	}
 }
 
+func TestTheSendersMarginReachesEachViewersRepair(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	for _, margin := range []time.Duration{30 * ms, 0} {
+		p.core.SetSendMargin(margin)
+		if p.play(200 * ms); p.viewer.down.repair.SendMargin != margin {
+			t.Errorf("it is %v, want %v", p.viewer.down.repair.SendMargin, margin)
+		}
+	}
+}
+
 // A stopped stream is kept in step by its newest packet, unless that has been passed over.
 func TestStreamThatJumpsAndThenFallsSilentSendsNothingMore(t *testing.T) {
 	p := newPair(t, Budget{MaxAge: 2 * time.Second})

@@ -20,3 +20,17 @@ func TestALateWakeWidensTheMarginOfResends(t *testing.T) {
 		t.Errorf("%+v", s.outbox.Stats)
 	}
 }
+
+func TestEachTickTellsTheMediaCoreOfTheMargin(t *testing.T) {
+	const waited = 35 * time.Millisecond
+	s := newRig(t, 1).engine.shards[0]
+	var margin time.Duration
+	s.call(func() {
+		s.outbox.NoteWait(waited, udp.Now())
+		s.tick()
+		margin = s.core.SendMargin()
+	})
+	if margin < waited {
+		t.Errorf("it was told of %v", margin)
+	}
+}

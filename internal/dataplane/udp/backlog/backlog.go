@@ -46,6 +46,7 @@ type Watch struct {
 
 	mu      sync.Mutex
 	pending chan struct{} // closed when the reading under way ends
+	used    uint32        // the device that senders have asked about, or everyDevice if there were several
 	closed  bool
 }
 
@@ -90,7 +91,7 @@ func Open(now func() time.Duration) (*Watch, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Watch{now: now, kernel: k}
+	w := &Watch{now: now, kernel: k, used: noDevice}
 	w.latest.Store(&reading{})
 	if err := errors.Join(w.list(), w.read(everyDevice)); err != nil {
 		k.close()
@@ -116,6 +117,7 @@ func (w *Watch) Wait(from netip.Addr, ahead int) time.Duration {
 // refresh starts a reading, and returns it if it comes soon enough. Otherwise it returns the last.
 func (w *Watch) refresh(device uint32) *reading {
 	w.mu.Lock()
+	device = w.widen(device)
 	if w.pending == nil && !w.closed {
 		pending := make(chan struct{})
 		w.pending = pending
@@ -140,6 +142,19 @@ func (w *Watch) refresh(device uint32) *reading {
 		w.waitsAt.Store(int64(began + waitShare*min(w.now()-began, 2*longestWait)))
 	}
 	return w.latest.Load()
+}
+
+// widen returns what to read for a device. A sender waits for only one reading, so that must serve all devices in use.
+func (w *Watch) widen(device uint32) uint32 {
+	switch {
+	case device == everyDevice:
+		return everyDevice
+	case w.used == noDevice:
+		w.used = device
+	case w.used != device:
+		w.used = everyDevice
+	}
+	return w.used
 }
 
 func (w *Watch) list() error {

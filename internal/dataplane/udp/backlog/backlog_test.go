@@ -4,8 +4,11 @@ package backlog
 
 import (
 	"net/netip"
+	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/apart"
 )
 
 const ms = time.Millisecond
@@ -54,6 +57,39 @@ func TestOnlyTheQueueThatIsStaleIsReadAgain(t *testing.T) {
 	}{{own, 10 * ms, noDevice}, {bonded, 10 * ms, 2}, {own, 20 * ms, 1}, {bonded, 20 * ms, everyDevice}, {own, time.Second, everyDevice}} {
 		if _, stale := r.wait(c.from, 0, c.now); stale != c.want {
 			t.Errorf("from %v at %v: device %d, want %d", c.from, c.now, stale, c.want)
+		}
+	}
+}
+
+// A sender waits for one reading only, and would go by an old one for its second device.
+func TestOneReadingServesEveryDeviceThatResendsLeaveBy(t *testing.T) {
+	if apart.Role() == "" {
+		apart.InOwnNetwork(t)
+		return
+	}
+	const setup = `ip link add one type veth peer name two
+ip addr add 192.0.2.1 dev one; tc qdisc add dev one root pfifo
+ip addr add 192.0.2.2 dev two; tc qdisc add dev two root pfifo`
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", setup).CombinedOutput(); err != nil {
+		t.Skipf("no devices with queues: %v: %s", err, output)
+	}
+	now := time.Second
+	w, err := Open(func() time.Duration { return now })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	first, second := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	for i, step := range []struct {
+		from, other netip.Addr
+		readsOther  bool
+	}{{first, second, false}, {second, first, true}, {first, second, true}} {
+		now += 10 * ms
+		w.Wait(step.from, 0)
+		w.reader.Wait()
+		own, _ := w.latest.Load().wait(step.from, 0, now)
+		if other, _ := w.latest.Load().wait(step.other, 0, now); own != 0 || (other == 0) != step.readsOther {
+			t.Errorf("step %d: the empty queues hold packets for %v and %v", i, own, other)
 		}
 	}
 }
