@@ -13,5 +13,6 @@
 **Test:** `TestAWaitInVainFailsUnlessTheAuditWasBehindForMostOfIt` in `tools/audit/judge`, which failed without the fix.
 
 **Cost:** a cluster that fills the audit's cores by itself, and so lets nobody in, now gives no verdict where it failed.
+A tester, a model, showed that with nodes patched to spin on 32 threads each: the failed join became a doubt. That round still failed, on `pending`.
 
 **What failed:** the first guess was a storm of dials that feeds itself in the product, since rooms moved and the store did not answer. The audit carries the nodes' packets too, so those were as late.

@@ -36,3 +36,4 @@ On a quiet machine, `bench lossy` then ran four times in turn with 0.5, on the s
 **Cost:** while there is a margin, copies go out earlier, so more of them are needless.
 
 **Test:** `TestNoCopyIsPlannedIntoTheSendersMargin` in `internal/media/repair`, and `TestOnlyALongSilenceTakesTheGainOffALossyLinksRepair` in `internal/media/feedback`.
+The margin's way there has `TestEachTickTellsTheMediaCoreOfTheMargin` in `internal/dataplane/shard`, and `TestTheSendersMarginReachesEachViewersRepair` in `internal/media`.

@@ -65,3 +65,16 @@ So a trial that follows a failed one in the same minute waits only from 400 ms. 
 
 That is still worse than 0.5. A new draw of 32 crowds behind 200 to 350 ms had 0.19% of late sound, against 0.17%.
 `TestDownloadsInADeepBufferDoNotStopAPictureForOneTrialAfterAnother` in `internal/lab/edgecases` has the middle row. Its part `nor for one` is expected to fail.
+
+A tester, a model, found longer stops on other seeds. These are eight seeds of four viewers for 100 s, on the same link. With a buffer of 450 ms, four downloads stop the picture for 32 to 47 s, in 0.5 too.
+The crowds are 96 of 24 viewers, who gather over 12 s behind 200 to 350 ms.
+
+| Under a round trip of 400 ms | Longest freeze beside 3 downloads, s | Beside 6 | Crowds with over 10% of late sound |
+| --- | --- | --- | --- |
+| **The first trial of a minute waits 12 s** | 64 | 16 | 0 |
+| It waits 6 s | 64 | 10 | 6 |
+| It waits 3 s | 7 | 20 | 12 |
+| None waits, as in 0.5 | 7 | 10 | 16 |
+| None waits, and all begin at multiples of 5 s | 7 | 7 | 34 |
+
+No rule won both. The wait stays, since a class's sound counts for more than one student's picture. Why a picture can stay off for so long after its trial was not traced. Two downloads did that once in 0.5, for 72 s.

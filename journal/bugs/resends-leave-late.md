@@ -56,7 +56,7 @@ Chromium passed four of the firewalls' cases on lossy or cut TURN, and played fo
 ## Winning the repair back
 
 **The queue.** Most of those drops were last copies, which were planned inside the margin that a reading's age adds. They are now [planned ahead of it](checks-of-lossy-miss-narrowly.md).
-A reading asks for one device, and lists all ten times a second. No margin is smaller than it was. The same 50 people gave these, in turn on four noisy cores:
+A reading asks for one device, [unless resends leave by several](second-device-loses-resends.md), and lists all ten times a second. No margin is smaller than it was. The same 50 people gave these, in turn on four noisy cores:
 
 | The relay | CPU, s | Resends dropped, of about 46,000 |
 | --- | --- | --- |
