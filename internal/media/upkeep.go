@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -16,6 +17,9 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.path.Upkeep(now)
 	d.repair.Upkeep(d.mediaBytes)
 	d.watchOpenings(now)
+	d.repair.KeepForMending(slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
+		return sub.flowing && sub.repair.MendsKeyframe(now)
+	}))
 	for _, c := range d.claims {
 		c.upkeep(now)
 	}

@@ -22,3 +22,7 @@ Seed 750056 then passed once, and failed once with freezes of 3.0 and 4.7 s.
 **Cost:** one viewer can cost the others 0.7 keyframes a second, against 0.5. In those lessons keyframes rose by 5%.
 
 **What failed:** rescuing only a picture whose keyframe had failed left freezes of up to 3 s. Taking a distrusted NACK and a request together as a break had halved the freezes of 1.5 s or more.
+
+Two changes to the allowance were tried in `sim`, on 50 classes of three for 40 s at 15% loss, with the budget of seed 750056. A class's longest freeze was 4.1 s on average.
+It was 4.2 s when the reserve also paid for any failed keyframe once the allowance was empty, and 4.1 s when a first try waited 1.1 s for a low allowance. Both together gave 4.1 s.
+With the default budget, 200 such classes had no freeze of over 1.5 s in 12 s.

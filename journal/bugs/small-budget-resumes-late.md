@@ -1,6 +1,6 @@
 # A budget below the loss makes a resume late
 
-**State:** partly fixed: for publishers that follow the relay's limit, and most viewers.
+**State:** partly fixed: for publishers that follow the relay's limit, and most viewers. With other publishers it is shorter, and still open.
 
 **Found by:** `bench`, in [the work on first keyframes](../first-keyframe.md), and a model-run outside test of resuming.
 
@@ -23,7 +23,28 @@ With a ratio of 0, nothing may be resent. A keyframe of 25 packets arrives whole
 
 It stays open for a publisher that follows no limit, and for one such viewer among several others, whose picture is not spoilt for their sake. With the SDK the small encoding appears instead, and 2 to 3% of pairs are late, as before.
 
-**Test:** `TestPicturesResumeInTimeThoughTheirFirstKeyframesFail` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
+## Publishers that follow no limit
+
+**Cause:** a keyframe's repair lost to the frames after it. Their gaps took its tokens. Once they were hopeless, the keyframe was given up with them and the flow stopped, so no more tokens were earned.
+
+**Fix:** while a large keyframe is under repair on such a link, later frames flow on and are not given up. Only the known losses of keyframes get video's tokens (`repair/mending.go`).
+These are 200 rooms each in `sim`, on seeds that played no part in choosing the rule, for 12 s at 15% loss with a takeover. A resume is late after 2.55 s.
+
+| `ratio`, `burst_bytes` | Rooms with a late resume | A room's longest freeze, on average |
+| --- | --- | --- |
+| 0.08, 1,400, pairs with scattered loss | 136, now 88 | 7.9 s, now 5.3 |
+| 0.08, 4,000, the same | 71, now 35 | 4.6 s, now 3.3 |
+| 0.04, the default, the same | 160, now 126 | 9.2 s, now 7.1 |
+| 0.08, 1,400, classes of three with loss in bursts | 9, now 12 | 3.0 s, now 2.9 |
+
+Those classes pay for it: their pictures stand for 88% of the time, against 85%. The default budget's figures are the same to the last digit. Those of the SDK, of publishers that follow the limit and of a ratio of 0 stayed within chance.
+
+**What failed:** the same rule for a first picture alone left the mean resume at about 6 s, since a picture that comes back, breaks and never returns counts too. With small encodings included, the SDK's late frames rose from 36% to 44%.
+Taking the sound's tokens too shortened the mean resume by a further 0.3 s, but late audio rose from 17% to 20%. Never giving a keyframe up early, and asking for the next one sooner, brought no sure gain.
+
+## Tests, and the earlier changes
+
+**Test:** `TestALargeKeyframeHasTheTokensOfASmallBudgetFirst` and `TestPicturesResumeInTimeThoughTheirFirstKeyframesFail` in `internal/lab/edgecases`. `TestPicturesResumeInTimeWhereKeyframesOftenFail` there has publishers that follow no limit, and is expected to fail.
 `TestAShortAgeLimitDoesNotEndTheRepairOfAnUplink` there has the lossy publisher.
 
 **Cost:** such a lesson runs at about 150 kbit/s, where it used to stand still. Its sound is not repaired until the picture has appeared.

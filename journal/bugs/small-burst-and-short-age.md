@@ -39,3 +39,10 @@ Where keyframes are needed about once a second and seldom fail, a picture waits 
 
 **What failed:** slowing for a small burst at any age limit took up to half of the rate at 400 ms, where resumes were in time anyway.
 Keeping every token for the first picture too gained nothing. At a round trip of 180 ms and an age limit of 400 ms, 2 runs of 10 are late with the fix, as without it.
+
+Three more rules were tried in `sim`, on classes of three at 15% loss whose publishers follow no limit. The budget was 0.25, 4,000 bytes and 150 ms, and the figures are rooms with a freeze of over 3 s in 12 s.
+
+- [Giving a keyframe the tokens first](small-budget-resumes-late.md#publishers-that-follow-no-limit) left 72 of 120, against 70, and pictures stood for 84% of the time, against 81%. A burst of loss needs more tokens at once than the bucket holds.
+- Spending the tokens that a full bucket would waste on second copies of a keyframe's packets left 56 to 60 of 100, against 57, with the copy 1, 17 or 35 ms later. Spending any token on them left 78.
+  At a ratio of 0.6 it left 26 to 35, against 38, with more late audio and no fewer late resumes.
+- [More keyframes, or later first tries](long-freeze-on-a-sound-relay.md), changed nothing.

@@ -56,3 +56,23 @@ func TestKeyframesShrinkWhereTokensCannotBeEarnedInTime(t *testing.T) {
 		t.Errorf("pictures stood for %.2f of the time", frozen)
 	}
 }
+
+// These publishers follow no limit. If later frames share the tokens, a pair's longest freeze is 8 s on average.
+func TestALargeKeyframeHasTheTokensOfASmallBudgetFirst(t *testing.T) {
+	t.Parallel()
+	const pairs = 40
+	var mean float64
+	for seed := range pairs {
+		mean += playWith(t, fmt.Sprintf(`
+seed: %d
+duration: 12s
+warmup: 3s
+budget: {ratio: 0.08, burst_bytes: 1400}
+links: {far: {loss: 0.15, burst: 0ms, delay: 50ms}}
+rooms: [{name: pair, people: [{count: 2, link: far}]}]
+`, seed), sim.Options{Takeover: time.Second}).Total.LongestFreezeMS / pairs
+	}
+	if mean == 0 || mean > 6500 {
+		t.Errorf("a pair's longest freeze was %.0f ms on average", mean)
+	}
+}

@@ -51,7 +51,7 @@ func (t *Track) Need(seq int64) (need Need, reserve int) {
 		return Unsent, 0
 	case record.state == lost:
 		return Lost, t.keptFrom(seq, 0)
-	case record.state == sent:
+	case record.state == sent && (!t.link.mending || !t.stream.Video):
 		return Insurance, t.keptFrom(seq, t.link.odds.reserve)
 	}
 	return None, 0

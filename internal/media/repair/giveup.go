@@ -98,6 +98,10 @@ func (t *Track) giveUpIfHopeless(now time.Duration, seq int64, owed *debt) bool 
 		if float64(owed.bytes-tokens) <= l.budget.Ratio*l.Demand.BytesIn(left) {
 			return false
 		}
+		// Giving up a later frame would stop the flow, which earns the tokens for the keyframe.
+		if !t.stream.Keyframes.Has(seq) && t.MendsKeyframe(now) {
+			return false
+		}
 		why, seq, *owed = counter.RefusedBudget, owed.first, debt{}
 	}
 	t.deliveries.record(seq).asked = true // A loss that only a report has shown is counted too.

@@ -46,6 +46,7 @@ type Link struct {
 	openingTokens int       // kept for a picture that has yet to appear
 	keepsAll      bool      // and from sound too, since no small encoding can appear in its place
 	pageTokens    int       // kept for a screen that has yet to appear
+	mending       bool      // see KeepForMending
 	refusals      uint64
 }
 

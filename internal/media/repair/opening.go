@@ -81,6 +81,8 @@ func (t *Track) opens(seq int64) bool { return t.opening && t.stream.Keyframes.H
 // keptFrom returns the tokens that a resend of this packet must leave, if others must leave the reserve.
 func (t *Track) keptFrom(seq int64, reserve int) int {
 	switch s := t.stream; {
+	case t.link.mending && s.Video && !s.Keyframes.Has(seq):
+		return t.link.bucket.Depth()
 	case t.link.pageTokens > 0 && !s.Screen && !s.Small && (s.Video || reserve > 0):
 		return max(reserve, t.link.pageTokens)
 	case !s.Video && !t.link.keepsAll:
