@@ -389,3 +389,17 @@ test("a swamped page keeps a connection that is slow to come up, but not for eve
   await world.tick(2, 1000);
   assert.equal(connection.connectionState, "closed");
 });
+
+test("a page that wakes hidden, and is shown before its next tick, still notices a silent relay", async (t) => {
+  inVisiblePage(t);
+  const world = await joined(t);
+  Object.assign(document, { hidden: true });
+  world.now += 600_000;
+  await world.socket("a").say(ROUTE);
+  Object.assign(document, { hidden: false });
+  await world.tick(1);
+  assert.ok(world.relays.flowing);
+  world.connection("a").silent = true;
+  await world.tick(7);
+  assert.ok(!world.relays.flowing);
+});

@@ -32,16 +32,20 @@ const LONGEST_TICK_MS = 250;
  */
 export class Stalls {
   #ms = 0;
-  #tickedAt = performance.now();
+  /** Time until then is no stall, or has been judged. It is judged once, since a clock that went back would stop the machine for as long. */
+  #judgedUntil = performance.now() + LONGEST_TICK_MS;
 
   /** @param {number} now */
   tick(now) {
-    [this.#ms, this.#tickedAt] = [now - this.leftOutOf(now), now];
+    this.leftOutOf(now);
+    this.#judgedUntil = now + LONGEST_TICK_MS;
   }
 
   /** @param {number} now */
   leftOutOf(now) {
-    const overdue = globalThis.document?.hidden === false ? now - this.#tickedAt - LONGEST_TICK_MS : 0;
-    return now - this.#ms - Math.max(0, overdue);
+    const overdue = Math.max(0, now - this.#judgedUntil);
+    if (globalThis.document?.hidden === false) this.#ms += overdue;
+    this.#judgedUntil += overdue;
+    return now - this.#ms;
   }
 }
