@@ -59,6 +59,7 @@ In the next run most writes took 0.3 to 0.8 s, and changes were stored throughou
 Meanwhile the follower posted its messages, four to a round trip of 175 ms.
 
 **Fix.** A reader leaves a stream that has brought nothing for 3 s (`silence.go`). On three real nodes with one reset dropped, the leader left its dead stream after 4.6 s, in place of 30.1 s.
+At first it also [left streams that were only slow](slow-stream-is-left.md).
 
 **Cost.** A member that is paused for 3 s is dialled again.
 

@@ -2,7 +2,7 @@ package member
 
 import (
 	"context"
-	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -10,18 +10,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
-// impatientReader ends a stream that has brought nothing for stallTimeout, so that etcd dials again. Even an idle one brings a sign every 1.7 s.
-//
-// A reset is sent once, and a full link may drop it. The reader sends nothing, and so would keep its dead stream until TCP's
-// keepalive, while the peer posted its messages four to a round trip.
-type impatientReader struct{ http.RoundTripper }
-
 // watchStreams must come before etcd starts. Its readers are dialling already, so it replaces them, as etcd does for a snapshot.
 func watchStreams(etcd *etcdserver.EtcdServer) {
 	transport := (*private[rafthttp.Transporter](etcd, "r", "transport")).(*rafthttp.Transport)
 	transport.RemoveAllPeers()
 	dialer := private[http.RoundTripper](transport, "streamRt")
-	*dialer = impatientReader{*dialer}
+	*dialer = impatient((*dialer).(*http.Transport))
 	for _, other := range etcd.Cluster().Members() {
 		if other.ID != etcd.MemberID() {
 			transport.AddPeer(other.ID, other.PeerURLs)
@@ -29,24 +23,28 @@ func watchStreams(etcd *etcdserver.EtcdServer) {
 	}
 }
 
-func (r impatientReader) RoundTrip(request *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancel(request.Context())
-	response, err := r.RoundTripper.RoundTrip(request.WithContext(ctx))
-	if err != nil {
-		cancel()
-		return nil, err
+// impatient ends a stream that has brought nothing for stallTimeout, so that etcd dials again. Even an idle one brings a sign every 1.7 s.
+//
+// A reset is sent once, and a full link may drop it. The reader sends nothing, and so would keep its dead stream until TCP's
+// keepalive, while the peer posted its messages four to a round trip.
+func impatient(patient *http.Transport) *http.Transport {
+	transport := patient.Clone()
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := patient.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return impatientConn{conn}, nil
 	}
-	response.Body = watchedBody{progressReader{response.Body, time.AfterFunc(stallTimeout, cancel)}, response.Body, cancel}
-	return response, nil
+	return transport
 }
 
-type watchedBody struct {
-	io.Reader
-	body   io.Closer
-	cancel func()
-}
+// impatientConn lies beneath TLS and gzip, which hold back up to 32 kB. Above them, a slow stream would pass for a silent one.
+type impatientConn struct{ net.Conn }
 
-func (b watchedBody) Close() error {
-	defer b.cancel()
-	return b.body.Close()
+func (c impatientConn) Read(data []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(data)
 }
