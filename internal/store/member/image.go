@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/disk"
@@ -30,6 +31,8 @@ const (
 	stallTimeout = 3 * time.Second
 	// imageBuffer gathers the small entries, since each write also sets a deadline.
 	imageBuffer = 256 << 10
+	// imagePiece is how much must leave within stallTimeout. A whole buffer takes longer than that behind a full link.
+	imagePiece = 16 << 10
 )
 
 // serveImage sends this member's state. With ?live it first commits a write. The
@@ -128,11 +131,17 @@ func receiveImage(r io.Reader, database io.Writer) (*disk.Log, error) {
 // would keep etcd from reusing its pages.
 type progressWriter struct{ w http.ResponseWriter }
 
-func (p progressWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
+func (p progressWriter) Write(data []byte) (sent int, err error) {
+	for piece := range slices.Chunk(data, imagePiece) {
+		if err := http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return sent, err
+		}
+		n, err := p.w.Write(piece)
+		if sent += n; err != nil {
+			return sent, err
+		}
 	}
-	return p.w.Write(data)
+	return sent, nil
 }
 
 // progressReader puts off a timer for as long as data comes.
