@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -69,4 +70,34 @@ func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
 	if visits := read.Members[0].Stays; visits[len(visits)-1].Until.After(latest) {
 		t.Errorf("the cluster had stopped by %v, and the visits are %+v", latest, visits)
 	}
+}
+
+func TestAnOwnerStoresThatItsLessonHasOutlastedAStop(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	n := s.start("first", "--drain-timeout", "1s")
+	token := makeRoom(t, n.api, "maths", "ann")["ann"]
+	var ann *client.Client
+	eventually(t, "join", func(context.Context) (err error) {
+		ann, err = client.Join(t.Context(), client.Config{URLs: []string{n.url}, Token: token, Audio: true})
+		return err
+	})
+	defer ann.Close()
+	s.awaitPulse(time.Now().Add(2 * store.PulseEvery)) // the writes of her join are over
+
+	resumed := time.Now()
+	noted, etcd := must(json.Marshal(store.Stop{Stopped: resumed.Add(-time.Minute), Resumed: resumed})), s.etcd()
+	eventually(t, "note a stop", func(ctx context.Context) error {
+		_, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(layout.Pulse), Value: checksum.Add([]byte(layout.Pulse), noted)})
+		return err
+	})
+	records := s.openStore()
+	defer records.Close()
+	eventually(t, "store her visit again", func(ctx context.Context) error {
+		r, err := records.Get(ctx, "maths")
+		if err == nil && r.Attendance.Observed < room.MillisOf(resumed) {
+			return fmt.Errorf("the cluster resumed at %v, and the record has %+v", resumed, r.Attendance)
+		}
+		return err
+	})
 }

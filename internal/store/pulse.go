@@ -49,16 +49,16 @@ func (s Stop) Span() room.Span {
 // everyOwnerPulses lets a stop show that no lesson ran.
 var everyOwnerPulses = compat.Feature{Name: "the pulse", Since: 3}
 
-// Pulse notes that lessons are running, unless another node has just done so.
-func (s *Store) Pulse(ctx context.Context) error {
-	_, err := s.beat(ctx, false, false)
-	return err
+// Pulse notes that lessons are running, unless another node has just done so. It returns the cluster's last stop.
+func (s *Store) Pulse(ctx context.Context) (Stop, error) {
+	p, err := s.beat(ctx, false, false)
+	return p.Stop, err
 }
 
 // PulseAfterOutage is Pulse for a node that has long had no store. It notes the stop, which it would otherwise hide from nodes that start just after it.
-func (s *Store) PulseAfterOutage(ctx context.Context) error {
-	_, err := s.beat(ctx, false, true)
-	return err
+func (s *Store) PulseAfterOutage(ctx context.Context) (Stop, error) {
+	p, err := s.beat(ctx, false, true)
+	return p.Stop, err
 }
 
 // Resume is Pulse for a node that starts. It returns the cluster's last stop

@@ -40,7 +40,7 @@ func stoppedCluster(t *testing.T) (*timedStore, time.Time) {
 
 func pulseAt(t *testing.T, s *timedStore, at time.Time) {
 	s.now.Store(&at)
-	patiently(t, func() (any, error) { return nil, s.Pulse(t.Context()) })
+	patiently(t, func() (store.Stop, error) { return s.Pulse(t.Context()) })
 }
 
 func startAt(t *testing.T, s *timedStore, at time.Time) store.Stop {
@@ -64,7 +64,7 @@ func TestAStopLastsThroughAStartInStagesUntilALessonRuns(t *testing.T) {
 func TestAPulseAfterAnOutageHidesNoStopFromANodeThatStarts(t *testing.T) {
 	s, began := stoppedCluster(t)
 	s.now.Store(new(began.Add(time.Minute)))
-	patiently(t, func() (any, error) { return nil, s.PulseAfterOutage(t.Context()) })
+	patiently(t, func() (store.Stop, error) { return s.PulseAfterOutage(t.Context()) })
 	if stop := startAt(t, s, began.Add(62*time.Second)); stop.Stopped.Sub(began) != 10*time.Second || stop.Resumed.Sub(began) != time.Minute {
 		t.Errorf("it finds %+v", stop)
 	}

@@ -46,13 +46,13 @@ func (c *Cluster) observeBeforeJoin(r *room.Room) {
 
 // toObserve lists the rooms whose attendance needs a write, apart from those that get one anyway.
 func (c *Cluster) toObserve(presence map[string]room.Presence, written []string, storeBusy bool) []string {
-	now, outage, outlasted := c.config.Clock.Now(), c.outage.Load(), 0
+	now, outlasted := c.config.Clock.Now(), 0
 	return c.heldRooms(func(r *room.Room) bool {
 		present, seen := presence[r.ID]
 		if !seen && len(r.Clients) > 0 || !c.observes(r, present) || slices.Contains(written, r.ID) {
 			return false
 		}
-		if !storeBusy && outlasted < outlastedPerRound && outage.follows(r.Attendance) {
+		if !storeBusy && outlasted < outlastedPerRound && c.hasOutlasted(r.Attendance, now) {
 			outlasted++
 			return true
 		}

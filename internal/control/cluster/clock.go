@@ -44,7 +44,9 @@ func (c *Cluster) pulse(ctx context.Context) {
 		if c.outage.Load().lastsUntil(c.config.Clock.Now()) {
 			pulse = c.config.Store.PulseAfterOutage
 		}
-		_ = pulse(ctx) // the next is as good
+		if stop, err := pulse(ctx); err == nil { // the next is as good
+			c.resumed.Store(int64(stop.Span().Until))
+		}
 	}
 }
 

@@ -103,6 +103,8 @@ type Cluster struct {
 	// stop is what Store.Resume said. It is set before joined is closed.
 	stop  store.Stop
 	ranOn ownPulse // of the process before
+	// resumed is the end of the stop that the last pulse found, as room.Millis.
+	resumed atomic.Int64
 	// outage is this process's latest long one.
 	outage atomic.Pointer[ownOutage]
 	// joined is closed once the node is registered and knows its rooms.

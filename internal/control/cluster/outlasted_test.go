@@ -40,6 +40,12 @@ func TestEachLessonThatOutlastsAnOutageIsStoredOnceAndFewAtATime(t *testing.T) {
 	if due := c.toObserve(presence, nil, false); len(due) > 0 {
 		t.Errorf("with no outage, %v are written", due)
 	}
+	for resumed, want := range map[room.Millis]int{ago(5): outlastedPerRound, ago(-5): 0} {
+		c.resumed.Store(int64(resumed))
+		if due := c.toObserve(presence, nil, false); len(due) != want {
+			t.Errorf("at %d, with a stop until %d, %v are written", ago(0), resumed, due)
+		}
+	}
 	c.outage.Store(&ownOutage{Span: room.Span{From: ago(30), Until: ago(5)}})
 	if due := c.toObserve(presence, nil, true); len(due) > 0 {
 		t.Errorf("a busy store is given %v", due)

@@ -33,9 +33,17 @@ func (o *ownOutage) lastsUntil(now time.Time) bool {
 	return o != nil && now.Sub(o.Until.Time()) < room.LeaveAfter
 }
 
-// follows reports whether a running lesson's attendance was last stored before the outage ended. Any node that starts would end it there.
-func (o *ownOutage) follows(a room.Attendance) bool {
-	return o != nil && a.AnyoneThere() && max(a.Started, a.Observed) < o.Until
+// hasOutlasted reports whether a running lesson's attendance was last stored before a stop ended. Any node that starts would end it there.
+// An outage that is too short for this relay to note can still make a stop, since pulses are missed at both of its ends.
+func (c *Cluster) hasOutlasted(a room.Attendance, now time.Time) bool {
+	until := room.Millis(c.resumed.Load())
+	if until > room.MillisOf(now) { // by another node's clock
+		until = 0
+	}
+	if o := c.outage.Load(); o != nil {
+		until = max(until, o.Until)
+	}
+	return a.AnyoneThere() && max(a.Started, a.Observed) < until
 }
 
 // bound makes the outage the stop of a room that this relay gets as it ends. That room's owner may have died as it began.

@@ -24,7 +24,7 @@ func (c *Cluster) upkeep(ctx context.Context) {
 		now := c.config.Clock.Now()
 		present := c.presence(r.ID)
 		tended := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Tend(now, r, chores, present) })
-		if c.observes(r, present) && (tended || r.NeedsObserving(present, now) || c.outage.Load().follows(r.Attendance)) {
+		if c.observes(r, present) && (tended || r.NeedsObserving(present, now) || c.hasOutlasted(r.Attendance, now)) {
 			r.Observe(present, now)
 		}
 	})

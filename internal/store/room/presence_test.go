@@ -91,3 +91,24 @@ func TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled(t *testing.T) {
 		}
 	})
 }
+
+func TestANewcomerEndsNoLessonAtAStopThatItHasOutlasted(t *testing.T) {
+	for name, c := range map[string]struct {
+		stay Stay
+		ends bool
+	}{
+		"heard before the stop": {Stay{Until: 5000}, true},
+		"only estimated since":  {Stay{Until: 61_000, Estimated: true}, true},
+		"heard since":           {Stay{Until: 61_000}, false},
+		"heard as it ended":     {Stay{Until: 59_000}, false},
+		"estimated, then heard": {Stay{Until: 61_000, Estimated: true, EndHeard: true}, false},
+	} {
+		r := New("maths", Millis(0).Time())
+		c.stay.Member, c.stay.From, c.stay.Opened = "ann", 1, 1
+		r.Attendance = Attendance{Started: 1, Observed: c.stay.Until, Stays: []Stay{c.stay}}
+		r.EndStoppedLesson(r.Clone(), Presence{}, []string{"ann/reloaded"}, Millis(60_000).Time())
+		if ended := r.Attendance.Started == 0; ended != c.ends {
+			t.Errorf("%s: the attendance is %+v", name, r.Attendance)
+		}
+	}
+}

@@ -9,11 +9,14 @@ import (
 // The store may be a snapshot, and that lesson billed already. Newcomers would then be billed under its ID, which passes for a repeat.
 func (r *Room) EndStoppedLesson(before Room, p Presence, joining []string, resumed time.Time) {
 	a := &r.Attendance
-	joinedSince := slices.ContainsFunc(a.Stays, func(s Stay) bool { return max(s.From, s.Opened) >= MillisOf(resumed) })
+	wentOn := slices.ContainsFunc(a.Stays, func(s Stay) bool {
+		heardSince := (!s.Estimated || s.EndHeard) && s.Until.add(accuracy) >= MillisOf(resumed)
+		return heardSince || max(s.From, s.Opened) >= MillisOf(resumed)
+	})
 	isBack := func(client string) bool {
 		return slices.Contains(before.Clients, client) || before.Devices[memberOf(client)].Client == client
 	}
-	if a.Started == 0 || joinedSince || len(p.Hearing.Spans) > 0 || slices.ContainsFunc(slices.Concat(p.Clients, joining), isBack) {
+	if a.Started == 0 || wentOn || len(p.Hearing.Spans) > 0 || slices.ContainsFunc(slices.Concat(p.Clients, joining), isBack) {
 		return
 	}
 	for i, s := range a.Stays {
