@@ -53,3 +53,19 @@ func TestAStandbyThatOutlivesItsOwnerAndTheQuorumBillsOnlyWhatItHeard(t *testing
 		t.Errorf("an owner that outlasted the outage was lost after 200 s, and she is billed %d ms", until)
 	}
 }
+
+func TestWhatAStandbyHasSavedWaitsForTheOwnersWord(t *testing.T) {
+	c, spans := &Cluster{config: Config{DataDir: t.TempDir()}, origin: time.Now()}, []room.Span{{Member: "ann", From: 1, Until: 20_000}}
+	if err := writeOwn(c.config.DataDir, unbilledFile, []lateVisits{{Room: "maths", Spans: spans, Standby: true}}); err != nil {
+		t.Fatal(err)
+	}
+	c.recallUnbilled()
+	c.billLate(t.Context()) // it has no store to write to
+	var kept []lateVisits
+	for late := range c.unbilled.Range {
+		kept = append(kept, *late.(*lateVisits))
+	}
+	if len(kept) != 1 || kept[0].Standby || kept[0].due < room.LeaveAfter || !reflect.DeepEqual(kept[0].Spans, spans) {
+		t.Errorf("it keeps %+v", kept)
+	}
+}

@@ -17,12 +17,14 @@ type lateVisits struct {
 	Identity string      `json:"identity"`
 	Created  time.Time   `json:"created"`
 	Spans    []room.Span `json:"spans"`
+	// Standby says that the room's owner may know how those visits went on, and so must have time to store them first.
+	Standby bool `json:"standby,omitempty"`
 
 	due time.Duration
 }
 
 func (c *Cluster) unstored(r room.Room) lateVisits {
-	return lateVisits{Room: r.ID, Identity: r.Identity, Created: r.Created, Spans: r.Unstored(c.config.Hub.Heard(r.ID))}
+	return lateVisits{Room: r.ID, Identity: r.Identity, Created: r.Created, Spans: r.Unstored(c.config.Hub.Heard(r.ID)), Standby: r.Owner != c.name}
 }
 
 // keepUnbilled comes before a record is applied. A relay that was cut off may have served a room long after it moved.
@@ -41,7 +43,7 @@ func (c *Cluster) keepUnbilled(next room.Room) {
 
 // putOff gives the room's owner time to hear the members, or to end their visits.
 func (c *Cluster) putOff(late lateVisits, undecided []room.Span) {
-	if late.Spans, late.due = undecided, c.now()+room.LeaveAfter; len(undecided) > 0 {
+	if late.Spans, late.Standby, late.due = undecided, false, c.now()+room.LeaveAfter; len(undecided) > 0 {
 		c.unbilled.Store(&late, nil)
 	}
 }
@@ -52,7 +54,10 @@ func (c *Cluster) billLate(ctx context.Context) {
 	defer cancel()
 	var due []*lateVisits
 	for key := range c.unbilled.Range {
-		if late := key.(*lateVisits); late.due <= c.now() {
+		if late := key.(*lateVisits); late.Standby {
+			c.putOff(*late, late.Spans)
+			c.unbilled.Delete(late)
+		} else if late.due <= c.now() {
 			due = append(due, late)
 		}
 	}
