@@ -11,19 +11,21 @@ import (
 
 // sayLeave closes the sockets. If the owner has died, the room's changes wait until another node has this word.
 func (c *Client) sayLeave() {
-	epoch, route, anyOpen := c.machine.IsolatedEpoch(), c.machine.Route(), false
+	epoch, route := c.machine.IsolatedEpoch(), c.machine.Route()
+	var anyOpen, openElsewhere bool
 	for _, s := range c.sockets {
 		if epoch == 0 || s.relay == route.Owner.ID {
 			s.send(protocol.Message{Type: protocol.TypeLeave, Epoch: epoch})
 		}
-		anyOpen = anyOpen || s.out.Load() != nil
+		if s.out.Load() != nil {
+			anyOpen, openElsewhere = true, openElsewhere || s.relay != "" && s.relay != route.Owner.ID
+		}
 		s.close()
 	}
-	if anyOpen || route.Owner.ID == "" {
-		return
+	if !anyOpen && route.Owner.ID != "" {
+		c.postLeave(route.Owner, epoch)
 	}
-	c.postLeave(route.Owner, epoch)
-	if epoch == 0 {
+	if !openElsewhere && epoch == 0 {
 		for _, standby := range route.Standbys {
 			c.postLeave(standby, 0)
 		}

@@ -18,6 +18,14 @@ import (
 )
 
 func TestAClientWithNoOpenSocketPostsItsLeaveToTheStandbys(t *testing.T) {
+	leaveBeforeAStandbyAnswers(t, false)
+}
+
+func TestAClientWhoseOnlySocketIsWithTheOwnerPostsItsLeaveToTheStandbys(t *testing.T) {
+	leaveBeforeAStandbyAnswers(t, true)
+}
+
+func leaveBeforeAStandbyAnswers(t *testing.T, ownerKeepsSocket bool) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	var dialledAs atomic.Value
@@ -35,18 +43,24 @@ func TestAClientWithNoOpenSocketPostsItsLeaveToTheStandbys(t *testing.T) {
 		if r.Method != http.MethodGet {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else if dials.Add(1) > 1 {
-			giveUp()
+			if !ownerKeepsSocket { // or else its refusal ends the join
+				giveUp()
+			}
 			<-r.Context().Done()
 		} else if conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: protocol.Join{}.Subprotocols()}); err == nil {
 			dialledAs.Store(r.URL.Query().Get("client"))
 			_ = wsjson.Write(ctx, conn, protocol.Message{Type: protocol.TypeRoute, Route: &protocol.Route{
 				Epoch: 1, Revision: 1, Owner: protocol.Relay{ID: "a", URL: "http://" + r.Host}, Standbys: []protocol.Relay{{ID: "b", URL: standby.URL}},
 			}})
+			if ownerKeepsSocket {
+				_ = wsjson.Write(ctx, conn, protocol.Message{Type: protocol.TypeError, Error: &protocol.Error{Code: protocol.CodeReplaced, Final: true}})
+				<-conn.CloseRead(t.Context()).Done()
+			}
 			_ = conn.Close(websocket.StatusGoingAway, "")
 		}
 	}))
 	defer owner.Close()
-	if _, err := client.Join(ctx, client.Config{URLs: []string{owner.URL}, Token: "token"}); !errors.Is(err, context.Canceled) {
+	if _, err := client.Join(ctx, client.Config{URLs: []string{owner.URL}, Token: "token"}); err == nil || errors.Is(err, context.Canceled) == ownerKeepsSocket {
 		t.Fatal("the join ended with", err)
 	}
 	select {

@@ -81,6 +81,30 @@ test("the packed SDK on another origin", async (t) => {
     await tab.page.close();
   });
 
+  await t.test("a page whose only open socket is with the owner posts its leave to the standbys", async () => {
+    const room = await cluster.room({});
+    const tab = await enter(room.members[0]);
+    await tab.isWarm();
+    const port = (/** @type {{url: string}} */ { url }) => new URL(url).port;
+    const { owner, posted } = await tab.page.evaluate((nodes) => {
+      /** @type {Lesson} */
+      const lesson = Reflect.get(window, "lesson");
+      const owner = nodes.find(({ id }) => id === lesson.relay)?.port;
+      /** @type {string[]} */
+      const posted = [];
+      navigator.sendBeacon = (url) => posted.push(new URL(url).port) > 0;
+      Object.defineProperty(WebSocket.prototype, "readyState", {
+        get() {
+          return new URL(this.url).port === owner ? WebSocket.OPEN : WebSocket.CONNECTING;
+        },
+      });
+      lesson.leave();
+      return { owner, posted };
+    }, cluster.info.nodes.map((node) => ({ id: node.id, port: port(node) })));
+    assert.deepEqual([owner, ...posted].sort(), cluster.info.nodes.map(port).sort());
+    await tab.page.close();
+  });
+
   await t.test("a join outlasts its time limit by as long as the browser has worked on an offer", async () => {
     const { members: [{ urls, token }] } = await cluster.room({});
     const tab = await Tab.open(browser, application);

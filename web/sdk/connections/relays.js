@@ -189,11 +189,14 @@ export class Relays {
     // An owner that has no store lets us back in after a reload, but only if no other node knows that we left.
     const { isolatedEpoch: epoch, ownerURL } = this.#machine;
     // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
-    if (![...this.#sockets.values()].some(({ open }) => open)) {
+    const open = [...this.#sockets.values()].filter(({ open }) => open);
+    const [owner, ...standbys] = this.#routed;
+    const untold = open.length === 0 && owner ? [epoch ? ownerURL : owner.url] : [];
+    // The owner may die before it has stored the word.
+    if (!epoch && !open.some(({ relay }) => relay && relay !== owner?.id)) untold.push(...standbys.map(({ url }) => url));
+    for (const url of untold) {
       // A browser whose user has turned beacons off has no such method.
-      for (const url of epoch ? [ownerURL] : this.#routed.map(({ url }) => url)) {
-        navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
-      }
+      navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
     }
     for (const socket of this.#sockets.values()) {
       if (!epoch) socket.send({ type: "leave" });
