@@ -15,3 +15,11 @@
 **Cost.** A node or a command with such a file stops until it is corrected. That includes two keys on one line, which the manual never allowed.
 
 **What failed.** Nothing. Taking only the first word was ruled out, since the note may stand first.
+
+## What the first fix missed
+
+[A model tester of fixes](../testers-of-fixes-pages-and-keys.md) found that `ReadSecrets` still took these lines for keys: a URL alone, a ruler of 40 dashes, and a retired key behind `//` or `;`.
+So it did a `#` line behind the BOM of an appended file. A key with such a BOM or a zero-width space became another key, with no message.
+
+Each is now refused with its line's number, which `TestALineThatIsPlainlyNoKeyIsRefused` shows. A hand-made key that begins with `//` or `;`, or has `://`, must be replaced before the upgrade.
+Any other word of 32 characters on its own line is still a key, since nothing tells it from one.

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -150,6 +151,9 @@ func readOptionalSecrets(path string) ([]string, error) {
 	return secrets, err
 }
 
+// noKey matches a URL, a ruler, a comment of another language, and a character such as the BOM of a file that was appended.
+var noKey = regexp.MustCompile(`://|^[^\pL\pN]+$|^(//|;)|\p{Cf}`)
+
 // ReadSecrets reads a file of one or more keys, one a line. A # begins a comment, unless it is inside a key.
 func ReadSecrets(path string) ([]string, error) {
 	data, err := os.ReadFile(path)
@@ -168,6 +172,9 @@ func ReadSecrets(path string) ([]string, error) {
 			}
 			if i > 0 { // either word may be a note, which others could guess
 				return nil, fmt.Errorf("%s: line %d has more than one word: give each key its own line, and begin a note with #", path, number+1)
+			}
+			if noKey.MatchString(word) {
+				return nil, fmt.Errorf("%s: line %d is a note, or has an invisible character: begin a note with #, or type the line again", path, number+1)
 			}
 			secrets = append(secrets, word)
 		}

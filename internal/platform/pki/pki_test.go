@@ -142,6 +142,22 @@ func TestANoteBesideAKeyIsRefused(t *testing.T) {
 	}
 }
 
+func TestALineThatIsPlainlyNoKeyIsRefused(t *testing.T) {
+	path, key := generate(t).Path(APIKeyFile), strings.Repeat("k", token.MinKeyLength)
+	for line, refused := range map[string]bool{
+		"https://tickets.example.com/browse/OPS-1234": true, strings.Repeat("-", 40): true, "//" + key: true, ";" + key: true,
+		"\ufeff#" + key: true, "\ufeff" + key: true, key + "\u200b": true,
+		"whsec_" + key + "//+=": false, "/" + key + ";:": false, "\xff" + key: false,
+	} {
+		if err := os.WriteFile(path, []byte(key+"\r"+line+"\r"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadSecrets(path); (err != nil) != refused || refused && (!strings.Contains(err.Error(), "line 2") || strings.Contains(err.Error(), key)) {
+			t.Errorf("%q: %q, %v", line, got, err)
+		}
+	}
+}
+
 func TestADirectoryWithoutTheOptionalKeysLoadsAndCanBeGivenThem(t *testing.T) {
 	made := generate(t)
 	if err := errors.Join(os.Remove(made.Path(ReadOnlyKeyFile)), os.Remove(made.Path(WebhookKeyFile)), os.Chmod(made.Path(APIKeyFile), 0o640)); err != nil {
