@@ -156,14 +156,14 @@ func (c *exportRecording) Run() error {
 	exporter := recording.Exporter{
 		Archive: a, FFmpeg: c.FFmpeg,
 		Progress: func(ms int64) {
-			progress.Do(func() { fmt.Fprintf(os.Stderr, "%v of %v\n", milliseconds(ms), milliseconds(r.LengthMS)) })
+			progress.Do(func() { fmt.Fprintf(os.Stderr, "%v of %v\n", milliseconds(ms), milliseconds(r.ExportMS())) })
 		},
 		Undecodable: func(err error) { blanks++; fmt.Fprintln(os.Stderr, "Cannot decode", err) },
 	}
 	if err := exporter.Export(untilSignal(), r, string(c.File)); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s: recording %d of %d, %v from %s.\n", c.File, number, count, milliseconds(r.LengthMS), r.Start.Format(time.RFC3339))
+	fmt.Printf("Wrote %s: recording %d of %d, %v from %s.\n", c.File, number, count, milliseconds(r.ExportMS()), r.Start.Format(time.RFC3339))
 	if lost := summarize(number, r).LostMS; lost > 0 {
 		fmt.Printf("A track has lost up to %v. The room's manifest lists each gap: see `brightrelay recordings manifest --help`.\n", milliseconds(lost))
 	}

@@ -36,8 +36,21 @@ type Exporter struct {
 	Undecodable func(error)
 }
 
+// ExportMS is how long an export is. It leaves out the end in which nobody was there, since a lesson waits a while for their return.
+func (r Recording) ExportMS() (end int64) {
+	for _, t := range r.Tracks {
+		last := len(t.Gaps) - 1
+		if last < 0 || t.Gaps[last].Cause != Absent || t.Gaps[last].Until < r.LengthMS {
+			return r.LengthMS
+		}
+		end = max(end, t.Gaps[last].From)
+	}
+	return end
+}
+
 // Export mixes a recording's sound and tiles its pictures into a new file, whole or not at all.
 func (e *Exporter) Export(ctx context.Context, r Recording, path string) error {
+	r.LengthMS = r.ExportMS()
 	extension := strings.ToLower(filepath.Ext(path))
 	if encoders[extension] == "" {
 		return fmt.Errorf("%q must end in .mp4 or .webm", path)

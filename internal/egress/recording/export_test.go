@@ -118,6 +118,28 @@ func TestAnExportKeepsItsTimesThroughChangesOfCodecAndSizeALossAMuteAndAStillScr
 	}
 }
 
+func TestAnExportEndsWhenTheLastMemberHasLeft(t *testing.T) {
+	tutor := sending("bob", track.Screen)
+	for name, c := range map[string]struct {
+		staying []person
+		wantMS  float64
+	}{"all leave": {nil, 3000}, "a still screen stays": {[]person{tutor}, 6000}} {
+		a := newArchive(t)
+		e, s := exporter(t, a), newScript(t, a, 0, sending("ann", track.Microphone), tutor)
+		s.sound("ann", 0, 1000, false)
+		s.send("bob", track.Screen, track.VP8, 0, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 1))[:1])
+		s.roster(1000, tutor)
+		s.roster(3000, c.staying...)
+		s.finish(6000)
+		file := filepath.Join(t.TempDir(), "lesson.mp4")
+		check(t, e.Export(t.Context(), recordings(a)[0], file))
+		pictures, samples := ffmpeg(t, "-vf scale=1:1 -pix_fmt gray -f rawvideo", "-i", file), ffmpeg(t, "-ac 1 -ar 1000 -f u8", "-i", file)
+		if video, sound := float64(timeOf(int64(len(pictures)))), float64(len(samples)); math.Abs(video-c.wantMS) > 100 || math.Abs(sound-c.wantMS) > 100 {
+			t.Errorf("%s: the picture lasts %v ms and the sound %v, want %v", name, video, sound, c.wantMS)
+		}
+	}
+}
+
 func TestAnExportShowsTwoScreensAtOnce(t *testing.T) {
 	a := newArchive(t)
 	e, s := exporter(t, a), newScript(t, a, 0, sending("ann", track.Screen))
@@ -164,7 +186,6 @@ func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
 	}
 }
 
-// BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
 func TestAnExportWhoseLastWritesFailLeavesNoFile(t *testing.T) {
 	a, dir, cramped := newArchive(t), t.TempDir(), filepath.Join(t.TempDir(), "ffmpeg")
 	e := exporter(t, a)
@@ -179,6 +200,7 @@ func TestAnExportWhoseLastWritesFailLeavesNoFile(t *testing.T) {
 	}
 }
 
+// BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
 func BenchmarkExport(b *testing.B) {
 	const lengthMS, runMS = 300_000, 10_000
 	a := must(archive.Open(b.TempDir()))
