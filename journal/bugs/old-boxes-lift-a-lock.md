@@ -15,3 +15,9 @@
 **Cost:** one more parameter. An older node ignores it and sets all three, as before. The Go client's `Allow` still sets all three.
 
 **What failed:** two designs were ruled out by reasoning. Disabling the boxes in an outage misses two tutors who click at once. An older node would refuse a new field in the body.
+
+## What the first fix missed
+
+[A model tester of fixes](../testers-of-fixes-pages-and-keys.md) found that `?only[]=camera`, `?only=camera;screen` and `?only=camera` on a `PUT` each got 200 and set all three sources. They are now refused, and the same test shows it.
+
+A node of a952c4fe does ignore the parameter. Passing over such nodes was not built, since a mute could then wait 7 s for a newer node that hangs. No test shows this, as it needs the older program.

@@ -124,14 +124,19 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 // keptSources are those that a call leaves as they are, whatever its may_publish says.
 // The one to change is named in the query, since an older node would refuse a new field.
 func keptSources(r *http.Request) (track.SourceSet, error) {
-	only, named := r.URL.Query()["only"]
-	if !named {
+	if !mentionsOnly(r) {
 		return 0, nil
 	}
+	only := r.URL.Query()["only"]
 	if len(only) != 1 || !slices.Contains(track.Sources, track.Source(only[0])) {
-		return 0, invalid("only", `must be one of "microphone", "camera" and "screen"`)
+		return 0, invalid("only", `must be only=microphone, only=camera or only=screen`)
 	}
 	return track.AllSources &^ track.SetOf(track.Source(only[0])), nil
+}
+
+// mentionsOnly also finds one that is mistyped. To ignore that would change all three sources.
+func mentionsOnly(r *http.Request) bool {
+	return strings.Contains(strings.ToLower(r.URL.RawQuery), "only")
 }
 
 // loneMemberOf is the answer to a change of one member. Its version says nothing of the others.

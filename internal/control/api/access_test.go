@@ -127,9 +127,10 @@ func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
 	r.expect("PATCH"+pupil+"?only=microphone", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":["microphone","screen"]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
-	for _, query := range []string{"?only=", "?only=voice", "?only=camera&only=screen"} {
+	for _, query := range []string{"?only=", "?only=voice", "?only=camera&only=screen", "?only=camera;screen", "?only[]=camera", "?Only=camera"} {
 		r.expect("PATCH"+pupil+query, `{"may_publish":[]}`, http.StatusBadRequest, `"field":"only"`)
 	}
+	r.expect("PUT"+pupil+"?only=camera", `{"may_publish":[]}`, http.StatusBadRequest, `"field":"only"`)
 	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"may_publish":["camera","screen"]`)
 }
 
