@@ -5,6 +5,7 @@ import { Lesson, LessonError } from "../sdk/index.js";
 import { baseURL } from "../sdk/protocol.js";
 import { setUpChat } from "./chat.js";
 import { setUpCheck } from "./check.js";
+import { keepDoubleClicksInOneDialog } from "./clicks.js";
 import { setUpControls } from "./controls.js";
 import { find, setText } from "./dom.js";
 import { keepFocus } from "./focus.js";
@@ -150,6 +151,7 @@ hands.addEventListener("change", showHands);
 setUpPeople(lesson, hands);
 setUpChat(lesson);
 keepFocus();
+keepDoubleClicksInOneDialog();
 
 find("#lobby", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();

@@ -71,7 +71,10 @@ class Row {
     this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#lower, this.#remove, this.#allowed);
     this.root.dataset.member = this.knock.dataset.member = person.id;
     this.knock.hidden = !person.waiting;
-    this.#admit.addEventListener("click", () => this.#admit.ariaDisabled || report(person, lesson.admit(person.id)));
+    this.#admit.addEventListener("click", ({ isTrusted, detail }) => {
+      const byKeyboard = isTrusted && detail === 0; // the focus moves with its button
+      if (byKeyboard || !this.#admit.ariaDisabled) report(person, lesson.admit(person.id));
+    });
     this.#lower.addEventListener("click", () => hands.lower(person.id));
     this.#remove.addEventListener("click", () => askToRemove(lesson, person));
     this.#allowed.addEventListener("change", async ({ target }) => {
@@ -128,6 +131,28 @@ function showSigns(lesson, hands) {
 }
 
 /**
+ * Settles each "Let in" that moves, and each that appears just after another has moved or gone.
+ * @param {Map<Person, Row>} rows
+ * @returns {() => void} to call after a change of the rows
+ */
+function guardKnocks(rows) {
+  const messages = find("#messages", HTMLElement);
+  /** @type {Map<Row, number>} */
+  let tops = new Map();
+  let movedAt = -Infinity;
+  const noteMoves = () => {
+    const [before, now] = [tops, performance.now()];
+    tops = new Map([...rows.values()].filter(({ knock }) => !knock.hidden).map((row) => [row, messages.offsetTop + row.knock.offsetTop]));
+    if ([...before].some(([row, top]) => tops.get(row) !== top)) movedAt = now;
+    for (const [row, top] of tops) if (before.has(row) ? before.get(row) !== top : now - movedAt < SETTLE_MS) row.settle();
+  };
+  const sizes = new ResizeObserver(noteMoves);
+  for (const selector of ["#signs", "#status", "#notice", "#knocks"]) sizes.observe(find(selector, HTMLElement));
+  messages.addEventListener("click", noteMoves, { capture: true }); // a click can come before the frame that calls the observer
+  return noteMoves;
+}
+
+/**
  * @param {Lesson} lesson
  * @param {Hands} hands
  */
@@ -145,25 +170,14 @@ export function setUpPeople(lesson, hands) {
     rows.get(person)?.knock.remove();
     rows.delete(person);
   });
-  /** @type {Row[]} */
-  let knocking = [];
+  const noteMoves = guardKnocks(rows);
   const update = () => {
     for (const row of rows.values()) row.update();
-    const before = knocking;
-    knocking = [...rows.values()].filter(({ knock }) => !knock.hidden);
-    for (const [place, row] of knocking.entries()) if (before[place] && before[place] !== row) row.settle();
     showSigns(lesson, hands);
+    noteMoves();
     const seesAll = lesson.state === "connected" && !lesson.me.waiting && !lesson.awaitsTutor;
     find("#people ul", HTMLElement).dataset.empty = seesAll ? "Nobody else is here." : "You can't see who is here yet.";
   };
-  // A sign or a notice that comes or goes moves the whole list.
-  let top = 0;
-  const above = new ResizeObserver(() => {
-    const before = top;
-    top = find("#knocks", HTMLElement).getBoundingClientRect().top;
-    if (top !== before) for (const row of knocking) row.settle();
-  });
-  for (const selector of ["#signs", "#status", "#notice"]) above.observe(find(selector, HTMLElement));
   hands.addEventListener("change", update);
   for (const event of /** @type {const} */ (["joined", "left", "changed", "recording", "closes", "quality", "state", "awaitstutor"])) lesson.on(event, update);
   find("#open-people", HTMLElement).addEventListener("click", () => find("#people", HTMLDialogElement).showModal());

@@ -65,7 +65,11 @@ test("who may do what", async (t) => {
     await Promise.all([student.shows("waiting room"), tutor.shows(`${MARKUP} is waiting`), student.isWarm(), tutor.isWarm()]);
     await Promise.all([isUnheard(student, tutor), isUnheard(tutor, student)]);
     assert.deepEqual(await student.stats("inbound-rtp", "video"), []);
-    await until("the admission", () => tutor.page.$eval("#knocks p", (knock) => (knock.querySelector("button")?.click(), knock.hidden)));
+    await until("the admission", async () => { // a notice may have just moved the button
+      const { x, y, width, height } = await tutor.page.$eval("#knocks button", (button) => button.getBoundingClientRect().toJSON());
+      if (width > 0) await tutor.page.mouse.click(x + width / 2, y + height / 2);
+      return width === 0;
+    });
     await Promise.all([tutor.plays(1), student.plays(1)]);
 
     await tutor.click("#open-people");

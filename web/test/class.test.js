@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { sleep, until } from "./lib/support.js";
+import { PATIENCE_MS, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** Runs in a page. Nothing here needs media. */
@@ -61,6 +61,18 @@ const press = ({ page }, selector) => until(selector, () => page.evaluate((selec
   return true;
 }, selector));
 
+/**
+ * Waits for a join. Relays that are short of CPU rightly refuse a new lesson, so it follows the page's advice to try again.
+ * @param {Tab} tab
+ */
+const joined = (tab) => until("the join", async () => {
+  const text = await tab.page.evaluate(() => document.body.innerText);
+  if (!text.includes("Try again in a minute")) return text;
+  await tab.page.reload();
+  await press(tab, "#join");
+  return text;
+}, (text) => text.includes("Leave") && !text.includes("Joining your lesson"), 3 * PATIENCE_MS);
+
 /** @type {(tab: Tab, selector: string) => Promise<unknown>} */
 const focusIsOn = ({ page }, selector) => until(`the focus on ${selector}`, () => page.evaluate((selector) => document.activeElement?.matches(selector), selector));
 
@@ -72,6 +84,7 @@ test("a class", async (t) => {
   const tabs = await Promise.all(members.map((member) => Tab.join(browser, api, member, [withoutDevices])));
   const [tutor, first, second] = tabs;
   const rejoin = (/** @type {Tab} */ tab) => tab.page.reload().then(() => press(tab, "#join"));
+  await Promise.all(tabs.map(joined));
 
   await t.test("Let in ignores a click once a notice or a sign has moved it", async () => {
     await tutor.shows("is waiting");
@@ -92,7 +105,12 @@ test("a class", async (t) => {
   await t.test("someone who waits is not told that the room is empty, and letting them in keeps the focus", async () => {
     await second.shows("waiting room");
     assert.match(await second.page.$eval("#people ul", (list) => getComputedStyle(list, "::before").content + list.dataset.empty), /can't see who/);
-    await press(tutor, "#knocks [data-member=m2] button");
+    await until("the admission", () => tutor.page.$$eval("#knocks [data-member=m2]", ([knock]) => { // a notice may have just moved the button
+      const button = knock?.querySelector("button");
+      if (knock?.checkVisibility()) button?.focus();
+      if (knock?.checkVisibility() && !button?.ariaDisabled) button?.click();
+      return knock?.hasAttribute("hidden");
+    }));
     await focusIsOn(tutor, "#knocks");
   });
 
@@ -107,12 +125,11 @@ test("a class", async (t) => {
 
   await t.test("a box that is out of date lifts no lock", async () => {
     await cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish: ["camera", "screen"] });
-    await until("their row", () => tutor.page.$("#people [data-member=m1]"));
-    await tutor.page.$eval("#people [data-member=m1] .allowed", (row) => {
-      const [microphone, camera, screen] = row.querySelectorAll("input");
-      microphone.checked = camera.checked = screen.checked = true; // as before a roster that has yet to come
-      camera.click();
-    });
+    await until("their row", () => tutor.page.$$eval("#people [data-member=m1] input", (boxes) => {
+      for (const box of boxes) box.checked = true; // as before a roster that has yet to come
+      boxes[1]?.click();
+      return boxes.length;
+    }));
     const allowed = async () => (await cluster.api("GET", `rooms/${id}`)).members[1].may_publish;
     assert.deepEqual(await until("the camera's lock", allowed, (sources) => !sources.includes("camera")), ["screen"]);
   });
@@ -127,6 +144,34 @@ test("a class", async (t) => {
     await press(tutor, "#removal .primary");
     await press(tutor, "#people .primary");
     assert.equal((await cluster.api("GET", `rooms/${id}`)).members.length, 3);
+  });
+
+  await t.test("a double click neither answers the question about a removal, nor changes a box behind it", async () => {
+    const calls = await tutor.page.evaluateHandle(async (sdk) => {
+      const [{ prototype }, made] = [(await import(sdk)).Lesson, /** @type {string[]} */ ([])];
+      for (const call of ["remove", "allow"]) prototype[call] = async () => void made.push(call); // until the next reload
+      return made;
+    }, `${api}/sdk/index.js`);
+    const input = await tutor.page.createCDPSession();
+    // Which controls lie over each other depends on the class and the window, so the pointer goes to each.
+    const doubleClick = async (/** @type {string[]} */ ...selectors) => {
+      for (const [i, selector] of selectors.entries()) {
+        const box = await until(selector, async () => (await tutor.page.$(selector))?.boundingBox());
+        assert.ok(box);
+        for (const type of /** @type {const} */ (["mousePressed", "mouseReleased"])) {
+          await input.send("Input.dispatchMouseEvent", { type, x: box.x + box.width / 2, y: box.y + box.height / 2, button: "left", clickCount: i + 1 });
+        }
+      }
+    };
+    await press(tutor, "#open-people");
+    await doubleClick("#people [data-member=m2] .remove", "#removal .remove");
+    assert.deepEqual(await calls.jsonValue(), []);
+    await focusIsOn(tutor, "#removal .primary");
+    await doubleClick("#removal .primary", "#people [data-member=m2] input");
+    assert.deepEqual(await calls.jsonValue(), []);
+    await doubleClick("#people [data-member=m2] input");
+    assert.deepEqual(await calls.jsonValue(), ["allow"]);
+    await press(tutor, "#people .primary");
   });
 
   await t.test("hands keep their order through reloads", async () => {
@@ -156,6 +201,57 @@ test("a class", async (t) => {
     assert.equal(await first.page.$eval("#chat input", ({ value }) => value), "one two");
   });
   await closeWithoutErrors(tabs);
+
+  await t.test("Let in goes by where its button was, and by the keyboard at any time", async (t) => {
+    const tab = await Tab.lobby(browser, api, members[1], [withoutDevices]);
+    // The list is the page's own code. The lesson, the clock and the timers stand still.
+    const list = await tab.page.evaluateHandle(async () => {
+      const { setUpPeople } = await import(`${location.origin}/pages/people.js`);
+      const [timers, admitted, events] = [/** @type {(() => void)[]} */ ([]), /** @type {string[]} */ ([]), new EventTarget()];
+      const lesson = {
+        me: { role: "tutor" }, people: [], admit: async (/** @type {string} */ id) => void admitted.push(id),
+        on: (/** @type {string} */ type, /** @type {(detail: unknown) => void} */ heed) => events.addEventListener(type, (event) => heed(Reflect.get(event, "detail"))),
+      };
+      setUpPeople(lesson, Object.assign(new EventTarget(), { raised: new Set(), queue: [] }));
+      let now = 0;
+      performance.now = () => now;
+      Object.assign(window, { setTimeout: (/** @type {() => void} */ call) => void timers.push(call) });
+      const people = Object.fromEntries(["ann", "bob"].map((id) => [id, { id, waiting: true, mayPublish: [] }]));
+      const part = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+      return {
+        admitted,
+        tell: (/** @type {string} */ type, /** @type {string} */ id) => events.dispatchEvent(new CustomEvent(type, { detail: people[id] })),
+        rest: () => timers.splice(0).forEach((call) => ((now += 1000), call())),
+        button: (/** @type {string} */ id) => part(`#knocks [data-member=${id}] button`),
+        move: () => part("#notice").toggleAttribute("hidden"),
+      };
+    });
+    await t.test("a click before the next frame", async () => {
+      assert.deepEqual(await list.evaluate(({ tell, button, move, rest, admitted }) => {
+        tell("joined", "ann");
+        button("ann").click();
+        move();
+        button("ann").click();
+        rest();
+        button("ann").click();
+        return admitted.splice(0);
+      }), ["ann", "ann"]);
+    });
+    await t.test("someone new in the place of one who has just gone", async () => {
+      assert.deepEqual(await list.evaluate(({ tell, button, admitted }) => {
+        tell("left", "ann");
+        tell("joined", "bob");
+        button("bob").click();
+        return admitted.splice(0);
+      }), []);
+    });
+    await t.test("Enter on a button that has moved", async () => {
+      await list.evaluate(({ button, move }) => (button("bob").focus(), move(), new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)))));
+      await tab.page.keyboard.press("Enter");
+      assert.deepEqual(await list.evaluate(({ admitted }) => admitted), ["bob"]);
+    });
+    await closeWithoutErrors([tab]);
+  });
 
   await t.test("the lobby tells of a recording, and keeps an observer's devices off, also if the room could not be read at first", async () => {
     const { id, members: [member] } = await cluster.room({});
