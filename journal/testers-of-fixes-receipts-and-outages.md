@@ -7,7 +7,7 @@ The tester is a model. It read the changes to messages, estimated visits, the Go
 | Find | Before | After |
 | --- | --- | --- |
 | [A lesson outlasts a store outage, and its relays die.](bugs/newcomer-cuts-an-outlasted-lesson.md) | 12 s billed for 78. Still cut at the last write after another tester's fix, in 2 of 2. | Right, 2 of 2 |
-| [A standby restarts in an outage, and splits a visit.](bugs/standby-splits-a-visit.md) | 1 of 1 with a late owner, and 0 of 1 without | Right, 1 of 1. The owner kept the room in that run, where it had lost it before. |
+| [A standby restarts in an outage, and splits a visit.](bugs/standby-splits-a-visit.md) | 1 of 1 with a late owner, and 0 of 1 without | Right, 2 of 2. The room moved in one of them, as it had in the wrong run. |
 | [A client closes while only its dying owner has a socket.](bugs/go-close-keeps-removal-pending.md) | 6 of 10 rooms pending | 0 of 5 |
 
 The first two were regressions since 8d1ad12d. The SDK had the third too, by reading. Nobody else has checked these fixes.
