@@ -193,6 +193,9 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester tries the fixes to reports and pages](testers-of-fixes-reports.md)
 - [A model tester's check of the fixes to the store, backups and versions](testers-of-fixes-store.md)
 - [A test of the fixes to capture times, eased checks and the test runner](testers-of-fixes-strictness.md)
+- [A test of the fixes to margins and queues](testers-of-fixes-margins-and-queues.md)
+- [A test of the fixes for raft's streams](testers-of-fixes-raft-streams.md)
+- [A test of the fixes to receipts, and to bills after a store outage](testers-of-fixes-receipts-and-outages.md)
 - [A model tester on the clients and the pages, at 8d1ad12d](testers-of-8d1ad12d-clients.md)
 - [A model tester on the operator's tools, at 8d1ad12d](testers-of-8d1ad12d-operator.md)
 - [A model tester of the core, at 8d1ad12d](testers-of-8d1ad12d-record.md)

@@ -101,7 +101,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [After a snapshot, a new lesson was billed under an old lesson's ID](snapshot-reuses-bill-id.md)
 - [A rebuilt store forgets the archives and the erasures](rebuild-forgets-archives-and-erasures.md)
 - [Restores lost undelivered bills, repeated one, and skipped a room in silence](second-restore-loses-bills.md)
-- [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)
 
 ## The store: damaged data
 
@@ -162,6 +161,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An embedded member with too little CPU to refuse still collapses](starved-member-collapses.md)
 - [The store takes no change for long after a zone's loss has filled the links](full-links-stall-the-log.md)
 - [At the store's quota, a restarted relay could not return](quota-keeps-restarted-relay-out.md)
+- [A restarted member never got its copy over a slow link](copy-starts-again-on-a-slow-link.md)
+- [A follower left a slow stream that still delivered, and never caught up](slow-stream-is-left.md)
 
 ## An external etcd
 
@@ -226,9 +227,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A zone's fault can cost a gap of over 3 s](zone-faults-resume-late.md)
 - [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
 - [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
-- [A notice moved "Let in", and the tutor admitted someone else](let-in-moves-under-a-notice.md)
-- [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
-- [On a lossy link, a tutor's reload failed sends that had arrived](tutors-reload-fails-delivered-sends.md)
+- [A page that woke from a freeze stopped its failover clock](woken-page-stops-its-clock.md)
 
 ## Rooms that moved for no good reason
 
@@ -284,8 +283,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 - [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
 - [A short burst of loss makes a sound cluster refuse lessons](burst-of-loss-refuses-lessons.md)
-- [`RoomsWaitForARelay` advised a command that is refused](alert-advises-a-refused-command.md)
-- [An export onto a disk that fills was cut short, and exited 0](export-on-a-full-disk.md)
 
 ## Joining, reconnecting and changing device
 
@@ -356,11 +353,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [On TURN over a lossy link, a member's own media is late](turn-uplink-is-late.md)
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
-- [A Go client that closed with no open socket kept its room's changes pending](go-close-keeps-removal-pending.md)
-- [A lone node keeps recordings and reports too long](lone-node-keeps-too-long.md)
-- [A note beside a key was a key too](note-is-a-key.md)
-- [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
-- [Under systemd, a lone node never sees its time service](service-may-not-ask-about-the-clock.md)
+- [With addresses on several devices, a relay dropped most late resends on all but one](second-device-loses-resends.md)
 
 ## Pictures in the browser
 
@@ -423,6 +416,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A double click on "Let in" admitted a second student](double-click-admits-two.md)
 - [The example booked twice, showed the wrong links, and forgot its bills](example-books-twice-and-forgets.md)
 - [The lobby gave no notice of a recording if no node could read the room just then](lobby-asks-once.md)
+- [A double click on Remove removed a student with no question](double-click-answers-the-question.md)
+- [A notice moved "Let in", and the tutor admitted someone else](let-in-moves-under-a-notice.md)
+- [A lesson that had outlasted a store outage was billed too short when its relays died](newcomer-cuts-an-outlasted-lesson.md)
+- [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
+- [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
 
 ## The Go client
 
@@ -438,6 +436,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The API clients listed all rooms but the damaged ones, with no error](rooms-hides-damaged-rooms.md)
 - [A second `Prepared.Join` returned no client and no error](second-prepared-join-is-nil.md)
 - [A camera whose pictures lag the sound is dated late](slow-camera-dated-late.md)
+- [A Go client that closed with no open socket kept its room's changes pending](go-close-keeps-removal-pending.md)
 
 ## Attendance and webhooks
 
@@ -462,6 +461,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An absence during a store outage is billed if the relay restarts](absence-in-an-outage-is-billed.md)
 - [A start in stages billed the time for which the cluster was down](staged-start-bills-the-stop.md)
 - [A lesson that died with the quorum was billed through the outage if a node ran on](standby-bills-lost-quorum.md)
+- [A standby that restarted in a store outage split a running visit](standby-splits-a-visit.md)
 
 ## Lesson reports
 
@@ -481,7 +481,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
 - [A lost disk's reports are not copied while a relay keeps restarting](restarts-starve-report-copies.md)
 - [A second crash cuts a report short](second-crash-cuts-a-report.md)
-- [No alert fired while the archive took no report](unarchived-report-raises-no-alert.md)
 
 ## Messages and recordings
 
@@ -550,7 +549,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A clock that was set back let spooled files outlast an erasure](set-back-clock-spares-spooled-files.md)
 - [A restore drill erases production's recordings](trial-cluster-erases-production.md)
 - [An erasure succeeds and leaves files in the original of a cloned archive](cloned-archive-hides-its-original.md)
+- [An export onto a disk that fills was cut short, and exited 0](export-on-a-full-disk.md)
+- [An export ended with 15 s of black](export-outlasts-its-lesson.md)
+- [A lone node keeps recordings and reports too long](lone-node-keeps-too-long.md)
+- [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)
 - [With a relative `archive`, an adoption has no effect](relative-archive-cannot-adopt.md)
+- [On a lossy link, a tutor's reload failed sends that had arrived](tutors-reload-fails-delivered-sends.md)
 
 ## Security, and clients that misbehave
 
@@ -587,6 +591,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [One fast clock expired every room](fast-clock-deletes-rooms.md)
 - [A node with a slow clock signed tokens that had already expired](first-clock-signs-expired-tokens.md)
 - [A wrong clock that runs alone deletes reports and recordings early](lone-clock-is-trusted.md)
+- [A note beside a key was a key too](note-is-a-key.md)
+- [Under systemd, a lone node never sees its time service](service-may-not-ask-about-the-clock.md)
 
 ## Settings, commands and bad input
 
@@ -618,6 +624,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [`StoreHasNoQuorum` cleared when all members had died](quorum-alert-clears.md)
 - [A stalled log stopped restarts, drains and SIGTERM](stalled-log.md)
 - [The operator's page shows old figures as fresh, and hides an outage](operator-page-shows-old-figures.md)
+- [`RoomsWaitForARelay` advised a command that is refused](alert-advises-a-refused-command.md)
+- [No alert fired while the archive took no report](unarchived-report-raises-no-alert.md)
 
 ## Mistakes in the manual
 
