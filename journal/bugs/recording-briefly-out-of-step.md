@@ -82,3 +82,14 @@ One that the packet's arrival rules out is taken for another clock's, and moves 
 
 **Test:** `TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip`. `web/test/recording.test.js` no longer excuses a stall of the audio thread, and needs ten flashes in step, whether or not beside a stall. It still excuses each person's last 300 ms, and a freeze or a miss beside a stall of the page. For a while it excused no miss, which the last row above showed to be too soon.
 "So it is beside a page's stalls" judges the same recording with only its listed gaps left out, on any machine, and may fail. The cameras send 30 frames a second on any machine again. With the new page, five a second lost more on two cores than 30 did.
+
+## The same test with and without capture times
+
+A model tester ran the present test on seven cores, of which the host took 52 to 56%, against both builds in turn.
+8d1ad12d failed both runs: one lost 5.8 s at the relay's death, and the other had sound up to 346 ms early, with under ten flashes in step for each person. With capture times both runs passed, though flashes beside stalls were still about 100 ms out.
+So the failures at that load are not the change's. A third run with it lost 8 s at the relay's death.
+
+One run on a quieter machine failed the test's check of itself. That put one freeze of 2 s into the pictures, and wanted two flashes missed. Beside a stall the second flash is late or held, and showed after the freeze's end: in 25 of 225 places, in six recordings.
+The freeze now lasts until the picture is dark, is put in at every beep in turn, and must be noticed at most of them. It was at 224 of those 225. A beep beside a stall again counts for no freeze, as in 8d1ad12d.
+
+**A cost that was not traced:** at that load the beeps had 6 to 33 short breaks a person with capture times, and up to 3 without. Silence now stands where samples were lost. A capture time that goes back also drops sound: 37 ms in 68 s of Web Audio, on a less busy machine.

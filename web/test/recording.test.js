@@ -26,6 +26,7 @@ const FPS = 30;
 /** A flash fades by a grey level in so long. An encoder at loss skips frames, and the first that it sends still tells when the flash began. */
 const MS_PER_LEVEL = 2;
 const FLASH_MS = 300;
+const DARK = 55;
 /** Of each person, so many must be judged. */
 const LEAST_FLASHES = 10;
 /** On fewer cores a flash is just over the bound in about one run of three. */
@@ -90,7 +91,7 @@ function onsets(levels, stepMs) {
 
 /** @param {number[]} levels of each picture */
 function flashesIn(levels) {
-  const seen = onsets(levels.map((level) => level > 55), 1000 / FPS).map((at) => ({ at, level: levels[Math.round((at * FPS) / 1000)] }));
+  const seen = onsets(levels.map((level) => level > DARK), 1000 / FPS).map((at) => ({ at, level: levels[Math.round((at * FPS) / 1000)] }));
   const full = seen.map(({ level }) => level).sort((a, b) => a - b)[Math.floor(seen.length * 0.75)];
   return seen.map(({ at, level }) => at - (full - level) * MS_PER_LEVEL);
 }
@@ -214,18 +215,24 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const levels = Array.from({ length: tiles.length / 8 }, (_, n) => tiles[8 * n + [2, 3, 6][i]]); // of the lower half of their tile
     const flashes = flashesIn(levels);
     const heard = beeps(sound, tone);
-    const due = heard.filter(isWhole);
+    const whole = heard.filter(isWhole);
+    const due = whole.filter((at) => isClearOf(stalled, at));
     // An encoder at loss may skip one flash, but only a frozen picture misses two in a row.
-    const frozen = (/** @type {number[]} */ seen) => due.filter((at) => Math.abs(nearest(seen, at) - at) > 500).filter((at, n, missed) => at - missed[n - 1] < 1500);
-    const from = Math.round(((due.find((at, n) => due[n + 1] - at < 1500) ?? NaN) / 1000 - 0.3) * FPS);
+    const frozen = (/** @type {number[]} */ seen, wanted = due) => wanted.filter((at) => Math.abs(nearest(seen, at) - at) > 500).filter((at, n, missed) => at - missed[n - 1] < 1500);
+    // A freeze of 2 s is put in at each beep in turn. It outlasts a flash that is held, but one that comes very late escapes it.
+    const noticed = whole.filter((at, n) => whole[n + 1] - at < 1500).map((at) => {
+      const from = Math.round((at / 1000 - 0.3) * FPS);
+      const to = levels.findIndex((level, n) => n >= from + 2 * FPS && level <= DARK);
+      return frozen(flashesIn([...levels].fill(levels[from], from, to)), whole).some((missed) => missed > at && missed < at + 1500);
+    });
     return {
       // Every flash outside the listed gaps has its beep. Beside a stall, one that is out of step is the open bug, which the last part judges.
       late: [...new Set([...flashes.filter(isWhole), ...due.map((at) => nearest(flashes, at))])]
         .filter((flash) => isClearOf(stalled, flash) || Math.abs(nearest(heard, flash) - flash) <= 80)
         .map((flash) => Math.round(nearest(heard, flash) - flash)),
       unexcused: flashes.filter((at) => isClearOf([...microphone.gaps, ...camera.gaps], at)).map((flash) => Math.round(nearest(heard, flash) - flash)),
-      frozenAt: frozen(flashes).filter((at) => isClearOf(stalled, at)),
-      wouldNotice: frozen(flashesIn([...levels].fill(levels[from], from, from + 2 * FPS))).length > 0,
+      frozenAt: frozen(flashes),
+      wouldNotice: noticed.filter(Boolean).length > noticed.length / 2,
     };
   });
   t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter(({ until_ms }) => until_ms > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
