@@ -38,6 +38,7 @@ These are 200 rooms each in `sim`, on seeds that played no part in choosing the 
 | 0.08, 1,400, classes of three with loss in bursts | 9, now 12 | 3.0 s, now 2.9 |
 
 Those classes pay for it: their pictures stand for 88% of the time, against 85%. The default budget's figures are the same to the last digit. Those of the SDK, of publishers that follow the limit and of a ratio of 0 stayed within chance.
+These figures are of the rule's first form. It [froze other pictures](whole-keyframe-keeps-tokens.md), and the narrower rule that replaced it gains less.
 
 **What failed:** the same rule for a first picture alone left the mean resume at about 6 s, since a picture that comes back, breaks and never returns counts too. With small encodings included, the SDK's late frames rose from 36% to 44%.
 Taking the sound's tokens too shortened the mean resume by a further 0.3 s, but late audio rose from 17% to 20%. Never giving a keyframe up early, and asking for the next one sooner, brought no sure gain.

@@ -76,3 +76,29 @@ rooms: [{name: pair, people: [{count: 2, link: far}]}]
 		t.Errorf("a pair's longest freeze was %.0f ms on average", mean)
 	}
 }
+
+// If a keyframe keeps the tokens until it is known to be whole, these pictures stand for 85% and 84% of the time.
+// Without reports it never is, and in a class one is nearly always on its way.
+func TestAKeyframeThatLacksNothingKeepsNoTokens(t *testing.T) {
+	for name, c := range map[string]struct {
+		file       string
+		mostFrozen float64
+	}{
+		"no reports": {`
+budget: {ratio: 0.07, burst_bytes: 2000}
+links: {far: {loss: 0.08, burst: 0ms, delay: 25ms}}
+rooms: [{name: pairs, count: 12, people: [{link: clean}, {link: far, camera: false, behaviour: mute}]}]`, 0.7},
+		"several cameras": {`
+budget: {ratio: 0.08, burst_bytes: 1400}
+links: {far: {loss: 0.1, burst: 0ms, delay: 25ms}}
+rooms: [{name: class, count: 10, people: [{count: 3, link: far}]}]`, 0.8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frozen := playWith(t, "duration: 15s\nwarmup: 3s"+c.file, sim.Options{}).Total.Frozen
+			if frozen == 0 || frozen > c.mostFrozen {
+				t.Errorf("pictures stood for %.2f of the time", frozen)
+			}
+		})
+	}
+}
