@@ -33,7 +33,8 @@ Firefox declines both new extensions. No publisher used id 5 or 6. The relay kee
 ## Failover in a troubled page
 
 A hidden tab had its pictures back 0.7 to 0.9 s after a relay's death or pause, against 1.0 to 1.5 s on 8d1ad12d, in two faults each.
-**For a page that blocks its own thread I have no sound figure.** With blocks of 300 to 900 ms and half of the cores gone, it took 8 to 36 s, against 5 to 35 s on 8d1ad12d. The reading itself waits for that thread, and I had no control without blocks at that load.
+On a quiet machine, a page that blocked its thread for 300 or 900 ms at a time was back 2.2 and 1.6 s after a pause, in one fault each. With no blocks it took 0.8 and 1.3 s.
+On a starved machine, with both builds running at once, blocked pages took 3 to 36 s on either, and pages with no blocks took 3 to 10 s. That tells the builds apart no more than it tests the promise.
 By reading, a takeover waits for no timer of the page, so the rule slows only the page's own search for a relay.
 
 ## The audit
@@ -57,5 +58,5 @@ I did not check the split of `cover.test.js`, `lines.jsonl` or the tests of fall
 ## Leads
 
 - The breaks in a starved publisher's recorded sound, in the entry on lip sync. Is any speech dropped that 8d1ad12d kept?
-- A blocked page's failover, on a quiet machine.
+- A blocked page's failover in many faults, and at loss.
 - No slow encoder, no Go publisher and no rolling upgrade was played.
