@@ -42,3 +42,7 @@ After that, two copies passed beside `access.test.js`. Six were not run again.
 - The rows of the People dialog move when someone leaves, and nothing guards their boxes.
 - The digest of a named call leaves out `only`. That matters only to a caller who uses one name for two calls.
 - Not run: touch screens, Safari, and the race detector.
+
+## Two edits that were taken back
+
+The longer wait for a page's load and the retry of a refused join were undone afterwards. Each eased a test's limits to suit starved cores, and with them six copies still all failed.

@@ -354,6 +354,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Some runs on hard links were worse than the manual's figures](untraced-freezes.md)
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
 - [With addresses on several devices, a relay dropped most late resends on all but one](second-device-loses-resends.md)
+- [A keyframe that lacked nothing kept a small budget's tokens](whole-keyframe-keeps-tokens.md)
 
 ## Pictures in the browser
 
@@ -418,7 +419,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The lobby gave no notice of a recording if no node could read the room just then](lobby-asks-once.md)
 - [A double click on Remove removed a student with no question](double-click-answers-the-question.md)
 - [A notice moved "Let in", and the tutor admitted someone else](let-in-moves-under-a-notice.md)
-- [A lesson that had outlasted a store outage was billed too short when its relays died](newcomer-cuts-an-outlasted-lesson.md)
 - [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
 - [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
 
@@ -459,6 +459,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Time on a relay that had no store was not billed](cut-off-time-is-not-billed.md)
 - [In an upgrade, an event was repeated with another body](event-has-two-bodies.md)
 - [An absence during a store outage is billed if the relay restarts](absence-in-an-outage-is-billed.md)
+- [A lesson that had outlasted a store outage was billed too short when its relays died](newcomer-cuts-an-outlasted-lesson.md)
 - [A start in stages billed the time for which the cluster was down](staged-start-bills-the-stop.md)
 - [A lesson that died with the quorum was billed through the outage if a node ran on](standby-bills-lost-quorum.md)
 - [A standby that restarted in a store outage split a running visit](standby-splits-a-visit.md)

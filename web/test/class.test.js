@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { PATIENCE_MS, sleep, until } from "./lib/support.js";
+import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** Runs in a page. Nothing here needs media. */
@@ -61,17 +61,8 @@ const press = ({ page }, selector) => until(selector, () => page.evaluate((selec
   return true;
 }, selector));
 
-/**
- * Waits for a join. Relays that are short of CPU rightly refuse a new lesson, so it follows the page's advice to try again.
- * @param {Tab} tab
- */
-const joined = (tab) => until("the join", async () => {
-  const text = await tab.page.evaluate(() => document.body.innerText);
-  if (!text.includes("Try again in a minute")) return text;
-  await tab.page.reload();
-  await press(tab, "#join");
-  return text;
-}, (text) => text.includes("Leave") && !text.includes("Joining your lesson"), 3 * PATIENCE_MS);
+/** @param {Tab} tab */
+const joined = ({ page }) => until("the join", () => page.evaluate(() => document.body.innerText), (text) => text.includes("Leave") && !text.includes("Joining your lesson"));
 
 /** @type {(tab: Tab, selector: string) => Promise<unknown>} */
 const focusIsOn = ({ page }, selector) => until(`the focus on ${selector}`, () => page.evaluate((selector) => document.activeElement?.matches(selector), selector));

@@ -1,4 +1,4 @@
-import { PATIENCE_MS, until } from "./support.js";
+import { until } from "./support.js";
 
 /** @import { Browser, Page } from "puppeteer-core" */
 /** @import { Member } from "./cluster.js" */
@@ -89,7 +89,6 @@ export class Tab {
   static async open(browser, url, cores = Number(process.env.CORES ?? 2), scripts = []) {
     const context = await browser.createBrowserContext();
     const tab = new Tab(await context.newPage());
-    tab.page.setDefaultNavigationTimeout(PATIENCE_MS);
     for (const script of [recordConnections, ...scripts]) await tab.page.evaluateOnNewDocument(script);
     await tab.page.evaluateOnNewDocument((value) => void Object.defineProperty(navigator, "hardwareConcurrency", { value }), cores);
     await tab.page.goto(url);
