@@ -16,4 +16,4 @@ None of 21 stayed out if the socket stayed open, and none of seven if the quorum
 
 **Fix:** none. Keeping such a client listed for 15 s would cover short outages. But if its owner crashed in that time, the room's changes would stay pending.
 
-**Test:** none.
+**Test:** `TestOneWhoseSessionEndedSecondsBeforeTheQuorumWentCanReturn` in `internal/control/lesson` is expected to fail.

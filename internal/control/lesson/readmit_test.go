@@ -65,6 +65,25 @@ func TestOneWhoLeavesJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
 	})
 }
 
+func TestOneWhoseSessionEndedSecondsBeforeTheQuorumWentCanReturn(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "bob")
+	peerOf(c.a, "ann").silence = time.Minute
+	for c.a.Closed(c.channels["ann"]); c.a.sessionOf("ann") != nil; {
+		c.a.wait(10 * time.Millisecond)
+	}
+	c.a.wait(5 * time.Second)
+	c.a.StoreAnswered(0)
+	c.a.Isolated()
+	back := c.channel("laptop", time.Minute)
+	back.Join.Seen.Epoch = c.stored.Epoch
+	c.a.Join(back)
+	knownbug.Expect(t, "dropped-before-the-quorum", func(t testing.TB) {
+		if verdict := c.a.verdict(back); verdict != "accepted" {
+			t.Errorf("her dial is %q", verdict)
+		}
+	})
+}
+
 func TestOneWhoseLinkFailsJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
 	for answeredAgo, returns := range map[time.Duration]bool{700 * time.Millisecond: true, 0: false} {
 		c := newClass(t, room.Rules{}, "ann", "bob")

@@ -30,6 +30,7 @@ export class World {
     t.mock.timers.enable({ apis: ["setInterval"] });
     t.mock.method(performance, "now", () => this.now);
     t.mock.method(globalThis, "fetch", (/** @type {string} */ url) => this.fetch(url));
+    Reflect.defineProperty(globalThis, "navigator", { value: globalThis.navigator ?? {}, configurable: true }); // Node.js 20 has none
     Object.assign(globalThis, {
       addEventListener: this.window.addEventListener.bind(this.window),
       WebSocket: class extends FakeSocket {
