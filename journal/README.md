@@ -193,6 +193,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester tries the fixes to reports and pages](testers-of-fixes-reports.md)
 - [A model tester's check of the fixes to the store, backups and versions](testers-of-fixes-store.md)
 - [A test of the fixes to capture times, eased checks and the test runner](testers-of-fixes-strictness.md)
+- [The last check of the promises](last-check-of-the-promises.md)
 - [Testing capture times, and the rule for a page's stalls](testers-of-fixes-capture-times.md)
 - [A model tester on the fixes to the tutor's controls and to key files](testers-of-fixes-pages-and-keys.md)
 - [A test of the fix for small budgets](testers-of-fixes-small-budgets.md)

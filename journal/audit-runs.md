@@ -50,3 +50,11 @@ The last two are rare, so a few hundred rounds can miss a fault of their kind.
 Seeds 49473012 to 49473024 ran once each, on five cores that other work shared. Six passed.
 Seeds 49473018 to 49473023 had no violation, but were inconclusive: the audit itself stalled for 1.6 to 13 s.
 Seed 49473013 failed `unrepaired` once, which is [the open bug of small budgets](bugs/small-budget-resumes-late.md) by the judge's rule. Its record was not read.
+
+## Forty-eight seeds on 8d1ad12d
+
+Seeds 49473025 to 49473072 ran once each, on three cores of a swamped machine. Thirteen passed, 21 were inconclusive and 14 failed. All but one of the inconclusive rounds named a stall of the audit.
+
+- In 13 of the failures, people could not join in time or the cluster was not whole again. The nine whose records were read had [the audit's own links far behind](bugs/audit-blames-its-own-backlog.md).
+  The other four, 49473069 to 49473072, look the same and were not read. Three of those also failed `pending`, and one `events`.
+- Seed 49473044 failed `bystanders`. Two nodes of three were cut from all peers, so no node heard another, and two rooms left the third on a complaint. Why the clients complained was not traced.

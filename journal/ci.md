@@ -103,3 +103,14 @@ The second time, new tests went into virtual time wherever they could, and full 
 A full disk fits too. Builds in a dozen checkouts added 25 GB an hour to Go's cache.
 
 I had guessed at slow syncs of the shared disk. A probe through the first loaded run saw only one of over 100 ms.
+
+## Two runs on a host that took up to half of the CPU
+
+The first, beside eight other jobs, failed ten jobs of real nodes and browsers. None of them was traced.
+The second, on 2ba7787f, failed four:
+
+| Test | Cause |
+| --- | --- |
+| `relays.test.js` | A real mistake. A leave had begun to post beacons in more cases, and the fake page had no `navigator`. Its author had run only the browser tests. |
+| Two tests in `internal/node/reach_test.go` | Joins missed their 10 s at the same moment. Five more runs each took the same time on that build as on 8d1ad12d, and passed. |
+| `still-screen.test.js` | A page came after over 3 s, beside seven other jobs. On such cores it failed two more runs of four. |

@@ -31,6 +31,19 @@ Loopback has no queue, so these runs may not show [the cost of reading one](bugs
 
 On 3c7fdafd, `own-queue` and `thin` passed three runs of three. `lossy` [missed a bound in two](bugs/checks-of-lossy-miss-narrowly.md). Version 0.5 passed all nine.
 
+## After the fixes to raft's streams and to last copies
+
+On 2ba7787f, all twelve runs of these two passed.
+
+| Scenario | Figure | 0.5 | 2ba7787f |
+| --- | --- | --- | --- |
+| `failover` | Median resume | 506 to 540 ms | 526 to 552 ms |
+| `failover` | Longest resume | 1.42 to 1.64 s | 1.37 to 1.50 s |
+| `storm` | Late frames | 0.81 to 0.92% | 0.81 to 1.04% |
+| `storm` | Recovery | 921 to 951 ms | 885 to 955 ms |
+
+The two took 4% more CPU at the median, and the ranges overlap. On 8feacfdb, `lossy` passed four runs of four, and 0.5 three.
+
 ## The outside tests' scripts
 
 The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.

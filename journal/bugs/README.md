@@ -315,6 +315,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Trying a TURN that cannot be reached costs seconds of silence](trying-turn-costs-silence.md)
 - [A viewer's return to a track that was off made its publisher reconnect](returning-viewer-reconnects-publisher.md)
 - [A needless resend cost a student on TURN their connection](needless-resend-resets-turn.md)
+- [A member whose session ended before the quorum was lost cannot return until it is back](dropped-before-the-quorum.md)
 
 ## Retransmission and bandwidth
 

@@ -5,7 +5,7 @@ Open if someone reloads or is let in at an owner that then tells no standby, bec
 
 **Found by:** a model tester of that fix, in a round of chat, reloads and faults that version 0.5 passes.
 
-**How it showed:** in three runs, one to five sends of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked. With the fix, three runs in a row had none.
+**How it showed:** in three runs, one to five sends of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked. With the fix, three runs in a row had none, and so did a second tester's. Two later runs on a swamped machine had six and five, all within 2 s of a cut or a pause. That fits the open case, but they were not traced.
 
 **Cause:** a new owner knew only the latest time at which someone came to the old one, since a mirror or a stay may be late.
 So it could not rule out that they were there when a pending message was sent, however long before that was. It did not deliver it, and said so.
