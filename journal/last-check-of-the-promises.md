@@ -5,8 +5,51 @@ It used [an earlier tester's load and checker](testers-of-8d1ad12d-record.md), w
 
 ## What failed
 
-One promise broke, and [the bug is open](bugs/dropped-before-the-quorum.md), with no test. A member whose session ends just before the store loses its quorum cannot return until it is back.
-It showed once in a round on 732f600f, and then for 14 of 14 students. No bill was wrong.
+One promise broke, and [the bug is open](bugs/dropped-before-the-quorum.md). A member whose session ends just before the store loses its quorum cannot return until it is back.
+It showed once in a round on 732f600f, and then for 14 of 14 students. Nine checks also failed in the last two rounds below, which were short of CPU. One of them is a bill.
+
+## Five rounds on the final code, a6f64908
+
+Each played half of the mixed load for about two minutes, on three nodes (four in the last). Together they had 1,207 clients and 46 faults: kills, restarts, pauses, cuts, drains, old and empty disks, and one lost quorum.
+Rounds 1 to 3 had no stall of the clients while they played. Their cores were 0 to 58% idle when sampled. In rounds 4 and 5 the host took over half of the CPU, and the clients stalled 32 times.
+
+| Promise | Cases, rounds 1 to 3 | Wrong | Cases, rounds 4 and 5 | Wrong |
+| --- | --- | --- | --- | --- |
+| Frames are identical, and none is stale | 381,755 | 0 | 185,970 | 0 |
+| Resends stay within the budget (UDP) | 5,280 | 0 | 1,454 | 0 |
+| No resend is past its age (UDP) | 4,505 | 0 | 1,153 | 0 |
+| Reads show acknowledged changes | 9,116 | 0 | 3,600 | 0 |
+| Calls are linearizable | 6,248 | 0 | 2,028 | 0 |
+| A change ends soon after its fault | 1,102 | 0 | 522 | 0 |
+| No gap is over 3 s | 1,237 | 0 | 668 | 7 |
+| A keyframe comes first | 1,775 | 0 | 963 | 0 |
+| Removals; revoked tokens | 746; 49 | 0 | 628; 35 | 0 |
+| Mutes; waiting; hours; no tutor | 592; 784; 124; 4 | 0 | 470; 732; 332; 4 | 0 |
+| A tutor's controls; rosters | 81; 1,237 | 0 | 71; 453 | 0 |
+| A join takes under 6 s; no wrong refusal | 219; 615 | 0 | 148; 421 | 0 |
+| A client returns after its outage | 36 | 0 | 7 | 0 |
+| Messages come once and in order, and to nobody barred | 30,827 | 0 | 15,149 | 0 |
+| A confirmed message has come | 23,629 | 0 | 11,219 | 0 |
+| No message is lost in an outage of under 15 s | 7,004 | 0 | 2,698 | 0 |
+| Presence is billed | 615 | 0 | 421 | 1 |
+| A running visit is shown | 4,145 | 0 | 1,804 | 1 |
+| Absence and waiting are not billed | 370 | 0 | 235 | 0 |
+| Ended visits stay; events agree with the bills | 6,139; 236 | 0 | 2,931; 121 | 0 |
+| An event's ID has one body | 1,669 | 0 | 809 | 0 |
+| No lesson ends with someone in it | 187 | 0 | 79 | 0 |
+| A node is ready again | 31 | 0 | 15 | 0 |
+
+- The seven gaps were of video to or from a client on TURN, and lasted 3.2 to 5.2 s. In six, the relay had paused that video at some time. They were not traced further.
+- Both wrong answers on attendance concern one tutor, whose first 6 s after `connected` were not billed. There was no fault then. An earlier join of theirs had failed, and the clients stalled five times in those seconds. It was not traced, so it stays a lead.
+- On this code, none of 23 rooms stayed pending after a leave just before the owner died.
+
+## What was not checked
+
+- Scale, storms of NACKs, pacing, and how soon a loss is repaired.
+- The count of late NACKs, and budget and age on TURN.
+- Browsers, the SDK, the pages, TLS and IPv6.
+- Recordings, erasure, the contents of reports, backups, restores and upgrades.
+- On the final code: zones, regions, wrong clocks, loss of power, an external etcd, and the accuracy of estimated visits, since no round there had one.
 
 ## Earlier rounds
 
