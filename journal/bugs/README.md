@@ -464,6 +464,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A start in stages billed the time for which the cluster was down](staged-start-bills-the-stop.md)
 - [A lesson that died with the quorum was billed through the outage if a node ran on](standby-bills-lost-quorum.md)
 - [A standby that restarted in a store outage split a running visit](standby-splits-a-visit.md)
+- [One visit of 8 s was never billed](visit-after-a-failed-join-unbilled.md)
 
 ## Lesson reports
 
