@@ -49,4 +49,4 @@ The two took 4% more CPU at the median, and the ranges overlap. On 8feacfdb, `lo
 The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.
 
 On a6f64908, 88 scripts ran once each, seven at a time on a busy host, and 80 were right. `held-storm` was wrong, as [an open bug](bugs/newcomer-is-named-undelivered.md) describes.
-The others gave no verdict: five of overload because their load generator fell behind, and one because its nodes did not get ready.
+The others gave no verdict: six because their load fell behind, five of those of overload, and one because its nodes did not get ready.
