@@ -4,10 +4,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { until } from "./lib/support.js";
+import { PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @typedef {{sentMs: number, ssrc: number, video: boolean, key: boolean, timestamp: number, bytes: number}} Packet */
+/** @typedef {{bytes: number, gapMs: number, burst: boolean}} Frame */
 
 const SECONDS = 5;
 /** The packets' stamps of their send time wrap after this long. */
@@ -16,38 +17,87 @@ const STAMP_PERIOD_MS = 64_000;
 const BURST_MS = 3;
 /** The encoder takes this many frames to settle after a keyframe. */
 const SETTLING_FRAMES = 20;
+/** Every ten seconds or so, Chromium makes one frame of four times the size. In a small sample it would outweigh the others. */
+const SAMPLE_FRAMES = 250;
+/** A gap that differs from the usual one by this share of it shows a stall. */
+const STALL = 0.4;
+const AUDIO_CLOCK_RATE = 48_000;
 
 const sum = (/** @type {number[]} */ values) => values.reduce((a, b) => a + b, 0);
 const mean = (/** @type {number[]} */ values) => sum(values) / values.length;
+const median = (/** @type {number[]} */ values) => values.toSorted((a, b) => a - b)[values.length >> 1];
 const deviation = (/** @type {number[]} */ values) => Math.sqrt(mean(values.map((value) => (value - mean(values)) ** 2)));
 const between = (/** @type {Packet} */ a, /** @type {Packet} */ b) => (b.sentMs - a.sentMs + STAMP_PERIOD_MS) % STAMP_PERIOD_MS;
 
 /** @param {Packet[]} packets from a keyframe on */
-function profile(packets) {
+function framesOf(packets) {
   /** @type {Map<number, Packet[]>} */
   const byTimestamp = new Map();
   for (const packet of packets.filter(({ video }) => video)) {
     byTimestamp.set(packet.timestamp, [...(byTimestamp.get(packet.timestamp) ?? []), packet]);
   }
-  const frames = [...byTimestamp.values()];
-  const size = (/** @type {Packet[]} */ frame) => sum(frame.map(({ bytes }) => bytes));
-  const keyframe = frames.findLastIndex((frame) => frame[0].key);
-  const steady = frames.slice(keyframe + SETTLING_FRAMES, -1);
-  const gaps = steady.slice(1).map((frame, i) => between(steady[i][0], frame[0]));
-  // Audio has no stamp of its send time, so it is counted between two packets of video.
+  const groups = [...byTimestamp.values()];
+  const frames = groups.map((group, i) => ({
+    bytes: sum(group.map(({ bytes }) => bytes)),
+    gapMs: i ? between(groups[i - 1][0], group[0]) : NaN,
+    burst: between(group[0], group[group.length - 1]) < BURST_MS,
+  }));
+  const keyframe = groups.findLastIndex((group) => group[0].key);
+  return { keyframeBytes: frames[keyframe]?.bytes ?? 0, steady: frames.slice(keyframe + SETTLING_FRAMES, -1) };
+}
+
+/**
+ * Leaves out the frames in and beside a stall. A browser that is short of processor time is not what the stand-in stands for.
+ * @param {Frame[]} frames
+ */
+function unstalled(frames) {
+  const usual = median(frames.map(({ gapMs }) => gapMs));
+  const onTime = frames.map(({ gapMs }) => Math.abs(gapMs - usual) < STALL * usual);
+  return frames.filter((_, i) => onTime[i - 1] && onTime[i] && onTime[i + 1]);
+}
+
+/**
+ * Packets a second. Audio has no stamp of its send time, so it is counted between two packets of video.
+ * @param {Packet[]} packets
+ */
+function audioRateAsSent(packets) {
   const [first, last] = [packets.findIndex(({ video }) => video), packets.findLastIndex(({ video }) => video)];
-  const audio = packets.slice(first, last).filter(({ video }) => !video);
+  return (1000 * packets.slice(first, last).filter(({ video }) => !video).length) / between(packets[first], packets[last]);
+}
+
+/**
+ * Packets a second of the audio's own clock, which stands still while Chromium's fake microphone is stalled.
+ * @param {Packet[]} packets
+ */
+function audioRateAsTaken(packets) {
+  const audio = packets.filter(({ video }) => !video);
+  return (AUDIO_CLOCK_RATE * (audio.length - 1)) / ((audio[audio.length - 1].timestamp - audio[0].timestamp) >>> 0);
+}
+
+/**
+ * @param {Packet[][]} recordings
+ * @param {Frame[]} frames those of them to judge
+ * @param {(packets: Packet[]) => number} audioRate
+ */
+function profile(recordings, frames, audioRate) {
+  const [gaps, sizes] = [frames.map(({ gapMs }) => gapMs), frames.map(({ bytes }) => bytes)];
   return {
     fps: 1000 / mean(gaps),
-    kbps: (8 * mean(steady.map(size))) / mean(gaps),
-    spread: deviation(steady.map(size)) / mean(steady.map(size)),
-    bursts: mean(steady.map((frame) => Number(between(frame[0], frame[frame.length - 1]) < BURST_MS))),
+    kbps: (8 * mean(sizes)) / mean(gaps),
+    spread: deviation(sizes) / mean(sizes),
+    bursts: mean(frames.map(({ burst }) => Number(burst))),
     gapDeviationMs: deviation(gaps),
-    keyframeBytes: size(frames[keyframe] ?? []),
-    largestPayload: Math.max(...packets.map(({ bytes }) => bytes)),
-    audioPerSecond: (1000 * audio.length) / between(packets[first], packets[last]),
+    keyframeBytes: median(recordings.map((packets) => framesOf(packets).keyframeBytes)),
+    largestPayload: Math.max(...recordings.flat().map(({ bytes }) => bytes)),
+    audioPerSecond: median(recordings.map(audioRate)),
   };
 }
+
+/**
+ * The stand-in runs in virtual time, so all of its frames count.
+ * @param {Packet[]} packets
+ */
+const profileOfStandin = (packets) => profile([packets], framesOf(packets).steady, audioRateAsSent);
 
 test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t) => {
   const cluster = await clusterFor(t);
@@ -63,11 +113,18 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
 
   const sending = async () => (await tab.stats("outbound-rtp", "video")).filter(({ bytesSent }) => bytesSent > 0); // an idle screen sends padding
   await until("the camera to be under way", sending, (videos) => videos[0]?.framesSent > 60);
-  // An encoder that is short of processor time is not what the stand-in stands for.
-  const real = await until("the camera's full frame rate", async () => profile(await record(SECONDS)), ({ fps }) => fps > 27);
+  /** @type {Packet[][]} */
+  const recordings = [];
+  const sample = () => recordings.flatMap((packets) => unstalled(framesOf(packets).steady));
+  await until("enough frames between stalls", async () => {
+    recordings.push(await record(SECONDS));
+    return sample().length;
+  }, (count) => count >= SAMPLE_FRAMES, 3 * PATIENCE_MS);
+  const real = profile(recordings, sample(), audioRateAsTaken);
+  assert.ok(real.fps > 27, `the camera has ${real.fps} frames a second`);
   const packets = await simulate("sdk");
-  const standin = profile(packets);
-  t.diagnostic(JSON.stringify({ real, standin }));
+  const standin = profileOfStandin(packets);
+  t.diagnostic(JSON.stringify({ recordings: recordings.length, real, standin }));
 
   /** @type {(figure: keyof typeof real, least: number, most: number) => void} */
   const holds = (figure, least, most) => {
@@ -80,11 +137,10 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
   holds("largestPayload", 0.98, 1.02);
   holds("spread", 0.5, 1.5);
   holds("bursts", 0.9, 1.25);
-  // A busy machine only widens Chromium's.
   holds("gapDeviationMs", 0.1, 4);
   // The SDK's camera has four times the pixels of this one, which two cores could not encode.
   holds("keyframeBytes", 2, 5);
-  assert.ok(profile(await simulate("plain")).bursts < 0.1, "these figures cannot tell a burst from an even pace");
+  assert.ok(profileOfStandin(await simulate("plain")).bursts < 0.1, "these figures cannot tell a burst from an even pace");
 
   const encodings = new Set(packets.filter(({ video }) => video).map(({ ssrc }) => ssrc));
   assert.equal(encodings.size, (await sending()).length, "encodings of a camera");
