@@ -11,8 +11,13 @@ import (
 
 // JoinAs is Join with a conduct. Filter, unless nil, wraps each of its Paths.
 func JoinAs(ctx context.Context, config Config, conduct clienthooks.Conduct, filter func(Path) Path) (*Client, error) {
+	return joinOver(ctx, config, conduct, func(n Network) Network { return filteredNetwork{n, filter} })
+}
+
+// joinOver is Join over a network that wraps the system's.
+func joinOver(ctx context.Context, config Config, conduct clienthooks.Conduct, over func(Network) Network) (*Client, error) {
 	network := &systemNetwork{}
-	c, err := New(config, filteredNetwork{network, filter})
+	c, err := New(config, over(network))
 	if err != nil {
 		return nil, err
 	}
@@ -40,13 +45,7 @@ func JoinThrough(ctx context.Context, config Config, wrap func(net.Conn) net.Con
 
 // JoinWrapped wraps its Paths too.
 func JoinWrapped(ctx context.Context, config Config, wrap func(net.Conn) net.Conn, filter func(Path) Path) (*Client, error) {
-	network := &systemNetwork{}
-	c, err := New(config, filteredNetwork{wrappedNetwork{network, wrap}, filter})
-	if err != nil {
-		return nil, err
-	}
-	network.client = c
-	return c.start(ctx)
+	return joinOver(ctx, config, clienthooks.Conduct{}, func(n Network) Network { return filteredNetwork{wrappedNetwork{n, wrap}, filter} })
 }
 
 type wrappedNetwork struct {
@@ -76,13 +75,7 @@ func (c *Client) FailFirstStandby() {
 
 // JoinBehind is JoinThrough with its UDP sent to the address that via gives for a relay's. It still chooses its transport.
 func JoinBehind(ctx context.Context, config Config, wrap func(net.Conn) net.Conn, via func(netip.AddrPort) netip.AddrPort) (*Client, error) {
-	network := &systemNetwork{}
-	c, err := New(config, divertedNetwork{wrappedNetwork{network, wrap}, via})
-	if err != nil {
-		return nil, err
-	}
-	network.client = c
-	return c.start(ctx)
+	return joinOver(ctx, config, clienthooks.Conduct{}, func(n Network) Network { return divertedNetwork{wrappedNetwork{n, wrap}, via} })
 }
 
 type divertedNetwork struct {
