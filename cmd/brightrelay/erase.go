@@ -39,7 +39,7 @@ func (c *eraseRecordings) Run() error {
 		return c.eraseArchives()
 	}
 	_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		cluster, err := api.ClaimLessons(ctx, "", 0)
+		cluster, err := recordingSetup(ctx, api)
 		if c.Archive = cmp.Or(c.Archive, cluster.Archive); err == nil {
 			unlisted := c.learn(ctx, api, cluster)
 			err = cmp.Or(api.EraseReport(ctx, c.Room), unlisted)
@@ -136,9 +136,7 @@ type adoptArchive struct {
 
 func (c *adoptArchive) Run() error {
 	location := archive.FullLocation(c.Place)
-	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		return api.ClaimLessons(ctx, "", 0)
-	})
+	cluster, err := ask(&c.Admin, recordingSetup)
 	if err != nil {
 		return err
 	}

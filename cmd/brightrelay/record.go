@@ -35,11 +35,14 @@ type recordCommand struct {
 	KeepDays uint16 `env:"BRIGHTRELAY_KEEP_DAYS" help:"Remove recordings that began over this many days ago. Default: keep them."`
 }
 
+// recordingSetup reads the cluster's archives and its time, by claiming no lesson.
+func recordingSetup(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
+	return api.ClaimLessons(ctx, "", 0)
+}
+
 func (c *recordCommand) Run() error {
 	// This also reports a wrong URL or key at once.
-	cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-		return api.ClaimLessons(ctx, "", 0)
-	})
+	cluster, err := ask(&c.Admin, recordingSetup)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -204,9 +203,7 @@ func (c *expireRecordings) now(a archive.Archive) time.Time {
 		times = append(times, dated)
 	}
 	if c.Admin.hasKey() {
-		cluster, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Claims, error) {
-			return api.ClaimLessons(ctx, "", 0)
-		})
+		cluster, err := ask(&c.Admin, recordingSetup)
 		if err != nil || cluster.Time.IsZero() {
 			fmt.Fprintln(os.Stderr, "The cluster has not confirmed the time, so this machine's clock and the archive's decide.")
 		} else {
