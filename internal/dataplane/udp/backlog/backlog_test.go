@@ -71,7 +71,7 @@ func TestOneReadingServesEveryDeviceThatResendsLeaveBy(t *testing.T) {
 ip addr add 192.0.2.1 dev one; tc qdisc add dev one root pfifo
 ip addr add 192.0.2.2 dev two; tc qdisc add dev two root pfifo`
 	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", setup).CombinedOutput(); err != nil {
-		t.Skipf("no devices with queues: %v: %s", err, output)
+		t.Fatalf("no devices with queues: %v: %s", err, output)
 	}
 	now := time.Second
 	w, err := Open(func() time.Duration { return now })
