@@ -44,9 +44,12 @@ On 2ba7787f, all twelve runs of these two passed.
 
 The two took 4% more CPU at the median, and the ranges overlap. On 8feacfdb, `lossy` passed four runs of four, and 0.5 three.
 
+On the product code of 7312fad7, `lossy` and `thin` passed three runs of three. `own-queue` failed one of three, with 1.24% against a bound of 1%, in a run that waited 106 s for its host.
+
 ## The outside tests' scripts
 
 The model-run outside tests left 94 scripts for lost data, wrong answers and the smaller promises, all wrong on 0.5. All 94 were right in one run on a build of about the same age, three at a time on four cores.
 
 On a6f64908, 88 scripts ran once each, seven at a time on a busy host, and 80 were right. `held-storm` was wrong, as [an open bug](bugs/newcomer-is-named-undelivered.md) describes.
 The others gave no verdict: six because their load fell behind, five of those of overload, and one because its nodes did not get ready.
+By the end of that run, 94 of 107 were right. Twelve gave no verdict: eight of overload, two large backups that timed out, and two others.
