@@ -38,6 +38,14 @@ var seconds = map[string]int{
 	"node web/test/check.test.js":     40,
 	"node web/test/access.test.js":    45,
 	"node web/test/example.test.js":   45,
+	"node web/test/sdk.test.js":       90,
+	"node web/test/pages.test.js":     90,
+	"node web/test/tracks.test.js":    80,
+	"node web/test/moves.test.js":     80,
+	"node web/test/transport.test.js": 80,
+	"node web/test/withdrawn.test.js": 60,
+	"node web/test/repair.test.js":    60,
+	"node web/test/choice.test.js":    60,
 }
 
 const (
@@ -48,6 +56,9 @@ const (
 
 // simulations run without the race detector: it makes them ten times as slow, and sim's own tests cover their threads.
 var simulations = []string{"internal/dataplane/channel", "internal/control/cluster/sim", "internal/lab/edgecases", "internal/lab/school", "scenarios"}
+
+// computing jobs fill their lanes and heed no clock. They start first, so that few others share the host's CPU with them.
+var computing = regexp.MustCompile(`^(go (internal/control/cluster/sim|internal/lab/edgecases|scenarios)|make (lint-go|cross))( |$)`)
 
 // Go's cache of results cannot see the binary that the tests start. Vet is part of lint.
 var goTest = []string{"go", "test", "-count=1", "-vet=off", "-json"}
@@ -65,7 +76,7 @@ func newJob(name, dir string, command ...string) job {
 	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds)}
 }
 
-// findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, the longest first.
+// findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, in the order to start them.
 func findJobs(testFlags, targets []string) ([]job, error) {
 	jobs, err := packageJobs(testFlags)
 	if err != nil {
@@ -87,8 +98,15 @@ func findJobs(testFlags, targets []string) ([]job, error) {
 		}
 		return nil
 	})
-	slices.SortStableFunc(jobs, func(a, b job) int { return b.seconds - a.seconds })
+	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Or(a.stage()-b.stage(), b.seconds-a.seconds) })
 	return jobs, err
+}
+
+func (j job) stage() int {
+	if computing.MatchString(j.name) {
+		return 0
+	}
+	return 1
 }
 
 func holdsNoTests(entry fs.DirEntry) bool {

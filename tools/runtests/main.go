@@ -51,7 +51,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if failed := runAll(jobs, lanesOf(cores), os.Stdout); len(failed) > 0 {
+	var host gate
+	go host.watch(context.Background(), readCPUTime)
+	if failed := runAll(jobs, lanesOf(cores), &host, os.Stdout); len(failed) > 0 {
 		os.Exit(1)
 	}
 }
@@ -66,7 +68,7 @@ func lanesOf(cores []int) [][]int {
 }
 
 // runAll starts the jobs in their order, and returns the names of those that failed.
-func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
+func runAll(jobs []job, lanes [][]int, host *gate, out io.Writer) (failed []string) {
 	queue := make(chan job, len(jobs))
 	for _, j := range jobs {
 		queue <- j
@@ -80,8 +82,11 @@ func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
 		running.Go(func() {
 			runtime.LockOSThread() // a child gets the cores of the thread that starts it
 			for j := range queue {
-				started := time.Since(began)
+				host.enter()
+				started, cpu := time.Since(began), readCPUTime()
 				output, err := j.run(cores)
+				host.leave()
+				stolen := readCPUTime().stolenSince(cpu)
 				took[lane] = time.Since(began)
 				verdict := "passed"
 				counted, output := read(output, err != nil)
@@ -92,7 +97,7 @@ func runAll(jobs []job, lanes [][]int, out io.Writer) (failed []string) {
 				} else {
 					output = bytes.Join(closingLine.FindAll(output, -1), nil)
 				}
-				fmt.Fprintf(out, "== %s %s in %.0f s, on lane %d\n%s", j.name, verdict, (took[lane] - started).Seconds(), lane, output)
+				fmt.Fprintf(out, "== %s %s in %.0f s, on lane %d, with %.0f%% stolen\n%s", j.name, verdict, (took[lane] - started).Seconds(), lane, 100*stolen, output)
 				reporting.Unlock()
 			}
 		})
