@@ -80,6 +80,25 @@ func checkedUser(datagram []byte) string {
 	return user
 }
 
+// withRunningTimeout leaves out the time for which this process gets no processor. Every node and client is in it, and stands still too.
+func withRunningTimeout(parent context.Context, within time.Duration) (context.Context, context.CancelFunc) {
+	const every = 10 * time.Millisecond
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		ticker := time.NewTicker(every) // it drops the ticks that nobody was there to take
+		defer ticker.Stop()
+		for range within / every {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // startLessons has a member join each of eight new rooms at once, and stay. It returns the rooms, and the joins' failures.
 func startLessons(t *testing.T, name string, within time.Duration, first, second *local) (ids []string, failures []error) {
 	failures = make([]error, 8)
@@ -88,7 +107,7 @@ func startLessons(t *testing.T, name string, within time.Duration, first, second
 		ids = append(ids, fmt.Sprint(name, i))
 		token := makeRoom(t, second.api, ids[i], "ann")["ann"]
 		joins.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), within)
+			ctx, cancel := withRunningTimeout(t.Context(), within)
 			defer cancel()
 			c, err := client.Join(ctx, client.Config{URLs: []string{first.url, second.url}, Token: token, Audio: true})
 			if failures[i] = err; err == nil {
