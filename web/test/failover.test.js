@@ -9,6 +9,7 @@ import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
 import { withoutChannel } from "./lib/sockets.js";
+import { describe } from "./lib/steal.js";
 import { ENOUGH_CORES, PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -29,9 +30,10 @@ test("failover in Chromium on mobile15", async (t) => {
     const { epoch } = await cluster.api("GET", `rooms/${id}`);
     const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: PATIENCE_MS }));
     const [times] = await Promise.all([failOver({ cluster, id, tabs }, signal), ...notices]);
-    t.diagnostic(`picture back after ${times.join(" and ")} ms`);
+    const took = `the picture was back after ${times.map(describe).join(" and ")}`;
+    t.diagnostic(took);
     await t.test("within 3 s", availableParallelism() < ENOUGH_CORES ? knownBug("resume-on-saturated-cores") : {}, () => {
-      assert.ok(Math.max(...times) <= RESUME_WITHIN_MS, `the picture was back after ${times.join(" and ")} ms`);
+      assert.ok(times.every(({ ms }) => ms <= RESUME_WITHIN_MS), took);
     });
     for (const tab of tabs) {
       await tab.plays(1);

@@ -1,8 +1,10 @@
 // A screen that sends a frame only when it is asked for a keyframe.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { describe, Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -11,7 +13,7 @@ const RESUME_WITHIN_MS = 3000;
 const HOLD_MS = 800;
 
 /**
- * Runs in a page.
+ * Runs in a page. `turnAtMove(colour)` has the next relay get another page than this one.
  * @param {{urls: string[], token: string}} member
  */
 async function share({ urls, token }) {
@@ -24,19 +26,20 @@ async function share({ urls, token }) {
   track.getSettings = () => ({ width: 640, height: 360, displaySurface: "browser" });
   await Promise.all([lesson.setScreen(track), lesson.setMicrophone(true)]);
   await lesson.join({ url: urls, token });
-  let answered = "";
+  let [answered, next] = ["", { from: "", colour: "blue" }];
   setInterval(async () => {
     const { relay } = lesson;
     const sent = [...((await lesson.getStats())?.values() ?? [])].filter(({ type }) => type === "outbound-rtp");
     const asked = `${relay} ${sent.map(({ pliCount }) => pliCount)}`;
+    if (relay && relay !== next.from) paint(next.colour);
     if (asked !== answered) writer.write(new VideoFrame(canvas, { timestamp: performance.now() * 1000 }));
     answered = asked;
   }, 50);
-  Object.assign(window, { paint });
+  Object.assign(window, { turnAtMove: (/** @type {string} */ colour) => void (next = { from: lesson.relay, colour }) });
 }
 
 /**
- * Runs in a page. `hold(ms)` keeps all news of a move from the SDK for so long.
+ * Runs in a page. `hold(ms)` keeps all news of a move from the SDK for so long, and `shown()` says since when `look` has seen its colour.
  * @param {{urls: string[], token: string}} member
  */
 async function watch({ urls, token }) {
@@ -66,8 +69,16 @@ async function watch({ urls, token }) {
     const pixel = reader.getImageData(0, 0, 1, 1).data;
     return ["red", "lime", "blue"].find((_, channel) => pixel[channel] > 128) ?? "black";
   }
-  Object.assign(window, { look, hold });
+  let shown = { colour: "nothing", since: 0 };
+  setInterval(() => {
+    const colour = look();
+    if (colour !== shown.colour) shown = { colour, since: Date.now() };
+  }, 50);
+  Object.assign(window, { hold, shown: () => shown });
 }
+
+/** @param {{alive: boolean, rooms: number, standby_rooms: number}} relay */
+const standsBy = ({ alive, rooms, standby_rooms }) => alive && rooms === 0 && standby_rooms === 1;
 
 for (const [name, launch] of Object.entries({ Chromium: chromium, Firefox: firefox })) {
   test(`${name} shows a still screen in time, though its frame came before the SDK had followed the move`, async (t) => {
@@ -76,20 +87,26 @@ for (const [name, launch] of Object.entries({ Chromium: chromium, Firefox: firef
     const tabs = await Promise.all(browsers.map((browser) => Tab.open(browser, `${cluster.info.api}/operator`)));
     for (const [i, { urls, token }] of members.entries()) await tabs[i].page.evaluate([share, watch][i], { urls, token });
     const [tutor, student] = tabs.map(({ page }) => page);
-    await until("the first page", () => student.evaluate("look()"), (shown) => shown === "blue");
+    const shown = () => student.evaluate(() => Reflect.get(window, "shown")());
+    const shownAt = async (/** @type {string} */ wanted) => (await until(`the ${wanted} page`, shown, ({ colour }) => colour === wanted)).since;
+    await shownAt("blue");
 
     // The third move is to a kept connection.
     for (const colour of ["red", "lime", "blue"]) {
+      // A connection is warm even with a relay that has yet to wake. A takeover that waits for that one comes after the hold, and shows nothing.
+      await until("two standbys", () => cluster.api("GET", "relays"), ({ relays }) => relays.filter(standsBy).length === 2);
       await Promise.all(tabs.map((tab) => tab.isWarm()));
-      await until("a standby", () => cluster.api("GET", `rooms/${id}`), ({ standby }) => standby);
+      await tutor.evaluate(`turnAtMove("${colour}")`);
       const { pid } = await cluster.node(id, "owner");
-      const due = Date.now() + RESUME_WITHIN_MS;
+      await student.evaluate(`hold(${HOLD_MS})`);
+      const stopwatch = new Stopwatch();
       process.kill(pid, "SIGSTOP");
       try {
-        await Promise.all([tutor.evaluate(`paint("${colour}")`), student.evaluate(`hold(${HOLD_MS})`)]);
-        await until(`the ${colour} page`, () => student.evaluate("look()"), (shown) => shown === colour, due - Date.now());
-        t.diagnostic(`${colour} after ${Date.now() - due + RESUME_WITHIN_MS} ms`);
+        const time = stopwatch.at(await shownAt(colour));
+        t.diagnostic(`${colour} after ${describe(time)}`);
+        assert.ok(time.ms <= RESUME_WITHIN_MS, `the ${colour} page came after ${describe(time)}`);
       } finally {
+        stopwatch.stop();
         process.kill(pid, "SIGCONT");
       }
     }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { Cluster } from "./cluster.js";
+import { Stopwatch } from "./steal.js";
 import { Tab } from "./tab.js";
 
 /** @import { TestContext } from "node:test" */
@@ -43,17 +44,18 @@ export async function classOf(browser, cluster, members) {
  * Signals a room's owner once all tabs are warm, and waits for their pictures from the next relay.
  * @param {{cluster: Cluster, id: string, tabs: Tab[]}} room
  * @param {NodeJS.Signals} signal a paused relay is woken at the end
- * @returns {Promise<number[]>} each tab's milliseconds from the signal
+ * @returns each tab's time from the signal
  */
 export async function failOver({ cluster, id, tabs }, signal) {
   await Promise.all(tabs.map((tab) => tab.isWarm()));
   const { pid } = await cluster.node(id, "owner");
   const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-  const began = Date.now();
+  const stopwatch = new Stopwatch();
   process.kill(pid, signal);
   try {
-    return await Promise.all(pictures.map(async (back) => (await back()) - began));
+    return await Promise.all(pictures.map(async (back) => stopwatch.at(await back())));
   } finally {
+    stopwatch.stop();
     if (signal === "SIGSTOP") process.kill(pid, "SIGCONT");
   }
 }
