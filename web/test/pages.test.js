@@ -7,8 +7,12 @@ import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { Stopwatch } from "./lib/steal.js";
 import { scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+
+/** The least wait for which a report calls a link full. */
+const LONG_QUEUE_MS = 150;
 
 /** Runs before the classroom. A `refusal` is the browser's answer to the next request for a device. */
 function refuseDevices() {
@@ -72,10 +76,12 @@ test("what the pages say", async (t) => {
     await closeWithoutErrors([tab]);
   });
 
+  const stopwatch = new Stopwatch();
+  t.after(() => stopwatch.stop());
   const link = { name: "clean" };
   const { id, members } = await cluster.room({ name: "Tess" }, { name: "Sam", link });
-  // The student's token expires while the subtests run.
-  const LASTS_S = 15;
+  // The student's token expires before the subtests end. It must outlast the opening of a tab on a machine that stalls.
+  const LASTS_S = 40;
   const [{ token }, issued] = [await cluster.api("POST", `rooms/${id}/members/${members[1].id}/token`, { ttl_seconds: LASTS_S }), Date.now()];
   const student = await Tab.join(browser, api, { ...members[1], token }, [refuseDevices]);
   await student.shows("first one here");
@@ -158,6 +164,7 @@ test("what the pages say", async (t) => {
   await t.test("an outage is shown as one, to its student, to the tutor and to the operator", async () => {
     await student.shows(/Connection\s+good/);
     await members[1].setLink({ ...link, cut: true });
+    const cutAt = Date.now();
     await student.shows("Reconnecting");
     assert.doesNotMatch(await text(student), /good|Loss to you/);
     await Promise.all([tutor.shows(/No new picture for \d+ s/), operator.shows("student, not heard")]);
@@ -165,7 +172,16 @@ test("what the pages say", async (t) => {
     await operator.shows(/Tess[^]*Nothing came from Sam[^]*Sam[^]*Nothing came from them/);
     await until("the tutor's label to go", () => text(tutor), (seen) => !seen.includes("No new picture"));
     await operator.shows("student, connected");
-    assert.doesNotMatch(await text(operator), /link was full|Nothing went wrong/);
+    // Packets really do wait while the host stops a relay, the emulator or the browser. Even then the cut must not pass for a queue.
+    const [seen, { ms, wallMs }] = [await text(operator), stopwatch.at(Date.now())];
+    assert.doesNotMatch(seen, wallMs - ms < LONG_QUEUE_MS ? /link was full|Nothing went wrong/ : /Nothing went wrong/);
+    async function sinceCut() {
+      /** @type {import("../sdk/server/report.js").Report} */
+      const report = await cluster.api("GET", `rooms/${id}/report`);
+      return report.members.find((member) => member.id === members[1].id)?.incidents?.filter((one) => Date.parse(one.until) > cutAt) ?? [];
+    }
+    const incidents = await until("the outage's incident", sinceCut, (all) => all.some(({ cause }) => cause === "silent"));
+    assert.deepEqual(incidents.filter(({ cause }) => cause === "queue"), []);
   });
 
   await t.test("a reload gets in after the link's own token has expired", async () => {
