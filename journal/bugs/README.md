@@ -641,6 +641,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 ## Mistakes in tests
 
 - [The cover's browser test saw steps back that nobody was shown](cover-test-misreads.md)
+- [The cover's browser test failed on a machine that stalls](cover-test-on-a-stalling-machine.md)
 - [`TestALyingClientMovesARoomOnlyOnce` failed on overloaded cores](liar-test-gave-up-too-soon.md)
 - [The test of a router's report of a narrow path failed once](narrow-path-test-failed-once.md)
 - [The tests' pause returned while the node still ran](pause-returns-early.md)

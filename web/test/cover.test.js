@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { firefox } from "./lib/browser.js";
-import { becomes, call, clean, CORES, growth, hears, LARGE, lossy, plays, school, showsLines, SMALL, STALL_MS, stepsBack } from "./lib/clock-lesson.js";
+import { becomes, call, clean, CORES, growth, hears, LARGE, lossy, plays, school, sendsCover, showsLines, SMALL, STALL_MS, stepsBack } from "./lib/clock-lesson.js";
 import { browserFor, closeWithoutErrors } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
 import { sleep, until } from "./lib/support.js";
@@ -20,9 +20,8 @@ test("covers", async (t) => {
     await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500"), plays(student, codec)]);
 
     await members[1].setLink(lossy);
-    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), becomes(tutor, "sending", "1400,100")]);
-    const apartMs = /** @type {number[]} */ ([]);
-    await until("pictures in both encodings", async () => apartMs.push(...(await call(student, "twinsApartMs"))) >= 5);
+    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), sendsCover(tutor, codec)]);
+    const apartMs = await until("pictures in both encodings", () => call(student, "twinsApartMs"), (all) => all.length >= 5);
     assert.ok(Math.max(...apartMs) < 4, `the encodings' clocks are ${apartMs} ms apart`);
     await call(student, "fault", "bursts");
     await until("the copies to fill in for lost sound", async () => {
@@ -33,19 +32,25 @@ test("covers", async (t) => {
     /** @type {Shown[]} */
     const shown = [];
     const shows = (/** @type {number} */ lines) => showsLines(student, shown, lines);
-    async function isCovered() {
+    /** Stalls the large encoding, and says whether that was on one relay. The next one has had no large frame to take a size from. */
+    async function coversStall() {
+      const relay = await call(student, "relay");
+      await becomes(student, "covered", true);
       shown.push(...(await call(student, "shown"))); // these may be from before the cover
       await shows(LARGE);
       await call(tutor, "fault", "stall");
       await shows(SMALL);
-      assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
+      const stayed = relay === (await call(student, "relay"));
+      if (stayed) assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
       await call(tutor, "fault", "none");
       await shows(LARGE);
+      return stayed;
     }
+    const isCovered = () => until("a stall in which the room does not move", coversStall);
     // A small tile plays the small encoding by itself, which is ahead of the large one when the tile grows.
     await call(student, "style", "width: 160px");
     await until("the small encoding by itself", async () => (await call(student, "shown")).at(-1)?.width === 320);
-    await call(student, "hurry");
+    await becomes(student, "hurry", true);
     await shows(SMALL);
     await call(student, "style", "width: 600px");
     await Promise.all([becomes(student, "covered", true), shows(LARGE)]);

@@ -135,6 +135,21 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
 
   const connected = () => /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ connectionState }) => connectionState === "connected");
   const senders = () => connected().flatMap((connection) => connection.getSenders());
+  /** A connection that has rested has new tracks, and a machine that stalls may move the room at any time. @type {(receiver: RTCRtpReceiver) => MediaStreamTrack} */
+  const trackOf = (await import(`${location.origin}/sdk/rendering/reuse.js`)).trackOf;
+  /** Kept from one reading to the next, since the large encoding waits for the sound, and may be seconds behind. @type {Map<RTCPeerConnection, Map<number, number>[]>} */
+  const twins = new Map();
+  /** @type {(receiver: RTCRtpReceiver, stamps?: Map<number, number>) => Promise<Map<number, number>>} adds a second's times of capture, by picture */
+  async function readStamps(receiver, stamps = new Map()) {
+    const write = (/** @type {any} */ frame) => {
+      const [{ rtpTimestamp, captureTimestamp }] = /** @type {any[]} */ (receiver.getSynchronizationSources());
+      stamps.set(captureTime(frame), captureTimestamp + ((frame.metadata().rtpTimestamp - rtpTimestamp) | 0) / 90);
+      frame.close();
+    };
+    const { readable } = new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: trackOf(receiver) });
+    await readable.pipeTo(new WritableStream({ write }), { signal: AbortSignal.timeout(1000) }).catch(() => {});
+    return stamps;
+  }
   /** @type {string[]} unlike an exception, a ResizeObserver's error reaches only the page's own listeners */
   const errors = [];
   addEventListener("error", ({ message }) => errors.push(message));
@@ -148,44 +163,38 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
       poll: () => void setInterval(() => shown.push({ captured: captureTime(video()), lines: video().videoHeight, width: video().videoWidth }), 30),
       /** How long ago the picture on screen was drawn. */
       ageMs: () => time() - captureTime(video()),
-      /** The track in play gets no buffer, whatever the SDK asks for. */
+      /** The track in play gets no buffer, whatever the SDK asks for. It says whether that is a receiver's. */
       hurry() {
         const [track] = /** @type {MediaStream} */ (video().srcObject).getTracks();
-        const [receiver] = connected().flatMap((connection) => connection.getReceivers()).filter((receiver) => receiver.track === track);
-        Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 0 }), "jitterBufferTarget", { value: 0, writable: true });
+        const [receiver] = connected().flatMap((connection) => connection.getReceivers()).filter((receiver) => trackOf(receiver) === track);
+        if (receiver) Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 0 }), "jitterBufferTarget", { value: 0, writable: true });
+        return Boolean(receiver);
       },
       /** Every other video gets a long buffer, as after a stall. */
       delayOthers() {
         const [track] = /** @type {MediaStream} */ (video().srcObject).getTracks();
         for (const receiver of connected().flatMap((connection) => connection.getReceivers())) {
-          if (receiver.track.kind !== "video" || receiver.track === track) continue;
+          if (receiver.track.kind !== "video" || trackOf(receiver) === track) continue;
           Object.defineProperty(Object.assign(receiver, { jitterBufferTarget: 1000 }), "jitterBufferTarget", { value: 1000, writable: true });
         }
       },
       drawn: () => drawn,
-      /** By how much the two encodings' times of capture differ, for each picture that both bring in a second. */
+      /** Reads both encodings for a second. It gives by how much their times of capture differ, for each picture that both have brought so far. */
       async twinsApartMs() {
-        const videos = connected().flatMap((one) => one.getReceivers()).filter((one) => one.track.kind === "video" && one.getSynchronizationSources().length > 0);
-        const [large, small] = await Promise.all(videos.map(async (receiver) => {
-          /** @type {Map<number, number>} */
-          const stamps = new Map();
-          const write = (/** @type {any} */ frame) => {
-            const [{ rtpTimestamp, captureTimestamp }] = /** @type {any[]} */ (receiver.getSynchronizationSources());
-            stamps.set(captureTime(frame), captureTimestamp + ((frame.metadata().rtpTimestamp - rtpTimestamp) | 0) / 90);
-            frame.close();
-          };
-          const { readable } = new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: receiver.track });
-          await readable.pipeTo(new WritableStream({ write }), { signal: AbortSignal.timeout(1000) }).catch(() => {});
-          return stamps;
+        await Promise.all(connected().map(async (connection) => {
+          const videos = connection.getReceivers().filter((one) => one.track.kind === "video" && one.getSynchronizationSources().length > 0);
+          if (videos.length === 2) twins.set(connection, await Promise.all(videos.map((receiver, i) => readStamps(receiver, twins.get(connection)?.[i]))));
         }));
-        return [...(small ?? [])].flatMap(([picture, stamp]) => (large.has(picture) ? String(Math.abs(stamp - Number(large.get(picture)))) : []));
+        return [...twins.values()].flatMap(([one, other]) =>
+          [...one].flatMap(([picture, stamp]) => (other.has(picture) ? String(Math.abs(stamp - Number(other.get(picture)))) : [])));
       },
       fault: (/** @type {string} */ name) => faults?.postMessage(name),
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
       shrink: (/** @type {boolean} */ on) => void Object.assign(pen.canvas, on ? { width: 320, height: 180 } : { width: WIDTH, height: HEIGHT }),
       blank: (/** @type {boolean} */ on) => void Object.assign(lesson.devices.camera ?? {}, { enabled: !on }),
-      opusBps: () => senders().find(({ track }) => track?.kind === "audio")?.getParameters().encodings[0].maxBitrate,
+      /** A connection that rests keeps its track and its last rate. */
+      opusBps: () => senders().flatMap((sender) => (sender.track?.kind === "audio" ? sender.getParameters().encodings : [])).find(({ active }) => active)?.maxBitrate,
       /** The limit of each video encoding that is being sent, in kbit/s, and any on its frame rate. */
       sending: () => senders().flatMap((sender) => (sender.track?.kind === "video" ? sender.getParameters().encodings : []))
         .flatMap(({ active, maxBitrate = 0, maxFramerate = 60 }) => (active ? `${maxBitrate / 1000}${maxFramerate !== 60 ? ` at ${maxFramerate}` : ""}` : [])).join(),
