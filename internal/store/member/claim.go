@@ -33,10 +33,13 @@ func lockDir(dir string) (*fileutil.LockedFile, error) {
 	return lock, err
 }
 
+// onceReleased counts from the first refusal. A claim may hang on a frozen disk, and at the thaw
+// meet one that this node has given up on, which holds the lock for a moment.
 func onceReleased[T any](inUse error, claim func() (T, error)) (T, error) {
-	for deadline := time.Now().Add(releasedWithin); ; time.Sleep(10 * time.Millisecond) {
-		if claimed, err := claim(); !errors.Is(err, inUse) || time.Now().After(deadline) {
-			return claimed, err
-		}
+	claimed, err := claim()
+	for deadline := time.Now().Add(releasedWithin); errors.Is(err, inUse) && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+		claimed, err = claim()
 	}
+	return claimed, err
 }
