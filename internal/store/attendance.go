@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -90,13 +91,17 @@ func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) (
 
 // pages returns a room's pages of attendance. With ErrUnreadable, it returns the sound ones.
 func (from reader) pages(ctx context.Context, r room.Room, revision int64) (pages [][]room.Stay, _ error) {
-	const step = 500 // pages, so that no one read holds up the store
-	for first := 0; first < r.Attendance.Pages; first += step {
-		end := pageKey(r.ID, min(first+step, r.Attendance.Pages))
-		found, err := from.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, first)), RangeEnd: []byte(end), Revision: revision})
+	// A page has a lesson of two people or of hundreds, so each read's size sets the next one's step. A backup makes
+	// RoomsAtOnce reads side by side, and each must end within CallTimeout on a slow machine too.
+	const firstStep, longestStep, readBytes = 16, 500, 256 << 10
+	for first, step := 0, firstStep; first < r.Attendance.Pages; {
+		end := min(first+step, r.Attendance.Pages)
+		found, err := from.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, first)), RangeEnd: []byte(pageKey(r.ID, end)), Revision: revision})
 		if err != nil {
 			return nil, err
 		}
+		revision = cmp.Or(revision, found.GetHeader().GetRevision())
+		first, step = end, min(1+step*readBytes/int(1+keyPage{RangeResponse: found}.bytes()), longestStep)
 		sound, _ := decodeAll(found.Kvs, decodeJSON[attendancePage], from.note)
 		for _, page := range sound {
 			pages = append(pages, page.Stays)

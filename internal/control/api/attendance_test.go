@@ -1,12 +1,14 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -22,13 +24,25 @@ func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 	}
 	for range 2 {
 		must(t, r.DeleteRoom(ctx, "old5"))
-		must(t, errOf(r.Restore(ctx, backup)))
-		if got, err := r.Attendance(ctx, "old5"); err != nil || len(got.Members) != 1 || got.Members[0].Seconds != stays {
-			t.Fatalf("it has %d members, %v", len(got.Members), err)
+		must(t, asTheCommandDoes(t, func() error { return errOf(r.Restore(ctx, backup)) }))
+		var got apiclient.Attendance
+		must(t, asTheCommandDoes(t, func() (err error) { got, err = r.Attendance(ctx, "old5"); return err }))
+		if len(got.Members) != 1 || got.Members[0].Seconds != stays {
+			t.Fatalf("it has %d members", len(got.Members))
 		}
-		backup, err = r.Backup(ctx, "")
-		must(t, err)
+		must(t, asTheCommandDoes(t, func() (err error) { backup, err = r.Backup(ctx, ""); return err }))
+		for page := backup; page.Next != ""; backup.Rooms = append(backup.Rooms, page.Rooms...) {
+			after := page.Next
+			must(t, asTheCommandDoes(t, func() (err error) { page, err = r.Backup(ctx, after); return err }))
+		}
 	}
+}
+
+// asTheCommandDoes repeats a call whose answer says to. Under the race detector, a busy machine can keep a large one past the store's timeout.
+func asTheCommandDoes(t *testing.T, call func() error) error {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	return Retry(ctx, call)
 }
 
 func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
