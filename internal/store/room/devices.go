@@ -93,3 +93,7 @@ func memberOf(client string) string {
 	member, _, _ := strings.Cut(client, "/")
 	return member
 }
+
+func hasClient(clients []string, member string) bool {
+	return slices.ContainsFunc(clients, func(client string) bool { return memberOf(client) == member })
+}

@@ -49,7 +49,7 @@ func (r *Room) review(p Presence, at time.Time) []Stay {
 	}
 	for _, span := range p.Hearing.Spans {
 		for _, part := range unbilled(span, stays) {
-			if s, begins := r.stayFrom(span, part, stays, at); begins {
+			if s, begins := r.stayFrom(span, part, stays, p, at); begins {
 				stays = append(stays, r.follow(s, stays, p, at))
 			}
 		}
@@ -69,7 +69,7 @@ func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
 	s, resumed := r.extend(s, p, min(next, cmp.Or(s.Barred, never)), now)
 	next = min(next, resumed)
 
-	connected := slices.ContainsFunc(p.Clients, func(client string) bool { return memberOf(client) == s.Member })
+	connected := hasClient(p.Clients, s.Member)
 	heard := s.Until
 	if s.empty() { // a dial holds it open, so that someone who keeps trying causes no events
 		heard = max(heard, s.Opened)
@@ -139,7 +139,9 @@ func unbilled(span Span, stays []Stay) []Span {
 
 // stayFrom returns the stay that an unbilled part of a span begins: the store was down, or the connection outlasted a long outage.
 // It reports false for what the record has barred or taken in, and for what clocks and delays leave over at a stay's edges.
-func (r *Room) stayFrom(span, part Span, stays []Stay, at time.Time) (Stay, bool) {
+//
+// A packet may be noted only after a write that is dated later. So a span that began before Observed can still be news.
+func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time) (Stay, bool) {
 	a := r.Attendance
 	var earlier Stay
 	for _, s := range a.Stays {
@@ -150,18 +152,24 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, at time.Time) (Stay, bool
 	early := slices.ContainsFunc(stays, func(s Stay) bool {
 		return s.Member == span.Member && part.From < s.From && s.From <= part.From.add(accuracy)
 	})
-	if early || part.From >= cmp.Or(earlier.Barred, never) || part.Until <= a.Observed || r.ClosedBy(part.From.Time()) {
+	whole, takenIn := part.From == span.From, a.Observed
+	if whole && earlier.Open() { // a write that had seen the span would have closed that
+		takenIn = 0
+	}
+	if early || part.From >= cmp.Or(earlier.Barred, never) || part.Until <= takenIn || r.ClosedBy(part.From.Time()) {
 		return Stay{}, false
 	}
-	from := max(part.From, a.Observed)
-	if part.From == span.From { // its stay may be in an earlier lesson's page
+	from := max(part.From, takenIn)
+	if whole { // its stay may be in an earlier lesson's page
 		part.From = from
 	}
 	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
 	s := Stay{Member: span.Member, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
 	// An estimate may have ended too soon, while this owner was cut off. The rest counts, whatever has barred the member since.
 	outlasted := earlier.Estimated && earlier.Until == from
-	return s, from == span.From || part.Until > part.From.add(accuracy) && (outlasted || r.counts(span.Member, at))
+	// Each write moves Observed on, so a span that had to outlast it by some seconds might never do so.
+	goesOn := whole && !span.Ended && hasClient(r.Clients, span.Member) && hasClient(p.Clients, span.Member)
+	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (outlasted || r.counts(span.Member, at))
 }
 
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
