@@ -118,7 +118,7 @@ func (l *Lesson) isGone(member string, heard time.Time) bool {
 	// The last owner may still have been waiting for them, and its senders post those messages again.
 	lately := l.config.TimeOfDay().Add(-l.since(l.hearing.since) - message.Lifetime)
 	wasThere := func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }
-	if l.hearing.since.After(heard) && slices.ContainsFunc(l.record.Attendance.Stays, wasThere) {
+	if l.hearing.since.After(heard) && (slices.ContainsFunc(l.record.Attendance.Stays, wasThere) || slices.ContainsFunc(l.hearing.found, wasThere)) {
 		heard = l.hearing.since // they may be on their way from the last owner
 	}
 	if last := l.hearing.last[member]; last.After(heard) {

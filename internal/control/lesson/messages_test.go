@@ -217,6 +217,14 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.write(promote)
 			c.send("ann")
 		}},
+		{"to one whose stay a new lesson has taken out of the record since the takeover", "[mum tom] pending", func(c *chat) {
+			c.write(func(r *room.Room) { r.Attendance.Stays = []room.Stay{{Member: "bob", Opened: 1}} })
+			c.useStandby()
+			c.cutOff("bob")
+			c.write(promote)
+			c.write(func(r *room.Room) { r.Attendance.Stays = nil })
+			c.send("ann")
+		}},
 		{"across a takeover, past one who was let in since", "[mum] pending", func(c *chat) {
 			c.change("bob", wait)
 			c.cutOff("ann")
