@@ -15,5 +15,4 @@ The second allows a holder 2 s, but counted them from before it hung. So it gave
 
 **Cost:** none.
 
-**What failed:** the race did not come back on real processes, even with the thaw 2.5 s later (8 runs). The two tries must wake within microseconds of each other, or the first must lose its core in between.
-So the cause was found by reading, as the one path to that state which logs nothing.
+**What failed:** the race did not come back by itself, even with a later thaw (0 of 8 runs that got that far). It did in 1 of 6 once the first try was made to hold the lock for 100 ms, and with the fix in 0 of 4.

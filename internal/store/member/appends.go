@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"sync"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -39,4 +40,15 @@ func (s *singleAppends) received(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgAppResp {
 		s.unanswered.CompareAndDelete(m.GetFrom(), placeOf(m))
 	}
+}
+
+// streamedRaft takes the messages that come by a peer's streams. Its proposals have a queue of their own, and so may wait.
+type streamedRaft struct {
+	rafthttp.Raft
+	appends *singleAppends
+}
+
+func (r streamedRaft) Process(ctx context.Context, m *raftpb.Message) error {
+	r.appends.received(m)
+	return r.Raft.Process(ctx, m)
 }

@@ -23,10 +23,13 @@ type promptRaft struct {
 
 // filterMessages must come before etcd starts, and before its handlers are made.
 func filterMessages(etcd *etcdserver.EtcdServer) {
-	transport := private[rafthttp.Transporter](etcd, "r", "transport")
-	appends := &singleAppends{Transporter: *transport}
-	(*transport).(*rafthttp.Transport).Raft = promptRaft{etcd, appends}
-	*transport = appends
+	sender := private[rafthttp.Transporter](etcd, "r", "transport")
+	transport := (*sender).(*rafthttp.Transport)
+	appends := &singleAppends{Transporter: transport}
+	transport.Raft = streamedRaft{etcd, appends} // a peer keeps the one that it was added with
+	watchStreams(etcd, transport)
+	transport.Raft = promptRaft{etcd, appends}
+	*sender = appends
 }
 
 func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {

@@ -133,7 +133,6 @@ func (m *server) startEtcd() error {
 	if err := guard.stand(etcd); err != nil {
 		return err
 	}
-	watchStreams(etcd)
 	filterMessages(etcd)
 	etcd.Start()
 	m.etcd.Store(&running{EtcdServer: etcd, guard: guard, recheck: make(chan struct{}, 1), raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})

@@ -11,8 +11,7 @@ import (
 )
 
 // watchStreams must come before etcd starts. Its readers are dialling already, so it replaces them, as etcd does for a snapshot.
-func watchStreams(etcd *etcdserver.EtcdServer) {
-	transport := (*private[rafthttp.Transporter](etcd, "r", "transport")).(*rafthttp.Transport)
+func watchStreams(etcd *etcdserver.EtcdServer, transport *rafthttp.Transport) {
 	transport.RemoveAllPeers()
 	dialer := private[http.RoundTripper](transport, "streamRt")
 	*dialer = impatient((*dialer).(*http.Transport))
