@@ -179,12 +179,12 @@ func (h history) causeIn(states []state) Cause {
 	switch _, present := now.find(h.id.member); {
 	case !now.Connected:
 		return NoRelay
+	case now.Paused: // its roster is stale too
+		return NoRecorder
 	case !present:
 		return Absent
 	case !now.sends(h.id):
 		return Muted
-	case now.Paused:
-		return NoRecorder
 	}
 	return Loss
 }

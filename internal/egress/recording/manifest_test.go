@@ -96,6 +96,26 @@ func TestAPausedRecorderIsTheCauseOfItsGap(t *testing.T) {
 	wantGaps(t, recordings(a)[0].Tracks[0], "recorder 3.0-4.0")
 }
 
+func TestAPausedRecorderCannotSayThatAnyoneWasAbsentOrMuted(t *testing.T) {
+	for _, before := range [][]person{{}, {sending("ann")}} {
+		a := newArchive(t)
+		s := newScript(t, a, 0, ann)
+		s.running(at(0))
+		s.sound("ann", 0, 1000, false)
+		s.roster(1000, before...)
+		for _, ms := range []int64{1000, 2000, 12_000} {
+			s.steps = append(s.steps, step{ms, func() { s.running(at(ms)) }})
+		}
+		s.roster(12_001, ann)
+		s.sound("ann", 12_020, 13_000, false)
+		s.finish(13_000)
+		gaps := recordings(a)[0].Tracks[0].Gaps
+		if !slices.ContainsFunc(gaps, func(g Gap) bool { return g.Cause == NoRecorder && g.Until-g.From >= 10_000 }) {
+			t.Errorf("after the roster %+v, the gaps are %+v", before, gaps)
+		}
+	}
+}
+
 func TestAFileThatIsNotKeptIsAGapAndItsVideoGoesOnAtAKeyframe(t *testing.T) {
 	a := newArchive(t)
 	s := newScript(t, a, 0, ann)
