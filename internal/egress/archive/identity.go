@@ -18,7 +18,7 @@ const marker = ".brightrelay-archive"
 
 // Identify returns an archive's ID, and gives it one at its first use. From now on, a directory counts as down while it lacks its marker.
 // Only someone else can know whether a directory without one is new, so used is asked whether this location has had one.
-// The ID is empty for a bucket that these keys may not read.
+// The ID is empty if this user may not read the marker.
 func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string, error) {
 	d, isDirectory := a.(*directory)
 	if isDirectory {
@@ -38,12 +38,21 @@ func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string
 			text, err = a.Read(ctx, marker)
 		}
 	}
-	if errors.Is(err, fs.ErrPermission) && !isDirectory {
+	if errors.Is(err, fs.ErrPermission) && (!isDirectory || d.check() == nil) {
 		return "", nil
 	} else if err != nil {
 		return "", err
 	}
 	return idOf(text), nil
+}
+
+// IDAt returns the ID of the directory at a location. It is empty for a bucket, and if no marker can be read.
+func IDAt(location string) string {
+	text, err := os.ReadFile(filepath.Join(location, marker))
+	if err != nil || isBucket(location) {
+		return ""
+	}
+	return idOf(text)
 }
 
 func idOf(marker []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(marker)) }
