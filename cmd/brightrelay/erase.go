@@ -52,7 +52,23 @@ func (c *eraseRecordings) Run() error {
 			fmt.Println("It names no archive. If a recorder has its own, give that as --archive.")
 		}
 	}
-	return errors.Join(err, c.eraseArchives())
+	if err = errors.Join(err, c.eraseArchives()); err != nil || len(c.uses) == 0 {
+		return err
+	}
+	return c.awaitSpools()
+}
+
+// awaitSpools fails while a recorder's disk has files of the room. A running recorder removes them once it reads of the erasure.
+func (c *eraseRecordings) awaitSpools() error {
+	_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) ([]string, error) {
+		names, err := api.SpoolsOf(ctx, c.Room)
+		if len(names) > 0 {
+			err = &apiclient.Error{Code: apiclient.CodeUnavailable, Message: fmt.Sprintf(
+				"the spools of the recorders %q still have files of the room: run a recorder on each with its archive, or delete that spool, and repeat this", names)}
+		}
+		return names, err
+	})
+	return err
 }
 
 func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, cluster apiclient.Claims) error {

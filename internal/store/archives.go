@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -62,13 +63,19 @@ func (s *Store) ForgetArchive(ctx context.Context, location string) error {
 	return s.dropRange(ctx, usesOf(location), string(prefixEnd(usesOf(location)+"/")), 0)
 }
 
-// ForgetOtherServers drops a bucket's uses on all servers but one, and says whether there were any.
-func (s *Store) ForgetOtherServers(ctx context.Context, location, server string) (found bool, err error) {
-	uses, err := s.archivesIn(ctx, usesOf(location), prefixEnd(usesOf(location)+"/"))
+// ForgetReplaced drops a location's uses of other servers and volumes than the present one, and says whether there were any.
+func (s *Store) ForgetReplaced(ctx context.Context, present room.Archive) (found bool, err error) {
+	uses, err := s.archivesIn(ctx, usesOf(present.Location), prefixEnd(usesOf(present.Location)+"/"))
+	uses = slices.DeleteFunc(uses, func(use room.Archive) bool {
+		return (use.Server == "" || use.Server == present.Server) && (present.ID == "" || use.ID == "" || use.ID == present.ID)
+	})
+	if err == nil && len(uses) > 0 && present.ID != "" { // with no use left, an empty mount point would pass for a new archive
+		err = s.NoteArchives(ctx, present)
+	}
 	for _, use := range uses {
-		if key := keyOfUse(use); err == nil && use.Server != "" && use.Server != server {
-			found, err = true, s.dropRange(ctx, key, key+"\x00", 0)
+		if key := keyOfUse(use); err == nil {
+			err = s.dropRange(ctx, key, key+"\x00", 0)
 		}
 	}
-	return found, err
+	return len(uses) > 0, err
 }

@@ -112,6 +112,8 @@ type ArchiveList struct {
 	Archives []room.Archive `json:"archives"`
 	// Recording has the locations of the recorders that are running.
 	Recording []string `json:"recording,omitempty"`
+	// Spools has the recorders whose spools hold files of the room that was asked about.
+	Spools []string `json:"spools,omitempty"`
 }
 
 // ClaimLessons names the recorder in the query, since an older relay refuses a field that it does not know.
@@ -143,6 +145,12 @@ func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, er
 // Archives lists where an erasure must look.
 func (c *Client) Archives(ctx context.Context) (ArchiveList, error) {
 	return request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives", nil)
+}
+
+// SpoolsOf lists the recorders that have files of a room which have not reached their archive.
+func (c *Client) SpoolsOf(ctx context.Context, room string) ([]string, error) {
+	list, err := request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives?room="+url.QueryEscape(room), nil)
+	return list.Spools, err
 }
 
 // ForgetArchive takes a location off that list.

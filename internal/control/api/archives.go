@@ -30,7 +30,10 @@ func (s *server) useArchive(r *http.Request) (any, error) {
 
 func (s *server) listArchives(r *http.Request) (any, error) {
 	uses, err := s.Store.Archives(r.Context())
-	return apiclient.ArchiveList{Archives: append([]room.Archive{}, uses...), Recording: s.Cluster.Holdings().Archives()}, err
+	holdings := s.Cluster.Holdings()
+	return apiclient.ArchiveList{
+		Archives: append([]room.Archive{}, uses...), Recording: holdings.Archives(), Spools: holdings.Spooling(r.URL.Query().Get("room")),
+	}, err
 }
 
 func (s *server) forgetArchive(r *http.Request) (any, error) {
@@ -39,7 +42,8 @@ func (s *server) forgetArchive(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if location == archive.FullLocation(s.Archive) {
-		if found, err := s.Store.ForgetOtherServers(r.Context(), location, archive.ServerOf(location)); found || err != nil {
+		present := room.Archive{Location: location, Server: archive.ServerOf(location), ID: archive.IDAt(location), Reports: true}
+		if found, err := s.Store.ForgetReplaced(r.Context(), present); found || err != nil {
 			return nil, err
 		}
 		return nil, invalid("location", "is this node's archive")

@@ -199,17 +199,18 @@ paths:
     get:
       operationId: listArchives
       summary: For `brightrelay recordings erase`, list the archives that nodes and recorders have used
+      parameters: [{name: room, in: query, schema: {type: string}, description: "The recorders whose spools have its files are listed in `spools`."}]
       responses:
         "200":
           description: A location may be listed several times. Those of running recorders are in `recording` too.
-          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
+          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, spools: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: forgetArchive
       summary: Have erasures no longer look in a former archive
       parameters: [{name: location, in: query, required: true, schema: {type: string}}]
       responses:
-        "204": {description: "It is not listed. Of the node's own bucket, only the uses on other servers go."}
+        "204": {description: "It is not listed. Of the node's own archive, only the uses on other servers or volumes go."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: useArchive

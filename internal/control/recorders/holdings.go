@@ -131,6 +131,18 @@ func (h *Holdings) Unstored() (takes int) {
 	return takes
 }
 
+// Spooling lists the recorders that have unstored takes of a room.
+func (h *Holdings) Spooling(room string) (names []string) {
+	defer h.lock()()
+	for name, r := range h.reports {
+		if slices.ContainsFunc(r.takes[room], func(held apiclient.HeldTake) bool { return held.Unstored }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Archives lists the locations of the recorders that this process has heard lately.
 func (h *Holdings) Archives() (locations []string) {
 	defer h.lock()()

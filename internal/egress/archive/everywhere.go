@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -18,6 +16,7 @@ import (
 var (
 	errNotOwn = errors.New("nothing that is running has it, so it may be another cluster's and was left alone: " +
 		"if it is this cluster's, run `brightrelay recordings adopt-archive` or give it to `erase` as --archive; if this is a trial or it is gone, run `forget-archive`")
+	errOtherVolume = errors.New("another volume was at that path: give that one to `erase` as --archive")
 	errOtherServer = errors.New("it was on another S3 server: erase there too, with that " + endpointVariable)
 )
 
@@ -47,23 +46,49 @@ func (r Reach) EraseElsewhere(ctx context.Context, uses []room.Archive, erase fu
 			reached, err = append(reached, a), errors.Join(err, notErased(use.Location, erase(use.Location, a)))
 		}
 	}
-	judged := map[[2]string]bool{}
+	judged := map[place]bool{}
 	for _, use := range uses {
-		place, cause := [2]string{use.Location, use.Server}, missed[use.Location]
-		if cause == nil && use.Stamp != "" && use.Server != ServerOf(use.Location) {
-			cause = fmt.Errorf("%w, %s", errOtherServer, use.Server)
+		cause := missed[use.Location]
+		if cause == nil {
+			cause = replaced(use)
 		}
-		if cause == nil || judged[place] {
+		if cause == nil || judged[placeOf(use)] {
 			continue
 		}
-		judged[place] = true
+		judged[placeOf(use)] = true
 		if !slices.ContainsFunc(uses, func(same room.Archive) bool {
-			return place == [2]string{same.Location, same.Server} && slices.ContainsFunc(reached, func(a Archive) bool { return r.isUsed(ctx, a, same) })
+			return placeOf(use).has(same) && slices.ContainsFunc(reached, func(a Archive) bool { return isUsed(ctx, a, same) })
 		}) {
 			err = errors.Join(err, notErased(use.Location, cause))
 		}
 	}
 	return err
+}
+
+// A place is one archive, of those that a location has led to in turn. Its uses can differ in their stamps, as after a chown.
+type place struct{ location, server, volume string }
+
+func placeOf(use room.Archive) place {
+	if isBucket(use.Location) { // not every key may read a bucket's ID
+		return place{use.Location, use.Server, ""}
+	}
+	return place{use.Location, "", use.ID}
+}
+
+// has takes any volume for a place that was noted without its ID.
+func (p place) has(use room.Archive) bool {
+	other := placeOf(use)
+	return p == other || p == place{other.location, other.server, ""}
+}
+
+// replaced says why the location of a use now leads to another archive, if it shows that it does.
+func replaced(use room.Archive) error {
+	if use.Stamp != "" && use.Server != ServerOf(use.Location) {
+		return fmt.Errorf("%w, %s", errOtherServer, use.Server)
+	} else if id := IDAt(use.Location); id != "" && use.ID != "" && id != use.ID {
+		return errOtherVolume
+	}
+	return nil
 }
 
 func (r Reach) open(uses []room.Archive, location string) (Archive, error) {
@@ -77,14 +102,10 @@ func (r Reach) open(uses []room.Archive, location string) (Archive, error) {
 	return d, d.check()
 }
 
-// isUsed reports whether an archive is the very one of a use. A directory that is in use now needs only its ID,
-// since it cannot be forgotten, and not every file server keeps a stamp.
-func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
-	if isApart(a, use.Location) {
+// isUsed reports whether an archive is the very one of a use.
+func isUsed(ctx context.Context, a Archive, use room.Archive) bool {
+	if isApart(a, use) {
 		return false
-	} else if !isBucket(use.Location) && slices.Contains(r.Present, use.Location) {
-		text, err := a.Read(ctx, marker)
-		return err == nil && idOf(text) == use.ID
 	}
 	stamp, err := StampOf(ctx, a)
 	if b, ok := a.(*bucket); ok && errors.Is(err, fs.ErrPermission) { // a relay's key need not reach the marker
@@ -93,14 +114,16 @@ func (r Reach) isUsed(ctx context.Context, a Archive, use room.Archive) bool {
 	return err == nil && stamp == use.Stamp
 }
 
-// isApart reports whether a location shows itself to be another archive. A volume's clone and a bucket's replica keep even the stamp.
-func isApart(a Archive, location string) bool {
-	if b, ok := a.(*bucket); ok && isBucket(location) {
-		other, err := openBucket(location)
+// isApart reports whether a use shows itself to be of another archive. A volume's clone and a bucket's replica keep even the stamp.
+func isApart(a Archive, use room.Archive) bool {
+	if b, ok := a.(*bucket); ok && isBucket(use.Location) {
+		other, err := openBucket(use.Location)
 		return err != nil || other.name != b.name || other.prefix != b.prefix
 	}
-	_, err := os.Stat(filepath.Join(location, marker))
-	return err == nil && !IsDirectory(a, location)
+	if d, ok := a.(*directory); ok && IDAt(d.root) != use.ID {
+		return true
+	}
+	return use.ID != "" && IDAt(use.Location) == use.ID && !IsDirectory(a, use.Location)
 }
 
 func notErased(location string, cause error) error {

@@ -42,6 +42,54 @@ func TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted(t *testing.T) {
 	}
 }
 
+func TestACopyDoesNotStandForTheArchiveInUse(t *testing.T) {
+	original, copied, mounted := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "mounted")
+	_, use := used(t, original, "")
+	check(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, mounted)))
+	for own, passes := range map[string]bool{copied: false, mounted: true} {
+		reach := Reach{Own: must(Open(own)), Location: own, Present: []string{original}}
+		if err := reach.EraseElsewhere(t.Context(), []room.Archive{use}, nil); (err == nil) != passes {
+			t.Errorf("in %s it got %v", own, err)
+		}
+	}
+}
+
+func TestANewVolumeDoesNotStandForTheFormerOneAtItsPath(t *testing.T) {
+	path, former := t.TempDir(), filepath.Join(t.TempDir(), "former")
+	_, first := used(t, path, "")
+	check(t, errors.Join(os.Rename(path, former), os.Mkdir(path, 0o700)))
+	_, second := used(t, path, "")
+	stale := first // of a recorder that ran through the change
+	stale.Stamp = second.Stamp
+	uses := []room.Archive{second, stale, first}
+	if _, err := eraseBeside(t, path, uses...); !errors.Is(err, errOtherVolume) {
+		t.Error("in the new volume alone it got", err)
+	}
+	reach := Reach{Own: must(Open(former)), Location: former, Present: []string{path}}
+	var erased []string
+	err := reach.EraseElsewhere(t.Context(), uses, func(location string, _ Archive) error {
+		erased = append(erased, location)
+		return nil
+	})
+	if err != nil || len(erased) != 1 || erased[0] != path {
+		t.Errorf("given the former volume, it erased in %q and got %v", erased, err)
+	}
+}
+
+func TestAnErasureFailsWhileAVolumeThatItsCopyReplacedIsNotMounted(t *testing.T) {
+	path, former := t.TempDir(), filepath.Join(t.TempDir(), "former")
+	_, first := used(t, path, "")
+	check(t, os.Rename(path, former))
+	check(t, os.CopyFS(path, os.DirFS(former)))
+	_, second := used(t, path, "")
+	_, err := eraseBeside(t, path, first, second)
+	knownbug.Expect(t, "new-volume-hides-the-former", func(t testing.TB) {
+		if err == nil {
+			t.Error("it passed")
+		}
+	})
+}
+
 // cloned returns an archive's use and its clone, whose marker has the same stamp as on a copy of a whole volume.
 func cloned(t *testing.T) (use room.Archive, clone string) {
 	original, clone := t.TempDir(), t.TempDir()

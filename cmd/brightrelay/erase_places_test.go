@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+)
+
+// nodeWithArchive serves the API for a directory that has been used.
+func nodeWithArchive(t *testing.T, location string) (*store.Store, *recorders.Holdings, admin) {
+	captureOutput(t)
+	s := emptyStore(t, compat.Newest)
+	a, err := archive.Open(location)
+	must(t, err)
+	id, err := archive.Identify(t.Context(), a, func() (bool, error) { return false, nil })
+	must(t, err)
+	patiently(t, func() (int, error) { return 0, s.NoteArchives(t.Context(), archive.UseOf(t.Context(), a, location, id)) })
+	cluster := &withRecorders{noRelays: noRelays{store: s}}
+	node := httptest.NewServer(api.NewHandler(api.Config{
+		Store: s, Cluster: cluster, APIKeys: []string{"key"}, Archive: location, Reports: noReports{},
+	}))
+	t.Cleanup(node.Close)
+	return s, cluster.Holdings(), admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
+}
+
+func TestEraseFailsAfterAChangeOfVolumeUntilTheFormerOneIsForgotten(t *testing.T) {
+	path, former := t.TempDir(), filepath.Join(t.TempDir(), "former")
+	s, _, flags := nodeWithArchive(t, path)
+	must(t, errors.Join(os.Rename(path, former), os.Mkdir(path, 0o700), os.WriteFile(filepath.Join(path, ".brightrelay-archive"), []byte("new"), 0o600)))
+	if err := (&eraseRecordings{Admin: flags, Room: "a"}).Run(); err == nil || !strings.Contains(err.Error(), "another volume") {
+		t.Error("in the new volume alone it got", err)
+	}
+	must(t, (&eraseRecordings{Admin: flags, Room: "a", Archive: former}).Run())
+	must(t, (&forgetArchive{Admin: flags, Place: path}).Run())
+	must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run())
+	if !patiently(t, func() (bool, error) { used, _, err := s.KnowsArchive(t.Context(), path); return used, err }) {
+		t.Error("the present volume was forgotten too")
+	}
+}
+
+func TestEraseFailsWhileASpoolHasTheRoomsFiles(t *testing.T) {
+	_, holdings, flags := nodeWithArchive(t, t.TempDir())
+	holdings.Report("stopped", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: 1, Unstored: true}, {Room: "b", Take: 1, Live: true}}})
+	must(t, (&eraseRecordings{Admin: flags, Room: "b"}).Run())
+	hurried := flags
+	if hurried.Wait = time.Second; (&eraseRecordings{Admin: hurried, Room: "a"}).Run() == nil {
+		t.Error("it passed beside the spool of a stopped recorder")
+	}
+	time.AfterFunc(time.Second, func() { holdings.Report("stopped", apiclient.Holdings{}) })
+	must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run())
+}
