@@ -25,7 +25,9 @@ func nodeWithArchive(t *testing.T, location string) (*store.Store, *recorders.Ho
 	must(t, err)
 	id, err := archive.Identify(t.Context(), a, func() (bool, error) { return false, nil })
 	must(t, err)
-	patiently(t, func() (int, error) { return 0, s.NoteArchives(t.Context(), archive.UseOf(t.Context(), a, location, id)) })
+	patiently(t, func() (int, error) {
+		return 0, s.NoteArchives(t.Context(), archive.UseOf(t.Context(), a, location, id))
+	})
 	cluster := &withRecorders{noRelays: noRelays{store: s}}
 	node := httptest.NewServer(api.NewHandler(api.Config{
 		Store: s, Cluster: cluster, APIKeys: []string{"key"}, Archive: location, Reports: noReports{},
