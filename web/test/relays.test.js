@@ -195,6 +195,36 @@ test("after a gap, an owner with no media to send is heard by a report or a mess
   }
 });
 
+test("a late sign of life beside a little signalling is no silence of an owner with no media to send", async (t) => {
+  const world = new World(t);
+  /** @type {{onmessage: (event: object) => void}} */
+  const channel = { onmessage() {} };
+  t.mock.method(RTCPeerConnection.prototype, "createDataChannel", () => channel);
+  const sdp = "a\nm=application 9";
+  await world.socket("a").say(ROUTE, WELCOME, { type: "offer", id: 1, sdp });
+  const peer = world.connection(sdp);
+  const counted = { type: "candidate-pair", packetsReceived: 0 };
+  peer.stats.push(counted);
+  /** @type {(frames: number, signsOfLife: number) => Promise<unknown>} */
+  const tickWith = (frames, signsOfLife) => {
+    for (let i = 0; i < frames; i++) channel.onmessage({ data: Uint8Array.of(CONTROL) });
+    counted.packetsReceived += frames + signsOfLife;
+    peer.silent = frames + signsOfLife === 0;
+    return world.tick(1);
+  };
+  for (let tick = 0; tick < 3; tick++) await tickWith(0, 1);
+  for (const frames of [1, 3, 6]) {
+    await tickWith(0, 0);
+    for (let tick = 0; tick < 12; tick++) {
+      await tickWith(tick < 2 ? frames : 0, Number(tick > 0));
+      assert.ok(world.relays.flowing, `${tick} ticks after the first ${frames} frames`);
+    }
+  }
+  await tickWith(0, 0);
+  for (let tick = 0; tick < 6; tick++) await tickWith(3, 0);
+  assert.equal(world.relays.flowing, false, "the channel alone is no sign of life");
+});
+
 test("an offer whose socket has gone before its turn holds up no other", async (t) => {
   const world = await joined(t);
   const connection = world.connection("a");

@@ -7,9 +7,14 @@ import { Lane, LANE_BITS } from "./lane.js";
 /** Signalling, and the application's messages. A loss or a backlog in one does not delay the other. */
 export const [CONTROL, MESSAGES] = [0, 1];
 
+/** SCTP's receipts, which a page does not see, follow the channel's frames for up to this long. */
+const RECEIPTS_WITHIN_MS = 500;
+
 export class ControlChannel {
   /** When a frame last came or left. */
-  usedAt = -Infinity;
+  #usedAt = -Infinity;
+  /** Frames since it was last idle, less the packets that have come. Each brings one packet at most: itself, or its receipt. */
+  #frames = 0;
   #lanes = [new Lane(CONTROL), new Lane(MESSAGES)];
   #channel;
   #pace;
@@ -28,13 +33,33 @@ export class ControlChannel {
     this.#channel.binaryType = "arraybuffer";
     this.#channel.onopen = () => this.flush();
     this.#channel.onmessage = ({ data }) => {
-      this.usedAt = performance.now();
+      this.#used(1);
       const frame = new Uint8Array(data);
       const id = frame[0] & LANE_BITS;
       // A listener that throws must not cost the next value, which is already confirmed.
       for (const value of this.#lanes[id]?.receive(frame) ?? []) queueMicrotask(() => deliver(id, value));
       queueMicrotask(() => this.flush());
     };
+  }
+
+  get idle() {
+    return performance.now() - this.#usedAt > RECEIPTS_WITHIN_MS;
+  }
+
+  /**
+   * Whether all of the packets that have come since the last call may be the channel's.
+   * @param {number} packets
+   */
+  explains(packets) {
+    const frames = this.#frames;
+    this.#frames = Math.max(0, frames - packets);
+    return !this.idle && packets <= frames;
+  }
+
+  /** @param {number} frames */
+  #used(frames) {
+    this.#frames = frames + (this.idle ? 0 : this.#frames);
+    this.#usedAt = performance.now();
   }
 
   /** @param {boolean} overTcp whether the path is TURN over TCP */
@@ -70,7 +95,7 @@ export class ControlChannel {
     const paceDue = () => pace?.due ?? 0;
     for (let frame; (frame = control.poll(now)); ) frames.push(frame);
     for (let frame; paceDue() <= now && (frame = messages.poll(now)); pace?.chargeFrame(now, frame.length, messages)) frames.push(frame);
-    if (frames.length > 0) this.usedAt = now;
+    if (frames.length > 0) this.#used(frames.length);
     const due = Math.min(control.due, Math.max(messages.due, paceDue()));
     if (due < Infinity) this.#timer = setTimeout(() => this.flush(), Math.ceil(due - now));
     for (const frame of frames) this.#channel.send(frame); // last, so that one which throws is only a loss

@@ -24,8 +24,6 @@ import { lease, renewLease, watchWithdrawn, withdraw } from "../rendering/withdr
 
 /** A relay announces its epoch as a jitter of so many milliseconds, plus the epoch. See docs/protocol.md. */
 const FIRST_ANNOUNCEMENT_MS = 100_000;
-/** SCTP's receipts, which a page does not see, follow the channel's frames for up to this long. */
-const RECEIPTS_WITHIN_MS = 500;
 /** A kept connection renews its sound's receivers so long into its rest, since that work would hold up the next relay's first picture. */
 const RENEW_AFTER_MS = 500;
 
@@ -92,6 +90,8 @@ export class Connection {
   #waiting = new Set();
   /** @type {number | undefined} */
   #bytes;
+  /** That brought those bytes. */
+  #datagrams = 0;
   #reading = false;
   #quiet = false;
   /** How many values the lane of messages has brought. */
@@ -297,7 +297,9 @@ export class Connection {
     this.publish(this.#output);
     // An owner that has gone quiet may still answer on the channel, and that must not pass for the return of its media.
     const serves = this.#serves(stats);
-    const heard = this.#hasGrown(stats) && (rtp || serves || !this.beating || !this.#quiet || this.#channelIdle);
+    const [before, grown] = [this.#datagrams, this.#hasGrown(stats)];
+    const explained = grown && this.#channel?.explains(Math.max(1, this.#datagrams - before)); // not every browser counts them
+    const heard = grown && (rtp || serves || !this.beating || !this.#quiet || !explained);
     this.#quiet = !heard;
     this.beating ||= heard;
     if (heard) this.heardAt = performance.now();
@@ -323,11 +325,7 @@ export class Connection {
   #strays(stats, rtp) {
     const strayed = this.straying;
     this.straying = this.#hasGrown(stats);
-    return this.straying && (!this.#channel || rtp || (strayed && this.#channelIdle));
-  }
-
-  get #channelIdle() {
-    return performance.now() - (this.#channel?.usedAt ?? -Infinity) > RECEIPTS_WITHIN_MS;
+    return this.straying && (!this.#channel || rtp || (strayed && this.#channel.idle));
   }
 
   /**
@@ -338,7 +336,7 @@ export class Connection {
     const last = this.#bytes;
     const total = (/** @type {string} */ field) => stats.reduce((sum, one) => sum + (one.type === "candidate-pair" ? (one[field] ?? 0) : 0), 0);
     this.bytes = { received: total("bytesReceived"), sent: total("bytesSent") };
-    this.#bytes = this.bytes.received;
+    [this.#bytes, this.#datagrams] = [this.bytes.received, total("packetsReceived")];
     return last !== undefined && this.#bytes !== last;
   }
 
