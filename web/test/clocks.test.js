@@ -8,7 +8,9 @@ import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
-/** @typedef {{kind: string, slipMs: number}} Clock the most that a stream's timestamps have gained or lost in one step */
+/** @typedef {{from: number, to: number, slipMs: number}} Step what a stream's timestamps have gained or lost between two packets that were played */
+/** @typedef {{kind: string, source: number, steps: Step[]}} Clock */
+/** @typedef {{at: number, ms: number, sources: number[]}} Loss sound that a device has not delivered, and the SSRCs whose clocks count its samples */
 
 /** Each change of devices lasts so long. A clock that stood still meanwhile would lose as much. */
 const CHANGE_MS = 2500;
@@ -45,19 +47,70 @@ async function join({ urls, token, speaks }) {
     for (const receiver of /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap((one) => one.getReceivers())) {
       const [[now], { kind }] = [receiver.getSynchronizationSources(), receiver.track];
       if (!now || !receiver.track.enabled) continue;
-      const last = clocks.get(now.source) ?? { ...now, slipMs: 0 };
+      const last = clocks.get(now.source) ?? { ...now, steps: /** @type {Step[]} */ ([]) };
       const slipMs = ((now.rtpTimestamp - last.rtpTimestamp) | 0) / (kind === "audio" ? 48 : 90) - (now.timestamp - last.timestamp);
-      clocks.set(now.source, { ...now, kind, slipMs: Math.abs(slipMs) > Math.abs(last.slipMs) ? slipMs : last.slipMs });
+      last.steps.push({ from: last.timestamp, to: now.timestamp, slipMs });
+      clocks.set(now.source, { ...now, kind, steps: last.steps });
     }
   }, 50);
+  const playing = () => [...clocks.values()].filter(({ timestamp }) => timestamp > Reflect.get(window, "movedAt"));
   Object.assign(window, { remote: {
     relay: () => lesson.relay,
+    microphone: () => devices[0],
     plugIn, unplug, mute,
     unmute: () => Promise.all([lesson.setMicrophone(true), lesson.setCamera(devices[1])]),
     nothing() {},
-    clocks: () => [...clocks.values()].filter(({ timestamp }) => timestamp > Reflect.get(window, "movedAt")),
+    clocks: playing,
+    kinds: () => playing().map(({ kind }) => kind),
     moved: () => void Object.assign(window, { movedAt: performance.timeOrigin + performance.now() }),
   } });
+}
+
+/**
+ * Runs in a speaker's page. With no sound card behind it, a microphone skips the time for which the machine holds it up, whatever the SDK does.
+ * Firefox has one count of samples for all of a page's sound. Chromium counts them only while a sender is active, and else goes by the time.
+ * @param {boolean} isFirefox
+ */
+async function noteLosses(isFirefox) {
+  const remote = Reflect.get(window, "remote");
+  const witness = Object.assign(new Audio(), { muted: true });
+  if (isFirefox) {
+    witness.srcObject = await navigator.mediaDevices.getUserMedia({ audio: true });
+    await witness.play();
+  }
+  /** @param {RTCPeerConnection} connection */
+  function countingSources(connection) {
+    if (connection.signalingState === "closed") return [];
+    const { mid, sender } = connection.getTransceivers().find(({ direction, receiver }) => direction === "sendonly" && receiver.track.kind === "audio") ?? {};
+    if (!isFirefox && !sender?.getParameters().encodings[0]?.active) return [];
+    const section = connection.localDescription?.sdp.split(/^m=/m).find((lines) => lines.includes(`a=mid:${mid}\r`));
+    return [Number(section?.match(/^a=ssrc:(\d+)/m)?.[1])];
+  }
+  function read() {
+    const device = isFirefox ? witness : remote.microphone();
+    return { device, at: performance.timeOrigin + performance.now(), deliveredMs: isFirefox ? 1000 * witness.currentTime : device.stats.deliveredFramesDuration };
+  }
+  /** @type {Loss[]} */
+  const losses = [];
+  let last = read();
+  setInterval(() => {
+    const now = read();
+    const sources = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).flatMap(countingSources);
+    if (now.device === last.device) losses.push({ at: now.at, ms: now.at - last.at - (now.deliveredMs - last.deliveredMs), sources });
+    last = now;
+  }, 100);
+  remote.losses = () => losses;
+}
+
+/**
+ * The most that a stream's timestamps have gained or lost in one step, beside what its device delivered.
+ * @param {Clock} clock
+ * @param {Loss[]} losses
+ */
+function worstSlip({ source, steps }, losses) {
+  const own = losses.filter(({ sources }) => sources.includes(source));
+  const slips = steps.map(({ from, to, slipMs }) => own.reduce((sum, { at, ms }) => (at > from && at <= to ? sum + ms : sum), slipMs));
+  return slips.reduce((worst, slip) => (Math.abs(slip) <= Math.abs(worst) ? worst : slip), 0);
 }
 
 /** @type {(tab: Tab, name: string) => Promise<any>} */
@@ -69,17 +122,18 @@ test("every sender's clock runs on while its connection rests, whatever happens 
   const tabs = await Promise.all([chrome, chrome, fox].map(async (browser, i) => {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin
     await tab.page.evaluate(join, { urls: members[i].urls, token: members[i].token, speaks: i > 0 });
+    if (i > 0) await tab.page.evaluate(noteLosses, browser === fox);
     return tab;
   }));
   const [listener, ...speakers] = tabs;
-  /** @returns {Promise<Clock[]>} */
   async function streamsThatPlay() {
     await call(listener, "moved");
-    const both = (/** @type {Clock[]} */ all) => ["audio", "video"].every((kind) => all.filter((one) => one.kind === kind).length >= speakers.length);
-    return until("both speakers' sound and picture", () => call(listener, "clocks"), both);
+    const both = (/** @type {string[]} */ all) => ["audio", "video"].every((kind) => all.filter((one) => one === kind).length >= speakers.length);
+    await until("both speakers' sound and picture", () => call(listener, "kinds"), both);
   }
   await streamsThatPlay();
-  await Promise.all(tabs.map((tab) => tab.isWarm()));
+  // A standby's first connection may have been too slow to come up, and been replaced before any move.
+  const warm = await Promise.all(tabs.map((tab) => tab.isWarm()));
 
   for (const [move, [begin, end]] of CHANGES.entries()) {
     await Promise.all(speakers.map((tab) => call(tab, begin)));
@@ -91,11 +145,15 @@ test("every sender's clock runs on while its connection rests, whatever happens 
     process.kill(owner.pid, "SIGSTOP");
     const moved = tabs.map((tab) => until("the next relay", () => call(tab, "relay"), (relay) => relay && relay !== owner.id));
     await Promise.all(moved).finally(() => process.kill(owner.pid, "SIGCONT"));
-    const clocks = await streamsThatPlay();
+    await streamsThatPlay();
+    /** @type {Clock[]} */
+    const played = await call(listener, "clocks");
+    const losses = (await Promise.all(speakers.map((tab) => call(tab, "losses")))).flat();
+    const clocks = played.map((clock) => ({ kind: clock.kind, slipMs: worstSlip(clock, losses) }));
     const slips = `move ${move + 1}, after ${begin}: ${clocks.map(({ kind, slipMs }) => `${kind} ${Math.round(slipMs)} ms`).join(", ")}`;
     t.diagnostic(slips);
     assert.ok(clocks.every(({ slipMs }) => Math.abs(slipMs) <= MOST_SLIP_MS), slips);
   }
-  for (const tab of tabs) assert.deepEqual(await tab.connections(), ["connected", "connected", "connected"], "each served again");
+  assert.deepEqual(await Promise.all(tabs.map((tab) => tab.connections())), warm, "each served again");
   await closeWithoutErrors(tabs);
 });

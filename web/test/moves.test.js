@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { describe, Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -64,6 +65,33 @@ async function sending(tab) {
   return (await read()).filter((sent, i) => sent > before[i]).length;
 }
 
+/**
+ * Pauses a relay until each wait has given its moment, and times those from the pause.
+ * @param {number} pid
+ * @param {(() => Promise<number>)[]} waits
+ */
+async function whilePaused(pid, waits) {
+  const stopwatch = new Stopwatch();
+  process.kill(pid, "SIGSTOP");
+  try {
+    return await Promise.all(waits.map(async (back) => stopwatch.at(await back())));
+  } finally {
+    stopwatch.stop();
+    process.kill(pid, "SIGCONT");
+  }
+}
+
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {string} what
+ * @param {Awaited<ReturnType<typeof whilePaused>>} times
+ */
+function assertInTime(t, what, times) {
+  const took = `${what} back after ${times.map(describe).join(" and ")}`;
+  t.diagnostic(took);
+  assert.ok(times.every(({ ms }) => ms <= RESUME_WITHIN_MS), took);
+}
+
 test("one relay after another is paused, and no signalling gets through", async (t) => {
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const link = { name: "clean" };
@@ -75,12 +103,9 @@ test("one relay after another is paused, and no signalling gets through", async 
     await until("a standby", () => cluster.api("GET", `rooms/${id}`), ({ standby }) => standby);
     const { pid } = await cluster.node(id, "owner");
     const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-    const began = Date.now();
-    process.kill(pid, "SIGSTOP");
-    const times = await Promise.all(pictures.map(async (back) => (await back()) - began)).finally(() => process.kill(pid, "SIGCONT"));
+    const times = await whilePaused(pid, pictures);
     await Promise.all(tabs.map((tab) => tab.plays(1)));
-    t.diagnostic(`fault ${fault}: picture back after ${times.join(" and ")} ms`);
-    assert.ok(Math.max(...times) <= RESUME_WITHIN_MS, `after fault ${fault}, the picture was back after ${times.join(" and ")} ms`);
+    assertInTime(t, `fault ${fault}: picture`, times);
     assert.deepEqual(await Promise.all(tabs.map(sending)), [1, 1], "only the owner gets packets");
   }
   for (const tab of tabs) assert.deepEqual(await tab.connections(), ["connected", "connected", "connected"]);
@@ -111,6 +136,23 @@ async function joinThroughTurn({ urls, token }) {
   Object.assign(window, { lesson, stall: () => (stalled = true) });
 }
 
+/**
+ * Runs in a page. `soundBack` becomes the moment at which it first plays sound from another relay.
+ * @param {string} owner
+ */
+function watchForNewSound(owner) {
+  const since = performance.timeOrigin + performance.now();
+  const plays = (/** @type {RTCRtpReceiver} */ receiver) =>
+    receiver.track.kind === "audio" && receiver.track.enabled && receiver.getSynchronizationSources().some(({ timestamp }) => timestamp > since);
+  Reflect.set(window, "soundBack", 0);
+  const timer = setInterval(() => {
+    const open = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ signalingState }) => signalingState !== "closed");
+    if ((Reflect.get(window, "lesson").relay ?? owner) === owner || !open.some((one) => one.getReceivers().some(plays))) return;
+    clearInterval(timer);
+    Reflect.set(window, "soundBack", Date.now());
+  }, 20);
+}
+
 /** Runs in a page. No standby gets its answer, as when the owner fails before it has passed that on. */
 function loseAnswersToStandbys() {
   const { stringify } = JSON;
@@ -135,8 +177,12 @@ async function followMovesOnTurn(t, trouble = () => {}) {
     const before = new Map((await tab.stats("inbound-rtp", "audio")).map(({ ssrc, packetsReceived }) => [ssrc, packetsReceived]));
     const hears = async () => ![owner.id, null].includes(await tab.page.evaluate(() => Reflect.get(window, "lesson").relay ?? null))
       && (await tab.stats("inbound-rtp", "audio")).some(({ ssrc, packetsReceived }) => packetsReceived > (before.get(ssrc) ?? 0) + 10);
-    process.kill(owner.pid, "SIGSTOP");
-    await until(`sound after fault ${fault}`, hears, Boolean, RESUME_WITHIN_MS).finally(() => process.kill(owner.pid, "SIGCONT"));
+    async function back() {
+      await until(`sound after fault ${fault}`, hears);
+      return until("that sound to play", () => tab.page.evaluate(() => Number(Reflect.get(window, "soundBack"))));
+    }
+    await tab.page.evaluate(watchForNewSound, owner.id);
+    assertInTime(t, `fault ${fault}: sound`, await whilePaused(owner.pid, [back]));
     await other.isWarm(); // the member on TURN keeps no connection, and may have no standby yet
   }
 }

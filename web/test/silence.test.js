@@ -5,7 +5,8 @@ import { test } from "node:test";
 import { splitRED } from "../sdk/worker/red.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { until } from "./lib/support.js";
+import { Stopwatch } from "./lib/steal.js";
+import { PATIENCE_MS, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
@@ -14,6 +15,8 @@ import { Tab } from "./lib/tab.js";
 /** A word is a soft hiss, as an f is, and then a vowel. The levels are root mean squares. */
 const SPEECH = { everyMs: 3000, hissMs: 100, vowelMs: 200, room: 0.0003, hiss: 0.01, vowel: 0.15 };
 const FRAME_MS = 20;
+/** A core that the host stops for `ms` out of `withinMs` can silence a relay for real. Linux may count that only `afterMs` later. */
+const STOP = { ms: 300, withinMs: 1000, afterMs: 100 };
 
 /**
  * Runs in a page, and joins with no camera.
@@ -53,9 +56,9 @@ async function join({ urls, token, speech }) {
     await lesson.setMicrophone(microphone.stream.getTracks()[0]);
   }
   await lesson.join({ url: urls, token });
-  /** @type {string[]} */
+  /** @type {{state: string, at: number}[]} */
   const states = [];
-  lesson.on("state", (state) => states.push(state));
+  lesson.on("state", (state) => states.push({ state, at: Date.now() }));
 
   /** How loud each frame decodes, with no jitter buffer to stretch it. @param {number[][]} frames */
   async function levelsOf(frames) {
@@ -110,14 +113,29 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { members } = await cluster.room({}, {}, { link: { name: "clean" } });
   const tabs = await Promise.all(members.map(() => Tab.open(browser, `${cluster.info.api}/operator`))); // it only lends its origin
+  const stopwatch = new Stopwatch();
+  t.after(() => stopwatch.stop());
   // The speaker comes last, since the tap sees nothing of a voice that is there when its page joins.
   for (const i of [1, 2, 0]) await tabs[i].page.evaluate(join, { urls: members[i].urls, token: members[i].token, speech: i === 0 ? SPEECH : undefined });
-  const listener = tabs[1];
+  const [listener, joinedAt] = [tabs[1], Date.now()];
   const heard = () => packetsAt(listener).then(wordsIn);
   await until("a word", heard, (words) => words.length > 0);
   await members[2].setLink({ name: "mobile15" });
   const words = await until("words with copies", heard, (words) => words.filter(({ copies }) => copies).length >= 2);
   assert.ok(!words[0].copies && words.every(({ copies, hissMs, pausePackets }) => hissMs >= SPEECH.hissMs - FRAME_MS && pausePackets <= (copies ? 22 : 12)), JSON.stringify(words));
-  assert.deepEqual([await call(tabs[0], "states"), await call(listener, "states")], [[], []]);
+
+  const afterStop = (/** @type {number} */ at) => STOP.withinMs - stopwatch.at(at + STOP.afterMs, at + STOP.afterMs - STOP.withinMs).ms >= STOP.ms;
+  let [lookedAt, steadySince] = [joinedAt, joinedAt];
+  async function steadyMs() {
+    for (; lookedAt < Date.now() - STOP.afterMs && lookedAt - steadySince < 2 * SPEECH.everyMs; lookedAt += FRAME_MS) if (afterStop(lookedAt)) steadySince = lookedAt;
+    return lookedAt - steadySince;
+  }
+  await until("a whole pause for which the host left the cores running", steadyMs, (ms) => ms >= 2 * SPEECH.everyMs, 3 * PATIENCE_MS);
+  for (const tab of [tabs[0], listener]) {
+    /** @type {{state: string, at: number}[]} */
+    const states = await until("the lesson to be connected", () => call(tab, "states"), (all) => (all.at(-1)?.state ?? "connected") === "connected");
+    await sleep(STOP.afterMs);
+    assert.deepEqual(states.filter(({ state, at }) => state !== "connected" && !afterStop(at)), []);
+  }
   await closeWithoutErrors(tabs);
 });

@@ -23,12 +23,14 @@ export class Stopwatch {
   #samples = [{ stolen: stolenMs(), at: Date.now() }];
   #timer = setInterval(() => this.#samples.push({ stolen: stolenMs(), at: Date.now() }), SAMPLE_EVERY_MS).unref();
 
-  /** @param {number} moment a `Date.now()` from before `stop`, of any process */
-  at(moment) {
-    const [first] = this.#samples;
-    const { stolen } = this.#samples.findLast(({ at }) => at <= moment) ?? first;
-    const wallMs = moment - first.at;
-    return { wallMs, ms: Math.max(0, wallMs - Math.max(0, ...stolen.map((ms, core) => ms - first.stolen[core]))) };
+  /**
+   * @param {number} moment a `Date.now()` from before `stop`, of any process
+   * @param {number} since an earlier one, in place of the start
+   */
+  at(moment, since = this.#samples[0].at) {
+    const [from, to] = [since, moment].map((time) => (this.#samples.findLast(({ at }) => at <= time) ?? this.#samples[0]).stolen);
+    const wallMs = moment - since;
+    return { wallMs, ms: Math.max(0, wallMs - Math.max(0, ...to.map((ms, core) => ms - from[core]))) };
   }
 
   stop() {
