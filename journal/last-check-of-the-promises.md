@@ -41,7 +41,7 @@ Rounds 1 to 3 had no stall of the clients while they played. Their cores were 0 
 
 - The seven gaps were of video to or from a client on TURN, and lasted 3.2 to 5.2 s. In six, the relay had paused that video at some time. They were not traced further.
 - Both wrong answers on attendance concern one tutor, **whose visit of 8 s was not billed at all**. There was no fault then, and the relay had logged the join. An earlier join of theirs had been given up, and left an empty visit. The second took 2.1 s to connect, and the clients stalled five times.
-  Sixteen tries with a failed join and then a slow one were all billed. The cause is not known, so this is the first lead to follow. Start with how `follow` and `stayFrom` treat an empty stay's `Barred`.
+  Sixteen tries with a failed join and then a slow one were all billed. It has since been [traced and fixed](bugs/visit-after-a-failed-join-unbilled.md).
 - On this code, none of 23 rooms stayed pending after a leave just before the owner died.
 
 ## What was not checked

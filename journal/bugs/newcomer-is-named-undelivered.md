@@ -5,7 +5,12 @@ Open if someone reloads or is let in at an owner that then tells no standby, bec
 
 **Found by:** a model tester of that fix, in a round of chat, reloads and faults that version 0.5 passes.
 
-**How it showed:** in three runs, one to five sends of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked. With the fix, three runs in a row had none, and so did a second tester's. Two later runs on a swamped machine had six and five, all within 2 s of a cut or a pause. That fits the open case, but they were not traced.
+**How it showed:** in three runs, one to five sends of about 11,000 failed as `undelivered`, and named the tutor. They were to everyone. No message was lost or leaked. With the fix, three runs in a row had none, and so did a second tester's. Two later runs on a swamped machine had six and five, all within 2 s of a cut or a pause. Their records were not kept, but the open case gives the same.
+On a busy machine, a member was let in 80 ms after the owner was paused, and about a second before the room moved. The six sends of the 130 ms before that failed and named them. Version 0.5 let those six succeed, and gave them to that member, who had been waiting.
+So the answer is true, since the member lacks them, but needless, since they were not owed them. No send failed if the member came after the move, or if the owner was only cut off from the other nodes, in one try each.
+
+A round with 13 faults had no such failure. On version 0.5, with the same seed and 12 faults, 13 messages reached newcomers and 21 confirmed ones were missed.
+In another round one send failed because the tutor left 20 ms after it, which [the manual](../../docs/messages.md#failures) allows.
 
 **Cause:** a new owner knew only the latest time at which someone came to the old one, since a mirror or a stay may be late.
 So it could not rule out that they were there when a pending message was sent, however long before that was. It did not deliver it, and said so.
@@ -19,4 +24,4 @@ A member's only stay in the record bounds their coming too, to the half second b
 **Cost:** a few dozen bytes in a mirror and its reply. Older relays ignore them.
 
 **What failed:** all on paper. The time of day in a mirror leaves half a second of doubt, which a busy chat always meets. An age alone is late by the call's delay, so a paused standby would skip a newcomer in silence.
-The same goes for what is open: the new page's own age, and its predecessor's `leave`, may each have been delayed.
+The same goes for what is open: the new page's own age, and its predecessor's `leave`, may each have been delayed. So may a standby's copy of an admission, which the owner may have applied and acknowledged before.

@@ -6,8 +6,9 @@
 
 **How it showed:** a member gave up a join, joined again slowly, and stayed for 8 s. No bill had that visit, and the lesson ended with them in it. No fault had been made.
 To repeat it, a node was stopped for 150 ms in every 160, while a second member dialled three times a second. Then 4 of 17 such visits had no bill. With the fix, none of 18.
+A second model tester traced it too, and needed no lack of CPU. At a round trip of 100 ms, with students arriving 2 s apart, 10 of 20 tutors were billed short. With the fix, none of 8.
 
-**Cause:** a span of packets begins with the last packet of the handshake, but is noted only when the handshake is reported. A write in between moved the record's `Observed` past its start.
+**Cause:** a span of packets begins with the last connectivity check, but is noted only when the handshake is complete, a round trip or more later. A write in between moved the record's `Observed` past its start.
 The next write closed the failed join's empty stay because of that span, and then took the span for one that it had already judged.
 Such a span began a stay only once it was 3 s past `Observed`. Every dial of anyone moves that on, so it never was. The first packet after 15 s of silence could be overtaken in the same way.
 
