@@ -15,6 +15,18 @@
 
 By reading, a move within a stall of the large encoding would fail the check of the element's size, since the next relay has sent no large frame. Such a stall is now played again, and its frames still count for steps back.
 
+The runs that still failed met bursts in which the real host took most of the CPU, and a camera made 1 to 5 frames a second for a minute. So `until` now leaves stolen time out of its patience, up to 150 s. With no steal it is as before.
+
+| The case in AV1, three or so at once on six cores, of which the host took 2 to 70% | Each process stopped for | Failed |
+| --- | --- | --- |
+| Before, on 8d1ad12d | 20% of the time | 2 of 2 |
+| Before | 20% | 3 of 3 |
+| Before | None | 2 of 4 |
+| With the four fixes | 15% | 5 of 7, all in such bursts |
+| With `until` too, and two at once | 15% | 0 of 8 |
+
+The host's share differed between the rows, so they compare only roughly.
+
 **Test:** `web/test/cover.test.js`. With a failover put in before the loss, the old reading of the sound's rate failed, and the new one passed. `publisher.test.js` has the thin cover's rule in virtual time.
 
 **Cost:** In AV1 the test no longer notices a relay that keeps a camera under 650 kbit/s for a minute at 8% loss. In VP8 it never did.
