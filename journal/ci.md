@@ -87,7 +87,7 @@ Repeating one test with its inputs kept, on half its usual cores, found more tha
 | `TestALessonWithoutSignallingTriesAClosedStandbyOnlyOnce` | Not found. Once, on four overloaded cores, the standby did not count four refusals in 45 s. Then 22 runs passed, up to 14 at a time. | None. The last try's timeout hid the counts, so `eventually` now also prints the error before it. |
 | `TestARoomChangesHandsOnlyThroughTheStore` | With about 60 nodes on four cores, it was once so slow that the relay ended a session for having no media. The tests' sockets never have any. | None. |
 | `TestARelayThatCannotCarryLessonsSaysSoAndTakesNone` | A join is refused as `full`. A trace showed all three relays starved, at least two for over 10 s, with 2 to 4 of over 200 streams reserved. That is [the intended answer](bugs/stall-refuses-lessons.md) to lasting starvation. | None. |
-| `TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended` | With six copies under the race detector on four shared cores, joins miss their 10 s. The standby that was traced had neither heeded nor ignored a complaint by then. Why the proof is so slow was not found. | None. [Not waiting for the owner to shed](bugs/waits-for-an-empty-relay-to-shed.md) did not help. Nor did asking peers that are only unheard, which was undone. |
+| `TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended` | With six copies under the race detector on four shared cores, joins miss their 10 s. The standby that was traced had neither heeded nor ignored a complaint by then. The proof [begins only once the client is connected to the standby](bugs/tests-count-the-hosts-time.md). | In part: the 10 s leave out the process's stalls. [Not waiting for the owner to shed](bugs/waits-for-an-empty-relay-to-shed.md) did not help. Nor did asking peers that are only unheard, which was undone. |
 | `client/moves_test.go` | With 75 nodes on four cores, stores had no quorum for a minute, and others missed the 3 s of a resume. That load is too great to show a cause. | None. |
 | `recording.test.js` | At low priority on a machine with a load of over 100, a page stalled so often that it made only 12 of the 15 clean flashes that the test needs. | The test's own camera was late in a stall, and sound slipped. [Both are mended](bugs/recording-briefly-out-of-step.md#sound-that-says-when-it-was-taken), and it needs no clean flashes now. It still fails if the host takes about half of its cores, since a death then loses over 5 s. |
 | `silence.test.js` | In the same run, a tab showed `reconnecting`. That takes 600 ms with no packet, and a pause in speech leaves 400, so a stall would do it. It did not repeat in 10 runs. Stopping the browser twelve times for 700 ms brought it five times in two tabs. | In part. The SDK [leaves its page's stalls out](bugs/join-on-saturated-cores.md), and that trial then had it twice. Those two were not traced. A relay that stalls for 600 ms would rightly show so too. |

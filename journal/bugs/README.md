@@ -652,6 +652,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Some checks can miss a fault, or report a false one](checks-have-blind-spots.md)
 - [Some checks in real time had been eased, and their strict forms are not proven steady](checks-not-proven-steady.md)
 - [The rig's cuts let a connection through now and then](cuts-of-the-rig-leak.md)
+- [Tests of joins, resumes and reports counted the host's stalls against the product](tests-count-the-hosts-time.md)
 - [Tests of a cut-off owner failed when the second standby took the room](tests-expect-the-first-standby.md)
 - [The audit reported a lost message when a member changed devices](audit-judges-messages-by-device.md)
 - [`bench lossy` narrowly misses a bound in some runs](checks-of-lossy-miss-narrowly.md)
