@@ -15,8 +15,9 @@ import (
 func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 	const rooms, stays = 6, 4000
 	r, ctx := newRaisedRig(t), t.Context()
-	backup, err := r.Backup(ctx, "")
-	must(t, err)
+	var backup BackupPage
+	save := func() (err error) { backup, err = r.Backup(ctx, ""); return err }
+	must(t, asTheCommandDoes(t, save))
 	for i := range rooms {
 		saved := room.New(fmt.Sprint("old", i), time.Unix(1e9, 0))
 		saved.Attendance.Stays = slices.Repeat([]room.Stay{{Member: strings.Repeat("x", 64), From: 1e12, Until: 1e12 + 1000, Final: true}}, stays)
@@ -30,7 +31,7 @@ func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 		if len(got.Members) != 1 || got.Members[0].Seconds != stays {
 			t.Fatalf("it has %d members", len(got.Members))
 		}
-		must(t, asTheCommandDoes(t, func() (err error) { backup, err = r.Backup(ctx, ""); return err }))
+		must(t, asTheCommandDoes(t, save))
 		for page := backup; page.Next != ""; backup.Rooms = append(backup.Rooms, page.Rooms...) {
 			after := page.Next
 			must(t, asTheCommandDoes(t, func() (err error) { page, err = r.Backup(ctx, after); return err }))
