@@ -123,14 +123,14 @@ func BenchmarkJoins(b *testing.B) {
 var takeoverSeries = regexp.MustCompile(`(?m)^brightrelay_cluster_events_total{event="takeovers_(\w+)"} (\S+)$`)
 
 // takeovers sums up the nodes' counts, by cause.
-func (c *target) takeovers(b *testing.B) map[string]float64 {
+func (c *target) takeovers(t testing.TB) map[string]float64 {
 	counts := map[string]float64{}
 	for _, node := range c.nodes {
-		text, err := scrape(b.Context(), node)
-		must(b, err)
+		text, err := scrape(t.Context(), node)
+		must(t, err)
 		for _, series := range takeoverSeries.FindAllStringSubmatch(text, -1) {
 			n, err := strconv.ParseFloat(series[2], 64)
-			must(b, err)
+			must(t, err)
 			counts[series[1]] += n
 		}
 	}

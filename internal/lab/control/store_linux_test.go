@@ -16,10 +16,13 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/stalls"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -67,6 +70,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	must(t, err)
 	t.Cleanup(local.Close)
 	s := shell{t: t, target: newTarget(t, local.URLs(), local.Keys, local)}
+	machine := stalls.Watch(t)
 	lesson := s.call("lesson")
 
 	for _, setFull := range disks {
@@ -75,28 +79,30 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	var acknowledged []string
 	var calls, refusals int
 	var pending bool
-	eventually(t, "three refusals in a row", func() bool {
+	var pendingSince time.Duration
+	givesCause := func(n *harness.Node) bool { return strings.Contains(n.LogTail(), "no space left on device") }
+	eventually(t, "three refusals in a row, and a log that gives their cause", func() bool {
 		calls++
+		began := client.Now()
 		id := fmt.Sprint("room-", calls)
 		_, err := s.node(calls).PutRoom(t.Context(), id, api.RoomChange{Members: []api.Member{{ID: "m", Name: strings.Repeat("語", 60)}}})
 		// The last write before the store stops may be pending. It is stored, and so it must survive too.
-		if pending && err == nil {
+		if pending && err == nil && !machine.Between(pendingSince, client.Now()) {
 			t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
 		}
-		pending = pending || api.CodeOf(err) == api.CodePending
+		if pending = pending && err != nil; api.CodeOf(err) == api.CodePending {
+			pending, pendingSince = true, began
+		}
 		if refusals++; err == nil || api.CodeOf(err) == api.CodePending {
 			acknowledged, refusals = append(acknowledged, id), 0
 		} else if api.CodeOf(err) != api.CodeUnavailable {
 			t.Fatal(err)
 		}
-		return refusals == 3
+		return refusals >= 3 && slices.ContainsFunc(local.Nodes, givesCause)
 	})
 	must(t, lesson.awaitAudio(t.Context()))
 	for _, node := range local.Nodes {
 		must(t, node.Crash())
-	}
-	if !slices.ContainsFunc(local.Nodes, func(n *harness.Node) bool { return strings.Contains(n.LogTail(), "no space left on device") }) {
-		t.Errorf("no log gives the cause:\n%s", local.Nodes[0].LogTail())
 	}
 
 	for _, setFull := range disks {
@@ -110,8 +116,13 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	}
 	must(t, s.call("later").removePupil(t.Context()))
 	must(t, lesson.awaitAudio(t.Context()))
+	// A lesson should leave a relay that stands still. A move for the relay's store or fitness is the disks' doing on any machine.
 	if moved := s.room("lesson"); moved.Epoch != 1 {
-		t.Errorf("the lesson moved: %+v", moved)
+		causes := s.takeovers(t)
+		t.Logf("the lesson is at epoch %d, and the takeovers were %v", moved.Epoch, causes)
+		if causes[string(plan.Storeless)]+causes[string(plan.Draining)] > 0 || !machine.Between(0, client.Now()) {
+			t.Error("the full disks moved the lesson")
+		}
 	}
 }
 

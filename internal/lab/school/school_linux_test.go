@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/stalls"
 )
 
 const (
@@ -169,7 +170,7 @@ type sample struct {
 
 // sampleQueue returns measuredTime of calm samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
 // If longestTime has too few others, nothing is excused.
-func sampleQueue(t *testing.T, machine *stalls) (calm, all []sample) {
+func sampleQueue(t *testing.T, machine host) (calm, all []sample) {
 	before, began := readQueue(t), client.Now()
 	for last := began; last-began < longestTime; {
 		time.Sleep(50 * time.Millisecond)
@@ -260,7 +261,7 @@ func (l *lesson) publish(ctx context.Context, publisher *client.Client) {
 		time.Sleep(spoken - client.Now())
 		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(spoken))
 		_ = publisher.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
-		if n%(audioPerSecond/framesPerSecond) != 0 || client.Now()-spoken > leastStall {
+		if n%(audioPerSecond/framesPerSecond) != 0 || client.Now()-spoken > stalls.Least {
 			continue
 		}
 		size, header := int(l.bitrate.Load())/8/framesPerSecond, []byte{0x11}
