@@ -153,6 +153,31 @@ function guardKnocks(rows) {
 }
 
 /**
+ * Ignores the pointer on the boxes and on "Lower hand" for a moment after someone comes or goes, since that moves every row.
+ * "Remove" needs no guard: its question names the person.
+ * @param {Lesson} lesson
+ */
+function guardRows(lesson) {
+  const dialog = find("#people", HTMLDialogElement);
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let settling;
+  const settle = () => {
+    if (!dialog.open) return;
+    dialog.classList.add("moved");
+    clearTimeout(settling);
+    settling = setTimeout(() => dialog.classList.remove("moved"), SETTLE_MS);
+  };
+  lesson.on("joined", settle);
+  lesson.on("left", settle);
+  dialog.addEventListener("click", (event) => {
+    const byPointer = event.detail > 0;
+    if (!byPointer || !(event.target instanceof Element) || !event.target.closest(".moved :is(.allowed, .lower)")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, { capture: true });
+}
+
+/**
  * @param {Lesson} lesson
  * @param {Hands} hands
  */
@@ -170,6 +195,7 @@ export function setUpPeople(lesson, hands) {
     rows.get(person)?.knock.remove();
     rows.delete(person);
   });
+  guardRows(lesson);
   const noteMoves = guardKnocks(rows);
   const update = () => {
     for (const row of rows.values()) row.update();

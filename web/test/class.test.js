@@ -244,6 +244,39 @@ test("a class", async (t) => {
     await closeWithoutErrors([tab]);
   });
 
+  await t.test("the controls under People ignore the pointer just after someone comes or goes", async () => {
+    const tab = await Tab.lobby(browser, api, members[1], [withoutDevices]);
+    // The list is the page's own code. The lesson and the timers stand still.
+    const calls = await tab.page.evaluate(async () => {
+      const { setUpPeople } = await import(`${location.origin}/pages/people.js`);
+      const [timers, made, events] = [/** @type {(() => void)[]} */ ([]), /** @type {string[]} */ ([]), new EventTarget()];
+      const lesson = {
+        me: { role: "tutor" }, people: [], allow: async () => void made.push("allow"),
+        on: (/** @type {string} */ type, /** @type {(detail: unknown) => void} */ heed) => events.addEventListener(type, (event) => heed(Reflect.get(event, "detail"))),
+      };
+      setUpPeople(lesson, Object.assign(new EventTarget(), { raised: new Set(["bob"]), queue: [], lower: () => made.push("lower") }));
+      Object.assign(window, { setTimeout: (/** @type {() => void} */ call) => void timers.push(call) });
+      const [ann, bob] = ["ann", "bob"].map((id) => ({ id, mayPublish: [] }));
+      const tell = (/** @type {string} */ type, /** @type {object} */ detail) => events.dispatchEvent(new CustomEvent(type, { detail }));
+      const rest = () => timers.splice(0).forEach((call) => call());
+      const click = (/** @type {number} */ detail) => {
+        for (const control of ["input", "label", ".lower"]) {
+          document.querySelector(`#people [data-member=bob] ${control}`)?.dispatchEvent(new MouseEvent("click", { detail, bubbles: true, cancelable: true }));
+        }
+        return made.splice(0).join(" ");
+      };
+      tell("joined", ann);
+      tell("joined", bob);
+      document.getElementById("open-people")?.click();
+      return {
+        opened: click(1), left: (tell("left", ann), click(1)), rested: (rest(), click(1)), joined: (tell("joined", ann), click(1)), keyboard: click(0),
+      };
+    });
+    const all = "allow allow lower";
+    assert.deepEqual(calls, { opened: all, left: "", rested: all, joined: "", keyboard: all });
+    await closeWithoutErrors([tab]);
+  });
+
   await t.test("the lobby tells of a recording, and keeps an observer's devices off, also if the room could not be read at first", async () => {
     const { id, members: [member] } = await cluster.room({});
     await cluster.api("PUT", `rooms/${id}`, { record: true, members: [{ id: member.id, role: "observer" }] });
