@@ -16,9 +16,15 @@ func (r Role) NewProbe(relay, client Credentials, id CheckID) []byte {
 
 // NewLargeProbe builds a check that is filled up to a size, or to three bytes less.
 func (r Role) NewLargeProbe(relay, client Credentials, id CheckID, size int) []byte {
-	const header, filler = 4, 0xC0FF // unassigned, and of the range that a client ignores
-	fill := max(0, size-len(r.NewProbe(relay, client, id))-header) &^ 3
-	return r.newProbe(relay, client, id, stun.RawAttribute{Type: filler, Value: make([]byte, fill)})
+	return r.newProbe(relay, client, id, filler(size-len(r.NewProbe(relay, client, id))))
+}
+
+// attrFiller is unassigned, and of the range that an ICE agent ignores.
+const attrFiller stun.AttrType = 0xC0FF
+
+func filler(size int) stun.RawAttribute {
+	const header = 4
+	return stun.RawAttribute{Type: attrFiller, Value: make([]byte, max(0, size-header)&^3)}
 }
 
 func (r Role) newProbe(relay, client Credentials, id CheckID, more ...stun.Setter) []byte {
@@ -29,13 +35,19 @@ func (r Role) newProbe(relay, client Credentials, id CheckID, more ...stun.Sette
 }
 
 // AnswerProbe returns the client's reply, or nil if the datagram is no probe signed for it.
+// A large probe gets a reply of its own size, so that it tests the uplink too.
 func AnswerProbe(datagram []byte, client Credentials) []byte {
 	var m stun.Message
 	integrity := stun.NewShortTermIntegrity(client.Password)
 	if !decode(datagram, &m) || m.Type != stun.BindingRequest || integrity.Check(&m) != nil {
 		return nil
 	}
-	return signed(client.Password, stun.BindingSuccess, stun.NewTransactionIDSetter(m.TransactionID))
+	id := stun.NewTransactionIDSetter(m.TransactionID)
+	reply := signed(client.Password, stun.BindingSuccess, id)
+	if !m.Contains(attrFiller) {
+		return reply
+	}
+	return signed(client.Password, stun.BindingSuccess, id, filler(len(datagram)-len(reply)))
 }
 
 // ReplyID returns the id of the check that a datagram claims to answer. IsReply tells whether it does.

@@ -8,12 +8,13 @@ import (
 
 func TestAPathIsNarrowOnlyIfItDropsLargePacketsAlone(t *testing.T) {
 	for name, c := range map[string]struct {
-		drops  func(size, count int) bool
+		drops  func(down, up, count int) bool
 		narrow bool
 	}{
-		"a tunnel":   {func(size, _ int) bool { return size > 1180 }, true},
-		"heavy loss": {func(_, count int) bool { return count%5 < 3 }, false},
-		"an outage":  {func(int, int) bool { return true }, false},
+		"a tunnel":   {func(down, _, _ int) bool { return down > 1180 }, true},
+		"an uplink":  {func(_, up, _ int) bool { return up > 1180 }, true},
+		"heavy loss": {func(_, _, count int) bool { return count%5 < 3 }, false},
+		"an outage":  {func(int, int, int) bool { return true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
@@ -31,7 +32,7 @@ func TestAPathIsNarrowOnlyIfItDropsLargePacketsAlone(t *testing.T) {
 						reply := transport.AnswerProbe(p.Data, b.answer.ICE)
 						id, _ := transport.ReplyID(reply)
 						last := reply != nil && probeKind(sentAt(id))%probeKinds == contactProbe
-						if count++; last || reply != nil && !c.drops(len(p.Data), count) {
+						if count++; last || reply != nil && !c.drops(len(p.Data), len(reply), count) {
 							b.send(reply)
 							answered++
 						}
