@@ -76,7 +76,7 @@ type APIConfig struct {
 // API manages rooms, for an application's server. Any goroutine may call it.
 //
 // Each method repeats its call at the next node while that is pending, unavailable or unanswered.
-// It returns only once no try of it can still take effect, unless its context ends first. A refusal is an *APIError.
+// A refusal is an *APIError. A change that ends as unavailable or unanswered can still take effect, until a later one to its room is acknowledged.
 type API struct {
 	calls *apiclient.Client
 	wait  time.Duration

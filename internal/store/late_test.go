@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -100,6 +101,26 @@ func TestAnAnsweredChangeVoidsAnEarlierWriteThatIsStillOnItsWay(t *testing.T) {
 			t.Errorf("%s: the late write landed: %v", id, landed)
 		}
 	}
+}
+
+func TestAFailedChangeDoesNotLandAfterAReadThatLacksIt(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	patiently(t, func() ([]string, error) { return c.Stores[0].MarkBackup(t.Context()) })
+	holding, lands := holdingFront(t, c)
+	if code := callAPI(c.Stores[0], "maths", `PUT rooms/ID {"members":[{"id":"pupil"}]}`); code >= 300 {
+		t.Fatalf("the creation got %d", code)
+	}
+	code := callAPI(holding, "maths", `DELETE rooms/ID/members/pupil`)
+	if read := patiently(t, func() (room.Room, error) { return c.Stores[0].Get(t.Context(), "maths") }); code < 500 || len(read.Members) != 1 {
+		t.Fatalf("the removal got %d, and left %v", code, read.Members)
+	}
+	landed := lands()
+	knownbug.Expect(t, "failed-change-lands-after-the-read", func(t testing.TB) {
+		if landed {
+			t.Error("the removal landed after the read")
+		}
+	})
 }
 
 func TestEndingADrainVoidsOneThatIsStillOnItsWay(t *testing.T) {

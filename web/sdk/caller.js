@@ -102,7 +102,7 @@ class Tries {
 
 const newName = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
-/** Repeats a call at the next node while it is pending, unavailable or unanswered, and settles only once no try of it can still take effect. */
+/** Repeats a call at the next node while it is pending, unavailable or unanswered, and settles only once no node can still accept a try of it. */
 export class Caller {
   /** @type {Node[]} */
   #nodes;

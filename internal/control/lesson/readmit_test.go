@@ -84,6 +84,20 @@ func TestOneWhoseSessionEndedSecondsBeforeTheQuorumWentCanReturn(t *testing.T) {
 	})
 }
 
+func TestOneWhoReloadsWhileReconnectingWithoutTheStoreCanReturn(t *testing.T) {
+	p := newPair(t)
+	first := p.connect()
+	p.a.Isolated()
+	p.a.Closed(first) // its leave is lost with its link
+	reloaded := p.channel("reloaded", 0)
+	p.a.Join(reloaded)
+	knownbug.Expect(t, "reload-while-reconnecting-stays-out", func(t testing.TB) {
+		if verdict := p.a.verdict(reloaded); verdict != "accepted" {
+			t.Errorf("the reload is %q", verdict)
+		}
+	})
+}
+
 func TestOneWhoseLinkFailsJustBeforeTheOwnerMissesTheStoreCanReturn(t *testing.T) {
 	for answeredAgo, returns := range map[time.Duration]bool{700 * time.Millisecond: true, 0: false} {
 		c := newClass(t, room.Rules{}, "ann", "bob")

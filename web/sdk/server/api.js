@@ -41,7 +41,7 @@ const PAGE = 1000;
 
 /**
  * Calls a cluster. Each method repeats its call at the next node while it is pending, unavailable or
- * unanswered, and settles only once no try of it can still take effect.
+ * unanswered. A change that still ends as one of the last two can take effect until a later one to its room is acknowledged.
  */
 export class API {
   #caller;
