@@ -19,6 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 )
 
 // firewall stands before a media port, as a firewall that is open to the other nodes alone. It knows
@@ -80,10 +81,12 @@ func checkedUser(datagram []byte) string {
 	return user
 }
 
-// withRunningTimeout leaves out the time for which this process gets no processor. Every node and client is in it, and stands still too.
+// withRunningTimeout leaves out the time for which this process gets no processor, but no more than the host has stolen.
+// Every node and client is in it, and stands still too.
 func withRunningTimeout(parent context.Context, within time.Duration) (context.Context, context.CancelFunc) {
 	const every = 10 * time.Millisecond
 	ctx, cancel := context.WithCancel(parent)
+	deadline, host := time.Now().Add(within), steal.Start()
 	go func() {
 		defer cancel()
 		ticker := time.NewTicker(every) // it drops the ticks that nobody was there to take
@@ -91,6 +94,9 @@ func withRunningTimeout(parent context.Context, within time.Duration) (context.C
 		for range within / every {
 			select {
 			case <-ticker.C:
+				if late := time.Since(deadline); late > 0 && late > host.Stolen() {
+					return
+				}
 			case <-ctx.Done():
 				return
 			}
@@ -102,20 +108,26 @@ func withRunningTimeout(parent context.Context, within time.Duration) (context.C
 // startLessons has a member join each of eight new rooms at once, and stay. It returns the rooms, and the joins' failures.
 func startLessons(t *testing.T, name string, within time.Duration, first, second *local) (ids []string, failures []error) {
 	failures = make([]error, 8)
+	took, host := make([]time.Duration, len(failures)), steal.Start()
 	var joins sync.WaitGroup
 	for i := range failures {
 		ids = append(ids, fmt.Sprint(name, i))
 		token := makeRoom(t, second.api, ids[i], "ann")["ann"]
 		joins.Go(func() {
+			began := time.Now()
 			ctx, cancel := withRunningTimeout(t.Context(), within)
 			defer cancel()
 			c, err := client.Join(ctx, client.Config{URLs: []string{first.url, second.url}, Token: token, Audio: true})
 			if failures[i] = err; err == nil {
+				took[i] = time.Since(began)
 				t.Cleanup(c.Close)
 			}
 		})
 	}
 	joins.Wait()
+	if longest := slices.Max(took); longest > within {
+		host.Missed(t, fmt.Sprint("joins within ", within), "one took %v", longest)
+	}
 	return ids, slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }
 

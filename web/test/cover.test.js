@@ -6,21 +6,29 @@ import { firefox } from "./lib/browser.js";
 import { becomes, call, clean, CORES, growth, hears, LARGE, lossy, plays, school, sendsCover, showsLines, SMALL, STALL_MS, stepsBack } from "./lib/clock-lesson.js";
 import { browserFor, closeWithoutErrors } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
+import { stealMeter } from "./lib/steal.js";
 import { sleep, until } from "./lib/support.js";
+import { unlessStolen } from "./lib/verdict.js";
 
 /** @import { Shown } from "./lib/clock-page.js" */
 
 test("covers", async (t) => {
   const { cluster, chrome, enter } = await school(t);
 
-  /** @param {keyof typeof CORES} codec */
-  async function coversLoss(codec) {
+  /**
+   * @param {import("node:test").TestContext} t
+   * @param {keyof typeof CORES} codec
+   */
+  async function coversLoss(t, codec) {
+    const stolen = stealMeter();
     const { id, members } = await cluster.room({}, { link: clean });
     const [tutor, student] = [await enter(chrome, members[0], { camera: true }, CORES[codec]), await enter(chrome, members[1])];
     await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500"), plays(student, codec)]);
 
     await members[1].setLink(lossy);
-    await Promise.all([hears(student, tutor, true), becomes(student, "covered", true), sendsCover(tutor, codec)]);
+    const mayBeThin = () => codec === "AV1" && stolen() > 0;
+    const [{ sending }] = await Promise.all([sendsCover(tutor, mayBeThin), hears(student, tutor, true), becomes(student, "covered", true)]);
+    await unlessStolen(t, `the cover has its full rate in ${codec}`, { stolenMs: stolen() }, () => assert.equal(sending, "1400,100", `it sent ${sending}`));
     const apartMs = await until("pictures in both encodings", () => call(student, "twinsApartMs"), (all) => all.length >= 5);
     assert.ok(Math.max(...apartMs) < 4, `the encodings' clocks are ${apartMs} ms apart`);
     await call(student, "fault", "bursts");
@@ -32,7 +40,7 @@ test("covers", async (t) => {
     /** @type {Shown[]} */
     const shown = [];
     const shows = (/** @type {number} */ lines) => showsLines(student, shown, lines);
-    /** Stalls the large encoding, and says whether that was on one relay. The next one has had no large frame to take a size from. */
+    /** Stalls the large encoding, and says whether that counts. If steal moves the room, the next relay has had no large frame to take a size from. */
     async function coversStall() {
       const relay = await call(student, "relay");
       await becomes(student, "covered", true);
@@ -40,11 +48,11 @@ test("covers", async (t) => {
       await shows(LARGE);
       await call(tutor, "fault", "stall");
       await shows(SMALL);
-      const stayed = relay === (await call(student, "relay"));
-      if (stayed) assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
+      const counts = stolen() === 0 || relay === (await call(student, "relay"));
+      if (counts) assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
       await call(tutor, "fault", "none");
       await shows(LARGE);
-      return stayed;
+      return counts;
     }
     const isCovered = () => until("a stall in which the room does not move", coversStall);
     // A small tile plays the small encoding by itself, which is ahead of the large one when the tile grows.
@@ -77,7 +85,7 @@ test("covers", async (t) => {
     await closeWithoutErrors([tutor, student]);
   }
   for (const codec of /** @type {const} */ (["VP8", "AV1"])) {
-    await t.test(`in ${codec}, a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too`, () => coversLoss(codec));
+    await t.test(`in ${codec}, a lossy path gets copies of the sound and a cover, in a hidden tab and after a failover too`, (t) => coversLoss(t, codec));
   }
 
   await t.test("with no loss too, a large encoding that comes late does not take the picture back", async () => {

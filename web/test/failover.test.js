@@ -9,9 +9,9 @@ import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, classOf, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
 import { withoutChannel } from "./lib/sockets.js";
-import { describe } from "./lib/steal.js";
 import { ENOUGH_CORES, PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { inTime } from "./lib/verdict.js";
 
 const RESUME_WITHIN_MS = 3000;
 
@@ -30,11 +30,7 @@ test("failover in Chromium on mobile15", async (t) => {
     const { epoch } = await cluster.api("GET", `rooms/${id}`);
     const notices = tabs.map((tab) => tab.page.waitForSelector("#status.reconnecting", { timeout: PATIENCE_MS }));
     const [times] = await Promise.all([failOver({ cluster, id, tabs }, signal), ...notices]);
-    const took = `the picture was back after ${times.map(describe).join(" and ")}`;
-    t.diagnostic(took);
-    await t.test("within 3 s", availableParallelism() < ENOUGH_CORES ? knownBug("resume-on-saturated-cores") : {}, () => {
-      assert.ok(times.every(({ ms }) => ms <= RESUME_WITHIN_MS), took);
-    });
+    await inTime(t, "the picture is back", times, RESUME_WITHIN_MS, availableParallelism() < ENOUGH_CORES ? knownBug("resume-on-saturated-cores") : {});
     for (const tab of tabs) {
       await tab.plays(1);
       await tab.page.waitForSelector("#status.reconnecting", { hidden: true });

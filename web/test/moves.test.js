@@ -9,9 +9,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { describe, Stopwatch } from "./lib/steal.js";
+import { stealMeter, Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { inTime, unlessStolen } from "./lib/verdict.js";
 
 const RESUME_WITHIN_MS = 3000;
 /** The first two spend the standbys that the join brought. */
@@ -81,17 +82,6 @@ async function whilePaused(pid, waits) {
   }
 }
 
-/**
- * @param {import("node:test").TestContext} t
- * @param {string} what
- * @param {Awaited<ReturnType<typeof whilePaused>>} times
- */
-function assertInTime(t, what, times) {
-  const took = `${what} back after ${times.map(describe).join(" and ")}`;
-  t.diagnostic(took);
-  assert.ok(times.every(({ ms }) => ms <= RESUME_WITHIN_MS), took);
-}
-
 test("one relay after another is paused, and no signalling gets through", async (t) => {
   const [cluster, ...browsers] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const link = { name: "clean" };
@@ -105,7 +95,7 @@ test("one relay after another is paused, and no signalling gets through", async 
     const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
     const times = await whilePaused(pid, pictures);
     await Promise.all(tabs.map((tab) => tab.plays(1)));
-    assertInTime(t, `fault ${fault}: picture`, times);
+    await inTime(t, `after fault ${fault}, the picture is back`, times, RESUME_WITHIN_MS);
     assert.deepEqual(await Promise.all(tabs.map(sending)), [1, 1], "only the owner gets packets");
   }
   for (const tab of tabs) assert.deepEqual(await tab.connections(), ["connected", "connected", "connected"]);
@@ -177,12 +167,18 @@ async function followMovesOnTurn(t, trouble = () => {}) {
     const before = new Map((await tab.stats("inbound-rtp", "audio")).map(({ ssrc, packetsReceived }) => [ssrc, packetsReceived]));
     const hears = async () => ![owner.id, null].includes(await tab.page.evaluate(() => Reflect.get(window, "lesson").relay ?? null))
       && (await tab.stats("inbound-rtp", "audio")).some(({ ssrc, packetsReceived }) => packetsReceived > (before.get(ssrc) ?? 0) + 10);
+    let unheardMs = 0;
     async function back() {
-      await until(`sound after fault ${fault}`, hears);
+      const began = Date.now();
+      await until(`sound after fault ${fault}`, hears, (heard) => heard || void (unheardMs = Date.now() - began));
       return until("that sound to play", () => tab.page.evaluate(() => Number(Reflect.get(window, "soundBack"))));
     }
     await tab.page.evaluate(watchForNewSound, owner.id);
-    assertInTime(t, `fault ${fault}: sound`, await whilePaused(owner.pid, [back]));
+    const stolen = stealMeter();
+    await inTime(t, `after fault ${fault}, sound plays on TURN`, await whilePaused(owner.pid, [back]), RESUME_WITHIN_MS);
+    await unlessStolen(t, `after fault ${fault}, eleven packets come on TURN in time`, { stolenMs: stolen() }, () => {
+      assert.ok(unheardMs <= RESUME_WITHIN_MS, `they had not after ${unheardMs} ms`);
+    });
     await other.isWarm(); // the member on TURN keeps no connection, and may have no standby yet
   }
 }

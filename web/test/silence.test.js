@@ -6,8 +6,9 @@ import { splitRED } from "../sdk/worker/red.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { Stopwatch } from "./lib/steal.js";
-import { PATIENCE_MS, sleep, until } from "./lib/support.js";
+import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { unlessStolen } from "./lib/verdict.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 /** @typedef {{ms: number, level: number, copies: boolean}} Packet with its time, and how loud it decodes */
@@ -117,7 +118,7 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   t.after(() => stopwatch.stop());
   // The speaker comes last, since the tap sees nothing of a voice that is there when its page joins.
   for (const i of [1, 2, 0]) await tabs[i].page.evaluate(join, { urls: members[i].urls, token: members[i].token, speech: i === 0 ? SPEECH : undefined });
-  const [listener, joinedAt] = [tabs[1], Date.now()];
+  const listener = tabs[1];
   const heard = () => packetsAt(listener).then(wordsIn);
   await until("a word", heard, (words) => words.length > 0);
   await members[2].setLink({ name: "mobile15" });
@@ -125,17 +126,15 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   assert.ok(!words[0].copies && words.every(({ copies, hissMs, pausePackets }) => hissMs >= SPEECH.hissMs - FRAME_MS && pausePackets <= (copies ? 22 : 12)), JSON.stringify(words));
 
   const afterStop = (/** @type {number} */ at) => STOP.withinMs - stopwatch.at(at + STOP.afterMs, at + STOP.afterMs - STOP.withinMs).ms >= STOP.ms;
-  let [lookedAt, steadySince] = [joinedAt, joinedAt];
-  async function steadyMs() {
-    for (; lookedAt < Date.now() - STOP.afterMs && lookedAt - steadySince < 2 * SPEECH.everyMs; lookedAt += FRAME_MS) if (afterStop(lookedAt)) steadySince = lookedAt;
-    return lookedAt - steadySince;
-  }
-  await until("a whole pause for which the host left the cores running", steadyMs, (ms) => ms >= 2 * SPEECH.everyMs, 3 * PATIENCE_MS);
   for (const tab of [tabs[0], listener]) {
     /** @type {{state: string, at: number}[]} */
     const states = await until("the lesson to be connected", () => call(tab, "states"), (all) => (all.at(-1)?.state ?? "connected") === "connected");
     await sleep(STOP.afterMs);
     assert.deepEqual(states.filter(({ state, at }) => state !== "connected" && !afterStop(at)), []);
+    const { wallMs, ms } = stopwatch.at(Date.now());
+    await unlessStolen(t, `the ${tab === listener ? "listener" : "speaker"} stays connected`, { stolenMs: wallMs - ms, leastMs: STOP.ms }, () => {
+      assert.equal(states.length, 0, `it was ${states.map(({ state }) => state)}`);
+    });
   }
   await closeWithoutErrors(tabs);
 });

@@ -4,13 +4,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { stealMeter } from "./lib/steal.js";
 import { PATIENCE_MS, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { unlessStolen } from "./lib/verdict.js";
 
 /** @typedef {{sentMs: number, ssrc: number, video: boolean, key: boolean, timestamp: number, bytes: number}} Packet */
 /** @typedef {{bytes: number, gapMs: number, burst: boolean}} Frame */
 
 const SECONDS = 5;
+const LEAST_FPS = 27;
 /** The packets' stamps of their send time wrap after this long. */
 const STAMP_PERIOD_MS = 64_000;
 /** A frame that is paced evenly takes over 10 ms to leave. */
@@ -94,10 +97,32 @@ function profile(recordings, frames, audioRate) {
 }
 
 /**
- * The stand-in runs in virtual time, so all of its frames count.
- * @param {Packet[]} packets
+ * With all frames, and the audio by the wall's clock.
+ * @param {Packet[][]} recordings
  */
-const profileOfStandin = (packets) => profile([packets], framesOf(packets).steady, audioRateAsSent);
+const wholeProfile = (...recordings) => profile(recordings, recordings.flatMap((packets) => framesOf(packets).steady), audioRateAsSent);
+
+/**
+ * @param {ReturnType<typeof profile>} standin
+ * @param {ReturnType<typeof profile>} real
+ */
+function assertAlike(standin, real) {
+  /** @type {(figure: keyof typeof real, least: number, most: number) => void} */
+  const holds = (figure, least, most) => {
+    const ratio = standin[figure] / real[figure];
+    assert.ok(ratio >= least && ratio <= most, `${figure}: the stand-in has ${standin[figure]}, and Chromium ${real[figure]}`);
+  };
+  assert.ok(real.fps > LEAST_FPS, `the camera has ${real.fps} frames a second`);
+  holds("fps", 0.9, 1.12);
+  holds("kbps", 0.85, 1.15);
+  holds("audioPerSecond", 0.95, 1.05);
+  holds("largestPayload", 0.98, 1.02);
+  holds("spread", 0.5, 1.5);
+  holds("bursts", 0.9, 1.25);
+  holds("gapDeviationMs", 0.1, 4);
+  // The SDK's camera has four times the pixels of this one, which two cores could not encode.
+  holds("keyframeBytes", 2, 5);
+}
 
 test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t) => {
   const cluster = await clusterFor(t);
@@ -115,32 +140,23 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
   await until("the camera to be under way", sending, (videos) => videos[0]?.framesSent > 60);
   /** @type {Packet[][]} */
   const recordings = [];
+  const stolen = stealMeter();
   const sample = () => recordings.flatMap((packets) => unstalled(framesOf(packets).steady));
   await until("enough frames between stalls", async () => {
     recordings.push(await record(SECONDS));
     return sample().length;
   }, (count) => count >= SAMPLE_FRAMES, 3 * PATIENCE_MS);
-  const real = profile(recordings, sample(), audioRateAsTaken);
-  assert.ok(real.fps > 27, `the camera has ${real.fps} frames a second`);
+  const [real, stolenMs] = [profile(recordings, sample(), audioRateAsTaken), stolen()];
   const packets = await simulate("sdk");
-  const standin = profileOfStandin(packets);
+  const standin = wholeProfile(packets);
   t.diagnostic(JSON.stringify({ recordings: recordings.length, real, standin }));
 
-  /** @type {(figure: keyof typeof real, least: number, most: number) => void} */
-  const holds = (figure, least, most) => {
-    const ratio = standin[figure] / real[figure];
-    assert.ok(ratio >= least && ratio <= most, `${figure}: the stand-in has ${standin[figure]}, and Chromium ${real[figure]}`);
-  };
-  holds("fps", 0.9, 1.12);
-  holds("kbps", 0.85, 1.15);
-  holds("audioPerSecond", 0.95, 1.05);
-  holds("largestPayload", 0.98, 1.02);
-  holds("spread", 0.5, 1.5);
-  holds("bursts", 0.9, 1.25);
-  holds("gapDeviationMs", 0.1, 4);
-  // The SDK's camera has four times the pixels of this one, which two cores could not encode.
-  holds("keyframeBytes", 2, 5);
-  assert.ok(profileOfStandin(await simulate("plain")).bursts < 0.1, "these figures cannot tell a burst from an even pace");
+  assertAlike(standin, real);
+  await unlessStolen(t, "so it does with no frame of Chromium's left out", { stolenMs }, () => {
+    const full = recordings.filter((one) => wholeProfile(one).fps > LEAST_FPS);
+    assertAlike(standin, wholeProfile(...(full.length > 0 ? full : recordings)));
+  });
+  assert.ok(wholeProfile(await simulate("plain")).bursts < 0.1, "these figures cannot tell a burst from an even pace");
 
   const encodings = new Set(packets.filter(({ video }) => video).map(({ ssrc }) => ssrc));
   assert.equal(encodings.size, (await sending()).length, "encodings of a camera");

@@ -1,12 +1,12 @@
 // A screen that sends a frame only when it is asked for a keyframe.
 
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { describe, Stopwatch } from "./lib/steal.js";
+import { Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { inTime } from "./lib/verdict.js";
 
 const RESUME_WITHIN_MS = 3000;
 /** The new relay's first frame comes well within this. */
@@ -102,9 +102,7 @@ for (const [name, launch] of Object.entries({ Chromium: chromium, Firefox: firef
       const stopwatch = new Stopwatch();
       process.kill(pid, "SIGSTOP");
       try {
-        const time = stopwatch.at(await shownAt(colour));
-        t.diagnostic(`${colour} after ${describe(time)}`);
-        assert.ok(time.ms <= RESUME_WITHIN_MS, `the ${colour} page came after ${describe(time)}`);
+        await inTime(t, `${name} shows the ${colour} page`, [stopwatch.at(await shownAt(colour))], RESUME_WITHIN_MS);
       } finally {
         stopwatch.stop();
         process.kill(pid, "SIGCONT");

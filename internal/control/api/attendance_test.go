@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -39,11 +40,16 @@ func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 	}
 }
 
-// asTheCommandDoes repeats a call whose answer says to. Under the race detector, a busy machine can keep a large one past the store's timeout.
+// asTheCommandDoes repeats a call whose answer says to. Under the race detector, a host that steals can keep a large one past the store's timeout.
 func asTheCommandDoes(t *testing.T, call func() error) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	return Retry(ctx, call)
+	host, tries := steal.Start(), 0
+	err := Retry(ctx, func() error { tries++; return call() })
+	if tries > 1 {
+		host.Missed(t, "a call needs one try", "it took %d", tries)
+	}
+	return err
 }
 
 func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {

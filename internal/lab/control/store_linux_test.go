@@ -23,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/stalls"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -70,7 +71,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	must(t, err)
 	t.Cleanup(local.Close)
 	s := shell{t: t, target: newTarget(t, local.URLs(), local.Keys, local)}
-	machine := stalls.Watch(t)
+	machine, host := stalls.Watch(t), steal.Start()
 	lesson := s.call("lesson")
 
 	for _, setFull := range disks {
@@ -78,7 +79,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	}
 	var acknowledged []string
 	var calls, refusals int
-	var pending bool
+	var pending, unexplained bool
 	var pendingSince time.Duration
 	givesCause := func(n *harness.Node) bool { return strings.Contains(n.LogTail(), "no space left on device") }
 	eventually(t, "three refusals in a row, and a log that gives their cause", func() bool {
@@ -87,8 +88,11 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		id := fmt.Sprint("room-", calls)
 		_, err := s.node(calls).PutRoom(t.Context(), id, api.RoomChange{Members: []api.Member{{ID: "m", Name: strings.Repeat("語", 60)}}})
 		// The last write before the store stops may be pending. It is stored, and so it must survive too.
-		if pending && err == nil && !machine.Between(pendingSince, client.Now()) {
-			t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
+		if pending && err == nil {
+			if !machine.Between(pendingSince, client.Now()) {
+				t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
+			}
+			host.Missed(t, "only the last write is pending", "%s was made after one", id)
 		}
 		if pending = pending && err != nil; api.CodeOf(err) == api.CodePending {
 			pending, pendingSince = true, began
@@ -98,8 +102,16 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		} else if api.CodeOf(err) != api.CodeUnavailable {
 			t.Fatal(err)
 		}
-		return refusals >= 3 && slices.ContainsFunc(local.Nodes, givesCause)
+		if refusals < 3 {
+			return false
+		}
+		explained := slices.ContainsFunc(local.Nodes, givesCause)
+		unexplained = unexplained || !explained
+		return explained
 	})
+	if unexplained {
+		host.Missed(t, "a log gives the cause of three refusals", "they came before it")
+	}
 	must(t, lesson.awaitAudio(t.Context()))
 	for _, node := range local.Nodes {
 		must(t, node.Crash())
@@ -121,8 +133,9 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		causes := s.takeovers(t)
 		t.Logf("the lesson is at epoch %d, and the takeovers were %v", moved.Epoch, causes)
 		if causes[string(plan.Storeless)]+causes[string(plan.Draining)] > 0 || !machine.Between(0, client.Now()) {
-			t.Error("the full disks moved the lesson")
+			t.Fatal("the full disks moved the lesson")
 		}
+		host.Missed(t, "the lesson stays", "it is at epoch %d", moved.Epoch)
 	}
 }
 

@@ -18,6 +18,13 @@ function stolenMs() {
     .map(([line]) => JIFFY_MS * Number(line.split(" ")[STEAL_COLUMN]));
 }
 
+/** Returns a count of the time stolen from now on. It sums up the cores, and so is the most that a thread can have lost. */
+export function stealMeter() {
+  const total = () => stolenMs().reduce((sum, ms) => sum + ms, 0);
+  const before = total();
+  return () => total() - before;
+}
+
 /** Runs from when it is made, except while the host has taken the core that it took most. With no steal it is the wall's clock. */
 export class Stopwatch {
   #samples = [{ stolen: stolenMs(), at: Date.now() }];

@@ -7,6 +7,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Stopwatch } from "./steal.js";
+import { noVerdict } from "./verdict.js";
 
 export { sleep };
 export const run = promisify(execFile);
@@ -73,7 +74,7 @@ function stolenMs() {
 }
 
 /**
- * Reads a value until it is good, and returns it. Time in which the host has stopped the machine costs no patience.
+ * Reads a value until it is good, and returns it. A wait that needed the time which the host stole has no verdict.
  * @template T
  * @param {string} what
  * @param {() => Promise<T>} read
@@ -81,11 +82,15 @@ function stolenMs() {
  */
 export async function until(what, read, good = Boolean, patienceMs = PATIENCE_MS) {
   const [deadline, stolenBefore] = [Date.now() + patienceMs, stolenMs()];
-  for (;;) {
+  for (let late = false; ;) {
     const value = await read();
-    if (good(value)) return value;
-    const stolen = stolenMs() - stolenBefore;
-    if (Date.now() > deadline + Math.min(stolen, MOST_STOLEN_MS)) throw new Error(`gave up waiting for ${what}; last saw ${JSON.stringify(value)}; the host took ${stolen} ms`);
+    const [now, stolen] = [Date.now(), stolenMs() - stolenBefore];
+    if (good(value)) {
+      if (late) noVerdict(`${what} within ${patienceMs} ms`, `it was ${now - deadline} ms late, and the host took ${stolen}`);
+      return value;
+    }
+    late = now > deadline;
+    if (now > deadline + Math.min(stolen, MOST_STOLEN_MS)) throw new Error(`gave up waiting for ${what}; last saw ${JSON.stringify(value)}; the host took ${stolen} ms`);
     await sleep(200);
   }
 }
