@@ -105,8 +105,9 @@ const wholeProfile = (...recordings) => profile(recordings, recordings.flatMap((
 /**
  * @param {ReturnType<typeof profile>} standin
  * @param {ReturnType<typeof profile>} real
+ * @param {number} leastGapRatio
  */
-function assertAlike(standin, real) {
+function assertAlike(standin, real, leastGapRatio = 0.1) {
   /** @type {(figure: keyof typeof real, least: number, most: number) => void} */
   const holds = (figure, least, most) => {
     const ratio = standin[figure] / real[figure];
@@ -119,7 +120,7 @@ function assertAlike(standin, real) {
   holds("largestPayload", 0.98, 1.02);
   holds("spread", 0.5, 1.5);
   holds("bursts", 0.9, 1.25);
-  holds("gapDeviationMs", 0.1, 4);
+  holds("gapDeviationMs", leastGapRatio, 4);
   // The SDK's camera has four times the pixels of this one, which two cores could not encode.
   holds("keyframeBytes", 2, 5);
 }
@@ -151,7 +152,7 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
   const standin = wholeProfile(packets);
   t.diagnostic(JSON.stringify({ recordings: recordings.length, real, standin }));
 
-  assertAlike(standin, real);
+  assertAlike(standin, real, 0); // short stalls still widen these gaps, so that side is left to the next check
   await unlessStolen(t, "so it does with no frame of Chromium's left out", { stolenMs }, () => {
     const full = recordings.filter((one) => wholeProfile(one).fps > LEAST_FPS);
     assertAlike(standin, wholeProfile(...(full.length > 0 ? full : recordings)));
