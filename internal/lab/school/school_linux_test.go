@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 	"github.com/brightbay/brightrelay/internal/lab/stalls"
 )
 
@@ -32,6 +33,9 @@ const (
 	settleTime, measuredTime = 12 * time.Second, 15 * time.Second
 	longestTime              = time.Minute
 	lateAfter                = 400 * time.Millisecond
+
+	// A run that was never calm has no verdict if the host stole more than this share of its cores.
+	mostStolen = 0.1
 
 	framesPerSecond, audioPerSecond = 25, 50
 	unexcused                       = "faults with no stall excused: "
@@ -94,13 +98,18 @@ func fill(t *testing.T, full link) {
 		lessons[i] = startLesson(t, node, fmt.Sprint("room", i), full.up)
 	}
 	time.Sleep(settleTime)
-	began := time.Now()
+	began, stolen := time.Now(), steal.Start()
 	for _, l := range lessons {
 		l.frames.Store(0)
 	}
 	calm, all := sampleQueue(t, machine)
 	elapsed := time.Since(began).Seconds()
-	for _, fault := range full.judge(t, lessons, calm, elapsed) {
+	faults := full.judge(t, lessons, calm, elapsed)
+	neverCalm := len(calm) == len(all)
+	if share := stolen.Stolen().Seconds() / elapsed / float64(runtime.NumCPU()); len(faults) > 0 && neverCalm && share > mostStolen {
+		t.Skipf("the host stole too much time to judge: %.0f%% of the cores, and %q", 100*share, faults)
+	}
+	for _, fault := range faults {
 		t.Error(fault)
 	}
 	end := all[0].from + measuredTime
@@ -169,7 +178,7 @@ type sample struct {
 }
 
 // sampleQueue returns measuredTime of calm samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
-// If longestTime has too few others, nothing is excused.
+// If longestTime has too few others, it returns them all.
 func sampleQueue(t *testing.T, machine host) (calm, all []sample) {
 	before, began := readQueue(t), client.Now()
 	for last := began; last-began < longestTime; {
