@@ -57,6 +57,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A retried or late call undid an acknowledged change](retry-undoes-a-change.md)
 - [A member list that was written back undid mutes, admissions and removals](stale-list-undoes-a-change.md)
 - [A rename demoted a tutor, and an empty name was ignored](write-changes-unnamed-fields.md)
+- [A failed change can take effect after a read that does not show it](failed-change-lands-after-the-read.md)
 
 ## Backup and salvage
 
@@ -73,6 +74,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Salvage failed on a read-only disk](salvage-read-only.md)
 - [A year's attendance could not be backed up, and four busy rooms stopped a restore](attendance-outgrows-backups.md)
 - [A backup or a restore dropped bills, and reported success](backups-drop-bills.md)
+- [A slow machine could never back up rooms with years of large lessons](backup-of-large-rooms-times-out.md)
 
 ## Restore, and forgetting a relay
 
@@ -151,6 +153,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A disk that refused writes with another error kept the store down after a cold start](other-disk-errors-end-the-node.md)
 - [A node cannot restart while its disk is frozen under its last member](restart-on-a-frozen-disk.md)
 - [Resuming misses 3 s when the leader of a store on very slow disks is lost](slow-disks.md)
+- [A node could exit when its frozen disk thawed](thaw-ends-the-node.md)
 
 ## The store: partitions and overload
 
@@ -163,6 +166,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [At the store's quota, a restarted relay could not return](quota-keeps-restarted-relay-out.md)
 - [A restarted member never got its copy over a slow link](copy-starts-again-on-a-slow-link.md)
 - [A follower left a slow stream that still delivered, and never caught up](slow-stream-is-left.md)
+- [After one pause, a member of a quiet store stayed out of the quorum](woken-member-stays-out.md)
 
 ## An external etcd
 
@@ -316,6 +320,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A viewer's return to a track that was off made its publisher reconnect](returning-viewer-reconnects-publisher.md)
 - [A needless resend cost a student on TURN their connection](needless-resend-resets-turn.md)
 - [A member whose session ended before the quorum was lost cannot return until it is back](dropped-before-the-quorum.md)
+- [A member who reloads while reconnecting during a store outage cannot return](reload-while-reconnecting-stays-out.md)
 
 ## Retransmission and bandwidth
 
@@ -403,6 +408,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An earlier client stayed unheard with its microphone shown as on](earlier-client-blocked-unawares.md)
 - [A mute that came and went in an outage left the devices on the air](missed-mute-leaves-devices-on.md)
 - [A Go program that switched on right after a mute's end was switched off again](prompt-unmute-is-undone.md)
+- [A pause in speech showed as "reconnecting"](pause-passes-for-a-fault.md)
 
 ## The classroom page
 
@@ -422,6 +428,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A notice moved "Let in", and the tutor admitted someone else](let-in-moves-under-a-notice.md)
 - [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
 - [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
+- [A student's reload moved the rows under People, and the tutor unlocked another child's microphone](people-rows-move.md)
 
 ## The Go client
 
@@ -438,6 +445,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A second `Prepared.Join` returned no client and no error](second-prepared-join-is-nil.md)
 - [A camera whose pictures lag the sound is dated late](slow-camera-dated-late.md)
 - [A Go client that closed with no open socket kept its room's changes pending](go-close-keeps-removal-pending.md)
+- [A Go client stayed on an uplink that drops large packets, and one message then stopped all its messages](narrow-uplink-stops-messages.md)
 
 ## Attendance and webhooks
 
@@ -484,6 +492,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
 - [A lost disk's reports are not copied while a relay keeps restarting](restarts-starve-report-copies.md)
 - [A second crash cuts a report short](second-crash-cuts-a-report.md)
+- [After a change of `archive`, earlier lessons' reports say that nobody was there](former-archives-reports-vanish.md)
 
 ## Messages and recordings
 
@@ -558,6 +567,13 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)
 - [With a relative `archive`, an adoption has no effect](relative-archive-cannot-adopt.md)
 - [On a lossy link, a tutor's reload failed sends that had arrived](tutors-reload-fails-delivered-sends.md)
+- [An erasure succeeded while a stopped recorder's spool kept the lesson](erase-leaves-a-spool.md)
+- [An erasure in a backup of the archive passed for one in the archive](erasing-a-copy-passes.md)
+- [After an outage of everyone, messages skipped a member who was on their way back](new-lesson-forgets-who-is-away.md)
+- [A new volume at the archive's path hid the former one from erasures](new-volume-hides-the-former.md)
+- [A student who joined while the recorder was paused was listed as absent](paused-recorder-lists-absence.md)
+- [A take that lies in two archives is announced for only one](split-take-has-one-event.md)
+- [A recorder filled an archive that erasures did not know of](unlisted-archive-is-recorded-to.md)
 
 ## Security, and clients that misbehave
 
@@ -657,3 +673,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The audit reported a lost message when a member changed devices](audit-judges-messages-by-device.md)
 - [`bench lossy` narrowly misses a bound in some runs](checks-of-lossy-miss-narrowly.md)
 - [The audit failed rounds in which its own network had fallen behind](audit-blames-its-own-backlog.md)
+- [The test of full disks took a stall of the machine for their doing](full-disk-test-blames-a-stall.md)
+- [Two tests of moves measured the machine](stalled-microphone-fails-a-check.md)
+- [The stand-in was compared with a browser that the machine had stalled](stand-in-compared-with-a-stalled-browser.md)
