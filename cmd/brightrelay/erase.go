@@ -64,7 +64,7 @@ func (c *eraseRecordings) awaitSpools() error {
 		names, err := api.SpoolsOf(ctx, c.Room)
 		if len(names) > 0 {
 			err = &apiclient.Error{Code: apiclient.CodeUnavailable, Message: fmt.Sprintf(
-				"the spools of the recorders %q still have files of the room: run a recorder on each with its archive, or delete that spool, and repeat this", names)}
+				"the spools of the recorders %q still have files of the room: run a recorder on each with its archive, and repeat this; a deleted spool counts for 15 minutes after its recorder stopped", names)}
 		}
 		return names, err
 	})
@@ -141,7 +141,7 @@ func (c *forgetArchive) Run() error {
 	} else if !known {
 		return unknownArchive(location)
 	}
-	fmt.Printf("Erasures no longer look in %s. None of its files was removed.\n", location)
+	fmt.Printf("Erasures no longer look for a former archive at %s. No file was removed.\n", location)
 	return nil
 }
 

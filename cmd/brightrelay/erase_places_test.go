@@ -13,8 +13,10 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // nodeWithArchive serves the API for a directory that has been used.
@@ -61,4 +63,38 @@ func TestEraseFailsWhileASpoolHasTheRoomsFiles(t *testing.T) {
 	}
 	time.AfterFunc(time.Second, func() { holdings.Report("stopped", apiclient.Holdings{}) })
 	must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run())
+}
+
+func TestForgetArchiveSaysWhyItCannotTellAFormerVolume(t *testing.T) {
+	path := t.TempDir()
+	_, _, flags := nodeWithArchive(t, path)
+	must(t, os.Remove(filepath.Join(path, ".brightrelay-archive")))
+	if err := (&forgetArchive{Admin: flags, Place: path}).Run(); err == nil || !strings.Contains(err.Error(), "cannot read its marker") {
+		t.Error("it got", err)
+	}
+}
+
+// beside is a cluster that lists one other relay.
+type beside struct {
+	noRelays
+	url string
+}
+
+func (c beside) ClaimUnrecorded(string, int) ([]room.Room, []string) { return nil, []string{c.url} }
+
+func TestEraseFailsForASpoolThatOnlyAnotherNodeHasHeardOf(t *testing.T) {
+	path := t.TempDir()
+	s, holdings, flags := nodeWithArchive(t, path)
+	holdings.Report("stopped", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: 1, Unstored: true}}})
+	returned := httptest.NewServer(api.NewHandler(api.Config{
+		Store: s, Cluster: beside{noRelays{store: s}, flags.URL}, APIKeys: []string{"key"}, Archive: path, Reports: noReports{},
+	}))
+	defer returned.Close()
+	flags.URL = returned.URL
+	err := (&eraseRecordings{Admin: flags, Room: "a"}).Run()
+	knownbug.Expect(t, "erase-leaves-a-spool", func(t testing.TB) {
+		if err == nil {
+			t.Error("it passed")
+		}
+	})
 }

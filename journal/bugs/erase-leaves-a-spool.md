@@ -1,6 +1,6 @@
 # An erasure succeeded while a stopped recorder's spool kept the lesson
 
-**State.** Fixed while the relays remember the spool. [They forget it](restart-forgets-a-dead-recorders-spool.md) after 15 minutes.
+**State.** Fixed while the relays remember the spool. [They forget it](restart-forgets-a-dead-recorders-spool.md) after 15 minutes. Open for a node that never heard of it.
 
 **Found by.** A model tester, at 7312fad7, on real processes: [its report](../testers-of-7312fad7-operator.md).
 
@@ -10,6 +10,9 @@
 
 **Fix.** After it has erased, the command asks a node which recorders have unstored takes of the room. It waits for `--wait`, and then fails with their names.
 
-**Test.** `TestEraseFailsWhileASpoolHasTheRoomsFiles`.
+**Test.** `TestEraseFailsWhileASpoolHasTheRoomsFiles`. `TestEraseFailsForASpoolThatOnlyAnotherNodeHasHeardOf` is expected to fail.
 
-**Cost.** After a spool is deleted by hand, the command goes on failing until the relays forget it.
+**Cost.** After a spool is deleted by hand, the command goes on failing until the relays forget it. While a bucket took 1.3 s for each file, it also failed for a lesson that was being recorded, until that ended.
+
+**What stays open.** The command asks one node. A [model tester](../testers-of-fixes-volumes-and-spools.md) kept one of three down while a recorder spooled and stopped. `erase` then failed at another node, but exited 0 at that one, and the spool kept 25 files.
+A fix left to try is to ask every relay. It was not tried, and has a cost: a relay that missed the spool's upload would then fail every erasure of that room for 15 minutes.

@@ -45,6 +45,8 @@ func (s *server) forgetArchive(r *http.Request) (any, error) {
 		present := room.Archive{Location: location, Server: archive.ServerOf(location), ID: archive.IDAt(location), Reports: true}
 		if found, err := s.Store.ForgetReplaced(r.Context(), present); found || err != nil {
 			return nil, err
+		} else if present.Server == "" && present.ID == "" {
+			return nil, invalid("location", "is this node's archive, and the node cannot read its marker: to forget a former volume, mount the present one and let the node's user read that file")
 		}
 		return nil, invalid("location", "is this node's archive")
 	}

@@ -16,7 +16,7 @@ import (
 var (
 	errNotOwn = errors.New("nothing that is running has it, so it may be another cluster's and was left alone: " +
 		"if it is this cluster's, run `brightrelay recordings adopt-archive` or give it to `erase` as --archive; if this is a trial or it is gone, run `forget-archive`")
-	errOtherVolume = errors.New("another volume was at that path: give that one to `erase` as --archive")
+	errOtherVolume = errors.New("another volume was at that path, and nodes cannot reach it: forget the path, and if you keep that volume, give it to each `erase` as --archive")
 	errOtherServer = errors.New("it was on another S3 server: erase there too, with that " + endpointVariable)
 )
 
