@@ -20,12 +20,12 @@ Four erasures now fail on the safe side, and the manual did not say so. It does 
 
 ## What held
 
-- The five cases that first showed the bugs.
+- The five cases that first showed the bugs. The copy that takes its original's path is a known issue, and I did not run it.
 - With three nodes and two recorders: a lesson that is being recorded, at each node; a backlog in the spool; killed recorders and a restarted node; recorders that had just returned; another room.
 - A rebuild and a restore, a renamed archive, another mount, and the manual's change of volume.
 - Rolling upgrades from a952c4fe and from 8d1ad12d, with an erasure at two nodes after each step. A backup of 8d1ad12d, restored and then moved.
-- Twelve earlier cases of former, cloned, moved and trial archives.
-- Eight earlier cases of erased recordings and reports, and of hung or unmounted archives.
+- Eleven earlier cases of former, cloned, moved and trial archives.
+- Nine earlier cases of erased recordings and reports, and of hung or unmounted archives.
 
 One more earlier case expects an erasure in a former bucket without `adopt-archive`. It fails in the same way at 7312fad7, as the manual says.
 
