@@ -126,7 +126,7 @@ func startLessons(t *testing.T, name string, within time.Duration, first, second
 	}
 	joins.Wait()
 	if longest := slices.Max(took); longest > within {
-		host.Missed(t, fmt.Sprint("joins within ", within), "one took %v", longest)
+		host.Missed(t, longest-within, fmt.Sprint("joins within ", within), "one took %v", longest)
 	}
 	return ids, slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }

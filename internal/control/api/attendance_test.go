@@ -47,7 +47,7 @@ func asTheCommandDoes(t *testing.T, call func() error) error {
 	host, tries := steal.Start(), 0
 	err := Retry(ctx, func() error { tries++; return call() })
 	if tries > 1 {
-		host.Missed(t, "a call needs one try", "it took %d", tries)
+		host.Missed(t, 500*time.Millisecond, "a call needs one try", "it took %d", tries)
 	}
 	return err
 }

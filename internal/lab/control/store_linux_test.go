@@ -92,7 +92,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 			if !machine.Between(pendingSince, client.Now()) {
 				t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
 			}
-			host.Missed(t, "only the last write is pending", "%s was made after one", id)
+			host.Missed(t, stalls.Least, "only the last write is pending", "%s was made after one", id)
 		}
 		if pending = pending && err != nil; api.CodeOf(err) == api.CodePending {
 			pending, pendingSince = true, began
@@ -110,7 +110,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		return explained
 	})
 	if unexplained {
-		host.Missed(t, "a log gives the cause of three refusals", "they came before it")
+		host.Missed(t, stalls.Least, "a log gives the cause of three refusals", "they came before it")
 	}
 	must(t, lesson.awaitAudio(t.Context()))
 	for _, node := range local.Nodes {
@@ -135,7 +135,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		if causes[string(plan.Storeless)]+causes[string(plan.Draining)] > 0 || !machine.Between(0, client.Now()) {
 			t.Fatal("the full disks moved the lesson")
 		}
-		host.Missed(t, "the lesson stays", "it is at epoch %d", moved.Epoch)
+		host.Missed(t, stalls.Least, "the lesson stays", "it is at epoch %d", moved.Epoch)
 	}
 }
 

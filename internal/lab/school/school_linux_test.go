@@ -21,8 +21,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
 	"github.com/brightbay/brightrelay/internal/lab/stalls"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 )
 
 const (

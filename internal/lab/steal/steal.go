@@ -18,12 +18,13 @@ func Start() Meter { return Meter{total()} }
 // Stolen is the sum over the cores that this process may use, and so the most that it can have lost.
 func (m Meter) Stolen() time.Duration { return total() - m.before }
 
-// Missed reports a check that a stall can spoil. It fails t, unless time was stolen: then a skipped subtest says that there is no verdict.
-func (m Meter) Missed(t *testing.T, what, format string, args ...any) {
+// Missed reports a check that a stall can spoil. It fails t, unless the host has stolen the least that would explain it:
+// then a skipped subtest says that there is no verdict.
+func (m Meter) Missed(t *testing.T, least time.Duration, what, format string, args ...any) {
 	t.Helper()
 	why, stolen := fmt.Sprintf(format, args...), m.Stolen().Round(time.Millisecond)
-	if stolen <= 0 {
-		t.Errorf("%s: %s", what, why)
+	if stolen <= 0 || stolen < least {
+		t.Errorf("%s: %s, and the host stole %v", what, why, stolen)
 		return
 	}
 	t.Run(what, func(t *testing.T) { t.Skipf("the host stole too much time to judge: %v, and %s", stolen, why) })
