@@ -24,6 +24,7 @@ type eraseRecordings struct {
 	ahead   time.Duration
 	present []string
 	uses    []room.Archive
+	listed  bool // an earlier release lists neither archives nor spools
 }
 
 // Run erases all that it can reach, whatever else fails.
@@ -52,7 +53,7 @@ func (c *eraseRecordings) Run() error {
 			fmt.Println("It names no archive. If a recorder has its own, give that as --archive.")
 		}
 	}
-	if err = errors.Join(err, c.eraseArchives()); err != nil || len(c.uses) == 0 {
+	if err = errors.Join(err, c.eraseArchives()); err != nil || !c.listed {
 		return err
 	}
 	return c.awaitSpools()
@@ -80,7 +81,7 @@ func (c *eraseRecordings) learn(ctx context.Context, api *apiclient.Client, clus
 		fmt.Fprintln(os.Stderr, "The node runs an earlier release, which lists no former archives. Give each as --archive.")
 		return nil
 	} else if err == nil {
-		c.uses, c.present = list.Archives, append(c.present, list.Recording...)
+		c.uses, c.present, c.listed = list.Archives, append(c.present, list.Recording...), true
 	}
 	return err
 }

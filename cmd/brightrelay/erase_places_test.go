@@ -98,3 +98,15 @@ func TestEraseFailsForASpoolThatOnlyAnotherNodeHasHeardOf(t *testing.T) {
 		}
 	})
 }
+
+// A recorder lists its archive only once it could mark it.
+func TestEraseFailsForASpoolThoughNoArchiveIsListed(t *testing.T) {
+	path := t.TempDir()
+	s, holdings, flags := nodeWithArchive(t, path)
+	patiently(t, func() (int, error) { return 0, s.ForgetArchive(t.Context(), path) })
+	holdings.Report("stopped", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: 1, Unstored: true}}})
+	must(t, (&eraseRecordings{Admin: flags, Room: "b"}).Run())
+	if flags.Wait = 0; (&eraseRecordings{Admin: flags, Room: "a"}).Run() == nil {
+		t.Error("it passed")
+	}
+}
