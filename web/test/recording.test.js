@@ -14,8 +14,10 @@ import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
+import { Stopwatch } from "./lib/steal.js";
 import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { inTime } from "./lib/verdict.js";
 
 /** @typedef {{from_ms: number, until_ms: number}} Span */
 /** @typedef {{member: string, name: string, source: string, segments: (Span & {codec: string})[], gaps: (Span & {cause: string})[]}} Track */
@@ -161,7 +163,8 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
 
   await api.putRoom(id, { record: true });
   await Promise.all(tabs.map((tab) => tab.page.waitForSelector("#recording", { visible: true })));
-  const started = Date.now();
+  const [started, stopwatch] = [Date.now(), new Stopwatch()];
+  t.after(() => stopwatch.stop());
   await sleep(PHASE_MS);
   process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
   const relayDied = Date.now();
@@ -237,10 +240,9 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   });
   t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter(({ until_ms }) => until_ms > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
 
-  for (const [cause, each] of Object.entries(lost)) {
-    assert.ok(Math.max(...each) <= 5000, `the ${cause}'s death lost ${each} ms`);
-  }
-  for (const [cause, died] of Object.entries({ relay: relayDied, recorder: recorderDied })) {
+  for (const [cause, died] of /** @type {const} */ ([["relay", relayDied], ["recorder", recorderDied]])) {
+    const [around, wallMs] = [stopwatch.at(died + 6000, died - 4000), Math.max(...lost[cause])];
+    await inTime(t, `what the ${cause}'s death loses is`, [{ wallMs, ms: Math.max(0, wallMs - (around.wallMs - around.ms)) }], 5000);
     const at = died - Date.parse(began);
     for (const { gaps } of tracks) {
       assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
