@@ -16,3 +16,5 @@
 
 **What failed:** this alone does not steady the test that led to it. Its rooms are far smaller, but under the race detector its calls took up to 0.9 s on a shared core, and its restore's writes 0.4 s.
 It now repeats a call whose answer says to, as `brightrelay backup` and `restore` do.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.

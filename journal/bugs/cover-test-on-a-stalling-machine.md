@@ -32,3 +32,5 @@ The host's share differed between the rows, so they compare only roughly.
 **Cost:** In AV1 the test no longer notices a relay that keeps a camera under 650 kbit/s for a minute at 8% loss. In VP8 it never did.
 
 **What failed:** The change in how capture times are dated was the first suspect. But twins' stamps agreed exactly in every run, and no picture stepped back.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.

@@ -18,3 +18,5 @@ It goes on writing until a log names the full disk.
 
 **What failed:** the long wait for the store was first put down to members that reset streams, resign or hurry elections. With those switched off, a cluster that was stopped as often did about as well.
 It was more likely [a member that stayed out](woken-member-stays-out.md): the store was ready after 55 and 33 s before that fix, and after 9 s twice with it.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.

@@ -24,3 +24,5 @@ With random stops of 30% of each process's time, that test also fails on a clipp
 
 **What failed:** the first fix counted readings in place of packets. One message and its receipt are six frames, which outlasted the 500 ms.
 A muted class does not show the bug, since it takes 2 s of silence to interrupt a lesson in which nobody sends.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.

@@ -34,3 +34,5 @@ With [the ticket for a connection that is not up](moves-in-a-row.md#on-turn-with
 **Cost:** while the host takes over half of a core, such a wait for a timer could pass.
 
 **What failed:** we guessed that three faults had spent the client's twelve requests for tickets. It had made two at most.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.

@@ -21,3 +21,5 @@ The choice of frames does not look at the stand-in. The stand-in is measured as 
 
 **What failed:** counting audio only between the chosen frames still gave 42 to 49 packets a second, since the microphone stalls on its own thread. Asking for eight calm frames in a row left too few on a busy host.
 Its comment said that a busy machine only widens Chromium's deviation, as though that were the safe side. It was the side that failed.
+
+**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.
