@@ -6,9 +6,34 @@ It used [an earlier tester's load and checker](testers-of-8d1ad12d-record.md), w
 ## What failed
 
 One promise broke, and [the bug is open](bugs/dropped-before-the-quorum.md). A member whose session ends just before the store loses its quorum cannot return until it is back.
-It showed once in a round on 732f600f, and then for 14 of 14 students. Nine checks also failed in the last two rounds below, which were short of CPU. One of them is a bill.
+It showed once in a round on 732f600f, and then for 14 of 14 students. Nine checks also failed in the last two rounds on a6f64908, which were short of CPU. One of them is a bill.
 
-## Five rounds on the final code, a6f64908
+## Four rounds on 686afa0a
+
+Another model played these, for 120 to 150 s each on three nodes. Together they had 1,338 clients, 37 faults and 809,759 checks.
+Rounds 1 and 3 each played half of the mixed load. In rounds 2 and 4, members kept abandoning joins, reloading and crashing. Round 4 also paused all nodes, and ended by killing them all.
+The clients stalled three times, all in round 3. No check failed in rounds 1 to 3, and 38 did in round 4. These are the main ones.
+
+| Promise | Cases, rounds 1 to 3 | Cases, round 4 | Wrong |
+| --- | --- | --- | --- |
+| Frames are identical, and none is stale | 290,821 | 39,569 | 0 |
+| Resends stay within the budget; none is past its age (UDP) | 2,051; 1,801 | 0 | 0 |
+| Reads show acknowledged changes; calls are linearizable | 6,156; 3,300 | 0 | 0 |
+| No gap is over 3 s | 1,141 | 152 | 1 |
+| Removals | 840 | 20 | 0 |
+| Messages come once and in order | 23,144 | 3,778 | 0 |
+| A confirmed message has come | 16,254 | 1,749 | 0 |
+| Presence is billed | 935 | 327 | 0 |
+| Absence is not billed as exact | 526 | 347 | 0 |
+| An estimate is within 6 s | 0 | 28 | 16 |
+| Ended visits stay | 8,153 | 4,264 | 0 |
+| No lesson ends with someone in it | 163 | 77 | 0 |
+
+- The gap was 5.1 s of one video, which the relay had paused at some time. It was not traced.
+- The estimates ran until the nodes were ready, 16.7 s after they were killed, as they do after [a short stop](bugs/absence-in-an-outage-is-billed.md). One had 31 s too much, since its tab had crashed 14 s before. A tighter check of the same 28 visits failed for 21.
+  With the same seed on 7312fad7, the nodes took 23 s to be ready, so the estimates ended at the stop, and 2 of 25 were too long. The code that estimates is the same in both.
+
+## Five rounds on a6f64908
 
 Each played half of the mixed load for about two minutes, on three nodes (four in the last). Together they had 1,207 clients and 46 faults: kills, restarts, pauses, cuts, drains, old and empty disks, and one lost quorum.
 Rounds 1 to 3 had no stall of the clients while they played. Their cores were 0 to 58% idle when sampled. In rounds 4 and 5 the host took over half of the CPU, and the clients stalled 32 times.
@@ -50,7 +75,7 @@ Rounds 1 to 3 had no stall of the clients while they played. Their cores were 0 
 - The count of late NACKs, and budget and age on TURN.
 - Browsers, the SDK, the pages, TLS and IPv6.
 - Recordings, erasure, the contents of reports, backups, restores and upgrades.
-- On the final code: zones, regions, wrong clocks, loss of power, an external etcd, and the accuracy of estimated visits, since no round there had one.
+- On a6f64908 and later: zones, regions, wrong clocks, loss of power and an external etcd.
 
 ## Earlier rounds
 
