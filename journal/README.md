@@ -207,6 +207,8 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester on the clients and connectors, at 7312fad7](testers-of-7312fad7-clients.md)
 - [A model tester on the operator's tools, at 7312fad7](testers-of-7312fad7-operator.md)
 - [A model tester of the core, at 7312fad7](testers-of-7312fad7-record.md)
+- [Testing the tests that allow for stolen time](testers-of-fixes-stolen-time.md)
+- [A model tests the fixes to erasures, volumes and spools](testers-of-fixes-volumes-and-spools.md)
 - [A short test of the fixes to joins and TURN](testers-of-fixes-joins.md)
 - [A test of the fixes for starved relays and full networks](testers-of-fixes-starved-relays.md)
 - [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)

@@ -574,6 +574,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A student who joined while the recorder was paused was listed as absent](paused-recorder-lists-absence.md)
 - [A take that lies in two archives is announced for only one](split-take-has-one-event.md)
 - [A recorder filled an archive that erasures did not know of](unlisted-archive-is-recorded-to.md)
+- [Erasures failed after a change of volume, and the advice did not help](former-volume-cannot-be-forgotten.md)
 
 ## Security, and clients that misbehave
 
