@@ -41,7 +41,7 @@ func (c cpuTime) stolenSince(earlier cpuTime) float64 {
 }
 
 // A gate starts no job beside another while a virtual machine's host is short of CPU.
-// The lanes' cores are then not their own, and a further job would starve those that run.
+// The lanes' cores are then not their own, so the fewer jobs meet that time the better.
 type gate struct {
 	mu      sync.Mutex
 	running int

@@ -20,7 +20,7 @@ const CASES = `
   test("a wait with no steal", () => late("one", 0));
   test("a wait with steal", () => late("another", 2000));
   test("bounds", async (t) => {
-    for (const [what, ms, wallMs] of [["early", 1, 3], ["robbed", 3, 4], ["late", 4, 9]]) await inTime(t, what, [{ ms, wallMs }], 3);
+    for (const [what, ms, wallMs] of [["early", 1, 3], ["robbed", 3, 4], ["late", 4, 8], ["starved", 4, 9]]) await inTime(t, what, [{ ms, wallMs }], 3);
     await unlessStolen(t, "right", { stolenMs: 9 }, () => {});
     for (const stolenMs of [0, 9]) await unlessStolen(t, "wrong with " + stolenMs, { stolenMs }, () => assert.fail("no"));
   });
@@ -34,7 +34,7 @@ test("a miss within the stolen time is skipped, and one beyond it fails", async 
   const lines = [...String(stdout).split("failing tests")[0].matchAll(/([✔✖﹣] .*) \([\d.]+ms\)/g)].map(([, line]) => line);
   assert.deepEqual(lines, [
     "✖ a wait with no steal", "✔ a wait with steal",
-    "✔ early within 3 ms", "﹣ robbed within 3 ms", "✖ late within 3 ms", "✔ right", "✖ wrong with 0", "﹣ wrong with 9", "✖ bounds",
+    "✔ early within 3 ms", "﹣ robbed within 3 ms", "✖ late within 3 ms", "﹣ starved within 3 ms", "✔ right", "✖ wrong with 0", "﹣ wrong with 9", "✖ bounds",
     "﹣ another within 1000 ms",
   ], stdout);
 });

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -15,6 +17,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/steal"
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -28,11 +31,17 @@ const (
 // stalledMS is the silence after which clients and relays suspect each other.
 const stalledMS = 250
 
+// mostStolen is the share of the cores that the host may take before a timeout in setting up has no verdict.
+const mostStolen = 1.0 / 3
+
 func play(t testing.TB, s *scenario.Scenario, options Options) *Result {
 	t.Helper()
 	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Zones: options.Cluster.Zones, Args: append(options.Cluster.Args, oneShard)}
+	host := steal.Start()
 	result, err := Run(t.Context(), s, options)
-	if err != nil {
+	if share := host.Share(); errors.Is(err, context.DeadlineExceeded) && share > mostStolen {
+		t.Skipf("the host stole too much time to judge: %.0f%% of the cores, and the scenario could not be played: %v", 100*share, err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {

@@ -106,7 +106,7 @@ func fill(t *testing.T, full link) {
 	elapsed := time.Since(began).Seconds()
 	faults := full.judge(t, lessons, calm, elapsed)
 	neverCalm := len(calm) == len(all)
-	if share := stolen.Stolen().Seconds() / elapsed / float64(runtime.NumCPU()); len(faults) > 0 && neverCalm && share > mostStolen {
+	if share := stolen.Share(); len(faults) > 0 && neverCalm && share > mostStolen {
 		t.Skipf("the host stole too much time to judge: %.0f%% of the cores, and %q", 100*share, faults)
 	}
 	for _, fault := range faults {

@@ -3,6 +3,7 @@ package steal
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -10,13 +11,21 @@ import (
 )
 
 // Meter counts from its start. Unlike a late timer, it grows with no work of the product's.
-type Meter struct{ before time.Duration }
+type Meter struct {
+	before time.Duration
+	began  time.Time
+}
 
 // Start returns a meter that stands at zero.
-func Start() Meter { return Meter{total()} }
+func Start() Meter { return Meter{total(), time.Now()} }
 
 // Stolen is the sum over the cores that this process may use, and so the most that it can have lost.
 func (m Meter) Stolen() time.Duration { return total() - m.before }
+
+// Share is the part of those cores' time that was stolen. An idle core has none.
+func (m Meter) Share() float64 {
+	return m.Stolen().Seconds() / time.Since(m.began).Seconds() / float64(runtime.NumCPU())
+}
 
 // Missed reports a check that a stall can spoil. It fails t, unless the host has stolen the least that would explain it:
 // then a skipped subtest says that there is no verdict.

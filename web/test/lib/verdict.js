@@ -21,6 +21,7 @@ export const noVerdict = AsyncResource.bind((/** @type {string} */ what, /** @ty
 
 /**
  * A subtest that passes by the wall's clock, and fails on a miss beyond the stolen time.
+ * If over half was stolen, work piles up faster than the rest can clear it, so no miss has a verdict.
  * @param {TestContext} t
  * @param {string} what
  * @param {ReturnType<Stopwatch["at"]>[]} times
@@ -31,7 +32,7 @@ export function inTime(t, what, times, boundMs, options = {}) {
   const took = `it took ${times.map(describe).join(" and ")}`;
   t.diagnostic(`${what}: ${took}`);
   return t.test(`${what} within ${boundMs} ms`, options, (t) => {
-    assert.ok(times.every(({ ms }) => ms <= boundMs), took);
+    assert.ok(times.every(({ ms, wallMs }) => ms <= boundMs || ms < wallMs / 2), took);
     if (times.some(({ wallMs }) => wallMs > boundMs)) t.skip(NO_VERDICT + took);
   });
 }
