@@ -575,6 +575,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A take that lies in two archives is announced for only one](split-take-has-one-event.md)
 - [A recorder filled an archive that erasures did not know of](unlisted-archive-is-recorded-to.md)
 - [Erasures failed after a change of volume, and the advice did not help](former-volume-cannot-be-forgotten.md)
+- [Two miscounts of attendance, seen only in virtual time](two-miscounts-in-virtual-time.md)
 
 ## Security, and clients that misbehave
 
