@@ -42,6 +42,7 @@ Steal was hidden from the test where the table says "none". Each case ran once.
 | A death is noticed after 3.3 s | None | `moves` on TURN fails all three faults. |
 | The same | The host's, 30 to 45% | No verdict on any of the three. They would have passed before. |
 | A token is renewed only in its last 15 s | None | `pages` fails, at 27 s. |
+| The SDK says `reconnecting` once, for no reason | None | `silence` fails. |
 | The SDK's noticeable silence is 90 ms in place of 600 | None | **`silence` passed.** Why was not traced. |
 
 `clocks`, `cover`, `standin`, `still-screen`, `failover`, `recording` and the two tests of the store were judged by reading, and run only on the sound product. Nothing was run six times at once.
