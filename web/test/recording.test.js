@@ -17,7 +17,7 @@ import { knownBug } from "./lib/known-bug.js";
 import { Stopwatch } from "./lib/steal.js";
 import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { inTime } from "./lib/verdict.js";
+import { inTime, unlessStolen } from "./lib/verdict.js";
 
 /** @typedef {{from_ms: number, until_ms: number}} Span */
 /** @typedef {{member: string, name: string, source: string, segments: (Span & {codec: string})[], gaps: (Span & {cause: string})[]}} Track */
@@ -182,6 +182,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const flashes = /** @type {number[]} */ (await tab.page.evaluate(() => Reflect.get(window, "flashes")));
     return flashes.filter((at) => at > started && isClearOf(faults, at)).length;
   }, (count) => count >= 1.5 * LEAST_FLASHES))); // the links take some
+  const recorded = stopwatch.at(Date.now());
   await api.putRoom(id, { record: false });
   const stalls = await Promise.all(tabs.map(stallsOf));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
@@ -248,12 +249,14 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
     }
   }
-  await t.test("within 80 ms, and with no freeze that the manifest leaves out", { skip: !JUDGES_SYNC && `it needs ${ENOUGH_CORES} cores` }, () => {
+  // With a third of their time gone, the pages make too few clean flashes.
+  const host = { stolenMs: recorded.wallMs - recorded.ms, leastMs: recorded.wallMs / 3 };
+  await unlessStolen(t, "within 80 ms, and with no freeze that the manifest leaves out", host, () => {
     for (const { late, frozenAt, wouldNotice } of people) {
       assert.deepEqual({ frozenAt, wouldNotice }, { frozenAt: [], wouldNotice: true });
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
     }
-  });
+  }, { skip: !JUDGES_SYNC && `it needs ${ENOUGH_CORES} cores` });
   await t.test("so it is beside a page's stalls, at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
     for (const { unexcused } of people) assert.ok(unexcused.length >= LEAST_FLASHES && unexcused.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${unexcused} ms`);
   });

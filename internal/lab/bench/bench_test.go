@@ -31,7 +31,7 @@ const (
 // stalledMS is the silence after which clients and relays suspect each other.
 const stalledMS = 250
 
-// mostStolen is the share of the cores that the host may take before a timeout in setting up has no verdict.
+// mostStolen is the share of the cores that the host may take before a run that times out has no verdict.
 const mostStolen = 1.0 / 3
 
 func play(t testing.TB, s *scenario.Scenario, options Options) *Result {

@@ -43,9 +43,10 @@ export function inTime(t, what, times, boundMs, options = {}) {
  * @param {string} what
  * @param {{stolenMs: number, leastMs?: number}} host
  * @param {() => void} check
+ * @param {import("node:test").TestOptions} options
  */
-export function unlessStolen(t, what, { stolenMs, leastMs = 1 }, check) {
-  return t.test(what, (t) => {
+export function unlessStolen(t, what, { stolenMs, leastMs = 1 }, check, options = {}) {
+  return t.test(what, options, (t) => {
     try {
       check();
     } catch (error) {
