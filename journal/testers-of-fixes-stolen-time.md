@@ -29,6 +29,13 @@ The rule is now in `web/test/lib/verdict.js` and `internal/lab/steal`. A check p
 | The school's link skips if it was never calm and a tenth was stolen | It follows the rule. Its record of stalls only moved. | Kept. |
 | `backlog_test.go`, `export_test.go`, `joins_test.go` | Stricter, the same, and the same. | Kept. |
 | `tools/runtests` holds jobs back, and starts them in another order | It changes no verdict, and a job's timeout starts after the wait. | Kept. |
+| Lip sync in `recording` (176cb0b2) † | As strict with no steal, and no miss passes. Once a third of one core's time is stolen, no miss has a verdict. Its reason is too few flashes, but it also excuses sound that is out of step by any amount, and a freeze that the manifest leaves out. | Unchanged. It is wider than its reason. |
+| The 5 s in `recording` (f3d3d68f) † | As strict with no steal, and no miss passes. It takes off the steal of all ten seconds, also of those outside the gap. With 30% stolen, a loss of 8 s has no verdict. With half, nor has a track that is missing throughout. The manifest must still list the gap. | Unchanged. |
+| A resume with over half stolen (35bf7fad) † | As strict with no steal, and no miss passes. One core's steal is enough. A resume of any length then has no verdict in `failover`, `moves` and `still-screen`. One that never comes still fails. | Unchanged. |
+| The bench's set-up (35bf7fad) † | As strict with no steal, and no miss passes. With a third of all cores stolen, a start or a room's creation that hangs for good is skipped. Other errors fail, and so does a run that judges none of the twelve faults. The school's link only computes its share elsewhere. | Unchanged. `docs/testing.md` names only the half, and not this third or that of lip sync. |
+| `standin` as mended, against 7312fad7 † | Not exactly as strict with no steal. The bounds are the same, but one recording became two or more. The audio's rate and the keyframe's size are medians, and of two the larger counts. So a recording with too little audio, which failed, can pass beside a good one. The wait is 180 s in place of 60. It is stricter in making two comparisons. | Unchanged. After 10 ms of steal on any core, an SDK that stutters or drops time from its audio has no verdict. Nor has a stand-in whose gaps are too even. |
+
+† A second model gave these verdicts by reading, and changed no test. It ran only the linter and `verdict.test.js`, which passed.
 
 The same model then gave the 5 s that a death may cost in `recording.test.js` this rule, with the steal of the ten seconds that it measures.
 It ran twice. Beside a linter and other browsers on its six cores it failed: a relay's death cost 5.9 s of video with 0.45 s stolen, and too few flashes were left to judge. That was not traced. Alone, with half of the CPU stolen, neither death had a verdict.
