@@ -59,3 +59,5 @@ Steal was hidden from the test where the table says "none". Each case ran once.
 - On a host that always steals, a product that is a little too slow gets no verdict in run after run, and CI passes. Only a quiet machine judges it.
 - A full link, a thin cover, a replaced connection or a move has no length to set against the steal. Little steal takes their verdict away.
 - Go's tests and some of the browsers' checks add up the steal of all cores, which is more than one thread can lose.
+
+After the second model's reading, `standin` again compares its first whole recording alone, and the manual names each share that takes a verdict away. Nobody checked those two changes.

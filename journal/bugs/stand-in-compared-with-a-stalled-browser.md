@@ -14,6 +14,7 @@ Of 24 recordings on such a host, 18 had a deviation of over 8 ms. Two more figur
 
 **Fix:** Chromium's figures come from at least 250 frames, of which neither the frame nor a neighbour was 40% of a gap early or late. Its audio is counted by its own clock.
 The choice of frames does not look at the stand-in. The stand-in is measured as before, with all of its frames and its audio by send time, and no bound has changed.
+[Two testers](../testers-of-fixes-stolen-time.md) found that weaker, since an SDK that stutters would pass. So the first whole recording at full rate is still compared as before, and a miss there has no verdict if time was stolen. The lower bound on the gaps is judged only there.
 
 **Cost:** the test takes 20 to 30 s instead of 14. It cannot show that Chromium itself stalls, which it never claimed.
 

@@ -249,7 +249,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
     }
   }
-  // With a third of their time gone, the pages make too few clean flashes.
+  // With a third of their time gone, the pages freeze, slip and make too few clean flashes.
   const host = { stolenMs: recorded.wallMs - recorded.ms, leastMs: recorded.wallMs / 3 };
   await unlessStolen(t, "within 80 ms, and with no freeze that the manifest leaves out", host, () => {
     for (const { late, frozenAt, wouldNotice } of people) {

@@ -98,9 +98,9 @@ function profile(recordings, frames, audioRate) {
 
 /**
  * With all frames, and the audio by the wall's clock.
- * @param {Packet[][]} recordings
+ * @param {Packet[]} packets
  */
-const wholeProfile = (...recordings) => profile(recordings, recordings.flatMap((packets) => framesOf(packets).steady), audioRateAsSent);
+const wholeProfile = (packets) => profile([packets], framesOf(packets).steady, audioRateAsSent);
 
 /**
  * @param {ReturnType<typeof profile>} standin
@@ -154,8 +154,7 @@ test("the stand-in of `client: sdk` sends as the SDK does in Chromium", async (t
 
   assertAlike(standin, real, 0); // short stalls still widen these gaps, so that side is left to the next check
   await unlessStolen(t, "so it does with no frame of Chromium's left out", { stolenMs }, () => {
-    const full = recordings.filter((one) => wholeProfile(one).fps > LEAST_FPS);
-    assertAlike(standin, wholeProfile(...(full.length > 0 ? full : recordings)));
+    assertAlike(standin, wholeProfile(recordings.find((one) => wholeProfile(one).fps > LEAST_FPS) ?? recordings[0]));
   });
   assert.ok(wholeProfile(await simulate("plain")).bursts < 0.1, "these figures cannot tell a burst from an even pace");
 
