@@ -53,3 +53,18 @@ The model-run outside tests left 94 scripts for lost data, wrong answers and the
 On a6f64908, 88 scripts ran once each, seven at a time on a busy host, and 80 were right. `held-storm` was wrong, as [an open bug](bugs/newcomer-is-named-undelivered.md) describes.
 The others gave no verdict: six because their load fell behind, five of those of overload, and one because its nodes did not get ready.
 By the end of that run, 94 of 107 were right. Twelve gave no verdict: eight of overload, two large backups that timed out, and two others.
+
+## The scripts on 335e89cd
+
+Of 246 scripts, which include those of earlier releases' bugs, 212 were right, 12 were wrong and 19 gave no verdict. Three left no result. Up to ten ran at a time, and the host took up to half of the CPU.
+
+| Wrong | What is known |
+| --- | --- |
+| `connection-limit-swallows-lessons` | 150 of 300 people did not get in within 20 s, and 114 in a second run beside five other jobs. Not traced. |
+| `full-network-stops-the-store` | Eight rooms left sound relays. In a second run, sound stayed 0.7 s late. Not traced. |
+| `udp-blocked-newcomer` | A standstill of 3.2 s, and of 6.5 s in a second run. Not traced. |
+| `reordered-downlink` | It was right in a second run. |
+| `held-firewall-storm`, `still-screen-resumes-late` | Pictures stopped in the first, and first frames were not shown in the second. Neither was traced or run again. |
+| Six whose names begin with `known-` | They name open bugs. |
+
+None was compared with 0.5, so any of the first six may be a regression. `held-storm` was right.
