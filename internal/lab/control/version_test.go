@@ -43,18 +43,18 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	for _, node := range nodes {
 		replace(node, present)
 	}
-	s.expect("relays list", "cluster version 2; once you need no roll back")
+	s.expect("relays list", "cluster version 3; once you need no roll back")
 	last := nodes[2]
 	replace(last, *previous)
-	s.expect("relays list", "still to upgrade to 3: "+last.Name)
-	refused("relays raise-version 3", last.Name)
+	s.expect("relays list", "still to upgrade to 4: "+last.Name)
+	refused("relays raise-version 4", last.Name)
 	replace(last, present)
 
 	heal := last.Isolate()
-	s.expect("relays raise-version 3", "has version 3")
+	s.expect("relays raise-version 4", "has version 4")
 	heal()
 	s.awaitReady()
-	s.expect("relays list --url "+last.URL, "cluster version 3\n")
+	s.expect("relays list --url "+last.URL, "cluster version 4\n")
 	backup := filepath.Join(t.TempDir(), "backup.json")
 	if _, err := s.tryWith(*previous, "backup "+backup); err != nil {
 		t.Error("rooms that use no new feature should stay readable: ", err)

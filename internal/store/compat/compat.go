@@ -13,7 +13,7 @@ const (
 	// Oldest is that of the releases before cluster versions.
 	Oldest Version = 1
 	// Newest is the highest that this program has. It rises by one in each release that adds a Feature.
-	Newest Version = 3
+	Newest Version = 4
 )
 
 // Feature needs every relay to have a version.

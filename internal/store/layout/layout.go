@@ -26,6 +26,14 @@ const (
 	Archives = root + "archives/" // + hash + "/" + use
 	// Erasures holds those of reports, for as long as a relay that was away may have one.
 	Erasures = root + "erasures/" // + time + "/" + room
+	// Books holds the spans in which each process heard its members, until a finished visit covers them.
+	Books = root + "books/" // + relay + "/" + process
+	// ArchiveIDs names the one archive of reports, and the one of recordings.
+	ArchiveIDs = root + "archive/" // + kind
+	// Jobs holds the erasures, which LastJob numbers. Holders are the disks and archives that must apply them.
+	Jobs    = root + "jobs/" // + number
+	LastJob = root + "jobs-last"
+	Holders = root + "holders/" // + ID
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// Versions has each cluster version that a relay's entry has had. None is ever deleted.
