@@ -124,19 +124,15 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 // keptSources are those that a call leaves as they are, whatever its may_publish says.
 // The one to change is named in the query, since an older node would refuse a new field.
 func keptSources(r *http.Request) (track.SourceSet, error) {
-	if !mentionsOnly(r) {
+	query := r.URL.Query()
+	if !query.Has("only") {
 		return 0, nil
 	}
-	only := r.URL.Query()["only"]
-	if len(only) != 1 || !slices.Contains(track.Sources, track.Source(only[0])) {
+	only := track.Source(query.Get("only"))
+	if !slices.Contains(track.Sources, only) {
 		return 0, invalid("only", `must be only=microphone, only=camera or only=screen`)
 	}
-	return track.AllSources &^ track.SetOf(track.Source(only[0])), nil
-}
-
-// mentionsOnly also finds one that is mistyped. To ignore that would change all three sources.
-func mentionsOnly(r *http.Request) bool {
-	return strings.Contains(strings.ToLower(r.URL.RawQuery), "only")
+	return track.AllSources &^ track.SetOf(only), nil
 }
 
 // loneMemberOf is the answer to a change of one member. Its version says nothing of the others.

@@ -127,8 +127,11 @@ func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
 	r.expect("PATCH"+pupil+"?only=microphone", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":["microphone","screen"]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
-	for _, query := range []string{"?only=", "?only=voice", "?only=camera&only=screen", "?only=camera;screen", "?only[]=camera", "?Only=camera"} {
-		r.expect("PATCH"+pupil+query, `{"may_publish":[]}`, http.StatusBadRequest, `"field":"only"`)
+	for query, blamed := range map[string]string{
+		"?only=": `"field":"only"`, "?only=voice": `"field":"only"`, "?only=camera&only=screen": `"field":"only"`,
+		"?only=camera;screen": "semicolon", "?only[]=camera": `"field":"only[]"`, "?Only=camera": `"field":"Only"`,
+	} {
+		r.expect("PATCH"+pupil+query, `{"may_publish":[]}`, http.StatusBadRequest, blamed)
 	}
 	r.expect("PUT"+pupil+"?only=camera", `{"may_publish":[]}`, http.StatusBadRequest, `"field":"only"`)
 	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"may_publish":["camera","screen"]`)

@@ -253,7 +253,7 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"PATCH /v1/rooms/b/budget", "", CodeNotFound, ""},
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":-1}`, CodeInvalid, "ttl_seconds"},
 		{"POST /v1/rooms/a/members/pupil/token", `{"ttl_seconds":0}`, CodeInvalid, "ttl_seconds"},
-		{"DELETE /v1/rooms/a?member=pupil", "", CodeInvalid, ""},
+		{"DELETE /v1/rooms/a?member=pupil", "", CodeInvalid, "member"},
 		{"DELETE /v1/rooms/a", `{"member":"pupil"}`, CodeInvalid, "member"},
 		{"DELETE /v1/rooms/a/members/pupil", strings.Repeat(" ", maxBody+1), CodeTooLarge, ""},
 		{"PUT /v1/relays/n0/drain", `{"drain":false}`, CodeInvalid, "drain"},
@@ -264,7 +264,7 @@ func TestBadInputNamesTheFieldAndChangesNothing(t *testing.T) {
 		{"PUT /v1/relays/n9/drain", "", CodeNotFound, ""},
 		{"DELETE /v1/relays/n0", "", CodeRelayAlive, ""},
 		{"DELETE /v1/relays/gone?started=", "", CodeInvalid, "started"},
-		{"DELETE /v1/relays/gone?start=2030-01-01T12:00:00Z", "", CodeInvalid, ""},
+		{"DELETE /v1/relays/gone?start=2030-01-01T12:00:00Z", "", CodeInvalid, "start"},
 		{"POST /v1/rooms", "", CodeMethod, ""},
 		{"GET /v1/lessons", "", CodeNotFound, ""},
 	} {

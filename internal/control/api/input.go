@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"path"
 	"reflect"
 	"strings"
@@ -81,18 +80,10 @@ func readAtMost(body io.Reader, limit int) ([]byte, error) {
 }
 
 // plainChange is a change whose body has no fields. One that names a member must not delete their room.
-func plainChange(handle handler, parameters ...string) handler {
+func plainChange(handle handler) handler {
 	return change(maxBody, func(r *http.Request) (any, error) {
 		if _, err := readBody[struct{}](r, maxBody); err != nil {
 			return nil, err
-		}
-		// A query that is not understood may be meant to narrow a deletion.
-		query, err := url.ParseQuery(r.URL.RawQuery)
-		for _, name := range parameters {
-			query.Del(name)
-		}
-		if err != nil || len(query) > 0 {
-			return nil, invalid("", "%s", strings.Join(append([]string{"this call takes no query"}, parameters...), " but "))
 		}
 		return handle(r)
 	})

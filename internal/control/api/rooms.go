@@ -153,9 +153,6 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	if m.ID != "" && m.ID != id {
 		return nil, invalid("id", "differs from the member in the path")
 	}
-	if mentionsOnly(r) {
-		return nil, invalid("only", "needs PATCH, since PUT sets all three sources")
-	}
 	m = asMeant(m, r)
 	m.ID = id
 	var existed bool

@@ -85,12 +85,12 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
 		"GET /v1/archives":                             s.listArchives,
-		"DELETE /v1/archives":                          plainChange(s.forgetArchive, "location"),
+		"DELETE /v1/archives":                          plainChange(s.forgetArchive),
 		"POST /v1/archives":                            s.useArchive,
 		"GET /v1/rooms/{room}/recordings":              s.getTake,
 		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
 		"GET /v1/relays":                               s.listRelays,
-		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay, "started"),
+		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.once(s.drain)),
 		"DELETE /v1/relays/{relay}/drain":              plainChange(s.once(s.drain)),
 		"PUT /v1/version":                              change(maxBody, s.raiseVersion),
@@ -110,6 +110,7 @@ var readable = []string{
 func NewHandler(c Config) http.Handler {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	s := &server{Config: c, calls: make(chan struct{}, maxCalls)}
+	queryTypes() // so that no call waits for it
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for route, handle := range s.routes() {
@@ -187,7 +188,7 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 			return nil, &Error{Code: CodeBusy, Message: "too many calls are in progress on this node", Unstored: true}
 		}
 	}
-	if err := validatePath(r); err != nil {
+	if err := cmp.Or(validatePath(r), validateParameters(r, route)); err != nil {
 		return nil, err
 	}
 	if !s.Clock.Settled() { // by then the node also knows the cluster's version, on which answers depend
