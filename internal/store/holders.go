@@ -1,0 +1,128 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// ErrNoHolder says that none has an ID.
+var ErrNoHolder = errors.New("no such holder")
+
+// holderIn takes a record that cannot be read for a holder that has applied nothing.
+func (s *Store) holderIn(kv *mvccpb.KeyValue) room.Holder {
+	h := decodeOrZero[room.Holder](kv, s.noteUnreadable)
+	if h.ID == "" {
+		h = room.Holder{ID: strings.TrimPrefix(string(kv.Key), layout.Holders), Kind: room.RelayDisk, Place: "unknown", Failure: "its record is damaged"}
+	}
+	return h
+}
+
+// Holders returns them all, by ID.
+func (s *Store) Holders(ctx context.Context) ([]room.Holder, error) {
+	return readAll(ctx, s, layout.Holders, func(kv *mvccpb.KeyValue) (room.Holder, error) { return s.holderIn(kv), nil })
+}
+
+// Work registers a holder if need be, and returns what it has yet to apply. The cursor that is given counts only for a new one.
+// It also raises the counter to that, since a disk may remember more than a store that has gone back.
+func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
+	keys := []string{layout.Holders + h.ID, layout.LastJob}
+	for {
+		found, revision, err := readKeys(ctx, keys, s.transact)
+		if err != nil {
+			return room.Work{}, err
+		}
+		stored := decodeOrZero[room.Holder](found[0], s.noteUnreadable)
+		if h.Cursor > decodeOrZero[room.JobCounter](found[1], s.noteUnreadable).Last {
+			_, err = s.RaiseCounter(ctx, room.JobCounter{Last: h.Cursor})
+		} else if stored.Kind != h.Kind || h.Host != "" && (stored.Host != h.Host || stored.Place != h.Place) { // an archive may have many paths
+			err = s.register(ctx, h, room.MaxJobNumber)
+		} else {
+			work, err := s.workAt(ctx, stored.Cursor, found[1], revision)
+			work.Revision, work.Failure = found[0].ModRevision, stored.Failure
+			return work, err
+		}
+		if err != nil {
+			return room.Work{}, err
+		}
+	}
+}
+
+// register leaves a known holder its cursor, up to a limit.
+func (s *Store) register(ctx context.Context, h room.Holder, limit room.JobNumber) error {
+	_, err := s.swap(ctx, []string{layout.Holders + h.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		next := h
+		if current[0] != nil {
+			next.Cursor = min(s.holderIn(current[0]).Cursor, limit)
+		}
+		return []*pb.RequestOp{jsonOp(layout.Holders+h.ID, next)}, nil
+	})
+	return err
+}
+
+// Confirm moves a holder's cursor, forward or back. It does nothing if the record has changed since the Work.
+func (s *Store) Confirm(ctx context.Context, id string, p room.Progress) error {
+	return s.changeHolder(ctx, id, func(h *room.Holder, revision int64) bool {
+		h.Cursor, h.Failure = p.Cursor, p.Failure
+		return revision == p.Revision
+	})
+}
+
+func (s *Store) changeHolder(ctx context.Context, id string, change func(h *room.Holder, revision int64) bool) error {
+	_, err := s.swap(ctx, []string{layout.Holders + id}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, nil
+		}
+		if h := s.holderIn(current[0]); change(&h, current[0].ModRevision) {
+			return []*pb.RequestOp{jsonOp(layout.Holders+id, h)}, nil
+		}
+		return nil, nil
+	})
+	return err
+}
+
+// rewind also writes a record whose cursor is no further, so that Work from before it confirms nothing.
+func (s *Store) rewind(ctx context.Context, to room.JobNumber, which func(room.Holder) bool) error {
+	holders, err := s.Holders(ctx)
+	for _, h := range holders {
+		if err == nil && which(h) {
+			err = s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { h.Cursor = min(h.Cursor, to); return true })
+		}
+	}
+	return err
+}
+
+// ForgetHolder declares one empty. What it had yet to erase may have gone to an archive or to its heir, if it has one, so those go back to its cursor.
+func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
+	key := layout.Holders + id
+	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, ErrNoHolder
+		}
+		gone := s.holderIn(current[0])
+		owed, err := s.JobsAfter(ctx, gone.Cursor)
+		if err == nil && len(owed.Jobs) > 0 {
+			err = s.rewind(ctx, gone.Cursor, func(h room.Holder) bool {
+				return h.ID != id && (h.ID == heir || h.Kind == gone.Kind.Archive() && gone.Kind != h.Kind)
+			})
+		}
+		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, err
+	})
+	return err
+}
+
+// RestoreHolders stores a backup's, and its counter. One that has registered since goes back to the cursor that it had then.
+func (s *Store) RestoreHolders(ctx context.Context, holders []room.Holder, counter room.JobCounter) error {
+	_, err := s.RaiseCounter(ctx, counter)
+	for _, h := range holders {
+		err = cmp.Or(err, s.register(ctx, h, h.Cursor))
+	}
+	return err
+}

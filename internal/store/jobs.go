@@ -1,0 +1,145 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// ErrNoJob says that an erasure was never made, or was done so long ago that it is no longer kept.
+var ErrNoJob = errors.New("no such erasure")
+
+const (
+	// KeptJobs stay after they are done, for a disk that was forgotten and returns.
+	KeptJobs   = 10_000
+	jobsAtOnce = 500
+)
+
+func jobName(number room.JobNumber) string { return fmt.Sprintf("%016d", number) }
+
+func jobKey(j room.Job) string { return layout.Jobs + jobName(j.Number) }
+
+// jsonOp puts a value that has only plain fields.
+func jsonOp(key string, value any) *pb.RequestOp {
+	data, _ := json.Marshal(value)
+	return putOp(key, data)
+}
+
+// changeCounter makes any other writes with it. One that cannot be read begins again from the clock.
+func (s *Store) changeCounter(ctx context.Context, change func(*room.JobCounter) []*pb.RequestOp) (counter room.JobCounter, err error) {
+	_, err = s.swap(ctx, []string{layout.LastJob}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		before := decodeOrZero[room.JobCounter](current[0], s.noteUnreadable)
+		counter = before
+		if writes := change(&counter); counter != before {
+			return append(writes, jsonOp(layout.LastJob, counter)), nil
+		}
+		return nil, nil
+	})
+	return counter, err
+}
+
+// AddJob numbers a job and stores it. The number is at least its Asked, so that a store which has gone back gives none twice.
+func (s *Store) AddJob(ctx context.Context, j room.Job) (room.Job, error) {
+	if err := s.Require(ctx, room.Erasing); err != nil {
+		return j, err
+	}
+	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
+		c.Last = max(c.Last+1, room.JobNumber(j.Asked))
+		j.Number = c.Last
+		return []*pb.RequestOp{jsonOp(jobKey(j), j)}
+	})
+	return j, err
+}
+
+// RaiseCounter takes the higher of each number, and the earlier Since. Given zero, it only reads.
+func (s *Store) RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobCounter, error) {
+	return s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
+		c.Last, c.Dropped = max(c.Last, to.Last), max(c.Dropped, to.Dropped)
+		c.Since = min(cmp.Or(c.Since, to.Since), cmp.Or(to.Since, c.Since))
+		return nil
+	})
+}
+
+// JobsAfter returns the next jobs after a number, as Work that has no holder.
+func (s *Store) JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work, error) {
+	found, revision, err := readKeys(ctx, []string{layout.LastJob}, s.transact)
+	if err != nil {
+		return room.Work{}, err
+	}
+	return s.workAt(ctx, cursor, found[0], revision)
+}
+
+func (s *Store) workAt(ctx context.Context, cursor room.JobNumber, counter *mvccpb.KeyValue, revision int64) (room.Work, error) {
+	work := room.Work{Cursor: cursor, Counter: decodeOrZero[room.JobCounter](counter, s.noteUnreadable)}
+	page, err := s.reader().pageAfter(ctx, layout.Jobs, jobName(cursor), jobsAtOnce, revision)
+	if err == nil {
+		work.Jobs, _ = decodeAll(page.Kvs, decodeJSON[room.Job], s.noteUnreadable) // Job fails for such a one, so it never shows as done
+		work.More = page.More
+	}
+	return work, err
+}
+
+// Job returns one, with the holders for which it waits.
+func (s *Store) Job(ctx context.Context, number room.JobNumber) (j room.Job, waiting []room.Holder, err error) {
+	found, _, err := readKeys(ctx, []string{layout.Jobs + jobName(number)}, s.transact)
+	if err != nil || found[0] == nil {
+		return j, nil, cmp.Or(err, ErrNoJob)
+	}
+	if j, err = decodeJSON[room.Job](found[0]); err != nil {
+		return j, nil, err
+	}
+	holders, err := s.Holders(ctx)
+	return j, slices.DeleteFunc(holders, func(h room.Holder) bool { return !h.Owes(j) }), err
+}
+
+// DropJobs forgets those that every holder has passed, but for the last few.
+func (s *Store) DropJobs(ctx context.Context, keep int64) error {
+	holders, err := s.Holders(ctx)
+	if err != nil {
+		return err
+	}
+	passed := room.MaxJobNumber
+	for _, h := range holders {
+		passed = min(passed, h.Cursor)
+	}
+	done := &pb.RangeRequest{Key: []byte(layout.Jobs), RangeEnd: []byte(layout.Jobs + jobName(passed+1)), CountOnly: true}
+	counted, err := s.read(ctx, done)
+	if err != nil || counted.Count <= keep {
+		return err
+	}
+	done.CountOnly, done.Limit = false, min(counted.Count-keep, KeptJobs)
+	oldest, err := s.read(ctx, done)
+	jobs, _ := decodeAll(oldest.GetKvs(), decodeJSON[room.Job], s.noteUnreadable)
+	if err != nil || len(jobs) == 0 {
+		return err
+	}
+	last := jobs[len(jobs)-1]
+	if _, err := s.RaiseCounter(ctx, room.JobCounter{Dropped: last.Number}); err != nil { // first, for a holder that is just returning
+		return err
+	}
+	return s.dropRange(ctx, layout.Jobs, jobKey(last)+"\x00", 0)
+}
+
+// RestoreJobs stores a backup's. They may be older than a holder's cursor, which then goes back.
+func (s *Store) RestoreJobs(ctx context.Context, jobs room.Jobs) error {
+	if len(jobs) == 0 {
+		return nil
+	}
+	if _, err := s.RaiseCounter(ctx, room.JobCounter{Last: jobs.Last()}); err != nil {
+		return err
+	}
+	if err := putAll(ctx, s, jobs, jobKey); err != nil {
+		return err
+	}
+	first := slices.MinFunc(jobs, func(a, b room.Job) int { return cmp.Compare(a.Number, b.Number) })
+	return s.rewind(ctx, first.Number-1, func(room.Holder) bool { return true })
+}

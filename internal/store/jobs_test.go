@@ -1,0 +1,120 @@
+package store_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+// erasing is a store at the newest version, with one holder of each kind, named by that.
+type erasing struct {
+	*store.Store
+	t *testing.T
+}
+
+func newErasing(t *testing.T) erasing {
+	s := erasing{storetest.New(t), t}
+	patiently(t, func() (store.Relay, error) {
+		return s.UpdateRelay(t.Context(), "n0", func(r *store.Relay) error { r.Version = compat.Newest; return nil })
+	})
+	for _, kind := range []room.HolderKind{room.RelayDisk, room.RecorderSpool, room.ReportsArchive, room.RecordingsArchive} {
+		s.work(kind)
+	}
+	return s
+}
+
+func (s erasing) work(kind room.HolderKind) room.Work {
+	return patiently(s.t, func() (room.Work, error) {
+		return s.Work(s.t.Context(), room.Holder{ID: string(kind), Kind: kind, Place: "/somewhere"})
+	})
+}
+
+func (s erasing) confirm(kind room.HolderKind, work room.Work) {
+	must(s.t, s.Confirm(s.t.Context(), string(kind), room.Progress{Revision: work.Revision, Cursor: work.Jobs.Last()}))
+}
+
+func (s erasing) apply(kinds ...room.HolderKind) {
+	for _, kind := range kinds {
+		s.confirm(kind, s.work(kind))
+	}
+}
+
+func (s erasing) add(j room.Job) room.Job {
+	j.Room = "maths"
+	return patiently(s.t, func() (room.Job, error) { return s.AddJob(s.t.Context(), j) })
+}
+
+func (s erasing) expectWaiting(j room.Job, want ...string) {
+	s.t.Helper()
+	_, holders, err := s.Job(s.t.Context(), j.Number)
+	var got []string
+	for _, h := range holders {
+		got = append(got, h.ID)
+	}
+	if err != nil || !slices.Equal(got, want) {
+		s.t.Errorf("job %d waits for %v, want %v (error %v)", j.Number, got, want, err)
+	}
+}
+
+func TestAJobWaitsForEachHolderThatItConcerns(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	reports, all := s.add(room.Job{Reports: true, Asked: 500}), s.add(room.Job{Asked: 7}) // by a clock that was set back
+	if reports.Number != 500 || all.Number != 501 {
+		t.Errorf("they are numbered %d and %d", reports.Number, all.Number)
+	}
+	s.expectWaiting(reports, "relay", "reports")
+	s.apply(room.RelayDisk, room.ReportsArchive, room.RecordingsArchive)
+	s.expectWaiting(reports)
+	s.expectWaiting(all, "recorder")
+	// It may have written a file after the archive was swept.
+	must(t, s.ForgetHolder(t.Context(), "recorder", ""))
+	s.expectWaiting(all, "recordings")
+	s.apply(room.RecordingsArchive)
+	s.expectWaiting(all)
+}
+
+func TestWorkFromBeforeARestoreConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	s, restored := newErasing(t), room.Job{Number: 5, Room: "physics", Reports: true}
+	s.add(room.Job{Asked: 100})
+	s.apply(room.ReportsArchive)
+	underWay := s.work(room.RelayDisk)
+	must(t, s.RestoreJobs(t.Context(), room.Jobs{restored}))
+	s.confirm(room.RelayDisk, underWay)
+	s.expectWaiting(restored, "relay", "reports")
+}
+
+func TestADiskThatRemembersMoreThanTheStoreRaisesTheCounter(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	_, err := s.Work(t.Context(), room.Holder{ID: "ahead", Kind: room.RelayDisk, Place: "/data", Cursor: 900})
+	if j := s.add(room.Job{Asked: 100}); err != nil || j.Number != 901 {
+		t.Errorf("the next job is %d (error %v)", j.Number, err)
+	}
+}
+
+func TestOnlyPendingJobsAndTheLastDoneAreKept(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	for range 10 {
+		s.add(room.Job{})
+	}
+	s.apply(room.RelayDisk, room.RecorderSpool, room.ReportsArchive, room.RecordingsArchive)
+	for range 4 {
+		s.add(room.Job{})
+	}
+	must(t, s.DropJobs(t.Context(), 3))
+	kept, err := s.JobsAfter(t.Context(), 0)
+	if err != nil || len(kept.Jobs) != 7 || kept.Jobs[0].Number != 8 || kept.Counter.Dropped != 7 {
+		t.Errorf("it keeps %+v (error %v)", kept, err)
+	}
+	if _, _, err := s.Job(t.Context(), 7); !errors.Is(err, store.ErrNoJob) {
+		t.Errorf("a dropped job gives %v", err)
+	}
+}
