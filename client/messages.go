@@ -29,7 +29,7 @@ type Message struct {
 }
 
 // MessageError says that a message is not known to have reached all its recipients. Its Code is "undelivered",
-// with the Members who may have missed it, or "forbidden", "unsupported", "invalid", "too_large", "backlog", "timeout" or "ended".
+// with the Members who may have missed it, or "forbidden", "invalid", "too_large", "backlog", "timeout" or "ended".
 type MessageError = message.Error
 
 // Delivery is a message on its way.

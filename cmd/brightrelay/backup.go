@@ -12,14 +12,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 // incompleteSuffix names the file that takes the other rooms when a record cannot be read.
 // The last complete backup may be the only sound copy of that record.
 const incompleteSuffix = ".incomplete"
-
-const firstWithWholeBackups compat.Version = 3
 
 type backupCommand struct {
 	Admin    admin      `embed:""`
@@ -39,10 +36,6 @@ func (c *backupCommand) Run() error {
 		incomplete = fmt.Errorf("%s was not written: the records under %q cannot be read or are half restored, so their rooms may be missing from %s, or out of date: "+
 			"a removed member or a deleted room may be back",
 			c.File, found.Unreadable, path+incompleteSuffix)
-	}
-	if found.Version < firstWithWholeBackups {
-		incomplete = errors.Join(incomplete, fmt.Errorf("%s was not written: the node runs an earlier release, which leaves out undelivered events "+
-			"and may leave out attendance: give --url an upgraded node", c.File))
 	}
 	if incomplete != nil {
 		path += incompleteSuffix
@@ -65,15 +58,14 @@ func (c *backupCommand) Run() error {
 	}))
 }
 
-// read returns all the pages as one, with the lowest of their versions.
+// read returns all the pages as one.
 func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
-	all.Version = compat.Newest
 	for more := true; more; more = all.Next != "" {
 		page, err := c.readPage(all.Next)
 		if err != nil {
 			return all, err
 		}
-		all.Version, all.Origin, all.Next = min(all.Version, page.Version), page.Origin, page.Next
+		all.Origin, all.Next = page.Origin, page.Next
 		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)
 		all.Erasures, all.Archives = append(all.Erasures, page.Erasures...), append(all.Archives, page.Archives...)
 		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)

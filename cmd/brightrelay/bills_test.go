@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -84,22 +82,6 @@ func visitedRoom(id string, visits room.Millis) room.Room {
 		r.Attendance.Stays = append(r.Attendance.Stays, room.Stay{Member: strings.Repeat("m", room.MaxIDLength), From: 1e12 + i, Until: 1e12 + i + 1, Final: true})
 	}
 	return r
-}
-
-// That command keeps only a page's rooms, and fails only if the page names something unreadable.
-func TestTheBackupCommandOfVersion05KeepsTheBacklogOrFails(t *testing.T) {
-	node := emptyCluster(t, compat.Newest)
-	backlog := []room.Batch{{Room: "maths", Outbox: "maths", Events: []room.Event{{Number: 1, Type: room.LessonEnded}}}}
-	must(t, restoreTo(t, node, api.BackupPage{Rooms: []room.Room{visitedRoom("maths", 1)}, Backlog: backlog}))
-	page, err := ask(&node, func(ctx context.Context, c *api.Client) (api.BackupPage, error) { return c.Backup(ctx, "") })
-	if err != nil || len(page.Rooms) != 1 || len(page.Backlog) != 1 {
-		t.Fatalf("the page is %+v, %v", page, err)
-	}
-	knownbug.Expect(t, "backups-drop-bills", func(t testing.TB) {
-		if len(page.Rooms[0].Outbox.Events) == 0 && len(page.Unreadable) == 0 {
-			t.Error("it drops the bill, and succeeds")
-		}
-	})
 }
 
 func TestEveryVisitAndEventSurvivesARestoreAndABackupInBoundedPages(t *testing.T) {
@@ -171,25 +153,6 @@ func TestARoomKeepsItsRunWhenThePagesShrink(t *testing.T) {
 	}
 }
 
-func TestAClusterThatKeepsNoAttendanceRefusesToRestoreAny(t *testing.T) {
-	node := emptyCluster(t, compat.Oldest)
-	err := restoreTo(t, node, api.BackupPage{Rooms: []room.Room{visitedRoom("a", 1)}})
-	if stored := backupBy(t, backupCommand{Admin: node}).Rooms; api.CodeOf(err) != api.CodeVersion || len(stored) > 0 {
-		t.Errorf("it stored %d rooms, %v", len(stored), err)
-	}
-}
-
-func TestAnEarlierReleasesAnswerReplacesNoBackup(t *testing.T) {
-	captureOutput(t)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"rooms": []}`) }))
-	defer node.Close()
-	path := filepath.Join(t.TempDir(), "rooms.json")
-	err := (&backupCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: outputFile(path)}).Run()
-	if files, _ := filepath.Glob(path + "*"); !strings.Contains(fmt.Sprint(err), "earlier release") || !slices.Equal(files, []string{path + incompleteSuffix}) {
-		t.Errorf("it wrote %q, %v", files, err)
-	}
-}
-
 // That release held three lessons of art while its receiver was down. It was killed 4 s into one of drama, right after its backup.
 func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
 	const dir = "../../internal/store/testdata/a952c4fe/"
@@ -203,7 +166,7 @@ func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
 	salvaged := backupBy(t, backupCommand{FromDisk: c.Dir(0)})
 	c.Start(0)
 	c.AwaitReady()
-	if v := patiently(t, func() (compat.Version, error) { return c.Stores[0].VersionToJoin(t.Context()) }); v != 2 {
+	if v := patiently(t, func() (compat.Version, error) { return c.Stores[0].VersionToJoin(t.Context()) }); v != compat.Floor {
 		t.Errorf("it opens in version %d", v)
 	}
 	original, unreadable, err := recovery.Read(dir + "backup.json")

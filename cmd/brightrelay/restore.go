@@ -44,9 +44,6 @@ func (c *restoreCommand) Run() error {
 		if api.CodeOf(err) == api.CodeUnavailable && rest.shrink(page) {
 			continue
 		}
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Field == "version" {
-			err = fmt.Errorf("the node runs an earlier release, which may drop attendance and events: upgrade it (%w)", err)
-		}
 		if err != nil {
 			return c.Admin.report(fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err))
 		}

@@ -3,14 +3,18 @@ package node
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/compat"
@@ -23,6 +27,10 @@ func (s *site) registerIn(v compat.Version, name string, started time.Time, atOn
 	entry := fmt.Appendf(nil, `{"v":%d,"name":%q,"url":"http://%s","started":%q}`, v, name, freeAddress(s.t), started.Format(time.RFC3339Nano))
 	s.put(string(key), string(checksum.Add(key, entry)), atOnce...)
 }
+
+var withoutNewestNote = &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
+	RequestDeleteRange: &pb.DeleteRangeRequest{Key: fmt.Append(nil, layout.Versions, compat.Newest)},
+}}
 
 func (s *site) openStore() *store.Store {
 	return must(store.Open(store.Config{Members: map[string]string{"first": strings.TrimPrefix(s.store, "first=")}, Keys: s.keys}))
@@ -44,21 +52,41 @@ func TestAnUpgradedClusterRisesOnlyOnCommand(t *testing.T) {
 	s, dir := newSite(t), t.TempDir()
 	first := s.start("first", "--data-dir", dir)
 	first.awaitVersion(t, compat.Newest)
-	note := &pb.DeleteRangeRequest{Key: fmt.Append(nil, layout.Versions, compat.Newest)}
-	s.registerIn(1, "first", time.Now(), &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: note}}) // as the last release left it
+	s.registerIn(compat.Floor, "first", time.Now(), withoutNewestNote) // as the last release left it
 	<-first.done
 
 	first = s.start("first", "--data-dir", dir)
 	second := s.start("second")
-	s.registerIn(1, "third", time.Now())
-	expectAnswer(t, second.api.RaiseVersion(t.Context(), 2), api.CodeVersion, "third")
+	s.registerIn(compat.Floor, "third", time.Now())
+	expectAnswer(t, second.api.RaiseVersion(t.Context(), 4), api.CodeVersion, "third")
 	expectAnswer(t, second.api.RaiseVersion(t.Context(), compat.Newest+1), api.CodeInvalid, "the newest")
 	s.start("third").stop() // a relay that is down holds up no rise
-	first.awaitVersion(t, 1)
+	first.awaitVersion(t, compat.Floor)
 
-	eventually(t, "raise", func(ctx context.Context) error { return second.api.RaiseVersion(ctx, 2) })
-	first.awaitVersion(t, 2)
-	s.start("third").awaitVersion(t, 2)
+	eventually(t, "raise", func(ctx context.Context) error { return second.api.RaiseVersion(ctx, 4) })
+	first.awaitVersion(t, 4)
+	s.start("third").awaitVersion(t, 4)
+}
+
+func TestANodeRaisesAStoreOfRelease05UnlessOneOfItsRelaysRuns(t *testing.T) {
+	t.Parallel()
+	s, dir, started := newSite(t), t.TempDir(), time.Now()
+	var process atomic.Value
+	process.Store(api.ProcessName(started))
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(recovery.RelayHeader, "old")
+		w.Header().Set(recovery.ProcessHeader, process.Load().(string))
+	}))
+	defer old.Close()
+	first := s.start("first", "--data-dir", dir)
+	key := []byte(layout.Relays + "old")
+	entry := checksum.Add(key, fmt.Appendf(nil, `{"v":2,"name":"old","url":%q,"started":%q}`, old.URL, started.Format(time.RFC3339Nano)))
+	s.registerIn(2, "first", started, withoutNewestNote, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: entry}}})
+	<-first.done
+
+	s.launch("first", "--data-dir", dir).expectEnd(t, "release 0.5 or earlier, which cannot serve beside this one: old.")
+	process.Store(api.ProcessName(time.Now())) // it has been upgraded, and has yet to register
+	s.start("first", "--data-dir", dir).awaitVersion(t, compat.Floor)
 }
 
 func TestAnOlderProgramThatRegistersAfterTheRiseIsEvicted(t *testing.T) {
@@ -85,10 +113,14 @@ func TestANodeDoesNotStartInAClusterOfALaterVersion(t *testing.T) {
 	s := newSite(t)
 	s.start("first")
 	s.registerIn(compat.Newest+1, "newer", time.Now())
-	n := s.launch("second")
+	s.launch("second").expectEnd(t, "upgrade it")
+}
+
+func (n *local) expectEnd(t *testing.T, why string) {
+	t.Helper()
 	select {
 	case <-n.done:
-		if n.err == nil || !strings.Contains(n.err.Error(), "upgrade it") {
+		if n.err == nil || !strings.Contains(n.err.Error(), why) {
 			t.Errorf("it ended with %v", n.err)
 		}
 	case <-time.After(patience):

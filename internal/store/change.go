@@ -135,8 +135,8 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	holders := before.Relays()
 	stored.handOver(&before)
 	after := before.Clone()
-	after.Outbox.On = after.Outbox.On || s.delivered != nil && s.Version() >= Attendance.Since
-	after.Outbox.LessonReports = after.Outbox.On && s.Version() >= room.LessonReports.Since
+	after.Outbox.On = after.Outbox.On || s.delivered != nil
+	after.Outbox.LessonReports = after.Outbox.On
 	if stop := s.lastStop.Load(); stop != nil {
 		after.KnowOfStop(stop.Span())
 	}

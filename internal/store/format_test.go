@@ -67,7 +67,7 @@ func testOpensWhole(t *testing.T, dir string) {
 	if relays, err := s.Relays(t.Context()); err != nil || len(relays) != 1 || relays[0].URL != "http://127.0.0.1:15440" {
 		t.Errorf("the registry holds %v, %v", relays, err)
 	}
-	if v, err := s.VersionToJoin(t.Context()); v != compat.Oldest || err != nil {
+	if v, err := s.VersionToJoin(t.Context()); v != compat.Floor || err != nil {
 		t.Errorf("an upgraded node would register in version %d, %v", v, err)
 	}
 	put(t, s, "maths", "n0", "")

@@ -30,9 +30,6 @@ type Relay struct {
 	// Version is the cluster's, and Supports says how far that may rise.
 	Version  compat.Version `json:"v"`
 	Supports Support        `json:"supports,omitzero"`
-	// TwoStandbys, and StoreOnly equal to Started, tell a node of version 1 that this one is no older. Later versions store neither.
-	TwoStandbys bool      `json:"two_standbys,omitempty"`
-	StoreOnly   time.Time `json:"store_only,omitzero"`
 	// Forgetting identifies a forget that is under way. Any node that hears the relay clears it, and the forget then fails.
 	Forgetting string `json:"forgetting,omitempty"`
 	// Leaving equals Started once the process has asked to stop its member of the store.
@@ -135,9 +132,7 @@ func decodeRelay(kv *mvccpb.KeyValue) (entry Relay, _ error) {
 
 // encodeRelay keeps the unknown fields of the stored entry, which may be nil.
 func encodeRelay(entry Relay, stored *mvccpb.KeyValue) (_ []byte, err error) {
-	if entry.Version = max(entry.Version, compat.Oldest); entry.Version > compat.Oldest {
-		entry.TwoStandbys, entry.StoreOnly = false, time.Time{}
-	}
+	entry.Version = max(entry.Version, compat.Oldest)
 	var rest unknown.Fields
 	if stored != nil {
 		if rest, err = unknown.In[Relay](checksum.Remove(stored.Value)); err != nil {

@@ -19,9 +19,6 @@ import (
 // from the watch that they have anyway, and an older program cannot read its relay's entry to register.
 // Entries come and go, so each write or deletion of one also notes its version under layout.Versions.
 
-// firstToDeregister is the version of the only release whose relays left the registry without such a note.
-const firstToDeregister compat.Version = 2
-
 func noteVersionOp(v compat.Version) *pb.RequestOp {
 	v = max(v, compat.Oldest)
 	return putOp(fmt.Sprint(layout.Versions, v), fmt.Appendf(nil, `{"v":%d}`, v))
@@ -47,7 +44,7 @@ func (r Relay) NewestVersion() compat.Version {
 
 // Version is the cluster's, as far as this node has read the registry. It never falls.
 func (s *Store) Version() compat.Version {
-	return max(compat.Oldest, compat.Version(s.version.Load()))
+	return max(compat.Floor, compat.Version(s.version.Load()))
 }
 
 // Require returns a compat.Error unless the cluster's version has the feature. It asks the store only before it refuses.
@@ -77,7 +74,7 @@ func (s *Store) VersionToJoin(ctx context.Context) (compat.Version, error) {
 		if err != nil || len(rooms.Kvs) == 0 {
 			return compat.Newest, err
 		}
-		return firstToDeregister, nil
+		return compat.Floor, nil // release 0.5 left no note when its last relay went
 	}
 	for _, kv := range evidence {
 		if _, err := s.noteRelay(kv); errors.As(err, new(compat.Error)) {

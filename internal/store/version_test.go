@@ -17,12 +17,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
-// registerUpgraded writes the entry of this program in a cluster of version 1.
+// registerUpgraded writes the entry of this program in a cluster of the lowest version.
 func registerUpgraded(t *testing.T, s *store.Store, name string) {
 	t.Helper()
 	_, err := s.UpdateRelay(t.Context(), name, func(r *store.Relay) error {
 		r.Started = time.Now()
-		r.Supports, r.TwoStandbys, r.StoreOnly = store.Support{Version: 2, Started: r.Started}, true, r.Started
+		r.Version, r.Supports = compat.Floor, store.Support{Version: 4, Started: r.Started}
 		return nil
 	})
 	must(t, err)
@@ -43,9 +43,9 @@ func TestOnlyAnEmptyStoreStartsAtTheNewestVersion(t *testing.T) {
 		want       compat.Version
 	}{
 		{"barrier", `{"v":1}`, compat.Newest},
-		{"rooms/a", `{"v":1}`, 2}, // only relays of version 2 leave no trace
-		{"relays/a", `{"v":1}`, 1},
-		{"relays/b", `{"v":2}`, 2},
+		{"rooms/a", `{"v":1}`, compat.Floor},
+		{"relays/a", `{"v":1}`, compat.Floor},
+		{"relays/b", `{"v":4}`, 4},
 	} {
 		raw.put(step.key, step.entry)
 		if got, err := s.VersionToJoin(t.Context()); got != step.want || err != nil {
@@ -65,7 +65,7 @@ func TestTheVersionOutlastsEveryRelay(t *testing.T) {
 		patiently(t, func() (any, error) { return nil, s.DeleteRelay(t.Context(), "last") })
 		put(t, s, "a", "", "")
 		s.ForgetVersion()
-		if got := patiently(t, func() (compat.Version, error) { return s.VersionToJoin(t.Context()) }); got != want {
+		if got := patiently(t, func() (compat.Version, error) { return s.VersionToJoin(t.Context()) }); got != max(want, compat.Floor) {
 			t.Errorf("version %d became %d", want, got)
 		}
 	}
@@ -78,23 +78,23 @@ func TestTheVersionRisesOnlyOnceEveryRelayHasIt(t *testing.T) {
 	for i := range relays {
 		registerUpgraded(t, s, fmt.Sprint("n", i))
 	}
-	raw.put("relays/old", `{"v":1,"name":"old"}`)
-	raw.put("relays/garbled", `{"v":1,"name":7}`)
-	raw.put("relays/back", `{"v":1,"name":"back","started":"2027-01-02T00:00:00Z","supports":{"version":2,"started":"2027-01-01T00:00:00Z"}}`)
-	wantRefusal(t, s.RaiseVersion(t.Context(), 2), ": back, garbled, old.")
-	if got := raw.get("relays/n0"); !strings.Contains(got, `"v":1`) || !strings.Contains(got, `"two_standbys":true,"store_only":"2`) {
-		t.Errorf("version 1 would misread %s", got)
+	raw.put("relays/old", `{"v":3,"name":"old"}`)
+	raw.put("relays/garbled", `{"v":3,"name":7}`)
+	raw.put("relays/back", `{"v":3,"name":"back","started":"2027-01-02T00:00:00Z","supports":{"version":4,"started":"2027-01-01T00:00:00Z"}}`)
+	wantRefusal(t, s.RaiseVersion(t.Context(), 4), ": back, garbled, old.")
+	if got := raw.get("relays/n0"); !strings.Contains(got, `"v":3`) {
+		t.Errorf("version 3 cannot read %s", got)
 	}
 
 	registerUpgraded(t, s, "back")
 	must(t, errors.Join(s.DeleteRelay(t.Context(), "old"), s.DeleteRelay(t.Context(), "garbled")))
-	must(t, errors.Join(s.RaiseVersion(t.Context(), 2), s.RaiseVersion(t.Context(), 2)))
+	must(t, errors.Join(s.RaiseVersion(t.Context(), 4), s.RaiseVersion(t.Context(), 4)))
 	for i := range relays {
-		if got := raw.get(fmt.Sprint("relays/n", i)); !strings.Contains(got, `"v":2`) || strings.Contains(got, "two_standbys") || strings.Contains(got, "store_only") {
+		if got := raw.get(fmt.Sprint("relays/n", i)); !strings.Contains(got, `"v":4`) {
 			t.Fatalf("after the rise: %s", got)
 		}
 	}
-	wantRefusal(t, s.RaiseVersion(t.Context(), 1), "cannot be lowered")
+	wantRefusal(t, s.RaiseVersion(t.Context(), 3), "cannot be lowered")
 }
 
 func TestARiseNeverPassesAnOlderNodeThatHasRegistered(t *testing.T) {
@@ -106,9 +106,9 @@ func TestARiseNeverPassesAnOlderNodeThatHasRegistered(t *testing.T) {
 		registerUpgraded(t, s, "new")
 		var racing sync.WaitGroup
 		var err error
-		racing.Go(func() { err = s.RaiseVersion(t.Context(), 2) })
+		racing.Go(func() { err = s.RaiseVersion(t.Context(), 4) })
 		time.Sleep(time.Duration(round) * 10 * time.Microsecond)
-		raw.put("relays/old", `{"v":1,"name":"old"}`)
+		raw.put("relays/old", `{"v":3,"name":"old"}`)
 		if racing.Wait(); err != nil {
 			wantRefusal(t, err, "old")
 		} else if raw.revision("relays/old") < raw.revision("relays/new") {
@@ -117,18 +117,18 @@ func TestARiseNeverPassesAnOlderNodeThatHasRegistered(t *testing.T) {
 	}
 }
 
-func TestARoomsFeatureIsRefusedUntilTheVersionRisesAndThenKeepsOlderProgramsOut(t *testing.T) {
+func TestAFeatureIsRefusedUntilTheVersionRisesAndRoomsKeepTheirOwnVersions(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 3)
 	s, other := c.Stores[0], c.Stores[1]
 	registerUpgraded(t, s, "n0")
 	place := func(region string) store.Change { return func(r *room.Room) error { r.Region = region; return nil } }
 
-	_, err := other.Upsert(t.Context(), "a", place("east"))
-	wantRefusal(t, err, "a room's region needs cluster version 2, and this cluster has 1")
-	wantRefusal(t, other.UpsertMany(t.Context(), []string{"a"}, place("east"))[0].Err, "raise-version 2") // as in a restore
+	feature := compat.Feature{Name: "the feature", Since: 4}
+	wantRefusal(t, other.Require(t.Context(), feature), "the feature needs cluster version 4, and this cluster has 3")
 
-	must(t, s.RaiseVersion(t.Context(), 2)) // the other watches nothing, so it must ask
+	must(t, s.RaiseVersion(t.Context(), 4))
+	must(t, other.Require(t.Context(), feature)) // the other watches nothing, so it must ask
 	for want, region := range map[string]string{`{"v":2,`: "east", `{"v":1,`: ""} {
 		_, err := other.Upsert(t.Context(), "a", place(region))
 		must(t, err)

@@ -6,7 +6,7 @@ import { Age } from "./connections/age.js";
  * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "stale" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
  *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
  */
-/** @typedef {{url: string, time?: {said: number, at: number, takesNames: boolean}}} Node */
+/** @typedef {{url: string, time?: {said: number, at: number}}} Node */
 /**
  * @typedef {object} CallHooks
  * @property {() => void} [stored] the change is stored, and no try of it can undo a later one
@@ -153,8 +153,7 @@ export class Caller {
           deadline = method !== "GET" ? performance.now() + TRY_MS : 0;
           // The device may have slept. This follows the deadline, which a sleep from here on cannot move.
           if (isChange && age.ms > Math.max(this.#waitMs, TRY_MS)) break;
-          if (tries.stored && !node.time?.takesNames) throw failure; // an older node would make the change again
-          if (isChange && this.#waitMs > 0 && node.time?.takesNames) name = tries.begin(node.time.said + performance.now() - node.time.at, hooks.awaited?.());
+          if (isChange && this.#waitMs > 0 && node.time) name = tries.begin(node.time.said + performance.now() - node.time.at, hooks.awaited?.());
           const answer = await this.#try(node, method, path, text, deadline, name);
           tries.stored = Boolean(name);
           noteStored();
@@ -208,7 +207,7 @@ export class Caller {
       // A redirect may turn a change into a GET, whose success would pass for the change's.
       response = await this.#fetch.call(undefined, url, { method, headers, body, redirect: "manual", signal: timeout.signal });
       const said = Date.parse(response.headers.get("Brightrelay-Time") ?? "");
-      if (said) node.time = { said, at: performance.now(), takesNames: response.headers.has("Brightrelay-Version") };
+      if (said) node.time = { said, at: performance.now() };
       text = await response.text();
     } catch (error) {
       const cause = /** @type {Error} */ (/** @type {Error} */ (error).cause ?? error);

@@ -54,8 +54,7 @@ type Client struct {
 
 // timeReading is what a node said, and when that arrived by the monotonic clock.
 type timeReading struct {
-	said, at   time.Time
-	takesNames bool
+	said, at time.Time
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
@@ -112,7 +111,7 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 	if err == nil {
 		defer resp.Body.Close()
 		if said, err := time.Parse(time.RFC3339, resp.Header.Get(TimeHeader)); err == nil {
-			c.times.Store(node, timeReading{said, time.Now(), resp.Header.Get(VersionHeader) != ""})
+			c.times.Store(node, timeReading{said, time.Now()})
 		}
 		err = read(req, resp, progress, answer)
 	}

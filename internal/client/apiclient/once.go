@@ -11,13 +11,10 @@ import (
 // CallHeader gives all the tries of a change one name, so that at most one of them takes effect.
 const CallHeader = "Brightrelay-Call"
 
-// VersionHeader is in the answers of each node that knows CallHeader.
+// VersionHeader is in every answer. The clients of release 0.6 send CallHeader only once they have seen it.
 const VersionHeader = "Brightrelay-Version"
 
-var (
-	errTimeUp    = errors.New("the call's time ran out before it could be sent")
-	errOlderNode = &Error{Code: CodeUnavailable, Message: "this node is of an older release, and would make the change again"}
-)
+var errTimeUp = errors.New("the call's time ran out before it could be sent")
 
 // tries is what a change's caller knows of them.
 type tries struct {
@@ -74,12 +71,6 @@ func (t *tries) begin(node timeReading, header http.Header) (end func(error), _ 
 	// The monotonic clock stands still while the machine sleeps.
 	if max(time.Since(t.began), time.Since(t.began.Round(0))) > t.within {
 		return nil, errTimeUp
-	}
-	if !node.takesNames {
-		if t.stored {
-			return nil, errOlderNode
-		}
-		return func(error) {}, nil
 	}
 	since := node.said.Add(time.Since(node.at))
 	if !t.since.IsZero() && t.since.Before(since) {

@@ -48,16 +48,6 @@ func applyTime(field string, given json.RawMessage, to *time.Time) error {
 	return nil
 }
 
-// asMeant drops the empty name that the Go client and the commands of 0.5 put in a write of only permissions.
-// They send a deadline, and Go's own User-Agent.
-func asMeant(m MemberChange, r *http.Request) MemberChange {
-	alwaysSendsName := callOf(r).hasDeadline && strings.HasPrefix(r.UserAgent(), "Go-http-client/")
-	if alwaysSendsName && m.Name != nil && *m.Name == "" && m.Role == "" && hasPermissions(m) {
-		m.Name = nil
-	}
-	return m
-}
-
 func hasPermissions(m MemberChange) bool { return m.MayPublish != nil || m.Waiting != nil }
 
 // applyMember adds a member, or changes what is named of one. It leaves the room's size unchecked, since two may be trading roles.
@@ -137,20 +127,13 @@ func keptSources(r *http.Request) (track.SourceSet, error) {
 
 // loneMemberOf is the answer to a change of one member. Its version says nothing of the others.
 func (s *server) loneMemberOf(r *http.Request, m room.Member) Member {
-	shown := s.memberOf(m)
-	if versions.Check(s.Store.Version()) == nil {
-		v := versionOf(room.Room{ID: r.PathValue("room")}, m)
-		v.list = ""
-		shown.Version = v.String()
-	}
+	shown := memberOf(m)
+	v := versionOf(room.Room{ID: r.PathValue("room")}, m)
+	v.list = ""
+	shown.Version = v.String()
 	return shown
 }
 
-// memberOf shows no permissions until the cluster has them, since a caller may send the answer back to an older node.
-func (s *server) memberOf(m room.Member) Member {
-	shown := Member{ID: m.ID, Name: m.Name, Role: m.Role}
-	if room.Permissions.Check(s.Store.Version()) == nil || m.Denied != 0 || m.Waiting {
-		shown.MayPublish, shown.Waiting = m.MayPublish().List(), &m.Waiting
-	}
-	return shown
+func memberOf(m room.Member) Member {
+	return Member{ID: m.ID, Name: m.Name, Role: m.Role, MayPublish: m.MayPublish().List(), Waiting: &m.Waiting}
 }

@@ -9,16 +9,13 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/token"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// newRaisedRig has a cluster version with permissions, and the room "a".
-func newRaisedRig(t *testing.T) *rig {
+// newRigWithRoom has the room "a".
+func newRigWithRoom(t *testing.T) *rig {
 	r := newRig(t)
-	must(t, errOf(r.stores.Stores[0].UpdateRelay(t.Context(), "n0", func(entry *store.Relay) error { entry.Supports.Version = 2; return nil })))
-	must(t, r.RaiseVersion(t.Context(), 2))
 	r.lesson("a")
 	return r
 }
@@ -37,22 +34,8 @@ func (r *rig) expect(route, body string, status int, texts ...string) {
 
 const pupil = " /v1/rooms/a/members/pupil"
 
-func TestEachRuleNeedsTheClusterVersion(t *testing.T) {
-	r := newRig(t)
-	r.lesson("a")
-	for _, body := range []string{
-		`{"opens":"2027-03-01T16:00:00Z"}`, `{"closes":"2027-03-01T16:00:00Z"}`, `{"needs_tutor":true}`, `{"record":true}`,
-		`{"members":[{"id":"x","role":"observer"}]}`, `{"members":[{"id":"x","waiting":true}]}`, `{"members":[{"id":"x","may_publish":[]}]}`,
-	} {
-		r.expect("PUT /v1/rooms/a", body, http.StatusConflict, "cluster_version")
-	}
-	if _, answer := r.raw("GET /v1/rooms/a", ""); strings.Contains(answer, "may_publish") || !strings.Contains(answer, "pupil") {
-		t.Errorf("an older node would refuse the members of %s", answer)
-	}
-}
-
 func TestACallThatLeavesARuleOutKeepsIt(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	r.expect("PUT /v1/rooms/a", `{"opens":"2027-03-01T16:00:00+01:00","closes":"2027-03-01T16:00:00Z","needs_tutor":true,"record":true}`, http.StatusOK)
 	r.expect("PATCH"+pupil, `{"may_publish":["screen","camera","camera"]}`, http.StatusOK, "Zoë")
 	r.expect("PUT"+pupil, `{"waiting":true}`, http.StatusOK, "Zoë")
@@ -78,7 +61,7 @@ func TestACallThatLeavesARuleOutKeepsIt(t *testing.T) {
 }
 
 func TestARoomThatIsMadeAgainHasNoRules(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	r.expect("PUT /v1/rooms/a", `{"needs_tutor":true,"record":true}`, http.StatusOK)
 	r.cluster.stuck.Store(true)
 	r.expect("PATCH"+pupil, `{"may_publish":[]}`, http.StatusServiceUnavailable, "pending")
@@ -88,7 +71,7 @@ func TestARoomThatIsMadeAgainHasNoRules(t *testing.T) {
 }
 
 func TestAWrongRuleNamesItsField(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	for body, field := range map[string]string{
 		`{"opens":"2027-03-01 16:00"}`:           "opens",
 		`{"closes":1803913200}`:                  "closes",
@@ -107,7 +90,7 @@ func TestAWrongRuleNamesItsField(t *testing.T) {
 }
 
 func TestFourObserversFitBesideEightSeats(t *testing.T) {
-	r, ctx := newRaisedRig(t), t.Context()
+	r, ctx := newRigWithRoom(t), t.Context()
 	members := make([]Member, room.MaxMembers+room.MaxObservers)
 	for i := range members {
 		if members[i].ID = fmt.Sprint("m", i); i < room.MaxObservers {
@@ -123,7 +106,7 @@ func TestFourObserversFitBesideEightSeats(t *testing.T) {
 }
 
 func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	r.expect("PATCH"+pupil+"?only=microphone", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera"]`)
 	r.expect("PATCH"+pupil+"?only=screen", `{"may_publish":["microphone","screen"]}`, http.StatusOK, `"may_publish":["camera","screen"]`)
@@ -138,7 +121,7 @@ func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
 }
 
 func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
-	r, ctx := newRaisedRig(t), t.Context()
+	r, ctx := newRigWithRoom(t), t.Context()
 	r.lesson("b")
 	as := func(roomID, member string) *Client {
 		return &Client{URL: r.URL, HTTP: r.HTTP, Key: r.token(roomID, member)}

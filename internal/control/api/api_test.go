@@ -20,7 +20,7 @@ import (
 )
 
 func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
-	r, ctx := newRaisedRig(t), t.Context()
+	r, ctx := newRigWithRoom(t), t.Context()
 	backup, err := r.Backup(ctx, "")
 	for _, err := range []error{
 		err, errOf(r.Rooms(ctx, "", 10)), errOf(r.Room(ctx, "a")), errOf(r.PutMember(ctx, "a", Member{ID: "x"})),
@@ -73,7 +73,7 @@ func TestEveryRouteNeedsAKey(t *testing.T) {
 }
 
 func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	before := r.lesson("room")
 	r.Key = r.stores.Keys.ReadOnlyKeys[0]
 	for route := range (&server{}).routes() {

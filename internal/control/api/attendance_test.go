@@ -15,7 +15,7 @@ import (
 
 func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 	const rooms, stays = 6, 4000
-	r, ctx := newRaisedRig(t), t.Context()
+	r, ctx := newRigWithRoom(t), t.Context()
 	var backup BackupPage
 	save := func() (err error) { backup, err = r.Backup(ctx, ""); return err }
 	must(t, asTheCommandDoes(t, save))
@@ -53,7 +53,7 @@ func asTheCommandDoes(t *testing.T, call func() error) error {
 }
 
 func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
-	r, ctx := newRaisedRig(t), t.Context()
+	r, ctx := newRigWithRoom(t), t.Context()
 	r.runningLesson("a")
 	joined := room.Millis(time.Now().Add(-10 * time.Minute).UnixMilli())
 	must(t, errOf(r.stores.Stores[0].Update(ctx, "a", func(record *room.Room) error {
@@ -76,7 +76,7 @@ func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
 }
 
 func TestAReadOfAttendanceWaitsOutAMoveAndNeverGuesses(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	r.runningLesson("a")
 	r.cluster.moving.Store(1)
 	must(t, errOf(r.Attendance(t.Context(), "a")))

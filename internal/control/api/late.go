@@ -159,9 +159,7 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			if refusal = verdict(recalled, refusal, isRemoval, *record, edited); errors.Is(refusal, errForgotten) {
 				return refusal
 			} else if refusal == nil {
-				if room.Denials.Check(s.Store.Version()) == nil {
-					edited.CountDenials(*record, now)
-				}
+				edited.CountDenials(*record, now)
 				edited.NoteRulings(*record, r.PathValue("member"), byMember(r), now)
 				*record, c.mayBeStored = edited, true
 			}

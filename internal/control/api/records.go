@@ -69,9 +69,8 @@ func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
-		if members[i] = s.memberOf(m); versions.Check(s.Store.Version()) == nil {
-			members[i].Version = versionOf(record, m).String()
-		}
+		members[i] = memberOf(m)
+		members[i].Version = versionOf(record, m).String()
 	}
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),

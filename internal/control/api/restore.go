@@ -32,7 +32,7 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if err := s.checkPage(ctx, page); err != nil {
+	if err := checkPage(page); err != nil {
 		return nil, err
 	}
 	isOwn, err := s.beginRestore(ctx, page, r.URL.Query()) // first, so that no change to a restored room misses the wait
@@ -120,20 +120,14 @@ func (s *server) restore(r *http.Request) (any, error) {
 }
 
 // checkPage refuses a page that the cluster could not keep whole.
-func (s *server) checkPage(ctx context.Context, page BackupPage) error {
+func checkPage(page BackupPage) error {
 	if page.Version > compat.Newest {
 		return compat.Error("the backup is of a later release than this node: upgrade it")
 	}
 	if len(page.Rooms) > MaxRestoreRooms {
 		return invalid("rooms", "must be at most %d in a call", MaxRestoreRooms)
 	}
-	if err := cmp.Or(validateEach("erasures", page.Erasures), validateEach("archives", page.Archives)); err != nil {
-		return err
-	}
-	if err := cmp.Or(validateEach("rooms", page.Rooms), validateEach("backlog", page.Backlog)); err != nil || !page.HasBills() {
-		return err
-	}
-	return s.Store.Require(ctx, store.Attendance)
+	return cmp.Or(validateEach("erasures", page.Erasures), validateEach("archives", page.Archives), validateEach("rooms", page.Rooms), validateEach("backlog", page.Backlog))
 }
 
 func validateEach[T interface{ Validate() error }](field string, items []T) error {

@@ -65,9 +65,6 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i, m := range change.Members {
-		change.Members[i] = asMeant(m, r)
-	}
 	var isNew bool
 	put := func(record *room.Room) error {
 		if isNew = record.Revision == 0 || record.Closed; isNew {
@@ -153,7 +150,6 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	if m.ID != "" && m.ID != id {
 		return nil, invalid("id", "differs from the member in the path")
 	}
-	m = asMeant(m, r)
 	m.ID = id
 	var existed bool
 	record, err := s.update(r, func(record *room.Room) error {

@@ -6,14 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Each member of a room that is read has a version. Writing them back must not undo what has changed since.
-
-// versions waits for the cluster, since an older node refuses a member who has one.
-var versions = compat.Feature{Name: "a member's version", Since: 3}
 
 // version has a digest of each thing that was read, so that only a write which would undo something is refused.
 type version struct{ room, list, member, permissions string }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"reflect"
 	"slices"
 	"testing"
@@ -64,26 +63,6 @@ func TestAWriteToAMemberChangesOnlyWhatItNames(t *testing.T) {
 		if got, err := r.putMember(c[0]); err != nil || !reflect.DeepEqual(Member{Name: got.Name, Role: got.Role}, c[1]) {
 			t.Errorf("%+v gave %+v, %v", c[0], got, err)
 		}
-	}
-}
-
-// earlierGoClient sends what version 0.5 did, if each member has ClearName.
-type earlierGoClient struct{ *rig }
-
-func (c earlierGoClient) RoundTrip(request *http.Request) (*http.Response, error) {
-	request.Header.Set("User-Agent", "Go-http-client/1.1")
-	return c.rig.RoundTrip(request)
-}
-
-func TestAnEarlierGoClientsWriteOfPermissionsKeepsTheName(t *testing.T) {
-	r := newNewestRig(t)
-	must(t, errOf(r.putList("a", Member{ID: "t", Name: "Tom", Role: room.Tutor}, Member{ID: "s", Name: "Sue"}, Member{ID: "u", Name: "Uma"})))
-	r.HTTP.Transport = earlierGoClient{r}
-	tom, sue := Member{ID: "t", ClearName: true, Waiting: new(true)}, Member{ID: "s", ClearName: true, Waiting: new(true)}
-	must(t, errOf(r.putMember(sue)))
-	got, err := r.putList("a", tom, sue, Member{ID: "u", ClearName: true})
-	if must(t, err); got.Members[0].Name != "Tom" || got.Members[0].Role != room.Tutor || got.Members[1].Name != "Sue" || got.Members[2].Name != "" {
-		t.Errorf("the members are %+v", got.Members)
 	}
 }
 

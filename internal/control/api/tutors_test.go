@@ -10,7 +10,7 @@ import (
 )
 
 func TestAForbiddenCallTakesNoTurnOfItsRoom(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	r.lesson("b")
 	tokens := []string{r.token("a", "pupil"), r.token("b", "tutor")}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
@@ -31,6 +32,9 @@ var errSharedURL = errors.New("clients could not tell the two apart, so give eac
 // enter registers a starting node, unless another has its URL, as when a proxy hides both.
 func (c *Cluster) enter(ctx context.Context) error {
 	if err := c.checkURL(ctx); err != nil {
+		return err
+	}
+	if err := recovery.ExpectNoOlderProgram(ctx, c.config.Store); err != nil {
 		return err
 	}
 	if err := c.register(ctx); err != nil {

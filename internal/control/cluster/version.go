@@ -15,7 +15,6 @@ import (
 func (c *Cluster) ownEntry(cluster compat.Version) store.Relay {
 	entry := c.config.Self
 	entry.Version, entry.Supports = cluster, store.Support{Version: compat.Newest, Started: entry.Started}
-	entry.TwoStandbys, entry.StoreOnly = true, entry.Started
 	return entry
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -14,10 +13,6 @@ import (
 
 // answersWithin spans a few of TCP's repeats. A client that is slower dials again.
 const answersWithin = 2 * time.Second
-
-// ordersByRevision is the cluster version from which only the store raises a client's revision. An older owner that is
-// cut off gives a new client a stale one, so until then a device keeps out only the one that it names.
-const ordersByRevision compat.Version = 2
 
 var (
 	errReplaced    = protocol.NewError(protocol.CodeReplaced, "this member joined from somewhere else")
@@ -136,11 +131,7 @@ func (l *Lesson) claimDevice(s *Session) {
 	if !l.owned() {
 		return
 	}
-	since := s.revision
-	if l.config.Version() < ordersByRevision {
-		since = 0
-	}
-	l.devices[s.member()] = l.device(s.member()).Confirm(s.client, since)
+	l.devices[s.member()] = l.device(s.member()).Confirm(s.client, s.revision)
 }
 
 // Leave takes the "leave" of a client that has no channel. The caller has its departure stored.

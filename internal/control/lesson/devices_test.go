@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -67,18 +66,15 @@ func TestTheNextOwnerStoresADeviceThatTheLastDidNot(t *testing.T) {
 	}
 }
 
-func TestAStaleRevisionKeepsNobodyOutWhileAnOlderRelayMayHaveSentIt(t *testing.T) {
-	for version, replaced := range map[compat.Version]bool{compat.Oldest: false, compat.Newest: true} {
-		p := newPair(t)
-		p.a.version = version
-		p.connect()
-		phone := p.join("phone", 0)
-		p.a.Pong(phone, emitted[Ping](p.a)[0].ID, true)
-		p.stored.SetDevices(p.a.Presence().Devices)
-		p.stored.Clients = nil
-		if p.stored.IsReplaced("ann/reloaded", 1) != replaced || !p.stored.IsReplaced("ann/laptop", 1) {
-			t.Errorf("at version %d, the record has %+v", version, p.stored.Devices)
-		}
+func TestADeviceKeepsOutEveryClientThatHadItsRouteEarlier(t *testing.T) {
+	p := newPair(t)
+	p.connect()
+	phone := p.join("phone", 0)
+	p.a.Pong(phone, emitted[Ping](p.a)[0].ID, true)
+	p.stored.SetDevices(p.a.Presence().Devices)
+	p.stored.Clients = nil
+	if !p.stored.IsReplaced("ann/reloaded", 1) || !p.stored.IsReplaced("ann/laptop", 1) {
+		t.Errorf("the record has %+v", p.stored.Devices)
 	}
 }
 

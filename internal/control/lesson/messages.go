@@ -7,12 +7,8 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/message"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
-
-// An older relay that took the room over would drop them.
-var messagesFeature = compat.Feature{Name: "messages", Since: 2}
 
 // awaitFor is the longest outage that messages outlast, and the time that a client may then take to connect again.
 const awaitFor = room.LeaveAfter + 5*time.Second
@@ -133,11 +129,8 @@ func (l *Lesson) isGone(member string, heard time.Time) bool {
 type messageRules struct{ *Lesson }
 
 func (r messageRules) Refusal(id string) message.Code {
-	switch member, exists := r.record.Member(id); {
-	case !exists || !member.TakesPart():
+	if member, exists := r.record.Member(id); !exists || !member.TakesPart() {
 		return message.CodeForbidden
-	case messagesFeature.Check(r.config.Version()) != nil:
-		return message.CodeUnsupported
 	}
 	return ""
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/message"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -127,7 +126,6 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		{"from one who then leaves", "[bob mum tom] pending", func(c *chat) { c.send("ann"); c.a.Leave("ann", "ann/laptop") }},
 		{"to one who then leaves", "[mum tom] ok", func(c *chat) { c.send("ann"); c.a.Leave("bob", "bob/laptop") }},
 		{"without the tutor", "[mum] ok", func(c *chat) { c.a.Leave("tom", "tom/laptop"); c.send("ann") }},
-		{"in a cluster that is being upgraded", "[] unsupported", func(c *chat) { c.a.version = compat.Oldest; c.send("ann") }},
 		{"into a short outage", "[bob mum tom] ok", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(14 * time.Second); c.enter("bob") }},
 		{"into the longest short one, and the time to connect again", "[bob mum tom] ok", func(c *chat) {
 			c.cutOff("bob")

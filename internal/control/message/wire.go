@@ -38,7 +38,6 @@ type Code string
 // The first three are a relay's, and the rest an Endpoint's.
 const (
 	CodeForbidden   Code = "forbidden"
-	CodeUnsupported Code = "unsupported"
 	CodeUndelivered Code = "undelivered"
 	CodeInvalid     Code = "invalid"
 	CodeTooLarge    Code = "too_large"
@@ -57,7 +56,6 @@ type Error struct {
 func (e *Error) Error() string {
 	return string(e.Code) + ": " + map[Code]string{
 		CodeForbidden:   "an observer, or a member who waits, sends no messages",
-		CodeUnsupported: "messages need cluster version 2: upgrade every node, and then run `brightrelay relays raise-version 2`",
 		CodeUndelivered: fmt.Sprintf("the message may not have reached %q", e.Members),
 		CodeInvalid:     "a message has at most 12 recipients and a topic of at most 128 bytes, and its text is valid UTF-8",
 		CodeTooLarge:    "a message has at most 32 KiB",

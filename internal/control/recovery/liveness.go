@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 // listenFor spans many pings on a lossy network, and a TLS handshake.
@@ -27,8 +28,16 @@ const (
 // signs maps the description of each sign of life to its check.
 type signs map[string]func(context.Context) bool
 
-// expectNone makes all checks at once, and refuses with those that pass.
+// expectNone refuses with the signs that are found.
 func (s signs) expectNone(ctx context.Context) error {
+	if found := s.found(ctx); len(found) > 0 {
+		return api.RelayAlive(strings.Join(found, ", and "))
+	}
+	return ctx.Err()
+}
+
+// found makes all checks at once, and returns those that pass.
+func (s signs) found(ctx context.Context) []string {
 	listening, cancel := context.WithTimeout(ctx, listenFor)
 	defer cancel()
 	var checks sync.WaitGroup
@@ -41,10 +50,7 @@ func (s signs) expectNone(ctx context.Context) error {
 		})
 	}
 	checks.Wait()
-	if found = slices.DeleteFunc(found, func(sign string) bool { return sign == "" }); len(found) > 0 {
-		return api.RelayAlive(strings.Join(found, ", and "))
-	}
-	return ctx.Err()
+	return slices.DeleteFunc(found, func(sign string) bool { return sign == "" })
 }
 
 // expectSilence listens for a relay in every way that this node can.
@@ -74,6 +80,28 @@ func (f Forgetter) expectNoEarlierRelay(ctx context.Context, urls map[string]str
 		}
 	}
 	return earlier.expectNone(ctx)
+}
+
+// ExpectNoOlderProgram returns a compat.Error if a relay runs a program without compat.Floor. A node that registers evicts those.
+func ExpectNoOlderProgram(ctx context.Context, s *store.Store) error {
+	entries, err := s.Relays(ctx)
+	if err != nil {
+		return err
+	}
+	older := signs{}
+	for _, entry := range entries {
+		if entry.NewestVersion() < compat.Floor {
+			older[entry.Name] = func(ctx context.Context) bool {
+				answer := askHealth(ctx, entry.URL)
+				return answer.Get(RelayHeader) == entry.Name && slices.Contains([]string{"", api.ProcessName(entry.Started)}, answer.Get(ProcessHeader))
+			}
+		}
+	}
+	if running := older.found(ctx); len(running) > 0 {
+		return compat.Error("these relays run release 0.5 or earlier, which cannot serve beside this one: " + strings.Join(running, ", ") +
+			". Upgrade every node to 0.6 first, or stop them all and start them with this release")
+	}
+	return ctx.Err()
 }
 
 // askHealth returns nil if there is no answer.

@@ -86,16 +86,14 @@ func TestAWeeklyRoomKeepsItsSizeItsAttendanceAndItsEvents(t *testing.T) {
 	}
 }
 
-func TestAnEventHasOneBodyWhileAnOlderNodeMayRepeatIt(t *testing.T) {
-	for version, selects := range map[compat.Version]bool{2: false, 3: true} {
-		ctx, s := t.Context(), openStore(t, store.Config{Delivered: func(string, uint64) bool { return false }}, version)
-		must(s.Upsert(ctx, "maths", create))
-		must(s.Update(ctx, "maths", join("ann/1")))
-		must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
-		events := must(s.Backlog(ctx, "", pageSize)).Batches[0].Events
-		if last := render("maths", "", events[len(events)-1]); last.Type != "report.ready" || strings.Contains(string(last.Data), "lesson=true") != selects {
-			t.Errorf("at version %d, %s has %s", version, last.Type, last.Data)
-		}
+func TestAReportIsOfItsLessonAndABillKeepsItsOrder(t *testing.T) {
+	ctx, s := t.Context(), openStore(t, store.Config{Delivered: func(string, uint64) bool { return false }}, compat.Floor)
+	must(s.Upsert(ctx, "maths", create))
+	must(s.Update(ctx, "maths", join("ann/1")))
+	must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
+	events := must(s.Backlog(ctx, "", pageSize)).Batches[0].Events
+	if last := render("maths", "", events[len(events)-1]); last.Type != "report.ready" || !strings.Contains(string(last.Data), "lesson=true") {
+		t.Errorf("%s has %s", last.Type, last.Data)
 	}
 	bill := render("maths", "", room.Event{Type: room.LessonEnded, Stays: []room.Stay{{Member: "ann", From: 9000, Until: 9000}, {Member: "ann", From: 1000, Until: 1000}}})
 	if text := string(bill.Data); strings.Index(text, ":09Z") > strings.Index(text, ":01Z") {
@@ -105,7 +103,7 @@ func TestAnEventHasOneBodyWhileAnOlderNodeMayRepeatIt(t *testing.T) {
 
 // BenchmarkRush stores 2,000 joins a second for 10 s, in rooms of two. Its receiver takes 50 ms.
 func BenchmarkRush(b *testing.B) {
-	for _, mode := range []string{"neither", "attendance", "events"} {
+	for _, mode := range []string{"attendance", "events"} {
 		b.Run(mode, func(b *testing.B) { rush(b, mode) })
 	}
 }
@@ -141,10 +139,7 @@ func rush(b *testing.B, mode string) {
 	}))
 	defer receiver.Close()
 	d, config, version := must(New(webhook.Config{URL: receiver.URL, Secrets: []string{secret}})), store.Config{}, compat.Newest
-	switch mode {
-	case "neither":
-		version = compat.Oldest
-	case "events":
+	if mode == "events" {
 		config.Delivered = d.Delivered
 	}
 	ctx, s := b.Context(), openStore(b, config, version)

@@ -10,8 +10,10 @@ import "fmt"
 type Version int
 
 const (
-	// Oldest is that of the releases before cluster versions.
+	// Oldest is that of the releases before cluster versions. Their records are still read, and a plain room is still written in it.
 	Oldest Version = 1
+	// Floor is the lowest in which this program serves, so no Feature up to it needs a check. A node raises an older store to it.
+	Floor Version = 3
 	// Newest is the highest that this program has. It rises by one in each release that adds a Feature.
 	Newest Version = 4
 )

@@ -6,15 +6,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
-// Permissions is the feature of a member's Denied and Waiting.
-var Permissions = compat.Feature{Name: "a member's may_publish or waiting", Since: 2}
-
-// Denials is the feature of a member's Denials. A client that came from an older relay would take a count for a new mute.
-var Denials = compat.Feature{Name: "counting denials", Since: 3}
-
-// LessonReports is the feature of an event's OfLesson. An older node would repeat the event with another body.
-var LessonReports = compat.Feature{Name: "a lesson's own report", Since: 3}
-
 // feature is something in a room's record that an older relay would ignore or misread.
 // A plain new field is none, since every node writes back those that it does not know.
 type feature struct {
@@ -24,9 +15,10 @@ type feature struct {
 
 // features lists them all. The store refuses a change that uses one before the cluster's version has it.
 // A record that uses one is written in that version, so an older program can neither serve nor restore it.
+// Those up to compat.Floor stay, since release 0.6 reads no room of a version above 2.
 var features = []feature{
 	{compat.Feature{Name: "a room's region", Since: 2}, func(r Room) bool { return r.Region != "" }},
-	{Permissions, anyMember(func(m Member) bool { return m.Denied != 0 || m.Waiting })},
+	{compat.Feature{Name: "a member's may_publish or waiting", Since: 2}, anyMember(func(m Member) bool { return m.Denied != 0 || m.Waiting })},
 	{compat.Feature{Name: "the role observer", Since: 2}, anyMember(func(m Member) bool { return m.Role == Observer })},
 	{compat.Feature{Name: "a room's opens or closes", Since: 2}, func(r Room) bool { return !r.Opens.IsZero() || !r.Closes.IsZero() }},
 	{compat.Feature{Name: "needs_tutor", Since: 2}, func(r Room) bool { return r.NeedsTutor }},

@@ -27,7 +27,6 @@ const AGE_STEP_MS = 20;
 /** @type {Record<string, string>} */
 const REASONS = {
   forbidden: "an observer, or a member who waits, sends no messages",
-  unsupported: "messages need cluster version 2: upgrade every node, and then run `brightrelay relays raise-version 2`",
   too_large: "a message has at most 32 KiB",
   backlog: "8,192 messages or 2 MiB are not yet confirmed",
   timeout: "the message was not confirmed within 30 s",
