@@ -131,6 +131,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Regions](regions.md)
 - [Relays that come and go](cluster-url.md)
 - [One cluster version](cluster-version.md)
+- [Serving from cluster version 3](old-programs.md)
 - [Running a lesson near its lossiest member](near-the-lossiest.md)
 
 ## What a stream costs

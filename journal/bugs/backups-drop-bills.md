@@ -1,6 +1,6 @@
 # A backup or a restore dropped bills, and reported success
 
-**State:** fixed, except for [a bill that is repeated shorter](restore-shortens-bill.md). a952c4fe has it. It stays open for that release's `backup` command, which drops the backlog even at an upgraded node. A node could only make that command fail, and so leave its user with no new backup at all.
+**State:** fixed, except for [a bill that is repeated shorter](restore-shortens-bill.md). a952c4fe has it. That release's `backup` command is [no longer supported](../old-programs.md), and replacing it is an upgrade step. It drops the backlog even at an upgraded node. A node could only make that command fail, and so leave its user with no new backup at all.
 
 **Found by:** a model-run outside test of the operator's tools.
 
@@ -12,7 +12,6 @@
 While lessons run, their owners write the time to one key every 2 s. `--from-disk` ends open visits when the next write was due.
 
 **Test:** the tests in `cmd/brightrelay/bills_test.go`, one of which opens a disk and a backup that a952c4fe wrote. `TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder` in `internal/store/room`, and `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
-`TestTheBackupCommandOfVersion05KeepsTheBacklogOrFails` reads a page as that command does, and is expected to fail.
 
 **Cost:** while lessons run, each owner reads the store every 2 s, and the cluster writes about once a second at most. Earlier releases refuse a backup that has a backlog.
 A disk of a952c4fe has no such key. Its open visits end, as estimates, 2 s after the last write to any room.

@@ -1,6 +1,6 @@
 # A tutor who locked a camera lifted a lock on the microphone
 
-**State:** fixed, once every node is upgraded.
+**State:** fixed. Nodes of 0.5, which had it, [no longer serve beside this program](../old-programs.md).
 
 **Found by:** a model tester of the classroom page, in Chromium.
 

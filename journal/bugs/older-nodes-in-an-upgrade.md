@@ -1,6 +1,6 @@
 # In an upgrade, a node of 9cdb8be deletes idle rooms, and a rebuild evicts older nodes
 
-**State:** open. Both are decided where this program has no say.
+**State:** ended. Nodes of 0.5 and earlier [no longer serve beside this program](../old-programs.md). A rebuilt store still starts at the newest version, which docs/upgrading.md states.
 
 **Found by:** a model-run outside test of the operator's tools.
 

@@ -72,7 +72,7 @@ paths:
       security: [{apiKey: []}, {tutorToken: []}]
       summary: Mute a member, or let one in who waits
       parameters:
-        - {name: only, in: query, schema: {type: string, enum: [microphone, camera, screen]}, description: "`may_publish` then changes that source alone. An older node changes all three."}
+        - {name: only, in: query, schema: {type: string, enum: [microphone, camera, screen]}, description: "`may_publish` then changes that source alone."}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
       responses:

@@ -34,7 +34,7 @@ func TestEveryRouteRefusesAParameterThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestEveryRouteOfARoomAnswers404ForNoRoom(t *testing.T) {
-	r := newRaisedRig(t)
+	r := newRigWithRoom(t)
 	// The first makes the room. The others concern what outlives it, or are done once it is gone.
 	needNoRoom := []string{
 		"PUT /v1/rooms/{room}", "DELETE /v1/rooms/{room}", "DELETE /v1/rooms/{room}/report",
