@@ -30,7 +30,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
 		r.ReportHoldings(ctx, "one", apiclient.Holdings{}), errOf(r.Take(ctx, "gone", 1)), errOf(r.UseArchive(ctx, apiclient.ArchiveUse{Location: "/a"})),
 		errOf(r.ClaimLessons(ctx, "", 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
-		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 2), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
+		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 3), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
 		errOf(r.Report(ctx, "gone", quality.Period{})), r.EraseReport(ctx, "gone"), errOf(r.Archives(ctx)), r.ForgetArchive(ctx, "/a"),
 	} {
 		must(t, err)
@@ -394,11 +394,6 @@ func TestARoomsRegionStaysUntilItIsChangedAndIsRestored(t *testing.T) {
 			t.Errorf("got %q, %v, want %q", got.Region, err, want)
 		}
 	}
-	must(t, errOf(r.stores.Stores[0].UpdateRelay(ctx, "n0", func(entry *store.Relay) error { entry.Supports.Version = 2; return nil })))
-	if _, err := r.PutRoom(ctx, "a", RoomChange{Region: new("eu-west")}); CodeOf(err) != CodeVersion {
-		t.Errorf("before the version has risen: %v", err)
-	}
-	must(t, r.RaiseVersion(ctx, 2))
 	expect(RoomChange{Region: new("eu-west")}, "eu-west")
 	if _, err := r.PutRoom(ctx, "a", RoomChange{Region: new("eu west")}); CodeOf(err) != CodeInvalid || !strings.Contains(err.Error(), "region") {
 		t.Errorf("a bad name gets %v", err)

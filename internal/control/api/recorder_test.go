@@ -6,14 +6,11 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/store"
 )
 
 func TestATakesEndOutlivesTheNextTakeAndTheRoom(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	stored := r.stores.Stores[0]
-	must(t, errOf(stored.UpdateRelay(ctx, "n0", func(entry *store.Relay) error { entry.Supports.Version = 3; return nil })))
-	must(t, r.RaiseVersion(ctx, 3))
 	r.runningLesson("a")
 	record := func(on bool) int64 {
 		must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Record: &on})))
