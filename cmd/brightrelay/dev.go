@@ -11,15 +11,16 @@ import (
 type devCommand struct {
 	Port uint16 `default:"7400" help:"The loopback port of the link. 0 takes a free one."`
 	// Link shows repair at work, and makes the picture worse for it. Set it to try a page under loss: journal/switches.md.
-	Link string `placeholder:"NAME" help:"Put each member behind an emulated link, whether their token is from the page or from dev's API: clean, wifi2, wifi8 or mobile15."`
-	JSON bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
+	Link  string `placeholder:"NAME" help:"Put each member behind an emulated link, whether their token is from the page or from dev's API: clean, wifi2, wifi8 or mobile15."`
+	Trace string `placeholder:"FILE" help:"Give each member's emulated link the rates of this trace, over and over."`
+	JSON  bool   `help:"Print the link, the API key and the nodes as one line of JSON."`
 
 	WebhookURL string `env:"BRIGHTRELAY_WEBHOOK_URL" help:"Post events here. The key that signs them is printed."`
 	Archive    string `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory or bucket for recordings. Default: a temporary directory, which goes at the end."`
 }
 
 func (c *devCommand) Run() error {
-	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link, WebhookURL: c.WebhookURL, Archive: c.Archive}, func(info dev.Info) {
+	return dev.Run(untilSignal(), dev.Config{Port: c.Port, Link: c.Link, Trace: c.Trace, WebhookURL: c.WebhookURL, Archive: c.Archive}, func(info dev.Info) {
 		if c.JSON {
 			_ = json.NewEncoder(os.Stdout).Encode(info)
 			return

@@ -7,7 +7,7 @@ import { parseArgs } from "node:util";
 import { CELLS } from "./cells.js";
 import { figures, sum } from "./figures.js";
 
-const USUAL = "frozen%,concealed%,psnr,keys/min,delayMs,earMs,fps,small%,back,downKbps,upKbps,encodedFps";
+const USUAL = "frozen%,late%,concealed%,psnr,keys/min,delayMs,earMs,fps,small%,back,downKbps,upKbps,encodedFps";
 const { values, positionals: paths } = parseArgs({
   options: { means: { type: "boolean" }, columns: { type: "string", default: USUAL } }, allowPositionals: true,
 });
@@ -19,7 +19,7 @@ for (const path of paths) {
   const run = JSON.parse(readFileSync(path, "utf8"));
   for (const viewer of CELLS[run.cell].judged) {
     for (const who of [...CELLS[run.cell].tiles.keys()].filter((who) => who !== viewer)) {
-      const stream = `${run.cell} ${who}>${viewer} ${run.label}${values.means ? "" : ` ${run.seed}`}`;
+      const stream = `${run.cell}${run.trace ? ` ${run.trace}` : ""} ${who}>${viewer} ${run.label}${values.means ? "" : ` ${run.seed}`}`;
       groups.set(stream, [...(groups.get(stream) ?? []), figures(run, viewer, who)]);
     }
   }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/trace"
 )
 
 // reorderHold is how much longer a reordered packet is held.
@@ -31,16 +32,21 @@ type Config struct {
 	ReorderBy            time.Duration // zero: reorderHold
 	SparePublished       bool          // published media escapes Loss, but not the queue or an outage
 	Stall                scenario.Stall
+
+	Buffer    int           // in bytes; unless zero, it replaces Queue
+	Trace     *trace.Trace  // unless nil, the rate, whose mean is Bps
+	TraceFrom time.Duration // when it starts
 }
 
 // Resolve gives the two directions of a link whose multiples refer to the given rates.
 func Resolve(l scenario.Link, subscribedBps, publishedBps float64) (down, up Config) {
 	down = Config{
-		Queue: l.Queue, Loss: l.Loss, Burst: l.Burst, Delay: l.Delay, Jitter: l.Jitter,
+		Queue: l.Queue, Buffer: l.Buffer, Loss: l.Loss, Burst: l.Burst, Delay: l.Delay, Jitter: l.Jitter,
 		Reorder: l.Reorder, ReorderBy: l.ReorderBy, Duplicate: l.Duplicate, Stall: l.Stall, Bucket: l.Bucket,
 	}
 	up = down
 	down.Bps, up.Bps, up.SparePublished = l.Down.Of(subscribedBps), l.Up.Of(publishedBps), !l.LossyPublish
+	down.Trace, up.Trace = l.Down.Trace, l.Up.Trace
 	return down, up
 }
 
@@ -103,12 +109,12 @@ func (l *Link) Stats() Stats {
 	return l.stats
 }
 
-// State returns the link's capacity (zero if unlimited) and the wait in its queue.
+// State returns the link's capacity in the next LoadWindow (zero if unlimited) and the wait in its queue.
 func (l *Link) State(now time.Duration) (bps float64, queued time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.plan.advance(l, now)
-	return l.config.Bps, max(0, l.queue.busyUntil-now)
+	return 8 * l.config.carries(now, now+LoadWindow) / LoadWindow.Seconds(), max(0, l.queue.busyUntil-now)
 }
 
 // Admit decides the fate of a packet with a UDP payload of the given size.

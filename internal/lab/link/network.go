@@ -68,11 +68,14 @@ func (n *Network) build(name string, base scenario.Link, nominal scenario.Nomina
 	subscribed, published := nominal.Down(), nominal.Up()
 	downConfig, upConfig := Resolve(base, subscribed, published)
 	n.lookahead = min(n.lookahead, base.Delay)
+	var moments []time.Duration
+	if downConfig.Trace != nil || upConfig.Trace != nil { // It has its mean rate until the measured time.
+		downConfig.Trace, upConfig.Trace, moments = nil, nil, []time.Duration{0}
+	}
 	access := NewAccess(downConfig, upConfig, n.scenario.Seed, id)
 	down, up := &plan{origin: &n.origin}, &plan{origin: &n.origin}
 	access.Down.plan, access.Up.plan = down, up
 
-	var moments []time.Duration
 	for _, e := range n.scenario.Events {
 		if !e.Kind.OnLink() || e.Target != name {
 			continue

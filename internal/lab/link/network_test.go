@@ -1,9 +1,12 @@
 package link
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
 
@@ -114,5 +117,51 @@ func TestCompetingFlowFillsWhatIsFreeAndBacksOff(t *testing.T) {
 	near(t, "the flow's rate", n.Competition().Kbps(), 6000, 0.05)
 	if share < 0.99 {
 		t.Errorf("the flow left %v of the media", share)
+	}
+}
+
+func TestALinkFollowsItsTraceFromTheStartOfTheMeasuredTime(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"dip.trace": "0 8000 8000\n1000 80 8000\n2000 0 0\n",
+		"s.yaml": `
+duration: 60s
+links: {traced: {up: 1Mbps, trace: dip.trace, buffer: 5000, delay: 0ms}}
+rooms: [{name: pair, people: [{link: clean}, {link: traced}]}]
+events: [{at: 5s, set_link: traced, to: {down: 800kbps}, for: 1s}]`,
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := scenario.Load(filepath.Join(dir, "s.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := NewNetwork(s)
+	n.Begin(begin)
+	student := n.Access(s.Lessons()[0].People[1])
+	const size = 1000 - wire.IPOverhead
+	for _, c := range []struct {
+		what      string
+		at, takes time.Duration
+	}{
+		{"the mean, before the start", -500 * ms, 1980 * time.Microsecond},
+		{"the first line", 500 * ms, ms},
+		{"the second line", 1200 * ms, 100 * ms},
+		{"the second lap", 3200 * ms, 100 * ms},
+		{"an event's rate", 5200 * ms, 10 * ms},
+		{"the trace again", 7200 * ms, 100 * ms},
+	} {
+		now := begin + c.at
+		near(t, c.what, (student.Down.Admit(now, size, false).Due - now).Seconds(), c.takes.Seconds(), 1e-3)
+		near(t, "the uplink's own rate", (student.Up.Admit(now, size, false).Due - now).Seconds(), 0.008, 1e-3)
+	}
+	passed := 0
+	for range 10 {
+		passed += student.Down.Admit(begin+9100*ms, size-10, false).Copies
+	}
+	if passed != 5 {
+		t.Errorf("a buffer of 5,000 bytes took %d packets of 990", passed)
 	}
 }

@@ -52,6 +52,7 @@ func (p *plan) advance(l *Link, now time.Duration) {
 		}
 		switch {
 		case len(p.changes) > 0 && p.changes[0].at <= min(next, now-origin):
+			p.changes[0].config.TraceFrom = origin
 			l.set(p.changes[0].config)
 			p.changes = p.changes[1:]
 		case next <= now-origin:

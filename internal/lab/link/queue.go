@@ -23,20 +23,47 @@ func (q *queue) enter(config *Config, now time.Duration, size int) (left time.Du
 	if config.Bps == 0 {
 		return now, true
 	}
-	cost := transmitTime(size, config.Bps)
-	if config.Queue == 0 {
-		fullAt := max(now, q.fullAt) + cost
-		if fullAt-now > max(cmp.Or(config.Bucket, policerDepth), transmitTime(mtu, config.Bps)) {
+	if config.Queue == 0 && config.Buffer == 0 {
+		fullAt := config.done(max(now, q.fullAt), size)
+		if fullAt > max(now+cmp.Or(config.Bucket, policerDepth), config.done(now, mtu)) {
 			return now, false
 		}
 		q.fullAt = fullAt
 		return now, true
 	}
-	if q.busyUntil-now > config.Queue {
-		return q.busyUntil, false
+	start := max(now, q.busyUntil)
+	if config.overflows(now, start, size) {
+		return start, false
 	}
-	q.busyUntil = max(now, q.busyUntil) + cost
+	q.busyUntil = config.done(start, size)
 	return q.busyUntil, true
+}
+
+// overflows reports whether the buffer lacks room for a packet that would wait until start.
+func (c *Config) overflows(now, start time.Duration, size int) bool {
+	switch {
+	case c.Buffer > 0:
+		return c.carries(now, start)+float64(size) > float64(c.Buffer)
+	case c.Trace != nil: // A buffer does not shrink with the rate.
+		return c.carries(now, start) > c.Queue.Seconds()*c.Bps/8
+	}
+	return start-now > c.Queue
+}
+
+// carries is the bytes that the link can send between two times.
+func (c *Config) carries(from, to time.Duration) float64 {
+	if c.Trace != nil {
+		return c.Trace.Carries(from-c.TraceFrom, to-c.TraceFrom)
+	}
+	return (to - from).Seconds() * c.Bps / 8
+}
+
+// done is when a packet that begins to leave at start has left.
+func (c *Config) done(start time.Duration, size int) time.Duration {
+	if c.Trace != nil {
+		return c.TraceFrom + c.Trace.Done(start-c.TraceFrom, size)
+	}
+	return start + transmitTime(size, c.Bps)
 }
 
 func transmitTime(size int, bps float64) time.Duration {

@@ -24,7 +24,7 @@ func Load(name string) (*Scenario, error) {
 		}
 		data = builtin
 	}
-	s, err := Parse(data)
+	s, err := parseIn(data, filepath.Dir(name))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

@@ -21,11 +21,14 @@ const (
 )
 
 // Parse reads a file's content. Its errors are of type *Error.
-func Parse(data []byte) (*Scenario, error) {
+func Parse(data []byte) (*Scenario, error) { return parseIn(data, ".") }
+
+func parseIn(data []byte, dir string) (*Scenario, error) {
 	root, err := parseYAML(data)
 	if err != nil {
 		return nil, err
 	}
+	root.doc.dir = dir
 	s := &Scenario{Warmup: defaultWarmup, Relays: 1, Links: BuiltinLinks(), Shared: map[string]Link{}}
 	template := Rooms{Count: 1, Media: DefaultMedia}
 	// These refer to other sections, wherever in the file those stand.
@@ -134,56 +137,6 @@ func orZero[T ~string](into *T, words ...T) func(value) {
 		if oneOf(into, words...)(v); *into == words[0] {
 			*into = ""
 		}
-	}
-}
-
-func (l *Link) sharedFields() fields {
-	return fields{"down": rate(&l.Down), "up": rate(&l.Up), "queue": duration(&l.Queue, 0)}
-}
-
-func (l *Link) accessFields() fields {
-	known := l.sharedFields()
-	known["loss"] = number(&l.Loss, 0, 1)
-	known["burst"] = duration(&l.Burst, 0)
-	known["delay"] = duration(&l.Delay, 0)
-	known["jitter"] = duration(&l.Jitter, 0)
-	known["reorder"] = number(&l.Reorder, 0, 1)
-	known["bucket"] = duration(&l.Bucket, time.Millisecond)
-	known["reorder_by"] = duration(&l.ReorderBy, time.Millisecond)
-	known["duplicate"] = number(&l.Duplicate, 0, 1)
-	known["lossy_publish"] = boolean(&l.LossyPublish)
-	known["stall"] = l.Stall.read
-	return known
-}
-
-func (s *Stall) read(v value) {
-	v.read(fields{"every": duration(&s.Every, time.Millisecond), "for": duration(&s.For, 0)}, "every", "for")
-	if s.For >= s.Every {
-		v.fail("a stall must be shorter than the time between stalls")
-	}
-}
-
-// readLinks starts each link from the built-in one of its name, or from `clean`.
-func (s *Scenario) readLinks(v value) {
-	builtin := BuiltinLinks()
-	for _, entry := range v.entries() {
-		link, ok := builtin[entry.name]
-		if !ok {
-			link = builtin["clean"]
-		}
-		entry.read(link.accessFields())
-		s.Links[entry.checkName(entry.name)] = link
-	}
-}
-
-func (s *Scenario) readShared(v value) {
-	for _, entry := range v.entries() {
-		if _, taken := s.Links[entry.name]; taken || s.fieldsOf(entry.name) != nil {
-			entry.fail("the name %q is taken", entry.name)
-		}
-		link := Link{Queue: defaultQueue}
-		entry.read(link.sharedFields())
-		s.Shared[entry.checkName(entry.name)] = link
 	}
 }
 

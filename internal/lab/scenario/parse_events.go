@@ -98,9 +98,9 @@ func (s *Scenario) readLinkChange(v value, target string) func(Link) Link {
 	_, shared := s.Shared[target]
 	change := func(l Link) Link {
 		if shared {
-			v.read(l.sharedFields())
+			l.read(v, l.sharedFields())
 		} else {
-			v.read(l.accessFields())
+			l.read(v, l.accessFields())
 		}
 		return l
 	}

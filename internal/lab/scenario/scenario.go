@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/lab/report"
+	"github.com/brightbay/brightrelay/internal/lab/trace"
 	"github.com/brightbay/brightrelay/internal/media"
 )
 
@@ -180,6 +181,7 @@ type Link struct {
 	ReorderBy            time.Duration // zero for the usual
 	Down, Up             Rate
 	Queue                time.Duration
+	Buffer               int // in bytes; unless zero, it replaces Queue
 	LossyPublish         bool
 	Stall                Stall
 }
@@ -188,7 +190,13 @@ type Link struct {
 type Stall struct{ Every, For time.Duration }
 
 // Rate is a number of bits a second, or a multiple of some media. The zero Rate is unlimited.
-type Rate struct{ Bps, Multiple float64 }
+type Rate struct {
+	Bps, Multiple float64
+	Trace         *trace.Trace // the rate in the measured time, whose mean is Bps; nil if it is steady
+}
+
+// Traced is the Rate that follows a trace.
+func Traced(t *trace.Trace) Rate { return Rate{Bps: t.MeanBps(), Trace: t} }
 
 // Of gives the rate in bits a second, where the media comes to mediaBps.
 func (r Rate) Of(mediaBps float64) float64 { return r.Bps + r.Multiple*mediaBps }

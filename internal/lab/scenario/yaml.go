@@ -33,6 +33,9 @@ type document struct {
 	anchors map[string]ast.Node // the latest of each name, as Visit goes through the file
 	aliases map[*ast.AliasNode]ast.Node
 	err     *Error
+
+	dir    string             // of the file, for relative paths
+	traces map[string][2]Rate // by path: down and up
 }
 
 // Visit ties each alias to the last anchor of its name that ends before it. So no value holds itself.
@@ -85,7 +88,7 @@ func parseYAML(data []byte) (value, error) {
 	if len(file.Docs) == 0 || file.Docs[0].Body == nil {
 		return value{}, &Error{Line: 1, Problem: "the file is empty"}
 	}
-	doc := &document{anchors: map[string]ast.Node{}, aliases: map[*ast.AliasNode]ast.Node{}}
+	doc := &document{anchors: map[string]ast.Node{}, aliases: map[*ast.AliasNode]ast.Node{}, traces: map[string][2]Rate{}}
 	ast.Walk(doc, file.Docs[0].Body)
 	return value{doc: doc, line: 1}.holding(file.Docs[0].Body), nil
 }

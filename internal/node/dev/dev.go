@@ -3,6 +3,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/trace"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/web"
 )
@@ -38,6 +40,8 @@ const (
 type Config struct {
 	Port uint16
 	Link string // the name of a built-in link, or empty
+	// Trace, unless empty, is a file with the link's rates.
+	Trace string
 	// WebhookURL, unless empty, gets the events.
 	WebhookURL string
 	// Archive takes the recordings. If it is empty, they go when the cluster does.
@@ -67,17 +71,34 @@ type Node struct {
 	URL string `json:"url"`
 }
 
+// link is what each member is put behind, or nil.
+func (c Config) link() (*scenario.Link, error) {
+	if c.Link == "" && c.Trace == "" {
+		return nil, nil
+	}
+	builtin := scenario.BuiltinLinks()
+	link, ok := builtin[cmp.Or(c.Link, "clean")]
+	if !ok {
+		return nil, fmt.Errorf("--link: must be one of %s", strings.Join(slices.Sorted(maps.Keys(builtin)), ", "))
+	}
+	if c.Trace != "" {
+		down, up, err := trace.Load(c.Trace)
+		if err != nil {
+			return nil, fmt.Errorf("--trace: %w", err)
+		}
+		link.Down, link.Up = scenario.Traced(down), scenario.Traced(up)
+	}
+	return &link, nil
+}
+
 // Run starts the cluster, calls ready, and stops everything when ctx ends.
 func Run(ctx context.Context, config Config, ready func(Info)) error {
 	links := &links{gates: map[string]*gate.Gate{}}
 	defer links.close()
 	lobby := &lobby{invite: rand.Text(), links: links, seats: map[string]time.Time{}}
-	if builtin := scenario.BuiltinLinks(); config.Link != "" {
-		link, ok := builtin[config.Link]
-		if !ok {
-			return fmt.Errorf("--link: must be one of %s", strings.Join(slices.Sorted(maps.Keys(builtin)), ", "))
-		}
-		links.link = &link
+	var err error
+	if links.link, err = config.link(); err != nil {
+		return err
 	}
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", config.Port))
 	if err != nil {
