@@ -21,6 +21,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/budget"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/history"
 	"github.com/brightbay/brightrelay/internal/media/repair"
@@ -61,6 +62,8 @@ const NumCounters = counter.Len
 // Core holds what the rooms of one thread share.
 type Core struct {
 	Counters counter.Set
+	// DownEstimates and UpEstimates count what has moved its peers' estimates.
+	DownEstimates, UpEstimates bwe.Changes
 
 	random                     *rand.Rand
 	pages                      history.Pool

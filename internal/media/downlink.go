@@ -57,7 +57,7 @@ type downlink struct {
 func (d *downlink) init(p *Peer) {
 	d.peer, d.core, d.subscriptions = p, p.room.core, d.fewSubscriptions[:0]
 	d.bucket.Configure(p.room.budget)
-	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random)
+	d.path, d.estimator = feedback.NewPath(), bwe.NewEstimator(d.core.random, &d.core.DownEstimates)
 	d.path.FirstNumber = p.config.Numbering.transport
 	if p.config.Records {
 		d.path.ExcuseSilence(recorderMayStall)

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 )
 
 // PeerStats is a snapshot of one peer. Counts run from its Join.
 type PeerStats struct {
 	EstimateBps, UplinkEstimateBps int
+	CutBy, UplinkCutBy             bwe.Reason // of each estimate's last cut
 	Tokens                         int
 	// QueueDelay is the network's queue, and PacerDelay the relay's own.
 	RTT, QueueDelay, PacerDelay time.Duration
@@ -38,6 +40,7 @@ func (p *Peer) Stats() PeerStats {
 	stats := d.totals
 	stats.MediaBytes = d.mediaBytes
 	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.Estimate()), int(p.up.estimator.Estimate())
+	stats.CutBy, stats.UplinkCutBy = d.estimator.CutBy(), p.up.estimator.CutBy()
 	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()
 	stats.RTT, stats.QueueDelay, stats.PacerDelay = d.path.RTT(), d.estimator.Queue(), d.repair.Waited
 	stats.Loss, stats.UplinkLoss = d.path.Down.Share(), p.up.link.Up.Share()

@@ -40,7 +40,7 @@ type uplink struct {
 
 func (u *uplink) init(p *Peer) {
 	u.peer, u.core, u.link = p, p.room.core, &p.down.path.Link
-	u.estimator, u.streams, u.videos = bwe.NewUplink(), u.fewStreams[:0], u.fewVideos[:0]
+	u.estimator, u.streams, u.videos = bwe.NewUplink(&u.core.UpEstimates), u.fewStreams[:0], u.fewVideos[:0]
 	u.name = wire.NameOf(p.config.Offered)
 	for _, t := range p.config.Tracks {
 		offered, _ := track.Find(p.config.Offered, t.Source)

@@ -16,6 +16,7 @@ const (
 	chartWidth  = 640
 	tallChart   = 150
 	shortChart  = 70
+	markWidth   = 2
 	timeTicks   = 10
 	ticksPerBox = 35 // units of height for each tick of value
 )
@@ -37,7 +38,13 @@ type tick struct {
 	Label string
 }
 
-// band marks the warm-up or an event.
+// mark is a moment with a label.
+type mark struct {
+	at    time.Duration
+	label string
+}
+
+// band shows the warm-up, an event or a mark.
 type band struct {
 	X, Width     float64
 	Class, Label string
@@ -52,7 +59,7 @@ type chart struct {
 }
 
 // draw lays out curves over the run. The value axis reaches at least to least.
-func draw(s *scenario.Scenario, title string, height, least float64, curves []curve) chart {
+func draw(s *scenario.Scenario, title string, height, least float64, curves []curve, marks ...mark) chart {
 	c := chart{Title: title, Height: height}
 	c.Curves = slices.DeleteFunc(curves, func(c curve) bool { return len(c.points) == 0 })
 	top := least
@@ -78,6 +85,9 @@ func draw(s *scenario.Scenario, title string, height, least float64, curves []cu
 	c.Bands = append(c.Bands, band{0, x(0), "warmup", "warm-up"})
 	for _, e := range s.Events {
 		c.Bands = append(c.Bands, band{x(e.At), max(1, x(e.At+e.For)-x(e.At)), "event", fmt.Sprintf("%s: %s", e.Kind, e.Target)})
+	}
+	for _, m := range marks {
+		c.Bands = append(c.Bands, band{x(m.at), markWidth, "cut", m.label})
 	}
 	for i, curve := range c.Curves {
 		var path strings.Builder

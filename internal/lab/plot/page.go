@@ -64,9 +64,9 @@ func (t *Timeline) WriteHTML(path string, r *report.Report) error {
 		sections = append(sections, t.sharedSection(name))
 	}
 	for _, g := range t.groups {
-		columns := []column{{"One person", t.charts(g.one)}}
+		columns := []column{{"One person", t.charts(g.one, g.cuts)}}
 		if g.people > 1 {
-			columns = append(columns, column{fmt.Sprintf("Mean of %d", g.people), t.charts(g.all)})
+			columns = append(columns, column{fmt.Sprintf("Mean of %d", g.people), t.charts(g.all, nil)})
 		}
 		sections = append(sections, section{g.title, columns})
 	}
@@ -80,10 +80,11 @@ func (t *Timeline) WriteHTML(path string, r *report.Report) error {
 	return os.WriteFile(path, page.Bytes(), 0o644)
 }
 
-func (t *Timeline) charts(recorded points) []chart {
+func (t *Timeline) charts(recorded points, cuts []cut) []chart {
 	var charts []chart
 	for _, panel := range panels {
 		var curves []curve
+		var marks []mark
 		for _, l := range panel.lines {
 			c := curve{Name: l.name, Class: l.class}
 			for step := range recorded {
@@ -92,8 +93,13 @@ func (t *Timeline) charts(recorded points) []chart {
 				}
 			}
 			curves = append(curves, c)
+			for _, cut := range cuts {
+				if cut.of == l.series {
+					marks = append(marks, mark{cut.at, fmt.Sprintf("cut at %.1f s: %s", cut.at.Seconds(), cut.by)})
+				}
+			}
 		}
-		charts = append(charts, draw(t.scenario, panel.title, panel.height, panel.least, curves))
+		charts = append(charts, draw(t.scenario, panel.title, panel.height, panel.least, curves, marks...))
 	}
 	return charts
 }

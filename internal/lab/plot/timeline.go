@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 )
 
 const (
@@ -48,6 +49,14 @@ type group struct {
 	first    int // the Person.Index of the one who is shown alone
 	mu       sync.Mutex
 	all, one points
+	cuts     []cut // of that one
+}
+
+// cut is a fall of an estimate between two samples.
+type cut struct {
+	of series
+	at time.Duration
+	by bwe.Reason
 }
 
 // Timeline collects samples from the start of the warm-up to the end of the measured time.
@@ -130,6 +139,12 @@ func (k *Track) Sample(now, start time.Duration, stats media.PeerStats) {
 	}
 	k.add(at, estimate, float64(stats.EstimateBps))
 	k.add(at, upEstimate, float64(stats.UplinkEstimateBps))
+	if k.person.Index == k.group.first && stats.EstimateBps < k.last.EstimateBps {
+		k.group.cuts = append(k.group.cuts, cut{estimate, at, stats.CutBy})
+	}
+	if k.person.Index == k.group.first && stats.UplinkEstimateBps < k.last.UplinkEstimateBps {
+		k.group.cuts = append(k.group.cuts, cut{upEstimate, at, stats.UplinkCutBy})
+	}
 	k.add(at, tokens, float64(stats.Tokens))
 	k.add(at, linkQueue, queued.Seconds())
 	k.add(at, seenQueue, stats.QueueDelay.Seconds())

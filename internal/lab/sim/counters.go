@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 )
 
@@ -28,12 +29,20 @@ const (
 	upLost
 	upQueueDrops
 	sentHash
-	counterCount
+	// estimateChanges is the first of a row for each of changeKinds and each reason.
+	estimateChanges
+	counterCount = estimateChanges + media.Counter(len(changeKinds))*reasons
+	reasons      = media.Counter(bwe.NumReasons)
 )
+
+var changeKinds = [...]string{"downlink cut", "downlink raised", "uplink cut", "uplink raised"}
 
 func counterName(c media.Counter) string {
 	if c < media.NumCounters {
 		return c.String()
+	}
+	if i := c - estimateChanges; i >= 0 {
+		return fmt.Sprintf("%s: %s", changeKinds[i/reasons], bwe.Reason(i%reasons))
 	}
 	return [...]string{
 		"socket: expired", "srtp: undecryptable", "srtp: reconnects",
@@ -47,6 +56,8 @@ func counterName(c media.Counter) string {
 func (l *lesson) count() Counters {
 	counts := l.counts
 	copy(counts[:], l.core.Counters[:])
+	downward, upward := &l.core.DownEstimates, &l.core.UpEstimates
+	copy(counts[estimateChanges:], slices.Concat(downward.Cuts[:], downward.Rises[:], upward.Cuts[:], upward.Rises[:]))
 	for _, p := range l.people {
 		down, up := p.access.Down.Stats(), p.access.Up.Stats()
 		counts[downPackets] += down.Packets

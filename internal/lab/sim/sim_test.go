@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -323,5 +325,24 @@ rooms:
 	good := filling.Report.Rooms["good"]
 	if later := good.FrameDelayP50MS - usual.Report.Rooms["good"].FrameDelayP50MS; later < 1 || later > 6 || good.LateFrames > 0 {
 		t.Errorf("on good links, frames came %v ms later, and %v of them late", later, good.LateFrames)
+	}
+}
+
+func TestTheCountersAndThePageSayWhyAnEstimateWasCut(t *testing.T) {
+	r := run(t, parse(t, `
+duration: 4s
+media: {adapts: true}
+rooms: [{name: pair, people: [{link: clean}, {link: clean}]}]
+events: [{at: 1s, set_link: clean, to: {up: 1200kbps}}]`), sim.Options{Plot: true})
+	var counters strings.Builder
+	path := filepath.Join(t.TempDir(), "page.html")
+	if err := errors.Join(r.PrintCounters(&counters), r.Timeline.WriteHTML(path, r.Report)); err != nil {
+		t.Fatal(err)
+	}
+	if text := counters.String(); !strings.Contains(text, "uplink cut: queue") || strings.Contains(text, "downlink cut") {
+		t.Errorf("only the uplink has shrunk:\n%s", text)
+	}
+	if page, err := os.ReadFile(path); err != nil || !regexp.MustCompile(`cut at 1\.\d s: queue`).Match(page) {
+		t.Errorf("the page does not name the cut (%v)", err)
 	}
 }

@@ -28,7 +28,9 @@ const (
 
 // controller steers a rate by the queue that it builds, in either direction.
 type controller struct {
-	estimate  unit.Rate
+	estimate  unit.Rate // written only by set
+	cutBy     Reason
+	changes   *Changes
 	tolerated time.Duration // the queue that is no congestion
 	delay     delayMeter
 
@@ -70,9 +72,9 @@ func (c *controller) followQueue(now, rtt time.Duration, delivered, least unit.R
 	switch {
 	case measured && (growing || stuck || delivered > c.estimate):
 		if c.lastQueue = queue; stuck && !growing {
-			c.limit(now, delivered*stuckBackoff)
+			c.limit(now, delivered*stuckBackoff, byStuckQueue)
 		} else {
-			c.limit(now, max(delivered, least))
+			c.limit(now, max(delivered, least), byQueue)
 		}
 		return true
 	case settled:
@@ -81,9 +83,10 @@ func (c *controller) followQueue(now, rtt time.Duration, delivered, least unit.R
 	return false
 }
 
-func (c *controller) limit(now time.Duration, to unit.Rate) {
-	c.estimate, c.limitedAt = max(to, minEstimate), now
-	c.limitedTo = c.estimate
+// limit sets the estimate to a limit that the link has shown.
+func (c *controller) limit(now time.Duration, to unit.Rate, why Reason) {
+	c.set(max(to, minEstimate), why)
+	c.limitedAt, c.limitedTo = now, c.estimate
 }
 
 // regrowth is how much the estimate rises in a second with no queue.

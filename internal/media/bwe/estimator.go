@@ -59,8 +59,8 @@ type Estimator struct {
 }
 
 // NewEstimator returns one that expects no media yet. random spreads its probes.
-func NewEstimator(random *rand.Rand) Estimator {
-	return Estimator{controller: controller{estimate: minEstimate, tolerated: congestedQueue}, prober: prober{random: random}}
+func NewEstimator(random *rand.Rand, changes *Changes) Estimator {
+	return Estimator{controller: controller{estimate: minEstimate, tolerated: congestedQueue, changes: changes}, prober: prober{random: random}}
 }
 
 // Estimate is the rate that the link is taken to carry.
@@ -141,7 +141,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.watchRoute(now, sender)
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0
-		e.limit(now, minEstimate)
+		e.limit(now, minEstimate, byQueue)
 	}
 	overflowing := e.overflowRate(now)
 	if overflowing > 0 {
@@ -158,10 +158,10 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && e.mayBeDownload(sender.Loss) {
 		e.thin = thinFloor
 	}
-	e.estimate = max(e.estimate, e.floor())
+	e.raise(e.floor(), byFloor)
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), least, e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
-		e.limit(now, to*lossBackoff)
+		e.limit(now, to*lossBackoff, byLoss)
 	}
 	if e.congested && overflowing > 0 && overflowing < e.estimate*overflowCut {
 		e.followOverflow(now, overflowing)
@@ -172,7 +172,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	standing, loss := e.overfillSigns()
 	if to, holds := e.overfill.observe(now, elapsed, standing, loss, e.estimate); holds {
 		e.rival.yield(to)
-		e.limit(now, to)
+		e.limit(now, to, byOverfill)
 	}
 	if e.fall.observe(now, e.estimate, demand, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
 		e.crowd.excuse(now)
@@ -194,10 +194,10 @@ func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
-		e.estimate = max(e.estimate, e.floor(), e.thin)
+		e.raise(max(e.floor(), e.thin), byFloor)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
 	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < demand*maxGain:
-		e.estimate += e.growth(now, demand).Times(elapsed.Seconds())
+		e.set(e.estimate+e.growth(now, demand).Times(elapsed.Seconds()), byGrowth)
 	}
 }
 
@@ -208,7 +208,7 @@ func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
 	}
 	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast() || e.congested); {
 	case began:
-		e.limit(now, min(e.estimate, sender.Demand)*trialCut)
+		e.limit(now, min(e.estimate, sender.Demand)*trialCut, byTrial)
 	case drained:
 		e.rival.yield(0)
 	}

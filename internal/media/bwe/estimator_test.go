@@ -12,8 +12,8 @@ import (
 
 // limitedTo returns an Estimator that met this limit at start.
 func limitedTo(rate unit.Rate) (e *Estimator, start time.Duration) {
-	e, start = new(NewEstimator(rand.New(rand.NewPCG(1, 2)))), time.Minute
-	e.limit(start, rate)
+	e, start = new(NewEstimator(rand.New(rand.NewPCG(1, 2)), new(Changes))), time.Minute
+	e.limit(start, rate, byQueue)
 	e.updatedAt = start
 	return e, start
 }
@@ -178,7 +178,7 @@ func TestAShortQueueCutsOnlyInProportionAndALongOneToTheDeliveredRate(t *testing
 }
 
 func TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut(t *testing.T) {
-	e := NewEstimator(nil)
+	e := NewEstimator(nil, new(Changes))
 	e.Expect(time.Minute, 2*unit.Mbps)
 	e.queueAt(30*ms, 700*unit.Kbps)
 	if e.Update(time.Minute, Sender{Demand: 400 * unit.Kbps}); e.Estimate() > 710*unit.Kbps {
@@ -187,11 +187,11 @@ func TestAFirstGuessThatThinMediaNeverTestedDoesNotSoftenACut(t *testing.T) {
 }
 
 func TestOnlyALimitThatWasMetIsProven(t *testing.T) {
-	e := NewEstimator(nil)
+	e := NewEstimator(nil, new(Changes))
 	if e.Expect(time.Minute, unit.Mbps); e.Proven(time.Minute, 0) != 0 {
 		t.Errorf("a first guess proves %v", e.Proven(time.Minute, 0))
 	}
-	e.limit(time.Minute, unit.Mbps)
+	e.limit(time.Minute, unit.Mbps, byQueue)
 	e.estimate = 3 * unit.Mbps
 	if soon, late := e.Proven(70*time.Second, 0), e.Proven(10*time.Minute, 0); soon > 1.2*unit.Mbps || late != e.estimate {
 		t.Errorf("%v is proven after 10 s, and %v after minutes", soon, late)

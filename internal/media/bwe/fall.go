@@ -113,7 +113,7 @@ func (u *Uplink) DetectFall(now time.Duration) bool {
 	if carried == 0 {
 		return false
 	}
-	u.limit(now, carried)
+	u.limit(now, carried, byFall)
 	u.trains.restart(carried)
 	u.link, u.draining = carried, true
 	return u.fall.observe(now, u.estimate, 0, true)
@@ -140,8 +140,8 @@ func (e *Estimator) followOverflow(now time.Duration, delivered unit.Rate) {
 		delivered = max(delivered, min(paired, e.estimate))
 	}
 	e.lastQueue = e.delay.queue
-	e.limit(now, delivered)
-	e.estimate = max(e.estimate, e.floor(), e.thin)
+	e.limit(now, delivered, byOverflow)
+	e.raise(max(e.floor(), e.thin), byFloor)
 }
 
 // holdToMeasured keeps a short queue from cutting a fallen link's estimate far below its measured
@@ -154,7 +154,7 @@ func (e *Estimator) holdToMeasured() {
 	if e.delay.queue > noisyQueue || e.crowd.onTrial() {
 		f.to = min(f.to, e.estimate)
 	}
-	e.estimate = max(e.estimate, f.to*measuredShare)
+	e.raise(f.to*measuredShare, byFall)
 }
 
 // ProbeForReturn starts a probe for the rate that the link had before it fell, if one is due.
@@ -185,7 +185,8 @@ func (e *Estimator) concludeReturn(arrived unit.Rate, passed bool) (grown bool) 
 	switch {
 	case f.held >= ownProbes:
 		if passed {
-			e.estimate, e.prober.returnAt = max(e.estimate, min(e.prober.target, arrived)), 0
+			e.raise(min(e.prober.target, arrived), byProbe)
+			e.prober.returnAt = 0
 		}
 		return passed
 	case passed:

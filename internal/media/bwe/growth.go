@@ -29,12 +29,14 @@ const (
 // Expect makes room for new media on a link that has shown no limit lately.
 func (e *Estimator) Expect(now time.Duration, demand unit.Rate) {
 	if !e.LimitedLately(now) {
-		e.estimate = max(e.estimate, demand*startGain)
+		e.raise(demand*startGain, byStart)
 	}
 }
 
 // Inherit starts from the Estimate that another relay had found.
-func (e *Estimator) Inherit(now time.Duration, estimate unit.Rate) { e.limit(now, estimate) }
+func (e *Estimator) Inherit(now time.Duration, estimate unit.Rate) {
+	e.limit(now, estimate, byInheritance)
+}
 
 // Proven is the estimate, but little more than the last limit that the link showed, or than the load that it carries
 // with no wait. It is zero if there was no limit. Thin media lets the estimate itself grow untested.

@@ -82,7 +82,7 @@ func (u *Uplink) capOverfill(now time.Duration) {
 	// One loss makes several packets late, so no share of them is beyond a radio.
 	loss := min(u.lateness.overtaken.Mean, collapseLoss)
 	if to, holds := u.lateness.overfill.observe(now, unit.Upkeep, u.delay.standing, loss, u.estimate); holds {
-		u.limit(now, to)
+		u.limit(now, to, byOverfill)
 	}
 }
 

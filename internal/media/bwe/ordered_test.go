@@ -12,7 +12,7 @@ import (
 func TestOnTCPAStallIsNoQueueButABacklogIs(t *testing.T) {
 	// longestQueue sends for 5 s, and lets arrival say when each packet comes.
 	longestQueue := func(ordered bool, arrival func(sent time.Duration) time.Duration) (longest time.Duration) {
-		e := NewEstimator(rand.New(rand.NewPCG(1, 2)))
+		e := NewEstimator(rand.New(rand.NewPCG(1, 2)), new(Changes))
 		e.SetOrdered(ordered)
 		for sent := time.Second; sent < 6*time.Second; sent += 5 * ms {
 			e.delay.add(sent, arrival(sent), 1000, true)
@@ -36,7 +36,7 @@ func TestOnTCPAStallIsNoQueueButABacklogIs(t *testing.T) {
 }
 
 func TestAPublisherOnTCPStaysLowAfterTwoBacklogsAndThenReturns(t *testing.T) {
-	u, now := NewUplink(), time.Minute
+	u, now := NewUplink(new(Changes)), time.Minute
 	u.SetOrdered(true)
 	send := func(span, wait time.Duration) { // 1.6 Mbit/s, in trains that show a link of 8
 		for end := now + span; now < end; now += unit.Upkeep {

@@ -21,7 +21,7 @@ func TestTCPsRepeatsLowerTheEstimateOnlyIfTheyAreAFullBuffers(t *testing.T) {
 		"a shallow buffer":                      {repeated: 0.2, wait: 10 * ms, full: true},
 		"a buffer that was full from the start": {repeated: 0.45, full: true},
 	} {
-		e, now := NewEstimator(rand.New(rand.NewPCG(1, 2))), time.Minute
+		e, now := NewEstimator(rand.New(rand.NewPCG(1, 2)), new(Changes)), time.Minute
 		e.SetOrdered(true)
 		e.Expect(now, demand)
 		send := func(span, wait time.Duration, repeated float64) unit.Rate {
@@ -46,7 +46,7 @@ func TestLatePacketsOnSeveralConnectionsSlowAPublisherOnlyIfMostAreLate(t *testi
 	// limit sends 1.6 Mbit/s. Of each ten packets, so many come 600 ms late.
 	limit := func(late int) (unit.Rate, bool) {
 		const every, lateBy = 5 * ms, 120
-		u := NewUplink()
+		u := NewUplink(new(Changes))
 		u.SetOrdered(true)
 		u.SetSpread(true)
 		for n := 1000; n < 3000; n++ {

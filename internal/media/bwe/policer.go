@@ -49,18 +49,19 @@ func (u *Uplink) WatchPolicer(now time.Duration, total meter.Counts, repairAge t
 	case now < p.trialUntil:
 	case p.trialUntil != 0:
 		if loss > p.loss/2 {
-			p.rate, p.restUntil, u.estimate = 0, now+policerRest, p.before
+			p.rate, p.restUntil = 0, now+policerRest
+			u.set(p.before, byPolicer)
 		}
 		p.trialUntil, p.loss = 0, loss
 	case loss > policedLoss && repairAge > lateRepair && now >= p.restUntil &&
 		u.delay.queue < provingQueue && !u.WasFullSince(now-aftermath) && arrivesEvenly(&u.received):
 		p.rate, p.before, p.loss, p.trialUntil = arrived, u.estimate, loss, now+policerTrial
-		u.limit(now, min(u.estimate, arrived))
+		u.limit(now, min(u.estimate, arrived), byPolicer)
 	case arrived > p.rate*liftedAt:
 		p.rate = 0
 	case loss > p.loss+overrunLoss && u.estimate > p.rate && p.rate > 0:
 		p.rate = max(p.rate, arrived)
-		u.limit(now, min(u.estimate, p.rate))
+		u.limit(now, min(u.estimate, p.rate), byPolicer)
 	}
 }
 

@@ -108,7 +108,7 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		return e.concludeReturn(arrived, passed)
 	}
 	if passed {
-		e.estimate = max(e.estimate, min(p.target, arrived))
+		e.raise(min(p.target, arrived), byProbe)
 		return true
 	}
 	gap := probeGap

@@ -68,6 +68,6 @@ func (e *Estimator) watchRoute(now time.Duration, sender Sender) {
 	if longer > 0 {
 		e.delayFloor = delayFloor{}
 		e.delay.lengthen(longer)
-		e.limit(now, max(e.estimate, e.rival.most*firstShare))
+		e.limit(now, max(e.estimate, e.rival.most*firstShare), byRoute)
 	}
 }

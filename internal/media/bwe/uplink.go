@@ -64,13 +64,13 @@ type Uplink struct {
 }
 
 // NewUplink returns one that has found no limit.
-func NewUplink() Uplink {
-	return Uplink{controller: controller{estimate: ample, tolerated: uplinkQueue}}
+func NewUplink(changes *Changes) Uplink {
+	return Uplink{controller: controller{estimate: ample, tolerated: uplinkQueue, changes: changes}}
 }
 
 // Inherit starts from the Estimate that another relay had found.
 func (u *Uplink) Inherit(now time.Duration, estimate unit.Rate) {
-	u.limit(now, estimate/uplinkFill)
+	u.limit(now, estimate/uplinkFill, byInheritance)
 	u.updatedAt = now
 }
 
@@ -180,9 +180,9 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 		delivered, measured := u.delay.busy.carries(u.received.Rate())
 		u.followQueue(now, rtt, min(delivered, u.estimate), 0, measured)
 	case (u.delay.queue > provingQueue || u.WasFullSince(now-elapsed)) && u.estimate > u.Link():
-		u.limit(now, u.link)
+		u.limit(now, u.link, byLinkRate)
 	case u.clear():
-		u.estimate = min(u.grown(now, elapsed), ample)
+		u.set(min(u.grown(now, elapsed), ample), byGrowth)
 	}
 	// TCP loses nothing, and has its ceiling.
 	u.draining = u.fall.observe(now, u.estimate, u.received.Rate(), u.congested || u.ceiling.applies) || u.draining && u.congested
@@ -191,7 +191,7 @@ func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	}
 	u.trains.fallen = u.fall.down()
 	if now-u.timedAt <= queueHolds {
-		u.estimate = u.underCeiling(now)
+		u.set(u.underCeiling(now), byCeiling)
 	}
 }
 

@@ -22,7 +22,7 @@ func sendFrames(u *Uplink, from time.Duration, frames int, queue time.Duration) 
 }
 
 func TestBurstsShowTheLinksRateAndNotTheMedias(t *testing.T) {
-	u := NewUplink()
+	u := NewUplink(new(Changes))
 	if sendFrames(&u, time.Minute, 10, 0); u.Link() < 390*unit.Kbps || u.Link() > 410*unit.Kbps {
 		t.Errorf("the link is taken to carry %v", u.Link())
 	}
@@ -30,14 +30,14 @@ func TestBurstsShowTheLinksRateAndNotTheMedias(t *testing.T) {
 
 func TestAThinLinksOwnTimeOnTheWireHidesNoStandingQueue(t *testing.T) {
 	const queue = 70 * ms
-	u := NewUplink()
+	u := NewUplink(new(Changes))
 	if sendFrames(&u, sendFrames(&u, time.Minute, 50, 0), 3, queue); !u.Overflows() {
 		t.Errorf("a queue of %v reads as %v", queue, u.Queue())
 	}
 }
 
 func TestOnlyAQueueProvesAnUplinksRate(t *testing.T) {
-	u := NewUplink()
+	u := NewUplink(new(Changes))
 	end := sendFrames(&u, time.Minute, 50, 0)
 	unproven := u.Proven()
 	if sendFrames(&u, end, 5, 70*ms); unproven != 0 || u.Proven() == 0 {
@@ -51,7 +51,7 @@ func TestAnUplinksFallIsDetectedWithinAnUpkeepAndAStallIsNone(t *testing.T) {
 		onWire, stall time.Duration
 		falls         bool
 	}{"to 600 kbit/s": {13 * ms, 0, true}, "to 1.3 Mbit/s": {6 * ms, 0, false}, "a stall": {ms, 300 * ms, false}} {
-		u, arrived, onWire, fell := NewUplink(), time.Duration(0), ms, false
+		u, arrived, onWire, fell := NewUplink(new(Changes)), time.Duration(0), ms, false
 		for sent := time.Duration(0); sent < steady+unit.Upkeep; sent += every {
 			if sent == steady {
 				arrived, onWire = arrived+c.stall, c.onWire
