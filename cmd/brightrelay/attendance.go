@@ -10,11 +10,19 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 )
 
-type roomsAttendance struct{ roomArg }
+type roomsAttendance struct {
+	roomArg
+	period
+}
+
+type period struct {
+	From  time.Time `placeholder:"TIME" help:"Leave out what was before this, such as 2027-03-01T00:00:00Z."`
+	Until time.Time `placeholder:"TIME" help:"Leave out what was after this."`
+}
 
 func (r roomsAttendance) Run(parent *roomsCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *apiclient.Client) (apiclient.Attendance, error) {
-		return c.Attendance(ctx, r.Room)
+		return c.AttendanceIn(ctx, r.Room, r.From, r.Until)
 	}, printAttendance)
 }
 

@@ -76,6 +76,16 @@ func attendanceAt(node admin, id string) (apiclient.Attendance, error) {
 	return ask(&node, func(ctx context.Context, c *api.Client) (apiclient.Attendance, error) { return c.Attendance(ctx, id) })
 }
 
+// withoutLessons gives the answer of a release before lessons had IDs.
+func withoutLessons(a apiclient.Attendance) apiclient.Attendance {
+	for _, m := range a.Members {
+		for i := range m.Stays {
+			m.Stays[i].Lesson = ""
+		}
+	}
+	return a
+}
+
 func visitedRoom(id string, visits room.Millis) room.Room {
 	r := room.New(id, time.Unix(1e9, 0))
 	for i := range visits {
@@ -110,7 +120,7 @@ func TestALaterBackupCorrectsAVisitAndAHalfRestoredRoomSaysSo(t *testing.T) {
 	for _, saved := range []room.Room{earlier, later, earlier} {
 		must(t, restoreTo(t, node, api.BackupPage{Rooms: []room.Room{saved}}))
 	}
-	if got, err := attendanceAt(node, "a"); err != nil || !reflect.DeepEqual(got, apiclient.AttendanceOf(later.Attendance.Stays)) {
+	if got, err := attendanceAt(node, "a"); err != nil || !reflect.DeepEqual(got, apiclient.AttendanceOf("a", room.WithLessons(later.Attendance.Stays))) {
 		t.Errorf("it has %+v, %v", got, err)
 	}
 
@@ -181,7 +191,7 @@ func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
 		node   admin
 		events int // art's are 21, which that release's backup lacks, and drama's are 7 once it has ended
 	}{"upgraded": {upgraded, 21}, "rebuilt": {rebuilt, 28}, "restored": {restored, 7}} {
-		if got, err := attendanceAt(want.node, "art"); err != nil || !reflect.DeepEqual(got, art) {
+		if got, err := attendanceAt(want.node, "art"); err != nil || !reflect.DeepEqual(withoutLessons(got), art) {
 			t.Errorf("%s: art has %+v, %v", name, got, err)
 		}
 		got, events := backupBy(t, backupCommand{Admin: want.node}), 0

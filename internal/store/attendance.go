@@ -19,16 +19,12 @@ import (
 // Attendance is kept only once every node does so. An older one would let clients come and go unrecorded.
 var Attendance = compat.Feature{Name: "attendance", Since: 2}
 
-type attendancePage struct {
-	Stays []room.Stay `json:"stays"`
-}
-
 func pagesOf(id string) string { return layout.Attendance + id + "/" }
 
 func pageKey(id string, number int) string { return fmt.Sprintf("%s%08d", pagesOf(id), number) }
 
-func pageOp(id string, number int, stays []room.Stay) *pb.RequestOp {
-	value, _ := json.Marshal(attendancePage{stays}) // it has only plain fields
+func pageOp(id string, number int, page room.Page) *pb.RequestOp {
+	value, _ := json.Marshal(page) // it has only plain fields
 	return putOp(pageKey(id, number), value)
 }
 
@@ -44,16 +40,16 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	}
 	after.Track(before, s.now())
 	writes = s.trackTake(before, after)
-	after.Outbox.On = after.Outbox.On && a.Started != 0
+	after.Outbox.On, a.Named = after.Outbox.On && a.Started != 0, a.Named && a.Started != 0
 	after.Outbox.LessonReports = after.Outbox.LessonReports && after.Outbox.On
 	if a.Pages < before.Attendance.Pages {
 		writes = append(writes, dropPagesOp(after.ID, a.Pages))
 	}
-	for i, stays := range a.NewPages {
-		writes = append(writes, pageOp(after.ID, a.Pages-len(a.NewPages)+i, stays))
+	for i, page := range a.NewPages {
+		writes = append(writes, pageOp(after.ID, a.Pages-len(a.NewPages)+i, page))
 	}
-	for number, stays := range a.Mended {
-		writes = append(writes, pageOp(after.ID, number, stays))
+	for number, page := range a.Mended {
+		writes = append(writes, pageOp(after.ID, number, page))
 	}
 	writes = append(writes, batchOps(after.Outbox.Restored)...)
 	a.NewPages, a.Mended, after.Outbox.Restored = nil, nil, room.Batch{}
@@ -75,10 +71,10 @@ func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
 	return writes
 }
 
-// EarlierStays returns those of a room's lessons that have left its record. A revision of zero is the present.
+// EarlierStays returns the stays that have left a room's record: all of the lessons that lasted until a time, and maybe more.
 // It gives ErrNotFound if the room has been deleted since it was read.
-func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) ([]room.Stay, error) {
-	pages, err := s.reader().pages(ctx, r, revision)
+func (s *Store) EarlierStays(ctx context.Context, r room.Room, since room.Millis) ([]room.Stay, error) {
+	pages, err := s.reader().pages(ctx, r, since, 0)
 	if errors.Is(err, ErrUnreadable) {
 		if now, err := s.Get(ctx, r.ID); err != nil {
 			return nil, err
@@ -86,28 +82,57 @@ func (s *Store) EarlierStays(ctx context.Context, r room.Room, revision int64) (
 			return nil, ErrNotFound
 		}
 	}
-	return slices.Concat(pages...), err
+	return room.StaysIn(pages), err
 }
 
-// pages returns a room's pages of attendance. With ErrUnreadable, it returns the sound ones.
-func (from reader) pages(ctx context.Context, r room.Room, revision int64) (pages [][]room.Stay, _ error) {
+// Lesson returns one as it is stored, so an open stay's Until may be long past. It gives ErrNotFound if there is none, or its room has been deleted.
+func (s *Store) Lesson(ctx context.Context, id room.LessonID) (room.Lesson, error) {
+	lessons, err := s.lessonsSince(ctx, id.Room, id.Started)
+	if i := slices.IndexFunc(lessons, func(l room.Lesson) bool { return l.ID == id }); i >= 0 {
+		return lessons[i], nil
+	}
+	return room.Lesson{}, cmp.Or(err, ErrNotFound)
+}
+
+func (s *Store) lessonsSince(ctx context.Context, id string, since room.Millis) ([]room.Lesson, error) {
+	r, err := s.Get(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := s.EarlierStays(ctx, r, since)
+	if err != nil {
+		return nil, err
+	}
+	return room.LessonsOf(id, append(earlier, r.Attendance.Stays...)), nil
+}
+
+// pages returns a room's last pages of attendance, back to those that ended before a time. With ErrUnreadable, it returns the sound ones.
+// A revision of zero is the present.
+func (from reader) pages(ctx context.Context, r room.Room, since room.Millis, revision int64) (pages []room.Page, _ error) {
 	// A page has a lesson of two people or of hundreds, so each read's size sets the next one's step. A backup makes
 	// RoomsAtOnce reads side by side, and each must end within CallTimeout on a slow machine too.
-	const firstStep, longestStep, readBytes = 16, 500, 256 << 10
-	for first, step := 0, firstStep; first < r.Attendance.Pages; {
-		end := min(first+step, r.Attendance.Pages)
+	const longestStep, readBytes = 500, 256 << 10
+	first, step := r.Attendance.Pages, 16
+	if since != 0 {
+		step = 1
+	}
+	for more := r.Attendance.PagedSince(since); more && first > 0; {
+		end := first
+		first = max(0, end-step)
 		found, err := from.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, first)), RangeEnd: []byte(pageKey(r.ID, end)), Revision: revision})
 		if err != nil {
 			return nil, err
 		}
 		revision = cmp.Or(revision, found.GetHeader().GetRevision())
-		first, step = end, min(1+step*readBytes/int(1+keyPage{RangeResponse: found}.bytes()), longestStep)
-		sound, _ := decodeAll(found.Kvs, decodeJSON[attendancePage], from.note)
-		for _, page := range sound {
-			pages = append(pages, page.Stays)
+		step = min(1+step*readBytes/int(1+keyPage{RangeResponse: found}.bytes()), longestStep)
+		if since != 0 {
+			step = min(step, 4*(end-first))
 		}
+		sound, _ := decodeAll(found.Kvs, decodeJSON[room.Page], from.note)
+		pages = append(sound, pages...)
+		more = len(sound) == 0 || sound[0].Before == 0 || sound[0].Before >= since
 	}
-	if len(pages) != r.Attendance.Pages {
+	if len(pages) != r.Attendance.Pages-first {
 		return pages, fmt.Errorf("%w: some of %s is damaged or missing", ErrUnreadable, pagesOf(r.ID))
 	}
 	return pages, nil
@@ -119,7 +144,7 @@ func (s *Store) AddPart(ctx context.Context, part room.Room, isOwn bool) error {
 		if r.Closed || !r.Created.Equal(part.Created) {
 			return nil
 		}
-		return r.AddPart(part, isOwn, func() ([][]room.Stay, error) { return s.reader().pages(ctx, *r, 0) })
+		return r.AddPart(part, isOwn, func() ([]room.Page, error) { return s.reader().pages(ctx, *r, 0, 0) })
 	})
 	return err
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -99,11 +98,11 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 			break
 		}
 		reads.Go(func() error {
-			pages, err := b.pages(ctx, r, b.revision)
+			pages, err := b.pages(ctx, r, 0, b.revision)
 			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
 				lacking[i], err = true, nil
 			}
-			rooms[i] = r.ForBackup(slices.Concat(pages...), b.at)
+			rooms[i] = r.ForBackup(room.StaysIn(pages), b.at)
 			b.space.Add(-int64(recordBytes + rooms[i].BillBytes()))
 			return err
 		})

@@ -137,6 +137,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	after := before.Clone()
 	after.Outbox.On = after.Outbox.On || s.delivered != nil
 	after.Outbox.LessonReports = after.Outbox.On
+	after.Attendance.Named = after.Attendance.Named || s.Version() >= room.Lessons.Since
 	if stop := s.lastStop.Load(); stop != nil {
 		after.KnowOfStop(stop.Span())
 	}

@@ -19,7 +19,7 @@ func TestAttendanceIsReadInFewSmallPiecesOfOneRevision(t *testing.T) {
 		var stored []*mvccpb.KeyValue
 		for i := range lessons {
 			stay := room.Stay{Member: strings.Repeat("x", 64), From: room.Millis(1e12 + i), Until: 2e12, Final: true}
-			put := pageOp("a", i, slices.Repeat([]room.Stay{stay}, people)).GetRequestPut()
+			put := pageOp("a", i, room.Page{Stays: slices.Repeat([]room.Stay{stay}, people)}).GetRequestPut()
 			stored = append(stored, &mvccpb.KeyValue{Key: put.Key, Value: put.Value})
 		}
 		var reads int
@@ -36,13 +36,13 @@ func TestAttendanceIsReadInFewSmallPiecesOfOneRevision(t *testing.T) {
 			}
 			return found, nil
 		}}
-		pages, err := from.pages(t.Context(), room.Room{ID: "a", Attendance: room.Attendance{Pages: lessons}}, 0)
+		pages, err := from.pages(t.Context(), room.Room{ID: "a", Attendance: room.Attendance{Pages: lessons}}, 0, 0)
 		if err != nil || len(pages) != lessons || reads > mostReads {
 			t.Fatalf("lessons of %d: %d pages in %d reads, %v", people, len(pages), reads, err)
 		}
 		for i, page := range pages {
-			if len(page) != people || page[0].From != room.Millis(1e12+i) {
-				t.Fatalf("page %d has %d stays from %d", i, len(page), page[0].From)
+			if len(page.Stays) != people || page.Stays[0].From != room.Millis(1e12+i) {
+				t.Fatalf("page %d has %d stays from %d", i, len(page.Stays), page.Stays[0].From)
 			}
 		}
 	}

@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,8 +49,34 @@ func (s *Store) EndedTake(ctx context.Context, id string, started room.Millis) (
 
 // AnnounceTake stores a batch with a take's event, and forgets the take.
 func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Batch) error {
-	_, err := s.transact(ctx, &pb.TxnRequest{Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)))})
+	lesson, err := s.lessonOfTake(ctx, b.Room, started)
+	if err != nil {
+		return err
+	}
+	b.Events[0].Lesson = lesson
+	_, err = s.transact(ctx, &pb.TxnRequest{Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)))})
 	return err
+}
+
+// lessonOfTake goes by the attendance once the take is forgotten. It returns zero if that has gone too.
+func (s *Store) lessonOfTake(ctx context.Context, id string, started room.Millis) (room.Millis, error) {
+	if started == 0 || s.Version() < room.Lessons.Since {
+		return 0, nil
+	}
+	take, err := s.EndedTake(ctx, id, started)
+	if err != nil || take.Lesson != 0 {
+		return take.Lesson, err
+	}
+	lessons, err := s.lessonsSince(ctx, id, started-room.Millis(room.LeaveAfter.Milliseconds()))
+	if errors.Is(err, ErrUnavailable) {
+		return 0, err
+	}
+	for _, l := range slices.Backward(lessons) {
+		if l.ID.Started <= started {
+			return l.ID.Started, nil
+		}
+	}
+	return 0, nil
 }
 
 func (s *Store) dropTakes(ctx context.Context) error {

@@ -3,6 +3,7 @@ package apiclient
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -15,15 +16,19 @@ type Attendance struct {
 
 // MemberAttendance is one member's stays, and their sum to the nearest second.
 type MemberAttendance struct {
-	ID      string `json:"id"`
-	Seconds int    `json:"seconds"`
-	Stays   []Stay `json:"stays"`
+	ID string `json:"id"`
+	// Role is that of their last stay. It is empty for those from before cluster version 4.
+	Role    room.Role `json:"role,omitempty"`
+	Seconds int       `json:"seconds"`
+	Stays   []Stay    `json:"stays"`
 }
 
 // Stay is a time that a member spent in a lesson.
 type Stay struct {
-	From  time.Time `json:"from"`
-	Until time.Time `json:"until"`
+	// Lesson is the lesson's ID, from cluster version 4.
+	Lesson string    `json:"lesson,omitempty"`
+	From   time.Time `json:"from"`
+	Until  time.Time `json:"until"`
 	// Ongoing says that the member has not left yet, so that Until may still rise.
 	Ongoing bool `json:"ongoing,omitempty"`
 	// Estimated says that no relay could confirm all of it.
@@ -32,7 +37,9 @@ type Stay struct {
 
 // EventData is the "data" of a webhook. Its type says which fields are set beside Room.
 type EventData struct {
-	Room   string `json:"room"`
+	Room string `json:"room"`
+	// Lesson is the lesson's ID, from cluster version 4.
+	Lesson string `json:"lesson,omitempty"`
 	Member string `json:"member,omitempty"`
 	// Stay is the one that a member.left ends.
 	Stay *Stay `json:"stay,omitempty"`
@@ -44,13 +51,21 @@ type EventData struct {
 	Location string `json:"location,omitempty"`
 }
 
+// LessonIDOf gives a stored lesson's ID its form on the wire. Zero has none.
+func LessonIDOf(roomID string, started room.Millis) string {
+	if started == 0 {
+		return ""
+	}
+	return room.LessonID{Room: roomID, Started: started}.String()
+}
+
 // StayOf gives a stored stay its form on the wire.
-func StayOf(s room.Stay) Stay {
-	return Stay{From: s.From.Time(), Until: s.Until.Time(), Ongoing: !s.Final, Estimated: s.Estimated}
+func StayOf(roomID string, s room.Stay) Stay {
+	return Stay{Lesson: LessonIDOf(roomID, s.Lesson), From: s.From.Time(), Until: s.Until.Time(), Ongoing: !s.Final, Estimated: s.Estimated}
 }
 
 // AttendanceOf sorts stored stays by member. Every release must render a stored event alike.
-func AttendanceOf(stays []room.Stay) Attendance {
+func AttendanceOf(roomID string, stays []room.Stay) Attendance {
 	all, places := Attendance{Members: []MemberAttendance{}}, map[string]int{}
 	var sums []time.Duration
 	for _, s := range stays {
@@ -59,7 +74,10 @@ func AttendanceOf(stays []room.Stay) Attendance {
 			i, places[s.Member] = len(sums), len(sums)
 			all.Members, sums = append(all.Members, MemberAttendance{ID: s.Member}), append(sums, 0)
 		}
-		m, stay := &all.Members[i], StayOf(s)
+		m, stay := &all.Members[i], StayOf(roomID, s)
+		if s.Lesson != 0 {
+			m.Role = s.Role
+		}
 		sums[i] += stay.Until.Sub(stay.From)
 		m.Stays, m.Seconds = append(m.Stays, stay), int(sums[i].Round(time.Second).Seconds())
 	}
@@ -68,5 +86,22 @@ func AttendanceOf(stays []room.Stay) Attendance {
 
 // Attendance returns who has been in a room, and when, over all of its lessons.
 func (c *Client) Attendance(ctx context.Context, roomID string) (Attendance, error) {
-	return request[Attendance](ctx, c, http.MethodGet, roomPath(roomID)+"/attendance", nil)
+	return c.AttendanceIn(ctx, roomID, time.Time{}, time.Time{})
+}
+
+// AttendanceIn cuts the attendance to a period. A zero time leaves that end open.
+func (c *Client) AttendanceIn(ctx context.Context, roomID string, from, until time.Time) (Attendance, error) {
+	return request[Attendance](ctx, c, http.MethodGet, roomPath(roomID)+"/attendance"+periodQuery(url.Values{}, from, until), nil)
+}
+
+func periodQuery(query url.Values, from, until time.Time) string {
+	for name, at := range map[string]time.Time{"from": from, "until": until} {
+		if !at.IsZero() {
+			query.Set(name, at.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	if len(query) == 0 {
+		return ""
+	}
+	return "?" + query.Encode()
 }

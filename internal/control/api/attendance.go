@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
@@ -20,18 +22,45 @@ var ErrStaysUnknown = &Error{Code: CodeUnavailable, Message: "the room is moving
 var errRestoring = &Error{Code: CodeUnavailable, Message: "a restore has brought back only part of this room's attendance; if it has stopped, run it again"}
 
 func (s *server) attendance(r *http.Request) (any, error) {
-	if err := s.Store.Require(r.Context(), store.Attendance); err != nil {
+	from, until, err := endsOf(r)
+	if err := cmp.Or(err, s.Store.Require(r.Context(), store.Attendance)); err != nil {
 		return nil, err
 	}
+	stays, err := s.staysSince(r, from)
+	return apiclient.AttendanceOf(r.PathValue("room"), room.Within(stays, from, until)), err
+}
+
+// endsOf returns zero for an end of the period that the query leaves open.
+func endsOf(r *http.Request) (from, until room.Millis, _ error) {
+	query := r.URL.Query()
+	var ends [2]room.Millis
+	for i, field := range []string{"from", "until"} {
+		if !query.Has(field) {
+			continue
+		}
+		at, err := time.Parse(time.RFC3339, strings.ReplaceAll(query.Get(field), " ", "+")) // a "+" that was not escaped arrives as a space
+		if err != nil {
+			return 0, 0, invalid(field, `must be an RFC 3339 time with its zone, such as "2027-03-01T16:00:00Z"`)
+		}
+		ends[i] = max(1, room.MillisOf(at))
+	}
+	if ends[1] != 0 && ends[1] < ends[0] {
+		return 0, 0, invalid("until", "must not be before from")
+	}
+	return ends[0], ends[1], nil
+}
+
+// staysSince returns, in order, at least the stays that lasted until a time. It waits out a move.
+func (s *server) staysSince(r *http.Request, since room.Millis) ([]room.Stay, error) {
 	for began := time.Now(); ; {
-		answer, err := s.readAttendance(r)
+		stays, err := s.readStays(r, since)
 		if !errors.Is(err, ErrStaysUnknown) || time.Since(began) > moveWithin || !wait.Sleep(r.Context(), moveWithin/30) {
-			return answer, err
+			return stays, err
 		}
 	}
 }
 
-func (s *server) readAttendance(r *http.Request) (any, error) {
+func (s *server) readStays(r *http.Request, since room.Millis) ([]room.Stay, error) {
 	record, err := s.openRoom(r)
 	if err != nil {
 		return nil, err
@@ -39,7 +68,7 @@ func (s *server) readAttendance(r *http.Request) (any, error) {
 	if record.Restoring.Done > 0 {
 		return nil, errRestoring
 	}
-	earlier, err := s.Store.EarlierStays(r.Context(), record, 0)
+	earlier, err := s.Store.EarlierStays(r.Context(), record, since)
 	if err != nil {
 		return nil, err
 	}
@@ -47,5 +76,8 @@ func (s *server) readAttendance(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return apiclient.AttendanceOf(room.InOrder(append(earlier, latest...))), nil
+	if s.Store.Version() < room.Lessons.Since {
+		return room.InOrder(append(earlier, latest...)), nil
+	}
+	return room.WithLessons(append(earlier, latest...)), nil
 }

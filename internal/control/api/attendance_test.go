@@ -75,6 +75,28 @@ func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
 	}
 }
 
+func TestAttendanceIsCutToAPeriod(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	backup, err := r.Backup(ctx, "")
+	must(t, err)
+	saved, march := room.New("old", time.Unix(1e9, 0)), time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
+	for _, at := range []time.Time{march.AddDate(0, 0, -7), march.Add(-10 * time.Second), march.AddDate(0, 0, 7)} {
+		saved.Attendance.Stays = append(saved.Attendance.Stays, room.Stay{Member: "ann", From: room.MillisOf(at), Until: room.MillisOf(at) + 60_000, Final: true})
+	}
+	backup.Rooms = []room.Room{saved}
+	must(t, errOf(r.Restore(ctx, backup)))
+	for seconds, period := range map[int][2]time.Time{180: {}, 70: {{}, march}, 110: {march, march.AddDate(0, 1, 0)}} {
+		if got, err := r.AttendanceIn(ctx, "old", period[0], period[1]); err != nil || len(got.Members) != 1 || got.Members[0].Seconds != seconds {
+			t.Errorf("%v has %+v, %v", period, got, err)
+		}
+	}
+	for _, query := range []string{"from=March", "until=", "from=2026-03-02T00:00:00Z&until=2026-03-01T00:00:00Z"} {
+		if status, body := r.raw("GET /v1/rooms/a/attendance?"+query, ""); status != 400 {
+			t.Errorf("%s: %d %s", query, status, body)
+		}
+	}
+}
+
 func TestAReadOfAttendanceWaitsOutAMoveAndNeverGuesses(t *testing.T) {
 	r := newRigWithRoom(t)
 	r.runningLesson("a")

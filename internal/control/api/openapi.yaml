@@ -128,9 +128,13 @@ paths:
     get:
       operationId: attendance
       summary: Read who has been in the room, and when
+      description: Stays are cut to the period, so the answers for adjoining periods add up. Either end may be left open.
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, schema: {type: string, format: date-time}}
       responses:
         "200":
-          description: The stays of all of the room's lessons.
+          description: The stays of the room's lessons.
           content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/report:
@@ -493,13 +497,19 @@ components:
             required: [id, seconds, stays]
             properties:
               id: {$ref: "#/components/schemas/ID"}
+              role: {$ref: "#/components/schemas/Role"}
               seconds: {type: integer, description: The sum of the stays.}
               stays: {type: array, items: {$ref: "#/components/schemas/Stay"}, description: The oldest first.}
+    LessonID:
+      type: string
+      description: The room's ID, a colon and a number. Visits and events have it from cluster version 4.
+      example: "maths-41:1893513641200"
     Stay:
       type: object
       additionalProperties: false
       required: [from, until]
       properties:
+        lesson: {$ref: "#/components/schemas/LessonID"}
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         ongoing: {type: boolean, description: "The member has not left yet, so `until` may still rise."}
@@ -516,6 +526,7 @@ components:
           required: [room]
           properties:
             room: {$ref: "#/components/schemas/ID"}
+            lesson: {$ref: "#/components/schemas/LessonID"}
             member: {$ref: "#/components/schemas/ID"}
             stay: {$ref: "#/components/schemas/Stay"}
             started: {type: string, format: date-time}

@@ -113,7 +113,7 @@ func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
 func staysAt(r room.Room, present room.Presence, at time.Time) []room.Stay {
 	r = r.Clone()
 	r.Observe(present, at)
-	return append(slices.Concat(r.Attendance.NewPages...), r.Attendance.Stays...)
+	return append(room.StaysIn(r.Attendance.NewPages), r.Attendance.Stays...)
 }
 
 // awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must estimate them.

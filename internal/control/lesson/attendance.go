@@ -15,6 +15,7 @@ const mirrorHearingEvery = room.LeaveAfter / 2
 type hearing struct {
 	room.Hearing
 	listened, mirrored room.Millis // when it was last brought up to date, and sent
+	shut               bool        // by the room's hours
 
 	since time.Time            // the start of this tenure
 	last  map[string]time.Time // each member's latest packet in it, even while they waited
@@ -31,7 +32,7 @@ func (l *Lesson) hearLast(s *Session, reason *protocol.Error) {
 
 // notePacket leaves out a session that never got a media connection, so that nobody is billed for trying.
 func (l *Lesson) notePacket(s *Session, ended bool) {
-	waits := !l.record.HasLetIn(s.member())
+	waits := !l.record.HasLetIn(s.member()) || l.hearing.shut
 	if waits {
 		s.waitedAt = l.now
 	}
@@ -50,12 +51,14 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 		return
 	}
 	heard := room.MillisOf(now.Add(-ago))
-	h.Hear(room.Span{Member: s.member(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
+	member, _ := l.record.Member(s.member())
+	h.Hear(room.Span{Member: member.ID, Role: member.Role, From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
 }
 
 // listen must be called every few seconds.
 func (l *Lesson) listen() {
 	h, now := &l.hearing, room.MillisOf(l.config.TimeOfDay())
+	l.followHours(l.record.Rules)
 	for _, s := range l.sessions {
 		l.hear(s)
 	}
@@ -65,9 +68,21 @@ func (l *Lesson) listen() {
 	h.listened = now
 }
 
+// followHours ends every span when the room shuts. A standby keeps its sessions then, and its owner may not live to tell it.
+func (l *Lesson) followHours(rules room.Rules) {
+	shut := rules.ShutAt(l.config.TimeOfDay())
+	if shut != l.hearing.shut {
+		for _, s := range l.sessions {
+			l.notePacket(s, true)
+		}
+	}
+	l.hearing.shut = shut
+}
+
 // listenBefore notes what was heard under the record that another is about to replace.
 func (l *Lesson) listenBefore(next room.Room) {
 	l.listen()
+	l.followHours(next.Rules)
 	for _, s := range l.sessions {
 		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting {
 			l.notePacket(s, true)

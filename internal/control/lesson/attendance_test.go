@@ -291,3 +291,25 @@ func TestAnOwnerKeepsWhatItHeardThoughTheSweepHasEndedItsLesson(t *testing.T) {
 		t.Errorf("it bills%s", showStays(stays))
 	}
 }
+
+func TestAStandbyEndsASpanWhenTheRoomShuts(t *testing.T) {
+	for name, shut := range map[string]func(*room.Room, time.Time){
+		"later hours": func(r *room.Room, now time.Time) { r.Opens = now.Add(time.Hour) },
+		"the bell":    func(r *room.Room, now time.Time) { r.Closes = now.Add(schoolStep) },
+	} {
+		s := newSchool(t, 0)
+		s.attend(10 * time.Second)
+		shutAt, unaware := room.MillisOf(s.now), s.stored.Clone()
+		shut(&unaware, s.now)
+		s.standby.Apply(unaware, protocol.Route{}) // no word of the owner's follows
+		for range 10 * time.Second / schoolStep {
+			s.now = s.now.Add(schoolStep)
+			s.standby.SetTime(s.now)
+			peerOf(s.standby, "ann").silence = 0
+			s.standby.Heard()
+		}
+		if spans := s.standby.Heard().Spans; len(spans) != 1 || !spans[0].Ended || spans[0].Until > shutAt+1000 {
+			t.Errorf("%s at %d: it has %+v", name, shutAt, spans)
+		}
+	}
+}

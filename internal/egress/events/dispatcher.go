@@ -156,19 +156,19 @@ func (d *Dispatcher) done(name string, number uint64) {
 }
 
 func render(roomID, outbox string, e room.Event) webhook.Event {
-	data := apiclient.EventData{Room: roomID, Member: e.Member, Location: e.Location}
+	data := apiclient.EventData{Room: roomID, Lesson: apiclient.LessonIDOf(roomID, e.Lesson), Member: e.Member, Location: e.Location}
 	if e.Started != 0 {
 		data.Started = e.Started.Time()
 	}
 	switch {
 	case e.Type == room.LessonEnded:
-		data.Attendance = new(apiclient.AttendanceOf(e.Stays))
+		data.Attendance = new(apiclient.AttendanceOf(roomID, e.Stays))
 	case e.Type == room.ReportReady:
 		if data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())); e.OfLesson {
 			data.Location += "&lesson=true"
 		}
 	case len(e.Stays) > 0:
-		data.Stay = new(apiclient.StayOf(e.Stays[0]))
+		data.Stay = new(apiclient.StayOf(roomID, e.Stays[0]))
 	}
 	encoded, _ := json.Marshal(data) // it has only plain fields
 	return webhook.Event{Outbox: outbox, Number: e.Number, Name: e.Name, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}

@@ -38,6 +38,9 @@ func MillisOf(t time.Time) Millis { return Millis(t.UnixMilli()) }
 // Stay is a time that a member spent in the lesson.
 type Stay struct {
 	Member string `json:"m"`
+	// Role is the member's last in it. Lesson is the Started of its lesson, and zero before cluster version 4: see WithLessons.
+	Role   Role   `json:"role,omitempty"`
+	Lesson Millis `json:"lesson,omitempty"`
 	From   Millis `json:"from"`
 	// Until is when they were last known to be there.
 	Until     Millis `json:"until"`
@@ -90,16 +93,20 @@ type Attendance struct {
 	// Started is zero between lessons.
 	Started Millis `json:"started,omitempty"`
 	Stays   []Stay `json:"stays,omitempty"`
+	// Named says that the cluster has the feature Lessons.
+	Named bool `json:"named,omitempty"`
 	// Observed is when the owner last stored what it knew.
 	Observed Millis `json:"observed,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
 	// Pages counts the earlier lessons, which each have a key of their own.
 	Pages int `json:"pages,omitempty"`
+	// Paged is the latest end of a stay in them. Zero means that it is not known.
+	Paged Millis `json:"paged,omitempty"`
 	// NewPages are the last of those, which the change in hand has taken out of the record. The store writes them with it.
-	NewPages [][]Stay `json:"-"`
+	NewPages []Page `json:"-"`
 	// Mended are the pages that a restore has corrected, by number. The store writes them likewise.
-	Mended map[int][]Stay `json:"-"`
+	Mended map[int]Page `json:"-"`
 	// Earlier counts the leading Stays that a backup has taken from pages.
 	Earlier int `json:"earlier,omitempty"`
 
@@ -112,18 +119,33 @@ func (a Attendance) AnyoneThere() bool { return slices.ContainsFunc(a.Stays, Sta
 
 // NeedsRecorder reports whether a lesson is to be recorded, and is not over.
 func (r Room) NeedsRecorder(at time.Time) bool {
-	return r.Record && !r.Closed && !r.ClosedBy(at) && slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return !s.Final && !r.hasLeft(s, at) })
+	return r.Record && !r.Closed && !r.ClosedBy(at) && slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return s.holdsLesson() && !r.hasLeft(s, at) })
 }
 
-// begin stores a new stay.
+// holdsLesson is false for an observer, who neither starts a lesson nor prolongs it.
+func (s Stay) holdsLesson() bool { return !s.Final && !s.Role.Watches() }
+
+// Lesson is what the running lesson's stays and events carry.
+func (a Attendance) Lesson() Millis {
+	if a.Named {
+		return a.Started
+	}
+	return 0
+}
+
+// begin stores a new stay. An observer has one only during a lesson.
 func (r *Room) begin(s Stay) {
 	a := &r.Attendance
+	if s.Role.Watches() && (a.Started == 0 || len(a.Stays) >= MaxStays) {
+		return
+	}
 	if a.Started != 0 && len(a.Stays) >= MaxStays {
 		r.endLesson(s.From)
 	}
 	r.startLesson(s.From)
+	s.Lesson = a.Lesson()
 	a.Stays = append(a.Stays, s)
-	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member})
+	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member, Lesson: s.Lesson})
 }
 
 // startLesson does nothing if one is running.
@@ -134,31 +156,46 @@ func (r *Room) startLesson(at Millis) {
 	}
 	a.addPage(a.finished())
 	a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
-	a.Started = at
-	if r.Outbox.add(Event{Type: LessonStarted, At: at}); r.Outbox.On {
+	if a.Started = at; a.Pages > 0 && a.Paged == 0 { // an earlier release wrote them, before this lesson
+		a.Paged = at - 1
+	}
+	if r.Outbox.add(Event{Type: LessonStarted, At: at, Lesson: a.Lesson()}); r.Outbox.On {
 		r.Outbox.Lesson = r.Outbox.Last
 	}
 }
 
-// settle makes final the stays that are over. It ends the lesson with the last of those that began before a time.
+// settle makes final the stays that are over. It ends the lesson with the last of its class who came before a time.
 func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
 	ended, anyLeft, anyStays := a.Started, false, false
-	for i := range a.Stays {
-		s := &a.Stays[i]
-		if !s.Final && isOver(*s) {
-			s.Due, s.Barred, s.Final, anyLeft = 0, 0, true, true
-			r.Outbox.addEnding(fmt.Sprint(i, "_", s.From), Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{*s}})
+	for i, s := range a.Stays {
+		if !s.Final && isOver(s) {
+			r.finish(i)
+			anyLeft = true
+		} else if s.holdsLesson() {
+			anyStays = anyStays || s.From < before
+			continue
 		}
-		if s.Final {
+		if !s.Role.Watches() {
 			ended = max(ended, s.Until)
-		} else if s.From < before {
-			anyStays = true
 		}
 	}
-	if a.Started != 0 && anyLeft && !anyStays {
-		r.endLesson(ended)
+	if a.Started == 0 || !anyLeft || anyStays {
+		return
 	}
+	for i, s := range a.Stays {
+		if !s.Final && s.Role.Watches() && s.From < before {
+			a.Stays[i].Until, a.Stays[i].Opened = max(s.From, min(s.Until, ended)), 0
+			r.finish(i)
+		}
+	}
+	r.endLesson(ended)
+}
+
+func (r *Room) finish(i int) {
+	s := &r.Attendance.Stays[i]
+	s.Due, s.Barred, s.Final, s.Lesson = 0, 0, true, r.Attendance.Lesson()
+	r.Outbox.addEnding(fmt.Sprint(i, "_", s.From), Event{Type: MemberLeft, At: s.Until, Member: s.Member, Lesson: s.Lesson, Stays: []Stay{*s}})
 }
 
 func (r *Room) settleAll() { r.settle(never, func(Stay) bool { return true }) }
@@ -168,16 +205,10 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
-	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Started: r.Attendance.Started, Stays: InOrder(r.Attendance.finished())})
+	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, Stays: InOrder(r.Attendance.finished())})
 	// The report is ready at once, since the API also reads what relays have yet to write.
-	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})
+	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})
 	r.Attendance.Started, r.Outbox.Lesson = 0, 0
-}
-
-func (a *Attendance) addPage(stays []Stay) {
-	if len(stays) > 0 {
-		a.Pages, a.NewPages = a.Pages+1, append(a.NewPages, stays)
-	}
 }
 
 func (a Attendance) finished() []Stay {

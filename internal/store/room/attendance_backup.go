@@ -9,6 +9,7 @@ import (
 // ForBackup returns the room with all of its attendance in the record. Open stays are seldom stored, so it extends them to the backup's time.
 func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
 	r.Attendance.Stays, r.Attendance.Pages, r.Attendance.Earlier = slices.Concat(earlier, r.Attendance.Stays), 0, len(earlier)
+	r.Attendance.Paged = 0
 	for i, s := range r.Attendance.Stays {
 		if s.Open() {
 			r.Attendance.Stays[i].Until = r.estimate(s, MillisOf(at))
@@ -30,12 +31,12 @@ func toRestore(saved []Stay) []Stay {
 }
 
 func (s Stay) restored() Stay {
-	return Stay{Member: s.Member, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), EndHeard: s.EndHeard && !s.Open(), Final: true}
+	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), EndHeard: s.EndHeard && !s.Open(), Final: true}
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.
 // isOwn says that the store has all of the backup in its past.
-func (r *Room) AddPart(part Room, isOwn bool, readPages func() ([][]Stay, error)) error {
+func (r *Room) AddPart(part Room, isOwn bool, readPages func() ([]Page, error)) error {
 	a, stays, next := &r.Attendance, part.Attendance.Stays, part.progress()
 	switch done := r.Restoring.Done; {
 	case r.Restoring.Backup != part.backupName():
@@ -67,16 +68,16 @@ func (r *Room) notePart(part Room, progress Restoring) {
 
 // mend corrects the finished stays of which a backup knows more, and returns those of its stays that are new.
 // A room that went on after the backup saw the ends at which that could only guess.
-func (a *Attendance) mend(pages [][]Stay, saved []Stay, wentOn bool) (missing []Stay) {
+func (a *Attendance) mend(pages []Page, saved []Stay, wentOn bool) (missing []Stay) {
 	type place struct{ page, i int }
-	places, lists := map[Stay][]place{}, slices.Concat(pages, [][]Stay{a.Stays})
+	places, lists := map[Stay][]place{}, append(slices.Clone(pages), Page{Stays: a.Stays})
 	start := func(s Stay) Stay { return Stay{Member: s.Member, From: s.From} }
-	for page, stays := range lists {
-		for i, s := range stays {
+	for page, list := range lists {
+		for i, s := range list.Stays {
 			places[start(s)] = append(places[start(s)], place{page, i})
 		}
 	}
-	a.Mended = map[int][]Stay{}
+	a.Mended = map[int]Page{}
 	for _, s := range saved {
 		found := places[start(s)]
 		if len(found) == 0 {
@@ -85,9 +86,12 @@ func (a *Attendance) mend(pages [][]Stay, saved []Stay, wentOn bool) (missing []
 		}
 		at := found[0]
 		places[start(s)] = found[1:]
-		if stored := &lists[at.page][at.i]; !wentOn && stored.Final && s.knowsMoreThan(*stored) {
+		if stored := &lists[at.page].Stays[at.i]; !wentOn && stored.Final && s.knowsMoreThan(*stored) {
 			if *stored = s.restored(); at.page < len(pages) {
-				a.Mended[at.page] = pages[at.page]
+				a.Mended[at.page] = pages[at.page] // its lesson's start, by which readers find it, is as it was
+				if a.Paged != 0 {
+					a.Paged = max(a.Paged, s.Until)
+				}
 			}
 		}
 	}

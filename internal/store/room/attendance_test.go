@@ -403,7 +403,7 @@ func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
 	c.pass(201)
 	c.join("ann/2")
 	for range 2 {
-		c.write(func(r *Room) { r.AddLate(heard, slices.Concat(r.Attendance.NewPages...)) })
+		c.write(func(r *Room) { r.AddLate(heard, StaysIn(r.Attendance.NewPages)) })
 		c.pass(10)
 	}
 	c.leave("ann/2")
@@ -433,7 +433,7 @@ func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
 			billed = append(billed, e.Stays...)
 		}
 	}
-	if kept := append(slices.Concat(c.room.Attendance.NewPages...), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(kept, billed) {
+	if kept := append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(kept, billed) {
 		t.Errorf("of %d stays, %d are kept and %d billed", visits+1, len(kept), len(billed))
 	}
 }
@@ -469,7 +469,7 @@ func TestARestoreEndsOnlyTheLessonThatWasRunning(t *testing.T) {
 	c.room.Outbox.Events = nil // delivered
 	restored := New("maths", c.now)
 	restored.Outbox.On = true
-	restored.Restore(c.room.Clone().ForBackup(c.room.Attendance.NewPages[0], c.now), c.now.Add(time.Hour), 1)
+	restored.Restore(c.room.Clone().ForBackup(c.room.Attendance.NewPages[0].Stays, c.now), c.now.Add(time.Hour), 1)
 	c.pass(30)
 	c.clients = nil
 	c.pass(30)

@@ -56,7 +56,7 @@ func (c *class) act(g *rand.Rand) string {
 		heard := []Span{{Member: member, From: MillisOf(c.now.Add(-time.Minute)), Until: MillisOf(c.now.Add(-time.Second))}}
 		c.truth.Hear(heard[0])
 		c.forgot = true // an open stay is left to its owner
-		c.write(func(r *Room) { r.AddLate(heard, slices.Concat(r.Attendance.NewPages...)) })
+		c.write(func(r *Room) { r.AddLate(heard, StaysIn(r.Attendance.NewPages)) })
 	}
 	return fmt.Sprint(c.now.Sub(c.start).Seconds(), " ", act, " ", member, ";")
 }
@@ -75,7 +75,7 @@ func (c *class) checkEvents() error {
 			}
 		}
 	}
-	kept := len(slices.Concat(c.room.Attendance.NewPages...)) + len(c.room.Attendance.Stays)
+	kept := len(StaysIn(c.room.Attendance.NewPages)) + len(c.room.Attendance.Stays)
 	if counts[LessonStarted] != counts[LessonEnded] || counts[MemberJoined] != kept || counts[MemberLeft] != kept || len(billed) != kept {
 		return fmt.Errorf("%d visits are kept and %d billed, with the events %v", kept, len(billed), counts)
 	}

@@ -20,8 +20,10 @@ type Hearing struct {
 // Span is a time in which a member counted, and was never silent for LeaveAfter. It runs from one packet to another.
 type Span struct {
 	Member string `json:"m,omitempty"`
-	From   Millis `json:"from"`
-	Until  Millis `json:"until"`
+	// Role is for a member who has been removed by the time that the span is billed.
+	Role  Role   `json:"role,omitempty"`
+	From  Millis `json:"from"`
+	Until Millis `json:"until"`
 	// Listened is when the member last had a connection on which they could have been heard.
 	Listened Millis `json:"listened,omitempty"`
 	// Ended says that they then left, or ceased to count.
@@ -93,7 +95,7 @@ func addSpan(spans []Span, s Span) []Span {
 	for i := slices.IndexFunc(spans, joins); i >= 0; i = slices.IndexFunc(spans, joins) {
 		other, until := spans[i], max(s.Until, spans[i].Until)
 		ended := s.Ended && s.Listened >= until || other.Ended && other.Listened >= until
-		s = Span{s.Member, min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
+		s = Span{s.Member, cmp.Or(s.Role, other.Role), min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
 		spans = slices.Delete(spans, i, i+1)
 	}
 	i, _ := slices.BinarySearchFunc(spans, s, func(a, b Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Member, b.Member)) })
@@ -104,10 +106,10 @@ func addSpan(spans []Span, s Span) []Span {
 func cut(spans []Span, from, until Millis) (rest []Span) {
 	for _, s := range spans {
 		if s.From < from {
-			rest = append(rest, Span{Member: s.Member, From: s.From, Until: min(s.Until, from)})
+			rest = append(rest, Span{Member: s.Member, Role: s.Role, From: s.From, Until: min(s.Until, from)})
 		}
 		if s.Until > until {
-			rest = append(rest, Span{Member: s.Member, From: max(s.From, until), Until: s.Until})
+			rest = append(rest, Span{Member: s.Member, Role: s.Role, From: max(s.From, until), Until: s.Until})
 		}
 	}
 	return rest

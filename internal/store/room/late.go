@@ -1,6 +1,9 @@
 package room
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Unstored returns what an owner has heard since its last write.
 func (r Room) Unstored(h Hearing) []Span { return cut(h.Spans, 0, r.Attendance.Observed) }
@@ -10,12 +13,14 @@ func (r Room) Unstored(h Hearing) []Span { return cut(h.Spans, 0, r.Attendance.O
 func (r *Room) AddLate(spans []Span, earlier []Stay) (added bool, undecided []Span) {
 	var visits Hearing
 	for _, span := range spans {
-		visits.Hear(Span{Member: span.Member, From: span.From, Until: span.Until})
+		if !cmp.Or(span.Role, r.roleOf(span.Member)).Watches() {
+			visits.Hear(Span{Member: span.Member, From: span.From, Until: span.Until})
+		}
 	}
 	billed := slices.Concat(earlier, r.Attendance.Stays) // a new lesson takes the last one's out of the record
 	for _, span := range visits.Spans {
 		for _, part := range r.lateParts(span, billed) {
-			s := Stay{Member: span.Member, From: part.From, Until: part.Until, Barred: part.Until}
+			s := Stay{Member: span.Member, Role: r.roleOf(span.Member), From: part.From, Until: part.Until, Barred: part.Until}
 			r.begin(s)
 			billed, added = append(billed, s), true
 		}

@@ -1,7 +1,6 @@
 package room
 
 import (
-	"slices"
 	"strings"
 	"testing"
 )
@@ -11,7 +10,7 @@ func (c *class) span(member string, from, until Millis) Span {
 }
 
 func (c *class) addLate(spans ...Span) (undecided []Span) {
-	c.write(func(r *Room) { _, undecided = r.AddLate(spans, slices.Concat(r.Attendance.NewPages...)) })
+	c.write(func(r *Room) { _, undecided = r.AddLate(spans, StaysIn(r.Attendance.NewPages)) })
 	return undecided
 }
 

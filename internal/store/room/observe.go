@@ -28,11 +28,12 @@ func (r *Room) Observe(p Presence, at time.Time) {
 // NeedsObserving reports whether Observe has something to store that cannot wait for the next write.
 func (r *Room) NeedsObserving(p Presence, at time.Time) bool {
 	a, stays := r.Attendance, r.review(p, at)
+	watched := slices.ContainsFunc(stays, func(s Stay) bool { return s.Open() && s.Role.Watches() }) // so no release will end the lesson
 	for i, s := range a.Stays {
 		stale := s.Open() && MillisOf(at) > max(s.Until, a.Observed).add(r.checkpointEvery())
 		cameOrWent := s.Open() != stays[i].Open() || !s.Open() && stays[i].Until > s.Until.add(accuracy)
 		// Only a write can rule out that someone who has left is back elsewhere.
-		if stale || cameOrWent || r.Outbox.On && !s.Final && r.hasLeft(stays[i], at) {
+		if stale || cameOrWent || (r.Outbox.On || watched) && !s.Final && r.hasLeft(stays[i], at) {
 			return true
 		}
 	}
@@ -152,6 +153,10 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	early := slices.ContainsFunc(stays, func(s Stay) bool {
 		return s.Member == span.Member && part.From < s.From && s.From <= part.From.add(accuracy)
 	})
+	role := cmp.Or(r.roleOf(span.Member), span.Role)
+	if role.Watches() {
+		return r.observersStay(span, part, p, at)
+	}
 	whole, takenIn := part.From == span.From, a.Observed
 	if whole && earlier.Open() { // a write that had seen the span would have closed that
 		takenIn = 0
@@ -164,7 +169,7 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 		part.From = from
 	}
 	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
-	s := Stay{Member: span.Member, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
+	s := Stay{Member: span.Member, Role: role, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
 	// An estimate may have ended too soon, while this owner was cut off. The rest counts, whatever has barred the member since.
 	outlasted := earlier.Estimated && earlier.Until == from
 	// Each write moves Observed on, so a span that had to outlast it by some seconds might never do so.
@@ -172,10 +177,17 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (outlasted || r.counts(span.Member, at))
 }
 
+// observersStay is stayFrom for an observer who is there during a lesson. Their stay begins no earlier than that.
+func (r *Room) observersStay(span, part Span, p Presence, at time.Time) (Stay, bool) {
+	a, from := r.Attendance, max(part.From, r.Attendance.Started)
+	isThere := part.Until == span.Until && !span.Ended && part.Until > from && hasClient(p.Clients, span.Member) && r.counts(span.Member, at)
+	return Stay{Member: span.Member, Role: Observer, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && len(a.Stays) < MaxStays
+}
+
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
 func (r *Room) replay(unstored []Stay, at time.Time) {
 	a := &r.Attendance
-	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return s.Final || s.From <= max(a.Started, a.Observed) })
+	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) })
 	arrivals = append(arrivals, unstored...)
 	slices.SortStableFunc(arrivals, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
 	for _, s := range arrivals {

@@ -29,6 +29,8 @@ type Event struct {
 	At     Millis    `json:"at"`
 	// Name, if set, takes the number's place in the webhook's ID.
 	Name string `json:"name,omitempty"`
+	// Lesson is the Started of its LessonID, and zero before cluster version 4.
+	Lesson Millis `json:"lesson,omitempty"`
 
 	// The type says which of these it has.
 	Member   string `json:"m,omitempty"`

@@ -13,7 +13,7 @@ import (
 // restoredRoom keeps its pages as the store would.
 type restoredRoom struct {
 	Room
-	pages  [][]Stay
+	pages  []Page
 	events []Event
 	isOwn  bool
 }
@@ -24,9 +24,9 @@ func (r *restoredRoom) take(t *testing.T, parts ...Room) {
 		before := r.Clone()
 		if r.Created.IsZero() {
 			r.Restore(part, part.Created, 1)
-		} else if err := r.AddPart(part, r.isOwn, func() (pages [][]Stay, _ error) {
+		} else if err := r.AddPart(part, r.isOwn, func() (pages []Page, _ error) {
 			for _, page := range r.pages {
-				pages = append(pages, slices.Clone(page))
+				pages = append(pages, Page{slices.Clone(page.Stays), page.Before})
 			}
 			return pages, nil
 		}); err != nil {
@@ -44,7 +44,7 @@ func (r *restoredRoom) take(t *testing.T, parts ...Room) {
 
 func (r *restoredRoom) expect(t *testing.T, saved Room) {
 	t.Helper()
-	if got := slices.Concat(r.pages...); r.Restoring.Done > 0 || !slices.Equal(got, toRestore(saved.Attendance.Stays)) {
+	if got := StaysIn(r.pages); r.Restoring.Done > 0 || !slices.Equal(got, toRestore(saved.Attendance.Stays)) {
 		t.Fatalf("it has %d stays for %d, beginning %+v, and is at %+v", len(got), len(saved.Attendance.Stays), got[0], r.Restoring)
 	}
 }

@@ -9,6 +9,8 @@ import (
 type Take struct {
 	Started Millis `json:"started"`
 	Ended   Millis `json:"ended,omitempty"`
+	// Lesson is the Started of its LessonID, and zero before cluster version 4.
+	Lesson Millis `json:"lesson,omitempty"`
 	// After is when the take before it ended, not counting those that were over before a recorder could join.
 	After Millis `json:"after,omitempty"`
 }
@@ -43,17 +45,20 @@ func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
 		}
 		r.Take = Take{Started: max(started, r.Take.Ended, r.Take.Started+1), After: after}
 	}
+	if recorded {
+		r.Take.Lesson = r.Attendance.Lesson()
+	}
 	return ended
 }
 
 // endOfTake is now, unless the last of that lesson's members has gone earlier.
 func (r *Room) endOfTake(lesson Millis, at time.Time) (end Millis) {
 	a := r.Attendance
-	if a.Started == lesson && a.AnyoneThere() {
+	if a.Started == lesson && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() }) {
 		return MillisOf(at)
 	}
-	for _, s := range slices.Concat(slices.Concat(a.NewPages...), a.Stays) {
-		if s.Final || a.Started == lesson {
+	for _, s := range append(StaysIn(a.NewPages), a.Stays...) {
+		if (s.Final || a.Started == lesson) && !s.Role.Watches() {
 			end = max(end, s.Until)
 		}
 	}

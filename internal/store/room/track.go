@@ -24,8 +24,11 @@ func (r *Room) Track(before *Room, at time.Time) {
 		if s.Final {
 			continue
 		}
+		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
 		if s = before.barred(s, at); s != r.barred(s, at) {
 			s.Barred = now // also if the change closes the room as of an earlier time
+		} else if s.Barred == 0 {
+			s.Role = r.roleOf(s.Member)
 		}
 		if deserted || overrun && s.Barred != 0 {
 			s = r.closedByEstimate(s, now)
@@ -44,13 +47,20 @@ func (r *Room) Track(before *Room, at time.Time) {
 		*a = Attendance{Observed: now} // the owner may still remember the earlier room
 		a.addPage(restored)
 	}
-	for _, client := range r.Clients {
-		switch member := memberOf(client); {
-		case !r.counts(member, at):
-		case !slices.Contains(before.Clients, client):
-			r.trackJoin(member, before.Devices[member].Client != client, now)
-		case r.wasWaiting(before, member):
-			r.trackAdmission(member, now)
+	for _, watchers := range []bool{false, true} { // the class first, whose lesson those join
+		for _, client := range r.Clients {
+			switch member := memberOf(client); {
+			case !r.counts(member, at) || r.roleOf(member).Watches() != watchers:
+			case !slices.Contains(before.Clients, client):
+				r.trackJoin(member, before.Devices[member].Client != client, now)
+			case r.wasWaiting(before, member) || before.HasLetIn(member) && before.roleOf(member).Watches() != watchers:
+				r.trackAdmission(member, now)
+			}
+		}
+	}
+	for i, s := range a.Stays {
+		if a.Started != 0 && (!s.Final || s.Lesson == 0) {
+			a.Stays[i].Lesson = a.Lesson()
 		}
 	}
 	a.stop = Span{}
@@ -107,7 +117,7 @@ func (r *Room) barred(s Stay, at time.Time) Stay {
 	case s.Final || s.Barred != 0:
 	case r.ClosedBy(at):
 		s.Barred = MillisOf(r.Closes)
-	case !r.counts(s.Member, at):
+	case !r.counts(s.Member, at) || s.Role != "" && s.Role.Watches() != r.roleOf(s.Member).Watches():
 		s.Barred = MillisOf(at)
 	}
 	return s
@@ -115,7 +125,15 @@ func (r *Room) barred(s Stay, at time.Time) Stay {
 
 // counts reports whether a member's time is attendance.
 func (r *Room) counts(id string, at time.Time) bool {
-	return r.HasLetIn(id) && !r.ClosedBy(at) && !r.OpensAfter(at.Add(MaxSkew))
+	return r.HasLetIn(id) && !r.ShutAt(at)
+}
+
+// ShutAt reports whether a time is outside the room's hours. Its clients may have come by another node's clock.
+func (r Rules) ShutAt(at time.Time) bool { return r.ClosedBy(at) || r.OpensAfter(at.Add(MaxSkew)) }
+
+func (r *Room) roleOf(id string) Role {
+	member, _ := r.Member(id)
+	return member.Role
 }
 
 // HasLetIn reports whether someone is a member, and does not wait.
@@ -145,7 +163,7 @@ func (a Attendance) current(member string, now Millis) *Stay {
 func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 	s := r.Attendance.current(member, now)
 	if s == nil {
-		r.begin(Stay{Member: member, From: now, Until: now, Opened: now})
+		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now})
 	} else if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
 		s.Due = max(now, s.From.add(accuracy))
 	}
@@ -157,6 +175,6 @@ func (r *Room) trackAdmission(member string, now Millis) {
 	if !slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() || now <= s.Until.add(LeaveAfter) }) {
 		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or the stay would seem older than the cluster's attendance
 	} else if a.current(member, now) == nil {
-		r.begin(Stay{Member: member, From: now, Until: now, Opened: now, Due: now.add(accuracy)})
+		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now, Due: now.add(accuracy)})
 	}
 }

@@ -32,12 +32,19 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean,
  *   waiting?: boolean, not_sent_to?: string, transport?: "udp" | "turn", relay?: string, freezes: number, frozen_ms: number, concealed_ms: number}} Sample
  */
-/** @typedef {{from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
-/** @typedef {{members: {id: string, seconds: number, stays: Stay[]}[]}} Attendance */
+/** @typedef {{lesson?: string, from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
+/** @typedef {{members: {id: string, role?: Member["role"], seconds: number, stays: Stay[]}[]}} Attendance */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
 
 const PAGE = 1000;
+
+/** @param {Record<string, Date | string | number | undefined>} values */
+function queryOf(values) {
+  const given = Object.entries(values).filter(([, value]) => value !== undefined);
+  const query = new URLSearchParams(given.map(([name, value]) => [name, value instanceof Date ? value.toISOString() : String(value)]));
+  return given.length > 0 ? `?${query}` : "";
+}
 
 /**
  * Calls a cluster. Each method repeats its call at the next node while it is pending, unavailable or
@@ -157,12 +164,13 @@ export class API {
   }
 
   /**
-   * Who has been in a room, and when, over all of its lessons.
+   * Who has been in a room, and when: over all of its lessons, or cut to a period.
    * @param {string} room
+   * @param {{from?: Date | string, until?: Date | string}} [period]
    * @returns {Promise<Attendance>}
    */
-  async attendance(room) {
-    return this.#call("GET", `${roomPath(room)}/attendance`);
+  async attendance(room, period = {}) {
+    return this.#call("GET", `${roomPath(room)}/attendance${queryOf(period)}`);
   }
 
   /**
