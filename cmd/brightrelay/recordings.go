@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +24,7 @@ import (
 type recordingsCommand struct {
 	List     listRecordings   `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
 	Manifest showManifest     `cmd:"" help:"Print a room's segments and gaps, as JSON."`
-	Export   exportRecording  `cmd:"" help:"Make one playable file of a recording, through ffmpeg."`
+	Export   exportRecording  `cmd:"" help:"Make one playable file of a lesson, by default the latest, through ffmpeg."`
 	Erase    eraseRecordings  `cmd:"" help:"Remove a room's recordings and reports, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 
@@ -41,27 +44,85 @@ func (c *inArchive) openRoom(id string) (archive.Archive, error) {
 	return archive.Open(c.Archive)
 }
 
-func (c *inArchive) manifest(id string) (archive.Archive, recording.Manifest, error) {
-	a, err := c.openRoom(id)
+// whichLesson holds the flags that choose one of a room's lessons.
+type whichLesson struct {
+	Lesson *string `xor:"which" placeholder:"ID" help:"Only this lesson, as events and 'recordings list ROOM' name it."`
+	Number *int    `xor:"which" placeholder:"N" help:"Only the lesson that 'recordings list ROOM' gives this number."`
+	Last   bool    `xor:"which" help:"Only the latest lesson that was recorded."`
+}
+
+// read gives the chosen recordings of a room in turn, or else all. A member narrows Last to those with their files. Only all have numbers.
+func (w whichLesson) read(a archive.Archive, id, member string, take func(number int, r recording.Recording)) error {
+	ctx, none := untilSignal(), fmt.Errorf("%w of the room %s", recording.ErrNoRecording, id)
+	if w.Lesson != nil {
+		if _, err := room.ParseLessonID("--lesson", *w.Lesson); err != nil {
+			return err
+		}
+		none = fmt.Errorf("%w of the lesson %s in the room %s", recording.ErrNoRecording, *w.Lesson, id)
+	} else if w.Last && member != "" {
+		none = fmt.Errorf("%w of the member %q in the room %s", recording.ErrNoRecording, member, id)
+	}
+	lessons, err := w.candidates(ctx, a, id)
 	if err != nil {
-		return nil, recording.Manifest{}, err
+		return err
 	}
-	manifest, err := recording.ReadManifest(untilSignal(), a, id)
-	if err == nil && len(manifest.Recordings) == 0 {
-		err = fmt.Errorf("the archive has no recording of the room %s", id)
+	for number, lesson := range lessons {
+		if w.Last && member != "" {
+			if has, err := lesson.HasFilesOf(ctx, a, member); err != nil {
+				return err
+			} else if !has {
+				continue
+			}
+		}
+		r, err := lesson.Read(ctx, a)
+		if errors.Is(err, recording.ErrNoRecording) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if take(number, r); w != (whichLesson{}) {
+			return nil
+		}
+		none = nil
 	}
-	return a, manifest, err
+	return none
+}
+
+func (w whichLesson) candidates(ctx context.Context, a archive.Archive, id string) (iter.Seq2[int, recording.Lesson], error) {
+	if w.Last || w.Lesson != nil {
+		latest, err := recording.LatestLessons(ctx, a, id)
+		return func(yield func(int, recording.Lesson) bool) {
+			for lesson := range latest {
+				if (w.Last || lesson.ID.String() == *w.Lesson) && !yield(0, lesson) {
+					return
+				}
+			}
+		}, err
+	}
+	all, err := recording.Lessons(ctx, a, id)
+	if err == nil && w.Number != nil && len(all) > 0 && (*w.Number < 1 || *w.Number > len(all)) {
+		err = fmt.Errorf("--number must be from 1 to %d", len(all))
+	}
+	return func(yield func(int, recording.Lesson) bool) {
+		for i, lesson := range all {
+			if (w.Number == nil || *w.Number == i+1) && !yield(i+1, lesson) {
+				return
+			}
+		}
+	}, err
 }
 
 type listRecordings struct {
 	inArchive
+	whichLesson
 	Room string `arg:"" optional:""`
 	JSON bool   `help:"Print the list as JSON."`
 }
 
 // listedRecording is one row of a room's list.
 type listedRecording struct {
-	Number   int       `json:"number"`
+	Number   int       `json:"number,omitempty"`
+	Lesson   string    `json:"lesson"`
 	Start    time.Time `json:"start"`
 	LengthMS int64     `json:"length_ms"`
 	// LostMS is the most that any one track has lost.
@@ -70,7 +131,7 @@ type listedRecording struct {
 }
 
 func summarize(number int, r recording.Recording) listedRecording {
-	row := listedRecording{Number: number, Start: r.Start, LengthMS: r.LengthMS, Members: []string{}}
+	row := listedRecording{Number: number, Lesson: r.Lesson, Start: r.Start, LengthMS: r.LengthMS, Members: []string{}}
 	for _, t := range r.Tracks {
 		row.LostMS, row.Members = max(row.LostMS, t.LostMS()), slices.Compact(append(row.Members, t.Member))
 	}
@@ -82,21 +143,22 @@ func milliseconds(ms int64) time.Duration {
 }
 
 func (c *listRecordings) Run() error {
-	if c.Room == "" {
+	if c.Room == "" && c.whichLesson == (whichLesson{}) {
 		return c.listRooms()
 	}
-	_, manifest, err := c.manifest(c.Room)
+	a, err := c.openRoom(c.Room)
 	if err != nil {
 		return err
 	}
 	var rows []listedRecording
-	for i, r := range manifest.Recordings {
-		rows = append(rows, summarize(i+1, r))
+	if err := c.read(a, c.Room, "", func(number int, r recording.Recording) { rows = append(rows, summarize(number, r)) }); err != nil {
+		return err
 	}
 	return show(&admin{JSON: c.JSON}, rows, func(w io.Writer, rows []listedRecording) {
-		fmt.Fprintln(w, "NUMBER\tSTART\tLENGTH\tLOST\tMEMBERS")
+		fmt.Fprintln(w, "NUMBER\tSTART\tLENGTH\tLOST\tLESSON\tMEMBERS")
 		for _, r := range rows {
-			fmt.Fprintf(w, "%d\t%s\t%v\t%v\t%s\n", r.Number, r.Start.Format(time.RFC3339), milliseconds(r.LengthMS), milliseconds(r.LostMS), strings.Join(r.Members, " "))
+			fmt.Fprintf(w, "%v\t%s\t%v\t%v\t%s\t%s\n", cmp.Or(strings.TrimPrefix(strconv.Itoa(r.Number), "0"), "-"),
+				r.Start.Format(time.RFC3339), milliseconds(r.LengthMS), milliseconds(r.LostMS), r.Lesson, strings.Join(r.Members, " "))
 		}
 	})
 }
@@ -120,12 +182,17 @@ func (c *listRecordings) listRooms() error {
 
 type showManifest struct {
 	inArchive
+	whichLesson
 	Room string `arg:""`
 }
 
 func (c *showManifest) Run() error {
-	_, manifest, err := c.manifest(c.Room)
+	a, err := c.openRoom(c.Room)
 	if err != nil {
+		return err
+	}
+	manifest := recording.Manifest{Room: c.Room}
+	if err := c.read(a, c.Room, "", func(_ int, r recording.Recording) { manifest.Recordings = append(manifest.Recordings, r) }); err != nil {
 		return err
 	}
 	return json.NewEncoder(os.Stdout).Encode(manifest)
@@ -133,37 +200,57 @@ func (c *showManifest) Run() error {
 
 type exportRecording struct {
 	inArchive
+	whichLesson
 	Room   string     `arg:""`
 	File   outputFile `arg:"" help:"A new file that ends in .mp4 or .webm."`
-	Number *int       `placeholder:"N" help:"Which of the room's recordings, as 'recordings list ROOM' numbers them. The default is the latest."`
+	Member *string    `placeholder:"ID" help:"Keep only this member's time, and show and play only them and the tutors."`
+	Tutor  []string   `placeholder:"ID" sep:"none" help:"With --member, a tutor in a recording of version 0.6 or earlier, which has no roles. It may be repeated."`
 	FFmpeg string     `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The ffmpeg to run."`
 }
 
+func (c *exportRecording) cut(a archive.Archive) (r recording.Recording, cut recording.Cut, err error) {
+	var member string
+	if c.Member != nil { // an empty one, as from an unset variable, must not export everyone
+		if member = *c.Member; member == "" {
+			return r, cut, errors.New("--member must not be empty")
+		}
+	} else if c.Tutor != nil {
+		return r, cut, errors.New("--tutor needs --member")
+	}
+	c.Last = c.Lesson == nil && c.Number == nil
+	if err := c.read(a, c.Room, member, func(_ int, found recording.Recording) { r = found }); err != nil || member == "" {
+		return r, r.Whole(), err
+	}
+	if !r.HasRoles() && c.Tutor == nil {
+		fmt.Fprintln(os.Stderr, "An earlier version recorded this lesson, and did not note who taught. Name each tutor with --tutor, or they are left out.")
+	}
+	cut, err = r.For(member, c.Tutor...)
+	return r, cut, err
+}
+
 func (c *exportRecording) Run() error {
-	a, manifest, err := c.manifest(c.Room)
+	a, err := c.openRoom(c.Room)
 	if err != nil {
 		return err
 	}
-	count, number := len(manifest.Recordings), len(manifest.Recordings)
-	if c.Number != nil {
-		if number = *c.Number; number < 1 || number > count {
-			return fmt.Errorf("--number must be from 1 to %d", count)
-		}
+	r, cut, err := c.cut(a)
+	if err != nil {
+		return err
 	}
-	r, blanks, progress := manifest.Recordings[number-1], 0, rate.Sometimes{Interval: 10 * time.Second}
+	blanks, progress := 0, rate.Sometimes{Interval: 10 * time.Second}
 	progress.Do(func() {})
 	exporter := recording.Exporter{
 		Archive: a, FFmpeg: c.FFmpeg,
 		Progress: func(ms int64) {
-			progress.Do(func() { fmt.Fprintf(os.Stderr, "%v of %v\n", milliseconds(ms), milliseconds(r.ExportMS())) })
+			progress.Do(func() { fmt.Fprintf(os.Stderr, "%v of %v\n", milliseconds(ms), milliseconds(cut.LengthMS())) })
 		},
 		Undecodable: func(err error) { blanks++; fmt.Fprintln(os.Stderr, "Cannot decode", err) },
 	}
-	if err := exporter.Export(untilSignal(), r, string(c.File)); err != nil {
+	if err := exporter.Export(untilSignal(), cut, string(c.File)); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s: recording %d of %d, %v from %s.\n", c.File, number, count, milliseconds(r.ExportMS()), r.Start.Format(time.RFC3339))
-	if lost := summarize(number, r).LostMS; lost > 0 {
+	fmt.Printf("Wrote %s: %v of the lesson %s, from %s.\n", c.File, milliseconds(cut.LengthMS()), r.Lesson, r.Start.Format(time.RFC3339))
+	if lost := cut.LostMS(); lost > 0 {
 		fmt.Printf("A track has lost up to %v. The room's manifest lists each gap: see `brightrelay recordings manifest --help`.\n", milliseconds(lost))
 	}
 	if blanks > 0 {

@@ -41,6 +41,8 @@ type Claim struct {
 	Take  int64    `json:"take,omitempty"`
 	Token string   `json:"token"`
 	URLs  []string `json:"urls"`
+	// Lesson is the start of the take's lesson, as in its ID.
+	Lesson int64 `json:"lesson,omitempty"`
 	// Created, in Unix milliseconds, tells the room from another that has had its ID.
 	Created int64 `json:"created,omitempty"`
 }

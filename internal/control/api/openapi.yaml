@@ -176,7 +176,7 @@ paths:
                 properties:
                   lessons:
                     type: array
-                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
+                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: "The relay's setting, with a directory's full path."}
                   time: {type: string, format: date-time, description: The cluster's.}

@@ -46,7 +46,8 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 			return nil, err
 		}
 		claims.Lessons = append(claims.Lessons, apiclient.Claim{
-			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Token: signed, URLs: s.Cluster.JoinURLs(record),
+			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Lesson: int64(record.Attendance.Started),
+			Token: signed, URLs: s.Cluster.JoinURLs(record),
 		})
 	}
 	return claims, nil

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"image"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,59 +25,39 @@ const (
 // a change of size would restart every filter, and a change of codec is not possible at all.
 type canvas struct {
 	*Exporter
-	lengthMS int64
-	size     image.Point
-	tiles    []*tile
+	cut   Cut
+	tiles []*tile
 }
 
 // tile is one video, and where it is shown.
 type tile struct {
 	Track
 	area    image.Rectangle
+	stays   []stay      // of a camera, to come
 	pieces  [][]Segment // to come, each of one format and with no frame missing
 	decoder *decoder
 	picture []byte // in yuv420p
 	shown   bool
 }
 
-// newCanvas gives the cameras a grid. If there are screens, they share a large area, and the cameras stand small beside it.
-func newCanvas(e *Exporter, r Recording) *canvas {
-	c := &canvas{Exporter: e, lengthMS: r.LengthMS}
-	var cameras []*tile
-	large, size := image.Rect(0, 0, 1280, 720), image.Pt(640, 360)
+func newCanvas(e *Exporter, r Cut) *canvas {
+	c := &canvas{Exporter: e, cut: r}
 	for _, t := range r.Tracks {
 		if !t.Source.Video() || len(t.Segments) == 0 {
 			continue
 		}
-		each := &tile{Track: t, area: large}
+		each := &tile{Track: t}
 		for i, s := range t.Segments {
 			if i == 0 || !s.Follows || s.Format != t.Segments[i-1].Format {
 				each.pieces = append(each.pieces, nil)
 			}
 			each.pieces[len(each.pieces)-1] = append(each.pieces[len(each.pieces)-1], s)
 		}
-		if c.tiles = append(c.tiles, each); t.Source == track.Camera {
-			cameras = append(cameras, each)
-		}
+		c.tiles = append(c.tiles, each)
 	}
-	left, columns := 0, columnsFor(len(cameras))
-	if len(cameras) < len(c.tiles) {
-		left, size, columns = large.Dx(), size.Div(2), (len(cameras)+3)/4
-	} else if len(cameras) == 1 {
-		size = large.Size()
-	}
-	for i, camera := range cameras {
-		camera.area = image.Rectangle{Max: size}.Add(image.Pt(left+i%columns*size.X, i/columns*size.Y))
-	}
-	whole := image.Rectangle{Max: size}
-	for _, t := range c.tiles {
-		whole, t.picture = whole.Union(t.area), make([]byte, t.area.Dx()*t.area.Dy()*3/2)
-	}
-	c.size = whole.Size()
+	layOut(c.tiles)
 	return c
 }
-
-func columnsFor(tiles int) int { return int(math.Ceil(math.Sqrt(float64(tiles)))) }
 
 // paint writes each picture of the recording. Screens that are shown at once form a grid within their area.
 func (c *canvas) paint(ctx context.Context, w io.Writer) error {
@@ -88,18 +67,21 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 		}
 	}()
 	const black, grey = 16, 128
-	luma := c.size.X * c.size.Y
+	luma := canvasSize.X * canvasSize.Y
 	blank := append(slices.Repeat([]byte{black}, luma), slices.Repeat([]byte{grey}, luma/2)...)
 	picture := make([]byte, len(blank))
-	for n := range c.lengthMS*framesPerSecond/1000 + 1 {
+	for n := range c.cut.LengthMS()*framesPerSecond/1000 + 1 {
 		copy(picture, blank)
+		at := c.cut.toRecording(timeOf(n))
 		var screens []*tile
 		for _, t := range c.tiles {
-			if err := c.advance(ctx, t, n); err != nil {
+			switch err := c.advance(ctx, t, pictureAt(at)); {
+			case err != nil:
 				return err
-			} else if t.shown && t.Source == track.Screen {
+			case !t.shown || covers(t.hidden, at):
+			case t.Source == track.Screen:
 				screens = append(screens, t)
-			} else if t.shown {
+			case t.seat(at):
 				c.draw(picture, t, 0, 1)
 			}
 		}
@@ -124,6 +106,9 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 	for len(t.pieces) > 0 && pictureAt(t.pieces[0][0].From) <= n {
 		if err := t.stop(); err != nil {
 			return err
+		}
+		if t.picture == nil {
+			t.picture = make([]byte, t.area.Dx()*t.area.Dy()*3/2)
 		}
 		var err error
 		if t.decoder, err = c.decode(ctx, t.pieces[0], t.Corrections, t.area.Size()); err != nil {
@@ -153,6 +138,9 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 	if len(t.Gaps) > 0 && at >= t.Gaps[0].From && (!t.Gaps[0].Cause.Lost() || at-t.Gaps[0].From > holdMS) {
 		t.shown = false
 	}
+	if !t.shown && t.decoder == nil {
+		t.picture = nil
+	}
 	return nil
 }
 
@@ -161,7 +149,7 @@ func (c *canvas) draw(picture []byte, t *tile, cell, columns int) {
 	from, size := t.picture, t.area.Size().Div(2*columns).Mul(2)
 	area := image.Rectangle{Max: size}.Add(t.area.Min).Add(image.Pt(cell%columns*size.X, cell/columns*size.Y))
 	for _, scale := range []int{1, 2, 2} {
-		plane, source, area := c.size.Div(scale), t.area.Size().Div(scale), image.Rectangle{area.Min.Div(scale), area.Max.Div(scale)}
+		plane, source, area := canvasSize.Div(scale), t.area.Size().Div(scale), image.Rectangle{area.Min.Div(scale), area.Max.Div(scale)}
 		for y := range area.Dy() {
 			shrink(picture[(area.Min.Y+y)*plane.X+area.Min.X:][:area.Dx()], from[y*columns*source.X:], source.X, columns)
 		}

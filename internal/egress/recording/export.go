@@ -36,21 +36,8 @@ type Exporter struct {
 	Undecodable func(error)
 }
 
-// ExportMS is how long an export is. It leaves out the end in which nobody was there, since a lesson waits a while for their return.
-func (r Recording) ExportMS() (end int64) {
-	for _, t := range r.Tracks {
-		last := len(t.Gaps) - 1
-		if last < 0 || t.Gaps[last].Cause != Absent || t.Gaps[last].Until < r.LengthMS {
-			return r.LengthMS
-		}
-		end = max(end, t.Gaps[last].From)
-	}
-	return end
-}
-
-// Export mixes a recording's sound and tiles its pictures into a new file, whole or not at all.
-func (e *Exporter) Export(ctx context.Context, r Recording, path string) error {
-	r.LengthMS = r.ExportMS()
+// Export mixes a cut's sound and tiles its pictures into a new file, whole or not at all.
+func (e *Exporter) Export(ctx context.Context, r Cut, path string) error {
 	extension := strings.ToLower(filepath.Ext(path))
 	if encoders[extension] == "" {
 		return fmt.Errorf("%q must end in .mp4 or .webm", path)
@@ -87,15 +74,15 @@ func (e *Exporter) Export(ctx context.Context, r Recording, path string) error {
 	return durable.SyncDirs(filepath.Dir(path))
 }
 
-func (e *Exporter) encode(ctx context.Context, r Recording, dir string, output []string) error {
+func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	canvas := newCanvas(e, r)
-	args := strings.Fields(fmt.Sprintf("-max_error_rate 1 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i pipe:0", canvas.size.X, canvas.size.Y, framesPerSecond))
+	args := strings.Fields(fmt.Sprintf("-max_error_rate 1 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i pipe:0", canvasSize.X, canvasSize.Y, framesPerSecond))
 	sounds := ""
-	for i, t := range slices.DeleteFunc(slices.Clone(r.Tracks), func(t Track) bool { return t.Source.Video() || len(t.Segments) == 0 }) {
+	for i, lane := range soundLanes(r.Tracks) {
 		name := fmt.Sprintf("sound%d.webm", i)
-		if err := e.saveSound(ctx, t, r.LengthMS, filepath.Join(dir, name)); err != nil {
+		if err := e.saveSound(ctx, lane, r, filepath.Join(dir, name)); err != nil {
 			return err
 		}
 		args, sounds = append(args, "-i", name), sounds+fmt.Sprintf("[%d:a]", i+1)
@@ -207,8 +194,25 @@ const (
 	lookAheadMS = 6
 )
 
-// saveSound writes a microphone as one unbroken stream, since a mixer goes by its count of samples and not by its times.
-func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path string) error {
+// soundLanes puts microphones that are never on together in one lane, so that the mixer's work does not grow with all who came.
+func soundLanes(tracks []Track) (lanes [][]Track) {
+	tracks = slices.DeleteFunc(slices.Clone(tracks), func(t Track) bool { return t.Source.Video() || len(t.Segments) == 0 })
+	slices.SortStableFunc(tracks, func(a, b Track) int { return cmp.Compare(a.Segments[0].From, b.Segments[0].From) })
+	for _, t := range tracks {
+		i := slices.IndexFunc(lanes, func(lane []Track) bool {
+			last := lane[len(lane)-1].Segments
+			return last[len(last)-1].Until+longestQueueMS < t.Segments[0].From
+		})
+		if i < 0 {
+			i, lanes = len(lanes), append(lanes, nil)
+		}
+		lanes[i] = append(lanes[i], t)
+	}
+	return lanes
+}
+
+// saveSound writes a lane as one unbroken stream, since a mixer goes by its count of samples and not by its times.
+func (e *Exporter) saveSound(ctx context.Context, lane []Track, r Cut, path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
@@ -232,22 +236,29 @@ func (e *Exporter) saveSound(ctx context.Context, t Track, lengthMS int64, path 
 		defer func() { out = out[:0] }()
 		return writeFrames(w, out)
 	}
-	packets := unstacker{place: func(p soundPacket) {
-		p.at -= lookAheadMS
-		behind := p.at - samples/48
-		if behind > slackMS || p.afterBreak {
-			fill(p.at)
-		}
-		if behind >= -slackMS && codec.OpusSamples(p.data) > 0 {
-			add(p.data)
-		}
-	}}
-	err = cmp.Or(opusHeader.write(w, lengthMS), e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
-		packets.add(frames, s.Follows)
-		return flush()
-	}))
-	packets.flush()
-	fill(lengthMS)
+	err = opusHeader.write(w, r.LengthMS())
+	for _, t := range lane {
+		packets := unstacker{place: func(p soundPacket) {
+			at, kept := r.fromRecording(p.at)
+			if !kept || covers(t.hidden, p.at) {
+				return
+			}
+			at -= lookAheadMS
+			behind := at - samples/48
+			if behind > slackMS || p.afterBreak {
+				fill(at)
+			}
+			if behind >= -slackMS && codec.OpusSamples(p.data) > 0 {
+				add(p.data)
+			}
+		}}
+		err = cmp.Or(err, e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
+			packets.add(frames, s.Follows)
+			return flush()
+		}))
+		packets.flush()
+	}
+	fill(r.LengthMS())
 	return cmp.Or(err, flush(), w.Flush(), file.Close())
 }
 

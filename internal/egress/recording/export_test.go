@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"os"
@@ -68,7 +67,7 @@ func TestAnExportAppliesACorrectionThatCameAfterItsFramesWereStored(t *testing.T
 	}})
 	s.finish(3100)
 	file := filepath.Join(t.TempDir(), "lesson.mp4")
-	check(t, e.Export(t.Context(), recordings(a)[0], file))
+	check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
 	wantPicture(t, file, 600, 300, "dim", 0, "bright", 600)
 }
 
@@ -97,20 +96,11 @@ func TestAnExportKeepsItsTimesThroughChangesOfCodecAndSizeALossAMuteAndAStillScr
 
 	for _, name := range []string{"-i $(x): Zoë.MP4", "lesson.webm"} {
 		file := filepath.Join(t.TempDir(), name)
-		check(t, e.Export(t.Context(), recordings(a)[0], file))
+		check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
 		wantPicture(t, file, 1280+160, 90,
 			"blank", 0, "dim", 210, "bright", 690, "dim", 1210, "bright", 1690, "dim", 2210, "bright", 2690, "dim", 3725, "bright", 4205, "blank", 4725)
 		wantPicture(t, file, 640, 360, "blank", 0, "dim", 4800, "blank", 5900, "dim", 6100, "bright", 9000)
-		sound := ffmpeg(t, "-ac 1 -ar 8000 -f s16le", "-i", file)
-		states, times := changes(len(sound)/80, 5, func(i int) string {
-			for at := i * 80; at < i*80+80; at += 2 {
-				if int16(binary.LittleEndian.Uint16(sound[at:])) > 8000 {
-					return "beep"
-				}
-			}
-			return "quiet"
-		})
-		wantChanges(t, "the sound", states, times,
+		wantSound(t, file,
 			"quiet", 0, "beep", 690, "quiet", 1210, "beep", 1690, "quiet", 2210, "beep", 2690, "quiet", 3210, "beep", 4205, "quiet", 4725)
 		if left := must(os.ReadDir(filepath.Dir(file))); len(left) != 1 || must(os.Stat(file)).Mode().Perm() != 0o600 {
 			t.Errorf("the folder has %v", left)
@@ -132,7 +122,7 @@ func TestAnExportEndsWhenTheLastMemberHasLeft(t *testing.T) {
 		s.roster(3000, c.staying...)
 		s.finish(6000)
 		file := filepath.Join(t.TempDir(), "lesson.mp4")
-		check(t, e.Export(t.Context(), recordings(a)[0], file))
+		check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
 		pictures, samples := ffmpeg(t, "-vf scale=1:1 -pix_fmt gray -f rawvideo", "-i", file), ffmpeg(t, "-ac 1 -ar 1000 -f u8", "-i", file)
 		if video, sound := float64(timeOf(int64(len(pictures)))), float64(len(samples)); math.Abs(video-c.wantMS) > 100 || math.Abs(sound-c.wantMS) > 100 {
 			t.Errorf("%s: the picture lasts %v ms and the sound %v, want %v", name, video, sound, c.wantMS)
@@ -148,7 +138,7 @@ func TestAnExportShowsTwoScreensAtOnce(t *testing.T) {
 	s.send("bob", track.Screen, track.VP8, 1000, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 1)))
 	s.finish(1990)
 	file := filepath.Join(t.TempDir(), "lesson.mp4")
-	check(t, e.Export(t.Context(), recordings(a)[0], file))
+	check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
 	wantPicture(t, file, 320, 180, "dim", 0, "bright", 480)
 	wantPicture(t, file, 960, 180, "dim", 0, "bright", 480, "dim", 1000, "bright", 1480)
 }
@@ -163,13 +153,13 @@ func TestAnExportThatFailsSaysWhyAndLeavesNoFile(t *testing.T) {
 	r := recordings(a)[0]
 	fails := func(e *Exporter, name, want string) {
 		t.Helper()
-		if err := e.Export(t.Context(), r, filepath.Join(dir, name)); err == nil || !strings.Contains(err.Error(), want) || len(must(os.ReadDir(dir))) != 1 {
+		if err := e.Export(t.Context(), r.Whole(), filepath.Join(dir, name)); err == nil || !strings.Contains(err.Error(), want) || len(must(os.ReadDir(dir))) != 1 {
 			t.Errorf("want an error with %q, got %v and %v", want, err, must(os.ReadDir(dir)))
 		}
 	}
 	var undecodable error
 	e.Undecodable = func(err error) { undecodable = err }
-	if err := e.Export(t.Context(), r, filepath.Join(dir, "made.mp4")); err != nil || !strings.Contains(fmt.Sprint(undecodable), `camera of "ann"`) {
+	if err := e.Export(t.Context(), r.Whole(), filepath.Join(dir, "made.mp4")); err != nil || !strings.Contains(fmt.Sprint(undecodable), `camera of "ann"`) {
 		t.Errorf("a video of nonsense gave %v and %v", err, undecodable)
 	}
 	fails(e, "made.mp4", "exists")
@@ -195,7 +185,7 @@ func TestAnExportWhoseLastWritesFailLeavesNoFile(t *testing.T) {
 	// The header fits, and so short a lesson has only one cluster.
 	check(t, os.WriteFile(cramped, []byte("#!/bin/sh\ntrap '' XFSZ\nulimit -f 2\nexec ffmpeg \"$@\"\n"), 0o700))
 	e.FFmpeg = cramped
-	if err := e.Export(t.Context(), recordings(a)[0], filepath.Join(dir, "x.webm")); !strings.Contains(fmt.Sprint(err), "too large") || len(must(os.ReadDir(dir))) > 0 {
+	if err := e.Export(t.Context(), recordings(a)[0].Whole(), filepath.Join(dir, "x.webm")); !strings.Contains(fmt.Sprint(err), "too large") || len(must(os.ReadDir(dir))) > 0 {
 		t.Errorf("it got %v, and left %v", err, must(os.ReadDir(dir)))
 	}
 }
@@ -215,6 +205,6 @@ func BenchmarkExport(b *testing.B) {
 	s.finish(lengthMS)
 	for b.Loop() {
 		e := Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { b.Error(err) }}
-		check(b, e.Export(b.Context(), recordings(a)[0], filepath.Join(b.TempDir(), "lesson.mp4")))
+		check(b, e.Export(b.Context(), recordings(a)[0].Whole(), filepath.Join(b.TempDir(), "lesson.mp4")))
 	}
 }

@@ -24,24 +24,23 @@ type takeID struct {
 	take int64
 }
 
-// folder is a session's. Its name is TIME-RANDOM, and then -TAKE-CREATED if it has a take, so no lost file can part it from that.
+// folder is a session's. Its name is TIME-RANDOM, and then .LESSON-TAKE-CREATED if it has a take, so no lost file can part it from those.
 type folder struct {
 	takeID
 	name  string
 	began int64
 	// created is when its room was. It is zero where take is.
 	created int64
+	// lesson is that one's start. Version 0.6 left it out.
+	lesson int64
 }
-
-// inOneRoom reports whether two folders' creations may be the same room's, and not of two that had one ID.
-func inOneRoom(created, other int64) bool { return created == other || created == 0 || other == 0 }
 
 func recordingsFolder(room string) string { return archive.RoomFolder(room) + "recordings/" }
 
-func newFolder(id takeID, created int64, began time.Time) folder {
+func newFolder(id takeID, lesson, created int64, began time.Time) folder {
 	name := recordingsFolder(id.room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8]
 	if id.take != 0 {
-		name += fmt.Sprintf("-%d-%d", id.take, max(0, created))
+		name += fmt.Sprintf(".%d-%d-%d", lesson, id.take, max(0, created))
 	}
 	f, _ := folderOf(name + "/")
 	return f
@@ -55,6 +54,7 @@ func folderOf(name string) (f folder, ok bool) {
 	parts := strings.Split(session, "-")
 	began, err := time.Parse(sessionTimeLayout, parts[0])
 	if f.name, f.began = recordingsFolder(f.room)+session+"/", began.UnixMilli(); len(parts) == 4 {
+		_, _ = fmt.Sscanf(strings.TrimLeftFunc(parts[1], func(r rune) bool { return r != '.' }), ".%d", &f.lesson)
 		f.take, _ = strconv.ParseInt(parts[2], 10, 64)
 		f.created, _ = strconv.ParseInt(parts[3], 10, 64)
 	}

@@ -1,10 +1,8 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,9 +11,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 )
-
-// longestLessonMS bounds how far apart two sessions of one lesson are looked for.
-const longestLessonMS = 4 * 3600_000
 
 // Room is one that has recordings, and when its first and last recorder began.
 type Room struct {
@@ -79,47 +74,13 @@ func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int
 	return int(removed.Load()), err
 }
 
-// expired returns each folder whose take began before a time, with the younger ones that go on with its lesson.
-// A Recording would be too much, since a room that never rests has only one.
+// expired returns the folders of each lesson whose recording began before a time. What one that never rests has recorded long since then stays.
 func expired(ctx context.Context, a archive.Archive, folders []folder, before int64) (lessons [][]folder) {
-	var last *[]folder // if it has the folder before this one
-	for i, f := range folders {
-		switch {
-		case cmp.Or(f.take, f.began) < before:
-			lessons = append(lessons, []folder{f})
-			last = &lessons[len(lessons)-1]
-		case last != nil && cmp.Or(f.take, f.began) < before+longestLessonMS && goesOn(ctx, a, folders[i-1], f):
-			*last = append(*last, f)
-		default:
-			last = nil
+	folders = slices.DeleteFunc(slices.Clone(folders), func(f folder) bool { return f.start() >= before+longestLessonMS })
+	for lesson := range lessonsIn(ctx, a, folders) {
+		if lesson.folders[0].start() < before {
+			lessons = append(lessons, lesson.folders)
 		}
 	}
 	return lessons
-}
-
-// goesOn reports whether a session took up a lesson that another had left: one of the same take, or soon and with the same people.
-// What cannot be read is kept until its own time.
-func goesOn(ctx context.Context, a archive.Archive, earlier, later folder) bool {
-	if later.take != 0 && later.take == earlier.take {
-		return true
-	}
-	one, err := readSession(ctx, a, earlier.name)
-	next, failed := readSession(ctx, a, later.name)
-	if err != nil || failed != nil || len(one.states) == 0 || next.From-one.Until >= apartMS || !inOneRoom(earlier.created, later.created) {
-		return false
-	}
-	// A roster fills as each member is heard to have been told.
-	opening := slices.DeleteFunc(next.states, func(s state) bool { return s.At > next.From+joinMS })
-	left := membersIn(one.states[len(one.states)-1:])
-	return len(left) > 0 && maps.Equal(left, membersIn(opening))
-}
-
-func membersIn(states []state) map[string]bool {
-	members := map[string]bool{}
-	for _, s := range states {
-		for _, p := range s.People {
-			members[p.Member] = true
-		}
-	}
-	return members
 }

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// apartMS with nothing to record in a room begins another Recording, as when the room is used each week.
-	apartMS = 10 * 60_000
 	// A take's first joinMS and last skewMS are not listed as lost, since a recorder cannot be there at once.
 	joinMS = 3000
 	// readers hide a bucket's round trips.
@@ -36,9 +34,13 @@ type Manifest struct {
 
 // Recording is one lesson, on one clock.
 type Recording struct {
+	Lesson   string    `json:"lesson"`
 	Start    time.Time `json:"start"`
 	LengthMS int64     `json:"length_ms"`
 	Tracks   []Track   `json:"tracks"`
+
+	sessions []*stored
+	pauses   []Span
 }
 
 // Track is one member's microphone, camera or screen, through every failover and recorder.
@@ -50,6 +52,8 @@ type Track struct {
 	Segments    []Segment    `json:"segments"`
 	Gaps        []Gap        `json:"gaps"`
 	Corrections []Correction `json:"corrections,omitempty"`
+
+	hidden []Span // from an export
 }
 
 // LostMS adds up the gaps in which there may have been something to record.
@@ -74,9 +78,9 @@ type stored struct {
 // stretch is a take with its sessions, or one session that has none.
 type stretch struct {
 	Span
-	take, created int64
-	after         int64 // as in its closing note
-	sessions      []*stored
+	take     int64
+	after    int64 // as in its closing note
+	sessions []*stored
 }
 
 // pauseSince returns the pause before a take, given when the last one that has files ended.
@@ -87,51 +91,90 @@ func (s *stretch) pauseSince(recorded int64) Span {
 	return Span{recorded, min(s.From, s.take+joinMS)}
 }
 
-// ReadManifest lists no Recordings for a room that has none.
+// ReadManifest reads every lesson of a room. It lists no Recordings for one that has none.
 func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest, error) {
 	manifest := Manifest{Room: room, Recordings: []Recording{}}
-	stretches, err := readStretches(ctx, a, room)
-	for len(stretches) > 0 {
-		whole, pauses := *stretches[0], []Span{}
-		for stretches = stretches[1:]; len(stretches) > 0 && stretches[0].From-whole.Until < apartMS && inOneRoom(whole.created, stretches[0].created); stretches = stretches[1:] {
-			next := stretches[0]
-			if whole.take != 0 && next.take != 0 {
-				pauses = append(pauses, next.pauseSince(whole.Until))
-			}
-			whole = stretch{Span{whole.From, max(whole.Until, next.Until)}, next.take, cmp.Or(next.created, whole.created), whole.after, slices.Concat(whole.sessions, next.sessions)}
-		}
-		slices.SortFunc(whole.sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
-		if r := newRecording(whole.Span, whole.sessions, pauses); len(r.Tracks) > 0 || whole.take == 0 {
+	lessons, err := Lessons(ctx, a, room)
+	for _, lesson := range lessons {
+		r, err := lesson.Read(ctx, a)
+		if err == nil {
 			manifest.Recordings = append(manifest.Recordings, r)
+		} else if !errors.Is(err, ErrNoRecording) {
+			return manifest, err
 		}
 	}
 	return manifest, err
 }
 
-// readStretches returns a room's, the oldest first.
-func readStretches(ctx context.Context, a archive.Archive, room string) (stretches []*stretch, err error) {
-	names, err := a.Folders(ctx, recordingsFolder(room))
+// ErrNoRecording says that a lesson's recorders stored nobody.
+var ErrNoRecording = errors.New("the archive has no recording")
+
+// Read opens no file of another lesson.
+func (l Lesson) Read(ctx context.Context, a archive.Archive) (r Recording, err error) {
+	stretches, err := readStretches(ctx, a, l.folders)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
+	var whole stretch
+	var pauses []Span
+	for _, next := range stretches {
+		if whole.take != 0 && next.take != 0 {
+			pauses = append(pauses, next.pauseSince(whole.Until))
+		}
+		whole.extend(next.Span)
+		whole.take, whole.sessions = next.take, append(whole.sessions, next.sessions...)
+	}
+	slices.SortFunc(whole.sessions, func(a, b *stored) int { return cmp.Compare(a.From, b.From) })
+	dropLatecomers(whole.sessions, l.next)
+	r = newRecording(whole.Span, whole.sessions, pauses)
+	if r.Lesson = l.ID.String(); len(stretches) == 0 || len(r.Tracks) == 0 && whole.take != 0 {
+		return r, fmt.Errorf("%w of the lesson %s", ErrNoRecording, l.ID)
+	}
+	return r, nil
+}
+
+// dropLatecomers leaves out those who came only once the next lesson had begun. A recorder that has stayed hears of that after it has seen them.
+func dropLatecomers(sessions []*stored, next int64) {
+	belongs := map[string]bool{}
+	for _, s := range sessions {
+		for id, segments := range s.segments {
+			belongs[id.member] = belongs[id.member] || segments[0].From < next
+		}
+		for _, state := range s.states {
+			for _, p := range state.People {
+				belongs[p.Member] = belongs[p.Member] || state.At < next
+			}
+		}
+	}
+	for _, s := range sessions {
+		maps.DeleteFunc(s.segments, func(id trackID, _ []Segment) bool { return !belongs[id.member] })
+		for i := range s.states {
+			s.states[i].People = slices.DeleteFunc(s.states[i].People, func(p person) bool { return !belongs[p.Member] })
+		}
+	}
+}
+
+// readStretches returns those of some folders, the oldest first.
+func readStretches(ctx context.Context, a archive.Archive, folders []folder) (stretches []*stretch, err error) {
 	takes := map[takeID]*stretch{}
-	for _, name := range names {
-		s, err := readSession(ctx, a, name)
+	for _, f := range folders {
+		s, err := readSession(ctx, a, f.name)
 		if err != nil {
 			return nil, err
 		} else if s.Until == 0 {
 			continue
 		}
-		f, _ := folderOf(name)
 		if takes[f.takeID] == nil || f.take == 0 {
-			takes[f.takeID] = &stretch{take: f.take, created: f.created}
+			takes[f.takeID] = &stretch{take: f.take}
 			stretches = append(stretches, takes[f.takeID])
 		}
 		takes[f.takeID].extend(s.Span)
 		takes[f.takeID].sessions = append(takes[f.takeID].sessions, s)
 	}
-	delete(takes, takeID{room: room})
 	for id, each := range takes {
+		if id.take == 0 {
+			continue
+		}
 		note, err := id.readClosing(ctx, a)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -213,7 +256,7 @@ func (s *Span) extend(span Span) {
 }
 
 func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
-	r := Recording{Start: time.UnixMilli(whole.From).UTC(), LengthMS: whole.Until - whole.From, Tracks: []Track{}}
+	r := Recording{Start: time.UnixMilli(whole.From).UTC(), LengthMS: whole.Until - whole.From, Tracks: []Track{}, sessions: sessions, pauses: pauses}
 	ids, names := map[trackID]bool{}, map[string]string{}
 	for _, s := range sessions {
 		for id := range s.segments {

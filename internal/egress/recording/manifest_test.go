@@ -215,7 +215,7 @@ func (u unreadable) Folders(ctx context.Context, folder string) ([]string, error
 func TestAnUnreadableRoomKeepsNoOtherFromExpiring(t *testing.T) {
 	a := newArchive(t)
 	for _, room := range []string{"a", "b", "c"} {
-		check(t, a.Create(t.Context(), newFolder(takeID{room: room}, 0, noon).name+"000001.json", nil))
+		check(t, a.Create(t.Context(), newFolder(takeID{room: room}, 0, 0, noon).name+"000001.json", nil))
 	}
 	if files, err := Expire(t.Context(), unreadable{a, recordingsFolder("a")}, at(1)); files != 2 || !errors.Is(err, fs.ErrPermission) {
 		t.Errorf("it removed %d files, and said %v", files, err)
@@ -242,7 +242,7 @@ func TestTheStoredFormIsRead(t *testing.T) {
 	check(t, a.Create(t.Context(), file, nil))
 	check(t, a.Create(t.Context(), session+"000001.json",
 		[]byte(`{"version":1,"states":[{"at_ms":1893499200000,"connected":true,"people":[{"member":"ann@school","name":"Ann","sending":[]}]}]}`)))
-	want := `[{"start":"2030-01-01T12:00:00Z","length_ms":2193,"tracks":[{"member":"ann@school","name":"Ann","source":"camera","segments":[{"file":"` + file +
+	want := `[{"lesson":"maths.41:a:1893499200000","start":"2030-01-01T12:00:00Z","length_ms":2193,"tracks":[{"member":"ann@school","name":"Ann","source":"camera","segments":[{"file":"` + file +
 		`","from_ms":213,"until_ms":2193,"codec":"av1","width":640,"height":360,"key":true,"follows":false}],"gaps":[{"from_ms":0,"until_ms":213,"cause":"muted"}]}]}]`
 	if got := string(must(json.Marshal(recordings(a)))); got != want {
 		t.Errorf("got %s", got)

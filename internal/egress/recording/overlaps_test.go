@@ -21,7 +21,7 @@ func TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid(t *testing.T) {
 	s.send("ann", track.Microphone, track.Opus, 11100, 20, true, said[550:])
 	s.finish(12_200)
 	r, path := recordings(a)[0], filepath.Join(t.TempDir(), "sound")
-	check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[0], r.LengthMS, path))
+	check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[:1], r.Whole(), path))
 	_, frames, err := readFile(must(os.ReadFile(path)))
 	check(t, err)
 	count := 0

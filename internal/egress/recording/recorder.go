@@ -107,7 +107,7 @@ func newRecorder(config Config) *recorder {
 	now := time.Now()
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.risk == nil {
-		config.folder, config.risk = newFolder(takeID{room: config.Room}, 0, now), func() risk { return risk{} }
+		config.folder, config.risk = newFolder(takeID{room: config.Room}, 0, 0, now), func() risk { return risk{} }
 	}
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now}
 	r.session.store = r.store
@@ -136,7 +136,7 @@ func (r *recorder) onPeople(people []client.Person) {
 	told := []person{}
 	for _, p := range people {
 		if r.Told(p) {
-			each := person{Member: p.Member, Name: p.Name}
+			each := person{Member: p.Member, Name: p.Name, Role: room.Role(p.Role)}
 			for _, t := range p.Tracks.All() {
 				if t.Sending {
 					each.Sending = append(each.Sending, t.ID)

@@ -125,7 +125,7 @@ func TestALessonIsRecordedToABucketThatHangsForAWhile(t *testing.T) {
 		}
 	}
 	file := filepath.Join(t.TempDir(), "lesson.mp4")
-	check(t, exporter(t, a).Export(t.Context(), r, file))
+	check(t, exporter(t, a).Export(t.Context(), r.Whole(), file))
 	if last := ffmpeg(t, "-frames:v 1 -vf scale=1:1 -pix_fmt gray -f rawvideo", "-ss", "3", "-i", file); len(last) != 1 || last[0] < 200 {
 		t.Errorf("the picture from the time of the outage is %v", last)
 	}

@@ -66,13 +66,13 @@ func newArchive(t *testing.T) archive.Archive { return must(archive.Open(t.TempD
 func at(ms int64) time.Time { return noon.Add(time.Duration(ms) * time.Millisecond) }
 
 func newScript(t testing.TB, a archive.Archive, from int64, people ...person) *script {
-	return newScriptOf(t, a, 0, 0, from, people...)
+	return newScriptOf(t, a, 0, 0, 0, from, people...)
 }
 
 // newScriptOf plays a session of a take.
-func newScriptOf(t testing.TB, a archive.Archive, take, created, from int64, people ...person) *script {
+func newScriptOf(t testing.TB, a archive.Archive, lesson, take, created, from int64, people ...person) *script {
 	s := &script{t: t, archive: a, now: from}
-	s.session = newSession(newFolder(takeID{roomID, take}, created, at(from)), at(from))
+	s.session = newSession(newFolder(takeID{roomID, take}, lesson, created, at(from)), at(from))
 	s.askForKeyframe = func(trackID) { s.asked = append(s.asked, s.now) }
 	s.store = func(f file) {
 		if s.refuse != nil && s.refuse(f.name) {

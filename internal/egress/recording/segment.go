@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -113,6 +114,7 @@ type state struct {
 type person struct {
 	Member  string         `json:"member"`
 	Name    string         `json:"name"`
+	Role    room.Role      `json:"role,omitempty"` // version 0.6 noted none
 	Sending []track.Source `json:"sending"`
 }
 

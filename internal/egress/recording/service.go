@@ -279,7 +279,7 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
-	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, claim.Created, time.Now())
+	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, claim.Lesson, claim.Created, time.Now())
 	s.lessons[claim.Room] = lesson
 	s.ledger.setLive(f, true)
 	s.publish()

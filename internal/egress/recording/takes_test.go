@@ -10,19 +10,19 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// speak plays a session of the take that began at a time.
-func speak(t *testing.T, a archive.Archive, member string, take, from, until int64) {
-	s := newScriptOf(t, a, at(take).UnixMilli(), 1, from, sending(member, track.Microphone))
+// speak plays a session of the lesson and the take that began at those times.
+func speak(t *testing.T, a archive.Archive, member string, lesson, take, from, until int64) {
+	s := newScriptOf(t, a, at(lesson).UnixMilli(), at(take).UnixMilli(), 1, from, sending(member, track.Microphone))
 	s.sound(member, from, until, false)
 	s.finish(until)
 }
 
 func TestAManifestListsATakesUnrecordedTimeAsLostAndAPauseAsNot(t *testing.T) {
 	a := newArchive(t)
-	speak(t, a, "ann", 0, 5000, 7000)
-	speak(t, a, "ann", 30_000, 30_300, 32_000)
-	speak(t, a, "ann", 30_000, 700_000, 702_000)
-	speak(t, a, "ann", 702_000+apartMS, 702_000+apartMS, 704_000+apartMS)
+	speak(t, a, "ann", 0, 0, 5000, 7000)
+	speak(t, a, "ann", 0, 30_000, 30_300, 32_000)
+	speak(t, a, "ann", 0, 30_000, 700_000, 702_000)
+	speak(t, a, "ann", 720_000, 720_000, 720_000, 722_000)
 	for _, take := range []Span{{0, 20_000}, {30_000, 702_000}} {
 		take.shift(noon.UnixMilli())
 		check(t, a.Create(t.Context(), takeID{roomID, take.From}.closingName(), must(json.Marshal(closing{Span: take}))))
@@ -36,10 +36,10 @@ func TestAManifestListsATakesUnrecordedTimeAsLostAndAPauseAsNot(t *testing.T) {
 
 func TestExpiryTakesAWholeLessonAndNotTheNext(t *testing.T) {
 	a := newArchive(t)
-	speak(t, a, "ann", 0, 0, 2000)
-	speak(t, a, "ann", 0, 3000, 5000)
-	speak(t, a, "ann", 9000, 9000, 11_000)
-	speak(t, a, "bob", 12_000, 12_000, 14_000)
+	speak(t, a, "ann", 0, 0, 0, 2000)
+	speak(t, a, "ann", 0, 0, 3000, 5000)
+	speak(t, a, "ann", 0, 9000, 9000, 11_000)
+	speak(t, a, "bob", 12_000, 12_000, 12_000, 14_000)
 	check(t, a.Create(t.Context(), takeID{roomID, noon.UnixMilli()}.closingName(), nil))
 	must(Expire(t.Context(), a, at(1000)))
 	if all := recordings(a); len(all) != 1 || !all[0].Start.Equal(at(12_000)) || len(must(a.Folders(t.Context(), archive.RoomFolder(roomID)))) != 1 {
@@ -65,8 +65,8 @@ func TestAVideoWhoseSizeKeepsChangingMakesFewFilesAndCostsNoOtherTrack(t *testin
 
 func TestARoomThatIsMadeAgainHasARecordingOfItsOwn(t *testing.T) {
 	a := newArchive(t)
-	speak(t, a, "ann", 0, 0, 2000)
-	s := newScriptOf(t, a, at(5000).UnixMilli(), at(4000).UnixMilli(), 5000, sending("bob", track.Microphone))
+	speak(t, a, "ann", 0, 0, 0, 2000)
+	s := newScriptOf(t, a, at(5000).UnixMilli(), at(5000).UnixMilli(), at(4000).UnixMilli(), 5000, sending("bob", track.Microphone))
 	s.sound("bob", 5000, 6000, false)
 	s.finish(6000)
 	if all := recordings(a); len(all) != 2 || len(all[1].Tracks) != 1 {

@@ -1,0 +1,184 @@
+package recording
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Cut is what an export has of a Recording: some of its tracks, in some of its spans, one after another.
+type Cut struct {
+	Tracks []Track
+	spans  []Span
+}
+
+// Whole leaves out only the end in which nobody was there, since a lesson waits a while for their return.
+func (r Recording) Whole() Cut {
+	var end int64
+	for _, t := range r.Tracks {
+		until := r.LengthMS
+		if last := len(t.Gaps) - 1; last >= 0 && t.Gaps[last].Cause == Absent && t.Gaps[last].Until >= r.LengthMS {
+			until = t.Gaps[last].From
+		}
+		end = max(end, until)
+	}
+	return Cut{r.Tracks, []Span{{0, end}}}
+}
+
+// ErrNotThere says that a recording has nothing of a member.
+var ErrNotThere = errors.New("was not recorded")
+
+// HasRoles is false if a recorder of version 0.6 or earlier noted who was there.
+func (r Recording) HasRoles() bool {
+	return r.spansWhere(func(p person) bool { return p.Role == "" }) == nil
+}
+
+// For has only the time in which a member was there, and only them and the tutors. The given tutors count where no role was noted.
+func (r Recording) For(member string, tutors ...string) (Cut, error) {
+	cut := Cut{spans: r.timeOf(member)}
+	if cut.spans == nil {
+		return cut, fmt.Errorf("the member %q %w in the lesson %s", member, ErrNotThere, r.Lesson)
+	}
+	for _, t := range r.Tracks {
+		if t.Member != member {
+			teaches := func(p person) bool { return p.Role == room.Tutor || p.Role == "" && slices.Contains(tutors, p.Member) }
+			if r.spansWhere(func(p person) bool { return p.Member == t.Member && teaches(p) }) == nil {
+				continue
+			}
+			t.hidden = r.spansWhere(func(p person) bool { return p.Member == t.Member && p.Role != "" && !teaches(p) })
+		}
+		t.Segments = needed(t.Segments, cut.spans)
+		cut.Tracks = append(cut.Tracks, t)
+	}
+	return cut, nil
+}
+
+// timeOf returns when a member was there. A fault that lies between two such times is part of them.
+func (r Recording) timeOf(member string) (spans []Span) {
+	seen := r.spansWhere(func(p person) bool { return p.Member == member })
+	for _, t := range r.Tracks {
+		for _, s := range t.Segments {
+			if t.Member == member {
+				seen = append(seen, s.Span)
+			}
+		}
+	}
+	h := history{id: trackID{member: member}, sessions: r.sessions, pauses: r.pauses}
+	for _, span := range union(seen) {
+		if last := len(spans) - 1; last >= 0 {
+			between := Span{spans[last].Until, span.From}
+			between.shift(r.Start.UnixMilli())
+			if !slices.ContainsFunc(h.explain(between), func(g Gap) bool { return g.Cause == Absent }) {
+				spans[last].Until = span.Until
+				continue
+			}
+		}
+		spans = append(spans, span)
+	}
+	return spans
+}
+
+// spansWhere returns the times in which a recorder knew the roster, and had such a person on it.
+func (r Recording) spansWhere(is func(person) bool) (spans []Span) {
+	for _, s := range r.sessions {
+		for i, state := range s.states {
+			span := Span{state.At, s.Until}
+			if i+1 < len(s.states) {
+				span.Until = s.states[i+1].At
+			}
+			if span.shift(-r.Start.UnixMilli()); state.Connected && !state.Paused && span.From < span.Until && slices.ContainsFunc(state.People, is) {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return union(spans)
+}
+
+// needed returns the segments that some spans show, with those that a decoder must have first. A picture may stand from long before a span.
+func needed(segments []Segment, spans []Span) (kept []Segment) {
+	wanted := make([]bool, len(segments)+1)
+	for i, s := range slices.Backward(segments) {
+		shown, last := s.Span, i == len(segments)-1
+		if shown.Until = spans[len(spans)-1].Until; !last {
+			shown.Until = max(s.Until, segments[i+1].From)
+		}
+		wanted[i] = slices.ContainsFunc(spans, shown.overlaps) || wanted[i+1] && !segments[i+1].Key
+	}
+	for i, s := range segments {
+		if s.Follows = s.Follows && i > 0 && wanted[i-1]; wanted[i] {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// LengthMS is the export's.
+func (c Cut) LengthMS() (total int64) {
+	for _, span := range c.spans {
+		total += span.Until - span.From
+	}
+	return total
+}
+
+// LostMS is the most that any one track has lost within the cut.
+func (c Cut) LostMS() (most int64) {
+	for _, t := range c.Tracks {
+		var lost int64
+		for _, gap := range t.Gaps {
+			for _, span := range c.spans {
+				if gap.Cause.Lost() {
+					lost += max(0, min(gap.Until, span.Until)-max(gap.From, span.From))
+				}
+			}
+		}
+		most = max(most, lost)
+	}
+	return most
+}
+
+// toRecording turns a time of the export into one of the recording.
+func (c Cut) toRecording(at int64) int64 {
+	for _, span := range c.spans[:len(c.spans)-1] {
+		if at < span.Until-span.From {
+			return span.From + at
+		}
+		at -= span.Until - span.From
+	}
+	return c.spans[len(c.spans)-1].From + at
+}
+
+// fromRecording undoes toRecording, for a time that the cut has kept.
+func (c Cut) fromRecording(at int64) (exported int64, kept bool) {
+	for _, span := range c.spans {
+		if at < span.Until {
+			return exported + at - span.From, at >= span.From
+		}
+		exported += span.Until - span.From
+	}
+	return 0, false
+}
+
+func (s Span) overlaps(other Span) bool { return s.From < other.Until && other.From < s.Until }
+
+// union returns spans that are in order, and apart.
+func union(spans []Span) (merged []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for _, span := range spans {
+		if last := len(merged) - 1; last >= 0 && span.From <= merged[last].Until {
+			merged[last].Until = max(merged[last].Until, span.Until)
+		} else {
+			merged = append(merged, span)
+		}
+	}
+	return merged
+}
+
+// covers takes a union.
+func covers(spans []Span, at int64) bool {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].Until > at })
+	return i < len(spans) && spans[i].From <= at
+}
