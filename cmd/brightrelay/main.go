@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
 // commands has one field for each subcommand, which lives in a file of its name.
@@ -52,9 +54,9 @@ func options() []kong.Option {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
 }
 
-// untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process at once.
+// untilSignal ends at the first SIGINT or SIGTERM, or with a parent that has asked for that. A second signal ends the process at once.
 func untilSignal() context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(tether.Context(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	return ctx
 }

@@ -17,7 +17,7 @@ const MAX_STUDENTS = 7;
  * @param {unknown} value
  */
 function line(what, value) {
-  const text = typeof value === "string" ? value.trim() : "";
+  const text = typeof value === "string" ? value.replaceAll("\t", " ").trim() : ""; // a name from a spreadsheet has tabs
   // Control characters could rewrite the terminal that shows the bill.
   if (!/^[^\p{Cc}\p{Cs}]{1,100}$/u.test(text)) throw new HTTPError(400, `${what} must be one line of 1 to 100 characters.`);
   if (!/[^\s\p{Default_Ignorable_Code_Point}\u2800]/u.test(text)) throw new HTTPError(400, `${what} must have a visible character.`);
@@ -38,13 +38,16 @@ export function parseBooking({ subject, starts, minutes, tutor, students }) {
   if (!Array.isArray(students) || students.length < 1 || students.length > MAX_STUDENTS) {
     throw new HTTPError(400, `A lesson has 1 to ${MAX_STUDENTS} students.`);
   }
+  const names = students.map((name) => line("A student's name", name));
+  const twice = names.find((name, i) => names.indexOf(name) < i);
+  if (twice) throw new HTTPError(400, `${twice} is listed twice. If they are two students, add an initial.`);
   return {
     room: `lesson-${randomUUID()}`,
     subject: line("The subject", subject),
     starts: new Date(from).toJSON(),
     ends: new Date(until).toJSON(),
     tutor: { id: "tutor", name: line("The tutor's name", tutor), role: "tutor", secret: randomUUID() },
-    students: students.map((name, i) => ({ id: `student-${i + 1}`, name: line("A student's name", name), role: "student", secret: randomUUID() })),
+    students: names.map((name, i) => ({ id: `student-${i + 1}`, name, role: "student", secret: randomUUID() })),
   };
 }
 

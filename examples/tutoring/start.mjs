@@ -54,8 +54,9 @@ async function main() {
   server.on("request", (_, response) => response.writeHead(503).end("The service is starting. Try again in a moment."));
 
   // It is detached, or Ctrl-C would stop it before the running lessons are billed.
+  // So it ends with its standard input, which closes even if this process is killed.
   const args = ["dev", "--json", "--port=0", `--webhook-url=${origin}/webhooks`, `--archive=${archive}`];
-  const dev = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"], detached: true });
+  const dev = spawn(binary, args, { stdio: ["pipe", "pipe", "inherit"], env: { ...process.env, BRIGHTRELAY_ENDS_WITH_STDIN: "1" }, detached: true });
   dev.on("exit", (code) => process.exit(process.exitCode || (code ?? 1)));
   process.on("exit", () => dev.kill());
   /** @type {School[]} the first signal takes it, so a second stops at once */

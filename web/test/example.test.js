@@ -20,9 +20,9 @@ const WAITING_MS = 8000;
 const [SUBJECT, TUTOR, STUDENT] = ["<i>Maths</i> %s", "<b>Zoë</b> & \"co\"", "<img src=x onerror=fail()>"];
 
 /** @param {import("node:test").TestContext} t */
-async function startExample(t, data = mkdtempSync(join(scratch, "example"))) {
+async function startExample(t, data = mkdtempSync(join(scratch, "example")), port = "0") {
   const binary = await build("../cmd/brightrelay");
-  const child = spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), "--port=0", `--data=${data}`, `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), `--port=${port}`, `--data=${data}`, `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(child, "exit");
   t.after(() => (child.kill(), exited));
   let output = "";
@@ -41,7 +41,7 @@ async function startExample(t, data = mkdtempSync(join(scratch, "example"))) {
     return recordings.flatMap(({ start, tracks }) => tracks?.filter(({ segments }) => segments?.some(({ from_ms }) => Date.parse(start) + from_ms > since)) ?? [])
       .map(({ member, source }) => `${member} ${source}`);
   }, (tracks) => tracks.length >= count);
-  return { api: new API({ urls: [url], key, waitMs: PATIENCE_MS }), page, data, prints, records, stop: () => (child.kill("SIGINT"), exited) };
+  return { api: new API({ urls: [url], key, waitMs: PATIENCE_MS }), page, data, prints, records, stop: (/** @type {NodeJS.Signals} */ signal = "SIGINT") => (child.kill(signal), exited) };
 }
 
 /** Runs before a page. Small pictures and unprocessed sound leave a slow machine time for the rest. */
@@ -174,5 +174,27 @@ test("a stop bills the running lesson, and its link works after the next start",
   await tab.page.goto(link.replace(first.page, second.page).replace("#", "?again#"));
   await press(tab, "Join");
   await tab.shows("You are in the lesson.");
+  await closeWithoutErrors([tab]);
+});
+
+test("a kill ends the cluster too, the lesson goes on after a restart, and another link opens its own lesson", async (t) => {
+  const [first, browser] = await Promise.all([startExample(t), browserFor(t, chromium())]);
+  const [pid] = await first.prints(/Relay \S+ +pid (\d+)/);
+  const [maths, french] = await Promise.all(["Maths", "French"].map(async (subject) => {
+    const body = JSON.stringify({ subject, starts: new Date(), minutes: 60, tutor: "Tom", students: ["Ann"] });
+    return (await fetch(`${first.page}lessons`, { method: "POST", headers: { "Content-Type": "application/json" }, body })).json();
+  }));
+  const tab = await Tab.open(browser, new URL(maths.people[0].link, first.page).href, undefined, [cheapDevices]);
+  await press(tab, "Join");
+  await tab.shows("You are in the lesson.");
+
+  await first.stop("SIGKILL");
+  await until("the cluster to end", () => run("kill", ["-0", pid]).then(() => false, () => true));
+  const { api } = await startExample(t, first.data, new URL(first.page).port);
+  await until("the tutor's return", () => api.attendance(maths.room), ({ members }) => members.length > 0);
+
+  await Promise.all([new Promise((loaded) => tab.page.once("load", loaded)), tab.page.evaluate((link) => void (location.href = link), french.people[0].link)]);
+  await press(tab, "Join");
+  await tab.shows(/French[^]*You are in the lesson/);
   await closeWithoutErrors([tab]);
 });

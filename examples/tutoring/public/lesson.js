@@ -6,22 +6,46 @@ import { $, action, element, post, showError } from "./page.js";
 
 const STATES = { idle: "Joining…", connecting: "Joining…", reconnecting: "Reconnecting…", ended: "You are not in the lesson." };
 
-// Browsers play sound only after a click. A Lesson is one stay, so each click makes a new one.
-$("#join").onclick = action(async () => {
+const ASK_EVERY_MS = 3000;
+const secret = location.hash.slice(1);
+
+// Another link differs only in its fragment, so the browser would keep this page and its lesson.
+addEventListener("hashchange", () => location.reload());
+// Browsers play sound only after a click.
+$("#join").onclick = action(join);
+
+/** A Lesson is one stay, so each join makes a new one. */
+async function join() {
   const lesson = new Lesson();
   showControls(lesson);
   showPeople(lesson);
   showChat(lesson);
   try {
-    const { subject, token, urls } = await post("/join", { secret: location.hash.slice(1) });
+    const { subject, token, urls } = await post("/join", { secret });
     $("h1").textContent = subject;
     await startDevices(lesson);
     await lesson.join({ url: urls, token });
+    followRestarts(lesson, urls).catch(showError);
   } catch (error) {
     lesson.leave();
     throw error;
   }
-});
+}
+
+/**
+ * A `dev` cluster that is started again has other addresses and keys. A real one keeps them, and needs none of this.
+ * @param {Lesson} lesson
+ * @param {string[]} urls
+ */
+async function followRestarts(lesson, urls) {
+  for (; lesson.state !== "ended"; await new Promise((later) => setTimeout(later, ASK_EVERY_MS))) {
+    /** @type {{urls: string[]} | undefined} */
+    const latest = lesson.state === "reconnecting" ? await post("/join", { secret }).catch(() => undefined) : undefined;
+    if (!latest || lesson.state !== "reconnecting" || latest.urls.some((url) => urls.includes(url))) continue;
+    lesson.leave();
+    return join();
+  }
+}
 
 /** @param {Lesson} lesson */
 function status({ state, me, awaitsTutor }) {

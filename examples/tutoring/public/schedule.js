@@ -23,6 +23,7 @@ $("#booking").onsubmit = action(async () => {
   if (press !== latest) return;
   $("#summary").replaceChildren(element("bdi", subject), `, ${localTime.formatRange(new Date(starts), new Date(ends))}`);
   const items = people.map(({ name, role, link }) => element("li", Object.assign(element("a", name), { href: link, target: "_blank" }), ` (${role})`));
+  $("#error").textContent = ""; // of an earlier press
   $("#room").textContent = room;
   $("#links").replaceChildren(...items);
   $("#scheduled").hidden = false;

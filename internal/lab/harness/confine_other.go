@@ -7,13 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+
+	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
-func confine(_ *exec.Cmd, cores []int) error {
+func confine(cmd *exec.Cmd, cores []int) error {
 	if len(cores) > 0 {
 		return errors.New("only Linux can hold a process to given cores")
 	}
-	return nil
+	return tether.HoldStdin(cmd)
 }
 
 func signalGroup(p *os.Process, signal syscall.Signal) error { return p.Signal(signal) }

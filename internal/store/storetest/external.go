@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/platform/pki"
+	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
 // External starts the etcd on PATH at a free address, with mutual TLS by the
@@ -26,7 +27,7 @@ func External(t testing.TB, address string) *pki.Keys {
 		"--cert-file", keys.Path(pki.ServerCertFile), "--key-file", keys.Path(pki.ServerKeyFile),
 		"--client-cert-auth", "--trusted-ca-file", keys.Path(pki.CAFile))
 	etcd.Dir, etcd.Stderr = t.TempDir(), t.Output()
-	if err := etcd.Start(); err != nil {
+	if err := tether.Start(etcd); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = etcd.Wait() })

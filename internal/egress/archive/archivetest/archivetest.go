@@ -14,6 +14,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
 const (
@@ -62,7 +64,7 @@ func Start(t testing.TB, buckets ...string) *Server {
 	must(t, err)
 	defer log.Close()
 	weed.Dir, weed.Stdout, weed.Stderr = dir, log, log
-	must(t, weed.Start())
+	must(t, tether.Start(weed))
 	t.Cleanup(func() {
 		_ = weed.Process.Kill()
 		_ = weed.Wait()
