@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, every option that was tried
 ## In the browser
 
 - [The browser SDK](browser-sdk.md)
+- [Effects, devices that come and go, and what a page cannot know by itself](effects-and-devices.md)
 - [Distant copies of the sound](audio-copies.md)
 - [Redundant audio in Firefox](copies-in-firefox.md)
 - [Going by what a browser can do](browser-abilities.md)

@@ -119,7 +119,10 @@ function setUpOverlay(lesson, open) {
 function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
   const choice = new Choice(lesson, device, showDeviceProblem);
+  let wasLive = false;
   const show = () => {
+    if (lesson.devices[device] && !wasLive) showProblem(device, ""); // it may come back by itself
+    wasLive = Boolean(lesson.devices[device]);
     const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
     if (observes) showProblem(device, "");
     else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);

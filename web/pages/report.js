@@ -10,7 +10,7 @@ import { element, percent, rate, setText } from "./dom.js";
 
 /** So many of the latest lines are never folded, and so many of the gravest. */
 const [LATEST_SHOWN, GRAVEST_SHOWN] = [8, 3];
-const OUTAGES = ["silent", "other_silent"];
+const OUTAGES = ["silent", "other_silent", "microphone", "camera", "sound"];
 
 /** @type {Record<string, string>} */
 const ENDS = {

@@ -10,6 +10,7 @@ export { Lesson } from "./lesson.js";
 /** @typedef {import("./messages/endpoint.js").LessonMessage} LessonMessage */
 /** @typedef {import("./messages/endpoint.js").SendOptions} SendOptions */
 /** @typedef {import("./devices/devices.js").Source} Source */
+/** @typedef {import("./devices/effect.js").Effect} Effect */
 /** @typedef {import("./rendering/seat.js").Person} Person */
 /** @typedef {import("./protocol.js").Size} Size */
 /**

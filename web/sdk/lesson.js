@@ -1,10 +1,13 @@
 import { check } from "./check/check.js";
 import { Device } from "./devices/devices.js";
+import { DeviceFaults } from "./devices/faults.js";
+import { EffectStage } from "./devices/effect.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./rendering/people.js";
 import { Playback } from "./rendering/playback.js";
 import { Preparation } from "./connections/preparation.js";
+import { RelayClock } from "./connections/clock.js";
 import { SMALL } from "./devices/publisher.js";
 import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
 import { StillTracks } from "./devices/still.js";
@@ -14,6 +17,7 @@ import { Upright } from "./devices/upright.js";
 import { startWorker } from "./worker.js";
 
 /** @import { Source } from "./devices/devices.js" */
+/** @import { Effect } from "./devices/effect.js" */
 /** @import { LessonMessage, MessageData, SendOptions } from "./messages/endpoint.js" */
 /** @import { PeopleEvents } from "./rendering/people.js" */
 /** @import { LinkReport, RosterLesson, TrackSource } from "./protocol.js" */
@@ -70,6 +74,10 @@ export class Lesson extends Emitter {
   #joining;
   #people = new People((name, detail) => this.emit(name, /** @type {never} */ (detail)), () => this.#refreshSoon());
   #playback = new Playback();
+  #faults = new DeviceFaults();
+  #clock = new RelayClock();
+  /** @type {Map<Device, number>} when the page last switched each on, by that clock */
+  #askedAt = new Map();
   #refreshing = false;
   #cameraBps = Infinity;
   /** Started early, since a join must say what the worker lets us do. */
@@ -78,6 +86,7 @@ export class Lesson extends Emitter {
   #camera = new Device("camera", (lost) => this.#devicesChanged(lost));
   #screen = new Device("screen", (lost) => this.#devicesChanged(lost));
   #allDevices = [this.#microphone, this.#camera, this.#screen];
+  #effects = SOURCES.map((kind, i) => new EffectStage(kind, () => this.#devicesChanged(), (error) => this.#allDevices[i].fail(error)));
   /** @type {readonly TrackSource[]} as the devices last followed it */
   #mayPublish = SOURCES;
   /** @type {number[] | undefined} likewise */
@@ -132,6 +141,11 @@ export class Lesson extends Emitter {
     return closes ? new Date(closes) : undefined;
   }
 
+  /** The time by the relay's clock, to compare with `closes`. Before `join` it is the device's. */
+  get now() {
+    return new Date(this.#clock.timeAt(this.#clock.mark()) ?? Date.now());
+  }
+
   /** The id of the relay that carries the lesson now. */
   get relay() {
     return this.#relays?.owner?.relay;
@@ -146,9 +160,10 @@ export class Lesson extends Emitter {
     return owner && (owner.viaTurn ? "turn" : "udp");
   }
 
-  /** The tracks that are switched on. */
+  /** The tracks that are sent, after any effect. */
   get devices() {
-    return { microphone: this.#microphone.track, camera: this.#camera.track, screen: this.#screen.track };
+    const [microphone, camera, screen] = this.#effects.map(({ track }) => track);
+    return { microphone, camera, screen };
   }
 
   /**
@@ -176,7 +191,11 @@ export class Lesson extends Emitter {
     const relays = new Relays({ ...join, preparation: this.#preparation }, {
       changed: () => this.#relaysChanged(),
       quality: (report) => this.emit("quality", quality(report)),
-      playback: (microphones) => this.#playback.take(microphones),
+      playback: (microphones) => {
+        this.#faults.listen(() => this.getStats()).catch(() => {}); // its connection has closed
+        return this.#playback.take(microphones);
+      },
+      time: (time) => this.#clock.tell(time),
       token: (renewed) => this.emit("token", renewed),
       message: (message) => this.emit("message", message),
       refused: ({ code, message, reason, at }) => this.#end(new LessonError(code, message, { reason, at })),
@@ -225,6 +244,22 @@ export class Lesson extends Emitter {
    */
   setScreen(source) {
     return this.#set(this.#screen, source);
+  }
+
+  /**
+   * Sends what `effect` makes of a device's track, and never that track itself. It is called again after each mute, lock and
+   * change of device, until `null` ends it. If it fails, the device goes off.
+   * @param {TrackSource} source
+   * @param {Effect | null} effect
+   */
+  async setEffect(source, effect) {
+    this.#requireNotEnded();
+    const stage = this.#effects[SOURCES.indexOf(source)];
+    if (!stage) throw new TypeError(`a source is one of ${SOURCES.join(", ")}, not ${source}`);
+    await stage.after(() => {
+      stage.set(effect);
+      this.#devicesChanged();
+    });
   }
 
   /**
@@ -296,7 +331,11 @@ export class Lesson extends Emitter {
     this.#requireNotEnded();
     const kind = SOURCES[this.#allDevices.indexOf(device)];
     if (source && typeof source !== "string" && !this.me.mayPublish.includes(kind)) throw forbidden(kind);
-    await device.set(source);
+    if (source && (typeof source !== "string" || !this.#askedAt.has(device))) this.#askedAt.set(device, this.#clock.mark());
+    await this.#effects[SOURCES.indexOf(kind)].after(() => device.set(source)).catch((error) => {
+      this.#faults.note(error);
+      throw error;
+    });
   }
 
   /** A device that is no longer allowed is switched off, so that only its owner can switch it on again. */
@@ -307,10 +346,10 @@ export class Lesson extends Emitter {
     const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
     [this.#mayPublish, this.#denials] = [this.me.mayPublish, denials];
     for (const [i, kind] of SOURCES.entries()) {
-      // The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
-      const denied = !this.#mayPublish.includes(kind) || (heeded && denials[i] > heeded[i]);
-      if (!denied || !before.includes(kind)) continue;
+      // The counts show a denial that has come and gone. The first are from before this stay, so there its date decides.
       const device = this.#allDevices[i];
+      const missed = heeded ? denials[i] > heeded[i] : 1000 * this.#people.unlocked[i] > Number(this.#clock.timeAt(this.#askedAt.get(device) ?? Infinity));
+      if ((this.#mayPublish.includes(kind) && !missed) || !before.includes(kind)) continue;
       const wasOn = device.track;
       device.forbid();
       if (wasOn) this.emit("deviceerror", forbidden(kind));
@@ -339,14 +378,17 @@ export class Lesson extends Emitter {
   }
 
   #publish() {
-    const published = this.#stills.replace({ ...this.devices, camera: this.#upright.replace(this.#camera.track) });
+    const published = this.#stills.replace({ ...this.devices, camera: this.#upright.replace(this.devices.camera) });
     this.#relays?.publish(published, this.#cameraBps);
   }
 
   /** @param {LessonError} [lost] */
   #devicesChanged(lost) {
+    this.#effects.forEach((stage, i) => stage.follow(this.#allDevices[i].track));
     this.#publish();
     this.#people.updateMe(this.devices);
+    this.#faults.follow(this.devices);
+    if (lost) this.#faults.note(lost);
     if (lost) this.emit("deviceerror", lost);
   }
 
@@ -361,20 +403,25 @@ export class Lesson extends Emitter {
   }
 
   #relaysChanged() {
-    for (const device of this.#allDevices) device.noticeEnd();
+    for (const each of [...this.#allDevices, ...this.#effects]) each.noticeEnd();
     const relays = this.#relays;
     if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member, relays.paths);
     this.#followPermissions();
     this.#tellOfLesson();
     if (this.#state === "ended") return this.#people.clear(); // a listener left in mid-update
-    relays?.view(this.#people.views);
+    relays?.view(this.#people.views, this.#health());
     relays?.messages.follow(relays.owner);
-    this.#playback.watch(this.people);
     if (this.#joining && relays?.flowing) {
       this.#joining.resolve();
       this.#joining = undefined;
     }
     if (this.#state !== "idle" && !this.#joining) this.#setState(relays?.flowing ? "connected" : "reconnecting");
+  }
+
+  #health() {
+    const { played } = this.#people;
+    const faults = [...new Set([...this.#faults.list(this.me.mayPublish), ...played.flatMap(({ fault }) => fault ?? [])])];
+    return { faults: faults.length > 0 ? faults : undefined, measures: this.#playback.watch(played) };
   }
 
   /** @param {LessonState} state */
@@ -392,7 +439,7 @@ export class Lesson extends Emitter {
     this.#relays?.leave();
     this.#relays = undefined;
     this.#preparation?.stop();
-    for (const device of this.#allDevices) device.release();
+    for (const device of this.#allDevices) device.close();
     this.#setState("ended");
     this.#devicesChanged();
     this.#people.clear();

@@ -6,14 +6,14 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
-/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean, denials?: number[]}} MediaState */
+/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], denials?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
@@ -27,7 +27,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
-/** @typedef {{type: "welcome", relay: string, room: string, member: string, connection: string, ice_servers?: RTCIceServer[]}} Welcome */
+/** @typedef {{type: "welcome", time?: string, relay: string, room: string, member: string, connection: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */
 /**
  * @typedef {Welcome | Offer

@@ -72,6 +72,45 @@ test("the operator's page explains a deleted room's outage, from before its rela
   await closeWithoutErrors([operator]);
 });
 
+/**
+ * Runs in a page. It joins with a camera and a microphone, and shows the others' `tracks.camera.element`.
+ * @param {{urls: string[], token: string}} member
+ * @param {"denied" | "silent" | "blocked" | "unplaced"} trouble
+ */
+async function joinWith({ urls, token }, trouble) {
+  /** @type {import("../sdk/index.js").Lesson} */
+  const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
+  const refuse = () => Promise.reject(new DOMException("", "NotAllowedError"));
+  if (trouble !== "unplaced") lesson.on("joined", ({ tracks }) => document.body.prepend(Object.assign(tracks.camera.element, { width: 64 })));
+  await lesson.setCamera(true);
+  if (trouble === "denied") navigator.mediaDevices.getUserMedia = refuse;
+  if (trouble === "blocked") HTMLAudioElement.prototype.play = refuse;
+  await lesson.setMicrophone(trouble !== "silent" || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
+  await lesson.join({ url: urls, token });
+}
+
+test("a report names a device's fault, counts the freezes of any element, and says what was not measured", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const troubles = /** @type {const} */ ([["denied", /not allow the microphone/], ["silent", /pure silence/], ["blocked", /waited for a click/], ["unplaced", /not measured/]]);
+  for (const group of [troubles.slice(0, 2), troubles.slice(2)]) {
+    const { id, members } = await cluster.room(...group.map(() => ({ link: { name: "clean" } })));
+    const tabs = await Promise.all(members.map(async ({ urls, token }, i) => {
+      const tab = await Tab.open(browser, cluster.info.api);
+      await tab.page.evaluate(joinWith, { urls, token }, group[i][0]);
+      return tab;
+    }));
+    /** @type {(i: number) => Promise<import("../sdk/server/report.js").MemberReport | undefined>} */
+    const report = async (i) => (await cluster.api("GET", `rooms/${id}/report`)).members.find((/** @type {{id: string}} */ member) => member.id === members[i].id);
+    for (const [i, [trouble, words]] of group.entries()) {
+      const { diagnosis } = (await until(trouble, () => report(i), (seen) => words.test(seen?.diagnosis ?? ""))) ?? {};
+      assert.doesNotMatch(String(diagnosis), /Nothing went wrong/);
+    }
+    await members[1].setLink({ name: "clean", cut: true });
+    await until("the freeze", () => report(0), (seen) => Number(seen?.totals?.frozen_ms) >= 1500);
+    await closeWithoutErrors(tabs);
+  }
+});
+
 /** Has the page's calls answered with a lossy lesson that began with an outage, until `window.paused` is set. */
 function answerInPage() {
   const at = (/** @type {number} */ seconds) => new Date(1_900_000_000_000 + 1000 * seconds).toISOString();

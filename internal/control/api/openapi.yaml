@@ -589,6 +589,8 @@ components:
         silent_ms: {type: integer, description: "The time in which nothing came from them, though something should have."}
         sends_video: {type: boolean, description: "In a report, only if someone shows it."}
         waiting: {type: boolean, description: They were in the waiting room.}
+        faults: {type: array, items: {type: string}, description: "What their page said was wrong with their devices, such as `microphone_denied` or `sound_blocked`."}
+        unmeasured: {type: boolean, description: "Their client did not count the freezes of every camera that it got, so a count of 0 says nothing."}
         not_sent_to: {type: string, description: "In a report's samples of silence or heavy uplink loss, the members who got no media of theirs anyway, with spaces between the IDs."}
         transport: {type: string, enum: [udp, turn]}
         relay: {type: string, description: Only in a report.}
@@ -643,7 +645,7 @@ components:
           type: string
           description: >-
             `loss`, `budget`, `far`, `queue`, `paused`, `uplink`, `silent`, `other_loss`, `other_silent`,
-            `device`, `away`, `moved`, `refused` or `failed`. More may be added.
+            `device`, `microphone`, `camera`, `sound`, `away`, `moved`, `refused` or `failed`. More may be added.
         member: {type: string, description: The other member whose link was the cause.}
         text: {type: string}
         freezes: {type: integer}

@@ -141,7 +141,7 @@ func (l *Lesson) attach(s *Session, c *Channel) {
 	s.reported.welcome = l.now
 	l.sendRoute(s)
 	l.send(s, protocol.Message{
-		Type: protocol.TypeWelcome, Relay: l.config.Relay, Room: l.config.Room, Member: s.member(),
+		Type: protocol.TypeWelcome, Relay: l.config.Relay, Room: l.config.Room, Member: s.member(), Time: l.config.TimeOfDay().UTC().Truncate(time.Millisecond),
 		Connection: s.id, ICEServers: l.config.Credentials.ICEServers(s.id),
 	})
 	l.emit(Accept{c})

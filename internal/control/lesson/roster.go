@@ -55,6 +55,9 @@ func (l *Lesson) rosterFor(to *Session) protocol.Message {
 		case s == nil:
 		case s == to || !member.Waiting && !viewer.Waiting:
 			roster.People = append(roster.People, s.describe(member, s == to || l.mayReach(member, viewer)))
+			if s == to {
+				roster.People[len(roster.People)-1].Unlocked = member.Unlocked
+			}
 		case viewer.Moderates():
 			roster.Waiting = append(roster.Waiting, s.describe(member, false))
 		}
@@ -72,7 +75,7 @@ func (s *Session) describe(member room.Member, reaches bool) protocol.Person {
 		off, person.SmallOffset = s.deniedTracks(member), s.smallOffset
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
-	person.State.Denials = track.Denials{}
+	person.State.Denials, person.State.Faults, person.State.Measures = track.Denials{}, 0, false
 	return person
 }
 

@@ -72,6 +72,8 @@ func (l *Lesson) sample(s *Session) {
 		SilentMS:         int((stats.Silent - last.Silent).Milliseconds()),
 		SendsVideo:       stats.SendsVideo,
 		Waiting:          l.memberOf(s).Waiting,
+		Faults:           s.state.Faults,
+		Unmeasured:       !s.state.Measures,
 		Transport:        "udp",
 		Playback:         s.playback,
 	}

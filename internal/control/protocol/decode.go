@@ -43,7 +43,7 @@ func (m *Message) relaysFields() map[string]any {
 	case TypeRoute:
 		return map[string]any{"route": &m.Route}
 	case TypeWelcome:
-		return map[string]any{"relay": &m.Relay, "room": &m.Room, "member": &m.Member, "connection": &m.Connection, "ice_servers": &m.ICEServers}
+		return map[string]any{"relay": &m.Relay, "room": &m.Room, "member": &m.Member, "connection": &m.Connection, "ice_servers": &m.ICEServers, "time": &m.Time}
 	case TypeOffer:
 		return map[string]any{
 			"id": &m.ID, "sdp": &m.SDP, "publish": &m.Publish, "tracks": &m.Tracks, "streams": &m.Streams, "preset": &m.Preset, "standbys": &m.Standbys,

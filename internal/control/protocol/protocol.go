@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/coder/websocket"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
@@ -22,7 +24,7 @@ type Type string
 // Messages from a relay, with their fields.
 const (
 	TypeRoute    Type = "route"   // Route
-	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers
+	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers, Time
 	TypeOffer    Type = "offer"   // ID, SDP, Publish and Tracks or else Streams, Preset, Standbys
 	TypeRoster   Type = "roster"  // People, Waiting, Lesson
 	TypePaused   Type = "paused"  // Member, Track
@@ -84,6 +86,7 @@ type Message struct {
 	Error      *Error        `json:"error,omitempty"`
 
 	Playback quality.Playback `json:"playback,omitzero"`
+	Time     time.Time        `json:"time,omitzero"` // of day
 }
 
 // Route says which relays serve a room.
@@ -163,6 +166,8 @@ type Person struct {
 	Denied track.SourceSet `json:"denied,omitempty"`
 	// Denials counts how often each source has been denied to them, or allowed again.
 	Denials track.Denials `json:"denials,omitzero"`
+	// Unlocked, in the viewer's own entry, is when each source was last allowed again.
+	Unlocked track.Denials `json:"unlocked,omitzero"`
 	// LeftOn, in the viewer's own entry, is what it has said is on, and the relay blocks for a count that it has not repeated.
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
 	// Waiting says that they have yet to be let in.
@@ -182,6 +187,9 @@ type State struct {
 	Told bool `json:"told,omitempty"`
 	// Denials repeats the roster's, once the client has switched off each source whose count has risen.
 	Denials track.Denials `json:"denials,omitzero"`
+	// Faults is what is wrong with their devices, and Measures says that they count the freezes of every camera that they get. Only their report shows these.
+	Faults   track.Faults `json:"faults,omitzero"`
+	Measures bool         `json:"measures,omitempty"`
 }
 
 // Quality describes the receiver's own link. Counts run from the session's start.

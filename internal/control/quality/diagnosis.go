@@ -124,7 +124,7 @@ func (d *diagnosis) findIncidents() {
 				d.noteEvent(events[0])
 			}
 		}
-		d.note(d.causes(s), s.period(), s.Loss)
+		d.note(append(s.deviceFindings(), d.causes(s)...), s.period(), s.Loss)
 		if s.noticeable() && s.duration() < 2*SampleEvery || s.FrozenMS > 0 { // a merged sample only adds up what nobody heard
 			d.notePlayback(s)
 		}
@@ -197,7 +197,7 @@ func (d *diagnosis) explaining(s Sample) (found *Incident) {
 		switch incident := &d.Incidents[i]; incident.Cause {
 		case "silent", "other_silent", "moved":
 			return incident
-		case "uplink", "refused", "failed", "device":
+		case "uplink", "refused", "failed", "device", "microphone", "camera", "sound":
 		default:
 			if found == nil && !incident.Until.Before(lately) {
 				found = incident

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // SampleEvery is the time between two samples.
@@ -38,6 +40,10 @@ type Sample struct {
 	SendsVideo bool `json:"sends_video"`
 	// Waiting says that they were in the waiting room.
 	Waiting bool `json:"waiting,omitempty"`
+	// Faults is what their page said was wrong with their devices.
+	Faults track.Faults `json:"faults,omitzero"`
+	// Unmeasured says that their client counted no freezes, or not those of every camera that it got.
+	Unmeasured bool `json:"unmeasured,omitempty"`
 	// NotSentTo are the others who got no picture or sound of theirs anyway. It is set only if the sample MayTroubleOthers.
 	NotSentTo IDs `json:"not_sent_to,omitempty"`
 	// Transport is "udp" or "turn".
@@ -144,6 +150,8 @@ func merge(a, b Sample) Sample {
 		SilentMS:          a.SilentMS + b.SilentMS,
 		SendsVideo:        a.SendsVideo || b.SendsVideo,
 		Waiting:           b.Waiting,
+		Faults:            a.Faults | b.Faults,
+		Unmeasured:        a.Unmeasured || b.Unmeasured,
 		Transport:         b.Transport,
 		Relay:             b.Relay,
 		Playback:          a.Plus(b.Playback),

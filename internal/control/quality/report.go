@@ -148,7 +148,8 @@ func appendWithin(samples []Sample, next Sample, step time.Duration) []Sample {
 		return append(samples, next)
 	}
 	last := &samples[len(samples)-1]
-	differs := last.Relay != next.Relay || last.Transport != next.Transport || last.Waiting != next.Waiting
+	differs := last.Relay != next.Relay || last.Transport != next.Transport || last.Waiting != next.Waiting ||
+		last.Faults != next.Faults || last.Unmeasured != next.Unmeasured
 	if last.duration() > step-SampleEvery/2 || differs || next.Start().Sub(last.Time) > SampleEvery/2 {
 		return append(samples, next)
 	}

@@ -80,10 +80,16 @@ func (m *Member) verdict() (text string) {
 	} else if len(waits) > 0 {
 		text = fmt.Sprintf(" They spent %s of it in the waiting room.", length(1000*total(waits).Seconds))
 	}
+	unmeasured := total(slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !s.Unmeasured || s.Waiting })).Seconds
+	if unmeasured > 0 {
+		text += fmt.Sprintf(" Their playback was not measured for %s.", length(1000*unmeasured))
+	}
 	if troubles := slices.DeleteFunc(slices.Clone(m.Incidents), func(i Incident) bool { return i.chosen }); len(troubles) > 0 {
 		return text + " The main trouble: " + worst(troubles).Text
 	} else if keptOut {
 		return text
+	} else if unmeasured > 0 {
+		return text + " What was measured shows no trouble."
 	}
 	return text + " Nothing went wrong."
 }
@@ -92,8 +98,8 @@ func (m *Member) verdict() (text string) {
 func (i Incident) harm() time.Duration {
 	lasted := i.Until.Sub(i.From)
 	switch i.Cause {
-	case "silent", "other_silent", "away":
-	case "paused", "queue", "uplink":
+	case "silent", "other_silent", "away", "microphone", "sound":
+	case "paused", "queue", "uplink", "camera":
 		lasted /= 10
 	default:
 		lasted /= 100

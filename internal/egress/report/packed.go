@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // packed holds samples as varints, in a sixth of their size and with nothing for the collector to scan. It is never stored or sent.
@@ -21,10 +22,14 @@ func integersOf(s *quality.Sample) [17]*int {
 	}
 }
 
-const sendsVideo, byTURN, waiting = 1, 2, 4
+// The faults follow these flags.
+const sendsVideo, byTURN, waiting, unmeasured, faultsShift = 1, 2, 4, 8, 4
 
 func (p packed) append(s quality.Sample) packed {
-	var flags int64
+	flags := int64(s.Faults) << faultsShift
+	if s.Unmeasured {
+		flags |= unmeasured
+	}
 	if s.SendsVideo {
 		flags |= sendsVideo
 	}
@@ -54,7 +59,7 @@ func (p packed) unpack(relay string) (samples []quality.Sample) {
 			Time: time.UnixMilli(next()).UTC(), Loss: float64(next()) / lossScale, UplinkLoss: float64(next()) / lossScale, Relay: relay, Transport: "udp",
 		}
 		flags := next()
-		s.Waiting = flags&waiting != 0
+		s.Waiting, s.Unmeasured, s.Faults = flags&waiting != 0, flags&unmeasured != 0, track.Faults(flags>>faultsShift)
 		if s.SendsVideo = flags&sendsVideo != 0; flags&byTURN != 0 {
 			s.Transport = "turn"
 		}

@@ -37,6 +37,7 @@ export const JOIN_TIMEOUT_MS = 20_000;
  * @typedef {object} RelayHooks
  * @property {() => void} changed `owner`, `flowing` or the owner's people may differ
  * @property {(report: LinkReport) => void} quality
+ * @property {(time?: string) => void} [time] a relay's time of day
  * @property {(microphones: RTCRtpReceiver[]) => Promise<object | undefined>} [playback] what the page has counted since the last call
  * @property {(token: string) => void} token
  * @property {(message: import("../messages/endpoint.js").LessonMessage) => void} message
@@ -67,6 +68,8 @@ export class Relays {
   #toldOfRecording = false;
   /** @type {number[] | undefined} */
   #denials;
+  /** @type {{faults?: string[], measures?: boolean}} */
+  #health = {};
   /** @type {(() => void) | undefined} */
   #stopTicker;
   #answers = new Answers({
@@ -162,9 +165,12 @@ export class Relays {
     for (const socket of this.#sockets.values()) if (switched && this.#connections.has(socket.relay ?? "")) socket.confirm();
   }
 
-  /** @param {View[]} views */
-  view(views) {
-    this.#views = views;
+  /**
+   * @param {View[]} views
+   * @param {{faults?: string[], measures?: boolean}} [health] for the lesson's report
+   */
+  view(views, health = {}) {
+    [this.#views, this.#health] = [views, health];
     this.#tell();
   }
 
@@ -218,7 +224,7 @@ export class Relays {
   #tell() {
     for (const socket of this.#sockets.values()) {
       if (!this.#connections.has(socket.relay ?? "")) continue;
-      socket.tell({ type: "state", state: { ...stateOf(this.#devices), told: this.#toldOfRecording || undefined, denials: this.#denials } });
+      socket.tell({ type: "state", state: { ...stateOf(this.#devices), told: this.#toldOfRecording || undefined, denials: this.#denials, ...this.#health } });
       socket.tell({ type: "view", views: this.#views });
     }
   }
@@ -461,6 +467,7 @@ export class Relays {
     switch (message.type) {
       case "welcome":
         [this.member, this.#room] = [message.member, message.room];
+        this.#hooks.time?.(message.time);
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
         this.#tell();
         if (connection !== this.owner) break;

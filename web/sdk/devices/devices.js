@@ -1,4 +1,6 @@
+import { comesBack } from "./comeback.js";
 import { LessonError } from "../errors.js";
+import { Mask } from "./mask.js";
 
 /**
  * Where audio or video comes from: `true` for the device last chosen, or else the
@@ -19,23 +21,6 @@ const PROBLEMS = {
   OverconstrainedError: "missing",
 };
 
-/** The page's track in place of the camera, such as a blur. It may hide what the person does not want seen. */
-class Mask {
-  /** The page has stopped the track, which is how it asks for the bare camera. */
-  dropped = false;
-
-  /** @param {MediaStreamTrack} track */
-  constructor(track) {
-    this.track = track;
-    // A track that is piped from the camera ends with it. Nothing then shows whether the page has stopped it too.
-    const { stop } = track;
-    track.stop = () => {
-      this.dropped = true;
-      stop.call(track);
-    };
-  }
-}
-
 /** The microphone, the camera or the screen. Each call notes the wish at once, and what is open follows it. */
 export class Device {
   /** @type {MediaStreamTrack | null} what to publish */
@@ -51,7 +36,7 @@ export class Device {
   #working;
   /** @type {Mask | undefined} until something else is on the air */
   #mask;
-  /** @type {{id: string, track: MediaStreamTrack} | undefined} the device that we opened */
+  /** @type {{id: string, track: MediaStreamTrack, settings: MediaTrackSettings} | undefined} the device that we opened, and what it was */
   #opened;
   #request = 0;
   #kind;
@@ -88,6 +73,11 @@ export class Device {
     const choice = this.#choice;
     this.#on = true;
     try {
+      if (source === true && choice.own?.readyState === "live" && this.#mask?.doubted) {
+        const moves = await this.#mask.moves();
+        if (request !== this.#request) return;
+        if (!moves) throw maskLost();
+      }
       await this.#start(choice, source !== true || Boolean(this.#working), request);
     } catch (error) {
       if (this.#choice === choice) this.#choice = before;
@@ -112,11 +102,22 @@ export class Device {
     if (this.#kind !== "microphone" || this.#choice.own?.readyState !== "live") this.release();
   }
 
+  /** @param {LessonError} error why nothing can be made of its track */
+  fail(error) {
+    this.#switchOff(error);
+  }
+
   release() {
     this.#request++;
     this.#stop();
     this.track?.removeEventListener("ended", this.#onEnded);
     this.track = null;
+  }
+
+  /** Releases it for good. */
+  close() {
+    this.release();
+    this.#setMask(undefined);
   }
 
   /** @param {Source} source */
@@ -133,13 +134,32 @@ export class Device {
   #keepMask() {
     if (!this.#mask || this.#mask.dropped) return;
     const own = this.#mask.track;
-    if (own.readyState === "ended") throw new LessonError("camera_missing", "your track for the camera has ended: give another, or call its stop() to open the bare camera");
+    if (own.readyState === "ended") throw maskLost();
     this.#choice = { id: this.#choice.id, own };
   }
 
   #lose() {
+    if (this.#kind !== "screen" && this.track && this.track === this.#opened?.track) this.#reopen(this.#kind, this.#opened.settings);
     this.#stop();
     this.#switchOff(this.#kind === "screen" ? undefined : new LessonError(`${this.#kind}_missing`, `the ${this.#kind} stopped`));
+  }
+
+  /**
+   * Puts a device that dropped out back on the air, unless a call or a lock comes first.
+   * @param {"microphone" | "camera"} kind
+   * @param {MediaTrackSettings} lost
+   */
+  async #reopen(kind, lost) {
+    const request = this.#request;
+    if (!(await comesBack(kind, lost, () => request === this.#request))) return;
+    if (kind === "camera") this.#choice = { id: lost.deviceId ?? "" };
+    await this.set(true).catch(() => {}); // the page knows that it is off
+  }
+
+  /** @param {Mask | undefined} mask */
+  #setMask(mask) {
+    this.#mask?.close();
+    this.#mask = mask;
   }
 
   /** The device that we opened was unplugged. A track that the page makes from it may not end, but has nothing more to show. */
@@ -181,7 +201,7 @@ export class Device {
       const { groupId, displaySurface } = own.getSettings();
       const [isOurs, isCapture] = [own === this.#opened?.track, Boolean(groupId || displaySurface)];
       if (!isOurs && isCapture) this.#stop();
-      if (own !== this.#mask?.track) this.#mask = this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own) : undefined;
+      if (own !== this.#mask?.track) this.#setMask(this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own, Boolean(this.#opened)) : undefined);
       return this.#air(own, { id, own });
     }
     let opened = this.#opened;
@@ -197,7 +217,7 @@ export class Device {
       this.#opened = opened;
       if (this.#kind !== "screen") opened.track.addEventListener("ended", ({ target }) => target === this.#opened?.track && this.#unplugged());
     }
-    this.#mask = undefined;
+    this.#setMask(undefined);
     this.#air(opened.track, { id: opened.id });
   }
 
@@ -240,7 +260,8 @@ export class Device {
       const stream = await (this.#kind === "screen"
         ? devices.getDisplayMedia({ video: { height: { max: 1080 } } })
         : devices.getUserMedia(this.#kind === "camera" ? { video: { ...VIDEO, ...chosen } } : { audio: chosen }));
-      return { id, track: stream.getTracks()[0] };
+      const [track] = stream.getTracks();
+      return { id, track, settings: track.getSettings() };
     } catch (cause) {
       const problem = PROBLEMS[/** @type {Error} */ (cause).name] ?? "busy";
       throw new LessonError(`${this.#kind}_${problem}`, `cannot open the ${this.#kind}: ${cause}`, { cause });
@@ -260,7 +281,12 @@ export class Device {
   }
 
   #stop() {
+    if (this.#opened) this.#mask?.cameraClosed();
     this.#opened?.track.stop();
     this.#opened = undefined;
   }
+}
+
+function maskLost() {
+  return new LessonError("camera_missing", "your track for the camera stopped with the camera: use setEffect, give another, or call its stop() to open the bare camera");
 }

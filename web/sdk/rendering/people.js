@@ -28,6 +28,8 @@ export class People {
   lesson = {};
   /** @type {number[] | undefined} how often each of our own sources has been denied, once a roster has said */
   denials;
+  /** @type {number[]} when each was last allowed again, in the relay's seconds */
+  unlocked = [];
   /** @type {Map<string, Seat>} everyone else, by member id */
   #others = new Map();
   #me;
@@ -57,6 +59,10 @@ export class People {
 
   get others() {
     return [...this.#others.values()].map(({ person }) => person);
+  }
+
+  get played() {
+    return [...this.#others.values()].map(({ played }) => played);
   }
 
   get views() {
@@ -101,7 +107,7 @@ export class People {
     const mine = owner.roster?.find(({ member }) => member === myID);
     if (mine && (!outdated || !this.me.id)) {
       this.lesson = owner.lesson;
-      this.denials = mine.denials ?? [];
+      [this.denials, this.unlocked] = [mine.denials ?? [], mine.unlocked ?? []];
       if (mine.waiting) this.#awaited.clear();
       if (this.#me.identify(mine)) this.#emit("changed", this.me);
     }

@@ -3,11 +3,14 @@
 
 /** @import { Person } from "./seat.js" */
 /** @typedef {{freezes: number, frozen_ms: number, concealed_ms: number}} PlaybackCounts */
+/** @typedef {{person: Person, getsCamera: boolean, videos: {element: HTMLVideoElement, showsCamera: boolean}[], fault?: string}} Played */
 
 /** A pause is a freeze if it is this long, and three times the usual one. */
 const FREEZE_MS = 250;
 /** A freeze this long is counted while it lasts, since it may never end. */
 const LASTING_MS = 1500;
+/** A camera that no element has presented for longer than a resume may take goes unmeasured. */
+const FIRST_FRAME_MS = 3000;
 
 /** The time in which any picture was frozen. */
 export class Frozen {
@@ -44,6 +47,11 @@ export class Freezes {
   constructor(video, frozen) {
     this.#video = video;
     this.#frozen = frozen;
+  }
+
+  /** It has seen a frame, so it would notice if the next were late. */
+  get watching() {
+    return Boolean(this.#last);
   }
 
   /**
@@ -90,23 +98,32 @@ export class Freezes {
 
 export class Playback {
   #frozen = new Frozen();
-  /** @type {WeakMap<Person, Freezes>} */
+  /** @type {WeakMap<HTMLVideoElement, Freezes>} */
   #videos = new WeakMap();
+  /** @type {WeakMap<Person, number>} */
+  #watchedAt = new WeakMap();
   /** @type {WeakMap<RTCRtpReceiver, number>} the milliseconds that each had concealed at the last look */
   #concealed = new WeakMap();
 
   /**
    * Call it often. A screen has no steady rate, so only cameras count.
-   * @param {Person[]} people
+   * @param {Played[]} everyone
+   * @returns {boolean} whether a freeze of any camera would be counted
    */
-  watch(people) {
-    for (const person of people) {
-      const { video, videoMuted, videoPaused, screen } = person;
-      const freezes = this.#videos.get(person) ?? new Freezes(video, this.#frozen);
-      this.#videos.set(person, freezes);
-      const shown = video.isConnected && video.ownerDocument === document && !document.hidden && (video.checkVisibility?.() ?? true);
-      freezes.watch(shown && Boolean(video.srcObject) && !videoMuted && !videoPaused && !screen, performance.now());
-    }
+  watch(everyone) {
+    const now = performance.now();
+    const measured = everyone.map(({ person, getsCamera, videos }) => {
+      const watched = videos.map(({ element, showsCamera }) => {
+        const freezes = this.#videos.get(element) ?? new Freezes(element, this.#frozen);
+        this.#videos.set(element, freezes);
+        const shown = element.isConnected && element.ownerDocument === document && !document.hidden && (element.checkVisibility?.() ?? true);
+        freezes.watch(shown && getsCamera && showsCamera, now);
+        return freezes.watching;
+      });
+      if (!getsCamera || watched.includes(true) || !this.#watchedAt.has(person)) this.#watchedAt.set(person, now);
+      return now - Number(this.#watchedAt.get(person)) < FIRST_FRAME_MS;
+    });
+    return !measured.includes(false);
   }
 
   /**

@@ -1,3 +1,4 @@
+import { Output } from "./output.js";
 import { trackOf, unstarted } from "./reuse.js";
 import { ENDING, nextFrame, Repeater } from "../devices/still.js";
 import { latestFrame } from "./withdrawn.js";
@@ -24,6 +25,7 @@ export class Player {
   /** @type {Lease | undefined} under which that came */
   lease;
   #onBlocked;
+  #blocked = false;
   /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
   #awaited;
   #attached = new AbortController();
@@ -32,6 +34,8 @@ export class Player {
   #repeater;
   /** @type {Repeater | undefined} the next, until it has a frame */
   #coming;
+  /** @type {Output | undefined} only sound has one */
+  #output;
 
   /**
    * @param {Kind} kind
@@ -41,6 +45,7 @@ export class Player {
     this.#onBlocked = onBlocked;
     this.element = document.createElement(kind);
     if (kind === "video") Object.assign(this.element, { muted: true, playsInline: true });
+    else this.#output = new Output(this.element, () => this.#attach(this.track));
     // A browser pauses an element that is taken out of the page, as frameworks do.
     this.element.addEventListener("pause", () => this.play());
   }
@@ -78,6 +83,7 @@ export class Player {
     this.element.srcObject = track && new MediaStream([track]);
     this.#repeater?.stop();
     if (track?.kind === "video") track.addEventListener(ENDING, () => this.#hold(), { signal: this.#attached.signal });
+    if (track) this.#output?.follow(this.#attached.signal);
     this.play();
   }
 
@@ -127,8 +133,17 @@ export class Player {
   play() {
     const stream = /** @type {MediaStream | null} */ (this.element.srcObject);
     if (!stream?.active || this.#held) return;
-    this.element.play().catch((error) => {
-      if (error.name === "NotAllowedError") this.#onBlocked?.(); // any other is a newer track cutting in
+    this.element.play().then(() => (this.#blocked = false), (error) => {
+      if (error.name !== "NotAllowedError") return; // a newer track has cut in
+      this.#blocked = true;
+      this.#onBlocked?.();
     });
+  }
+
+  /** Why its sound cannot be heard, if that is so. */
+  get fault() {
+    if (!this.track) return undefined;
+    if (this.#blocked && this.element.paused) return "sound_blocked";
+    return this.#output?.failed ? "sound_failed" : undefined;
   }
 }

@@ -99,6 +99,13 @@ export class Seat {
     });
   }
 
+  /** @returns {import("./playback.js").Played} */
+  get played() {
+    const { sending, paused } = this.person.tracks.camera;
+    const videos = [this.#video, ...this.#extras.values()].map(({ element, shows }) => ({ element, showsCamera: shows === "camera" }));
+    return { person: this.person, getsCamera: sending && !paused && this.#size("camera") !== "off", videos, fault: this.#audio.fault };
+  }
+
   /**
    * Takes what the room's record says of the person.
    * @param {RosterEntry} entry

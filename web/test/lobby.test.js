@@ -1,0 +1,51 @@
+// What a page must learn from the relay: what happened while it waited, and the time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { chromium } from "./lib/browser.js";
+import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { sleep, until } from "./lib/support.js";
+import { Tab } from "./lib/tab.js";
+
+/** Each runs in a page. */
+function hourSlow() {
+  const { now } = Date;
+  Date.now = () => now() - 3_600_000;
+}
+
+function hourFast() {
+  const { now } = Date;
+  Date.now = () => now() + 3_600_000;
+}
+
+test("a page with a wrong clock", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+
+  for (const clock of [hourSlow, hourFast]) {
+    await t.test(`keeps a device off that was locked while it was open, and only then (${clock.name})`, async () => {
+      const { id, members: [, student] } = await cluster.room({}, {});
+      const allow = (/** @type {string[]} */ sources) => cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish: sources });
+      await allow([]);
+      await allow(["camera"]);
+      const tab = await Tab.lobby(browser, cluster.info.api, student, [clock]);
+      await until("the devices", () => tab.page.$$eval("#microphone small, #camera small", (all) => all.every(({ hidden }) => hidden)));
+      await sleep(1100); // an unlock is dated in whole seconds
+      await allow(["camera", "microphone"]);
+      await tab.click("#join");
+      await tab.shows(/Unmute\s+Stop video/);
+      await tab.click("#microphone");
+      await tab.shows(/\bMute\s+Stop video/);
+      await closeWithoutErrors([tab]);
+    });
+  }
+
+  await t.test("says that the lesson ends when the relay's clock does", async () => {
+    for (const [clock, minutes] of /** @type {const} */ ([[hourSlow, 3], [hourFast, 45]])) {
+      const id = `closing${minutes}`;
+      await cluster.api("PUT", `rooms/${id}`, { members: [{ id: "sam", role: "student" }], closes: new Date(Date.now() + minutes * 60_000) });
+      const tab = await Tab.join(browser, cluster.info.api, await cluster.api("POST", `rooms/${id}/members/sam/token`, {}), [clock]);
+      assert.equal((await tab.shows("first one here")).includes("The lesson ends at"), minutes < 5);
+      await closeWithoutErrors([tab]);
+    }
+  });
+});
