@@ -69,11 +69,11 @@ func (c *Client) asTutor(ctx context.Context, call func(api *API, room string) e
 		return errNotInLesson
 	}
 	config.HTTP = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: c.config.TLS.Clone()}}
-	defer config.HTTP.CloseIdleConnections()
 	api, err := NewAPI(config)
 	if err != nil {
 		return err
 	}
+	defer api.calls.HTTP.CloseIdleConnections()
 	api.calls.ByToken = true
 	return call(api, room)
 }

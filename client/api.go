@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -67,7 +68,8 @@ type APIConfig struct {
 	URLs []string
 	// Key is one line of api.key.
 	Key string
-	// HTTP, unless nil, makes the requests. Set it to trust ca.crt.
+	// HTTP, unless nil, makes the requests. Set it to trust ca.crt. An *http.Transport serves as a model:
+	// its connections are made anew twice a minute, so that they follow the nodes' names.
 	HTTP *http.Client
 	// Wait is how long a call goes on being repeated: 30 s if it is zero. If it is negative, there is one try.
 	Wait time.Duration
@@ -95,6 +97,10 @@ func NewAPI(config APIConfig) (*API, error) {
 		// The default transport keeps two connections for each node, so a busy server would shake hands for most calls.
 		const idleConnections = 256
 		config.HTTP = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute}}
+	}
+	if model, ok := cmp.Or(config.HTTP.Transport, http.DefaultTransport).(*http.Transport); ok {
+		config.HTTP = new(*config.HTTP)
+		config.HTTP.Transport = fresh.NewTransport(model, nil)
 	}
 	return &API{
 		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout},

@@ -147,6 +147,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Many losses go unrepaired for lack of tokens. The rooms' ratio or burst is too low for their links.
+      - alert: CertificateEndsSoon
+        expr: >-
+          brightrelay_certificate_end_timestamp_seconds - time()
+          < clamp_max((brightrelay_certificate_end_timestamp_seconds - brightrelay_certificate_start_timestamp_seconds) / 4, 21 * 86400)
+        labels: {severity: warning}
+        annotations:
+          summary: "Renew the {{ $labels.certificate }} certificate of {{ $labels.instance }}. That needs no restart."
+      - alert: CertificateHasEnded
+        expr: brightrelay_certificate_end_timestamp_seconds < time()
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has expired, so new connections fail."
       - alert: WebhooksBackedUp
         expr: >-
           (brightrelay_webhook_backlog > 0 and rate(brightrelay_webhook_failed_tries_total[15m]) > 0)

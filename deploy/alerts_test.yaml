@@ -18,6 +18,27 @@ tests:
               summary: Running calls go on, but nobody can join, no room can be changed, and none fails over.
       - {eval_time: 1h, alertname: StoreHasNoQuorum, exp_alerts: *no_quorum}
 
+  - name: a certificate of 90 days has 20 left, and one of 6 days has 3
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_certificate_start_timestamp_seconds{instance="a",certificate="tls-cert"}', values: -6048000x10}
+      - {series: 'brightrelay_certificate_end_timestamp_seconds{instance="a",certificate="tls-cert"}', values: 1728000x10}
+      - {series: 'brightrelay_certificate_start_timestamp_seconds{instance="b",certificate="tls-cert"}', values: -259200x10}
+      - {series: 'brightrelay_certificate_end_timestamp_seconds{instance="b",certificate="tls-cert"}', values: 259200x10}
+      - {series: 'brightrelay_certificate_end_timestamp_seconds{instance="c",certificate="store-cert"}', values: 120x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CertificateEndsSoon
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, certificate: tls-cert}
+            exp_annotations: {summary: Renew the tls-cert certificate of a. That needs no restart.}
+      - {eval_time: 1m, alertname: CertificateHasEnded, exp_alerts: []}
+      - eval_time: 3m
+        alertname: CertificateHasEnded
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c, certificate: store-cert}
+            exp_annotations: {summary: "The store-cert certificate of c has expired, so new connections fail."}
+
   - name: an external etcd has no members among the nodes
     interval: 1m
     input_series:

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
@@ -42,16 +43,7 @@ func (a *admin) connect() error {
 	if err := checkNodeURLs("--url", urls...); err != nil {
 		return err
 	}
-	roots, err := x509.SystemCertPool()
-	if err != nil {
-		return err
-	}
 	key := a.APIKey
-	if a.Keys != "" {
-		if authority, err := os.ReadFile(filepath.Join(a.Keys, pki.CAFile)); err == nil {
-			roots.AppendCertsFromPEM(authority)
-		}
-	}
 	if !a.hasKey() {
 		return errors.New("give --keys DIR or --api-key, or set BRIGHTRELAY_KEYS or BRIGHTRELAY_API_KEY")
 	}
@@ -67,11 +59,24 @@ func (a *admin) connect() error {
 		}
 		key = keys[0]
 	}
-	a.tls = &tls.Config{RootCAs: roots}
+	a.tls = a.trust()
 	a.client = &api.Client{URL: urls[0], Others: urls[1:], Key: key, HTTP: &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: a.tls},
+		Transport: fresh.NewTransport(&http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: a.tls}, a.trust),
 	}}
 	return nil
+}
+
+// trust reads the system's authorities and the cluster's own, as they are now.
+func (a *admin) trust() *tls.Config {
+	roots := fresh.SystemRoots()
+	if roots == nil {
+		roots, _ = x509.SystemCertPool() // a system with none can still trust ca.crt
+	}
+	roots = cmp.Or(roots, x509.NewCertPool()).Clone()
+	if authority, err := os.ReadFile(filepath.Join(a.Keys, pki.CAFile)); a.Keys != "" && err == nil {
+		roots.AppendCertsFromPEM(authority)
+	}
+	return &tls.Config{RootCAs: roots}
 }
 
 func checkNodeURLs(flag string, urls ...string) error {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
@@ -33,7 +32,6 @@ const (
 )
 
 func (n *node) serveHTTP(sockets *sockets) {
-	anyKey := slices.Concat(n.keys.APIKeys, n.keys.ReadOnlyKeys)
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("GET "+protocol.Path, n.hub)
@@ -43,8 +41,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.HandleFunc("POST "+protocol.HelloPath, n.hub.ServeHello)
 	mux.HandleFunc("POST "+protocol.PreparePath, n.hub.ServePrepare)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
-		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, APIKeys: n.keys.APIKeys,
-		ReadOnlyKeys: n.keys.ReadOnlyKeys, Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, UsedArchive: n.usedArchive,
+		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, CurrentKeys: n.apiKeys,
+		Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, UsedArchive: n.usedArchive,
 		Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
@@ -52,9 +50,9 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.HandleFunc("GET /healthz", n.health)
 	mux.HandleFunc("GET /readyz", n.readiness)
 	if n.Pprof {
-		mux.Handle("/debug/pprof/", forKeys(n.keys.APIKeys, pprof.Index))
-		mux.Handle("/debug/pprof/profile", forKeys(n.keys.APIKeys, pprof.Profile))
-		mux.Handle("/debug/pprof/trace", forKeys(n.keys.APIKeys, pprof.Trace))
+		mux.Handle("/debug/pprof/", forKeys(n.fullKeys, pprof.Index))
+		mux.Handle("/debug/pprof/profile", forKeys(n.fullKeys, pprof.Profile))
+		mux.Handle("/debug/pprof/trace", forKeys(n.fullKeys, pprof.Trace))
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
@@ -64,20 +62,20 @@ func (n *node) serveHTTP(sockets *sockets) {
 		sources.TURN = n.turn.Stats
 	}
 	scrape := n.metrics.Handler(sources)
-	mux.Handle("GET /metrics", forKeys(anyKey, scrape.ServeHTTP))
+	mux.Handle("GET /metrics", forKeys(n.anyKeys, scrape.ServeHTTP))
 	if sockets.metrics != nil {
 		private := http.NewServeMux()
 		private.Handle("GET /metrics", scrape)
 		n.serve(sockets.metrics, private)
 	}
 
-	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(anyKey, api.RefuseUncleanPaths(mux))))
+	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(n.anyKeys, api.RefuseUncleanPaths(mux))))
 }
 
 // favourKeys lets a request with a key keep its connection, for as long as its answer takes.
-func favourKeys(keys []string, next http.Handler) http.HandlerFunc {
+func favourKeys(keys func() []string, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if api.Authorize(r, keys) == nil {
+		if api.Authorize(r, keys()) == nil {
 			connlimit.Keep(connlimit.Conn(r.Context()))
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
 		}
@@ -138,9 +136,9 @@ func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
 	n.health(w, r)
 }
 
-func forKeys(keys []string, next http.HandlerFunc) http.HandlerFunc {
+func forKeys(keys func() []string, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := api.Authorize(r, keys); err != nil {
+		if err := api.Authorize(r, keys()); err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -35,6 +36,8 @@ type node struct {
 	*plan
 	log     *slog.Logger
 	keys    *pki.Keys
+	access  *fresh.Files[pki.Access]
+	chains  chains
 	metrics *metrics.Metrics
 	clock   *wallclock.Clock
 
@@ -132,8 +135,8 @@ func newLogger(s Settings) *slog.Logger {
 }
 
 func (n *node) start() (err error) {
-	if n.keys, err = pki.Load(n.Keys); err != nil {
-		return wrong("keys", "%w", err)
+	if err := n.loadKeys(); err != nil {
+		return err
 	}
 	if err := errors.Join(n.prepareEvents(), n.prepareReports()); err != nil {
 		return err

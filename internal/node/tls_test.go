@@ -17,7 +17,7 @@ func TestAChainThatIsCutShortIsNotTaken(t *testing.T) {
 		if err := os.WriteFile(file, slices.Concat(leaf, second), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := loadChain(file, keys.Path(pki.ServerKeyFile))
+		_, err := pki.LoadChain(file, keys.Path(pki.ServerKeyFile))
 		return err
 	}
 	for _, written := range []int{1, 20, len(authority) / 2, len(authority) - 3} {
@@ -33,7 +33,7 @@ func TestAChainThatIsCutShortIsNotTaken(t *testing.T) {
 		if err := os.WriteFile(file, slices.Concat(leaf, []byte(stray), authority, authority), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if chain, err := loadChain(file, keys.Path(pki.ServerKeyFile)); len(chain.Certificate) != 3 {
+		if chain, err := pki.LoadChain(file, keys.Path(pki.ServerKeyFile)); len(chain.Certificate) != 3 {
 			t.Errorf("with %q before the middle one: %d certificates, %v", stray, len(chain.Certificate), err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
@@ -36,14 +38,17 @@ type endpoint struct {
 	vetted      atomic.Pointer[vetting]
 }
 
-func (s *Store) addEndpoint(name, address string, config *tls.Config, options ...grpc.DialOption) error {
+func (s *Store) addEndpoint(name, address string, config func() *tls.Config, options ...grpc.DialOption) error {
 	security := insecure.NewCredentials()
 	if config != nil {
-		security = credentials.NewTLS(config)
+		security = renewedTLS{credentials.NewTLS(config()), config}
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return fresh.Following(&net.Dialer{}).DialContext(ctx, "tcp", address)
+		}),
 		grpc.WithStaticStreamWindowSize(member.Window), grpc.WithStaticConnWindowSize(member.Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: CallTimeout}),
@@ -57,6 +62,18 @@ func (s *Store) addEndpoint(name, address string, config *tls.Config, options ..
 	conn.Connect() // a hedge should not have to wait for a handshake
 	s.endpoints = append(s.endpoints, &endpoint{name: name, conn: conn})
 	return nil
+}
+
+// renewedTLS takes its settings anew for each connection.
+type renewedTLS struct {
+	credentials.TransportCredentials
+	config func() *tls.Config
+}
+
+func (r renewedTLS) Clone() credentials.TransportCredentials { return r }
+
+func (r renewedTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(r.config()).ClientHandshake(ctx, authority, conn)
 }
 
 // addressee is metadata that names the member for which each call is meant.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"crypto/tls"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
@@ -12,8 +13,10 @@ func TestExternalEtcdWithMutualTLS(t *testing.T) {
 	t.Parallel()
 	address, err := harness.ReservePort()
 	must(t, err)
-	security := storetest.External(t, address.String()).ClientTLS()
-	security.ServerName = ""
+	keys := storetest.External(t, address.String())
+	security := func() *tls.Config {
+		return &tls.Config{RootCAs: keys.Authority(), GetClientCertificate: keys.ClientTLS().GetClientCertificate}
+	}
 
 	s, err := store.Open(store.Config{External: []string{address.String()}, ExternalTLS: security})
 	must(t, err)

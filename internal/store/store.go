@@ -59,8 +59,8 @@ type Config struct {
 
 	// External lists the host:port of each member of an etcd that is run separately.
 	External []string
-	// ExternalTLS is nil for an etcd without TLS.
-	ExternalTLS *tls.Config
+	// ExternalTLS is asked at each handshake. It is nil for an etcd without TLS.
+	ExternalTLS func() *tls.Config
 
 	// HoldAlone is how long a node that embeds the only member makes no call, once that has started.
 	// A cluster that counts the node as its own can say so meanwhile.
@@ -191,7 +191,7 @@ func (s *Store) connect(c Config) error {
 		if len(c.Members) > 1 { // the only member may go by any name
 			options = append(options, grpc.WithPerRPCCredentials(addressee{member.AddresseeHeader: name}))
 		}
-		if err := s.addEndpoint(name, address, c.Keys.ClientTLS(), options...); err != nil {
+		if err := s.addEndpoint(name, address, c.Keys.ClientTLS, options...); err != nil {
 			return err
 		}
 	}

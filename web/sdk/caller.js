@@ -6,7 +6,7 @@ import { Age } from "./connections/age.js";
  * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "stale" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
  *   | "busy" | "unavailable" | "pending" | "no_answer" | "bad_answer"} ErrorCode
  */
-/** @typedef {{url: string, time?: {said: number, at: number}}} Node */
+/** @typedef {{url: string, time?: {said: number, at: number}, redialAt?: number}} Node */
 /**
  * @typedef {object} CallHooks
  * @property {() => void} [stored] the change is stored, and no try of it can undo a later one
@@ -19,6 +19,10 @@ const TRY_MS = 7000;
 const PAUSE_MS = 100;
 /** It keeps the drift between this clock and a node's to milliseconds. */
 const TRUST_TIME_MS = 60_000;
+/** Node.js keeps a busy connection for good, and so would never look a name up again. One call in this many ends its own. */
+const CALLS_PER_CONNECTION = 50;
+/** So does one call in this time, and each that follows another server's answer. */
+const REDIAL_MS = 15_000;
 /** @type {ErrorCode[]} */
 const REPEATED = ["pending", "unavailable", "busy", "no_answer"];
 
@@ -200,6 +204,10 @@ export class Caller {
       headers["Brightrelay-Deadline"] = new Date(node.time.said + deadline - node.time.at).toISOString();
     }
     if (name) headers["Brightrelay-Call"] = name;
+    if (performance.now() >= (node.redialAt ??= performance.now() + REDIAL_MS) || Math.random() < 1 / CALLS_PER_CONNECTION) {
+      headers.Connection = "close"; // a browser drops this header, and follows names by itself
+      node.redialAt = undefined;
+    }
     const timeout = new AbortController();
     const timer = setTimeout(() => timeout.abort(new Error(`no answer in ${TRY_MS} ms`)), TRY_MS);
     let response, text;
@@ -208,6 +216,7 @@ export class Caller {
       response = await this.#fetch.call(undefined, url, { method, headers, body, redirect: "manual", signal: timeout.signal });
       const said = Date.parse(response.headers.get("Brightrelay-Time") ?? "");
       if (said) node.time = { said, at: performance.now() };
+      else node.redialAt = 0;
       text = await response.text();
     } catch (error) {
       const cause = /** @type {Error} */ (/** @type {Error} */ (error).cause ?? error);

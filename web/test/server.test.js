@@ -1,6 +1,8 @@
 // The API client for Node.js.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import { API, verifyWebhook } from "../sdk/server/index.js";
@@ -74,6 +76,16 @@ async function removeAt(t, nodes) {
 const done = () => new Response(null, { status: 204 });
 const refuse = (/** @type {string} */ code) => () => Response.json({ code, message: code }, { status: 503 });
 const fail = (/** @type {string} */ syscall) => () => Promise.reject(new TypeError("fetch failed", { cause: { syscall } }));
+
+test("a busy client's connections do not last, so that it follows a name that moves", async (t) => {
+  let connections = 0;
+  const node = createServer((_, response) => response.setHeader("Brightrelay-Time", new Date().toISOString()).end("{}")).on("connection", () => connections++);
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  t.after(() => node.close().closeAllConnections());
+  const api = new API({ urls: [`http://127.0.0.1:${Object(node.address()).port}`], key: "key" });
+  for (let i = 0; i < 2000; i++) await api.room("a");
+  assert.ok(connections > 10 && connections < 100, `${connections} connections`);
+});
 
 test("a change goes from node to node, each time with a deadline by that node's clock", async (t) => {
   const silent = (/** @type {AbortSignal} */ signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));

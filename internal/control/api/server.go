@@ -39,6 +39,8 @@ type Config struct {
 	APIKeys   []string
 	// ReadOnlyKeys may call only the routes that are readable.
 	ReadOnlyKeys []string
+	// CurrentKeys, unless nil, gives both kinds anew for each call.
+	CurrentKeys func() (full, readOnly []string)
 	// Tokens, unless nil, lets a tutor's join token make the calls that tutorRoutes lists.
 	Tokens *token.Keyring
 	// Archive is where recorders write, unless they name another.
@@ -199,10 +201,14 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 
 // authorize returns the request, which has a member's claims if that is who makes it.
 func (s *server) authorize(r *http.Request, route string) (*http.Request, error) {
-	noKey := Authorize(r, s.APIKeys)
+	full, readOnly := s.APIKeys, s.ReadOnlyKeys
+	if s.CurrentKeys != nil {
+		full, readOnly = s.CurrentKeys()
+	}
+	noKey := Authorize(r, full)
 	switch {
 	case noKey == nil:
-	case Authorize(r, s.ReadOnlyKeys) != nil:
+	case Authorize(r, readOnly) != nil:
 		if r, isMember, err := s.asMember(r, route); isMember {
 			return r, err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -44,7 +45,7 @@ const dialWithin = 1500 * time.Millisecond
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: keys.ClientTLS(), ForceAttemptHTTP2: true,
-		DialContext: (&net.Dialer{Timeout: dialWithin}).DialContext, TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
+		DialContext: fresh.Following(&net.Dialer{Timeout: dialWithin}).DialContext, TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
 		// After a cut, a new connection is quicker than TCP's backed-off retransmissions.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
 		// A crowd's first calls to a peer share one connection, and do not make one each.

@@ -18,6 +18,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 )
 
 const (
@@ -41,15 +43,30 @@ func ServerOf(location string) string {
 	return strings.TrimSuffix(cmp.Or(os.Getenv(endpointVariable), "https://s3.amazonaws.com"), "/")
 }
 
-// openBucket takes its keys from the environment alone.
+// bucketKeys come only from where the environment says. A file is read for each request, so that temporary keys can be renewed.
+func bucketKeys() (*credentials.Credentials, error) {
+	id, secret, file := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	if id != "" && secret != "" {
+		return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
+	}
+	if file == "" {
+		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+	}
+	keys := credentials.NewFileAWSCredentials(file, "")
+	if read, err := keys.GetWithContext(nil); err != nil || read.AccessKeyID == "" {
+		return nil, fmt.Errorf("AWS_SHARED_CREDENTIALS_FILE: %w", cmp.Or(err, errors.New("its profile has no aws_access_key_id")))
+	}
+	return keys, nil
+}
+
 func openBucket(location string) (*bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.RawQuery != "" || u.Port() != "" {
 		return nil, errors.New("an archive is a directory or s3://BUCKET/PREFIX; another server than Amazon's goes in AWS_ENDPOINT_URL")
 	}
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if id == "" || secret == "" {
-		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	keys, err := bucketKeys()
+	if err != nil {
+		return nil, err
 	}
 	server, err := url.Parse(ServerOf(location))
 	if err != nil || server.Host == "" || strings.Trim(server.Path, "/") != "" || server.Scheme != "http" && server.Scheme != "https" {
@@ -61,9 +78,11 @@ func openBucket(location string) (*bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = maxDirect
+	if secure {
+		transport.TLSClientConfig.RootCAs = nil // it has read SSL_CERT_FILE for good
+	}
 	client, err := minio.New(server.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: bucketTries,
+		Creds: keys, Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: fresh.NewTransport(transport, nil), MaxRetries: bucketTries,
 	})
 	return &bucket{client: client, location: location, name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, err
 }

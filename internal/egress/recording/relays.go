@@ -15,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
@@ -22,7 +23,7 @@ const (
 	// Each relay is asked for claimAtOnce lessons each claimEvery. So few spread a dead recorder's lessons over the others.
 	claimEvery, claimAtOnce = 250 * time.Millisecond, 25
 	callWithin              = 3 * time.Second
-	// Credentials that are refused are read again each rereadEvery. An idle recorder gives up after refusedFor.
+	// Credentials are read again each rereadEvery while calls fail, and seldom otherwise. An idle recorder gives up after refusedFor.
 	rereadEvery, refusedFor = 2 * time.Second, 10 * time.Second
 )
 
@@ -68,6 +69,7 @@ func (s *Service) keepAsking(ctx context.Context, url string) {
 	warn, reread := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: rereadEvery}
 	var reported *apiclient.Holdings
 	var reportedAt time.Time
+	readAt := time.Now()
 	for ok, unrefusedAt := true, time.Now(); ok; ok = wait.Sleep(ctx, claimEvery) {
 		limit, listed := s.wanted(url)
 		if !listed {
@@ -81,16 +83,18 @@ func (s *Service) keepAsking(ctx context.Context, url string) {
 		if err != nil && ctx.Err() == nil {
 			warn.Do(func() { s.Log.Warn("a relay cannot be asked for lessons", "url", url, "error", err) })
 		}
+		if err != nil || time.Since(readAt) > fresh.RedialEvery {
+			reread.Do(func() {
+				if read, err := s.Reread(); err == nil { // or else the files are being replaced
+					relay.API.HTTP.CloseIdleConnections()
+					relay, readAt = read.to(url), time.Now()
+				}
+			})
+		}
 		if !isRefusal(err) {
 			unrefusedAt = time.Now()
 			continue
 		}
-		reread.Do(func() {
-			if fresh, err := s.Reread(); err == nil { // or else the files are being replaced
-				relay.API.HTTP.CloseIdleConnections()
-				relay = fresh.to(url)
-			}
-		})
 		if time.Since(unrefusedAt) > refusedFor {
 			s.giveUpIfIdle(err)
 		}

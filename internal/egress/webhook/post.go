@@ -42,9 +42,14 @@ func (s *Sender) post(ctx context.Context, id string, body []byte) outcome {
 		return outcome{err: err}
 	}
 	now := s.config.Now()
-	signatures := make([]string, len(s.signers))
-	for i, signer := range s.signers {
-		if signatures[i], err = signer.Sign(id, now, body); err != nil {
+	secrets := s.config.CurrentSecrets()
+	signatures := make([]string, len(secrets))
+	for i, secret := range secrets {
+		signer, err := standardwebhooks.NewWebhook(secret)
+		if err == nil {
+			signatures[i], err = signer.Sign(id, now, body)
+		}
+		if err != nil {
 			return outcome{err: err}
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 )
 
 // dialling starts a sender with its own transport, whose connections each lead to serve.
@@ -17,7 +19,7 @@ func dialling(t *testing.T, http2 bool, serve func(net.Conn)) *Sender {
 	if err != nil {
 		t.Fatal(err)
 	}
-	transport := s.client.Transport.(*http.Transport)
+	transport := connections()
 	transport.Proxy, transport.Protocols = nil, &http.Protocols{}
 	transport.Protocols.SetHTTP1(!http2)
 	transport.Protocols.SetUnencryptedHTTP2(http2)
@@ -27,6 +29,7 @@ func dialling(t *testing.T, http2 bool, serve func(net.Conn)) *Sender {
 		go serve(far)
 		return near, nil
 	}
+	s.client.Transport = fresh.NewTransport(transport, nil)
 	go s.Run(t.Context())
 	return s
 }

@@ -16,6 +16,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 )
 
@@ -42,19 +43,19 @@ type Config struct {
 	Done func(outbox string, number uint64)
 
 	// The rest is optional.
-	Transport http.RoundTripper
-	Now       func() time.Time // the time of day
-	Log       *slog.Logger
+	CurrentSecrets func() []string // replaces Secrets for each request
+	Transport      http.RoundTripper
+	Now            func() time.Time // the time of day
+	Log            *slog.Logger
 }
 
 // Sender delivers each event at least once, in no fixed order. Any goroutine may call it.
 type Sender struct {
-	config  Config
-	signers []*standardwebhooks.Webhook
-	client  http.Client
-	work    chan struct{}
-	wake    func()
-	warn    rate.Sometimes
+	config Config
+	client http.Client
+	work   chan struct{}
+	wake   func()
+	warn   rate.Sometimes
 	// unreachedAt is nil unless the last few tries have failed, and the latest got no connection.
 	unreachedAt atomic.Pointer[time.Time]
 
@@ -86,33 +87,46 @@ func New(config Config) (*Sender, error) {
 	if u, err := url.Parse(config.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("a webhook's URL must be like https://app.example.com/hooks")
 	}
-	if len(config.Secrets) == 0 {
-		return nil, errors.New("webhooks need a secret")
+	if err := CheckSecrets(config.Secrets); err != nil {
+		return nil, err
+	}
+	if config.CurrentSecrets == nil {
+		config.CurrentSecrets = func() []string { return config.Secrets }
 	}
 	if config.Now == nil {
 		config.Now = time.Now
 	}
 	if config.Transport == nil {
-		config.Transport = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-			MaxConnsPerHost: maxInFlight, MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: answerWithin,
-			// All requests share one such connection, and their timeouts do not close it.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: answerWithin, PingTimeout: answerWithin / 3},
-		}
+		config.Transport = fresh.NewTransport(connections(), nil)
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Sender{config: config, work: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}, outboxes: map[string]*outbox{}}
 	s.wake, s.schedule.types = mailbox.Ring(s.work), map[string]*lane{}
 	// A redirect may turn the request into a GET, whose success would pass for a delivery.
 	s.client = http.Client{Transport: config.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	for i, secret := range config.Secrets {
-		signer, err := standardwebhooks.NewWebhook(secret)
-		if err != nil {
-			return nil, fmt.Errorf("webhook secret %d is not whsec_ and then base64", i+1)
-		}
-		s.signers = append(s.signers, signer)
-	}
 	return s, nil
+}
+
+func connections() *http.Transport {
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+		MaxConnsPerHost: maxInFlight, MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: answerWithin,
+		// All requests share one such connection, and their timeouts do not close it.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: answerWithin, PingTimeout: answerWithin / 3},
+	}
+}
+
+// CheckSecrets says why some cannot sign.
+func CheckSecrets(secrets []string) error {
+	if len(secrets) == 0 {
+		return errors.New("webhooks need a secret")
+	}
+	for i, secret := range secrets {
+		if _, err := standardwebhooks.NewWebhook(secret); err != nil {
+			return fmt.Errorf("webhook secret %d is not whsec_ and then base64", i+1)
+		}
+	}
+	return nil
 }
 
 // Offer queues an event, unless it is queued already. It never waits.

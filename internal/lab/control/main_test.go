@@ -49,7 +49,7 @@ func startTarget(t testing.TB, nodes int, args ...string) *target {
 }
 
 func newTarget(t testing.TB, urls []string, keys *pki.Keys, local *harness.Cluster) *target {
-	target := &target{tls: &tls.Config{RootCAs: keys.ClientTLS().RootCAs}, local: local}
+	target := &target{tls: &tls.Config{RootCAs: keys.Authority()}, local: local}
 	transport := &http.Transport{TLSClientConfig: target.tls, MaxIdleConnsPerHost: 1024}
 	t.Cleanup(transport.CloseIdleConnections)
 	for _, url := range urls {

@@ -5,8 +5,6 @@ package pki
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/textfile"
 )
 
@@ -42,15 +41,30 @@ const NodeName = "node.brightrelay.internal"
 
 // Keys is a loaded key directory.
 type Keys struct {
-	Dir          string
-	APIKeys      []string
-	ReadOnlyKeys []string
-	WebhookKeys  []string
-	Tokens       *token.Keyring
+	Dir string
+	Access
+	WebhookKeys []string
+	Tokens      *token.Keyring
 
-	authority *x509.CertPool
-	node      tls.Certificate
-	secret    string
+	identity *fresh.Files[identity]
+	secret   string
+}
+
+// Access is the keys of the HTTP API.
+type Access struct{ APIKeys, ReadOnlyKeys []string }
+
+// ReadAccess reads those of a directory.
+func ReadAccess(dir string) (a Access, err error) {
+	if a.APIKeys, err = ReadSecrets(filepath.Join(dir, APIKeyFile)); err != nil {
+		return a, err
+	}
+	if a.ReadOnlyKeys, err = readOptionalSecrets(filepath.Join(dir, ReadOnlyKeyFile)); err != nil {
+		return a, err
+	}
+	if slices.ContainsFunc(a.ReadOnlyKeys, func(key string) bool { return slices.Contains(a.APIKeys, key) }) {
+		return a, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
+	}
+	return a, nil
 }
 
 // Load reads a directory that Generate made.
@@ -65,14 +79,8 @@ func Load(dir string) (*Keys, error) {
 func load(dir string) (*Keys, error) {
 	k := &Keys{Dir: dir}
 	var err error
-	if k.APIKeys, err = ReadSecrets(k.Path(APIKeyFile)); err != nil {
+	if k.Access, err = ReadAccess(dir); err != nil {
 		return nil, err
-	}
-	if k.ReadOnlyKeys, err = readOptionalSecrets(k.Path(ReadOnlyKeyFile)); err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(k.ReadOnlyKeys, func(key string) bool { return slices.Contains(k.APIKeys, key) }) {
-		return nil, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
 	}
 	if k.WebhookKeys, err = readOptionalSecrets(k.Path(WebhookKeyFile)); err != nil {
 		return nil, err
@@ -92,25 +100,6 @@ func load(dir string) (*Keys, error) {
 	return k, k.loadCertificates()
 }
 
-// LoadCertificates reads only what TLS between nodes needs, so that a key file that is being edited does not matter.
-func LoadCertificates(dir string) (*Keys, error) {
-	k := &Keys{Dir: dir}
-	return k, k.loadCertificates()
-}
-
-func (k *Keys) loadCertificates() (err error) {
-	if k.authority, err = ReadAuthority(k.Path(CAFile)); err != nil {
-		return err
-	}
-	if k.node, err = tls.LoadX509KeyPair(k.Path(NodeCertFile), k.Path(NodeKeyFile)); err != nil {
-		return err
-	}
-	if _, err := k.node.Leaf.Verify(x509.VerifyOptions{Roots: k.authority, DNSName: NodeName}); err != nil {
-		return fmt.Errorf("%s: %w", NodeCertFile, err)
-	}
-	return nil
-}
-
 // Path returns the path of one of the directory's files.
 func (k *Keys) Path(file string) string { return filepath.Join(k.Dir, file) }
 
@@ -119,26 +108,6 @@ func (k *Keys) Secret(purpose string) []byte {
 	mac := hmac.New(sha256.New, []byte(k.secret))
 	mac.Write([]byte(purpose))
 	return mac.Sum(nil)
-}
-
-// ServerTLS is for a listener that only the cluster's nodes may use.
-func (k *Keys) ServerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{k.node},
-		ClientCAs:    k.authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-	}
-}
-
-// ClientTLS is for dialling another node, at any address.
-func (k *Keys) ClientTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{k.node},
-		RootCAs:      k.authority,
-		ServerName:   NodeName,
-	}
 }
 
 var errNoSecret = errors.New("is empty, or has only comments")
@@ -188,17 +157,4 @@ func ReadSecrets(path string) ([]string, error) {
 		}
 	}
 	return secrets, nil
-}
-
-// ReadAuthority reads a PEM file of certificates to trust.
-func ReadAuthority(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return pool, nil
 }

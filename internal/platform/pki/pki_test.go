@@ -35,10 +35,10 @@ func TestOnlyTheClustersNodesGetThroughMutualTLS(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, certificates := range map[string][]tls.Certificate{
-		"a node": {ours.node}, "another cluster": {theirs.node}, "the HTTPS certificate": {https}, "none": nil,
+		"a node": {ours.identity.Get().node}, "another cluster": {theirs.identity.Get().node}, "the HTTPS certificate": {https}, "none": nil,
 	} {
 		config := ours.ClientTLS()
-		config.Certificates = certificates
+		config.Certificates, config.GetClientCertificate = certificates, nil
 		response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get(server.URL)
 		if err == nil {
 			response.Body.Close()

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -22,12 +23,12 @@ type promptRaft struct {
 }
 
 // filterMessages must come before etcd starts, and before its handlers are made.
-func filterMessages(etcd *etcdserver.EtcdServer) {
+func filterMessages(etcd *etcdserver.EtcdServer, security *tls.Config) {
 	sender := private[rafthttp.Transporter](etcd, "r", "transport")
 	transport := (*sender).(*rafthttp.Transport)
 	appends := &singleAppends{Transporter: transport}
 	transport.Raft = streamedRaft{etcd, appends} // a peer keeps the one that it was added with
-	watchStreams(etcd, transport)
+	watchStreams(etcd, transport, security)
 	transport.Raft = promptRaft{etcd, appends}
 	*sender = appends
 }

@@ -85,6 +85,7 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 // run returns why the process should end.
 func (m *server) run(ctx context.Context) error {
 	began := time.Now()
+	go m.keys.FollowCertificates(ctx, m.log)
 	if err := m.recoverAndStart(ctx); err != nil {
 		return err
 	}
@@ -133,7 +134,7 @@ func (m *server) startEtcd() error {
 	if err := guard.stand(etcd); err != nil {
 		return err
 	}
-	filterMessages(etcd)
+	filterMessages(etcd, m.keys.ClientTLS())
 	etcd.Start()
 	m.etcd.Store(&running{EtcdServer: etcd, guard: guard, recheck: make(chan struct{}, 1), raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
 	return nil

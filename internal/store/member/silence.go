@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -11,15 +12,22 @@ import (
 )
 
 // watchStreams must come before etcd starts. Its readers are dialling already, so it replaces them, as etcd does for a snapshot.
-func watchStreams(etcd *etcdserver.EtcdServer, transport *rafthttp.Transport) {
+func watchStreams(etcd *etcdserver.EtcdServer, transport *rafthttp.Transport, security *tls.Config) {
 	transport.RemoveAllPeers()
-	dialer := private[http.RoundTripper](transport, "streamRt")
-	*dialer = impatient((*dialer).(*http.Transport))
+	streams, posts := private[http.RoundTripper](transport, "streamRt"), private[http.RoundTripper](transport, "pipelineRt")
+	*streams, *posts = impatient(secured(*streams, security)), secured(*posts, security)
 	for _, other := range etcd.Cluster().Members() {
 		if other.ID != etcd.MemberID() {
 			transport.AddPeer(other.ID, other.PeerURLs)
 		}
 	}
+}
+
+// secured replaces etcd's own settings for TLS, which read the authority only once.
+func secured(etcds http.RoundTripper, security *tls.Config) *http.Transport {
+	transport := etcds.(*http.Transport).Clone()
+	transport.TLSClientConfig = security
+	return transport
 }
 
 // impatient ends a stream that has brought nothing for stallTimeout, so that etcd dials again. Even an idle one brings a sign every 1.7 s.
