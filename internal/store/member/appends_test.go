@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -62,7 +63,7 @@ func TestAnAnswerByAStreamLetsTheEntriesGoAgain(t *testing.T) {
 	config := must(etcdConfig("n0", map[string]string{"n0": nowhere.Listener.Addr().String(), "n1": port.Listener.Addr().String()}, t.TempDir(), zap.NewNop()))
 	config.PeerTLSInfo.InsecureSkipVerify = true
 	etcd := must(etcdserver.NewServer(config))
-	filterMessages(etcd, nil)
+	filterMessages(etcd, &tls.Config{InsecureSkipVerify: true})
 	appends := (*private[rafthttp.Transporter](etcd, "r", "transport")).(*singleAppends)
 	own, other := uint64(etcd.MemberID()), uint64(etcd.Cluster().Members()[0].ID)
 	if other == own {
