@@ -33,7 +33,7 @@ const (
 	// pace it takes most of their time; at this one, 300,000 rooms fit in a sweep interval.
 	compactionBatch = 500
 	compactionPause = 30 * time.Millisecond
-	// catchUpEntries are kept for a member that was away: 20 s of peak writes, in about 60 MB.
+	// catchUpEntries are kept for a member that was away: 20 s of peak writes, in about 60 MB, and within catchUpBytes.
 	// One that has missed more is sent the whole database.
 	catchUpEntries = 40_000
 	// snapshotBytes of records are written between snapshots at most. etcd counts only entries, and those of a restore are large.

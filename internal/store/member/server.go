@@ -96,6 +96,7 @@ func (m *server) run(ctx context.Context) error {
 	go func() { unfit <- m.awaitDamage(ctx, etcd) }()
 	go func() { unfit <- m.awaitOtherStore(ctx, etcd) }()
 	go m.keepPace(ctx, etcd)
+	go newTrimmer(etcd.EtcdServer).run(ctx)
 	go m.keepChecking(ctx, etcd)
 	for ready := etcd.ReadyNotify(); ; ready = nil {
 		select {
