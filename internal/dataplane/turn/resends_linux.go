@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp/backlog"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp/deadline"
 )
 
@@ -26,6 +27,8 @@ const (
 
 // resends follows those that the client has yet to acknowledge.
 type resends struct {
+	sender backlog.Sender
+
 	mu      sync.Mutex
 	held    []heldResend
 	cookie  uint64
@@ -54,7 +57,11 @@ func (c *connection) filter() *udp.Filter {
 
 // queueWait is how long the network device would hold a segment.
 func (c *connection) queueWait() time.Duration {
-	return c.owner.edge.QueueWait(c.LocalAddr().(*net.TCPAddr).AddrPort().Addr(), 0)
+	const kernelTick = 10 * time.Millisecond
+	sentAt, unsent := udp.Now()-time.Duration(c.info().Last_data_sent)*time.Millisecond-kernelTick, 1
+	c.control(func(fd int) { unsent = backlog.Unsent(fd) })
+	c.resends.sender.Look(udp.Now(), sentAt, unsent)
+	return c.owner.edge.QueueWait(&c.resends.sender, c.LocalAddr().(*net.TCPAddr).AddrPort().Addr(), 0)
 }
 
 // takesResend reports whether one with so much time left can be followed. With no filter, its acknowledgement must fit that time.

@@ -3,9 +3,12 @@ package udp
 import (
 	"fmt"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/udp/backlog"
 )
 
 // Conn is a UDP socket that Go's network poller does not know of: a thread that
@@ -23,6 +26,8 @@ type Conn struct {
 	filter  *Filter      // or nil
 	edge    *Edge        // or nil
 	timed   *timedWriter // or nil
+	sender  backlog.Sender
+	sentAt  time.Duration // when a packet last went to a device
 }
 
 // Listen binds a socket with kernel buffers of the given size, or of the system's

@@ -55,11 +55,11 @@ func (e *Edge) Filter() *Filter {
 }
 
 // QueueWait is how long a network device would hold a packet from an address, if so many bytes were sent just before it.
-func (e *Edge) QueueWait(from netip.Addr, ahead int) time.Duration {
+func (e *Edge) QueueWait(sender *backlog.Sender, from netip.Addr, ahead int) time.Duration {
 	if e == nil || e.queues == nil {
 		return 0
 	}
-	return e.queues.Wait(from, ahead)
+	return e.queues.Wait(sender, from, ahead)
 }
 
 // TimesWrites reports whether WriteBy may be called.
@@ -83,13 +83,30 @@ func (e *Edge) Close() {
 	}
 }
 
+func (c *Conn) lookAtOwnPackets() {
+	unsent := backlog.Unsent(c.fd)
+	if c.fast != nil {
+		unsent += backlog.Unsent(c.fast.sender)
+	}
+	c.sender.Look(Now(), c.sentAt, unsent)
+}
+
+// keepLooking learns between resends whether a long queue is in this socket's way.
+func (c *Conn) keepLooking(next outgoing) {
+	if c.edge != nil && c.sender.IsDue(Now()) {
+		c.lookAtOwnPackets()
+		c.edge.QueueWait(&c.sender, c.source(next.local), 0)
+	}
+}
+
 // allowForQueue brings each resend's expiry forward by its wait in the device's queue.
 func (c *Conn) allowForQueue(o *Outbox, packets []outgoing) {
+	c.lookAtOwnPackets()
 	ahead := 0
 	for i := range packets {
 		p := &packets[i]
 		if p.expires != 0 {
-			wait := c.edge.QueueWait(c.source(p.local), ahead)
+			wait := c.edge.QueueWait(&c.sender, c.source(p.local), ahead)
 			p.expires = max(1, p.expires-wait)
 			o.noteQueued(wait)
 		}

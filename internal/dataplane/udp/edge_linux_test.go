@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -54,7 +55,7 @@ func TestNoResendLeavesLateFromADevicesQueue(t *testing.T) {
 		n.eventually("the queue was seen to be long", func() bool {
 			c.addDown(make([]byte, 1200), 0)
 			c.relayConn.Send(c.out)
-			return c.relayConn.edge.QueueWait(c.relayAddr.Addr(), 0) > time.Second
+			return c.relayConn.edge.QueueWait(&c.relayConn.sender, c.relayAddr.Addr(), 0) > time.Second
 		})
 		expires := Now() + 400*time.Millisecond
 		c.addDown([]byte("resend"), expires)
@@ -72,6 +73,58 @@ func TestNoResendLeavesLateFromADevicesQueue(t *testing.T) {
 			return passed
 		})
 	})
+}
+
+func TestOnlyTheClassInWhichItsPacketsWaitHoldsResendsBack(t *testing.T) {
+	for name, leaf := range map[string]string{"default": "", "bfifo": "qdisc add dev near parent 1:2 handle 2: bfifo limit 100000"} {
+		for _, shared := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, shared), func(t *testing.T) {
+				isolated(t, func(n *network) {
+					c := n.socketCall(families[0])
+					other, ours := listen(n.T, "0.0.0.0"), map[bool]string{false: "1", true: "2"}[shared]
+					shape := exec.CommandContext(n.Context(), "tc", "-batch", "-")
+					shape.Stdin = strings.NewReader(fmt.Sprintf(`qdisc add dev near root handle 1: htb default 1
+class add dev near parent 1: classid 1:1 htb rate 1gbit quantum 1514
+class add dev near parent 1: classid 1:2 htb rate 16kbit quantum 1514
+filter add dev near parent 1: protocol ip u32 match ip sport %d 0xffff flowid 1:2
+filter add dev near parent 1: protocol ip u32 match ip sport %d 0xffff flowid 1:%s
+%s
+`, other.Addr().Port(), c.relayAddr.Port(), ours, leaf))
+					if output, err := shape.CombinedOutput(); err != nil {
+						n.Skipf("the device takes no classes: %v: %s", err, output)
+					}
+					openEdge(n.T, c.relayConn, n.filter(c.relayConn))
+					upload := NewOutbox()
+					for i := range 50 { // half a minute of them
+						upload.Add(make([]byte, 1200+i), c.clientConn.Addr(), 0)
+					}
+					other.Send(upload)
+					dropped := func() uint64 {
+						before := c.out.Stats.Expired
+						c.addDown([]byte("resend"), Now()+400*time.Millisecond)
+						c.relayConn.Send(c.out)
+						return c.out.Stats.Expired - before
+					}
+					n.eventually("the queue was seen to be long", func() bool {
+						return c.relayConn.edge.QueueWait(&c.relayConn.sender, c.relayAddr.Addr(), 0) > time.Second
+					})
+					for range 50 {
+						c.addDown([]byte("media"), 0)
+						c.relayConn.Send(c.out)
+						time.Sleep(20 * time.Millisecond)
+					}
+					if !shared {
+						n.eventually("a resend passed the other class", func() bool { return dropped() == 0 })
+						if c.relayConn.edge.QueueWait(nil, c.relayAddr.Addr(), 0) < time.Second {
+							n.Error("no resend passed until the other class had emptied")
+						}
+					} else if dropped() == 0 {
+						n.Error("a resend was let into the slow class")
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestNoResendLeavesLateWithoutTheFilter(t *testing.T) {

@@ -34,6 +34,7 @@ func (c *Conn) Send(o *Outbox) {
 	if len(o.packets) == 0 {
 		return
 	}
+	c.keepLooking(o.packets[0])
 	start, gso := o.now(), !c.noGSO
 	giveUp, filtered := start+fullBufferWait, c.filter != nil && c.filter.InForce()
 	queueUnread := c.edge != nil
@@ -70,6 +71,9 @@ func (c *Conn) Send(o *Outbox) {
 			done = ends[sent-1]
 			o.countSent(waiting[:done], began, now)
 			o.Stats.Messages += uint64(sent)
+			if !waiting[done-1].to.Addr().IsLoopback() {
+				c.sentAt = began
+			}
 		}
 		if late := expires != 0 && now+filterMargin >= expires; late {
 			c.settleLate(o, waiting, ends[:sent], now, filtered)

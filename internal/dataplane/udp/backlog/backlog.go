@@ -58,11 +58,22 @@ type reading struct {
 }
 
 type queue struct {
-	handle       uint32
-	held         int // bytes
-	latest       mark
-	short, long  span
-	peak, peakAt time.Duration // the longest recent wait
+	handle      uint32
+	held        int // bytes
+	latest      mark
+	short, long span
+	peak        peak
+	lines       map[lineID]line
+}
+
+// peak is the longest recent wait.
+type peak struct{ wait, at time.Duration }
+
+func (p peak) with(wait, now time.Duration) peak {
+	if wait = min(wait, mostUnread); wait >= p.wait || now-p.at > peakLasts {
+		return peak{wait, now}
+	}
+	return p
 }
 
 // span runs from its older mark to the queue's latest.
@@ -101,15 +112,15 @@ func Open(now func() time.Duration) (*Watch, error) {
 }
 
 // Wait is how long a packet from an address would be held, if so many bytes were sent just before it.
-func (w *Watch) Wait(from netip.Addr, ahead int) time.Duration {
+func (w *Watch) Wait(sender *Sender, from netip.Addr, ahead int) time.Duration {
 	from = from.Unmap().WithZone("")
 	if from.IsLoopback() {
 		return 0
 	}
-	wait, stale := w.latest.Load().wait(from, ahead, w.now())
+	wait, stale := w.latest.Load().wait(sender, from, ahead, w.now())
 	if stale != noDevice {
 		r := w.refresh(stale)
-		wait, _ = r.wait(from, ahead, w.now())
+		wait, _ = r.wait(sender, from, ahead, w.now())
 	}
 	return wait
 }
@@ -189,31 +200,40 @@ func (q queue) after(last queue) queue {
 	if last.latest.at == 0 || last.handle != q.handle || last.latest.sent > q.latest.sent {
 		q.short, q.long = span{q.latest, q.latest}, span{q.latest, q.latest}
 	}
-	q.peak, q.peakAt = last.peak, last.peakAt
-	if wait := min(q.drainTime(0), mostUnread); wait >= q.peak || q.latest.at-q.peakAt > peakLasts {
-		q.peak, q.peakAt = wait, q.latest.at
+	q.peak = last.peak.with(q.drainTime(0), q.latest.at)
+	for id, l := range q.lines {
+		l = l.after(last.lines[id], q.latest.at)
+		l.peak = l.peak.with(q.timeFor(l.held), q.latest.at)
+		q.lines[id] = l
 	}
 	return q
 }
 
 // wait allows for what may have come since a reading of that age.
 func (q queue) wait(ahead int, age time.Duration) time.Duration {
-	refilled := time.Duration(float64(q.peak) * min(1, float64(age)/float64(refillTime)))
+	refilled := time.Duration(float64(q.peak.wait) * min(1, float64(age)/float64(refillTime)))
 	return q.drainTime(ahead) + min(unreadGrowth*age+refilled, mostUnread)
 }
 
-// drainTime goes by what the device has lately sent, which is no more than it could.
 func (q queue) drainTime(ahead int) time.Duration {
 	if q.held == 0 {
 		return 0
 	}
+	return q.timeFor(q.held + ahead)
+}
+
+// timeFor goes by what the device has lately sent, which is no more than it could.
+func (q queue) timeFor(bytes int) time.Duration {
+	if bytes == 0 {
+		return 0
+	}
 	perByte := max(q.short.perByte(q.latest, shortSpan), q.long.perByte(q.latest, longSpan))
-	return time.Duration(min(float64(q.held+ahead)*perByte/rateShare, float64(never)))
+	return time.Duration(min(float64(bytes)*perByte/rateShare, float64(never)))
 }
 
 // wait goes by the device that has the address. One with no queue, such as a bond, a VLAN or a tunnel, may send by any card.
 // It also says what must be read again.
-func (r *reading) wait(from netip.Addr, ahead int, now time.Duration) (wait time.Duration, stale uint32) {
+func (r *reading) wait(sender *Sender, from netip.Addr, ahead int, now time.Duration) (wait time.Duration, stale uint32) {
 	ways := r.cards
 	if _, ok := r.queues[r.holders[from]]; ok {
 		ways = []uint32{r.holders[from]}
@@ -227,7 +247,7 @@ func (r *reading) wait(from netip.Addr, ahead int, now time.Duration) (wait time
 			continue
 		}
 		age := now - q.latest.at
-		if wait = max(wait, q.wait(ahead, age)); age > freshFor && stale == noDevice {
+		if wait = max(wait, sender.view(q).wait(ahead, age)); age > freshFor && stale == noDevice {
 			stale = device
 		} else if age > freshFor {
 			stale = everyDevice

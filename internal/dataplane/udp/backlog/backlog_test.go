@@ -41,7 +41,7 @@ func TestOnlyQueuesOnThePacketsWayCount(t *testing.T) {
 	own, bonded := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 	r := reading{devices: devices{holders: map[netip.Addr]uint32{own: 1, bonded: 3}, cards: []uint32{1, 2}}, queues: map[uint32]queue{1: {}, 2: {held: 1}}}
 	for from, want := range map[netip.Addr]time.Duration{own: 0, bonded: never} {
-		if got, _ := r.wait(from, 0, 0); got != want {
+		if got, _ := r.wait(nil, from, 0, 0); got != want {
 			t.Errorf("from %v: %v, want %v", from, got, want)
 		}
 	}
@@ -55,7 +55,7 @@ func TestOnlyTheQueueThatIsStaleIsReadAgain(t *testing.T) {
 		now  time.Duration
 		want uint32
 	}{{own, 10 * ms, noDevice}, {bonded, 10 * ms, 2}, {own, 20 * ms, 1}, {bonded, 20 * ms, everyDevice}, {own, time.Second, everyDevice}} {
-		if _, stale := r.wait(c.from, 0, c.now); stale != c.want {
+		if _, stale := r.wait(nil, c.from, 0, c.now); stale != c.want {
 			t.Errorf("from %v at %v: device %d, want %d", c.from, c.now, stale, c.want)
 		}
 	}
@@ -85,10 +85,10 @@ ip addr add 192.0.2.2 dev two; tc qdisc add dev two root pfifo`
 		readsOther  bool
 	}{{first, second, false}, {second, first, true}, {first, second, true}} {
 		now += 10 * ms
-		w.Wait(step.from, 0)
+		w.Wait(nil, step.from, 0)
 		w.reader.Wait()
-		own, _ := w.latest.Load().wait(step.from, 0, now)
-		if other, _ := w.latest.Load().wait(step.other, 0, now); own != 0 || (other == 0) != step.readsOther {
+		own, _ := w.latest.Load().wait(nil, step.from, 0, now)
+		if other, _ := w.latest.Load().wait(nil, step.other, 0, now); own != 0 || (other == 0) != step.readsOther {
 			t.Errorf("step %d: the empty queues hold packets for %v and %v", i, own, other)
 		}
 	}

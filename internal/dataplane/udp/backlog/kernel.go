@@ -5,7 +5,9 @@ package backlog
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/jsimonetti/rtnetlink/v2"
@@ -22,10 +24,12 @@ const longestReply = 32 << 10
 const (
 	// The kernel's struct tcmsg, and the parent of a device's whole queue.
 	deviceAt, handleAt, parentAt, headerSize = 4, 8, 12, 20
-	root                                     = 0xffffffff
+	root, ingress, majorMask                 = 0xffffffff, 0xfffffff1, 0xffff0000
 	// Its attributes TCA_KIND and TCA_STATS, and the second one's struct tc_stats.
 	kindAttribute, statsAttribute = 1, 3
-	sentAt, heldAt, statsSize     = 0, 32, 36
+	// TCA_DUMP_INVISIBLE also lists the queues that classes have by default.
+	invisibleAttribute        = 10
+	sentAt, heldAt, statsSize = 0, 32, 36
 )
 
 type kernel struct {
@@ -81,32 +85,62 @@ func (k *kernel) devices(now time.Duration) (devices, error) {
 func (k *kernel) queues(now time.Duration, device uint32) (map[uint32]queue, error) {
 	order, request := binary.NativeEndian, make([]byte, headerSize)
 	order.PutUint32(request[deviceAt:], device)
+	request = order.AppendUint16(order.AppendUint16(request, unix.SizeofRtAttr), invisibleAttribute)
 	replies, err := k.qdiscs.Execute(netlink.Message{
 		Header: netlink.Header{Type: unix.RTM_GETQDISC, Flags: netlink.Request | netlink.Dump}, Data: request,
 	})
 	if err != nil {
 		return nil, err
 	}
-	queues := map[uint32]queue{}
+	queues, lines, hasParts := map[uint32]queue{}, map[lineID]qdisc{}, map[[2]uint32]bool{}
 	for _, reply := range replies {
-		if len(reply.Data) < headerSize || order.Uint32(reply.Data[parentAt:]) != root || device != everyDevice && order.Uint32(reply.Data[deviceAt:]) != device {
+		if len(reply.Data) < headerSize || device != everyDevice && order.Uint32(reply.Data[deviceAt:]) != device {
 			continue
 		}
-		attributes, err := netlink.UnmarshalAttributes(reply.Data[headerSize:])
+		id := lineID{order.Uint32(reply.Data[deviceAt:]), order.Uint32(reply.Data[parentAt:]), order.Uint32(reply.Data[handleAt:])}
+		q, err := parseQdisc(reply.Data[headerSize:])
 		if err != nil {
 			return nil, err
 		}
-		q, holds := queue{handle: order.Uint32(reply.Data[handleAt:])}, true
-		for _, a := range attributes {
-			if a.Type == kindAttribute {
-				holds = unix.ByteSliceToString(a.Data) != "noqueue"
-			} else if a.Type == statsAttribute && len(a.Data) >= statsSize {
-				q.held, q.latest = int(order.Uint32(a.Data[heldAt:])), mark{now, order.Uint64(a.Data[sentAt:])}
-			}
+		if q.kind == "noqueue" || id.parent == ingress {
+			continue
 		}
-		if holds {
-			queues[order.Uint32(reply.Data[deviceAt:])] = q
+		if lines[id] = q; id.parent == root {
+			queues[id.device] = queue{handle: id.handle, held: q.held, latest: mark{now, q.sent}, lines: map[lineID]line{}}
+		} else {
+			hasParts[[2]uint32{id.device, id.parent & majorMask}] = true
+		}
+	}
+	// A default queue has no handle, and so no parts unless it is the root.
+	maps.DeleteFunc(lines, func(id lineID, _ qdisc) bool {
+		return hasParts[[2]uint32{id.device, id.handle}] && (id.handle != 0 || id.parent == root)
+	})
+	counts := map[uint32]int{}
+	for id := range lines {
+		counts[id.device]++
+	}
+	for id, q := range lines {
+		if whole, ok := queues[id.device]; ok {
+			whole.lines[id] = line{held: q.held, sent: q.sent, opaque: q.kind == "netem" || strings.HasSuffix(q.kind, "fifo") && counts[id.device] == 1}
 		}
 	}
 	return queues, nil
+}
+
+type qdisc struct {
+	kind string
+	held int
+	sent uint64
+}
+
+func parseQdisc(data []byte) (q qdisc, err error) {
+	attributes, err := netlink.UnmarshalAttributes(data)
+	for _, a := range attributes {
+		if a.Type == kindAttribute {
+			q.kind = unix.ByteSliceToString(a.Data)
+		} else if a.Type == statsAttribute && len(a.Data) >= statsSize {
+			q.held, q.sent = int(binary.NativeEndian.Uint32(a.Data[heldAt:])), binary.NativeEndian.Uint64(a.Data[sentAt:])
+		}
+	}
+	return q, err
 }
