@@ -165,7 +165,7 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	if device := l.device(s.member()); c.Join.Seen.AmongDevices() == 0 && (device.Client != s.client || !device.Confirmed) {
 		l.noteClient(s.member(), s.client, message.Coming{Earliest: l.now, Latest: l.now})
-	} else if device.Client != s.client {
+	} else {
 		l.noteClient(s.member(), s.client, message.Coming{Latest: s.began})
 	}
 	if c.dial.challenge.passed {

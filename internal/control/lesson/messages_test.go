@@ -383,3 +383,37 @@ func TestASlowMirrorMakesNoSendSucceedThatANewcomerHasMissed(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// Bob reloaded at an owner that stored it and died, so the next has only the record and his new page's age.
+func TestAMessageReachesNoPageThatLoadedLaterAtARelayThatDiedToo(t *testing.T) {
+	for _, senderIsFirst := range []bool{false, true} {
+		for age, want := range map[time.Duration]string{time.Second: "[mum tom] undelivered bob", 20 * time.Second: "[bob mum tom] ok"} {
+			c := newChat(t)
+			c.pass(time.Minute)
+			c.send("ann")
+			c.b.Leave("bob", "bob/laptop")
+			c.b.wait(3 * time.Second)
+			delete(c.b.devices, "bob")
+			dial := &Channel{Join: c.channels["bob"].Join, Claims: c.channels["bob"].Claims, Arrived: c.b.now}
+			dial.Join.Client, dial.Join.Age = "reloaded", age
+			c.useStandby()
+			c.write(func(r *room.Room) {
+				r.AddClients([]string{dial.Client()})
+				r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay().Add(-time.Minute))}}
+				r.Devices = map[string]room.Device{"bob": {Client: dial.Client(), Confirmed: true, Since: r.Revision}}
+				r.Promote("b", 2)
+			})
+			if senderIsFirst {
+				c.run(500 * time.Millisecond)
+			}
+			dial.Join.Seen.Revision = c.stored.Revision
+			c.b.Join(dial)
+			c.b.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+			c.b.Connected(c.b.sessionOf("bob"))
+			c.run(time.Second)
+			if slices.Sort(c.got); fmt.Sprint(c.got, " ", c.outcome) != want {
+				t.Errorf("a page of %v, sender first %v: %v %s, want %s", age, senderIsFirst, c.got, c.outcome, want)
+			}
+		}
+	}
+}

@@ -59,9 +59,7 @@ func (x *Exchange) takeAges(from *mailbox, r *reader) {
 		if box == from || box.Came.Latest.IsZero() {
 			continue
 		}
-		box.drop(func(p *post) bool { return p.from == from && p.mayPredate(box) }, func(p *post) {
-			x.pass(p, box.Member, p.named || !p.sentBefore(box.Came.Earliest))
-		})
+		x.withhold(box, from)
 		if from.asks < mostAsks && from.Link != nil && slices.ContainsFunc(dates, func(d date) bool {
 			lead := d.by.Sub(box.Came.Latest)
 			return lead >= 0 && lead < longestTrip
@@ -75,6 +73,13 @@ func (x *Exchange) takeAges(from *mailbox, r *reader) {
 	}
 	from.asks, from.asked = from.asks+1, x.now
 	from.Link.Send(Repost(x.Epoch))
+}
+
+// withhold takes back what may be from before a client came: one sender's, or with nil everyone's.
+func (x *Exchange) withhold(box, from *mailbox) {
+	box.drop(func(p *post) bool { return (from == nil || p.from == from) && p.mayPredate(box) }, func(p *post) {
+		x.pass(p, box.Member, p.named || !p.sentBefore(box.Came.Earliest))
+	})
 }
 
 // mayPredate reports whether a message whose audience is not noted may be from before a client came.

@@ -80,7 +80,11 @@ func (x *Exchange) Update(now time.Time, parties []Party) {
 		if i := slices.IndexFunc(before, func(b *mailbox) bool { return b.Client == party.Client }); i >= 0 {
 			box, before = before[i], slices.Delete(slices.Clone(before), i, i+1)
 		}
-		box.follow(party, now)
+		// A client that was awaited by the record alone tells its age only when it dials.
+		isDated := box.Link == nil && party.Came.Latest.After(box.Came.Latest)
+		if box.follow(party, now); isDated {
+			x.withhold(box, nil)
+		}
 		if audience, fixed := audiences[party.Client]; fixed {
 			x.Audiences[party.Client] = audience
 		}

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // page is one client of a member, with what it has got.
@@ -340,16 +338,6 @@ func TestAMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAnOldSendersMessageOfARelaysLastMomentReachesNoNewcomer(t *testing.T) {
-	knownbug.Expect(t, "last-messages-reach-newcomers", func(t testing.TB) {
-		s, _ := lastMoment(t, true)
-		s.pages[0].old = true
-		clear(s.waiting)
-		s.update()
-		s.run(time.Second)
-	})
 }
 
 func TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage(t *testing.T) {
