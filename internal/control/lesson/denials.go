@@ -14,21 +14,19 @@ import (
 type heed struct {
 	client string
 	counts track.Denials
-	// binds is false for a client that has never said its state. It has no way to switch a source off, or on again.
-	binds bool
-	// doubted are the sources that it lost in its stay, before this relay had word of it. It may have missed that.
-	doubted track.SourceSet
+	// guessed says that counts has only what this relay took to be from before the client's stay.
+	guessed bool
 }
 
 func (l *Lesson) heedOf(s *Session) *heed {
 	if h := l.heeded[s.member()]; h != nil && h.client == s.client {
 		return h
 	}
-	h := &heed{client: s.client, binds: s.features.Denials}
-	if !h.binds { // it cannot say which denials came before its stay
+	h := &heed{client: s.client, guessed: !s.features.Denials}
+	if h.guessed { // it cannot say which denials came before its stay, and may have missed the others
 		began := l.config.TimeOfDay().Add(-l.since(s.began) - time.Second) // a count has whole seconds
-		h.doubted = l.memberOf(s).Denials.Above(track.DenialsAt(began))
-		h.counts = h.counts.RaisedTo(l.memberOf(s).Denials, track.AllSources&^h.doubted)
+		denials := l.memberOf(s).Denials
+		h.counts = h.counts.RaisedTo(denials, track.AllSources&^denials.Above(track.DenialsAt(began)))
 	}
 	l.heeded[s.member()] = h
 	return h
@@ -37,13 +35,8 @@ func (l *Lesson) heedOf(s *Session) *heed {
 // reviewDenials must follow a change of a session's state, or of its member.
 func (l *Lesson) reviewDenials(s *Session, member room.Member) {
 	h := l.heedOf(s)
-	switch h.counts = h.counts.RaisedTo(s.state.Denials, track.AllSources); {
-	case s.features.Denials:
-	case h.binds:
+	if h.counts = h.counts.RaisedTo(s.state.Denials, track.AllSources); !s.features.Denials {
 		h.counts = h.counts.RaisedTo(member.Denials, track.SetOf(negotiate.SwitchedOff(s.state)...))
-	default:
-		h.counts, s.unheeded = h.counts.RaisedTo(member.Denials, track.AllSources&^h.doubted), 0
-		return
 	}
 	s.unheeded = member.Denials.Above(h.counts)
 }
@@ -63,20 +56,15 @@ func (l *Lesson) remind(s *Session, denied track.SourceSet) track.SourceSet {
 }
 
 // heededBy is for a Guest.
-func (l *Lesson) heededBy(s *Session) *track.Denials {
-	if h := l.heedOf(s); h.binds {
-		return new(h.counts)
-	}
-	return nil
-}
+func (l *Lesson) heededBy(s *Session) *track.Denials { return new(l.heedOf(s).counts) }
 
 func (l *Lesson) takeOwnersHeed(s *Session, heeded *track.Denials) {
 	switch h := l.heedOf(s); {
 	case heeded == nil:
-	case h.binds:
-		h.counts = h.counts.RaisedTo(*heeded, track.AllSources)
+	case h.guessed:
+		h.counts, h.guessed = *heeded, false
 	default:
-		h.counts, h.binds = *heeded, true
+		h.counts = h.counts.RaisedTo(*heeded, track.AllSources)
 	}
 	l.limit(s)
 }

@@ -42,8 +42,8 @@ func TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff(t *testing.T) {
 			say(protocol.State{AudioMuted: true})
 			say(protocol.State{})
 		}
-		if expect("once she has switched on again", 0); peerOf(c.a, "bob").access.Denied != 0 {
-			t.Error("a client that never says its state is silenced for good")
+		if expect("once she has switched on again", 0); peerOf(c.a, "bob").access.Denied != microphone {
+			t.Error("a client that never says its state is on the air again")
 		}
 	}
 }
@@ -123,5 +123,14 @@ func TestAMuteBindsAClientThatSawCountsWhichTheStoreHasLost(t *testing.T) {
 	c.muteBriefly(0)
 	if c.pass(time.Second); peerOf(c.a, "ann").access.Denied != track.SetOf(track.Microphone) {
 		t.Error("her microphone is on the air")
+	}
+}
+
+func TestAClientThatNeverSaysItsStateStaysBlockedAfterAMute(t *testing.T) {
+	microphone, c := track.SetOf(track.Microphone), newClass(t, room.Rules{}, "ann", "bob")
+	c.change("ann", func(m *room.Member) { m.Denials = m.Denials.Plus(microphone).Plus(microphone) })
+	c.pass(time.Second)
+	if peerOf(c.a, "ann").access.Denied != microphone || peerOf(c.b, "ann").access.Denied != microphone {
+		t.Error("her microphone is on the air, or would be after a takeover")
 	}
 }

@@ -36,10 +36,10 @@ type StateReport struct {
 
 func (l *Lesson) takeState(s *Session, state protocol.State) {
 	s.channel.reports.states++
-	l.heedOf(s).binds = true
+	l.heedOf(s).guessed = false
 	s.channel.reports.state, s.reported.state = state, l.now
 	l.setState(s, state)
-	l.limit(s) // even a state that changes nothing binds it
+	l.limit(s)
 	l.passUpSoon(s)
 }
 

@@ -53,7 +53,7 @@ type Guest struct {
 	Tracks   track.Layout      `json:"tracks,omitempty"`
 	Features protocol.Features `json:"features,omitzero"`
 	Keeps    bool              `json:"keeps,omitempty"`
-	// Heeded is nil if the client is not held to its denials.
+	// Heeded is nil from an owner of 0.6, for a client that has never said its state.
 	Heeded *track.Denials `json:"heeded,omitempty"`
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`

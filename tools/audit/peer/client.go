@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,14 @@ type Muted struct {
 	Audio bool `json:"audio_muted"`
 	Video bool `json:"video_muted"`
 }
+
+type state struct {
+	Muted
+	Denials [3]uint32 `json:"denials"`
+}
+
+// heedsAll claims to have switched off for every mute to come. A member sends on through each, so it is the relay that stops the media.
+var heedsAll = [3]uint32{math.MaxUint32, math.MaxUint32, math.MaxUint32}
 
 // Kinds lists them.
 func (m Muted) Kinds() (kinds []record.Kind) {
@@ -162,9 +171,7 @@ func (c *Client) note(e event) bool {
 		c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
 	case "welcome":
 		s.relay = e.Relay
-		if muted := c.Habits.Muted; muted != (Muted{}) {
-			s.send(message{Type: "state", State: muted})
-		}
+		s.send(message{Type: "state", State: state{c.Habits.Muted, heedsAll}})
 	case "value":
 		c.takeValue(s, e.Value)
 	case "token":

@@ -33,7 +33,7 @@ type message struct {
 	Streams []ssrcs `json:"streams,omitempty"`
 	Tracks  []track `json:"tracks,omitempty"`
 	Preset  ssrcs   `json:"preset,omitzero"`
-	State   Muted   `json:"state,omitzero"`
+	State   state   `json:"state,omitzero"`
 	// An entry of Standbys has the fields of an offer or an answer, with Relay and Connection.
 	Standbys   []message `json:"standbys,omitempty"`
 	Connection string    `json:"connection,omitempty"`
