@@ -41,7 +41,7 @@ func (c *backupCommand) Run() error {
 		path += incompleteSuffix
 	}
 	backup := recovery.File[json.RawMessage]{Version: recovery.Version, Taken: taken, Origin: found.Origin, Rooms: found.Rooms, Backlog: found.Backlog}
-	backup.Erasures, backup.Archives = found.Erasures, found.Archives
+	backup.Erasures, backup.Archives, backup.Names = found.Erasures, found.Archives, found.Names
 	if len(found.Marks) > 0 {
 		backup.Mark = found.Marks[len(found.Marks)-1]
 	}
@@ -68,6 +68,7 @@ func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
 		all.Origin, all.Next = page.Origin, page.Next
 		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)
 		all.Erasures, all.Archives = append(all.Erasures, page.Erasures...), append(all.Archives, page.Archives...)
+		all.Names = append(all.Names, page.Names...)
 		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)
 	}
 	return all, nil

@@ -13,8 +13,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
@@ -51,22 +49,11 @@ func (c *recordCommand) Run() error {
 		return errors.New("give --archive here, or to the nodes")
 	}
 	defer logqueue.Stderr().Flush()
-	services, ctx := errgroup.WithContext(untilSignal())
-	if err := c.serve(ctx, services, location); err != nil {
-		return err
-	}
-	return services.Wait()
-}
-
-// serve starts recording to an archive.
-func (c *recordCommand) serve(ctx context.Context, services *errgroup.Group, location string) (err error) {
 	s := &recording.Service{
 		Reread: c.reread, Location: archive.FullLocation(location), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
 		MaxLessons: cmp.Or(int(c.MaxLessons), lessonsPerCore*runtime.GOMAXPROCS(0)), Log: slog.New(slog.NewJSONHandler(logqueue.Stderr(), nil)),
 	}
-	if c.Archive == "" {
-		s.Succeed = func(location string) error { return c.serve(ctx, services, location) }
-	}
+	s.Follows = c.Archive == ""
 	if c.Spool == "" {
 		s.OtherSpools = defaultSpools
 	}
@@ -84,8 +71,7 @@ func (c *recordCommand) serve(ctx context.Context, services *errgroup.Group, loc
 		return fmt.Errorf("--spool: %w", err)
 	}
 	s.Log.Info("started", "archive", s.Location, "spool", spool, "max_lessons", s.MaxLessons)
-	services.Go(func() error { return s.Run(ctx) })
-	return nil
+	return s.Run(untilSignal())
 }
 
 func (c *recordCommand) reread() (recording.Credentials, error) {

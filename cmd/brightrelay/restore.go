@@ -94,7 +94,7 @@ func (p *pager) next() api.BackupPage {
 		page.Backlog = room.Fit(p.rest.Backlog, p.bytes, room.Batch.Bytes)
 	}
 	page.Erasures = page.Erasures[:min(len(page.Erasures), p.rooms)]
-	if page.HasBills() || len(page.Erasures)+len(page.Archives) > 0 {
+	if page.HasBills() || len(page.Erasures)+len(page.Archives)+len(page.Names) > 0 {
 		page.Version = compat.Newest
 	}
 	return page
@@ -111,7 +111,7 @@ func (p *pager) shrink(page api.BackupPage) bool {
 func (p *pager) pass(page api.BackupPage) bool {
 	p.done += len(page.Rooms)
 	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
-	p.rest.Erasures, p.rest.Archives = p.rest.Erasures[len(page.Erasures):], nil
+	p.rest.Erasures, p.rest.Archives, p.rest.Names = p.rest.Erasures[len(page.Erasures):], nil, nil
 	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures) > 0
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
@@ -27,6 +28,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // lastMessagesWithin lets the last routes and errors reach their clients before the process ends.
@@ -51,8 +53,8 @@ type node struct {
 	cluster         *cluster.Cluster
 	events          *events.Dispatcher // may be nil
 	reports         *report.Keeper
-	archive         archive.Archive // may be nil
-	usedArchive     string          // its location, if an earlier process has used that
+	archive         *archive.Bound // may be nil
+	recordingsName  atomic.Pointer[room.ArchiveName]
 
 	failed   chan error
 	cleanups []func() // run last to first
@@ -180,7 +182,7 @@ func (n *node) start() (err error) {
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Report: n.reports.Add, Log: n.log,
 	})
 	n.startCluster(sockets)
-	n.identifyArchive()
+	n.untilEnd(n.followArchive)
 	n.untilEnd(n.reports.Run)
 	n.atEnd(func() {
 		n.hub.Close()

@@ -1,19 +1,22 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/platform/durable"
-	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -30,7 +33,8 @@ func (n *node) prepareReports() (err error) {
 		if config.Archive, err = archive.Open(n.Archive); err != nil {
 			return wrong("archive", "%w", err)
 		}
-		n.archive, config.Location = config.Archive, archive.FullLocation(n.Archive)
+		n.archive = n.bindArchive(config.Archive)
+		config.Archive, config.Location = n.archive, n.archive.Location
 	}
 	if n.hasReportDisk() {
 		var volume unix.Statfs_t
@@ -51,70 +55,61 @@ func (n *node) prepareReports() (err error) {
 func (n *node) hasReportDisk() bool {
 	own, err := os.Stat(filepath.Join(n.DataDir, report.Folder))
 	archived, _ := os.Stat(filepath.Join(n.Archive, report.Folder))
-	isArchive := n.Archive != "" && (archive.IsDirectory(n.archive, n.DataDir) || os.SameFile(own, archived))
+	isArchive := n.Archive != "" && (archive.IsDirectory(n.archive.Archive, n.DataDir) || os.SameFile(own, archived))
 	return n.DataDir != "" && !isArchive && (n.ReportDiskMB > 0 || err == nil)
 }
 
-// reconsiderEvery a node asks whether a restore has shown its archive to be a mount point.
-const reconsiderEvery = 5 * time.Second
-
-// stampWithin is how long a bucket that hangs can keep itself off the store's list.
-const stampWithin = time.Second
-
-// lastArchiveFile names the directory that this node last used, since a rebuilt store knows of none until its restore.
+// lastArchiveFile has the location and the ID of the archive that this node last used. Version 0.6 wrote only the location.
 const lastArchiveFile = "last-archive"
 
-// identifyArchive keeps reports from an empty mount point, and tells the store where erasures must look.
-// The node's end does not wait for it, since a file system may hang.
-func (n *node) identifyArchive() {
-	if n.archive == nil {
-		return
+func (n *node) bindArchive(a archive.Archive) *archive.Bound {
+	binding := archive.Binding{
+		Kind: room.ReportsArchive, Archive: a, Location: archive.FullLocation(n.Archive), Log: n.log,
+		Offer: func(ctx context.Context, offer room.ArchiveName) (room.ArchiveAnswer, error) {
+			return n.store.OfferArchive(ctx, offer)
+		},
 	}
-	archive.RequireMarker(n.archive)
-	location := archive.FullLocation(n.Archive)
-	if last, _ := os.ReadFile(filepath.Join(n.DataDir, lastArchiveFile)); n.DataDir != "" && string(last) == location {
-		n.usedArchive = location
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	n.atEnd(cancel)
-	isDirectory := archive.IsDirectory(n.archive, n.Archive)
-	go func() {
-		var noted room.Archive
-		warn := rate.Sometimes{Interval: time.Minute}
-		for pause := time.Duration(0); wait.Sleep(ctx, pause); {
-			var err error
-			id, settled := "", true
-			if isDirectory { // a relay's key need not reach a bucket's marker
-				id, settled, err = n.identifyDirectory(ctx, location)
-			}
-			looking, cancel := context.WithTimeout(ctx, stampWithin)
-			use := archive.UseOf(looking, n.archive, location, id)
-			cancel()
-			if use.Reports = true; err == nil && use != noted && n.store.NoteArchives(ctx, use) == nil {
-				if noted = use; isDirectory && n.DataDir != "" && n.usedArchive == "" {
-					_ = durable.WritePrivate(filepath.Join(n.DataDir, lastArchiveFile), []byte(location)) // the store knows it too
-				}
-			}
-			switch pause = time.Second; {
-			case err != nil && ctx.Err() == nil:
-				warn.Do(func() { n.log.Warn("the archive cannot be used yet", "error", err) })
-			case use == noted && settled:
-				return
-			case use == noted:
-				pause = reconsiderEvery
-			}
+	if n.DataDir != "" {
+		file := filepath.Join(n.DataDir, lastArchiveFile)
+		text, _ := os.ReadFile(file)
+		if location, id, _ := strings.Cut(string(text), "\n"); location == binding.Location && (id == "" || room.IsArchiveID(id)) {
+			binding.Last = room.ArchiveName{Location: location, ID: id}
 		}
-	}()
+		binding.OnUse = func(name room.ArchiveName) {
+			_ = durable.WritePrivate(file, []byte(name.Location+"\n"+name.ID)) // the store knows it too
+		}
+	}
+	onUse := binding.OnUse
+	binding.OnUse = func(name room.ArchiveName) {
+		use := archive.UseOf(context.Background(), a, name.Location, archive.IDAt(name.Location))
+		use.Reports = true
+		_ = n.store.NoteArchives(context.Background(), use)
+		if onUse != nil {
+			onUse(name)
+		}
+	}
+	return archive.Bind(binding)
 }
 
-func (n *node) identifyDirectory(ctx context.Context, location string) (id string, settled bool, err error) {
-	settled, _ = archive.Reconsider(n.archive, func() []string { // it is tried again
-		_, earlier, _ := n.store.KnowsArchive(ctx, location)
-		return earlier
+// followArchive keeps up with the store's names, for this node's reports and for recorders' claims.
+func (n *node) followArchive(ctx context.Context) {
+	if n.archive != nil {
+		go n.archive.Run(ctx) // the node's end does not wait for it, since a file system may hang
+	}
+	names := map[room.HolderKind]room.ArchiveName{}
+	n.store.WatchArchiveNames(ctx, func(b store.Batch[room.ArchiveName]) {
+		maps.DeleteFunc(names, func(kind room.HolderKind, _ room.ArchiveName) bool {
+			return b.Reset || slices.Contains(b.Gone, string(kind))
+		})
+		for _, name := range b.Put {
+			names[name.Kind] = name
+		}
+		if n.recordingsName.Store(new(names[room.RecordingsArchive])); n.archive != nil {
+			n.archive.Hint(names[room.ReportsArchive].ID)
+		}
 	})
-	id, err = archive.Identify(ctx, n.archive, func() (bool, error) {
-		used, _, err := n.store.KnowsArchive(ctx, location)
-		return used || n.usedArchive != "", err
-	})
-	return id, settled, err
+}
+
+func (n *node) latestRecordingsName() room.ArchiveName {
+	return *cmp.Or(n.recordingsName.Load(), new(room.ArchiveName))
 }

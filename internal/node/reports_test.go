@@ -75,53 +75,63 @@ func TestAReportOutlastsTheRelayAndTheRoomWithNoArchive(t *testing.T) {
 	})
 }
 
+func awaitName(t *testing.T, n *harness.Node) (name room.ArchiveName) {
+	t.Helper()
+	eventually(t, "name the archive", func(ctx context.Context) error {
+		all, err := n.API().ArchiveNames(ctx)
+		if len(all.Names) == 0 {
+			return fmt.Errorf("it has no name: %w", err)
+		}
+		name = all.Names[0]
+		return nil
+	})
+	return name
+}
+
+func awaitRefusedArchive(t *testing.T, n *harness.Node) {
+	t.Helper()
+	eventually(t, "refuse the mount point", func(context.Context) error {
+		if !strings.Contains(string(must(os.ReadFile(n.DataDir()+".log"))), "mount it") {
+			return errors.New("its log does not say so")
+		}
+		return nil
+	})
+}
+
 func TestANodeTakesNoEmptyMountPointForTheArchive(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{lastArchiveFile, "store"} {
 		point := t.TempDir()
 		n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
-		isUsed := func(ctx context.Context) error {
-			if use, err := n.API().UseArchive(ctx, apiclient.ArchiveUse{Location: point}); !use.Used {
-				return fmt.Errorf("it is not noted: %w", err)
-			}
-			return nil
-		}
-		eventually(t, "note the archive", func(ctx context.Context) error {
+		before := awaitName(t, n)
+		eventually(t, "note it on its disk", func(context.Context) error {
 			_, err := os.Stat(filepath.Join(n.DataDir(), lastArchiveFile))
-			return errors.Join(err, isUsed(ctx))
+			return err
 		})
 		n.Kill()
 		must(0, errors.Join(os.RemoveAll(filepath.Join(n.DataDir(), lost)), os.RemoveAll(point), os.Mkdir(point, 0o700), n.Restart(harness.KeptDisk)))
-		eventually(t, "refuse the mount point without its "+lost, func(ctx context.Context) error {
-			if !strings.Contains(string(must(os.ReadFile(n.DataDir()+".log"))), "mount it") {
-				return errors.New("its log does not say so")
-			}
-			return isUsed(ctx)
-		})
-		if left := must(os.ReadDir(point)); len(left) > 0 {
-			t.Errorf("it wrote %v beneath the mount", left)
+		awaitRefusedArchive(t, n)
+		if left, now := must(os.ReadDir(point)), awaitName(t, n); len(left) > 0 || now.ID != before.ID {
+			t.Errorf("without its %s, it wrote %v beneath the mount, and names %+v", lost, left, now)
 		}
 	}
 }
 
 func TestARestoreShowsANodeThatItsArchiveIsAMountPoint(t *testing.T) {
 	t.Parallel()
-	point := t.TempDir()
-	n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
-	awaitFiles := func(what string, want int) {
-		eventually(t, what, func(context.Context) error {
-			if files := must(os.ReadDir(point)); len(files) != want {
-				return fmt.Errorf("it has %v", files)
-			}
-			return nil
+	for _, ofVersion06 := range []bool{false, true} {
+		point := t.TempDir()
+		n := harnesstest.Start(t, 1, "--shards", "1", "--archive", point).Nodes[0]
+		page := api.BackupPage{Names: []room.ArchiveName{{Kind: room.ReportsArchive, ID: "1", Location: point}}, EarlierNodesStopped: true}
+		if awaitName(t, n); ofVersion06 {
+			page.Names, page.Archives = nil, []room.Archive{{Location: point, ID: "1", Reports: true}}
+		}
+		eventually(t, "restore", func(ctx context.Context) error {
+			_, err := n.API().Restore(ctx, page)
+			return err
 		})
+		awaitRefusedArchive(t, n)
 	}
-	awaitFiles("take the directory for a new archive", 1)
-	eventually(t, "restore", func(ctx context.Context) error {
-		_, err := n.API().Restore(ctx, api.BackupPage{Archives: []room.Archive{{Location: point, ID: "1"}}, EarlierNodesStopped: true})
-		return err
-	})
-	awaitFiles("take its marker back", 0)
 }
 
 func TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn(t *testing.T) {
@@ -136,7 +146,7 @@ func TestADataDirectoryCountsWhileItMayHoldReportsOfItsOwn(t *testing.T) {
 		"apart": {empty, used, 1, true}, "the archive": {empty, empty + "/.", 1, false}, "a link into the archive": {linked, used, 1, false},
 		"off": {empty, used, 0, false}, "off, with earlier reports": {used, empty, 0, true},
 	} {
-		n := &node{plan: &plan{}, archive: must(archive.Open(test.archive))}
+		n := &node{plan: &plan{}, archive: archive.Bind(archive.Binding{Archive: must(archive.Open(test.archive))})}
 		if n.DataDir, n.Archive, n.ReportDiskMB = test.dataDir, test.archive, test.megabytes; n.hasReportDisk() != test.want {
 			t.Errorf("%s: want %v", name, test.want)
 		}

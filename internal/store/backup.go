@@ -41,6 +41,7 @@ type Backup struct {
 	Backlog  []room.Batch
 	Erasures []Erasure
 	Archives []room.Archive
+	Names    []room.ArchiveName
 	// Unreadable has the keys of what it lacks.
 	Unreadable []string
 	Origin     Origin
@@ -158,6 +159,11 @@ func (b *backupReading) addErasures(ctx context.Context, limit int) error {
 	if found.More {
 		return nil
 	}
+	if found, err = b.pageAfter(ctx, layout.ArchiveIDs, "", 0, b.revision); err != nil {
+		return err
+	}
+	b.Names, unreadable = decodeAll(found.Kvs, decodeJSON[room.ArchiveName], b.note)
+	b.Unreadable = append(b.Unreadable, unreadable...)
 	if found, err = b.pageAfter(ctx, layout.Archives, "", 0, b.revision); err != nil {
 		return err
 	}

@@ -49,6 +49,8 @@ type EventData struct {
 	Attendance *Attendance `json:"attendance,omitempty"`
 	// Location is the folder of a recording's files, or a report's path in the API.
 	Location string `json:"location,omitempty"`
+	// Missing lists the former archives that may have more of a recording.
+	Missing []string `json:"missing,omitempty"`
 }
 
 // LessonIDOf gives a stored lesson's ID its form on the wire. Zero has none.

@@ -26,6 +26,8 @@ type Claims struct {
 	Relays []string `json:"relays"`
 	// Archive is that relay's setting.
 	Archive string `json:"archive,omitempty"`
+	// ArchiveID is the one that the store names for recordings, as far as that relay knows.
+	ArchiveID string `json:"archive_id,omitempty"`
 	// Time is the cluster's.
 	Time time.Time `json:"time,omitzero"`
 	// Proven has passed, even if the cluster's only clock was set forward.
@@ -130,12 +132,21 @@ func (c *Client) ReportHoldings(ctx context.Context, recorder string, holdings H
 
 // Take also answers for a room that has been deleted.
 func (c *Client) Take(ctx context.Context, roomID string, take int64) (TakeState, error) {
-	return request[TakeState](ctx, c, http.MethodGet, fmt.Sprint(roomPath(roomID), "/recordings?take=", take), nil)
+	return askOfTakes[TakeState](ctx, c, http.MethodGet, roomID, fmt.Sprint("?take=", take), nil)
+}
+
+// askOfTakes goes on to the path of version 0.6 if the relay lacks its own.
+func askOfTakes[T any](ctx context.Context, c *Client, method, roomID, query string, body any) (T, error) {
+	answer, err := request[T](ctx, c, method, "/v1/takes/"+segment(roomID)+query, body)
+	if CodeOf(err) == CodeNotFound {
+		return request[T](ctx, c, method, roomPath(roomID)+"/recordings"+query, body)
+	}
+	return answer, err
 }
 
 // AnnounceRecording stores the event recording.ready. A repeat has the same ID.
 func (c *Client) AnnounceRecording(ctx context.Context, roomID string, ready RecordingReady) (Announcement, error) {
-	return request[Announcement](ctx, c, http.MethodPost, roomPath(roomID)+"/recordings", ready)
+	return askOfTakes[Announcement](ctx, c, http.MethodPost, roomID, "", ready)
 }
 
 // UseArchive notes a use if it is given one, and says whether there has been any.

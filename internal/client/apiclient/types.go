@@ -204,7 +204,9 @@ type BackupPage struct {
 	// Erasures and Archives follow the backlog. They say what must stay erased, and where an erasure must look.
 	Erasures []room.Erasure `json:"erasures,omitempty"`
 	Archives []room.Archive `json:"archives,omitempty"`
-	Next     string         `json:"next,omitempty"`
+	// Names say which archive is the cluster's.
+	Names []room.ArchiveName `json:"archive_names,omitempty"`
+	Next  string             `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Origin is on every page. It tells a restore which pages are of one backup.

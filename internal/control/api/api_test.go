@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -36,6 +37,11 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		must(t, err)
 	}
 	r.raw("GET /v1/rooms/a/budget", "")
+	r.raw("GET /v1/rooms/a/recordings", "")
+	r.raw("POST /v1/rooms/a/recordings", `{"started":"2030-01-01T00:00:00Z","location":"/a"}`)
+	r.raiseToNewest()
+	name := room.ArchiveName{Kind: room.ReportsArchive, ID: "1", Location: "/a"}
+	must(t, errors.Join(errOf(r.OfferArchive(ctx, name)), errOf(r.ArchiveNames(ctx)), r.MoveArchive(ctx, "1", name)))
 
 	doc := description(t)
 	var described, codes []string

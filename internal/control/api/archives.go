@@ -17,7 +17,9 @@ func (s *server) useArchive(r *http.Request) (any, error) {
 	}
 	if !use.Used {
 		use.Used, use.Earlier, err = s.Store.KnowsArchive(r.Context(), use.Location)
-		use.Used = use.Used || use.Location == s.UsedArchive
+		if err == nil && !use.Used {
+			use.Used, err = s.Store.HasUsed(r.Context(), use.Location)
+		}
 		return use, err
 	}
 	query := r.URL.Query()
@@ -58,7 +60,7 @@ func (s *server) restoreArchives(ctx context.Context, page BackupPage) error {
 	for i := range page.Archives {
 		page.Archives[i].Restored = true
 	}
-	if err := s.Store.NoteArchives(ctx, page.Archives...); err != nil {
+	if err := cmp.Or(s.Store.RestoreArchiveNames(ctx, page.Names), s.Store.RestoreListed(ctx, page.Archives), s.Store.NoteArchives(ctx, page.Archives...)); err != nil {
 		return err
 	}
 	return s.Store.NoteErasures(ctx, page.Erasures)

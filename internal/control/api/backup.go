@@ -45,7 +45,7 @@ func (s *server) backup(r *http.Request) (any, error) {
 // PageOf leaves out the cursor and the marks.
 func PageOf(b store.Backup) BackupPage {
 	return BackupPage{
-		Version: compat.Newest, Rooms: append([]room.Room{}, b.Rooms...), Backlog: b.Backlog, Erasures: b.Erasures, Archives: b.Archives,
+		Version: compat.Newest, Rooms: append([]room.Room{}, b.Rooms...), Backlog: b.Backlog, Erasures: b.Erasures, Archives: b.Archives, Names: b.Names,
 		Unreadable: b.Unreadable, Origin: &b.Origin,
 	}
 }

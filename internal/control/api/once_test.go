@@ -40,13 +40,17 @@ func (r *rig) read() (Room, error) {
 // newNewestRig has the newest cluster version, and no room.
 func newNewestRig(t *testing.T) *rig {
 	r := newRig(t)
-	must(t, errOf(surely(r, func(ctx context.Context) (any, error) {
+	r.raiseToNewest()
+	return r
+}
+
+func (r *rig) raiseToNewest() {
+	must(r.t, errOf(surely(r, func(ctx context.Context) (any, error) {
 		if _, err := r.stores.Stores[0].UpdateRelay(ctx, "n0", func(entry *store.Relay) error { entry.Supports.Version = compat.Newest; return nil }); err != nil {
 			return nil, asError(err)
 		}
 		return nil, r.RaiseVersion(ctx, compat.Newest)
 	})))
-	return r
 }
 
 // model is the room "a": whether each member is muted. It is nil if there is no such room.

@@ -179,6 +179,7 @@ paths:
                     items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: "The relay's setting, with a directory's full path."}
+                  archive_id: {type: string, description: The one that the cluster names for recordings.}
                   time: {type: string, format: date-time, description: The cluster's.}
                   proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one with no time service it leaves out what the clock has gained on the machine's running time in 30 days.}
         default: {$ref: "#/components/responses/Error"}
@@ -231,11 +232,12 @@ paths:
           description: Whether it has been used, and the IDs that restored backups name there.
           content: {application/json: {schema: {type: object, required: [used], properties: {earlier: {type: array, items: {type: string}}, location: {type: string}, used: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/rooms/{room}/recordings:
+  /v1/takes/{room}:
     parameters: [{$ref: "#/components/parameters/room"}]
     get:
       operationId: getTake
       summary: For `brightrelay record`, ask whether a take has ended and is stored
+      description: The room need not exist any more.
       parameters: [{name: take, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "That of a claim, or 0 for all of the room's."}]
       responses:
         "200":
@@ -256,6 +258,52 @@ paths:
         "200":
           description: It is not announced while more may be recorded or stored.
           content: {application/json: {schema: {type: object, required: [announced], properties: {announced: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/recordings:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: getTakeOfRoom
+      deprecated: true
+      summary: As `GET /v1/takes/{room}`, for recorders of version 0.6
+      description: From cluster version 4, or with no `take`, the room must exist.
+      parameters: [{name: take, in: query, schema: {type: integer, minimum: 0, default: 0}}]
+      responses:
+        "200": {description: The take's state., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: announceRecordingOfRoom
+      deprecated: true
+      summary: As `POST /v1/takes/{room}`, for recorders of version 0.6
+      description: From cluster version 4 the room must exist.
+      requestBody: {content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200": {description: Whether it was announced., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archive:
+    get:
+      operationId: getArchive
+      summary: Say which archive is the cluster's
+      responses:
+        "200":
+          description: One name for each kind that has been used.
+          content: {application/json: {schema: {type: object, required: [names, cluster_version], properties: {names: {type: array, items: {$ref: "#/components/schemas/ArchiveName"}}, cluster_version: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: offerArchive
+      summary: For `brightrelay record`, learn the archive's name, or give it its first
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/ArchiveName"}}}}
+      responses:
+        "200":
+          description: If there is no name and the offer had no ID, `used` says whether that location has had an archive.
+          content: {application/json: {schema: {type: object, properties: {name: {$ref: "#/components/schemas/ArchiveName"}, used: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: moveArchive
+      summary: For `brightrelay archive move`, name another archive
+      description: It needs cluster version 4, and is `stale` unless `replaces` is the present ID. With the same ID in both, it notes that a copy has ended.
+      requestBody: {content: {application/json: {schema: {type: object, required: [name], properties: {replaces: {type: string}, name: {$ref: "#/components/schemas/ArchiveName"}}}}}}
+      responses:
+        "204": {description: It is stored.}
         default: {$ref: "#/components/responses/Error"}
   /v1/relays:
     get:
@@ -360,6 +408,15 @@ components:
       description: The call was refused, or is not in force yet.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
+    ArchiveName:
+      type: object
+      required: [kind, id, location]
+      properties:
+        kind: {type: string, enum: [reports, recordings]}
+        id: {type: string, description: That of one of the archive's markers.}
+        location: {type: string, description: Where it was when it was named.}
+        moving: {type: boolean, description: A move has yet to finish its copy. No recording is announced meanwhile.}
+        copied: {type: array, maxItems: 64, items: {type: string}, description: The places whose files a move has brought here.}
     ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
     Role: {type: string, enum: [tutor, student, observer], description: "An observer publishes nothing, and takes none of the eight seats. If absent, a new member is a student, and any other keeps their role. A write to a tutor needs it, unless it has only permissions."}
     MayPublish:
@@ -532,6 +589,7 @@ components:
             started: {type: string, format: date-time}
             attendance: {$ref: "#/components/schemas/Attendance"}
             location: {type: string}
+            missing: {type: array, items: {type: string}, description: The former archives that may have more of a recording.}
     LessonStats:
       type: object
       additionalProperties: false
@@ -669,7 +727,8 @@ components:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         backlog: {type: array, items: {type: object}, description: Undelivered events. They follow the last room. Keep them as they are.}
         erasures: {type: array, items: {type: object}, description: The erasures of reports. They follow the backlog. Keep them as they are.}
-        archives: {type: array, items: {type: object}, description: The archives that have been used. They are on the last page. Keep them as they are.}
+        archives: {type: array, items: {type: object}, description: The archives that version 0.6 has listed. They are on the last page. Keep them as they are.}
+        archive_names: {type: array, items: {$ref: "#/components/schemas/ArchiveName"}, description: They are on the last page too.}
         version: {type: integer, description: The newest cluster version of the program that made the page. A page without it is of an earlier release and lacks the backlog.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}

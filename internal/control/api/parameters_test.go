@@ -38,7 +38,7 @@ func TestEveryRouteOfARoomAnswers404ForNoRoom(t *testing.T) {
 	// The first makes the room. The others concern what outlives it, or are done once it is gone.
 	needNoRoom := []string{
 		"PUT /v1/rooms/{room}", "DELETE /v1/rooms/{room}", "DELETE /v1/rooms/{room}/report",
-		"GET /v1/rooms/{room}/recordings", "POST /v1/rooms/{room}/recordings",
+		"GET /v1/takes/{room}", "POST /v1/takes/{room}", "POST /v1/rooms/{room}/recordings",
 	}
 	r.lesson("deleted")
 	must(t, r.DeleteRoom(t.Context(), "deleted"))

@@ -38,7 +38,7 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	}
 	rooms, relays := s.Cluster.ClaimUnrecorded(recorder, asked.Limit)
 	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: archive.FullLocation(s.Archive), Time: s.Clock.Now().UTC()}
-	claims.Proven = s.Cluster.ProvenTime(doubtsClockFor).UTC()
+	claims.ArchiveID, claims.Proven = s.recordingsName().ID, s.Cluster.ProvenTime(doubtsClockFor).UTC()
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
 		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})
@@ -79,6 +79,18 @@ func (s *server) isOver(r *http.Request, take int64) (bool, error) {
 	return int64(record.Take.Running()) != take, nil
 }
 
+// ofRoom serves a take's path under its room. Recorders of version 0.6 call that after the room has gone, until the cluster has left them behind.
+func (s *server) ofRoom(handle handler) handler {
+	return func(r *http.Request) (any, error) {
+		if s.Store.Version() >= room.ArchiveMoves.Since || r.Method == http.MethodGet && !r.URL.Query().Has("take") {
+			if _, err := s.getRoom(r); err != nil {
+				return nil, err
+			}
+		}
+		return handle(r)
+	}
+}
+
 func (s *server) getTake(r *http.Request) (any, error) {
 	take, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("take"), "0"), 10, 64)
 	if err != nil || take < 0 {
@@ -90,7 +102,7 @@ func (s *server) getTake(r *http.Request) (any, error) {
 		ended, err = s.Store.EndedTake(r.Context(), r.PathValue("room"), room.Millis(take))
 	}
 	holdings := s.Cluster.Holdings()
-	return apiclient.TakeState{Over: over, Ended: int64(ended.Ended), After: int64(ended.After), Held: !holdings.Complete() || holdings.Held(r.PathValue("room"), take)}, err
+	return apiclient.TakeState{Over: over, Ended: int64(ended.Ended), After: int64(ended.After), Held: s.recordingsName().Moving || !holdings.Complete() || holdings.Held(r.PathValue("room"), take)}, err
 }
 
 func checkLocation(location string) error {
@@ -111,14 +123,18 @@ func (s *server) announceRecording(r *http.Request) (any, error) {
 	} else if ready.IsTake {
 		take = started
 	}
-	if over, err := s.isOver(r, take); !over || s.Cluster.Holdings().Held(id, take) {
+	if over, err := s.isOver(r, take); !over || s.recordingsName().Moving || s.Cluster.Holdings().Held(id, take) {
 		return apiclient.Announcement{}, err
+	}
+	missing, err := s.Store.OtherPlaces(r.Context(), room.RecordingsArchive, s.Cluster.Holdings().Archives())
+	if err != nil {
+		return nil, err
 	}
 	outbox := id + "/recordings" // which with the start gives a repeat the same ID
 	if ready.LateFiles > 0 {
 		outbox += fmt.Sprint("/", ready.LateFiles)
 	}
 	return apiclient.Announcement{Announced: true}, s.Store.AnnounceTake(r.Context(), room.Millis(take), room.Batch{Room: id, Outbox: outbox, Events: []room.Event{{
-		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(s.Clock.Now().UnixMilli()), Started: room.Millis(started), Location: ready.Location,
+		Number: uint64(started), Type: room.RecordingReady, At: room.Millis(s.Clock.Now().UnixMilli()), Started: room.Millis(started), Location: ready.Location, Missing: missing,
 	}}})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestATakesEndOutlivesTheNextTakeAndTheRoom(t *testing.T) {
@@ -46,22 +45,6 @@ func TestATakesEndOutlivesTheNextTakeAndTheRoom(t *testing.T) {
 	if backlog, err := stored.Backlog(ctx, "", 10); err != nil || len(backlog.Batches) != 2 {
 		t.Errorf("the backlog is %+v, %v", backlog, err)
 	}
-}
-
-func TestATakeInTwoArchivesHasAnEventForEach(t *testing.T) {
-	r, started := newRig(t), time.Now()
-	for _, location := range []string{"/former", "/present"} {
-		must(t, errOf(r.AnnounceRecording(t.Context(), "a", apiclient.RecordingReady{Started: started, Location: location})))
-	}
-	backlog, err := r.stores.Stores[0].Backlog(t.Context(), "", 10)
-	if err != nil || len(backlog.Batches) == 0 {
-		t.Fatalf("the backlog is %+v, %v", backlog, err)
-	}
-	knownbug.Expect(t, "split-take-has-one-event", func(t testing.TB) {
-		if len(backlog.Batches) != 2 {
-			t.Errorf("the backlog is %+v", backlog)
-		}
-	})
 }
 
 func TestTheClusterRemembersThatAnArchiveWasUsed(t *testing.T) {

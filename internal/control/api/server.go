@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // maxCalls may be in progress on a node. It holds 2,000 calls a second through an election.
@@ -45,8 +46,8 @@ type Config struct {
 	Tokens *token.Keyring
 	// Archive is where recorders write, unless they name another.
 	Archive string
-	// UsedArchive is a location that is known to have been used, whatever the store says.
-	UsedArchive string
+	// RecordingsName, unless nil, returns the latest that the store has told of.
+	RecordingsName func() room.ArchiveName
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -86,11 +87,16 @@ func (s *server) routes() map[string]handler {
 		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
+		"GET /v1/archive":                              s.getArchive,
+		"POST /v1/archive":                             s.offerArchive,
+		"PUT /v1/archive":                              change(maxBody, s.moveArchive),
+		"GET /v1/takes/{room}":                         s.getTake,
+		"POST /v1/takes/{room}":                        s.announceRecording,
 		"GET /v1/archives":                             s.listArchives,
 		"DELETE /v1/archives":                          plainChange(s.forgetArchive),
 		"POST /v1/archives":                            s.useArchive,
-		"GET /v1/rooms/{room}/recordings":              s.getTake,
-		"POST /v1/rooms/{room}/recordings":             s.announceRecording,
+		"GET /v1/rooms/{room}/recordings":              s.ofRoom(s.getTake),
+		"POST /v1/rooms/{room}/recordings":             s.ofRoom(s.announceRecording),
 		"GET /v1/relays":                               s.listRelays,
 		"DELETE /v1/relays/{relay}":                    plainChange(s.forgetRelay),
 		"PUT /v1/relays/{relay}/drain":                 plainChange(s.once(s.drain)),
@@ -105,7 +111,8 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
-	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archives",
+	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archives", "GET /v1/archive",
+	"GET /v1/takes/{room}",
 }
 
 // NewHandler returns the handler for every path under /v1/.

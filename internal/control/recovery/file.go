@@ -28,10 +28,11 @@ type File[Room any] struct {
 	Taken   time.Time     `json:"taken"`
 	Origin  *store.Origin `json:"origin,omitempty"`
 	// Mark is known to the store from this backup on.
-	Mark     string         `json:"mark,omitempty"`
-	Backlog  []room.Batch   `json:"backlog,omitempty"`
-	Erasures []room.Erasure `json:"erasures,omitempty"`
-	Archives []room.Archive `json:"archives,omitempty"`
+	Mark     string             `json:"mark,omitempty"`
+	Backlog  []room.Batch       `json:"backlog,omitempty"`
+	Erasures []room.Erasure     `json:"erasures,omitempty"`
+	Archives []room.Archive     `json:"archives,omitempty"`
+	Names    []room.ArchiveName `json:"archive_names,omitempty"`
 	// Rooms must come last, for Write.
 	Rooms []Room `json:"rooms"`
 }

@@ -66,6 +66,7 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 	}
 	saved.Backlog = keepValid(backup.Backlog, "batch", "backlog", &problems)
 	saved.Erasures = keepValid(backup.Erasures, "entry", "erasures", &problems)
+	saved.Names = keepValid(backup.Names, "entry", "archive_names", &problems)
 	saved.Archives = keepValid(backup.Archives, "entry", "archives", &problems)
 	saved.Origin = cmp.Or(backup.Origin, store.OriginOfRooms(saved.Rooms))
 	return saved, errors.Join(problems...), nil

@@ -58,9 +58,11 @@ func FullLocation(location string) string {
 // Rooms holds a folder for each room.
 const Rooms = "rooms/"
 
+var plainer = strings.NewReplacer("+", "%20", "~", "%7E")
+
 // Escape turns any text into one part of a name, which means nothing to a path, a shell or a URL.
 func Escape(text string) string {
-	escaped := strings.NewReplacer("+", "%20", "~", "%7E").Replace(url.QueryEscape(text))
+	escaped := plainer.Replace(url.QueryEscape(text))
 	if text == "" {
 		return "%"
 	} else if text[0] == '.' || text[0] == '-' {

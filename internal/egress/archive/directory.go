@@ -20,6 +20,7 @@ const partial = ".partial-"
 
 type directory struct {
 	root        string
+	id          string // that it must have, unless empty
 	needsMarker atomic.Bool
 }
 
@@ -30,6 +31,9 @@ func openDirectory(path string) (*directory, error) {
 
 // check keeps a volume that has gone from passing for an empty archive, or being made afresh on the disk beneath.
 func (d *directory) check() error {
+	if d.id != "" {
+		return d.checkID()
+	}
 	_, unmarked := os.Stat(filepath.Join(d.root, marker))
 	if unmarked == nil {
 		d.needsMarker.Store(true)

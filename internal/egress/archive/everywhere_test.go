@@ -163,16 +163,3 @@ func TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer(t *testing.T) {
 		t.Error("it got", err)
 	}
 }
-
-func TestNoRecordingFromBeforeARestoreStaysBeneathAMountPoint(t *testing.T) {
-	point := t.TempDir()
-	a := must(Open(point))
-	must(Identify(t.Context(), a, neverUsed))
-	_ = a.Create(t.Context(), "rooms/a/1", nil) // a refusal would keep it in the spool
-	must(Reconsider(a, func() []string { return []string{"1"} }))
-	knownbug.Expect(t, "rebuild-forgets-archives-and-erasures", func(t testing.TB) {
-		if _, err := os.Stat(filepath.Join(point, "rooms/a/1")); err == nil {
-			t.Error("the mount will hide it")
-		}
-	})
-}

@@ -9,89 +9,139 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// marker is a file of random text at the top of an archive. It tells one archive from another, and a volume from its empty mount point.
-const marker = ".brightrelay-archive"
+// An archive has an ID for each of its markers. None is ever removed, and a copy has them all.
+const (
+	// marker is at the top of each directory, and of each bucket that version 0.6 recorded to. Its random text gives the first ID.
+	marker = ".brightrelay-archive"
+	// The others are empty, and named by their ID. Nodes and recorders may be different users of a directory, and a relay's key reaches only a bucket's reports.
+	directoryMarkers, bucketMarkers = marker + "-", "reports/archive/"
+)
 
-// Identify returns an archive's ID, and gives it one at its first use. From now on, a directory counts as down while it lacks its marker.
-// Only someone else can know whether a directory without one is new, so used is asked whether this location has had one.
-// The ID is empty if this user may not read the marker.
-func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string, error) {
-	d, isDirectory := a.(*directory)
-	if isDirectory {
-		d.needsMarker.Store(true)
+func idOf(text []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(text)) }
+
+func newID() string { return idOf([]byte(rand.Text())) }
+
+// idsOf returns those that this user can see.
+func idsOf(ctx context.Context, a Archive) (ids []string, err error) {
+	var names []string
+	if d, ok := a.(*directory); ok {
 		a = &directory{root: d.root}
+		entries, _ := os.ReadDir(d.root) // the read below tells
+		for _, entry := range entries {
+			names = append(names, entry.Name())
+		}
+	} else if files, err := a.Files(ctx, bucketMarkers); err == nil {
+		for _, file := range files {
+			names = append(names, file.Name)
+		}
+	} else {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, ok := strings.CutPrefix(name, markersOf(a)); ok && room.IsArchiveID(id) {
+			ids = append(ids, id)
+		}
 	}
 	text, err := a.Read(ctx, marker)
-	if errors.Is(err, fs.ErrNotExist) && isDirectory {
-		if was, err := used(); err != nil {
-			return "", fmt.Errorf("the cluster cannot say whether the archive is new: %w", err)
-		} else if was {
-			return "", d.notMounted()
-		}
+	if err == nil && !slices.Contains(ids, idOf(text)) {
+		ids = append(ids, idOf(text))
+	} else if errors.Is(err, fs.ErrPermission) {
+		err = nil
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = Ensure(ctx, a, marker, []byte(rand.Text())); err == nil {
-			text, err = a.Read(ctx, marker)
-		}
-	}
-	if errors.Is(err, fs.ErrPermission) && (!isDirectory || d.check() == nil) {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	return idOf(text), nil
+	return ids, unlessMissing(err)
 }
 
-// IDAt returns the ID of the directory at a location. It is empty for a bucket, and if no marker can be read.
-func IDAt(location string) string {
-	text, err := os.ReadFile(filepath.Join(location, marker))
-	if err != nil || isBucket(location) {
-		return ""
+func markersOf(a Archive) string {
+	if _, ok := a.(*directory); ok {
+		return directoryMarkers
 	}
-	return idOf(text)
+	return bucketMarkers
 }
 
-func idOf(marker []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(marker)) }
-
-// ownMarker is what Identify writes. Any other text is the operator's word that the archive is the right one.
-var ownMarker = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
-
-// Reconsider takes back a marker that was written on a mount point, because a store that awaited its restore knew of no archive there.
-// Earlier returns the IDs that restored backups name at the location. Call it before Identify, and again until it is settled.
-func Reconsider(a Archive, earlier func() []string) (settled bool, err error) {
-	d, isDirectory := a.(*directory)
-	if !isDirectory {
-		return true, nil
-	}
-	root, err := os.OpenRoot(d.root) // so that a volume which is mounted meanwhile keeps its marker
-	if err != nil {
-		return false, err
-	}
-	defer root.Close()
-	text, err := root.ReadFile(marker)
-	if err != nil {
-		return false, unlessMissing(err)
-	}
-	if _, err := root.Stat(filepath.Clean(Rooms)); !errors.Is(err, fs.ErrNotExist) || !ownMarker.Match(text) {
-		return true, nil
-	}
-	if ids := earlier(); len(ids) == 0 || slices.Contains(ids, idOf(text)) {
-		return len(ids) > 0, nil
-	}
-	return false, unlessMissing(root.Remove(marker))
-}
-
-// RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.
-func RequireMarker(a Archive) {
+// mark gives an archive some IDs, or with none one of its own if it lacks that. It returns all that it then has.
+func mark(ctx context.Context, a Archive, more ...string) ([]string, error) {
 	if d, ok := a.(*directory); ok {
-		d.needsMarker.Store(true)
+		if a = (&directory{root: d.root}); !d.isMarked() {
+			if err := Ensure(ctx, a, marker, []byte(rand.Text())); err != nil {
+				return nil, err
+			}
+		}
 	}
+	ids, err := idsOf(ctx, a)
+	if len(ids)+len(more) == 0 {
+		more = []string{newID()}
+	}
+	for _, id := range more {
+		if err == nil && !slices.Contains(ids, id) {
+			ids, err = append(ids, id), Ensure(ctx, a, markersOf(a)+id, nil)
+		}
+	}
+	return ids, err
+}
+
+func (d *directory) isMarked() bool {
+	_, err := os.Stat(filepath.Join(d.root, marker))
+	return err == nil
+}
+
+// checkID runs at each call, since a volume can go or be swapped at any time.
+func (d *directory) checkID() error {
+	if _, err := os.Stat(filepath.Join(d.root, directoryMarkers+d.id)); err == nil {
+		return nil
+	}
+	if text, err := os.ReadFile(filepath.Join(d.root, marker)); err != nil || idOf(text) != d.id {
+		return notOurs(d.root, d.id)
+	}
+	return nil
+}
+
+// ErrNotOurs refuses every call to an archive that the cluster does not name.
+var ErrNotOurs = errors.New("is not the cluster's archive")
+
+func notOurs(location, id string) error {
+	return fmt.Errorf("%s %w, whose ID is %s: mount it and let this user read its file %s, or see `brightrelay archive --help`", location, ErrNotOurs, id, marker)
 }
 
 func (d *directory) notMounted() error {
-	return fmt.Errorf("the archive %q has been used, and now lacks its file %s: mount it, or make that file to start a new archive there", d.root, marker)
+	return fmt.Errorf("the archive %q has been used, and now lacks its file %s: mount it, or see `brightrelay archive --help`", d.root, marker)
+}
+
+// Place is one copy of an archive.
+type Place struct {
+	Archive
+	// ID outlasts a rename or another mount, and no copy of the files has it.
+	ID       string
+	Location string
+}
+
+// Locate returns the place that an archive's calls now reach.
+func Locate(ctx context.Context, a Archive) (Place, error) {
+	switch a := a.(type) {
+	case *Bound:
+		current, err := a.current(ctx)
+		if err != nil {
+			return Place{}, err
+		}
+		place, err := Locate(ctx, current.Archive)
+		place.Location = current.location
+		return place, err
+	case *directory:
+		if err := a.check(); err != nil {
+			return Place{}, err
+		}
+		inode, born, err := birthOf(filepath.Join(a.root, marker))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = a.notMounted()
+		}
+		return Place{a, idOf(fmt.Appendln(nil, inode, born)), FullLocation(a.root)}, err
+	case *bucket:
+		return Place{a, idOf(fmt.Appendln(nil, a.client.EndpointURL().Host, a.name, a.prefix)), a.location}, nil
+	}
+	return Place{Archive: a, ID: idOf(nil)}, nil
 }

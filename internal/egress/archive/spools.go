@@ -29,7 +29,7 @@ const (
 type Label struct {
 	Recorder string `json:"recorder"`
 	Place    string `json:"place"`
-	// Archive is what Identify returned, if it has answered.
+	// Archive is the ID that the cluster named, if it had answered.
 	Archive string `json:"archive,omitempty"`
 	// URL is the first that the recorder was given.
 	URL string `json:"url,omitempty"`
@@ -43,11 +43,11 @@ func PlaceOf(location string) string {
 	return location
 }
 
-// takes reports whether files with the other label are for this one's archive. Earlier releases wrote no label.
+// takes reports whether files with the other label are for this one's archive, which has some IDs. Earlier releases wrote no label.
 // A bucket stays the same one when a lifecycle rule removes its marker.
-func (l Label) takes(other Label) bool {
+func (l Label) takes(other Label, ids ...string) bool {
 	if l.Archive != "" && other.Archive != "" {
-		return l.Archive == other.Archive || isBucket(l.Place) && l.Place == other.Place
+		return l.Archive == other.Archive || slices.Contains(ids, other.Archive) || isBucket(l.Place) && l.Place == other.Place
 	}
 	return other.Place == "" || other.Place == l.Place
 }
@@ -58,10 +58,9 @@ type Spools struct {
 	*Spool
 	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
 	Replaced []string
-	// Owns reports whether a spool is of the recorder's cluster. Adopt needs it for other directories.
-	Owns  func(Label) bool
-	label Label
-	own   *lockedFolder
+	label    Label
+	ids      []string // all of the archive's
+	own      *lockedFolder
 }
 
 type lockedFolder struct {
@@ -127,9 +126,9 @@ func (s *Spools) Dir() string { return s.own.root }
 // Close leaves the folder to the machine's other recorders.
 func (s *Spools) Close() error { return s.own.lock.Close() }
 
-// Identified adds the archive's ID to the label.
-func (s *Spools) Identified(id string) error {
-	if s.label.Archive = id; s.own.label == s.label {
+// Identified adds the archive's ID to the label. Spools for any of its other IDs follow it.
+func (s *Spools) Identified(id string, all ...string) error {
+	if s.label.Archive, s.ids = cmp.Or(id, s.label.Archive), all; s.own.label == s.label {
 		return nil
 	}
 	text, _ := json.Marshal(s.label) // it has only strings
@@ -141,7 +140,7 @@ func (s *Spools) Identified(id string) error {
 }
 
 // Adopt moves into this spool what recorders that have ended left beside it, as far as that fits.
-// It also looks in other directories of spools on the same disk. There, a label must name this archive and be the cluster's own,
+// It also looks in other directories of spools on the same disk. There, a label must name this archive and the same URL,
 // since a trial cluster's copy of an archive has the same ID.
 func (s *Spools) Adopt(others ...string) (err error) {
 	if err := s.relock(); err != nil {
@@ -180,7 +179,7 @@ func (s *Spools) relock() error {
 		return err
 	}
 	err, s.own = s.Close(), f
-	return errors.Join(err, s.count(), s.Identified(s.label.Archive))
+	return errors.Join(err, s.count(), s.Identified(s.label.Archive, s.ids...))
 }
 
 func (s *Spools) adopt(dir string) error {
@@ -189,13 +188,13 @@ func (s *Spools) adopt(dir string) error {
 		return err
 	}
 	defer f.lock.Close()
-	if filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label) || !s.Owns(f.label)) {
+	if filepath.Dir(dir) != filepath.Dir(s.Dir()) && (f.label.Place == "" || !s.label.takes(f.label, s.ids...) || f.label.URL != s.label.URL) {
 		if len(f.files) == 0 {
 			return nil
 		}
-		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or if it was moved here, run `brightrelay recordings adopt-archive`", dir, cmp.Or(f.label.Place, "which it does not name"))
+		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or if it was moved here, with --spool %s", dir, cmp.Or(f.label.Place, "which it does not name"), filepath.Dir(dir))
 	}
-	if len(f.files) > 0 && !s.label.takes(f.label) {
+	if len(f.files) > 0 && !s.label.takes(f.label, s.ids...) {
 		return fmt.Errorf("%s has files for another archive, %s: run a recorder with that one, or remove the file %q there to have them uploaded here", dir, f.label.Place, labelFile)
 	}
 	for _, file := range f.files {

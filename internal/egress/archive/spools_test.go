@@ -145,37 +145,16 @@ func TestAMovedArchiveGetsTheSpoolOfItsFormerLocation(t *testing.T) {
 	a := &flaky{Archive: must(Open(t.TempDir()))}
 	a.set(full)
 	var dirs []string
-	for _, label := range []Label{{"moved", "/small", "1", ""}, {"another", "/b", "2", ""}, {"unlabelled", "", "", ""}, {"copied", "/production", "1", ""}} {
+	for _, label := range []Label{{"moved", "/small", "0", ""}, {"another", "/b", "2", ""}, {"unlabelled", "", "", ""}, {"copied", "/production", "1", "https://production"}} {
 		dirs = append(dirs, t.TempDir())
 		earlier := must(OpenSpools(a, dirs[len(dirs)-1], label, 100, nil))
 		check(t, errors.Join(earlier.Put(RoomFolder(label.Recorder)+"1", []byte("x")), earlier.Close()))
 	}
 	s := must(OpenSpools(a, t.TempDir(), Label{"next", "/large", "1", ""}, 100, nil))
 	defer s.Close()
-	s.Owns = func(l Label) bool { return l.Place != "/production" }
+	check(t, s.Identified("1", "0", "1"))
 	err := s.Adopt(dirs...)
 	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/moved/1"}) || strings.Count(fmt.Sprint(err), "for another archive") != 3 {
 		t.Errorf("it took %q, and said %v", got, err)
-	}
-}
-
-func TestOnlyAMarkerThatARestoreShowsToBeMistakenIsTakenBack(t *testing.T) {
-	own := []byte(strings.Repeat("A", 26))
-	for name, c := range map[string]struct {
-		text           []byte
-		earlier        []string
-		recorded, kept bool
-	}{
-		"a mount point": {own, []string{"1"}, false, false}, "no restore": {own, nil, false, true}, "the same": {own, []string{"1", idOf(own)}, false, true},
-		"in use": {own, []string{"1"}, true, true}, "the operator's": {[]byte("Monday"), []string{"1"}, false, true},
-	} {
-		a := must(Open(t.TempDir()))
-		if check(t, a.Create(t.Context(), marker, c.text)); c.recorded {
-			check(t, a.Create(t.Context(), "rooms/a/1", nil))
-		}
-		must(Reconsider(a, func() []string { return c.earlier }))
-		if _, err := Identify(t.Context(), a, func() (bool, error) { return true, nil }); (err == nil) != c.kept {
-			t.Errorf("%s: got %v", name, err)
-		}
 	}
 }

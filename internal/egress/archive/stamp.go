@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/minio/minio-go/v7"
@@ -38,4 +40,50 @@ func StampOf(ctx context.Context, a Archive) (string, error) {
 		}
 	}
 	return "", fs.ErrNotExist
+}
+
+// Identify returns an archive's ID, and gives it one at its first use. From now on, a directory counts as down while it lacks its marker.
+// Only someone else can know whether a directory without one is new, so used is asked whether this location has had one.
+// The ID is empty if this user may not read the marker.
+func Identify(ctx context.Context, a Archive, used func() (bool, error)) (string, error) {
+	d, isDirectory := a.(*directory)
+	if isDirectory {
+		d.needsMarker.Store(true)
+		a = &directory{root: d.root}
+	}
+	text, err := a.Read(ctx, marker)
+	if errors.Is(err, fs.ErrNotExist) && isDirectory {
+		if was, err := used(); err != nil {
+			return "", fmt.Errorf("the cluster cannot say whether the archive is new: %w", err)
+		} else if was {
+			return "", d.notMounted()
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = Ensure(ctx, a, marker, []byte(rand.Text())); err == nil {
+			text, err = a.Read(ctx, marker)
+		}
+	}
+	if errors.Is(err, fs.ErrPermission) && (!isDirectory || d.check() == nil) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return idOf(text), nil
+}
+
+// IDAt returns the ID of the directory at a location. It is empty for a bucket, and if no marker can be read.
+func IDAt(location string) string {
+	text, err := os.ReadFile(filepath.Join(location, marker))
+	if err != nil || isBucket(location) {
+		return ""
+	}
+	return idOf(text)
+}
+
+// RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.
+func RequireMarker(a Archive) {
+	if d, ok := a.(*directory); ok {
+		d.needsMarker.Store(true)
+	}
 }

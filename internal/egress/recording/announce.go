@@ -26,7 +26,7 @@ import (
 // A session with no take has a loose mark, which is empty. A room's loose marks are announced together, by the earliest.
 
 const (
-	unannounced    = "unannounced/" // + room + "/" + the take, or else the session's start
+	unannounced    = archive.Unannounced // + room + "/" + the take, or else the session's start
 	leftoversEvery = 30 * time.Second
 	// A take that has just ended is tried each promptEvery, for promptFor.
 	promptEvery, promptFor = time.Second, time.Minute
@@ -271,7 +271,7 @@ func (s *Service) stateOf(ctx context.Context, id takeID) (state takeState, err 
 }
 
 func (s *Service) announce(ctx context.Context, room string, ready apiclient.RecordingReady) (announced bool, err error) {
-	ready.Started, ready.Location = ready.Started.UTC(), strings.TrimSuffix(s.Location, "/")+"/"+recordingsFolder(room)
+	ready.Started, ready.Location = ready.Started.UTC(), strings.TrimSuffix(s.bound.Where(), "/")+"/"+recordingsFolder(room)
 	err = s.askRelays(func(relay *apiclient.Client) (bool, error) {
 		answer, err := relay.AnnounceRecording(ctx, room, ready)
 		announced = err == nil && answer.Announced

@@ -16,6 +16,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -248,35 +249,36 @@ func TestALessonThatSpansAnUpgradeHasOneEvent(t *testing.T) {
 	})
 }
 
-func TestARecorderMakesWayOnceAllRelaysNameAnotherArchive(t *testing.T) {
+func TestARecorderSpoolsWhileTheClusterNamesAnotherArchive(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		m := w.start(t.TempDir(), sound)
-		for _, relay := range []string{"a", "b"} {
-			w.locked(func() { w.archives[relay] = "/new" })
-			time.Sleep(5 * time.Second)
-			w.lesson(5 * time.Second)
+		m, own := w.start(t.TempDir(), sound), room.ArchiveName{}
+		w.locked(func() { own, w.named = w.named, room.ArchiveName{ID: "1", Location: "/new"} })
+		take := w.lesson(5 * time.Second)
+		if time.Sleep(time.Minute); len(must(w.archive.Files(t.Context(), archive.Rooms))) > 0 || len(w.announced()) > 0 || w.relays["b"].Unstored() != 1 {
+			t.Errorf("it has stored or announced %v, or raised no alert", w.announced())
 		}
-		time.Sleep(10 * time.Second)
-		if m.kill(); len(w.announced()) != 1 || !slices.Equal(m.successors, []string{"/new"}) {
-			t.Errorf("it announced %v, and made way for %q", w.announced(), m.successors)
-		}
+		w.locked(func() { w.named = own })
+		time.Sleep(time.Minute)
+		w.wantAtRest(0, m)
+		w.locked(func() {
+			if w.wantStored("at rest", take, 0) == 0 || len(w.events) != 1 {
+				t.Errorf("the events are %v", w.events)
+			}
+		})
 	})
 }
 
-func TestARecorderListsItsArchiveAgainInARebuiltStoreUntilItHasMadeWay(t *testing.T) {
+func TestARecorderNamesItsArchiveAgainInARebuiltStore(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.start(t.TempDir(), sound)
-		for _, named := range []string{"/archive", "/new"} {
-			w.locked(func() { w.archives["a"], w.archives["b"] = named, named })
-			time.Sleep(time.Minute)
-			w.locked(func() { w.listed = false })
-			time.Sleep(6 * time.Second)
-			w.locked(func() {
-				if w.listed != (named == "/archive") {
-					t.Errorf("while the nodes name %s, its own is listed: %t", named, w.listed)
-				}
-			})
-		}
+		var before room.ArchiveName
+		w.locked(func() { before, w.named = w.named, room.ArchiveName{} })
+		time.Sleep(2 * time.Second)
+		w.locked(func() {
+			if before.ID == "" || w.named.ID != before.ID {
+				t.Errorf("the name was %+v, and is %+v", before, w.named)
+			}
+		})
 	})
 }
 

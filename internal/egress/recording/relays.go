@@ -14,9 +14,9 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
-	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -58,7 +58,7 @@ func (s *Service) wanted(url string) (lessons int, listed bool) {
 		delete(s.relays, url)
 		delete(s.archives, url)
 	}
-	if s.succeeded || time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
+	if time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
 		return 0, listed
 	}
 	return min(s.MaxLessons-len(s.lessons), claimAtOnce), listed
@@ -78,7 +78,7 @@ func (s *Service) keepAsking(ctx context.Context, url string) {
 		err := s.claim(ctx, relay, limit)
 		if holdings := s.holdings.Load(); err == nil && (holdings != reported || time.Since(reportedAt) >= recorders.ReportEvery) {
 			reported, reportedAt = holdings, time.Now()
-			err = unlessOlder(relay.API.ReportHoldings(ctx, s.name, *holdings))
+			err = relay.API.ReportHoldings(ctx, s.name, *holdings)
 		}
 		if err != nil && ctx.Err() == nil {
 			warn.Do(func() { s.Log.Warn("a relay cannot be asked for lessons", "url", url, "error", err) })
@@ -99,14 +99,6 @@ func (s *Service) keepAsking(ctx context.Context, url string) {
 			s.giveUpIfIdle(err)
 		}
 	}
-}
-
-// unlessOlder passes over a relay of an earlier release, which lacks the path.
-func unlessOlder(err error) error {
-	if apiclient.CodeOf(err) == apiclient.CodeNotFound {
-		return nil
-	}
-	return err
 }
 
 func isRefusal(err error) bool {
@@ -133,6 +125,10 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 	delete(s.archives, relay.API.URL)
 	if s.relays[relay.API.URL] = nil; err == nil {
 		s.relays[relay.API.URL], s.archives[relay.API.URL], s.answeredAt = relay.API, claims.Archive, time.Now()
+		s.bound.Hint(claims.ArchiveID)
+	}
+	if s.Follows {
+		s.bound.Follow(slices.DeleteFunc(slices.Compact(slices.Sorted(maps.Values(s.archives))), func(location string) bool { return location == "" }))
 	}
 	s.mu.Unlock()
 	if len(claims.Relays) > 0 {
@@ -144,23 +140,16 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 	return err
 }
 
-// followArchive waits until all the relays that answer have agreed for as long as a call may take, so that a rolling restart moves the recorder once.
-func (s *Service) followArchive(context.Context) error {
-	s.mu.Lock()
-	named, succeeded := slices.Compact(slices.Collect(maps.Values(s.archives))), s.succeeded
-	s.mu.Unlock()
-	if succeeded || len(named) != 1 || named[0] == "" || archive.FullLocation(named[0]) == s.Location {
-		s.outdatedAt = time.Time{}
-		return nil
+// offerArchive takes the recorder's own word while all relays are of version 0.6, which names no archive.
+func (s *Service) offerArchive(ctx context.Context, offer room.ArchiveName) (answer room.ArchiveAnswer, err error) {
+	err = s.askRelays(func(relay *apiclient.Client) (done bool, err error) {
+		answer, err = relay.OfferArchive(ctx, offer)
+		return err == nil, err
+	})
+	if apiclient.CodeOf(err) == apiclient.CodeNotFound {
+		return room.ArchiveAnswer{Name: offer, Used: true}, nil
 	}
-	if s.outdatedAt = cmp.Or(s.outdatedAt, time.Now()); time.Since(s.outdatedAt) < callWithin {
-		return nil
-	}
-	err := s.Succeed(named[0])
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.succeeded = err == nil
-	return err
+	return answer, err
 }
 
 // answering returns the relays whose last poll succeeded, in any order, or else those that the operator named.

@@ -25,7 +25,6 @@ const (
 	// restAfterLoss leaves lessons to recorders that can store them. If there is none, the relays raise their alert.
 	restAfterLoss = 15 * time.Second
 	spoolsEvery   = time.Second
-	listedEvery   = 5 * time.Second
 	expireEvery   = time.Hour
 	// farewellWithin bounds what a recorder still does once it has been stopped, and its files are stored.
 	farewellWithin = 2 * time.Second
@@ -36,11 +35,11 @@ type Service struct {
 	Credentials
 	// Reread returns the credentials as they now are. Any goroutine may call it.
 	Reread func() (Credentials, error)
-	// Succeed, unless nil, starts another Service for the archive that the relays have come to name. This one then only finishes its work.
-	Succeed func(location string) error
+	// Follows has it look for the archive wherever the relays' setting comes to be.
+	Follows bool
 	// OtherSpools, unless nil, lists more directories in which recorders may have left files for this archive.
 	OtherSpools func() []string
-	// Location is where Archive was opened.
+	// Location is where Archive was opened. From Open on, that takes calls only while the cluster names it.
 	Location   string
 	Archive    archive.Archive
 	MaxLessons int
@@ -48,14 +47,13 @@ type Service struct {
 	Keep time.Duration
 	Log  *slog.Logger
 
-	name       string // of this process
-	ledger     *ledger
-	record     func(context.Context, Config) (Stats, error)
-	tasks      sync.WaitGroup
-	stop       context.CancelFunc
-	holdings   atomic.Pointer[apiclient.Holdings]   // another only when they have changed
-	use        atomic.Pointer[apiclient.ArchiveUse] // the last that the cluster was told of
-	outdatedAt time.Time                            // Location; only for followArchive
+	name     string // of this process
+	ledger   *ledger
+	record   func(context.Context, Config) (Stats, error)
+	tasks    sync.WaitGroup
+	stop     context.CancelFunc
+	holdings atomic.Pointer[apiclient.Holdings] // another only when they have changed
+	bound    *archive.Bound
 
 	spoolsMu sync.Mutex
 	spools   *archive.Spools
@@ -64,8 +62,7 @@ type Service struct {
 	listed             []string                     // relays' URLs, as one last gave them
 	relays             map[string]*apiclient.Client // that are asked, by URL; nil while one does not answer
 	archives           map[string]string            // that those name
-	succeeded          bool
-	lessons            map[string]*lessonInHand // by room
+	lessons            map[string]*lessonInHand     // by room
 	prompt             map[takeID]time.Time
 	replaced           []string
 	answeredAt, lostAt time.Time
@@ -79,35 +76,28 @@ type lessonInHand struct {
 
 // Open must come before Run. It locks one of the spools in a directory, and returns that one's.
 func (s *Service) Open(spools string, limit int64) (dir string, err error) {
-	s.name, s.ledger, s.record = rand.Text(), newLedger(s.Archive), Record
+	s.bound = archive.Bind(archive.Binding{Kind: room.RecordingsArchive, Archive: s.Archive, Location: s.Location, Offer: s.offerArchive, Log: s.Log, OnUse: func(name room.ArchiveName) {
+		_ = s.askRelays(func(relay *apiclient.Client) (bool, error) {
+			seen := archive.UseOf(context.Background(), s.bound.Archive, name.Location, archive.IDAt(name.Location))
+			_, err := relay.UseArchive(context.Background(), apiclient.ArchiveUse{Location: name.Location, Used: true, Server: seen.Server, ID: seen.ID, Stamp: seen.Stamp})
+			return err == nil, err
+		})
+	}})
+	s.name, s.Archive, s.ledger, s.record = rand.Text(), s.bound, newLedger(s.bound), Record
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
 	s.archives = map[string]string{}
-	id, _, _ := s.identify(context.Background()) // Run goes on trying, and tells
+	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	defer cancel()
+	_ = s.bound.Check(ctx) // Run goes on trying, and tells
+	id, _ := s.bound.Identity()
 	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id, URL: s.API.URL}
 	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
 		return "", err
 	}
-	if archive.IsDirectory(s.Archive, s.spools.Dir()) {
+	if archive.IsDirectory(s.bound.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	s.spools.Owns = s.ownsSpool
 	return s.spools.Dir(), nil
-}
-
-// ownsSpool reports whether a spool for another place is this cluster's: that has adopted the place, or has used it and is at the spool's URL.
-// A copy of the store has the same uses, but on one machine it has another URL. It is false while the cluster cannot say.
-func (s *Service) ownsSpool(label archive.Label) (owns bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
-	defer cancel()
-	_ = s.askRelays(func(relay *apiclient.Client) (bool, error) { // it is asked again
-		list, err := relay.Archives(ctx)
-		owns = slices.ContainsFunc(list.Archives, func(use room.Archive) bool {
-			return !use.Restored && archive.PlaceOf(use.Location) == label.Place &&
-				(label.URL == s.API.URL || room.OwnsArchive(list.Archives, use.Location, []string{s.Location}))
-		})
-		return err == nil, err
-	})
-	return owns
 }
 
 // Run returns once ctx has ended or the cluster refuses this recorder, and all that was recorded is in the archive or the spool.
@@ -117,15 +107,11 @@ func (s *Service) Run(ctx context.Context) error {
 	_ = s.tendSpools(ctx) // before any announcement; its chore tells
 	s.tasks.Go(func() { s.spools.Run(ctx) })
 	s.follow(ctx, nil)
-	s.keepIdentifying(ctx)
-	s.chore(ctx, listedEvery, s.stayListed, "the cluster cannot say whether erasures look in this archive")
+	go s.bound.Run(ctx) // a file system may hang
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
 	s.chore(ctx, leftoversEvery, s.announceLeftovers, "a recording will be announced later")
-	if s.Succeed != nil {
-		s.chore(ctx, time.Second, s.followArchive, "the cluster names another archive, which cannot be used, so lessons still go to the old one")
-	}
 	if s.Keep > 0 {
 		s.chore(ctx, expireEvery, s.expire, "not all old recordings could be removed")
 	}
@@ -162,72 +148,6 @@ func (s *Service) farewell(ctx context.Context) {
 	}
 }
 
-// identify also says whether the ID is settled: see archive.Reconsider.
-func (s *Service) identify(ctx context.Context) (id string, settled bool, err error) {
-	known := sync.OnceValues(func() (apiclient.ArchiveUse, error) { return s.useArchive(ctx, apiclient.ArchiveUse{}) })
-	settled, _ = archive.Reconsider(s.Archive, func() []string { use, _ := known(); return use.Earlier }) // it is tried again
-	reading, cancel := context.WithTimeout(ctx, callWithin)
-	defer cancel()
-	id, err = archive.Identify(reading, s.Archive, func() (bool, error) {
-		use, err := known()
-		return use.Used, unlessOlder(err)
-	})
-	return id, settled, err
-}
-
-func (s *Service) useArchive(ctx context.Context, use apiclient.ArchiveUse) (answer apiclient.ArchiveUse, err error) {
-	use.Location = s.Location
-	err = s.askRelays(func(relay *apiclient.Client) (done bool, err error) {
-		answer, err = relay.UseArchive(ctx, use)
-		return err == nil, err
-	})
-	return answer, err
-}
-
-// keepIdentifying goes on until the archive's ID is settled, the spool has it, and the cluster knows that the archive is in use.
-func (s *Service) keepIdentifying(ctx context.Context) {
-	ctx, done := context.WithCancel(ctx)
-	noted := map[string]bool{}
-	s.chore(ctx, spoolsEvery, func(ctx context.Context) error {
-		id, settled, err := s.identify(ctx)
-		if err != nil && len(noted) == 0 {
-			return err
-		}
-		s.spoolsMu.Lock()
-		unlabelled := s.spools.Identified(id) // which is empty again if its marker was taken back
-		s.spoolsMu.Unlock()
-		if err == nil && !noted[id] {
-			looking, cancel := context.WithTimeout(ctx, callWithin)
-			defer cancel()
-			seen := archive.UseOf(looking, s.Archive, s.Location, id)
-			use := apiclient.ArchiveUse{Used: true, Server: seen.Server, ID: id, Stamp: seen.Stamp}
-			_, err = s.useArchive(ctx, use)
-			if noted[id] = err == nil; noted[id] {
-				s.use.Store(&use)
-			}
-		}
-		if settled && err == nil && unlabelled == nil {
-			done()
-		}
-		return errors.Join(unlabelled, unlessOlder(err))
-	}, "the archive cannot be identified")
-}
-
-// stayListed tells the cluster of the archive again, since a recorder can outlast a rebuild of the store.
-func (s *Service) stayListed(ctx context.Context) error {
-	s.mu.Lock()
-	use, succeeded := s.use.Load(), s.succeeded
-	s.mu.Unlock()
-	if use == nil || succeeded { // a former archive may be forgotten
-		return nil
-	}
-	known, err := s.useArchive(ctx, apiclient.ArchiveUse{})
-	if err == nil && !known.Used {
-		_, err = s.useArchive(ctx, *use)
-	}
-	return unlessOlder(err)
-}
-
 func (s *Service) tendSpools(ctx context.Context) error {
 	s.spoolsMu.Lock()
 	defer s.spoolsMu.Unlock()
@@ -235,7 +155,8 @@ func (s *Service) tendSpools(ctx context.Context) error {
 	if s.OtherSpools != nil {
 		others = s.OtherSpools()
 	}
-	return errors.Join(s.spools.Adopt(others...), s.takeStock(ctx))
+	id, all := s.bound.Identity()
+	return errors.Join(s.spools.Identified(id, all...), s.spools.Adopt(others...), s.takeStock(ctx))
 }
 
 // takeStock works out the holdings from what is in the spool. It needs spoolsMu held.
@@ -261,7 +182,7 @@ func (s *Service) takeStock(ctx context.Context) error {
 
 // publish has the relays told of a change in the holdings. It needs mu held.
 func (s *Service) publish() {
-	if now := (&apiclient.Holdings{Takes: s.ledger.held(), Replaces: s.replaced, Archive: s.Location}); !reflect.DeepEqual(now, s.holdings.Load()) {
+	if now := (&apiclient.Holdings{Takes: s.ledger.held(), Replaces: s.replaced, Archive: s.bound.PlaceID()}); !reflect.DeepEqual(now, s.holdings.Load()) {
 		s.holdings.Store(now)
 	}
 }
@@ -272,9 +193,7 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 	defer s.mu.Unlock()
 	switch earlier := s.lessons[claim.Room]; {
 	case earlier != nil && claim.Take > earlier.take:
-		if earlier.stop(); s.succeeded {
-			return
-		}
+		earlier.stop()
 	case earlier != nil || len(s.lessons) >= s.MaxLessons:
 		return
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -45,10 +46,9 @@ type world struct {
 	key       string // that the relays take
 	keyOnDisk string
 	deadRelay string
-	archives  map[string]string // that each relay names
-	listed    bool              // the store has a use of the recorders' archive
-	behind    time.Duration     // the cluster's clock, of the recorders'
-	noTakes   bool              // as before cluster version 3
+	named     room.ArchiveName // for recordings
+	behind    time.Duration    // the cluster's clock, of the recorders'
+	noTakes   bool             // as before cluster version 3
 	running   int64
 	started   int64 // unless zero, all takes are of this one lesson
 	ended     map[int64]int64
@@ -59,8 +59,7 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	return &world{
 		t: t, archive: &memory{files: map[string][]byte{}}, relays: map[string]*recorders.Holdings{"a": {}, "b": {}}, key: "first", keyOnDisk: "first",
-		archives: map[string]string{"a": "/archive", "b": "/archive"},
-		ended:    map[int64]int64{}, captured: map[int64][]int64{}, events: map[apiclient.RecordingReady]bool{},
+		ended: map[int64]int64{}, captured: map[int64][]int64{}, events: map[apiclient.RecordingReady]bool{},
 	}
 }
 
@@ -95,14 +94,17 @@ func (w *world) answer(r *http.Request) any {
 	case "GET /v1/time":
 		return nil
 	case "POST /v1/archives":
-		var use apiclient.ArchiveUse
-		read(&use)
-		w.listed = w.listed || use.Used
-		return apiclient.ArchiveUse{Used: w.listed}
+		return apiclient.ArchiveUse{}
+	case "POST /v1/archive":
+		var offer room.ArchiveName
+		if read(&offer); w.named.ID == "" && offer.ID != "" {
+			w.named = offer
+		}
+		return room.ArchiveAnswer{Name: w.named}
 	case "POST /v1/recordings":
 		var asked apiclient.ClaimRequest
 		read(&asked)
-		claims, take := apiclient.Claims{Relays: []string{"http://a", "http://b"}, Archive: w.archives[r.URL.Host], Time: time.Now().Add(-w.behind)}, w.running
+		claims, take := apiclient.Claims{Relays: []string{"http://a", "http://b"}, ArchiveID: w.named.ID, Time: time.Now().Add(-w.behind)}, w.running
 		if w.noTakes {
 			take = 0
 		}
@@ -111,7 +113,7 @@ func (w *world) answer(r *http.Request) any {
 			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10)}}
 		}
 		return claims
-	case "GET /v1/rooms/maths/recordings":
+	case "GET /v1/takes/maths":
 		take := must(strconv.ParseInt(r.URL.Query().Get("take"), 10, 64))
 		var after int64
 		for earlier, ended := range w.ended {
@@ -120,7 +122,7 @@ func (w *world) answer(r *http.Request) any {
 			}
 		}
 		return apiclient.TakeState{Over: isOver(take), Ended: w.ended[take] * min(take, 1), After: after, Held: !holdings.Complete() || holdings.Held("maths", take)}
-	case "POST /v1/rooms/maths/recordings":
+	case "POST /v1/takes/maths":
 		var ready apiclient.RecordingReady
 		if read(&ready); w.olderRelays && !isOver(0) {
 			return apiclient.Announcement{}
@@ -154,9 +156,7 @@ type machine struct {
 	way    atomic.Int32
 	cancel context.CancelFunc
 	done   sync.WaitGroup
-	// These may be read once it is done.
-	err        error
-	successors []string
+	err    error // may be read once it is done
 }
 
 func (w *world) start(spools string, way int32) *machine {
@@ -169,7 +169,6 @@ func (w *world) start(spools string, way int32) *machine {
 	s := &Service{Credentials: must(read()), Reread: read, Location: "/archive", Archive: m, MaxLessons: 5, Keep: w.keep, Log: slog.New(slog.DiscardHandler)}
 	must(s.Open(spools, 1<<30))
 	s.record = m.record
-	s.Succeed = func(location string) error { m.successors = append(m.successors, location); return nil }
 	var ctx context.Context
 	ctx, m.cancel = context.WithCancel(w.t.Context())
 	m.done.Go(func() { m.err = s.Run(ctx) })
@@ -201,7 +200,7 @@ func (m *machine) RoundTrip(r *http.Request) (*http.Response, error) {
 	var answer any = apiclient.Error{Code: apiclient.CodeUnauthorized}
 	if r.Header.Get("Authorization") != "Bearer "+w.key {
 		response.WriteHeader(http.StatusUnauthorized)
-	} else if w.olderRelays && r.Method+" "+r.URL.Path == "GET /v1/rooms/maths/recordings" {
+	} else if w.olderRelays && r.Method+" "+r.URL.Path == "GET /v1/takes/maths" {
 		answer = apiclient.Error{Code: apiclient.CodeMethod}
 		response.WriteHeader(http.StatusMethodNotAllowed)
 	} else if answer = w.answer(r); answer == nil {

@@ -1,9 +1,10 @@
 package room
 
 import (
+	"cmp"
 	"errors"
-	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -49,11 +50,38 @@ func OwnsArchive(uses []Archive, location string, given []string) bool {
 	})
 }
 
-var archiveID = regexp.MustCompile(`^[0-9a-f]{0,64}$`)
+// Kind is that of its holder.
+func (a Archive) Kind() HolderKind {
+	if a.Reports {
+		return ReportsArchive
+	}
+	return RecordingsArchive
+}
+
+// VolumeID is empty for a bucket, of which a location has only one.
+func (a Archive) VolumeID() string {
+	if strings.Contains(a.Location, "://") {
+		return ""
+	}
+	return a.ID
+}
+
+// Place adds a bucket's server to the location.
+func (a Archive) Place() string {
+	if a.Server == "" {
+		return a.Location
+	}
+	return a.Location + " at " + a.Server
+}
+
+// IsAt takes a holder's place, which names no server if that is Amazon's.
+func (a Archive) IsAt(place string) bool {
+	return place == a.Place() || place == a.Location && a.Server == "https://s3.amazonaws.com"
+}
 
 // Validate is for one from a backup or a recorder.
 func (a Archive) Validate() error {
-	if a.Location == "" || len(a.Location) > MaxLocation || len(a.Server) > MaxLocation || len(a.Heir) > MaxLocation || !archiveID.MatchString(a.ID) || !archiveID.MatchString(a.Stamp) {
+	if a.Location == "" || len(a.Location) > MaxLocation || len(a.Server) > MaxLocation || len(a.Heir) > MaxLocation || !IsArchiveID(cmp.Or(a.ID, "0")) || !IsArchiveID(cmp.Or(a.Stamp, "0")) {
 		return errors.New("it needs a location, and any ID or stamp must be hexadecimal")
 	}
 	return nil

@@ -37,6 +37,8 @@ type Event struct {
 	Started  Millis `json:"started,omitempty"`
 	Stays    []Stay `json:"stays,omitempty"`
 	Location string `json:"location,omitempty"`
+	// Missing lists the places that may have more of a recording.
+	Missing []string `json:"missing,omitempty"`
 	// OfLesson has a report's path select the lesson, and not all of its period.
 	OfLesson bool `json:"of_lesson,omitempty"`
 }
