@@ -8,10 +8,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 // Raft alone waits 750 ms at least. Every try counts, unless plain writes just before or after it were slow too.
 func TestTheStoreElectsALeaderAsSoonAsTheNodesFindTheOldOneDead(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	const needEarly, allowLate = 6, 1
 	c := harnesstest.Start(t, 3, "--shards", "1")
@@ -32,7 +34,8 @@ func TestTheStoreElectsALeaderAsSoonAsTheNodesFindTheOldOneDead(t *testing.T) {
 			t.Fatalf("the store answered after %v, and after %v", late, early)
 		}
 		if time.Since(began) > patience {
-			t.Skipf("the machine was too slow to judge: early %v, late %v, and unjudged %v", early, late, unjudged)
+			timed.Missed(t, "too few elections were early: early %v, late %v, and unjudged %v", early, late, unjudged)
+			return
 		}
 	}
 }

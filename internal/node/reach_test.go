@@ -19,7 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 // firewall stands before a media port, as a firewall that is open to the other nodes alone. It knows
@@ -81,41 +81,27 @@ func checkedUser(datagram []byte) string {
 	return user
 }
 
-// withRunningTimeout leaves out the time for which this process gets no processor, but no more than the host has stolen.
-// Every node and client is in it, and stands still too.
-func withRunningTimeout(parent context.Context, within time.Duration) (context.Context, context.CancelFunc) {
-	const every = 10 * time.Millisecond
-	ctx, cancel := context.WithCancel(parent)
-	deadline, host := time.Now().Add(within), steal.Start()
-	go func() {
-		defer cancel()
-		ticker := time.NewTicker(every) // it drops the ticks that nobody was there to take
-		defer ticker.Stop()
-		for range within / every {
-			select {
-			case <-ticker.C:
-				if late := time.Since(deadline); late > 0 && late > host.Stolen() {
-					return
-				}
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return ctx, cancel
+// startLessons has a member join each of eight new rooms at once, and stay.
+func startLessons(t *testing.T, name string, first, second *local) []string {
+	ids, failures, longest := tryLessons(t, name, patience, first, second)
+	if len(failures) > 0 {
+		t.Fatalf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
+	} else if longest > 10*time.Second {
+		timed.Missed(t, "a join took %v", longest)
+	}
+	return ids
 }
 
-// startLessons has a member join each of eight new rooms at once, and stay. It returns the rooms, and the joins' failures.
-func startLessons(t *testing.T, name string, within time.Duration, first, second *local) (ids []string, failures []error) {
+func tryLessons(t *testing.T, name string, within time.Duration, first, second *local) (ids []string, failures []error, longest time.Duration) {
 	failures = make([]error, 8)
-	took, host := make([]time.Duration, len(failures)), steal.Start()
+	took := make([]time.Duration, len(failures))
 	var joins sync.WaitGroup
 	for i := range failures {
 		ids = append(ids, fmt.Sprint(name, i))
 		token := makeRoom(t, second.api, ids[i], "ann")["ann"]
 		joins.Go(func() {
 			began := time.Now()
-			ctx, cancel := withRunningTimeout(t.Context(), within)
+			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
 			c, err := client.Join(ctx, client.Config{URLs: []string{first.url, second.url}, Token: token, Audio: true})
 			if failures[i] = err; err == nil {
@@ -125,10 +111,7 @@ func startLessons(t *testing.T, name string, within time.Duration, first, second
 		})
 	}
 	joins.Wait()
-	if longest := slices.Max(took); longest > within {
-		host.Missed(t, longest-within, fmt.Sprint("joins within ", within), "one took %v", longest)
-	}
-	return ids, slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return ids, slices.DeleteFunc(failures, func(err error) bool { return err == nil }), slices.Max(took)
 }
 
 func isUnfit(t *testing.T, asked *local, name, blames string) bool {
@@ -137,28 +120,23 @@ func isUnfit(t *testing.T, asked *local, name, blames string) bool {
 
 // expectNoLessonsAt starts lessons until the relay has found its fault. All must start, and the next ones elsewhere.
 func expectNoLessonsAt(t *testing.T, faulty, sound *local) {
-	start := func(name string) []string {
-		ids, failures := startLessons(t, name, 10*time.Second, faulty, sound)
-		if len(failures) > 0 {
-			t.Fatalf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
-		}
-		return ids
-	}
 	rounds := 0
 	eventually(t, "the relay says that it is unfit", func(context.Context) error {
 		rounds++
-		start(fmt.Sprint("early", rounds, "-"))
+		startLessons(t, fmt.Sprint("early", rounds, "-"), faulty, sound)
 		if time.Sleep(300 * time.Millisecond); !isUnfit(t, sound, "faulty", "clients reach") {
 			return errors.New("it does not")
 		}
 		return expectStatus(http.DefaultClient, faulty.url+"/readyz", http.StatusServiceUnavailable)
 	})
-	for _, id := range start("late") {
+	for _, id := range startLessons(t, "late", faulty, sound) {
 		if r := must(sound.api.Room(t.Context(), id)); r.Owner == "faulty" {
 			t.Errorf("a lesson was placed as %+v", r)
+		} else if r.Epoch > 1 {
+			timed.Missed(t, "a lesson has moved between sound relays: %+v", r)
 		}
 	}
-	// Those may have moved since, even between sound relays. So the first choice is watched too.
+	// Those may have moved since. So the first choice is watched too.
 	for i, asked := range slices.Repeat([]*local{faulty, sound}, 8) {
 		if owner := firstOwner(t, asked, makeRoom(t, sound.api, fmt.Sprint("watched", i), "ann")["ann"]); owner == "faulty" {
 			t.Errorf("%s placed a lesson there", asked.url)
@@ -182,6 +160,7 @@ func firstOwner(t *testing.T, asked *local, token string) (owner string) {
 }
 
 func TestARelayThatOnlyNodesCanReachTakesNoLessonsUntilItIsMended(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	for name, before := range map[string]func(*testing.T) []string{
 		"a port closed to clients": func(*testing.T) []string { return nil },
@@ -221,6 +200,7 @@ func TestADrainWaitsUntilTheClientsReachTheOtherRelay(t *testing.T) {
 }
 
 func TestTheUnfitOneOfTwoRelaysTakesNoLessons(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	s := newSite(t)
 	sound := s.start("first")
@@ -231,7 +211,7 @@ func TestClientsThatReachNoRelayMoveNoRoomAndCloseNoRelay(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	first, second := s.start("first", swallowedMedia(t)...), s.start("second", swallowedMedia(t)...)
-	ids, failures := startLessons(t, "room", 8*time.Second, first, second)
+	ids, failures, _ := tryLessons(t, "room", 8*time.Second, first, second)
 	if len(failures) < len(ids) {
 		t.Fatal("a client has had media")
 	}
@@ -248,6 +228,7 @@ func TestClientsThatReachNoRelayMoveNoRoomAndCloseNoRelay(t *testing.T) {
 }
 
 func TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	s := newSite(t)
 	sound := s.start("first")
@@ -258,7 +239,5 @@ func TestTheOneOfTwoRelaysWithAnotherTokenKeyTakesNoLessons(t *testing.T) {
 		}
 		return expectStatus(s.http, faulty.url+"/readyz", http.StatusServiceUnavailable)
 	})
-	if ids, failures := startLessons(t, "room", 10*time.Second, faulty, sound); len(failures) > 0 {
-		t.Errorf("%d of %d joins failed: %v", len(failures), len(ids), failures[0])
-	}
+	startLessons(t, "room", faulty, sound)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/link"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 // proxied is a node whose clients signal through a proxy, while their media goes past it.
@@ -127,7 +128,7 @@ func (l *proxiedLesson) join() {
 	}})).Close)
 }
 
-// blamesAnOwner reports whether a standby has complained of signalling. A swamped machine moves rooms for other causes too.
+// blamesAnOwner reports whether a standby has complained of signalling.
 func (l *proxiedLesson) blamesAnOwner() bool {
 	for _, n := range l.nodes {
 		if !strings.Contains(must(metricsOf(l.t.Context(), n.api)), `{event="owner_unsignalled"} 0`) {
@@ -135,6 +136,13 @@ func (l *proxiedLesson) blamesAnOwner() bool {
 		}
 	}
 	return false
+}
+
+// expectNoMove covers every cause, of which a stall of the owner is one.
+func (l *proxiedLesson) expectNoMove() {
+	if r := must(l.api.Room(l.t.Context(), "maths")); r.Epoch > 1 {
+		timed.Missed(l.t, "the lesson has moved: %+v", r)
+	}
 }
 
 // expectNews has ann mute, and waits until bob knows.
@@ -185,6 +193,7 @@ func TestARelayThatItsClientsCannotSignalWithIsNoFirstStandby(t *testing.T) {
 }
 
 func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	one, all := newProxiedLesson(t), newProxiedLesson(t)
 	one.nodes[one.before.Owner].refuse(one.tokens[0])
@@ -200,6 +209,7 @@ func TestNoRoomMovesForOneMembersSignallingOrForAllRelays(t *testing.T) {
 		if l.blamesAnOwner() {
 			t.Errorf("%+v became %+v", l.before, must(l.api.Room(t.Context(), "maths")))
 		}
+		l.expectNoMove()
 	}
 }
 
@@ -236,6 +246,7 @@ func awaitEvents(t *testing.T, n *local, times int, events ...string) map[string
 }
 
 func TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
 	l.urls = append(l.urls, later)
@@ -249,9 +260,11 @@ func TestALessonWithoutSignallingStaysAwayFromAStandbyThatItsMediaHasMissed(t *t
 	if counts := awaitEvents(t, closed, 4, "owner_unsignalled", "unsignalled_stays"); counts["owner_unsignalled"] > 0 {
 		t.Errorf("the standby has asked for the room: %v", counts)
 	}
+	l.expectNoMove()
 }
 
 func TestALessonWithoutSignallingDoesNotTryAClosedStandby(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
 	l.urls = append(l.urls, later)
@@ -262,9 +275,11 @@ func TestALessonWithoutSignallingDoesNotTryAClosedStandby(t *testing.T) {
 	if counts := awaitEvents(t, closed, 4, "owner_unsignalled", "unsignalled_stays"); counts["owner_unsignalled"] > 0 {
 		t.Errorf("the standby has asked for a lesson whose media works: %v", counts)
 	}
+	l.expectNoMove()
 }
 
 func TestALessonWithOnlyItsChannelsStaysAwayFromAClosedStandby(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	l, later := newProxiedNodes(t, "first"), "http://"+freeAddress(t)
 	l.urls = append(l.urls, later)
@@ -273,10 +288,10 @@ func TestALessonWithOnlyItsChannelsStaysAwayFromAClosedStandby(t *testing.T) {
 	closed := l.startClosed(later)
 	awaitRoom(t, l.api, "maths", "get a standby", func(r api.Room) bool { return r.Standby != "" })
 	time.Sleep(12 * time.Second) // a move takes 9 s
-	// A swamped machine moves rooms for other causes too, so the standby's count is judged, and not the owner's name.
 	if counts := awaitEvents(t, closed, 0, "owner_unsignalled"); counts["owner_unsignalled"] > 0 {
 		t.Errorf("the standby has asked for a lesson whose media works: %v", counts)
 	}
+	l.expectNoMove()
 	l.expectNews()
 	awaitRoom(t, l.api, "maths", "be where it began", func(r api.Room) bool { return r.Owner == "first" })
 }

@@ -10,7 +10,7 @@
 
 **Fix.** A call with a deadline and Go's default `User-Agent` is read as before: an empty name beside permissions and no role is left out. The Go client now names itself.
 
-**Test.** `TestAnEarlierGoClientsWriteOfPermissionsKeepsTheName` in `internal/control/api`.
+**Test.** None now. The fix went with [the other code for programs of 0.5](../old-programs.md), and upgrading that client is a step in the changelog.
 
 **Cost.** Another Go program that sends both headers must add `role` to empty a name in such a write. A released client whose transport or proxy replaces `User-Agent` is not recognised.
 

@@ -10,7 +10,7 @@
 
 **Fix:** both choices are made when the event is stored, and rendering is as in a952c4fe. The path selects the lesson from cluster version 3.
 
-**Test:** `TestAnEventHasOneBodyWhileAnOlderNodeMayRepeatIt` in `internal/egress/events`.
+**Test:** `TestAReportIsOfItsLessonAndABillKeepsItsOrder` in `internal/egress/events`.
 
 **Cost:** until the version is raised, the path [can show the next lesson too](report-shows-next-lesson.md), as it did.
 

@@ -19,18 +19,19 @@ import (
 var seconds = map[string]int{
 	"go internal/node":                450,
 	"go internal/control/cluster/sim": 300,
-	"go internal/lab/bench":           150,
+	"go internal/node (timed)":        90,
+	"go internal/lab/bench (timed)":   150,
 	"go internal/store":               130,
 	"make lint-go":                    150,
 	"node web/test/cover.test.js":     130,
 	"node web/test/browsers.test.js":  65,
 	"make cross":                      90,
 	"go tools/audit":                  125,
-	"node web/test/failover.test.js":  70,
+	"node web/test/resume.test.js":    40,
 	"node web/test/report.test.js":    40,
 	"node web/test/recording.test.js": 70,
 	"go internal/lab/control":         60,
-	"go internal/lab/school":          100,
+	"go internal/lab/school (timed)":  100,
 	"node web/test/joins.test.js":     35,
 	"node web/test/outage.test.js":    50,
 	"node web/test/classroom.test.js": 55,
@@ -70,10 +71,11 @@ type job struct {
 	dir     string
 	command []string
 	seconds int
+	timed   bool // it has checks of time
 }
 
 func newJob(name, dir string, command ...string) job {
-	return job{name, dir, command, cmp.Or(seconds[name], usualSeconds)}
+	return job{name: name, dir: dir, command: command, seconds: cmp.Or(seconds[name], usualSeconds)}
 }
 
 // findJobs returns a job for each target, Go package, tool's module and *.test.js under the working directory, in the order to start them.
@@ -94,7 +96,11 @@ func findJobs(testFlags, targets []string) ([]job, error) {
 		case entry.Name() == "go.mod" && dir != ".":
 			jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, []string{"./..."})...))
 		case strings.HasSuffix(path, ".test.js"):
-			jobs = append(jobs, newJob("node "+path, ".", slices.Concat(nodeTest, []string{path})...))
+			j := newJob("node "+path, ".", slices.Concat(nodeTest, []string{path})...)
+			source, err := os.ReadFile(path)
+			j.timed = bytes.Contains(source, []byte(`/lib/timed.js"`))
+			jobs = append(jobs, j)
+			return err
 		}
 		return nil
 	})
@@ -138,48 +144,58 @@ func packageJobs(testFlags []string) (jobs []job, _ error) {
 		} else { // more tests at once would use up the lane's idle time
 			flags = append(flags, fmt.Sprint("-parallel=", min(runtime.NumCPU(), laneCores/2)))
 		}
-		tests, err := testsIn(p.Dir, files)
+		tests, timed, err := testsIn(p.Dir, files)
 		if err != nil {
 			return nil, err
 		}
-		jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, flags, []string{"."})...).split(tests)...)
+		jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, flags, []string{"."})...).split(tests, timed)...)
 	}
 	return jobs, nil
 }
 
-var testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(t `)
+var testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(t .*(\n\s*timed\.Test\(t\))?`)
 
-func testsIn(dir string, files []string) (names []string, _ error) {
+func testsIn(dir string, files []string) (others, timed []string, _ error) {
 	for _, file := range files {
 		source, err := os.ReadFile(filepath.Join(dir, file))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, match := range testFunction.FindAllSubmatch(source, -1) {
-			names = append(names, string(match[1]))
+			if len(match[2]) > 0 {
+				timed = append(timed, string(match[1]))
+			} else {
+				others = append(others, string(match[1]))
+			}
 		}
 	}
-	return names, nil
+	return others, timed, nil
 }
 
-// split deals a slow package's tests out. The last part runs all that the others do not, so none can be missed.
-func (j job) split(tests []string) []job {
-	count := min((j.seconds+partSeconds-1)/partSeconds, len(tests))
-	if count <= 1 {
-		return []job{j}
+// split gives a package's timed tests a job, and deals a slow one's others out. The last part runs all that the rest do not, so none can be missed.
+func (j job) split(tests, timed []string) (parts []job) {
+	selecting := func(flag string, names []string) []string {
+		return slices.Concat(j.command, []string{flag, "^(" + strings.Join(names, "|") + ")$"})
 	}
-	parts, dealt := make([]job, count), []string{}
-	for i := range parts {
-		flag, names := "-skip", dealt
+	if len(timed) > 0 {
+		part := newJob(j.name+" (timed)", j.dir, selecting("-run", timed)...)
+		part.timed = true
+		parts = append(parts, part)
+	}
+	count, dealt := max(1, min((j.seconds+partSeconds-1)/partSeconds, len(tests))), slices.Clone(timed)
+	for i := range count {
+		part := job{name: j.name, dir: j.dir, command: selecting("-skip", dealt), seconds: j.seconds / count}
+		if count > 1 {
+			part.name = fmt.Sprintf("%s (%d of %d)", j.name, i+1, count)
+		}
 		if i < count-1 {
-			flag, names = "-run", nil
+			var names []string
 			for next := i; next < len(tests); next += count {
 				names = append(names, tests[next])
 			}
-			dealt = append(dealt, names...)
+			part.command, dealt = selecting("-run", names), append(dealt, names...)
 		}
-		selection := []string{flag, "^(" + strings.Join(names, "|") + ")$"}
-		parts[i] = job{fmt.Sprintf("%s (%d of %d)", j.name, i+1, count), j.dir, slices.Concat(j.command, selection), j.seconds / count}
+		parts = append(parts, part)
 	}
 	return parts
 }

@@ -51,8 +51,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	var host gate
-	go host.watch(context.Background(), readCPUTime)
+	host := machine{read: readCPUTime}
+	go host.watch(context.Background(), func() cpuTime { return readCPUTime(cores) })
 	if failed := runAll(jobs, lanesOf(cores), &host, os.Stdout); len(failed) > 0 {
 		os.Exit(1)
 	}
@@ -67,8 +67,14 @@ func lanesOf(cores []int) [][]int {
 	return lanes
 }
 
+// machine is what a run knows of its host.
+type machine struct {
+	gate
+	read func(cores []int) cpuTime
+}
+
 // runAll starts the jobs in their order, and returns the names of those that failed.
-func runAll(jobs []job, lanes [][]int, host *gate, out io.Writer) (failed []string) {
+func runAll(jobs []job, lanes [][]int, host *machine, out io.Writer) (failed []string) {
 	queue := make(chan job, len(jobs))
 	for _, j := range jobs {
 		queue <- j
@@ -83,21 +89,26 @@ func runAll(jobs []job, lanes [][]int, host *gate, out io.Writer) (failed []stri
 			runtime.LockOSThread() // a child gets the cores of the thread that starts it
 			for j := range queue {
 				host.enter()
-				started, cpu := time.Since(began), readCPUTime()
-				output, err := j.run(cores)
+				started := time.Since(began)
+				var output []byte
+				var err error
+				stolen := worstStealIn(func() { output, err = j.run(cores) }, func() cpuTime { return host.read(cores) })
 				host.leave()
-				stolen := readCPUTime().stolenSince(cpu)
 				took[lane] = time.Since(began)
 				verdict := "passed"
 				counted, output := read(output, err != nil)
 				reporting.Lock()
-				total.add(j.name, counted)
-				if err != nil {
-					verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, j.name)
-				} else {
+				switch {
+				case err == nil:
 					output = bytes.Join(closingLine.FindAll(output, -1), nil)
+				case j.timed && counted.onlyMisses && stolen > noisyShare:
+					verdict = "has NO VERDICT"
+					counted.excuse(fmt.Sprintf("%s, with up to %.0f%% stolen", j.name, 100*stolen))
+				default:
+					verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, j.name)
 				}
-				fmt.Fprintf(out, "== %s %s in %.0f s, on lane %d, with %.0f%% stolen\n%s", j.name, verdict, (took[lane] - started).Seconds(), lane, 100*stolen, output)
+				total.add(j.name, counted)
+				fmt.Fprintf(out, "== %s %s in %.0f s, on lane %d, with up to %.0f%% stolen\n%s", j.name, verdict, (took[lane] - started).Seconds(), lane, 100*stolen, output)
 				reporting.Unlock()
 			}
 		})

@@ -29,7 +29,7 @@ func TestAFailureIsPrintedWholeAndStopsNoOtherJob(t *testing.T) {
 	failed := runAll([]job{
 		newJob("bad", ".", "sh", "-c", "grep Cpus_allowed_list /proc/self/status; exit 1"),
 		newJob("good", ".", "printf", `chatter\nok  \tpackage\nℹ pass 3\n`),
-	}, [][]int{{core}}, &gate{}, &out)
+	}, [][]int{{core}}, &machine{read: readCPUTime}, &out)
 	if !slices.Equal(failed, []string{"bad"}) {
 		t.Errorf("%v failed", failed)
 	}

@@ -6,16 +6,24 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 // results counts tests and subtests. Each that skipped has a line with its name and its reason.
 type results struct {
 	passed, failed int
 	skipped        []string
+	// onlyMisses says that a job ran to its end, and that all of its failures are of checks of time.
+	onlyMisses bool
+	// unjudged counts the failed tests of the jobs with no verdict.
+	unjudged  int
+	noVerdict []string
 }
 
 // knownBug is how the reason of a test that is marked as one begins, in Go and in JavaScript.
@@ -25,6 +33,8 @@ var (
 	goLogLine = regexp.MustCompile(`^\s+\S+\.go:\d+: (.*)`)
 	nodeCount = regexp.MustCompile(`(?m)^ℹ (pass|fail|cancelled) (\d+)$`)
 	nodeSkip  = regexp.MustCompile(`(?m)^ *[﹣✔✖⚠] (.*) \([\d.]+ms\) # (.*)$`)
+	// nodeFailure heads an entry under "failing tests". A test that fails only for its subtests has none.
+	nodeFailure = regexp.MustCompile(`(?m)^✖ .*$`)
 )
 
 // read returns a job's results, and the part of its output that a person needs. A job with no tests counts as one.
@@ -49,7 +59,7 @@ func readGo(output []byte) (r results, text []byte) {
 		Action, Output string
 	}
 	var events []event
-	reasons, quiet := map[test]string{}, map[test]bool{}
+	reasons, quiet, settled := map[test]string{}, map[test]bool{}, map[test]bool{}
 	for line := range bytes.Lines(output) {
 		var e event
 		if json.Unmarshal(line, &e) != nil || e.Action == "" {
@@ -58,6 +68,7 @@ func readGo(output []byte) (r results, text []byte) {
 		if events = append(events, e); e.Test == "" {
 			continue
 		}
+		settled[e.test] = settled[e.test] || e.Action == "pass" || e.Action == "skip" || strings.TrimSpace(e.Output) == timed.OnlyMisses
 		switch logged := goLogLine.FindStringSubmatch(e.Output); {
 		case logged != nil && !strings.HasPrefix(reasons[e.test], knownBug):
 			reasons[e.test] = logged[1]
@@ -69,6 +80,7 @@ func readGo(output []byte) (r results, text []byte) {
 			r.failed++
 		}
 	}
+	r.onlyMisses = r.failed > 0 && !slices.Contains(slices.Collect(maps.Values(settled)), false)
 	for _, e := range events {
 		if !quiet[e.test] {
 			text = append(text, e.Output...)
@@ -79,7 +91,10 @@ func readGo(output []byte) (r results, text []byte) {
 
 // readNode takes the spec reporter's lines. A test marked as todo counts as skipped.
 func readNode(output string) (r results) {
-	output, _, _ = strings.Cut(output, "\n✖ failing tests:") // which repeats them
+	output, failures, _ := strings.Cut(output, "\n✖ failing tests:") // which repeats them
+	names := slices.DeleteFunc(nodeFailure.FindAllString(failures, -1), func(line string) bool { return strings.Contains(line, "# "+knownBug) })
+	r.onlyMisses = len(names) > 0 && strings.Contains(output, "the file ran to its end\n") &&
+		!slices.ContainsFunc(names, func(line string) bool { return !strings.HasPrefix(line, "✖ timed: ") })
 	for _, found := range nodeCount.FindAllStringSubmatch(output, -1) {
 		if count, _ := strconv.Atoi(found[2]); found[1] == "pass" {
 			r.passed += count
@@ -93,8 +108,13 @@ func readNode(output string) (r results) {
 	return r
 }
 
+func (r *results) excuse(job string) {
+	r.failed, r.unjudged, r.noVerdict = 0, r.failed, []string{job}
+}
+
 func (r *results) add(job string, more results) {
 	r.passed, r.failed = r.passed+more.passed, r.failed+more.failed
+	r.unjudged, r.noVerdict = r.unjudged+more.unjudged, append(r.noVerdict, more.noVerdict...)
 	for _, line := range more.skipped {
 		r.skipped = append(r.skipped, job+": "+line)
 	}
@@ -110,8 +130,11 @@ func (r *results) print(out io.Writer, failedJobs []string) {
 	}
 	list("skipped as known bugs", true)
 	list("skipped for other reasons", false)
+	for _, job := range r.noVerdict {
+		fmt.Fprintf(out, "== NO VERDICT: %s\n", job)
+	}
 	if len(failedJobs) > 0 {
 		fmt.Fprintf(out, "== FAILED: %s\n", strings.Join(failedJobs, ", "))
 	}
-	fmt.Fprintf(out, "%d passed, %d failed, %d skipped\n", r.passed, r.failed, len(r.skipped))
+	fmt.Fprintf(out, "%d passed, %d failed, %d skipped\n", r.passed, r.failed, len(r.skipped)+r.unjudged)
 }

@@ -33,7 +33,7 @@ func TestTheLastLinesNameEachSkipAndCountEveryTest(t *testing.T) {
 		newJob("node", dir, slices.Concat(nodeTest, []string{"a.test.mjs"})...),
 		newJob("check", dir, "true"),
 		newJob("crash", dir, "false"),
-	}, [][]int{cores}, &gate{}, &out)
+	}, [][]int{cores}, &machine{read: readCPUTime}, &out)
 	const want = `== 3 skipped as known bugs:
 go: TestOpen: known bug journal/bugs/a.md
 node: open: known bug journal/bugs/b.md

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { stealMeter } from "./lib/steal.js";
 import { sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { unlessStolen } from "./lib/verdict.js";
+import { timed } from "./lib/timed.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 /** @typedef {{from: number, to: number, slipMs: number}} Step what a stream's timestamps have gained or lost between two packets that were played */
@@ -121,7 +120,6 @@ const call = (tab, name) => tab.page.evaluate((name) => Reflect.get(window, "rem
 test("every sender's clock runs on while its connection rests, whatever happens to its devices", async (t) => {
   const [cluster, chrome, fox] = await Promise.all([clusterFor(t), browserFor(t, chromium()), browserFor(t, firefox())]);
   const { id, members } = await cluster.room({}, {}, {});
-  const stolen = stealMeter();
   const tabs = await Promise.all([chrome, chrome, fox].map(async (browser, i) => {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin
     await tab.page.evaluate(join, { urls: members[i].urls, token: members[i].token, speaks: i > 0 });
@@ -137,7 +135,7 @@ test("every sender's clock runs on while its connection rests, whatever happens 
   await streamsThatPlay();
   // A standby's first connection may have been too slow to come up, and been replaced before any move.
   const warm = await Promise.all(tabs.map((tab) => tab.isWarm()));
-  await unlessStolen(t, "the join's first connections come up", { stolenMs: stolen() }, () => assert.deepEqual(warm, tabs.map(() => Array(3).fill("connected"))));
+  await timed(t, "the join's first connections come up", () => assert.deepEqual(warm, tabs.map(() => Array(3).fill("connected"))));
 
   for (const [move, [begin, end]] of CHANGES.entries()) {
     await Promise.all(speakers.map((tab) => call(tab, begin)));
@@ -158,7 +156,7 @@ test("every sender's clock runs on while its connection rests, whatever happens 
     t.diagnostic(slips);
     assert.ok(clocks.every(({ slipMs, ownMs }) => Math.min(Math.abs(slipMs), Math.abs(ownMs)) <= MOST_SLIP_MS), slips);
     const overMs = Math.max(...clocks.map(({ slipMs }) => Math.abs(slipMs))) - MOST_SLIP_MS;
-    await unlessStolen(t, `move ${move + 1}: the clocks keep the wall's time`, { stolenMs: stolen(), leastMs: overMs }, () => assert.ok(overMs <= 0, slips));
+    await timed(t, `move ${move + 1}: the clocks keep the wall's time`, () => assert.ok(overMs <= 0, slips));
   }
   assert.deepEqual(await Promise.all(tabs.map((tab) => tab.connections())), warm, "each served again");
   await closeWithoutErrors(tabs);

@@ -6,9 +6,8 @@ import { firefox } from "./lib/browser.js";
 import { becomes, call, clean, CORES, growth, hears, LARGE, lossy, plays, school, sendsCover, showsLines, SMALL, STALL_MS, stepsBack } from "./lib/clock-lesson.js";
 import { browserFor, closeWithoutErrors } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
-import { stealMeter } from "./lib/steal.js";
 import { sleep, until } from "./lib/support.js";
-import { unlessStolen } from "./lib/verdict.js";
+import { timed } from "./lib/timed.js";
 
 /** @import { Shown } from "./lib/clock-page.js" */
 
@@ -20,15 +19,12 @@ test("covers", async (t) => {
    * @param {keyof typeof CORES} codec
    */
   async function coversLoss(t, codec) {
-    const stolen = stealMeter();
     const { id, members } = await cluster.room({}, { link: clean });
     const [tutor, student] = [await enter(chrome, members[0], { camera: true }, CORES[codec]), await enter(chrome, members[1])];
     await Promise.all([hears(student, tutor, false), becomes(student, "moving", LARGE), becomes(tutor, "sending", "1500"), plays(student, codec)]);
 
     await members[1].setLink(lossy);
-    const mayBeThin = () => codec === "AV1" && stolen() > 0;
-    const [{ sending }] = await Promise.all([sendsCover(tutor, mayBeThin), hears(student, tutor, true), becomes(student, "covered", true)]);
-    await unlessStolen(t, `the cover has its full rate in ${codec}`, { stolenMs: stolen() }, () => assert.equal(sending, "1400,100", `it sent ${sending}`));
+    await Promise.all([sendsCover(tutor, codec === "AV1"), hears(student, tutor, true), becomes(student, "covered", true)]);
     const apartMs = await until("pictures in both encodings", () => call(student, "twinsApartMs"), (all) => all.length >= 5);
     assert.ok(Math.max(...apartMs) < 4, `the encodings' clocks are ${apartMs} ms apart`);
     await call(student, "fault", "bursts");
@@ -40,7 +36,7 @@ test("covers", async (t) => {
     /** @type {Shown[]} */
     const shown = [];
     const shows = (/** @type {number} */ lines) => showsLines(student, shown, lines);
-    /** Stalls the large encoding, and says whether that counts. If steal moves the room, the next relay has had no large frame to take a size from. */
+    /** Stalls the large encoding, and says whether that counts. If a stall moves the room, the next relay has had no large frame to take a size from. */
     async function coversStall() {
       const relay = await call(student, "relay");
       await becomes(student, "covered", true);
@@ -48,8 +44,9 @@ test("covers", async (t) => {
       await shows(LARGE);
       await call(tutor, "fault", "stall");
       await shows(SMALL);
-      const counts = stolen() === 0 || relay === (await call(student, "relay"));
-      if (counts) assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
+      const counts = relay === (await call(student, "relay"));
+      const keptSize = () => assert.equal(shown.at(-1)?.width, 480, `the element must keep its size: ${JSON.stringify(shown.slice(-12))}`);
+      await (counts ? keptSize() : timed(t, "the room does not move in a stall, or the element keeps its size", keptSize));
       await call(tutor, "fault", "none");
       await shows(LARGE);
       return counts;

@@ -9,10 +9,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, firefox } from "./lib/browser.js";
 import { Cluster } from "./lib/cluster.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { stealMeter, Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { inTime, unlessStolen } from "./lib/verdict.js";
+import { inTime, timed } from "./lib/timed.js";
 
 const RESUME_WITHIN_MS = 3000;
 /** The first two spend the standbys that the join brought. */
@@ -72,12 +71,11 @@ async function sending(tab) {
  * @param {(() => Promise<number>)[]} waits
  */
 async function whilePaused(pid, waits) {
-  const stopwatch = new Stopwatch();
+  const began = Date.now();
   process.kill(pid, "SIGSTOP");
   try {
-    return await Promise.all(waits.map(async (back) => stopwatch.at(await back())));
+    return await Promise.all(waits.map(async (back) => (await back()) - began));
   } finally {
-    stopwatch.stop();
     process.kill(pid, "SIGCONT");
   }
 }
@@ -174,9 +172,8 @@ async function followMovesOnTurn(t, trouble = () => {}) {
       return until("that sound to play", () => tab.page.evaluate(() => Number(Reflect.get(window, "soundBack"))));
     }
     await tab.page.evaluate(watchForNewSound, owner.id);
-    const stolen = stealMeter();
     await inTime(t, `after fault ${fault}, sound plays on TURN`, await whilePaused(owner.pid, [back]), RESUME_WITHIN_MS);
-    await unlessStolen(t, `after fault ${fault}, eleven packets come on TURN in time`, { stolenMs: stolen() }, () => {
+    await timed(t, `after fault ${fault}, eleven packets come on TURN in time`, () => {
       assert.ok(unheardMs <= RESUME_WITHIN_MS, `they had not after ${unheardMs} ms`);
     });
     await other.isWarm(); // the member on TURN keeps no connection, and may have no standby yet

@@ -14,10 +14,9 @@ import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
-import { Stopwatch } from "./lib/steal.js";
 import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { inTime, unlessStolen } from "./lib/verdict.js";
+import { inTime, timed } from "./lib/timed.js";
 
 /** @typedef {{from_ms: number, until_ms: number}} Span */
 /** @typedef {{member: string, name: string, source: string, segments: (Span & {codec: string})[], gaps: (Span & {cause: string})[]}} Track */
@@ -163,8 +162,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
 
   await api.putRoom(id, { record: true });
   await Promise.all(tabs.map((tab) => tab.page.waitForSelector("#recording", { visible: true })));
-  const [started, stopwatch] = [Date.now(), new Stopwatch()];
-  t.after(() => stopwatch.stop());
+  const started = Date.now();
   await sleep(PHASE_MS);
   process.kill((await cluster.node(id, "owner")).pid, "SIGKILL");
   const relayDied = Date.now();
@@ -182,7 +180,6 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
     const flashes = /** @type {number[]} */ (await tab.page.evaluate(() => Reflect.get(window, "flashes")));
     return flashes.filter((at) => at > started && isClearOf(faults, at)).length;
   }, (count) => count >= 1.5 * LEAST_FLASHES))); // the links take some
-  const recorded = stopwatch.at(Date.now());
   await api.putRoom(id, { record: false });
   const stalls = await Promise.all(tabs.map(stallsOf));
   const [ready] = await until("recording.ready", async () => events("recording.ready"), (all) => all.length);
@@ -242,16 +239,13 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   t.diagnostic(JSON.stringify({ lost, stalls: stalls.map((all) => all.filter(({ until_ms }) => until_ms > Date.parse(began)).length), soundLateMs: people.map(({ late }) => late) }));
 
   for (const [cause, died] of /** @type {const} */ ([["relay", relayDied], ["recorder", recorderDied]])) {
-    const [around, wallMs] = [stopwatch.at(died + 6000, died - 4000), Math.max(...lost[cause])];
-    await inTime(t, `what the ${cause}'s death loses is`, [{ wallMs, ms: Math.max(0, wallMs - (around.wallMs - around.ms)) }], 5000);
+    await inTime(t, `what the ${cause}'s death loses is`, [Math.max(...lost[cause])], 5000);
     const at = died - Date.parse(began);
     for (const { gaps } of tracks) {
       assert.ok(gaps.some((gap) => gap.cause === cause && gap.from_ms <= at + 200 && at <= gap.until_ms), `no gap of the ${cause} holds ${at}: ${JSON.stringify(gaps)}`);
     }
   }
-  // With a third of their time gone, the pages freeze, slip and make too few clean flashes.
-  const host = { stolenMs: recorded.wallMs - recorded.ms, leastMs: recorded.wallMs / 3 };
-  await unlessStolen(t, "within 80 ms, and with no freeze that the manifest leaves out", host, () => {
+  await timed(t, "within 80 ms, and with no freeze that the manifest leaves out", () => {
     for (const { late, frozenAt, wouldNotice } of people) {
       assert.deepEqual({ frozenAt, wouldNotice }, { frozenAt: [], wouldNotice: true });
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);

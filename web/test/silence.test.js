@@ -2,13 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ownerWorks } from "../sdk/connections/failover/connections.js";
 import { splitRED } from "../sdk/worker/red.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { Stopwatch } from "./lib/steal.js";
-import { sleep, until } from "./lib/support.js";
+import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { unlessStolen } from "./lib/verdict.js";
+import { timed } from "./lib/timed.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 /** @typedef {{ms: number, level: number, copies: boolean}} Packet with its time, and how loud it decodes */
@@ -16,8 +16,8 @@ import { unlessStolen } from "./lib/verdict.js";
 /** A word is a soft hiss, as an f is, and then a vowel. The levels are root mean squares. */
 const SPEECH = { everyMs: 3000, hissMs: 100, vowelMs: 200, room: 0.0003, hiss: 0.01, vowel: 0.15 };
 const FRAME_MS = 20;
-/** A core that the host stops for `ms` out of `withinMs` can silence a relay for real. Linux may count that only `afterMs` later. */
-const STOP = { ms: 300, withinMs: 1000, afterMs: 100 };
+/** Opus sends a packet so often in a pause. */
+const REFRESH_MS = 400;
 
 /**
  * Runs in a page, and joins with no camera.
@@ -114,8 +114,6 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { members } = await cluster.room({}, {}, { link: { name: "clean" } });
   const tabs = await Promise.all(members.map(() => Tab.open(browser, `${cluster.info.api}/operator`))); // it only lends its origin
-  const stopwatch = new Stopwatch();
-  t.after(() => stopwatch.stop());
   // The speaker comes last, since the tap sees nothing of a voice that is there when its page joins.
   for (const i of [1, 2, 0]) await tabs[i].page.evaluate(join, { urls: members[i].urls, token: members[i].token, speech: i === 0 ? SPEECH : undefined });
   const listener = tabs[1];
@@ -125,14 +123,17 @@ test("a pause takes few packets and clips no word, with copies or without, and n
   const words = await until("words with copies", heard, (words) => words.filter(({ copies }) => copies).length >= 2);
   assert.ok(!words[0].copies && words.every(({ copies, hissMs, pausePackets }) => hissMs >= SPEECH.hissMs - FRAME_MS && pausePackets <= (copies ? 22 : 12)), JSON.stringify(words));
 
-  const afterStop = (/** @type {number} */ at) => STOP.withinMs - stopwatch.at(at + STOP.afterMs, at + STOP.afterMs - STOP.withinMs).ms >= STOP.ms;
+  // The relay's heartbeats fill each pause, and would hide an SDK that bears none. So it is also asked about the sound alone.
+  const gapsMs = (await packetsAt(listener)).map(({ ms }, i, all) => ms - all[Math.max(0, i - 1)].ms);
+  const silence = Math.max(...gapsMs.filter((ms) => ms <= REFRESH_MS + 2 * FRAME_MS));
+  assert.ok(silence >= REFRESH_MS, `the gaps are ${[...new Set(gapsMs)]} ms`);
+  const state = /** @type {any} */ ({ owner: { id: "relay" }, connections: [{ relay: "relay", used: true, up: true, silence }] });
+  assert.ok(ownerWorks(state), `the SDK takes a gap of ${silence} ms for a fault`);
+
   for (const tab of [tabs[0], listener]) {
     /** @type {{state: string, at: number}[]} */
     const states = await until("the lesson to be connected", () => call(tab, "states"), (all) => (all.at(-1)?.state ?? "connected") === "connected");
-    await sleep(STOP.afterMs);
-    assert.deepEqual(states.filter(({ state, at }) => state !== "connected" && !afterStop(at)), []);
-    const { wallMs, ms } = stopwatch.at(Date.now());
-    await unlessStolen(t, `the ${tab === listener ? "listener" : "speaker"} stays connected`, { stolenMs: wallMs - ms, leastMs: STOP.ms }, () => {
+    await timed(t, `the ${tab === listener ? "listener" : "speaker"} stays connected`, () => {
       assert.equal(states.length, 0, `it was ${states.map(({ state }) => state)}`);
     });
   }

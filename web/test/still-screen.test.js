@@ -3,14 +3,13 @@
 import { test } from "node:test";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { Stopwatch } from "./lib/steal.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
-import { inTime } from "./lib/verdict.js";
+import { inTime } from "./lib/timed.js";
 
 const RESUME_WITHIN_MS = 3000;
-/** The new relay's first frame comes well within this. */
-const HOLD_MS = 800;
+/** Unless the SDK asks for it, the next frame comes 1.2 s after the first. */
+const ASKED_WITHIN_MS = 850;
 
 /**
  * Runs in a page. `turnAtMove(colour)` has the next relay get another page than this one.
@@ -39,7 +38,8 @@ async function share({ urls, token }) {
 }
 
 /**
- * Runs in a page. `hold(ms)` keeps all news of a move from the SDK for so long, and `shown()` says since when `look` has seen its colour.
+ * Runs in a page. `hold()` keeps all news of a move from the SDK until the next relay's frame is decoded.
+ * `shown()` says since when `look` has seen its colour.
  * @param {{urls: string[], token: string}} member
  */
 async function watch({ urls, token }) {
@@ -56,7 +56,20 @@ async function watch({ urls, token }) {
       WebSocket.prototype.addEventListener.call(this, "message", listener);
     },
   });
-  const hold = (/** @type {number} */ ms) => void (held = new Promise((resolve) => setTimeout(resolve, ms)));
+  async function decoded() {
+    const open = /** @type {RTCPeerConnection[]} */ (Reflect.get(window, "connections")).filter(({ signalingState }) => signalingState !== "closed");
+    const stats = (await Promise.all(open.map((one) => getStats.call(one)))).flatMap((report) => [...report.values()]);
+    return stats.reduce((sum, { type, framesDecoded = 0 }) => sum + (type === "inbound-rtp" ? framesDecoded : 0), 0);
+  }
+  async function nextFrame(/** @type {number} */ before) {
+    // A second frame may follow at once, since the page is also sent when its relay changes.
+    for (let [last, since] = [before, Infinity]; performance.now() - since < 250; await new Promise((resolve) => setTimeout(resolve, 20))) {
+      const count = await decoded();
+      if (count > last) [last, since] = [count, performance.now()];
+    }
+    Reflect.set(window, "releasedAt", Date.now());
+  }
+  const hold = async () => void (held = nextFrame(await decoded()));
   const lesson = new (await import(`${location.origin}/sdk/index.js`)).Lesson();
   lesson.on("joined", (/** @type {{video: HTMLVideoElement}} */ { video }) => document.body.prepend(video));
   await lesson.setMicrophone(true);
@@ -93,18 +106,19 @@ for (const [name, launch] of Object.entries({ Chromium: chromium, Firefox: firef
 
     // The third move is to a kept connection.
     for (const colour of ["red", "lime", "blue"]) {
-      // A connection is warm even with a relay that has yet to wake. A takeover that waits for that one comes after the hold, and shows nothing.
-      await until("two standbys", () => cluster.api("GET", "relays"), ({ relays }) => relays.filter(standsBy).length === 2);
+      // The second fault comes just after a relay has woken.
+      if (colour !== "lime") await until("two standbys", () => cluster.api("GET", "relays"), ({ relays }) => relays.filter(standsBy).length === 2);
       await Promise.all(tabs.map((tab) => tab.isWarm()));
       await tutor.evaluate(`turnAtMove("${colour}")`);
       const { pid } = await cluster.node(id, "owner");
-      await student.evaluate(`hold(${HOLD_MS})`);
-      const stopwatch = new Stopwatch();
+      await student.evaluate("hold()");
+      const began = Date.now();
       process.kill(pid, "SIGSTOP");
       try {
-        await inTime(t, `${name} shows the ${colour} page`, [stopwatch.at(await shownAt(colour))], RESUME_WITHIN_MS);
+        const [at, released] = [await shownAt(colour), Number(await student.evaluate("releasedAt"))];
+        await inTime(t, `${name} shows the ${colour} page`, [at - began], RESUME_WITHIN_MS);
+        await inTime(t, "it follows the frame that came too early", [at - released], ASKED_WITHIN_MS);
       } finally {
-        stopwatch.stop();
         process.kill(pid, "SIGCONT");
       }
     }

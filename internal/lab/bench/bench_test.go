@@ -17,7 +17,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -31,16 +31,13 @@ const (
 // stalledMS is the silence after which clients and relays suspect each other.
 const stalledMS = 250
 
-// mostStolen is the share of the cores that the host may take before a run that times out has no verdict.
-const mostStolen = 1.0 / 3
-
 func play(t testing.TB, s *scenario.Scenario, options Options) *Result {
 	t.Helper()
 	options.Cluster = harness.Config{Binary: harnesstest.Binary(t), Zones: options.Cluster.Zones, Args: append(options.Cluster.Args, oneShard)}
-	host := steal.Start()
 	result, err := Run(t.Context(), s, options)
-	if share := host.Share(); errors.Is(err, context.DeadlineExceeded) && share > mostStolen {
-		t.Skipf("the host stole too much time to judge: %.0f%% of the cores, and the scenario could not be played: %v", 100*share, err)
+	if errors.Is(err, context.DeadlineExceeded) {
+		timed.Missed(t, "the scenario could not be played: %v", err)
+		t.SkipNow()
 	} else if err != nil {
 		t.Fatal(err)
 	}
@@ -52,10 +49,14 @@ func play(t testing.TB, s *scenario.Scenario, options Options) *Result {
 	return result
 }
 
-// wantRightAnswers asserts what holds however slow the machine is, and then that
-// everyone got in, and came back within the promised 3 s. If the machine was too slow
-// for a part of that to be judged, the test ends as skipped, and says which.
+// wantRightAnswers asserts what holds however slow the machine is, and then that everyone got in, and came back within the promised 3 s.
 func wantRightAnswers(t testing.TB, result *Result) {
+	t.Helper()
+	wantPromisesKept(t, result)
+	wantPlayedInTime(t, result)
+}
+
+func wantPromisesKept(t testing.TB, result *Result) {
 	t.Helper()
 	r := result.Report
 	for _, promise := range []report.Promise{r.Promises.Identical, r.Promises.Budget, r.Promises.Durable} {
@@ -69,21 +70,25 @@ func wantRightAnswers(t testing.TB, result *Result) {
 	if float64(age.Violations) > min(result.Part.Cost.InGap, oneBatch) {
 		t.Errorf("violations: %q", age.Examples)
 	} else if age.Violations > 0 {
-		t.Cleanup(func() {
-			t.Skipf("the machine was too slow to judge ages: a relay lost its processor as it sent %q", age.Examples)
-		})
+		timed.Missed(t, "a relay lost its processor as it sent %q", age.Examples)
 	}
 	if len(result.Part.Crashes) > 0 {
 		t.Error(result.Part.Crashes)
 	}
-	if r.Harness.LagP99MS > stalledMS {
-		t.Skipf("the machine was too slow to judge joins and resumes: the load generator fell %.0f ms behind", r.Harness.LagP99MS)
-	}
+}
+
+func wantPlayedInTime(t testing.TB, result *Result) {
+	t.Helper()
+	r := result.Report
 	if len(result.Part.Troubles) > 0 || r.Total.FailedJoins > 0 || r.Promises.Identical.Checked == 0 {
-		t.Error("the scenario was not played as written")
+		if r.Harness.LagP99MS <= stalledMS {
+			t.Fatal("the scenario was not played as written")
+		}
+		timed.Missed(t, "the scenario was not played as written, and the load generator fell %.0f ms behind", r.Harness.LagP99MS)
+		t.SkipNow()
 	}
 	for _, violation := range r.Promises.Resume.Examples {
-		t.Error(violation)
+		timed.Missed(t, "%s", violation)
 	}
 }
 
@@ -107,29 +112,29 @@ var faultCases = []faultCase{
 	{event: "cut_off: busiest, from: standby, for: 3s"},
 }
 
-// The runs mostly wait, so they are played side by side. One that the machine was then too slow to judge is played alone afterwards.
+// The runs mostly wait, so they are played side by side. One whose load generator then falls behind is played alone afterwards.
 func TestEveryFaultKeepsThePromises(t *testing.T) {
-	judge := func(name string, c faultCase) (judged bool) {
-		var run *testing.T
-		t.Run(name, func(t *testing.T) { run = t; c.play(t) })
-		return run == nil || run.Failed() || !run.Skipped() // It is nil if -run leaves it out.
-	}
+	timed.Test(t)
 	slots := make(chan struct{}, min(6, runtime.GOMAXPROCS(0)))
-	judged := make([]bool, len(faultCases))
+	crowded := make([]bool, len(faultCases))
 	var runs sync.WaitGroup
 	for i, c := range faultCases {
 		runs.Go(func() {
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			judged[i] = judge(c.event, c)
+			t.Run(c.event, func(t *testing.T) {
+				result := c.play(t)
+				if crowded[i] = result.Report.Harness.LagP99MS > stalledMS; !crowded[i] {
+					c.wantEffects(t, result)
+				}
+			})
 		})
 	}
 	runs.Wait()
 	for i, c := range faultCases {
-		judged[i] = judged[i] || judge(c.event+", alone", c)
-	}
-	if !slices.Contains(judged, true) {
-		t.Error("the machine was too slow to judge any fault")
+		if crowded[i] {
+			t.Run(c.event+", alone", func(t *testing.T) { c.wantEffects(t, c.play(t)) })
+		}
 	}
 }
 
@@ -148,13 +153,18 @@ events:
 `, c.event))
 }
 
-func (c faultCase) play(t *testing.T) {
+func (c faultCase) play(t *testing.T) *Result {
 	result := play(t, c.scenario(t), Options{Cold: c.cold})
+	wantPromisesKept(t, result)
+	return result
+}
+
+func (c faultCase) wantEffects(t *testing.T, result *Result) {
 	r := result.Report
 	if c.cold {
 		expectLateColdResumes(t, result)
 	}
-	wantRightAnswers(t, result)
+	wantPlayedInTime(t, result)
 	if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
 		t.Error("no room left the failed relay")
 	}
@@ -167,6 +177,7 @@ func (c faultCase) play(t *testing.T) {
 }
 
 func TestThePromisesHoldOnTURN(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	const faults = `
 name: turn
@@ -213,6 +224,7 @@ func wantPromisesOnTURN(t testing.TB, s *scenario.Scenario) *Result {
 }
 
 func TestPeopleComeGoMoveAndConnectTwice(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	result := play(t, parse(t, thinMedia+`
 name: churn
@@ -243,6 +255,7 @@ events:
 }
 
 func TestSeveralThreadsPlayEveryLessonInTurns(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	result := play(t, parse(t, thinMedia+`
 name: turns
@@ -258,6 +271,7 @@ rooms: [{name: pairs, count: 12, people: [{count: 2, link: clean}]}]
 }
 
 func TestLessonsPastTheCapacityAreRefusedWholeAndCountInNothingElse(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	result := play(t, parse(t, thinMedia+`
 name: full
@@ -286,6 +300,7 @@ func TestAnIdleRelayCountsTowardImbalanceAndASplitLessonFails(t *testing.T) {
 }
 
 func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	cluster := harnesstest.Start(t, 1, oneShard)
 	s := parse(t, thinMedia+"name: parts\nwarmup: 1s\nduration: 3s\nrooms: [{name: pairs, count: 5, people: [{count: 2, link: clean}]}]")
@@ -320,6 +335,7 @@ func TestTheMergedPartsOfARunningClusterCoverEveryRoomOnce(t *testing.T) {
 }
 
 func TestASavedPartGivesTheReportOfItsRun(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	s := parse(t, thinMedia+`
 name: saved

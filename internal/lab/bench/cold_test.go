@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/lab/standin"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 const coldBug = "cold-resume-is-late"
@@ -31,6 +32,7 @@ func expectLateColdResumes(t *testing.T, result *Result) {
 }
 
 func TestClientsWithNoStandbysResumeInTimeOnLossyLinks(t *testing.T) {
+	timed.Test(t)
 	result := play(t, parse(t, thinMedia+`
 name: cold
 relays: 3

@@ -1,8 +1,13 @@
 package bench
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/lab/timed"
+)
 
 func TestScreensTilesAndLatecomersComeThroughATakeover(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	result := play(t, parse(t, `
 duration: 8s

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 // The links lose more than the budget repairs, so an old owner and a new one both spend all that they may.
 func TestTheBudgetHoldsThroughAZonesFault(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	r := play(t, parse(t, thinMedia+`
 name: zone
@@ -31,7 +33,8 @@ events:
 		return
 	}
 	if r.Harness.LagP99MS > stalledMS {
-		t.Skipf("the machine was too slow to play it: the load generator fell %.0f ms behind", r.Harness.LagP99MS)
+		timed.Missed(t, "the budget went unchecked, and the load generator fell %.0f ms behind", r.Harness.LagP99MS)
+		return
 	}
 	t.Error("the budget went unchecked")
 }

@@ -16,14 +16,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/lab/stalls"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
 
@@ -61,6 +59,7 @@ func smallDisk(t *testing.T, dir string) (setFull func(bool)) {
 }
 
 func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
+	timed.Test(t)
 	needsOwnCluster(t)
 	dir := t.TempDir()
 	var disks []func(bool)
@@ -71,7 +70,6 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	must(t, err)
 	t.Cleanup(local.Close)
 	s := shell{t: t, target: newTarget(t, local.URLs(), local.Keys, local)}
-	machine, host := stalls.Watch(t), steal.Start()
 	lesson := s.call("lesson")
 
 	for _, setFull := range disks {
@@ -80,23 +78,16 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	var acknowledged []string
 	var calls, refusals int
 	var pending, unexplained bool
-	var pendingSince time.Duration
 	givesCause := func(n *harness.Node) bool { return strings.Contains(n.LogTail(), "no space left on device") }
 	eventually(t, "three refusals in a row, and a log that gives their cause", func() bool {
 		calls++
-		began := client.Now()
 		id := fmt.Sprint("room-", calls)
 		_, err := s.node(calls).PutRoom(t.Context(), id, api.RoomChange{Members: []api.Member{{ID: "m", Name: strings.Repeat("語", 60)}}})
 		// The last write before the store stops may be pending. It is stored, and so it must survive too.
 		if pending && err == nil {
-			if !machine.Between(pendingSince, client.Now()) {
-				t.Fatalf("%s was made after a pending write, so the store had not stopped", id)
-			}
-			host.Missed(t, stalls.Least, "only the last write is pending", "%s was made after one", id)
+			timed.Missed(t, "%s was made after a pending write, so the store had not stopped", id)
 		}
-		if pending = pending && err != nil; api.CodeOf(err) == api.CodePending {
-			pending, pendingSince = true, began
-		}
+		pending = pending && err != nil || api.CodeOf(err) == api.CodePending
 		if refusals++; err == nil || api.CodeOf(err) == api.CodePending {
 			acknowledged, refusals = append(acknowledged, id), 0
 		} else if api.CodeOf(err) != api.CodeUnavailable {
@@ -110,7 +101,7 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 		return explained
 	})
 	if unexplained {
-		host.Missed(t, stalls.Least, "a log gives the cause of three refusals", "they came before it")
+		timed.Missed(t, "three refusals came before any log gave their cause")
 	}
 	must(t, lesson.awaitAudio(t.Context()))
 	for _, node := range local.Nodes {
@@ -132,10 +123,10 @@ func TestFullDisksStopOnlyTheStoreUntilThereIsSpace(t *testing.T) {
 	if moved := s.room("lesson"); moved.Epoch != 1 {
 		causes := s.takeovers(t)
 		t.Logf("the lesson is at epoch %d, and the takeovers were %v", moved.Epoch, causes)
-		if causes[string(plan.Storeless)]+causes[string(plan.Draining)] > 0 || !machine.Between(0, client.Now()) {
+		if causes[string(plan.Storeless)]+causes[string(plan.Draining)] > 0 {
 			t.Fatal("the full disks moved the lesson")
 		}
-		host.Missed(t, stalls.Least, "the lesson stays", "it is at epoch %d", moved.Epoch)
+		timed.Missed(t, "the lesson has moved")
 	}
 }
 

@@ -116,7 +116,7 @@ var DefaultMedia = Media{
 	VideoBps: 1_500_000, AudioBps: 64_000, FPS: 30, AudioPackets: 50, FrameSpread: 0.3, KeyframeFactor: 5, FirstSeq: RandomSeq,
 }
 
-// What Chromium's VP8 encoder makes of a camera at 720p. web/test/standin.test.js holds these to it.
+// What Chromium's VP8 encoder makes of a camera at 720p. web/test/standin.bench.js holds these to it.
 const sdkFrameSpread, sdkKeyframeFactor = 0.17, 9
 
 // sdkSmallBps is the rate of the SDK's small encoding, up to a third of the camera's.

@@ -20,9 +20,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/apart"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/lab/stalls"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 const (
@@ -31,14 +29,12 @@ const (
 	linkBps = 16_000_000
 
 	settleTime, measuredTime = 12 * time.Second, 15 * time.Second
-	longestTime              = time.Minute
 	lateAfter                = 400 * time.Millisecond
 
-	// A run that was never calm has no verdict if the host stole more than this share of its cores.
-	mostStolen = 0.1
-
 	framesPerSecond, audioPerSecond = 25, 50
-	unexcused                       = "faults with no stall excused: "
+	missed                          = "missed: "
+	// staleAfter is how late a sender may be before it skips frames.
+	staleAfter = 80 * time.Millisecond
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -53,6 +49,7 @@ type link struct {
 
 // TCP hides loss from the relay and repeats what a full queue drops, so a crowd on it could keep a link swamped.
 func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
+	timed.Test(t)
 	for name, full := range map[string]link{
 		"down":    {buffer: 100 * time.Millisecond, mostDropped: 0.02, leastTimely: 0.98},
 		"up":      {up: true, buffer: 100 * time.Millisecond, mostDropped: 0.05, leastTimely: 0.95},
@@ -65,13 +62,9 @@ func TestThirtyStudentsOnTURNDoNotSwampAFullLink(t *testing.T) {
 				}
 				output := apart.InOwnNetwork(t)
 				t.Log(output)
-				t.Run("with no stall excused", func(t *testing.T) {
-					knownbug.Tolerate(t, "checks-not-proven-steady", func(t testing.TB) {
-						if !strings.Contains(output, unexcused+"[]") {
-							t.Error("its first 15 s were out of bounds")
-						}
-					})
-				})
+				if !strings.Contains(output, missed+"[]") {
+					timed.Missed(t, "the link was out of bounds")
+				}
 			} else {
 				fill(t, full)
 			}
@@ -93,27 +86,17 @@ func fill(t *testing.T, full link) {
 	port := map[bool]string{false: "sport ", true: "dport "}[full.up] + address.Port()
 	run(t, "tc filter add dev lo ingress protocol ip u32 match ip "+port+" 0xffff action mirred egress redirect dev school")
 
-	machine, lessons := watchStalls(t), make([]*lesson, students)
+	lessons := make([]*lesson, students)
 	for i := range lessons {
 		lessons[i] = startLesson(t, node, fmt.Sprint("room", i), full.up)
 	}
 	time.Sleep(settleTime)
-	began, stolen := time.Now(), steal.Start()
+	began := time.Now()
 	for _, l := range lessons {
 		l.frames.Store(0)
 	}
-	calm, all := sampleQueue(t, machine)
-	elapsed := time.Since(began).Seconds()
-	faults := full.judge(t, lessons, calm, elapsed)
-	neverCalm := len(calm) == len(all)
-	if share := stolen.Share(); len(faults) > 0 && neverCalm && share > mostStolen {
-		t.Skipf("the host stole too much time to judge: %.0f%% of the cores, and %q", 100*share, faults)
-	}
-	for _, fault := range faults {
-		t.Error(fault)
-	}
-	end := all[0].from + measuredTime
-	t.Logf("%s%q", unexcused, full.judge(t, lessons, slices.DeleteFunc(all, func(s sample) bool { return s.from >= end }), elapsed))
+	samples := sampleQueue(t)
+	t.Logf("%s%q", missed, full.judge(t, lessons, samples, time.Since(began).Seconds()))
 }
 
 func (full link) judge(t *testing.T, lessons []*lesson, samples []sample, elapsed float64) (faults []string) {
@@ -137,7 +120,6 @@ func (full link) judge(t *testing.T, lessons []*lesson, samples []sample, elapse
 	slices.Sort(waits)
 	dropped := float64(sum.Drops) / float64(sum.Drops+sum.Packets)
 	used := float64(sum.Bytes) * 8 / seconds / linkBps
-	t.Logf("%.1f s of %.1f are judged", seconds, elapsed)
 	t.Logf("%.0f%% of the link is used, it drops %.2f%%, and its median queue is %v. %.1f%% of the sound is in time, %.0f%% of the frames come, and %v students see some",
 		100*used, 100*dropped, waits[len(waits)/2], 100*timely, 100*frames, seeing)
 	if dropped > full.mostDropped || waits[len(waits)/2] > full.buffer/2 {
@@ -171,31 +153,26 @@ func readQueue(t *testing.T) queue {
 	return all[0]
 }
 
+// span is in the time of client.Now.
+type span struct{ from, to time.Duration }
+
 // sample is what the queue counted in a span, and its backlog at the end.
 type sample struct {
 	span
 	queue
 }
 
-// sampleQueue returns measuredTime of calm samples. It leaves out those that a stall of the machine disturbed, and goes on for as much longer.
-// If longestTime has too few others, it returns them all.
-func sampleQueue(t *testing.T, machine host) (calm, all []sample) {
+// sampleQueue returns once the last sample's sound has had time to come.
+func sampleQueue(t *testing.T) (samples []sample) {
 	before, began := readQueue(t), client.Now()
-	for last := began; last-began < longestTime; {
+	for last := began; last-began < measuredTime; {
 		time.Sleep(50 * time.Millisecond)
 		after, now := readQueue(t), client.Now()
-		all = append(all, sample{span{last, now}, queue{after.Bytes - before.Bytes, after.Packets - before.Packets, after.Drops - before.Drops, after.Backlog}})
-		samples := slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return machine.disturbed(s.span) })
-		var judged time.Duration
-		for i, s := range samples {
-			if judged += s.to - s.from; judged >= measuredTime && s.to+lateAfter < last { // its sound has had time to come
-				return samples[:i+1], all
-			}
-		}
+		samples = append(samples, sample{span{last, now}, queue{after.Bytes - before.Bytes, after.Packets - before.Packets, after.Drops - before.Drops, after.Backlog}})
 		before, last = after, now
 	}
 	time.Sleep(lateAfter)
-	return all, all
+	return samples
 }
 
 // lesson is a tutor on an ample link and a student on TURN. One watches the other, whose camera follows the relay's limit.
@@ -270,7 +247,7 @@ func (l *lesson) publish(ctx context.Context, publisher *client.Client) {
 		time.Sleep(spoken - client.Now())
 		voice := binary.BigEndian.AppendUint64([]byte{0xf8}, uint64(spoken))
 		_ = publisher.WriteAudio(n*48_000/audioPerSecond, 30, append(voice, make([]byte, voiceBytes-len(voice))...))
-		if n%(audioPerSecond/framesPerSecond) != 0 || client.Now()-spoken > stalls.Least {
+		if n%(audioPerSecond/framesPerSecond) != 0 || client.Now()-spoken > staleAfter {
 			continue
 		}
 		size, header := int(l.bitrate.Load())/8/framesPerSecond, []byte{0x11}

@@ -27,7 +27,7 @@ const (
 	audioHorizon = time.Second
 )
 
-// The camera of a Browser. web/test/standin.test.js holds it to the real one.
+// The camera of a Browser. web/test/standin.bench.js holds it to the real one.
 const (
 	// openingBps is the SDK's limit on a connection's first frame.
 	openingBps = 550_000

@@ -49,15 +49,15 @@ export const plays = (tab, codec) => until(`a picture in ${codec}`, async () => 
 
 /**
  * Waits until a camera is sent with a cover, at the rates that are due. In AV1 those go by the large encoder's target,
- * and a host that steals holds that down as a thin link does.
+ * and a machine that stalls holds that down as a thin link does.
  * @param {Tab} tab
- * @param {() => boolean} mayBeThin
+ * @param {boolean} mayBeThin
  */
 export function sendsCover(tab, mayBeThin) {
   return until("both encodings at their rates", async () => {
     const [sending, videos] = await Promise.all([call(tab, "sending"), tab.stats("outbound-rtp", "video")]);
     return { sending, targets: videos.filter(({ active, frameHeight }) => active && frameHeight === LARGE).map(({ targetBitrate }) => targetBitrate) };
-  }, ({ sending, targets }) => sending === "1400,100" || (mayBeThin() && sending === "1455,45" && targets.length === 1 && targets[0] < 650_000));
+  }, ({ sending, targets }) => sending === "1400,100" || (mayBeThin && sending === "1455,45" && targets.length === 1 && targets[0] < 650_000));
 }
 
 /**

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { Cluster } from "./cluster.js";
-import { Stopwatch } from "./steal.js";
 import { Tab } from "./tab.js";
 
 /** @import { TestContext } from "node:test" */
@@ -50,12 +49,11 @@ export async function failOver({ cluster, id, tabs }, signal) {
   await Promise.all(tabs.map((tab) => tab.isWarm()));
   const { pid } = await cluster.node(id, "owner");
   const pictures = await Promise.all(tabs.map((tab) => tab.watchForNewPictures()));
-  const stopwatch = new Stopwatch();
+  const began = Date.now();
   process.kill(pid, signal);
   try {
-    return await Promise.all(pictures.map(async (back) => stopwatch.at(await back())));
+    return await Promise.all(pictures.map(async (back) => (await back()) - began));
   } finally {
-    stopwatch.stop();
     if (signal === "SIGSTOP") process.kill(pid, "SIGCONT");
   }
 }

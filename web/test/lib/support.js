@@ -6,8 +6,6 @@ import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { Stopwatch } from "./steal.js";
-import { noVerdict } from "./verdict.js";
 
 export { sleep };
 export const run = promisify(execFile);
@@ -15,8 +13,6 @@ export const WEB = join(import.meta.dirname, "../..");
 
 /** Tests wait for a condition, never for a time, so a busy machine only makes them slower. */
 export const PATIENCE_MS = 60_000;
-/** A wait leaves out at most this much stolen time, so that it fails before its job is ended. */
-const MOST_STOLEN_MS = 150_000;
 /** Two tabs, three nodes and the link emulator leave fewer no idle time. */
 export const ENOUGH_CORES = 4;
 
@@ -66,31 +62,18 @@ export async function start(directory, ...args) {
   return { announced: JSON.parse(line), stop };
 }
 
-/** @type {Stopwatch | undefined} all waits share it */
-let stopwatch;
-function stolenMs() {
-  const { wallMs, ms } = (stopwatch ??= new Stopwatch()).at(Date.now());
-  return wallMs - ms;
-}
-
 /**
- * Reads a value until it is good, and returns it. A wait that needed the time which the host stole has no verdict.
+ * Reads a value until it is good, and returns it.
  * @template T
  * @param {string} what
  * @param {() => Promise<T>} read
  * @param {(value: T) => unknown} [good]
  */
 export async function until(what, read, good = Boolean, patienceMs = PATIENCE_MS) {
-  const [deadline, stolenBefore] = [Date.now() + patienceMs, stolenMs()];
-  for (let late = false; ;) {
+  for (const deadline = Date.now() + patienceMs; ;) {
     const value = await read();
-    const [now, stolen] = [Date.now(), stolenMs() - stolenBefore];
-    if (good(value)) {
-      if (late) noVerdict(`${what} within ${patienceMs} ms`, `it was ${now - deadline} ms late, and the host took ${stolen}`);
-      return value;
-    }
-    late = now > deadline;
-    if (now > deadline + Math.min(stolen, MOST_STOLEN_MS)) throw new Error(`gave up waiting for ${what}; last saw ${JSON.stringify(value)}; the host took ${stolen} ms`);
+    if (good(value)) return value;
+    if (Date.now() > deadline) throw new Error(`gave up waiting for ${what}; last saw ${JSON.stringify(value)}`);
     await sleep(200);
   }
 }
