@@ -18,3 +18,13 @@ A relay that is cut off from that check is evicted once it reaches the store, an
 **Kept:** two bugs that the review would have dropped also hit a client of someone's own that leaves out `first` or `seen`. They stay listed, with their tests.
 
 **Test:** `TestANodeRaisesAStoreOfRelease05UnlessOneOfItsRelaysRuns` in `internal/node`, and the tests that open the disks of earlier releases.
+
+## Presets, and direct sessions with a standby
+
+Only the first release's clients used these, and after it only the audit did. A relay now ignores `presets=1`, and a standby sends a client without `standbys=1` on to the owner.
+The smallest client, which has one session with the owner, stays.
+
+The audit's direct members became plain clients with standby connections, which is the Go client's default. They are now judged more strictly: their feeds with latecomers are timed, a hurried fault excuses nothing, and they send messages.
+The audit draws the same random numbers as before, so a seed keeps its links and faults.
+
+**Cost:** no member of the audit has a session that ends with its socket. Tests in `internal/node` and `internal/lab/interop` still do.

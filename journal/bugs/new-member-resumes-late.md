@@ -1,6 +1,6 @@
 # Media between a direct client and a new member may resume late
 
-**State:** open.
+**State:** ended, since [direct sessions with a standby are gone](../old-programs.md#presets-and-direct-sessions-with-a-standby).
 
 **Found by:** a model that read the manual.
 
@@ -10,4 +10,4 @@
 
 **Fix:** none within that client's rules. Closing a stalled socket, as relays do for other clients, would end a direct session and its media. Promise 5 assumes standby connections, which do not have this wait.
 
-**Test:** `TestADirectClientIsOfferedANewMemberThoughItsSocketStalls` in `internal/control/lesson`, expected to fail. The audit does not time these feeds.
+**Test:** the audit now times the feeds of every member who is added.

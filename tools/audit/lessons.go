@@ -27,9 +27,9 @@ type kind struct {
 	lossy bool
 	// moderated lessons are those of moderator.go.
 	moderated bool
-	// direct is how many follow the first release's protocol.
-	direct int
-	muted  []peer.Muted
+	// plain is how many are plain clients, beside those who are by chance.
+	plain int
+	muted []peer.Muted
 }
 
 // kinds are in the order in which a round takes them. Their sizes make the relays' loads uneven.
@@ -38,11 +38,11 @@ var kinds = []kind{
 	{size: 4, videoBPS: 100_000},
 	{size: 3, videoBPS: 300_000, harsh: true},
 	{size: 2, videoBPS: 1_500_000},
-	{size: 3, videoBPS: 100_000, direct: 2},
+	{size: 3, videoBPS: 100_000, plain: 2},
 	{size: 5, videoBPS: 100_000},
 	{size: 3, videoBPS: 100_000, lossy: true, muted: []peer.Muted{{Audio: true, Video: true}, {Video: true}}},
 	{size: 2, videoBPS: 100_000},
-	{size: 8, videoBPS: 100_000, direct: 1},
+	{size: 8, videoBPS: 100_000, plain: 1},
 }
 
 // lesson is a room with people in it.
@@ -128,7 +128,7 @@ func (s *school) gather(l *lesson, values map[string]record.Value, random *rand.
 	l.mu.Unlock()
 	patient := pick(random, nil, nil, s.troubled.Load)
 	for place, member := range members(values) {
-		habits := peer.Habits{Direct: place < l.direct, Patient: patient}
+		habits := peer.Habits{Plain: place < l.plain, Patient: patient}
 		if place < len(l.muted) {
 			habits.Muted = l.muted[place]
 		}
@@ -140,7 +140,7 @@ func (s *school) gather(l *lesson, values map[string]record.Value, random *rand.
 func (s *school) enter(l *lesson, member string, habits peer.Habits, random *rand.Rand) *seat {
 	shape := link.Shape{Loss: pick(random, 0, 0.02, 0.05, 0.1, 0.15), Delay: between(random, 5, 40)}
 	habits.VideoBPS, habits.NACKInterval = l.videoBPS, 30*time.Millisecond
-	habits.Odd, habits.Plain, habits.Stubborn = random.IntN(3) == 0, random.IntN(4) == 0, pick(random, lingering, lingering, lingering, time.Hour)
+	habits.Odd, habits.Plain, habits.Stubborn = random.IntN(3) == 0, random.IntN(4) == 0 || habits.Plain, pick(random, lingering, lingering, lingering, time.Hour)
 	if l.lossy {
 		shape.Loss, shape.Delay = 0.15, between(random, 10, 100)
 	}
@@ -148,7 +148,7 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 		shape.Loss, shape.DownBPS = pick(random, 0.05, 0.15, 0.2), pick(random, 0, 0, 2_000_000)
 		// The slow intervals put NACKs on both sides of the age limit. The first member asks for everything.
 		habits.NACKInterval, habits.Greedy = time.Duration(pick(random, 10, 100, 370))*time.Millisecond, len(l.present()) == 0
-		habits.Direct, habits.OwnSSRCs = random.IntN(4) == 0, habits.Odd
+		habits.Plain = random.IntN(4) == 0 || habits.Plain
 	}
 	access, compress := link.New(s.wires, shape, random.Uint64()), random.IntN(4) != 0
 	token := s.api.token(s.ctx, l.room, member)
@@ -166,7 +166,7 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 		s.api.recorder.Edit(func(r *record.Record) {
 			taken.stay = len(r.Stays)
 			r.Stays = append(r.Stays, record.Stay{
-				Person: who, Late: r.Measured.From != 0, Direct: habits.Direct, Muted: habits.Muted.Kinds(), Loss: shape.Loss, Delay: shape.Delay,
+				Person: who, Late: r.Measured.From != 0, Muted: habits.Muted.Kinds(), Loss: shape.Loss, Delay: shape.Delay,
 			})
 		})
 	}

@@ -24,7 +24,7 @@ func (s *school) prepareModerated() error {
 	s.api.recorder.Edit(func(r *record.Record) { r.MessagesDue = true })
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
-		l.direct = 2 * (number % 2)
+		l.plain = 2 * (number % 2)
 		if l.saved = l.firstValues(s.moderation); !s.api.create(s.ctx, l.room, l.saved, nil) {
 			return fmt.Errorf("room %s could not be made", l.room)
 		}

@@ -183,9 +183,7 @@ func (s *school) watchForCrowding() {
 }
 
 // unsettled lists those who are timed, and lack a connection with the owner or a standby, or someone's sound.
-// A direct client is excused the last while its socket is in TCP's back-off, since it has no second one to get an offer on.
 func (s *school) unsettled() (people []string) {
-	const ownerSpeaksWithin = 3 * time.Second
 	for _, l := range s.lessons {
 		seats := l.present()
 		for _, taken := range seats {
@@ -194,7 +192,6 @@ func (s *school) unsettled() (people []string) {
 			case l.harsh:
 			case !now.Settled:
 				people = append(people, fmt.Sprintf("%v (lacks a connection; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
-			case taken.Habits.Direct && s.api.recorder.Now()-now.LastMessage > ownerSpeaksWithin:
 			case taken.Voices() < len(speakers):
 				people = append(people, fmt.Sprintf("%v (lacks a voice; the owner last spoke at %.1fs)", taken.Person, now.LastMessage.Seconds()))
 			}

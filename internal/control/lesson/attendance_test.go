@@ -114,7 +114,7 @@ func (s *school) sendPacket(p *pupil) {
 	if s.owner.sessionOf(p.id) == nil {
 		s.write(func(r *room.Room) { r.Observe(s.owner.Presence(), s.now); r.AddClients([]string{p.client}) })
 		session := &Session{claims: token.Claims{Member: p.id, Incarnation: member.Incarnation}, client: p.client, mode: mirrored, began: s.now}
-		if refusal := s.owner.open(session, false); refusal != nil {
+		if refusal := s.owner.open(session); refusal != nil {
 			s.Fatal(refusal)
 		}
 		session.channel = &Channel{session: session}

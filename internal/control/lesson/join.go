@@ -117,16 +117,11 @@ func (l *Lesson) Admitted(c *Channel, a Admission) {
 		l.refuse(c, a.Refusal)
 	case s != nil:
 		l.Join(c)
-	case l.admits(a.Record, c):
+	case a.Record.Owner == l.config.Relay:
 		l.weighDevices(c)
 	default:
 		l.redirect(c, a.Route)
 	}
-}
-
-// admits reports whether a client may open a session here by itself.
-func (l *Lesson) admits(record room.Room, c *Channel) bool {
-	return record.Owner == l.config.Relay || record.Standby == l.config.Relay && !c.Join.Standbys
 }
 
 func (l *Lesson) redirect(c *Channel, route protocol.Route) {
@@ -144,11 +139,11 @@ func (l *Lesson) enter(c *Channel) {
 	l.noteUnreached(c.Claims.Member, c.Join.Unreached)
 	s := &Session{
 		claims: c.Claims, client: c.Client(), began: c.began(), layout: c.Join.Tracks, features: c.Join.Features,
-		mode: modeOf(c.Join.Standbys, c.Join.Keeps && !c.Join.Presets), joinedBy: c, sendsHello: c.Join.Hello,
+		mode: modeOf(c.Join.Standbys, c.Join.Keeps), joinedBy: c, sendsHello: c.Join.Hello,
 	}
 	s.features.Channel = c.Join.Socket != 0
 	refusal := errMoving // the record may have changed since it was read
-	if l.admits(l.record, c) && (!l.owned() || slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
+	if l.owned() && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {
@@ -160,7 +155,7 @@ func (l *Lesson) enter(c *Channel) {
 		l.refuse(c, refusal)
 		return
 	}
-	if l.owned() && !slices.Contains(l.record.Clients, s.client) {
+	if !slices.Contains(l.record.Clients, s.client) {
 		s.unlisted, s.revision = true, c.Join.Seen.Revision
 	}
 	if device := l.device(s.member()); c.Join.Seen.AmongDevices() == 0 && (device.Client != s.client || !device.Confirmed) {
@@ -184,7 +179,7 @@ func (l *Lesson) openFor(c *Channel, joiner *Session) (*Session, *protocol.Error
 	if s := l.takePrepared(c, joiner.features); s != nil {
 		return s, l.adopt(s, joiner)
 	}
-	return joiner, l.open(joiner, c.Join.Presets)
+	return joiner, l.open(joiner)
 }
 
 func modeOf(standbys, keeps bool) mode {

@@ -15,7 +15,7 @@ import (
 func (r *rig) speaker(t *testing.T, member string) *Session {
 	_ = r.record.SetMember(member, "", room.Student)
 	s := r.put(member, mirrored)
-	s.party.Leave(false)
+	s.party.Leave()
 	s.party = r.offers.Join(negotiate.Config{
 		Member: member, Layout: track.NewLayout(track.Microphone), Features: protocol.Features{Channel: true}, Transport: s.media.Transport(),
 	})

@@ -78,7 +78,7 @@ func TestAHelloAndASmallOffsetCostNoCallToAStandby(t *testing.T) {
 	ann := r.speaker(t, "ann")
 	_ = r.record.SetMember("bob", "", room.Student)
 	bob := r.put("bob", mirrored)
-	bob.party.Leave(false)
+	bob.party.Leave()
 	bob.party = r.offers.Join(negotiate.Config{Member: "bob", Layout: track.NewLayout(track.Microphone), Transport: bob.media.Transport()})
 	offer, _ := r.nextOffer(bob)
 	r.offer(bob, offer)

@@ -59,23 +59,6 @@ func TestOnlyAnOwnerThatHasJustLostEverybodyAndHasNoWarmStandbyPromptsASearch(t 
 	}
 }
 
-func TestADirectClientIsOfferedANewMemberThoughItsSocketStalls(t *testing.T) {
-	l := newRig("a", room.Room{Owner: "a"})
-	s := l.put("ann", direct)
-	l.updateStreams()
-	l.put("bob", mirrored)
-	l.updateStreams()
-	l.wait(3 * time.Second)
-	if len(emitted[Send](l)) == 0 || s.negotiation.awaits == nothing {
-		t.Fatal("no offer awaits her answer")
-	}
-	knownbug.Expect(t, "new-member-resumes-late", func(t testing.TB) {
-		if s.channel != nil && s.negotiation.id == 1 {
-			t.Error("all of her later offers still wait for that socket")
-		}
-	})
-}
-
 func TestAFirewallThatCutsOneMembersMediaFlowMovesNoRoom(t *testing.T) {
 	l := newRig("standby", room.Room{Standby: "standby", Clients: []string{"1", "2"}})
 	s, _ := l.put("ann", mirrored), l.put("bob", mirrored)

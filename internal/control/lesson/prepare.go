@@ -87,7 +87,7 @@ func (l *Lesson) discardPrepared(ends func(*Session) bool) {
 func (l *Lesson) takePrepared(c *Channel, features protocol.Features) *Session {
 	l.reviewPrepared()
 	l.discardPrepared(func(s *Session) bool {
-		return s.client == c.Client() && (s.id != c.Join.Prepared || s.preparedAnswer == "" || s.layout != c.Join.Tracks || s.features != features || c.Join.Presets)
+		return s.client == c.Client() && (s.id != c.Join.Prepared || s.preparedAnswer == "" || s.layout != c.Join.Tracks || s.features != features)
 	})
 	at := slices.IndexFunc(l.prepared, func(s *Session) bool { return s.client == c.Client() })
 	if at < 0 {

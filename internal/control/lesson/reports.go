@@ -84,7 +84,7 @@ func (l *Lesson) ownerIsBehind(s *Session) bool {
 
 // passUpSoon has the owner fetch a state that it has missed. It would drop an unmuted track for as long as no channel reaches it.
 func (l *Lesson) passUpSoon(s *Session) {
-	if s.reported.passingUp || s.stage == ended || !s.mirrored() || s.state == s.reported.toOwner || l.owned() {
+	if s.reported.passingUp || s.stage == ended || s.state == s.reported.toOwner || l.owned() {
 		return
 	}
 	s.reported.passingUp = true

@@ -118,8 +118,8 @@ func (l *Lesson) announce() {
 	if due&offersDue == 0 {
 		return
 	}
-	for _, s := range l.sessions {
-		if l.owned() || !s.mirrored() {
+	if l.owned() {
+		for _, s := range l.sessions {
 			s.party.SetScreen(s.party.Screen().After(s.state.Without(s.access.Denied).Screen))
 		}
 	}

@@ -41,7 +41,7 @@ const (
 type mode uint8
 
 const (
-	direct   mode = iota // it opens each session itself, and a session ends with its channel
+	direct   mode = iota // it has a session only with the owner, which ends with its channel
 	mirrored             // the owner negotiates its sessions on the standbys, and they outlast their channels
 	keeping              // it is mirrored, and keeps its connections through a move
 )
@@ -118,7 +118,7 @@ func (l *Lesson) sessionOf(member string) *Session {
 }
 
 // open gives a new session its media. The caller tells everyone.
-func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
+func (l *Lesson) open(s *Session) *protocol.Error {
 	if refusal := l.outsideHours(); refusal != nil {
 		return refusal
 	}
@@ -126,7 +126,7 @@ func (l *Lesson) open(s *Session, presets bool) *protocol.Error {
 		return refusal
 	}
 	s.party = l.offers.Join(negotiate.Config{
-		Member: s.member(), Layout: s.layout, Features: s.features, Presets: presets, Transport: s.media.Transport(),
+		Member: s.member(), Layout: s.layout, Features: s.features, Transport: s.media.Transport(),
 	})
 	l.seat(s)
 	return nil
@@ -217,8 +217,7 @@ func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	}
 	s.media.Close()
 	l.emit(RoleChanged{SessionID: s.id, Peer: s.media, From: s.role, To: NoRole, Reason: reason})
-	_, carried := s.media.Contact()
-	s.party.Leave(carried || s.stepDowns > 0)
+	s.party.Leave()
 	l.hangUp(s, reason)
 }
 

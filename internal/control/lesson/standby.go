@@ -110,7 +110,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.audiences = m.Audiences
 	l.takeComings(m.Comings)
 	for _, s := range slices.Clone(l.sessions) {
-		if s.mirrored() && !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
+		if !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)
 		}
 	}
@@ -121,7 +121,7 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 }
 
 func (l *Lesson) guestSession(guest Guest) *Session {
-	if s := l.sessionOf(guest.Claims.Member); s != nil && s.mirrored() && s.client == guest.Client {
+	if s := l.sessionOf(guest.Claims.Member); s != nil && s.client == guest.Client {
 		return s
 	}
 	return nil
@@ -143,7 +143,7 @@ func (l *Lesson) hostGuest(guest Guest) {
 			claims: guest.Claims, client: guest.Client, began: l.now.Add(-guest.Age),
 			mode: modeOf(true, guest.Keeps), layout: guest.Tracks, features: guest.Features,
 		}
-		if s.layout.Check() != nil || l.evictFor(s, guest.Age) != nil || l.open(s, false) != nil {
+		if s.layout.Check() != nil || l.evictFor(s, guest.Age) != nil || l.open(s) != nil {
 			l.emit(countGuestFailed)
 			return
 		}

@@ -63,9 +63,9 @@ func TestTheVectorsOfLines(t *testing.T) {
 			func() { bob = r.enterWith("bob", chromium) },
 			func() { cat = r.enter(members[2], track.Plain) },
 			func() { bob.SetScreen(Sending) },
-			func() { bob.Leave(true); bob = r.enterWith("bob", chromium) },
-			func() { cat.Leave(true) },
-			func() { bob.Leave(true); r.enter(members[2], everything) },
+			func() { bob.Leave(); bob = r.enterWith("bob", chromium) },
+			func() { cat.Leave() },
+			func() { bob.Leave(); r.enter(members[2], everything) },
 		} {
 			change()
 			version, lines := ann.Lines(members)

@@ -23,10 +23,6 @@ func (p *Party) message() protocol.Message {
 			})
 		}
 	}
-	if p.config.Presets && p.first == nil {
-		own := p.room.presetOf(p.config.Member).tracks
-		m.Preset = plainSSRCs(own[0].Encodings[0], own[1].Encodings[0])
-	}
 	return m
 }
 

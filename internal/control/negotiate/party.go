@@ -15,8 +15,6 @@ type Config struct {
 	Member   string
 	Layout   track.Layout // that has passed its Check
 	Features protocol.Features
-	// Presets asks for offers that also name the members who do not publish here yet.
-	Presets bool
 	// Transport has the relay's ICE credentials, fingerprint and candidates.
 	Transport transport.Offer
 }
@@ -58,16 +56,9 @@ func (r *Room) Join(config Config) *Party {
 	return p
 }
 
-// Leave removes a party. Its preset is spent if packets may have left under it. A standby's
-// have not, so a member who connects to it again costs the others nothing.
-func (p *Party) Leave(carriedMedia bool) {
-	r := p.room
-	r.parties = slices.DeleteFunc(r.parties, func(other *Party) bool { return other == p })
-	if own := r.presets[p.config.Member]; own != nil && own.holder == p {
-		if own.holder = nil; carriedMedia {
-			delete(r.presets, p.config.Member)
-		}
-	}
+// Leave removes a party.
+func (p *Party) Leave() {
+	p.room.parties = slices.DeleteFunc(p.room.parties, func(other *Party) bool { return other == p })
 }
 
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
@@ -84,7 +75,6 @@ func (p *Party) Offer(members []string) protocol.Message {
 }
 
 func (p *Party) advance(members []string) {
-	p.room.keepPresetsOf(members)
 	p.seats = reseat(p.seats, p.wantedSeats(members))
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
 	p.offerFormats()
@@ -97,7 +87,7 @@ func (p *Party) advance(members []string) {
 			p.seen[l.SSRC], p.seen[l.RTX] = true, true
 		}
 	}
-	// An unused preset may come back before the answer, when the client no longer expects it.
+	// The client no longer expects what this offer withdraws.
 	named := p.named()
 	p.accepted = slices.DeleteFunc(p.accepted, func(ssrc uint32) bool { return !slices.Contains(named, ssrc) })
 }
@@ -147,8 +137,7 @@ func continues(first, later *transport.Answer) bool {
 		slices.EqualFunc(first.Sent, later.Sent, func(a, b track.Encoding) bool { return b.SSRC == 0 || b.SSRC == a.SSRC })
 }
 
-// Tracks returns what the party publishes, and how others' offers name that: with
-// an RTX SSRC for each video, and with the whole of a preset.
+// Tracks returns what the party publishes, and how others' offers name that: with an RTX SSRC for each video.
 func (p *Party) Tracks() (published, offered []track.Track) { return p.published, p.offered }
 
 // Views returns each encoding that the client has accepted. Of a track's encodings, all

@@ -118,7 +118,7 @@ func TestOffersStayRightAndBoundedUnderChurn(t *testing.T) {
 			p.SetScreen(p.Screen().After(p.Screen() != Sending))
 		} else {
 			if p != nil {
-				p.Leave(true)
+				p.Leave()
 			}
 			p = r.join(Config{Member: member, Layout: layouts[random.IntN(len(layouts))]})
 			for i := range p.answer.Sent {
@@ -176,7 +176,7 @@ func TestATrackKeepsItsLineForAsLongAsItsConnectionLasts(t *testing.T) {
 				t.Errorf("among %v, %+v became %+v", members, before, bob.offer.Slots)
 			}
 		}
-		ann.Leave(true)
+		ann.Leave()
 		r.enter("ann", everything)
 		if bob.agree(nil); len(bob.named()) > 0 {
 			t.Errorf("one who may be offered nobody has %+v", bob.offer.Slots)

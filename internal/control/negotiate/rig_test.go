@@ -49,18 +49,6 @@ func (r *rig) enter(member string, layout track.Layout) *client {
 	return c
 }
 
-// adopter publishes under its preset, after an edit.
-func (r *rig) adopter(member string, edit func(sent []track.Encoding)) *client {
-	c := r.join(Config{Member: member, Presets: true})
-	c.take(class)
-	c.answer.Sent = []track.Encoding{{SSRC: c.message.Preset.Audio}, {SSRC: c.message.Preset.Video, RTX: c.message.Preset.VideoRTX}}
-	edit(c.answer.Sent)
-	c.agree(class)
-	return c
-}
-
-func whole([]track.Encoding) {}
-
 func (c *client) take(members []string) {
 	c.t.Helper()
 	c.message = c.Offer(members)

@@ -88,13 +88,10 @@ func reseat(old, wanted []seat) []seat {
 func (p *Party) wantedSeats(members []string) (seats []seat) {
 	for _, member := range members {
 		var from publisher
-		switch other := p.room.partyOf(member); {
-		case member == p.config.Member:
+		if member == p.config.Member {
 			continue
-		case other != nil && len(other.offered) > 0:
+		} else if other := p.room.partyOf(member); other != nil && len(other.offered) > 0 {
 			from = publisher{member, other.offeredLines, other.screen, p.takesAsOpus(other)}
-		case p.config.Presets:
-			from = publisher{member: member, lines: linesOf(member, p.room.presetOf(member).tracks)}
 		}
 		if p.config.Layout == track.Plain {
 			seats = append(seats, from.pair()...)

@@ -46,7 +46,7 @@ func (m *Message) relaysFields() map[string]any {
 		return map[string]any{"relay": &m.Relay, "room": &m.Room, "member": &m.Member, "connection": &m.Connection, "ice_servers": &m.ICEServers, "time": &m.Time}
 	case TypeOffer:
 		return map[string]any{
-			"id": &m.ID, "sdp": &m.SDP, "publish": &m.Publish, "tracks": &m.Tracks, "streams": &m.Streams, "preset": &m.Preset, "standbys": &m.Standbys,
+			"id": &m.ID, "sdp": &m.SDP, "publish": &m.Publish, "tracks": &m.Tracks, "streams": &m.Streams, "standbys": &m.Standbys,
 			"relay": &m.Relay, "connection": &m.Connection, "ice_servers": &m.ICEServers,
 		}
 	case TypeRoster:

@@ -43,9 +43,6 @@ type Join struct {
 	Tracks track.Layout
 	// Features need Tracks.
 	Features Features
-	// Presets asks for SSRCs to publish under, and for offers that name every member ahead of time. It saves
-	// an offer at each join, but only 38a3309's clients ask: Standbys does more. See journal/presets.md.
-	Presets bool
 	// Standbys asks the owner to negotiate the connections with the standbys too. It is what keeps a resume
 	// within 3 s, and is off for clients that do not know it. Every new one should ask: journal/standby-connections.md.
 	Standbys bool
@@ -125,9 +122,6 @@ func (j Join) query() string {
 	} else {
 		j.Features.addTo(query, "features")
 	}
-	if j.Presets {
-		query.Set("presets", "1")
-	}
 	if j.Standbys {
 		query.Set("standbys", "1")
 	}
@@ -179,7 +173,7 @@ func ParseJoin(r *http.Request) (Join, *Error) {
 
 func parseJoin(token string, query url.Values) (Join, *Error) {
 	join := Join{
-		Token: token, Client: query.Get("client"), Presets: query.Get("presets") == "1", Standbys: query.Get("standbys") == "1",
+		Token: token, Client: query.Get("client"), Standbys: query.Get("standbys") == "1",
 		Connection: query.Get("connection"), Unreached: query.Get("unreached"), Tracks: track.Layout(query.Get("tracks")),
 		Features: parseFeatures(query.Get("features")), Keeps: query.Get("keeps") == "1",
 	}
@@ -193,8 +187,6 @@ func parseJoin(token string, query url.Values) (Join, *Error) {
 		return Join{}, NewError(CodeBadMessage, "tracks must list sources, or be none")
 	} else if err := join.Tracks.Check(); err != nil {
 		return Join{}, NewError(CodeBadMessage, "tracks: "+err.Error())
-	} else if join.Presets && join.Tracks != track.Plain {
-		return Join{}, NewError(CodeBadMessage, "presets are only for a client without tracks")
 	} else if join.Features != (Features{}) && join.Tracks == track.Plain {
 		return Join{}, NewError(CodeBadMessage, "features are only for a client with tracks")
 	}

@@ -25,7 +25,7 @@ type Type string
 const (
 	TypeRoute    Type = "route"   // Route
 	TypeWelcome  Type = "welcome" // Relay, Room, Member, Connection, ICEServers, Time
-	TypeOffer    Type = "offer"   // ID, SDP, Publish and Tracks or else Streams, Preset, Standbys
+	TypeOffer    Type = "offer"   // ID, SDP, Publish and Tracks or else Streams, Standbys
 	TypeRoster   Type = "roster"  // People, Waiting, Lesson
 	TypePaused   Type = "paused"  // Member, Track
 	TypeResumed  Type = "resumed" // Member, Track
@@ -71,7 +71,6 @@ type Message struct {
 	Publish    []Publication `json:"publish,omitempty"`
 	Tracks     []Track       `json:"tracks,omitempty"`
 	Streams    []Stream      `json:"streams,omitempty"`
-	Preset     SSRCs         `json:"preset,omitzero"`
 	Standbys   []StandbySDP  `json:"standbys,omitempty"`
 	People     []Person      `json:"people,omitempty"`
 	Waiting    []Person      `json:"waiting,omitempty"`
@@ -147,7 +146,7 @@ type Stream struct {
 	SSRCs
 }
 
-// SSRCs are one member's. Zero is a track that they do not publish, but a preset names all.
+// SSRCs are one member's. Zero is a track that they do not publish.
 type SSRCs struct {
 	Audio    uint32 `json:"audio_ssrc,omitempty"`
 	Video    uint32 `json:"video_ssrc,omitempty"`

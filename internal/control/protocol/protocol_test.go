@@ -36,7 +36,6 @@ func TestAWrongHandshakeIsToldWhatIsWrong(t *testing.T) {
 		{"client=12345678&tracks=camera,none", offered, `bad_message: tracks: "none" is not`},
 		{"client=12345678&tracks=microphone,microphone", offered, "bad_message: tracks: a microphone has only one"},
 		{"client=12345678&tracks=screen,screen,screen", offered, "bad_message: tracks: a screen has at most 2"},
-		{"client=12345678&tracks=camera&presets=1", offered, "bad_message: presets"},
 		{"client=12345678&features=red", offered, "bad_message: features"},
 		{"client=12345678&seen=3", offered, "bad_message: seen"},
 		{"client=12345678&age=1.5", offered, "bad_message: age"},

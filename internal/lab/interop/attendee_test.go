@@ -101,7 +101,7 @@ func (a *attendee) answer(relay, offer string, tracks []protocol.Track) string {
 		a.connections[relay] = pc
 		a.screens.watch(pc, relay)
 		for _, own := range a.own {
-			publish(pc, own, 0)
+			publish(pc, own)
 		}
 	}
 	a.offered[relay] = tracks

@@ -32,11 +32,6 @@ const (
 )
 
 func TestStockPionReceivesThePublishersBytesThroughLoss(t *testing.T) {
-	t.Run("under its own SSRCs", func(t *testing.T) { teach(t, false) })
-	t.Run("under a preset", func(t *testing.T) { teach(t, true) })
-}
-
-func teach(t *testing.T, presets bool) {
 	node := harnesstest.Start(t, 1).Nodes[0]
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	var running sync.WaitGroup
@@ -52,11 +47,11 @@ func teach(t *testing.T, presets bool) {
 		token := must(node.API().Token(ctx, "maths", member, 0))
 		running.Go(func() {
 			path := link.Path{Access: link.NewAccess(lossy, link.Config{}, 1, 0)}
-			join := protocol.Join{Token: token.Token, Client: "stock-pion", Presets: presets}
-			err := attend(ctx, pc, node.URL, join, path, func(preset protocol.SSRCs) {
+			join := protocol.Join{Token: token.Token, Client: "stock-pion"}
+			err := attend(ctx, pc, node.URL, join, path, func() {
 				if pc == tutor {
-					publish(pc, video, preset.Video)
-					publish(pc, audio, preset.Audio)
+					publish(pc, video)
+					publish(pc, audio)
 				}
 			})
 			if ctx.Err() == nil {
@@ -82,12 +77,8 @@ func newTrack(mimeType string) *webrtc.TrackLocalStaticRTP {
 	return must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "tutor"))
 }
 
-// publish leaves the SSRC to pion if it is zero. pion picks the one for RTX in any case.
-func publish(pc *webrtc.PeerConnection, track webrtc.TrackLocal, ssrc uint32) {
-	go drain(must(pc.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{
-		Direction:     webrtc.RTPTransceiverDirectionSendonly,
-		SendEncodings: []webrtc.RTPEncodingParameters{{RTPCodingParameters: webrtc.RTPCodingParameters{SSRC: webrtc.SSRC(ssrc)}}},
-	})).Sender().Read)
+func publish(pc *webrtc.PeerConnection, track webrtc.TrackLocal) {
+	go drain(must(pc.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})).Sender().Read)
 }
 
 // randomPacket has no extension block, a one-byte one and a two-byte one in turn.

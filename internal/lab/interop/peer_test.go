@@ -60,7 +60,7 @@ var candidateAddress = regexp.MustCompile(`127\.0\.0\.1 (\d+) typ host`)
 
 // attend is the smallest client of docs/protocol.md, with its media behind a
 // link. It calls prepare before its first answer, and returns when the session ends.
-func attend(ctx context.Context, pc *webrtc.PeerConnection, url string, join protocol.Join, path link.Path, prepare func(preset protocol.SSRCs)) error {
+func attend(ctx context.Context, pc *webrtc.PeerConnection, url string, join protocol.Join, path link.Path, prepare func()) error {
 	socket, _, err := websocket.Dial(ctx, join.URL(url), &websocket.DialOptions{Subprotocols: join.Subprotocols()})
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func attend(ctx context.Context, pc *webrtc.PeerConnection, url string, join pro
 			if proxy == nil {
 				proxy = must(link.ListenUDP("127.0.0.1:0", "127.0.0.1:"+candidateAddress.FindStringSubmatch(m.SDP)[1], path))
 				defer proxy.Close()
-				prepare(m.Preset)
+				prepare()
 			}
 			var sdp string
 			if sdp, err = answer(pc, candidateAddress.ReplaceAllString(m.SDP, fmt.Sprintf("127.0.0.1 %d typ host", proxy.Addr().Port()))); err == nil {

@@ -85,7 +85,7 @@ func TestATutorsCameraAndScreenPlayAtOnceAndAPlainViewerGetsOneOfThem(t *testing
 	plain.watch(pc, "owner")
 	running.Go(func() {
 		path := link.Path{Access: link.NewAccess(link.Config{}, link.Config{}, 1, 0)}
-		if err := attend(ctx, pc, c.cluster.Nodes[0].URL, join, path, func(protocol.SSRCs) {}); ctx.Err() == nil {
+		if err := attend(ctx, pc, c.cluster.Nodes[0].URL, join, path, func() {}); ctx.Err() == nil {
 			t.Errorf("the plain viewer: %v", err)
 		}
 	})

@@ -12,7 +12,6 @@ import (
 type feed struct {
 	to, from record.Person
 	kind     record.Kind
-	direct   bool
 }
 
 func (f feed) String() string {
@@ -34,7 +33,7 @@ func (g gap) moved() bool {
 }
 
 // indexFeeds finds what each person played of every other, between two marks for the time in which both were there.
-// What a latecomer sends is timed only once it has been played, and never with a direct client.
+// What a latecomer sends is timed only once it has been played.
 func (t *trial) indexFeeds() {
 	plays, first := map[feed][]showing{}, map[record.Person]showing{}
 	for _, session := range t.Sessions {
@@ -52,8 +51,7 @@ func (t *trial) indexFeeds() {
 	t.feeds = map[feed][]showing{}
 	for _, to := range t.Stays {
 		for _, from := range t.Stays {
-			direct := to.Direct || from.Direct
-			if to.Room != from.Room || to.Member == from.Member || direct && (to.Late || from.Late) {
+			if to.Room != from.Room || to.Member == from.Member {
 				continue
 			}
 			for _, kind := range []record.Kind{record.Audio, record.Video} {
@@ -70,7 +68,7 @@ func (t *trial) indexFeeds() {
 				}
 				if end := min(to.To, from.To); start.at < end {
 					shown = slices.DeleteFunc(shown, func(s showing) bool { return s.at <= start.at || s.at >= end })
-					t.feeds[feed{to.Person, from.Person, kind, direct}] = slices.Concat([]showing{start}, shown, []showing{{at: end}})
+					t.feeds[feed{to.Person, from.Person, kind}] = slices.Concat([]showing{start}, shown, []showing{{at: end}})
 				}
 			}
 		}

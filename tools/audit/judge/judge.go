@@ -74,7 +74,7 @@ func Judge(r *record.Record) Verdict {
 		t.keyframeFirst(), t.fewMoves(), t.bystanders(), t.drained(), t.recovery(), t.messages(), Events(r),
 	}
 	if !t.Overlap {
-		results = append(results, t.resume("resume", false), t.resume("direct", true))
+		results = append(results, t.resume())
 	}
 	for _, result := range append(results, t.open.checks()...) {
 		if result.Checked == 0 && result.Violations == 0 && result.optional {

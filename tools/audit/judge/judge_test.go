@@ -165,9 +165,9 @@ func TestEveryCheckCanFail(t *testing.T) {
 			strike(r, 8000, 11000, "third")
 			silence(r.Sessions[bobNew], record.Audio, 8000*ms, 10000*ms)
 		}},
-		{"direct", "no picture long after a hurried fault", func(r *record.Record, _ *record.Session) {
+		{"resume", "no picture long after a hurried fault", func(r *record.Record, _ *record.Session) {
 			hurry(r, "new")
-			r.Stays[0].Direct, r.Faults[1].To = true, 7000*ms
+			r.Faults[1].To = 7000 * ms
 			silence(r.Sessions[bobNew], record.Video, 0, never)
 		}},
 		{"removed", "media from a relay that has had time to notice a rebuild", func(r *record.Record, _ *record.Session) {
@@ -294,8 +294,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 			hurry(r, "third")
 			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
 		}},
-		{"direct", "a late picture", func(r *record.Record, _ *record.Session) {
-			r.Stays[0].Direct = true
+		{"resume", "a picture that first comes late", func(r *record.Record, _ *record.Session) {
 			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)
 		}},
 		{"pending", "a wait that outlasts the fault", func(r *record.Record, _ *record.Session) {
@@ -357,11 +356,6 @@ func TestWhatIsNotPromisedIsNoViolation(t *testing.T) {
 		"3 s from a fault on the new owner": func(r *record.Record) {
 			hurry(r, "new")
 			silence(r.Sessions[bobNew], record.Video, 0, 8500*ms)
-		},
-		"a direct client in a hurried fault": func(r *record.Record) {
-			hurry(r, "new")
-			r.Stays[0].Direct = true
-			silence(r.Sessions[bobNew], record.Video, 0, 10000*ms)
 		},
 		"silence and many moves while faults overlap": func(r *record.Record) {
 			strike(r, 8000, 12000, "new", "third")

@@ -32,7 +32,7 @@ type clock struct {
 
 // clockFor starts at the blow that stopped the feed, or else at the last thing played. A new fault on the room's owner starts
 // it again, and overlapping faults hold it until the cluster is whole. Neither excuses what was already late.
-func (t *trial) clockFor(g gap, room string, direct bool) clock {
+func (t *trial) clockFor(g gap, room string) clock {
 	c := clock{from: g.last.at, step: "no known fault"}
 	for _, f := range t.Faults {
 		if !f.Overlaps(g.span()) {
@@ -53,7 +53,7 @@ func (t *trial) clockFor(g gap, room string, direct bool) clock {
 		// Without a quorum no room fails over, but one on a sound relay goes on.
 		since := never
 		switch {
-		case slices.Contains(f.Torn, room), direct && c.hurried && hit: // A direct client has had no time to dial its one standby.
+		case slices.Contains(f.Torn, room):
 			since = f.From
 		case f.Overlap != 0 && hit:
 			since = f.Overlap
@@ -76,21 +76,17 @@ func (t *trial) canRepair(viewer record.Person, span record.Span) bool {
 }
 
 // resume looks at every gap in every feed, so it also finds those that no known fault explains.
-// It takes the feeds to or from direct clients, or else the others.
-func (t *trial) resume(check string, direct bool) *Check {
-	c := &Check{Name: check, Unit: "feeds", optional: direct}
+func (t *trial) resume() *Check {
+	c := &Check{Name: "resume", Unit: "feeds"}
 	var times []time.Duration
 	for name, showings := range t.feeds {
-		if name.direct != direct {
-			continue
-		}
 		if len(t.Faults) == 0 || whole(showings).Overlaps(record.Span{From: t.Faults[0].From, To: never}) {
 			c.Checked++
 		}
 		var resuming record.Time // Until then, a freeze is part of a failover.
 		for _, g := range gaps(showings, ResumeLimit-drainTime) {
 			room, picture := name.to.Room, name.kind == record.Video
-			clock := t.clockFor(g, room, direct)
+			clock := t.clockFor(g, room)
 			took := g.next.at - clock.from
 			if g.moved() && !t.overlapped(room, g.span()) {
 				times, resuming = append(times, took), clock.from+ResumeLimit

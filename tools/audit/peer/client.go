@@ -16,11 +16,13 @@ import (
 )
 
 const (
-	step         = 10 * time.Millisecond
-	retryPause   = 250 * time.Millisecond
-	mediaTimeout = 2 * time.Second
-	dialTimeout  = 2 * time.Second
-	leaveTime    = 300 * time.Millisecond // For "leave" to cross the link.
+	step           = 10 * time.Millisecond
+	retryPause     = 250 * time.Millisecond
+	mediaTimeout   = 2 * time.Second
+	dialTimeout    = 2 * time.Second
+	searchInterval = 500 * time.Millisecond
+	ownerTries     = 3
+	leaveTime      = 300 * time.Millisecond // For "leave" to cross the link.
 )
 
 // Habits are the ways in which clients differ.
@@ -29,11 +31,8 @@ type Habits struct {
 	NACKInterval time.Duration
 	Greedy       bool // Also asks for packets that it has.
 	Odd          bool // Sends CSRCs, padding, and packets with no extension.
-	OwnSSRCs     bool // Ignores its preset, as Firefox does.
-	// Direct opens a session with the standby itself, as the first release's clients do. Others ask for standby connections.
-	Direct bool
-	Plain  bool // Leaves out the tracks parameter, as all direct clients do.
-	Muted  Muted
+	Plain        bool // Leaves out the tracks parameter, as the Go client does by default.
+	Muted        Muted
 	// Patient, if it is set, says when not to give up a silent owner, as the smallest client never does.
 	Patient func() bool
 	// Stubborn is how long it goes on after a final error, so that it is the relay that stops the media.
@@ -96,7 +95,7 @@ type Client struct {
 type Standing struct {
 	Owner, Standby string
 	Settled        bool        // It is connected to all.
-	Playing        bool        // Something from the owner has been played. Direct clients do not say.
+	Playing        bool        // Something from the owner has been played.
 	LastMessage    record.Time // On the owner's socket.
 }
 
@@ -116,26 +115,14 @@ func (c *Client) Voices() (most int) {
 	return most
 }
 
-// rules are what the two kinds of client do differently.
-type rules interface {
-	handle(event)
-	step()
-	// linger takes the place of step after a final error.
-	linger()
-}
-
 // Run stays in the lesson until ctx ends or a relay ends the stay.
 func (c *Client) Run(ctx context.Context) {
 	c.id, c.began, c.events = rand.Text(), time.Now(), make(chan event, 64)
 	c.sessions, c.retryAt = map[string]*session{}, map[string]time.Time{}
 	c.stubborn, c.Dialer.pinged = c.Habits.Stubborn, c.notePing
 	c.mail.Person, c.mail.Epochs, c.mail.received = c.Person, map[uint64]record.Time{}, map[string]uint64{}
-	var kind rules = &direct{Client: c, search: search{ownerSince: c.began}}
-	if !c.Habits.Direct {
-		warm := newWarm(c)
-		defer warm.closeConnections()
-		kind = warm
-	}
+	warm := newWarm(c)
+	defer warm.closeConnections()
 	defer c.leave()
 	ticker := time.NewTicker(step)
 	defer ticker.Stop()
@@ -145,15 +132,15 @@ func (c *Client) Run(ctx context.Context) {
 			return
 		case e := <-c.events:
 			if c.sessions[e.from.url] == e.from && c.note(e) {
-				kind.handle(e)
+				warm.handle(e)
 			}
 		case <-ticker.C:
 		}
 		c.correspond()
 		if c.refused.IsZero() {
-			kind.step()
+			warm.step()
 		} else if c.stubborn > 0 {
-			kind.linger()
+			warm.linger()
 		}
 	}
 }
@@ -161,7 +148,7 @@ func (c *Client) Run(ctx context.Context) {
 // note records a message, and reports whether the client still heeds it.
 func (c *Client) note(e event) bool {
 	s, now := e.from, c.Recorder.Now()
-	s.opened, s.lastMessage = true, now
+	s.lastMessage = now
 	switch e.Type {
 	case "route":
 		if e.Route.above(c.seen) {
@@ -192,7 +179,7 @@ func (c *Client) note(e event) bool {
 	if c.refused.IsZero() {
 		return true
 	}
-	if !c.Habits.Direct && (e.Type == "welcome" || e.Type == "error" || e.Type == ended) {
+	if e.Type == "welcome" || e.Type == "error" || e.Type == ended {
 		c.noteAttach(e)
 	}
 	return false

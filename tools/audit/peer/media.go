@@ -54,7 +54,7 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	settings.SetDTLSKeyLogWriter(&socket.keys)
 	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
 	settings.SetSRTPReplayProtectionWindow(1024) // As in browsers.
-	if habits.Patient != nil && !habits.Direct {
+	if habits.Patient != nil {
 		settings.SetICETimeouts(time.Hour, time.Hour, 2*time.Second) // The last is pion's own keepalive.
 	}
 
@@ -93,27 +93,20 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 	return m, nil
 }
 
-// addSenders leaves the RTX SSRC to pion, which cannot be given one.
-func (m *media) addSenders(preset ssrcs) (err error) {
-	if m.habits.OwnSSRCs {
-		preset = ssrcs{}
-	}
-	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, preset.Audio); err != nil {
+func (m *media) addSenders() (err error) {
+	if m.audio, err = m.addSender(webrtc.MimeTypeOpus); err != nil {
 		return err
 	}
-	m.video, err = m.addSender(webrtc.MimeTypeVP8, preset.Video)
+	m.video, err = m.addSender(webrtc.MimeTypeVP8)
 	return err
 }
 
-func (m *media) addSender(mimeType string, ssrc uint32) (*webrtc.RTPSender, error) {
+func (m *media) addSender(mimeType string) (*webrtc.RTPSender, error) {
 	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "audit")
 	if err != nil {
 		return nil, err
 	}
-	coding := webrtc.RTPCodingParameters{SSRC: webrtc.SSRC(ssrc)}
-	transceiver, err := m.connection.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{
-		Direction: webrtc.RTPTransceiverDirectionSendonly, SendEncodings: []webrtc.RTPEncodingParameters{{RTPCodingParameters: coding}},
-	})
+	transceiver, err := m.connection.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
 	if err != nil {
 		return nil, err
 	}
@@ -141,10 +134,7 @@ func readFeedback(read func() ([]rtcp.Packet, interceptor.Attributes, error), ha
 
 func (m *media) answer(offer message) (string, error) {
 	if m.video == nil {
-		if m.habits.Direct && (offer.Preset.Audio == 0 || offer.Preset.Video == 0 || offer.Preset.RTX == 0) {
-			return "", errors.New("the first has no whole preset")
-		}
-		if err := m.addSenders(offer.Preset); err != nil {
+		if err := m.addSenders(); err != nil {
 			return "", err
 		}
 	}

@@ -32,7 +32,6 @@ type message struct {
 	Route   route   `json:"route,omitzero"`
 	Streams []ssrcs `json:"streams,omitempty"`
 	Tracks  []track `json:"tracks,omitempty"`
-	Preset  ssrcs   `json:"preset,omitzero"`
 	State   state   `json:"state,omitzero"`
 	// An entry of Standbys has the fields of an offer or an answer, with Relay and Connection.
 	Standbys   []message `json:"standbys,omitempty"`

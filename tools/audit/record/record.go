@@ -89,8 +89,6 @@ type Stay struct {
 	Span
 	// Late says that they joined in mid-round. They are timed from the first thing that they played.
 	Late bool
-	// Direct says that they follow the first release's protocol.
-	Direct bool
 	// Muted are the kinds that they do not send.
 	Muted []Kind
 	// Loss and Delay are those of their link, each way.

@@ -32,7 +32,7 @@
     - {file: ../../control/cluster/plan/takeover.go, text: "t.handover.Apply(r)", with: ""}
   bench: [resume]
   event: "kill: busiest"
-  audit: [resume, direct, drained]
+  audit: [resume, drained]
   round: [--lessons=5, "--script=drain R; w 5; whole; stop 1; w 4; whole; stop 2; w 4; whole; stop 3; w 4"]
 - name: wrong-words
   edits:
