@@ -203,8 +203,9 @@ func awaitRoom(t *testing.T, client *api.Client, id, what string, test func(api.
 
 // socket speaks the protocol by hand, with no media, so a test decides what a client leaves unsaid.
 type socket struct {
-	t    *testing.T
-	conn *websocket.Conn
+	t     *testing.T
+	conn  *websocket.Conn
+	inbox chan protocol.Message // unless nil, an attendee reads conn into it
 }
 
 func joinAs(token string) protocol.Join { return protocol.Join{Token: token, Client: rand.Text()} }
@@ -225,7 +226,7 @@ func dialWith(t *testing.T, client *http.Client, url string, join protocol.Join)
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.CloseNow() })
-	return &socket{t, conn}
+	return &socket{t: t, conn: conn}
 }
 
 // enter dials until the relay keeps the session.
@@ -243,14 +244,30 @@ func enter(t *testing.T, url string, join protocol.Join) (s *socket) {
 
 func (s *socket) send(m protocol.Message) { _ = wsjson.Write(s.t.Context(), s.conn, m) }
 
+func (s *socket) read(ctx context.Context) (m protocol.Message, err error) {
+	if s.inbox == nil {
+		err = wsjson.Read(ctx, s.conn, &m)
+		return m, err
+	}
+	select {
+	case m, open := <-s.inbox:
+		if !open {
+			return m, net.ErrClosed
+		}
+		return m, nil
+	case <-ctx.Done():
+		return m, ctx.Err()
+	}
+}
+
 // next returns the next message of a type, or the error that comes before it.
 func (s *socket) next(want ...protocol.Type) protocol.Message {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
 	for {
-		var m protocol.Message
-		if err := wsjson.Read(ctx, s.conn, &m); err != nil {
+		m, err := s.read(ctx)
+		if err != nil {
 			s.t.Fatalf("no %s message: %v", want, err)
 		}
 		if slices.Contains(want, m.Type) || m.Type == protocol.TypeError {
