@@ -6,9 +6,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
+
+// pollMessagesEvery is the least wait, since messages that their pace holds back are always due.
+const pollMessagesEvery = 5 * time.Millisecond
 
 // answerByChannelWithin is how long a dial whose WebSocket has failed waits for the channel to answer.
 const answerByChannelWithin = 400 * time.Millisecond
@@ -90,7 +92,7 @@ func (c *connection) pollChannel(now time.Duration) (next time.Duration) {
 			scratch.Put(buffer)
 		}
 	}
-	return min(c.channel.Due(channel.Control), max(c.channel.Due(channel.Messages), now+media.TickInterval))
+	return min(c.channel.Due(channel.Control), max(c.channel.Due(channel.Messages), now+pollMessagesEvery))
 }
 
 // receiveValue ignores what it cannot read, as from a newer relay. It must not keep the value.

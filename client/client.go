@@ -27,8 +27,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -42,7 +42,7 @@ var errSlept = errors.New("join: the machine slept before any relay had answered
 var errJoinGivenUp = errors.New("join: this client has given up; make a new one")
 
 // Now reads the monotonic clock that this package's times are on.
-func Now() time.Duration { return udp.Now() }
+func Now() time.Duration { return uptime.Now() }
 
 // Client is one stay in a lesson. Its methods may be called from any goroutine,
 // and from its callbacks, unless they say otherwise.

@@ -17,7 +17,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -32,7 +31,7 @@ var identity = sync.OnceValues(transport.NewIdentity)
 // handshakeWorkers leaves processors for the media while many clients join at once.
 var handshakeWorkers = transport.NewWorkers(runtime.GOMAXPROCS(0) / 2)
 
-type datagramBuffer = [udp.MaxDatagram]byte
+type datagramBuffer = [wire.MaxDatagram]byte
 
 // scratch is shared, so that with many clients it stays in the processor's cache.
 var scratch = sync.Pool{New: func() any { return new(datagramBuffer) }}

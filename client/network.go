@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 // Network carries the traffic of a client that New made.
@@ -51,7 +51,7 @@ func (n *systemNetwork) Open(relay netip.AddrPort, flow *Flow) (Path, error) {
 	}
 	_ = conn.SetReadBuffer(receiveBuffer) // a smaller one works too
 	go func() {
-		buffer := make([]byte, udp.MaxDatagram)
+		buffer := make([]byte, wire.MaxDatagram)
 		for {
 			// Other errors are ICMP's, and say nothing of the next datagram.
 			if size, from, err := conn.ReadFromUDPAddrPort(buffer); err == nil && from == relay {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -61,7 +61,7 @@ func passesPathTest(ctx context.Context, ports []netip.AddrPort, within time.Dur
 		return false
 	}
 	defer conn.Close()
-	own, buffer := transport.NewCredentials(), make([]byte, udp.MaxDatagram)
+	own, buffer := transport.NewCredentials(), make([]byte, wire.MaxDatagram)
 	// It counts repeats and not time, so that a pause of this process fails no test.
 	for i := time.Duration(0); i < within && ctx.Err() == nil; i += repeatEvery {
 		for _, port := range ports {

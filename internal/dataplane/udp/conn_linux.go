@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp/backlog"
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 )
 
 // Conn is a UDP socket that Go's network poller does not know of: a thread that
@@ -36,7 +37,7 @@ func Listen(addr netip.AddrPort, bufferBytes int) (*Conn, error) {
 	if !addr.IsValid() {
 		return nil, fmt.Errorf("listen on UDP: %v", addr)
 	}
-	c := &Conn{addr: unmap(addr), clock: newArrivalClock(readClocks())}
+	c := &Conn{addr: unmap(addr), clock: newArrivalClock(uptime.Read())}
 	family := unix.AF_INET
 	if c.ipv6 = c.addr.Addr().Is6(); c.ipv6 {
 		family = unix.AF_INET6

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 )
 
 func TestEqualPacketsForOneAddressShareAMessage(t *testing.T) {
@@ -76,13 +78,13 @@ func TestArrivalIsTheKernelsNotTheReaders(t *testing.T) {
 func TestWallClockStepNeverMakesAPacketYounger(t *testing.T) {
 	const lead, drained, now = 1000 * time.Hour, time.Minute, time.Minute + 100*time.Millisecond
 	for _, step := range []time.Duration{time.Hour, -time.Hour, 30 * time.Millisecond, -30 * time.Millisecond} {
-		clock := newArrivalClock(clocks{now: drained, wallLead: lead})
+		clock := newArrivalClock(uptime.Reading{Now: drained, WallLead: lead})
 		for at := drained + time.Millisecond; at < now; at += 7 * time.Millisecond {
 			stamp := at + lead
 			if at > drained+50*time.Millisecond {
 				stamp += step
 			}
-			got := clock.arrival(stamp, clocks{now: now, wallLead: lead + step})
+			got := clock.arrival(stamp, uptime.Reading{Now: now, WallLead: lead + step})
 			if got > at || at-got > 30*time.Millisecond || step.Abs() == time.Hour && got != at {
 				t.Errorf("step of %v: arrival at %v read as %v", step, at, got)
 			}

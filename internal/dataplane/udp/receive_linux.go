@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 )
 
 type inboxSystem struct {
@@ -47,7 +49,7 @@ func (c *Conn) Receive(in *Inbox) []Packet {
 func (c *Conn) receiveSocket(in *Inbox) []Packet {
 	before := Now()
 	n, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.system.messages[:]) // an error means nothing to read
-	clocks := readClocks()
+	clocks := uptime.Read()
 	for i := range n {
 		in.packets[i] = Packet{
 			Data:    in.buffers[i][:in.system.messages[i].size],
@@ -58,7 +60,7 @@ func (c *Conn) receiveSocket(in *Inbox) []Packet {
 		in.rearm(i)
 	}
 	if n < InboxSize {
-		clocks.now = before // the thread may have been held up since the socket was empty
+		clocks.Now = before // the thread may have been held up since the socket was empty
 		c.clock = newArrivalClock(clocks)
 	}
 	return in.packets[:n]
@@ -70,25 +72,25 @@ const stepThreshold = 200 * time.Microsecond
 
 // arrivalClock turns the kernel's wall-clock stamps into monotonic times.
 type arrivalClock struct {
-	drained  clocks        // when the socket was last empty
-	earliest time.Duration // no waiting packet came before this
+	drained  uptime.Reading // when the socket was last empty
+	earliest time.Duration  // no waiting packet came before this
 }
 
-func newArrivalClock(drained clocks) arrivalClock {
-	return arrivalClock{drained: drained, earliest: drained.now - stepThreshold}
+func newArrivalClock(drained uptime.Reading) arrivalClock {
+	return arrivalClock{drained: drained, earliest: drained.Now - stepThreshold}
 }
 
 // arrival converts a stamp. If the wall clock has stepped, the stamp may be from
 // either side of the step: the earlier possible reading never understates an age.
-func (a *arrivalClock) arrival(stamp time.Duration, c clocks) time.Duration {
-	arrival := min(stamp-c.wallLead, c.now)
-	if (c.wallLead - a.drained.wallLead).Abs() > stepThreshold {
-		first := stamp - max(c.wallLead, a.drained.wallLead)
-		second := stamp - min(c.wallLead, a.drained.wallLead)
+func (a *arrivalClock) arrival(stamp time.Duration, c uptime.Reading) time.Duration {
+	arrival := min(stamp-c.WallLead, c.Now)
+	if (c.WallLead - a.drained.WallLead).Abs() > stepThreshold {
+		first := stamp - max(c.WallLead, a.drained.WallLead)
+		second := stamp - min(c.WallLead, a.drained.WallLead)
 		switch {
-		case first >= a.earliest && first <= c.now:
+		case first >= a.earliest && first <= c.Now:
 			arrival = first
-		case second >= a.earliest && second <= c.now:
+		case second >= a.earliest && second <= c.Now:
 			arrival = second
 		default:
 			arrival = a.earliest

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 )
 
 // runsAtOnce is the most messages that one system call takes.
@@ -57,7 +59,7 @@ func (c *Conn) TakeRuns() {
 func (c *Conn) ReceiveRuns(in *RunInbox) (batch []Packet, drained bool) {
 	before := Now()
 	n, _ := transfer(c.fd, unix.SYS_RECVMMSG, in.messages[:]) // an error means nothing to read
-	clocks := readClocks()
+	clocks := uptime.Read()
 	in.packets = in.packets[:0]
 	for i := range n {
 		run, control := in.buffers[i][:in.messages[i].size], &in.controls[i]
@@ -73,7 +75,7 @@ func (c *Conn) ReceiveRuns(in *RunInbox) (batch []Packet, drained bool) {
 		in.rearm(i)
 	}
 	if drained = n < runsAtOnce; drained {
-		clocks.now = before
+		clocks.Now = before
 		c.clock = newArrivalClock(clocks)
 	}
 	return in.packets, drained

@@ -10,10 +10,16 @@ package udp
 import (
 	"net/netip"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/platform/uptime"
 )
 
 // MaxDatagram is the largest payload sent or received whole.
-const MaxDatagram = 1500
+const MaxDatagram = wire.MaxDatagram
+
+// Now is the clock of this package's times.
+func Now() time.Duration { return uptime.Now() }
 
 // Packet is one received datagram.
 type Packet struct {

@@ -2,6 +2,9 @@
 // without allocating.
 package wire
 
+// MaxDatagram is the largest UDP payload that a relay or a client takes whole.
+const MaxDatagram = 1500
+
 // The relay makes every SDP offer, so these are the same for everyone and no
 // packet needs rewriting.
 const (

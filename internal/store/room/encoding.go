@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/budget"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/unknown"
 )
@@ -82,7 +82,7 @@ func (r *Room) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("room record has version %d, and this program reads version %d", s.Version, newestRecord())
 	}
 	*r = Room(s.fields)
-	r.Budget = media.Budget{Ratio: s.Ratio, BurstBytes: s.BurstBytes, MaxAge: time.Duration(s.MaxAgeMS) * time.Millisecond}
+	r.Budget = budget.Budget{Ratio: s.Ratio, BurstBytes: s.BurstBytes, MaxAge: time.Duration(s.MaxAgeMS) * time.Millisecond}
 	for _, a := range slices.Backward(s.Absent) {
 		if member := memberOf(a.Client); a.Replaced {
 			r.setDevice(member, Device{Since: r.Devices[member].Since, Replaced: a.Client})

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/budget"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -65,10 +65,10 @@ type Former struct {
 
 // Room is the stored record.
 type Room struct {
-	ID      string       `json:"id"`
-	Created time.Time    `json:"created"`
-	Members []Member     `json:"members,omitempty"`
-	Budget  media.Budget `json:"-"`
+	ID      string        `json:"id"`
+	Created time.Time     `json:"created"`
+	Members []Member      `json:"members,omitempty"`
+	Budget  budget.Budget `json:"-"`
 	// Region, unless empty, is where its relays should be.
 	Region string `json:"region,omitempty"`
 	Rules
@@ -132,7 +132,7 @@ type Room struct {
 
 // New returns a room with the default budget and no members.
 func New(id string, now time.Time) Room {
-	return Room{ID: id, Created: now.UTC().Truncate(time.Millisecond), Budget: media.DefaultBudget, Identity: newIncarnation(), Epoch: 1}
+	return Room{ID: id, Created: now.UTC().Truncate(time.Millisecond), Budget: budget.Default, Identity: newIncarnation(), Epoch: 1}
 }
 
 // Clone returns a copy that shares no memory with r.

@@ -20,7 +20,7 @@ import (
 	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -233,7 +233,7 @@ func (p *Path) run(ctx context.Context, uri *stun.URI, config Config, bond *prot
 }
 
 func receive(allocation net.PacketConn, take func([]byte)) {
-	buffer := make([]byte, udp.MaxDatagram)
+	buffer := make([]byte, wire.MaxDatagram)
 	for {
 		size, _, err := allocation.ReadFrom(buffer)
 		if err != nil {

@@ -1,4 +1,5 @@
-package udp
+// Package uptime is the clock of packets.
+package uptime
 
 import (
 	"sync/atomic"
@@ -10,18 +11,19 @@ var origin = time.Now().Add(-time.Minute)
 
 var suspends = newSuspendCount(readSuspended)
 
-// Now is the clock of this package's times. It is monotonic, and on Linux it also runs while the
+// Now is monotonic, and on Linux it also runs while the
 // machine is suspended, so what a relay held before a suspend is old afterwards.
-func Now() time.Duration { return readClocks().now }
+func Now() time.Duration { return Read().Now }
 
-// clocks is one reading of Now, and the wall clock's lead on it.
-type clocks struct{ now, wallLead time.Duration }
+// Reading is one of Now, and the wall clock's lead on it.
+type Reading struct{ Now, WallLead time.Duration }
 
-func readClocks() clocks {
+// Read reads both clocks at once.
+func Read() Reading {
 	t := time.Now()
 	awake, wall := t.Sub(origin), time.Duration(t.UnixNano())
 	now := awake + suspends.total(wall-awake)
-	return clocks{now: now, wallLead: wall - now}
+	return Reading{Now: now, WallLead: wall - now}
 }
 
 // leastSuspend is below any real one, and above the error of a reading.
