@@ -1,6 +1,6 @@
 # Some checks in real time had been eased, and two strict forms are still no guards
 
-**State:** open for the school's uplink and its shallow buffer, and for a real Firefox with a wrong offset. The others are guards again.
+**State:** open for a real Firefox with a wrong offset. The others are guards again.
 
 **Found by:** a model tester, who compared the tests with their earlier forms.
 
@@ -15,7 +15,8 @@ The browsers' cases wait for conditions, and bound no time. Each passed at least
 
 `TestThePromisesHoldOnTURN` had stopped growing bonds. Its part `bonds` now guards them. That form passed 20 runs of 20, four at once on three cores.
 
-**What is left:** the part "with no stall excused" of `TestThirtyStudentsOnTURNDoNotSwampAFullLink` may still fail without failing the run. A long stall of the machine makes sound late whatever the relay does, so it cannot be a guard.
-So may "nor does Firefox's" in `cover.test.js`. It passed six runs of six, but a starved encoder is a queue in one encoding, and with the wrong offset that misleads both measures.
+The school's link is now [judged whole, as a check of time](../one-excuse.md).
+
+**What is left:** "nor does Firefox's" in `cover.test.js` may still fail without failing the run. It passed six runs of six, but a starved encoder is a queue in one encoding, and with the wrong offset that misleads both measures.
 
 **What failed:** the uplink in virtual time dropped half of its packets. The simulator has no TCP, whose backlog is what slows such a publisher, so that says nothing of the product.

@@ -15,7 +15,7 @@ Another such test brought a room back to its former owner, with one viewer. Fire
 
 **Fix.** The SDK asks for the screen again if it has had a frame by 30 ms after the move, and none in the next 90 ms or more (`web/sdk/connections/early-frames.js`). A page cannot ask for a keyframe, so it switches that view off and on. Nothing changes in what keeps an earlier epoch's picture off the screen.
 
-**Test.** `web/test/still-screen.test.js` keeps the news of three moves from each browser for 0.8 s. Chromium showed the page after 1.9 to 2.1 s before, and Firefox missed the 3 s on the kept connection. Both now take 1.3 s at most.
+**Test.** `web/test/still-screen.test.js` keeps the news of three moves from each browser until the next relay's frame is decoded. With a hold of 0.8 s, Chromium showed the page after 1.9 to 2.1 s before, and Firefox missed the 3 s on the kept connection. Both now take 1.3 s at most.
 `web/test/elements.test.js` has a publisher that answers no further request, and is still expected to fail.
 
 **What failed.** A busy page does not show the bug in Firefox, so the test holds back the SDK's readings and messages. To show the early frame itself was not built: on a kept connection it may be an earlier epoch's. The first guess for Firefox was that the SDK withdraws the new frame along with the old picture. The trace showed no such withdrawal.

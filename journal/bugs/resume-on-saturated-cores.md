@@ -10,7 +10,7 @@
 
 **Fix:** None. The test's bound and load are unchanged.
 
-**Test:** `web/test/failover.test.js`, under `taskset` with two cores. Its bound is marked as expected to fail on fewer than four cores, and must hold on more.
+**Test:** `web/test/resume.test.js`, under `taskset` with two cores. Its bound is marked as expected to fail on fewer than four cores, and must hold on more.
 
 **Cost:** None.
 

@@ -35,4 +35,4 @@ With [the ticket for a connection that is not up](moves-in-a-row.md#on-turn-with
 
 **What failed:** we guessed that three faults had spent the client's twelve requests for tickets. It had made two at most.
 
-**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.
+**Since then:** no test reads stolen time, and [only the runner allows for it](../one-excuse.md).

@@ -18,7 +18,7 @@ The choice of frames does not look at the stand-in. The stand-in is measured as 
 
 **Cost:** the test takes 20 to 30 s instead of 14. It cannot show that Chromium itself stalls, which it never claimed.
 
-**Test:** "the stand-in of `client: sdk` sends as the SDK does in Chromium", in `web/test/standin.test.js`.
+**Test:** "the stand-in of `client: sdk` sends as the SDK does in Chromium", in `web/test/standin.bench.js`.
 
 **What failed:** counting audio only between the chosen frames still gave 42 to 49 packets a second, since the microphone stalls on its own thread. Asking for eight calm frames in a row left too few on a busy host.
 Its comment said that a busy machine only widens Chromium's deviation, as though that were the safe side. It was the side that failed.

@@ -38,4 +38,4 @@
 - Without the SDK's [second request for a screen](first-frame-before-the-move.md), the test fails only 1 run of 3. So did its earlier form, perhaps from steal. A takeover that comes after its hold of 0.8 s shows nothing.
 - Busy loops and stop signals are no steal, so they still fail the browsers' tests.
 
-**Since then:** a run that needs such an allowance [has no verdict](../testers-of-fixes-stolen-time.md), and none is made on a host that steals nothing.
+**Since then:** no test reads stolen time, and [only the runner allows for it](../one-excuse.md).

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
-	"github.com/brightbay/brightrelay/internal/lab/steal"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
+	timed.Test(t)
 	const rooms, stays = 6, 4000
 	r, ctx := newRigWithRoom(t), t.Context()
 	var backup BackupPage
@@ -40,14 +41,14 @@ func TestYearsOfAttendanceSurviveABackupAndItsRestore(t *testing.T) {
 	}
 }
 
-// asTheCommandDoes repeats a call whose answer says to. Under the race detector, a host that steals can keep a large one past the store's timeout.
+// asTheCommandDoes repeats a call whose answer says to. A stall can keep a large one past the store's timeout.
 func asTheCommandDoes(t *testing.T, call func() error) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	host, tries := steal.Start(), 0
+	tries := 0
 	err := Retry(ctx, func() error { tries++; return call() })
 	if tries > 1 {
-		host.Missed(t, 500*time.Millisecond, "a call needs one try", "it took %d", tries)
+		timed.Missed(t, "a call took %d tries", tries)
 	}
 	return err
 }
