@@ -36,12 +36,14 @@ func TestOnlyTheFirstOfferAMoveAndARestoreIntoNoRoomsNameTheArchive(t *testing.T
 			t.Fatalf("the names are %+v, want %s", all.Names, id)
 		}
 	}
-	restore := func(id string) error {
-		_, err := r.Restore(ctx, BackupPage{Names: []room.ArchiveName{name(id)}, EarlierNodesStopped: true, NoWait: true})
-		if CodeOf(err) == CodePending { // it is stored
+	unlessPending := func(_ any, err error) error { // a page with no origin has changes wait for its unknown relays
+		if CodeOf(err) == CodePending {
 			return nil
 		}
 		return err
+	}
+	restore := func(id string) error {
+		return unlessPending(r.Restore(ctx, BackupPage{Names: []room.ArchiveName{name(id)}, NoWait: true}))
 	}
 	want("1", errOf(r.OfferArchive(ctx, name("1"))), errOf(r.OfferArchive(ctx, name("2"))))
 	for location, used := range map[string]bool{"/1": true, "/2": false} {
@@ -55,7 +57,7 @@ func TestOnlyTheFirstOfferAMoveAndARestoreIntoNoRoomsNameTheArchive(t *testing.T
 	wantCode(t, "an ID that is a path", r.MoveArchive(ctx, "1", name("../3")), CodeInvalid)
 	want("3", r.MoveArchive(ctx, "1", name("3")), r.MoveArchive(ctx, "1", name("3")))
 	want("4", restore("4"))
-	want("4", errOf(r.PutRoom(ctx, "a", RoomChange{})), restore("5"))
+	want("4", unlessPending(r.PutRoom(ctx, "a", RoomChange{})), restore("5"))
 	if page, err := r.Backup(ctx, ""); err != nil || len(page.Names) != 1 || page.Names[0].ID != "4" {
 		t.Errorf("the backup has %+v, %v", page.Names, err)
 	}
