@@ -43,7 +43,7 @@ func (l VideoLimit) ceiling(of *stream) allocate.Rung {
 func (p *Peer) obeyVideoLimit(now time.Duration) {
 	changed := false
 	for _, s := range p.up.videos {
-		if ceiling := p.room.videoLimit.ceiling(s); s.source.Ceiling() != ceiling {
+		if ceiling := min(p.room.videoLimit.ceiling(s), s.uplinkCeiling(now)); s.source.Ceiling() != ceiling {
 			s.setCeiling(ceiling)
 			changed = true
 		}

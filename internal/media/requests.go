@@ -24,7 +24,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
-		publisher.Unwelcome = drowning || s.floods(now)
+		publisher.Unwelcome = drowning || s.floods(now) || s.jams(now)
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
 		s.dropFallenBacklog(now)

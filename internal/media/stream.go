@@ -192,6 +192,7 @@ func (s *stream) advanceTo(now time.Duration, seq int64, resent bool) {
 		s.up.link.Up.Add(skipped, 1)
 	}
 	s.reception.expected += uint32(skipped) + 1
+	s.up.estimator.OnFirstSend(skipped)
 	s.packets.Advance(now, seq, gap, max(s.up.core.overflowedAt, s.droppedUntil), resent)
 	if held := s.up.held.Others; held > 0 {
 		if s.packets.BackdateRange(seq-int64(skipped), seq-1, now-held); resent {
@@ -231,6 +232,7 @@ func (s *stream) fill(now time.Duration, seq int64) {
 // giveUp takes a packet that was asked for until the age limit.
 func (s *stream) giveUp(now time.Duration, seq int64) {
 	s.up.core.count(counter.UplinkUnrepaired)
+	s.up.estimator.OnUnrepaired()
 	s.abandon(now, seq)
 }
 

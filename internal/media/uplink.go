@@ -32,6 +32,7 @@ type uplink struct {
 	needs      track.Needs
 	needsTold  bool
 	offset     toldOffset
+	jam        jam
 
 	advancedAt time.Duration // when the newest packet of any stream came
 	backdating time.Duration // see SetBackdating
@@ -144,6 +145,8 @@ func (u *uplink) upkeep(now time.Duration) {
 	}
 	u.estimator.Upkeep(now, u.link.RTT())
 	u.estimator.WatchPolicer(now, u.link.Up.Total(), u.repairAge(now))
+	u.estimator.WatchOverload(now)
+	u.watchJam(now)
 	u.tellNeeds(now)
 	u.tellSmallOffset()
 }

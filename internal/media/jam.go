@@ -1,0 +1,52 @@
+package media
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// An uplink's ladder: while it is jammed, its camera's viewers take the small encoding, and the large one
+// rests. A lower limit alone is too slow, and leaves keyframes as large. journal/full-uplinks.md has the gains.
+const (
+	// jamQueue makes sound late.
+	jamQueue = 250 * ms
+	// Under leastForLarge, what sound and the small encoding leave of a full link is not worth the large one's keyframes.
+	leastForLarge = 500 * unit.Kbps
+	// Each return costs a keyframe. So a jam within jamRecurs of the last lasts twice as long, up to longestJam.
+	shortestJam, longestJam, jamRecurs = time.Second, 16 * time.Second, 5 * time.Second
+)
+
+type jam struct{ until, lasts time.Duration }
+
+func (u *uplink) watchJam(now time.Duration) {
+	e, j := &u.estimator, &u.jam
+	thin := e.Capped() && e.Estimate() < leastForLarge
+	switch {
+	case now < j.until:
+		if thin || e.Overflows() {
+			j.until = max(j.until, now+shortestJam/2)
+		}
+	case thin || e.Queue() > jamQueue:
+		if j.lasts = min(2*j.lasts, longestJam); now-j.until > jamRecurs {
+			j.lasts = shortestJam
+		}
+		j.until = now + j.lasts
+	}
+}
+
+// uplinkCeiling is the highest rung that the stream's own uplink leaves it.
+func (s *stream) uplinkCeiling(now time.Duration) allocate.Rung {
+	if s.id == track.Camera && now < s.up.jam.until {
+		return allocate.Low
+	}
+	return allocate.Top
+}
+
+// jams reports a large camera whose resends would only keep its uplink full.
+func (s *stream) jams(now time.Duration) bool {
+	u := s.up
+	return s.isLargeCamera() && (u.estimator.Overloaded() || now < u.jam.until && !u.needs.Has(s.id, s.rank()))
+}
