@@ -8,7 +8,7 @@ import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover/kept.js";
 import { nextOffer, versionOf } from "./lines.js";
 import { Publisher } from "../devices/publisher.js";
-import { decodeRED } from "../rendering/redundancy.js";
+import { filterSound } from "../rendering/redundancy.js";
 import { answer } from "./reports.js";
 import { setAside, takeUp, trackOf, withOtherSoundSources } from "../rendering/reuse.js";
 import { helloOf } from "./ticket.js";
@@ -121,7 +121,7 @@ export class Connection {
     });
     // No hidden tab holds this event back. Some browsers fire it with no packet, so it only prompts a reading.
     this.#peer.addEventListener("track", ({ track }) => (track.onunmute = () => this.read()));
-    this.#peer.addEventListener("track", ({ receiver }) => decodeRED(receiver));
+    this.#peer.addEventListener("track", ({ receiver }) => filterSound(receiver));
   }
 
   get up() {
@@ -379,7 +379,7 @@ export class Connection {
     await this.#setOffer(offer);
     if (!this.#channel && offer.sdp?.includes("\nm=application ")) this.#openChannel();
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
-    for (const receiver of this.#peer.getReceivers()) if (receiver.track.kind === "video") timeArrivals(receiver);
+    for (const receiver of this.#peer.getReceivers()) (receiver.track.kind === "video" ? timeArrivals : filterSound)(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
     // An earlier answer may have been lost with the owner that was to pass it on.

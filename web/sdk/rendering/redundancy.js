@@ -1,4 +1,4 @@
-// In a browser that cannot play redundant audio, the worker turns it into Opus.
+// Received sound passes the worker, which withholds what is stale. In a browser that cannot play redundant audio, it also turns that into Opus.
 
 import { PLAYS_RED } from "../abilities.js";
 import { worker } from "../worker.js";
@@ -6,12 +6,15 @@ import { worker } from "../worker.js";
 /** @type {WeakMap<RTCRtpReceiver, {port: MessagePort, bufferMs: number}>} */
 const decoders = new WeakMap();
 
-/** @param {RTCRtpReceiver} receiver */
-export function decodeRED(receiver) {
-  if (PLAYS_RED || !worker || receiver.track.kind !== "audio" || receiver.transform) return;
+/**
+ * It must come before the answer.
+ * @param {RTCRtpReceiver} receiver
+ */
+export function filterSound(receiver) {
+  if (!worker || receiver.track.kind !== "audio" || receiver.transform) return;
   const { port1, port2 } = new MessageChannel();
-  receiver.transform = new RTCRtpScriptTransform(worker, { decode: port2 }, [port2]);
-  decoders.set(receiver, { port: port1, bufferMs: 0 });
+  receiver.transform = new RTCRtpScriptTransform(worker, { sound: port2, playsRED: PLAYS_RED }, [port2]);
+  if (!PLAYS_RED) decoders.set(receiver, { port: port1, bufferMs: 0 });
 }
 
 /**

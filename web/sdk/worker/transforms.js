@@ -4,8 +4,9 @@ import { RED_PAYLOAD_TYPE } from "../devices/copies.js";
 import { Arrivals } from "./arrivals.js";
 import { REDDecoder } from "./red-decoder.js";
 import { asRED, copier } from "./red.js";
+import { StaleSound } from "./stale.js";
 
-/** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | {decode: MessagePort} | number}}} Transform */
+/** @typedef {{transformer: {readable: ReadableStream<RTCEncodedAudioFrame>, writable: WritableStream, options: MessagePort | {sound: MessagePort, playsRED: boolean} | number}}} Transform */
 /** @typedef {(frame: RTCEncodedAudioFrame, pass: () => void) => "withheld" | void} Step a frame that is withheld goes on only if the step passes it */
 
 /** By the number of each video receiver. @type {Map<number | undefined, Arrivals>} */
@@ -19,7 +20,7 @@ export function transformFrames({ transformer }) {
   const key = typeof options === "number" ? options : transformer;
   transformers.set(key, transformer);
   /** @type {Step} */
-  const take = typeof options === "number" ? arrivalNoter(options) : "decode" in options ? soundReceiver(options.decode) : soundSender(options);
+  const take = typeof options === "number" ? arrivalNoter(options) : "sound" in options ? soundReceiver(options) : soundSender(options);
   let [failed, open] = [false, true];
   const frames = new TransformStream({
     transform(frame, out) {
@@ -73,11 +74,26 @@ function soundSender(port) {
 }
 
 /**
+ * @param {{sound: MessagePort, playsRED: boolean}} options
+ * @returns {Step}
+ */
+function soundReceiver({ sound, playsRED }) {
+  const decode = playsRED ? undefined : redDecoder(sound);
+  /** A freed m-line serves another speaker. @type {{ssrc?: number, stale: StaleSound}} */
+  let source = { stale: new StaleSound() };
+  return (frame, pass) => {
+    const { synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+    if (ssrc !== source.ssrc) source = { ssrc, stale: new StaleSound() };
+    return source.stale.withholds(rtpTimestamp, performance.now()) ? "withheld" : decode?.(frame, pass);
+  };
+}
+
+/**
  * For a browser that takes every frame for Opus, whatever its payload type.
  * @param {MessagePort} port tells how long the browser buffers the sound
  * @returns {Step}
  */
-function soundReceiver(port) {
+function redDecoder(port) {
   const decoder = new REDDecoder({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
   port.onmessage = ({ data }) => (decoder.bufferMs = data);
   return (frame, pass) => {
