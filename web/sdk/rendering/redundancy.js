@@ -11,13 +11,8 @@ const decoders = new WeakMap();
  * @param {RTCRtpReceiver} receiver
  */
 export function filterSound(receiver) {
-  if (!worker || receiver.track.kind !== "audio" || receiver.transform || decoders.has(receiver)) return;
+  if (!worker || receiver.track.kind !== "audio" || receiver.transform) return;
   const { port1, port2 } = new MessageChannel();
-  if ("createEncodedStreams" in receiver) {
-    const { readable, writable } = /** @type {any} */ (receiver).createEncodedStreams();
-    worker.postMessage({ readable, writable, sound: port2 }, [readable, writable, port2]);
-    return void decoders.set(receiver, { port: port1, bufferMs: 0 });
-  }
   receiver.transform = new RTCRtpScriptTransform(worker, { sound: port2, playsRED: PLAYS_RED }, [port2]);
   if (!PLAYS_RED) decoders.set(receiver, { port: port1, bufferMs: 0 });
 }
