@@ -28,10 +28,10 @@ const (
 	upPackets
 	upLost
 	upQueueDrops
-	sentHash
 	// estimateChanges is the first of a row for each of changeKinds and each reason.
 	estimateChanges
-	counterCount = estimateChanges + media.Counter(len(changeKinds))*reasons
+	sentHash     = estimateChanges + media.Counter(len(changeKinds))*reasons
+	counterCount = sentHash + 1
 	reasons      = media.Counter(bwe.NumReasons)
 )
 
@@ -41,6 +41,9 @@ func counterName(c media.Counter) string {
 	if c < media.NumCounters {
 		return c.String()
 	}
+	if c == sentHash {
+		return "hash of all sends"
+	}
 	if i := c - estimateChanges; i >= 0 {
 		return fmt.Sprintf("%s: %s", changeKinds[i/reasons], bwe.Reason(i%reasons))
 	}
@@ -48,7 +51,6 @@ func counterName(c media.Counter) string {
 		"socket: expired", "srtp: undecryptable", "srtp: reconnects",
 		"downlink: packets", "downlink: lost", "downlink: queue drops",
 		"uplink: packets", "uplink: lost", "uplink: queue drops",
-		"hash of all sends",
 	}[c-media.NumCounters]
 }
 
