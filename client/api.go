@@ -78,7 +78,7 @@ type APIConfig struct {
 // API manages rooms, for an application's server. Any goroutine may call it.
 //
 // Each method repeats its call at the next node while that is pending, unavailable or unanswered.
-// A refusal is an *APIError. A change that ends as unavailable or unanswered can still take effect, until a later one to its room is acknowledged.
+// A refusal is an *APIError. A change that ends as unavailable or unanswered may take effect until this API next reads or changes its room, and never after.
 type API struct {
 	calls *apiclient.Client
 	wait  time.Duration
@@ -103,7 +103,7 @@ func NewAPI(config APIConfig) (*API, error) {
 		config.HTTP.Transport = fresh.NewTransport(model, nil)
 	}
 	return &API{
-		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout},
+		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout, Settles: true},
 		wait:  cmp.Or(config.Wait, defaultWait),
 	}, nil
 }

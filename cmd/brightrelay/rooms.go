@@ -71,10 +71,16 @@ func (roomsList) Run(parent *roomsCommand) error {
 	return err
 }
 
-type roomsShow struct{ roomArg }
+type roomsShow struct {
+	roomArg
+	Settle bool `help:"After a change has failed: make sure that it cannot take effect later, if the room does not show it."`
+}
 
 func (r roomsShow) Run(parent *roomsCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
+		if r.Settle {
+			return c.SettledRoom(ctx, r.Room)
+		}
 		return c.Room(ctx, r.Room)
 	}, printRoom)
 }

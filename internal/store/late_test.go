@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
@@ -107,20 +107,24 @@ func TestAFailedChangeDoesNotLandAfterAReadThatLacksIt(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 1)
 	patiently(t, func() ([]string, error) { return c.Stores[0].MarkBackup(t.Context()) })
-	holding, lands := holdingFront(t, c)
 	if code := callAPI(c.Stores[0], "maths", `PUT rooms/ID {"members":[{"id":"pupil"}]}`); code >= 300 {
 		t.Fatalf("the creation got %d", code)
 	}
-	code := callAPI(holding, "maths", `DELETE rooms/ID/members/pupil`)
-	if read := patiently(t, func() (room.Room, error) { return c.Stores[0].Get(t.Context(), "maths") }); code < 500 || len(read.Members) != 1 {
-		t.Fatalf("the removal got %d, and left %v", code, read.Members)
-	}
-	landed := lands()
-	knownbug.Expect(t, "failed-change-lands-after-the-read", func(t testing.TB) {
-		if landed {
-			t.Error("the removal landed after the read")
+	for id, test := range map[string]struct {
+		change string
+		read   int
+	}{"maths": {`DELETE rooms/ID/members/pupil`, http.StatusOK}, "missing": {`PUT rooms/ID`, http.StatusNotFound}} {
+		holding, lands := holdingFront(t, c)
+		if code := callAPI(holding, id, test.change); code < 500 {
+			t.Fatalf("%s got %d", test.change, code)
 		}
-	})
+		if code := callAPI(c.Stores[0], id, `GET rooms/ID?settle=true`); code != test.read {
+			t.Fatalf("the read after %s got %d", test.change, code)
+		}
+		if lands() {
+			t.Errorf("%s landed after the read", test.change)
+		}
+	}
 }
 
 func TestEndingADrainVoidsOneThatIsStillOnItsWay(t *testing.T) {

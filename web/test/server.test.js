@@ -87,6 +87,28 @@ test("a busy client's connections do not last, so that it follows a name that mo
   assert.ok(connections > 10 && connections < 100, `${connections} connections`);
 });
 
+test("a room is settled before it is read after a change that failed", async () => {
+  /** @type {string[]} */
+  const calls = [];
+  const api = new API({
+    urls: ["http://a"], key: "key", waitMs: 0,
+    async fetch(url, init) {
+      const path = String(url).slice("http://a/v1/".length);
+      if (path === "time") return new Response(null, { status: 204, headers: { "Brightrelay-Time": new Date().toISOString() } });
+      if (init?.method === "DELETE") return refuse("unavailable")();
+      calls.push(`${init?.method} ${path}`);
+      return Response.json({ rooms: [] });
+    },
+  });
+  for (const room of ["read", "listed", "changed"]) await assert.rejects(api.removeMember(room, "ann"), { code: "unavailable" });
+  for (const room of ["other", "read", "read"]) await api.room(room);
+  await api.putRoom("changed");
+  await api.rooms().next();
+  assert.deepEqual(calls, [
+    "GET rooms/other", "GET rooms/read?settle=true", "GET rooms/read", "GET rooms/read", "PUT rooms/changed", "GET rooms/listed?settle=true", "GET rooms?after=&limit=1000",
+  ]);
+});
+
 test("a change goes from node to node, each time with a deadline by that node's clock", async (t) => {
   const silent = (/** @type {AbortSignal} */ signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   const { code, tries, took } = await removeAt(t, { a: refuse("pending"), b: refuse("unavailable"), c: fail("connect"), d: silent, e: done });

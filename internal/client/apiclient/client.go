@@ -40,14 +40,17 @@ const (
 type Client struct {
 	URL string // such as https://relay1.example:7440
 	// Others are further nodes. After a failure that time may mend, tries go to the next one.
-	Others  []string
-	Key     string        // the API key
-	HTTP    *http.Client  // nil means http.DefaultClient
+	Others []string
+	Key    string       // the API key
+	HTTP   *http.Client // nil means http.DefaultClient
+	// Settles has a room settled before it is read, if a change to it has failed and may still land.
+	Settles bool
 	Timeout time.Duration // of one try; zero means HTTP's, or else DefaultTimeout
 	// ByToken says that Key is a tutor's token. A node from before tutors' controls refuses those, so every node is asked.
 	ByToken bool
 
 	unauthorized atomic.Int64 // answers in a row
+	doubts       doubts
 	turn         atomic.Uint64
 	times        sync.Map // a timeReading by node
 }
@@ -57,7 +60,8 @@ type timeReading struct {
 	said, at time.Time
 }
 
-func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
+// rotate makes one try, and turns to the next node if another may succeed.
+func (c *Client) rotate(ctx context.Context, method, path string, body, answer any) error {
 	node, turn := c.URL, c.turn.Load()
 	if i := turn % uint64(1+len(c.Others)); i > 0 {
 		node = c.Others[i-1]

@@ -46,6 +46,8 @@ paths:
     get:
       operationId: getRoom
       summary: Read a room
+      parameters:
+        - {name: settle, in: query, schema: {type: boolean}, description: "No change that has failed, and whose deadline has passed, can take effect after this read. It costs a write, so a read-only key may not ask for it."}
       responses:
         "200": {$ref: "#/components/responses/Room"}
         default: {$ref: "#/components/responses/Error"}

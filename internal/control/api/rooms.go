@@ -51,8 +51,29 @@ func (s *server) listRooms(r *http.Request) (any, error) {
 }
 
 func (s *server) getRoom(r *http.Request) (any, error) {
-	record, err := s.openRoom(r)
+	read := s.openRoom
+	if r.URL.Query().Get("settle") == "true" {
+		read = s.settleRoom
+	}
+	record, err := read(r)
 	return s.roomOf(record), err
+}
+
+// settleRoom is openRoom by a write that changes nothing, which voids any earlier one that still waits in the store.
+func (s *server) settleRoom(r *http.Request) (room.Room, error) {
+	if full, _ := s.keys(); Authorize(r, full) != nil {
+		return room.Room{}, &Error{Code: CodeForbidden, Message: "this API key is read-only, and settle writes"}
+	}
+	record, err := s.Store.Upsert(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+		if record.Revision == 0 {
+			return store.ErrNotFound
+		}
+		return nil
+	})
+	if err == nil && record.Closed {
+		err = store.ErrNotFound
+	}
+	return record, err
 }
 
 func (s *server) getBudget(r *http.Request) (any, error) {

@@ -206,12 +206,16 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 	return s.byDeadline(r, handle)
 }
 
+func (s *server) keys() (full, readOnly []string) {
+	if s.CurrentKeys != nil {
+		return s.CurrentKeys()
+	}
+	return s.APIKeys, s.ReadOnlyKeys
+}
+
 // authorize returns the request, which has a member's claims if that is who makes it.
 func (s *server) authorize(r *http.Request, route string) (*http.Request, error) {
-	full, readOnly := s.APIKeys, s.ReadOnlyKeys
-	if s.CurrentKeys != nil {
-		full, readOnly = s.CurrentKeys()
-	}
+	full, readOnly := s.keys()
 	noKey := Authorize(r, full)
 	switch {
 	case noKey == nil:

@@ -48,10 +48,12 @@ function queryOf(values) {
 
 /**
  * Calls a cluster. Each method repeats its call at the next node while it is pending, unavailable or
- * unanswered. A change that still ends as one of the last two can take effect until a later one to its room is acknowledged.
+ * unanswered. A change that still ends as one of the last two may take effect until this client next reads or changes its room, and never after.
  */
 export class API {
   #caller;
+  /** @type {Map<string, unknown>} The last failure of a change that may still land, by its room's path. */
+  #doubts = new Map();
 
   /** @param {APIOptions} options */
   constructor({ urls, key, waitMs = 30_000, fetch = globalThis.fetch }) {
@@ -207,7 +209,32 @@ export class API {
   }
 
   /** @type {Caller["call"]} */
-  #call(method, path, body) {
+  async #call(method, path, body) {
+    const [room] = /^rooms\/[^/?]+/.exec(path) ?? [];
+    if (room && method !== "GET" && /^(\/budget|\/members\/[^/]+)?$/.test(path.slice(room.length))) return this.#write(room, method, path, body);
+    for (const doubted of [...this.#doubts.keys()].filter((one) => one === room || path.startsWith("rooms?"))) {
+      await this.#write(doubted, "GET", `${doubted}?settle=true`).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
+    }
     return this.#caller.call(method, path, body);
+  }
+
+  /**
+   * Makes a call that voids a room's earlier changes if it is answered, and leaves the room in doubt if it may still land.
+   * @param {string} room its path
+   * @param {Parameters<Caller["call"]>} call
+   */
+  async #write(room, ...call) {
+    const earlier = this.#doubts.get(room);
+    const settle = () => this.#doubts.get(room) === earlier && this.#doubts.delete(room);
+    try {
+      const answer = await this.#caller.call(...call);
+      settle();
+      return answer;
+    } catch (error) {
+      const { code } = /** @type {APIError} */ (error);
+      if (code === "unavailable" || code === "no_answer") this.#doubts.set(room, error);
+      else if (code === "not_found") settle();
+      throw error;
+    }
   }
 }

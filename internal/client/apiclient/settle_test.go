@@ -1,0 +1,42 @@
+package apiclient
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestARoomIsSettledBeforeItIsReadAfterAFailedChange(t *testing.T) {
+	var reads []string
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(TimeHeader, time.Now().Format(time.RFC3339Nano))
+		switch {
+		case r.URL.Path == "/v1/time":
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method == http.MethodDelete:
+			http.Error(w, `{"code":"unavailable"}`, http.StatusServiceUnavailable)
+		default:
+			reads = append(reads, r.Method+" "+r.URL.RequestURI())
+			_, _ = w.Write([]byte("{}"))
+		}
+	}))
+	defer node.Close()
+	c, ctx := &Client{URL: node.URL, Settles: true}, t.Context()
+	for _, id := range []string{"read", "listed", "changed"} {
+		_ = c.RemoveMember(ctx, id, "ann")
+	}
+	_, _ = c.Room(ctx, "other")
+	_, _ = c.Room(ctx, "read")
+	_, _ = c.Room(ctx, "read")
+	_, _ = c.PutRoom(ctx, "changed", RoomChange{})
+	_, _ = c.Rooms(ctx, "", 1)
+	want := []string{
+		"GET /v1/rooms/other", "GET /v1/rooms/read?settle=true", "GET /v1/rooms/read", "GET /v1/rooms/read",
+		"PUT /v1/rooms/changed", "GET /v1/rooms/listed?settle=true", "GET /v1/rooms?after=&limit=1",
+	}
+	if !slices.Equal(reads, want) {
+		t.Errorf("got %q", reads)
+	}
+}
