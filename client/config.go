@@ -122,7 +122,7 @@ type (
 	Person = protocol.Person
 	// TrackState has the fields AudioMuted, VideoMuted and Screen.
 	TrackState = protocol.State
-	// Quality has a Level ("good", "fair" or "poor"), and the figures behind it.
+	// Quality has a Level ("good", "fair", "poor" or "unknown"), and the figures behind it.
 	Quality = protocol.Quality
 	// Error is a relay's refusal, with a Code and a Message.
 	Error = protocol.Error

@@ -174,7 +174,7 @@ function list(lesson, device, choice) {
 function describe(quality, relay) {
   return {
     Connection: quality.level,
-    "Loss to you": percent(quality.loss),
+    "Loss to you": quality.level === "unknown" ? "unknown" : percent(quality.loss),
     "Loss from you": percent(quality.uplinkLoss),
     "Packets repaired": quality.resends.toLocaleString(),
     "Repairs refused": quality.refusals.toLocaleString(),

@@ -15,6 +15,11 @@ export const PLAYS_RED = hasCodec(globalThis.RTCRtpReceiver, "audio/red");
  * and that only a call of several seconds would, so this one test is of the engine.
  */
 export const USES_LIBWEBRTC_SESSIONS = !("mozInnerScreenX" in globalThis);
+/**
+ * Older libwebrtc stops its regular reports once it accepts requests for them, so the relay would see no loss.
+ * Chromium 110 does and 123 does not. No API shows that, so this tests for one that came in 124.
+ */
+const KEEPS_REPORTING = "jitterBufferTarget" in (globalThis.RTCRtpReceiver?.prototype ?? {});
 
 const LEAST_CORES_FOR_AV1 = 4;
 
@@ -27,7 +32,7 @@ export function features(transforms) {
   // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_FOR_AV1;
   const able = {
-    adaptive: true, says_all: true, messages: true, denials: true, red: PLAYS_RED, copies: transforms, strips_red: transforms && !PLAYS_RED, reports: USES_LIBWEBRTC_SESSIONS,
+    adaptive: true, says_all: true, messages: true, denials: true, red: PLAYS_RED, copies: transforms, strips_red: transforms && !PLAYS_RED, reports: USES_LIBWEBRTC_SESSIONS && KEEPS_REPORTING,
     av1: hasCodec(globalThis.RTCRtpReceiver, "video/AV1"), av1_camera: sendsAV1 && isComputer(),
     av1_screen: sendsAV1 && USES_LIBWEBRTC_SESSIONS, // Gecko obeys the level in the offer, and would shrink a large screen's text
   };

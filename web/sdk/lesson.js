@@ -35,7 +35,7 @@ import { startWorker } from "./worker.js";
 /**
  * Your own link, as the relay measures it.
  * @typedef {object} Quality
- * @property {"good" | "fair" | "poor"} level
+ * @property {"good" | "fair" | "poor" | "unknown"} level
  * @property {number} loss the share of packets lost on the way to you, before repair
  * @property {number} uplinkLoss
  * @property {number} estimateBps

@@ -23,7 +23,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{down?: number, up?: number}} RecentLoss */
 /** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number}} OtherLink */
 /**
- * @typedef {{level: "good" | "fair" | "poor", loss?: number, uplink_loss?: number, estimate_bps?: number,
+ * @typedef {{level: "good" | "fair" | "poor" | "unknown", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
  *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */

@@ -650,6 +650,7 @@ components:
         sends_video: {type: boolean, description: "In a report, only if someone shows it."}
         waiting: {type: boolean, description: They were in the waiting room.}
         faults: {type: array, items: {type: string}, description: "What their page said was wrong with their devices, such as `microphone_denied` or `sound_blocked`."}
+        loss_unknown: {type: boolean, description: "Their client reported on none of the packets that it was sent, so `loss` says nothing."}
         unmeasured: {type: boolean, description: "Their client did not count the freezes of every camera that it got, so a count of 0 says nothing."}
         not_sent_to: {type: string, description: "In a report's samples of silence or heavy uplink loss, the members who got no media of theirs anyway, with spaces between the IDs."}
         transport: {type: string, enum: [udp, turn]}

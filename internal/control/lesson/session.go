@@ -100,8 +100,10 @@ type Session struct {
 
 	sampled   media.PeerStats
 	sampledAt time.Time
-	playback  quality.Playback // since then
-	recent    protocol.RecentLoss
+	// unreported counts the samples in a row in which it was sent media, and reported on none.
+	unreported int
+	playback   quality.Playback // since then
+	recent     protocol.RecentLoss
 }
 
 func (s *Session) member() string { return s.claims.Member }

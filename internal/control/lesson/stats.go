@@ -52,6 +52,9 @@ func (l *Lesson) sample(s *Session) {
 	now, last := l.now, s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
 	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
+	if s.unreported++; stats.Down != last.Down || stats.MediaBytes == last.MediaBytes {
+		s.unreported = 0
+	}
 	member := s.member()
 	if l.histories[member] == nil {
 		l.histories[member] = &quality.History{}
@@ -60,7 +63,7 @@ func (l *Lesson) sample(s *Session) {
 		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
-		Loss: s.recent.Down, UplinkLoss: s.recent.Up,
+		Loss: s.recent.Down, UplinkLoss: s.recent.Up, LossUnknown: s.lossUnknown(),
 		RTTMS:            int(stats.RTT.Milliseconds()),
 		QueueDelayMS:     int(stats.QueueDelay.Milliseconds()),
 		PacerDelayMS:     int(stats.PacerDelay.Milliseconds()),
@@ -96,7 +99,7 @@ func (l *Lesson) sendQuality(s *Session) {
 	}
 	stats := s.sampled
 	report := &protocol.Quality{
-		Level: level(stats), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
+		Level: s.level(), Loss: stats.Loss, UplinkLoss: stats.UplinkLoss,
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
 		LimitBps: stats.LimitBps, NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
@@ -123,12 +126,18 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	return links
 }
 
-func level(stats media.PeerStats) string {
+// lossUnknown allows one sample for a first report's way back.
+func (s *Session) lossUnknown() bool { return s.unreported > 1 }
+
+func (s *Session) level() string {
+	stats := s.sampled
 	switch loss := max(stats.Loss, stats.UplinkLoss); {
 	case loss >= poorLoss || stats.PausedStreams > 0:
 		return "poor"
 	case loss >= fairLoss:
 		return "fair"
+	case s.lossUnknown():
+		return "unknown"
 	}
 	return "good"
 }

@@ -1,6 +1,10 @@
 package lesson
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
 
 func TestASampleHasTheLossOfItsOwnTime(t *testing.T) {
 	p := newPair(t)
@@ -11,5 +15,26 @@ func TestASampleHasTheLossOfItsOwnTime(t *testing.T) {
 	p.a.wait(upkeepEvery)
 	if samples := p.a.Links()[0].Samples; len(samples) != 2 || samples[1].Loss != 0.15 || samples[1].UplinkLoss != 0.1 {
 		t.Errorf("got %+v", samples)
+	}
+}
+
+func TestLossThatNoReportCoversIsUnknownAndNeverGood(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	stats := &c.session.media.(*fakePeer).stats
+	for _, step := range []struct {
+		what            string
+		sent, confirmed uint64
+		level           string
+	}{
+		{"a report is on its way", 1000, 0, "good"}, {"none has come", 1000, 0, "unknown"}, {"still none", 1000, 0, "unknown"},
+		{"one has come", 1000, 1, "good"}, {"nothing is sent", 0, 0, "good"}, {"sending begins again", 1000, 0, "good"},
+	} {
+		stats.MediaBytes, stats.Down.All = stats.MediaBytes+step.sent, stats.Down.All+int(step.confirmed)
+		p.a.wait(upkeepEvery)
+		samples, told := p.a.Links()[0].Samples, p.a.sent(c, protocol.TypeQuality)
+		if level := told[len(told)-1].Quality.Level; level != step.level || samples[len(samples)-1].LossUnknown != (level == "unknown") {
+			t.Errorf("%s: the level is %s, and the sample %+v", step.what, level, samples[len(samples)-1])
+		}
 	}
 }

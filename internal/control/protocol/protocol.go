@@ -193,7 +193,7 @@ type State struct {
 
 // Quality describes the receiver's own link. Counts run from the session's start.
 type Quality struct {
-	Level             string  `json:"level"` // "good", "fair" or "poor"
+	Level             string  `json:"level"` // "good", "fair", "poor" or "unknown"
 	Loss              float64 `json:"loss"`
 	UplinkLoss        float64 `json:"uplink_loss"`
 	EstimateBps       int     `json:"estimate_bps"`

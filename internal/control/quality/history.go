@@ -44,6 +44,8 @@ type Sample struct {
 	Faults track.Faults `json:"faults,omitzero"`
 	// Unmeasured says that their client counted no freezes, or not those of every camera that it got.
 	Unmeasured bool `json:"unmeasured,omitempty"`
+	// LossUnknown says that their client reported on none of the packets that it was sent, so Loss says nothing.
+	LossUnknown bool `json:"loss_unknown,omitempty"`
 	// NotSentTo are the others who got no picture or sound of theirs anyway. It is set only if the sample MayTroubleOthers.
 	NotSentTo IDs `json:"not_sent_to,omitempty"`
 	// Transport is "udp" or "turn".
@@ -151,6 +153,7 @@ func merge(a, b Sample) Sample {
 		SendsVideo:        a.SendsVideo || b.SendsVideo,
 		Waiting:           b.Waiting,
 		Faults:            a.Faults | b.Faults,
+		LossUnknown:       a.LossUnknown || b.LossUnknown,
 		Unmeasured:        a.Unmeasured || b.Unmeasured,
 		Transport:         b.Transport,
 		Relay:             b.Relay,

@@ -65,7 +65,7 @@ type Member struct {
 	Samples   []Sample   `json:"samples,omitzero"`
 }
 
-// Totals sums a member's samples. Its losses are means.
+// Totals sums a member's samples. Its losses are means, over the time in which they are known.
 type Totals struct {
 	Seconds    int     `json:"seconds"`
 	Loss       float64 `json:"loss"`
@@ -149,7 +149,7 @@ func appendWithin(samples []Sample, next Sample, step time.Duration) []Sample {
 	}
 	last := &samples[len(samples)-1]
 	differs := last.Relay != next.Relay || last.Transport != next.Transport || last.Waiting != next.Waiting ||
-		last.Faults != next.Faults || last.Unmeasured != next.Unmeasured
+		last.Faults != next.Faults || last.Unmeasured != next.Unmeasured || last.LossUnknown != next.LossUnknown
 	if last.duration() > step-SampleEvery/2 || differs || next.Start().Sub(last.Time) > SampleEvery/2 {
 		return append(samples, next)
 	}

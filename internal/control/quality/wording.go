@@ -37,12 +37,15 @@ func (e Event) explain() []Incident {
 }
 
 func total(samples []Sample) (t Totals) {
-	ms := 0
+	ms, unknownMS := 0, 0
 	for _, s := range samples {
+		if s.LossUnknown {
+			unknownMS += s.DurationMS
+		}
 		ms, t.Resends, t.Playback = ms+s.DurationMS, t.Resends+s.Resends, t.Plus(s.Playback)
 		t.Loss, t.UplinkLoss = t.Loss+s.Loss*float64(s.DurationMS), t.UplinkLoss+s.UplinkLoss*float64(s.DurationMS)
 	}
-	t.Seconds, t.Loss, t.UplinkLoss = (ms+500)/1000, Round(t.Loss/float64(max(ms, 1))), Round(t.UplinkLoss/float64(max(ms, 1)))
+	t.Seconds, t.Loss, t.UplinkLoss = (ms+500)/1000, Round(t.Loss/float64(max(ms-unknownMS, 1))), Round(t.UplinkLoss/float64(max(ms, 1)))
 	return t
 }
 
@@ -59,8 +62,12 @@ func (m *Member) summary() string {
 		}
 	}
 	t := m.Totals
+	loss := percent(t.Loss)
+	if 2*m.secondsOfUnknownLoss() > t.Seconds {
+		loss = "unknown"
+	}
 	text := fmt.Sprintf("Connected for %s over %s, with %s loss to them and %s from them.",
-		length(1000*t.Seconds), strings.Join(ways, " and "), percent(t.Loss), percent(t.UplinkLoss))
+		length(1000*t.Seconds), strings.Join(ways, " and "), loss, percent(t.UplinkLoss))
 	if t.Freezes == 1 {
 		text += fmt.Sprintf(" A picture froze once, for %s.", length(t.FrozenMS))
 	} else if t.Freezes > 1 {
@@ -70,6 +77,11 @@ func (m *Member) summary() string {
 		text += fmt.Sprintf(" Their browser had to fill in %s of sound.", length(t.ConcealedMS))
 	}
 	return text + m.verdict()
+}
+
+// secondsOfUnknownLoss leaves out silences, which are incidents.
+func (m *Member) secondsOfUnknownLoss() int {
+	return total(slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !s.LossUnknown || isSilent(s) })).Seconds
 }
 
 func (m *Member) verdict() (text string) {
@@ -84,11 +96,15 @@ func (m *Member) verdict() (text string) {
 	if unmeasured > 0 {
 		text += fmt.Sprintf(" Their playback was not measured for %s.", length(1000*unmeasured))
 	}
+	unknown := m.secondsOfUnknownLoss()
+	if unknown > 0 {
+		text += fmt.Sprintf(" Their client did not report its loss for %s.", length(1000*unknown))
+	}
 	if troubles := slices.DeleteFunc(slices.Clone(m.Incidents), func(i Incident) bool { return i.chosen }); len(troubles) > 0 {
 		return text + " The main trouble: " + worst(troubles).Text
 	} else if keptOut {
 		return text
-	} else if unmeasured > 0 {
+	} else if unmeasured+unknown > 0 {
 		return text + " What was measured shows no trouble."
 	}
 	return text + " Nothing went wrong."

@@ -23,12 +23,15 @@ func integersOf(s *quality.Sample) [17]*int {
 }
 
 // The faults follow these flags.
-const sendsVideo, byTURN, waiting, unmeasured, faultsShift = 1, 2, 4, 8, 4
+const sendsVideo, byTURN, waiting, unmeasured, lossUnknown, faultsShift = 1, 2, 4, 8, 16, 5
 
 func (p packed) append(s quality.Sample) packed {
 	flags := int64(s.Faults) << faultsShift
 	if s.Unmeasured {
 		flags |= unmeasured
+	}
+	if s.LossUnknown {
+		flags |= lossUnknown
 	}
 	if s.SendsVideo {
 		flags |= sendsVideo
@@ -60,6 +63,7 @@ func (p packed) unpack(relay string) (samples []quality.Sample) {
 		}
 		flags := next()
 		s.Waiting, s.Unmeasured, s.Faults = flags&waiting != 0, flags&unmeasured != 0, track.Faults(flags>>faultsShift)
+		s.LossUnknown = flags&lossUnknown != 0
 		if s.SendsVideo = flags&sendsVideo != 0; flags&byTURN != 0 {
 			s.Transport = "turn"
 		}

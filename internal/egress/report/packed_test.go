@@ -10,7 +10,7 @@ import (
 )
 
 func TestPackingKeepsEveryField(t *testing.T) {
-	full := quality.Sample{Time: time.UnixMilli(1e12).UTC(), Loss: 0.1234, UplinkLoss: 0.0007, SendsVideo: true, Waiting: true, Unmeasured: true, Faults: 0x181,
+	full := quality.Sample{Time: time.UnixMilli(1e12).UTC(), Loss: 0.1234, UplinkLoss: 0.0007, SendsVideo: true, Waiting: true, Unmeasured: true, LossUnknown: true, Faults: 0x181,
 		NotSentTo: "ann bob", Transport: "turn", Relay: "a"}
 	fields := reflect.ValueOf(&full).Elem()
 	for i, field := range reflect.VisibleFields(fields.Type()) {
