@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 ## Capacity, zones and upgrades
 
+- [Names, certificates and keys that change under a running process](reloading.md)
 - [Learning a relay's capacity](capacity.md)
 - [Knowing that a lesson has begun](begun-lessons.md)
 - [Meeting a shortage of CPU in place](shedding-in-place.md)

@@ -1,7 +1,8 @@
 # What the promise assumes, and why no design can do without it
 
-Three open bugs had tests that were expected to fail for ever. Each is a pair of histories that give a node the same packets and need different answers.
+Several open bugs had tests that were expected to fail for ever. Each is a pair of histories that give a node the same packets and need different answers.
 A bug that cannot be fixed belongs in the promise, with a test of how far the harm goes. [The manual](../docs/promises.md#assumptions) states each once.
+Each keeps its test that is expected to fail, which shows that the assumption is still needed. To refute an argument, name one input in which its twins differ.
 
 ## Clients that all lie
 
@@ -16,6 +17,28 @@ A bug that cannot be fixed belongs in the promise, with a test of how far the ha
 - **Rejected.** Requiring a deadline, a nonce or `If-Match` closes it, and breaks every documented `curl`. An idempotency key does not help, since the held call is the first copy.
 - **The bound.** A deadline rules it out. Without one it [undoes a recent removal only if it is repeated](bugs/held-call-without-deadline.md), and revives no token.
 - **Tests.** `TestACallThatWasHeldBeforeItsConnectionUndoesNothingIfItHasADeadline` and `TestAHeldCallWithNoDeadlineIsRefusedAndItsRepeatRevivesNoToken` in `internal/control/api`.
+
+## A list of members with no versions
+
+- **The twins.** A backend removes Ann and then lists her, to revoke her tokens. Or one part of it removes her, while another writes back a list that it read before. The calls are the same bytes in the same order, and the caller asked for each.
+- **Rejected.** Refusing a bare list after a removal stops the first backend, which follows the manual. It [was tried](bugs/stale-list-undoes-a-change.md), and no retry could help.
+- **The bound.** Both API clients return each member's `version`, and a list that keeps them gets `stale`. A tutor's removal, of which the backend knows nothing, is safe for five minutes even from a bare list. No revoked token comes back.
+- **Test.** `TestMembersThatAreWrittenBackUndoNothing` in `internal/control/api`.
+
+## One clock that is ahead
+
+- **The twins.** A year has passed since the last recording. Or none has, and the clock is a year ahead. A command that starts then, with no cluster and the archive on its own disk, reads the same files and the same time. It must delete in the first case and not in the second. A lone node's first token is alike.
+- **What tells them apart, and is used.** A second node, the clock of a bucket or a file server, and the store's running time. So nodes and recorders never delete by one clock's jump.
+- **Rejected.** Going by the newest file keeps a school's last recordings for ever. Refusing to run with no time service does the same, on any machine without one. Uptime shows nothing after a boot.
+- **The bound.** Only `recordings expire`, with no `--url`, on its machine's own disk. A wrongly dated token works at the node that signed it.
+- **Tests.** `TestAnExpiryGoesByItsArchivesClockToo` in `cmd/brightrelay`, and `TestAClockThatWasSetForwardProvesNothingForASpan` in `internal/store`.
+
+## A lone node that was switched off
+
+- **The twins.** The machine was off for a day. Or it rebooted at once, with its clock a day ahead. With no time service, the disk and every reading are the same. Deleting on time in the first case is deleting early in the second.
+- **The choice.** An early deletion cannot be undone, so the node counts only the time that it can prove.
+- **The bound.** It is late by the time for which its machine was off, and never early. A stop within one boot counts, by the kernel's uptime. A time service or a second node ends the delay.
+- **Test.** `TestALoneNodesStopCountsWhileItsMachineRuns` in `internal/store`.
 
 ## A store that is copied, or a store of one on an old disk
 

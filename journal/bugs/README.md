@@ -25,6 +25,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A removed member gets media if all clients of a cut-off relay lie, or if the store was copied](removal-beside-liars-or-a-copy.md)
 - [A removed member with stalled WebSockets saw "Reconnecting"](removed-member-sees-reconnecting.md)
 - [A resend can leave after its age limit](resends-leave-late.md)
+- [A queue in another traffic class stopped all repair](another-class-stops-repair.md)
 
 ## Late and repeated API calls
 
@@ -165,6 +166,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The store takes no change for long after a zone's loss has filled the links](full-links-stall-the-log.md)
 - [At the store's quota, a restarted relay could not return](quota-keeps-restarted-relay-out.md)
 - [A restarted member never got its copy over a slow link](copy-starts-again-on-a-slow-link.md)
+- [One room filled the memory of every store member](one-room-fills-the-stores-memory.md)
 - [A follower left a slow stream that still delivered, and never caught up](slow-stream-is-left.md)
 - [After one pause, a member of a quiet store stayed out of the quorum](woken-member-stays-out.md)
 
@@ -492,6 +494,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [With `report-disk-mb: 0`, earlier reports can be neither read nor erased](reports-stay-on-a-disk-set-to-0.md)
 - [A lost disk's reports are not copied while a relay keeps restarting](restarts-starve-report-copies.md)
 - [A second crash cuts a report short](second-crash-cuts-a-report.md)
+- [Old Chromium hid its loss, and its link was called good](old-chromium-hides-its-loss.md)
 - [After a change of `archive`, earlier lessons' reports say that nobody was there](former-archives-reports-vanish.md)
 
 ## Messages and recordings

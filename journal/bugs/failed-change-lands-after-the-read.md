@@ -1,6 +1,6 @@
 # A failed change can take effect after a read that does not show it
 
-**State:** open. No fix was tried. The manual and the clients' comments no longer promise otherwise.
+**State:** fixed, by a read that writes.
 
 **Found by:** a model tester, with the Node.js client on real processes.
 
@@ -11,6 +11,11 @@ The manual had said to read the room to learn the outcome. No later acknowledged
 
 **Cause,** by reading: the write waits in the paused leader's socket. That member wakes, steps down and passes it on, and its comparison still holds. Only the node checks a deadline, and [only a later write voids it](../late-writes.md#the-write-was-already-inside-the-store).
 
-**Fix:** none. A client cannot void the write before it gives up, since the store has no quorum then. A read that wrote would do it, at the cost of a write for each read. So repeat the change, or make another to that room, until one is acknowledged.
+**Fix:** `GET /rooms/{room}?settle=true` stores the room unchanged, which voids any earlier write, and so does its 404. Both API clients remember a room whose change failed, and settle it before they next read it, list the rooms or make a token for it.
+The Go client first waits for that try's deadline, as the Node.js one has already. `rooms show --settle` does it from a shell.
 
-**Test:** `TestAFailedChangeDoesNotLandAfterAReadThatLacksIt` in `internal/store` is expected to fail. It holds the write in front of the store, and pauses no member.
+**Test:** `TestAFailedChangeDoesNotLandAfterAReadThatLacksIt` in `internal/store`, `TestARoomIsSettledBeforeItIsReadAfterAFailedChange` in `internal/client/apiclient`, and its twin in `web/test/server.test.js`. They hold the write in front of the store, and pause no member.
+
+**Cost:** one write after a failure. A plain read by another client can still come before the change lands. That history is linearizable.
+
+**What failed:** on paper. A client cannot void the write before it gives up, since the store has no quorum then. Having every read write would put all reads through the log.

@@ -25,3 +25,5 @@ The repeat also had to be the same bytes, within a minute. A retry after 61 s wa
 
 Two rules would close the rest, since the repeat would bear something from the node. One is to require a deadline. The other is a redirect to a path that has one, which `fetch` and Go follow, and `curl` and Python's `http.client` do not.
 Either stops for good programs that follow the released manual, which promises that a plain repeat is accepted. While that promise stands, a repeat and a second held try are the same bytes.
+
+**How it ended.** What stays open is now [an assumption](../assumptions.md#a-call-with-no-answer-and-no-deadline) of the promises, and no longer a known issue.

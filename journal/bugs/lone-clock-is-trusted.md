@@ -22,3 +22,5 @@ It believes a jump after `report-days` of running, or 30 days for recordings. Re
 **What cannot be fixed:** a process that starts with one clock reads the same files and the same time, whether a year has passed or the clock is a year ahead. Deleting can wait for running time to tell.
 A token cannot, and neither can a command that runs for a second. No test can want both answers from one input.
 Going by the archive's newest file was ruled out: a school's last recordings would never expire. So was refusing to run without a time service, which would stop existing jobs and keep recordings for ever.
+
+**How it ended.** What stays open is now [an assumption](../assumptions.md#one-clock-that-is-ahead) of the promises, and no longer a known issue.

@@ -17,3 +17,5 @@ The systemd unit [must allow that question](service-may-not-ask-about-the-clock.
 **Cost:** a wrong time server now decides for a lone node, as it does for a cluster. A stop counts from about a minute after the start.
 
 **What cannot be fixed:** after a boot with no time service, a day that has passed and a clock that is a day ahead leave the same disk and the same readings. Deleting early cannot be undone, so the node waits.
+
+**How it ended.** What stays open is now [an assumption](../assumptions.md#a-lone-node-that-was-switched-off) of the promises, and no longer a known issue.

@@ -1,6 +1,6 @@
 # A mute that came and went in an outage left the devices on the air
 
-**State.** Fixed for every client that sends its `state`. Open for one that never does. It sends the same packets whether or not its user has acted, so a relay could only silence it for good.
+**State.** Fixed. A client that never sends its `state` now stays blocked until it joins again.
 
 **Found by.** Model-run outside tests of the clients and of permissions.
 
@@ -17,8 +17,11 @@ And a mute binds a client that saw higher counts before the store went back to a
 
 **Test.** `TestAMuteThatCameAndWentBindsUntilTheClientHasSwitchedOff` in `internal/control/lesson`, `TestEachChangeOfAPermissionIsCountedOnce` in `internal/control/api`, `TestADenialThatCameAndWentSwitchesTheSourceOff` in `client`, and `web/test/access.test.js`.
 `TestARelayWithNoWordOfAnEarlierClientBlocksWhatItLostInItsStay` and `TestAMuteBindsAClientThatSawCountsWhichTheStoreHasLost` in `internal/control/lesson`.
-`TestAClientThatNeverSaysItsStateStaysBlockedAfterAMute` beside them is expected to fail.
+`TestAClientThatNeverSaysItsStateStaysBlockedAfterAMute` is beside them.
 
 **Cost.** It needs cluster version 3. A client of 0.4 shows its device as on while the relay blocks it, until its user switches it off and on. One of 0.5 [is told](earlier-client-blocked-unawares.md). After a cold failover, an earlier client that was muted in its stay must switch on again, even if it had done so.
 
 **What failed.** The first fix counted only losses, and missed that Go member. A latch in the relay was once rejected, since it would silence a client that never sends its state. Such a client is now the one exception, so the audit's members still send through every mute. Having the Go client ignore `SetTrackState` under a lock was rejected, as tests use that to try the relay.
+
+**How it ended.** The exception for such a client was taken out, since a child who is heard unawares is worse than a program that must send one message. It also removed a case from `denials.go`.
+The audit's members now say at once that they have heeded every mute to come. They still send through each, so the relay's own block is what the audit judges, and its timing is as before.

@@ -22,3 +22,5 @@
 
 A second check of these arguments, by a model that had not made them, found no gap. The brief asks that changes and lessons outlast any one relay's crash. To the other nodes, a cut-off relay whose clients all say that they have left is such a crash, and to itself it is a lost quorum.
 Only waiting for an operator after every crash, or ending lessons with the quorum, would close it.
+
+**How it ended.** What stays open is now [an assumption](../assumptions.md) of the promises, and no longer a known issue.

@@ -18,3 +18,5 @@
 **What failed:** a spool of an earlier release has no label, and nothing else says where it belongs. It is uploaded as before.
 The default spool's path does tell locations apart, so this needs `--spool`, or one bucket's name on two servers.
 Asking the archive for the session's other files was ruled out. One that was down for a whole lesson has none, just like another archive. The same inputs then need opposite answers, and holding such files back would strand them in an ordinary upgrade.
+
+**How it ended.** Only a spool of 0.5 has no label, so letting it empty is an upgrade step.

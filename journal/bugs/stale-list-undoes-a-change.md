@@ -20,3 +20,5 @@ Earlier Go clients drop the version. So for that time, an entry with all the oth
 **What failed.** One digest of everything was rejected: it would refuse a list whose permissions were taken out, as the manual advised, after any mute.
 The first rule for earlier Go clients refused any change of permissions after any call on that member, so such a program could not add someone and then admit them by a list. A model tester saw that by reading. The room now remembers what each call changed.
 Refusing a bare list after every removal was tried. It refused the revoking of tokens in `TestEveryWayOfRemovalVoidsAToken`, and no retry could help.
+
+**How it ended.** What stays open is now [an assumption](../assumptions.md#a-list-of-members-with-no-versions) of the promises, and no longer a known issue.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, symlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -18,6 +18,8 @@ test("the backend and the page of the first lesson hold one, until the student i
   for (const [language, file] of [["js", "server.mjs"], ["html", "index.html"]]) {
     await writeFile(join(scratch, file), page.split(`\`\`\`${language}\n`)[1].split("```")[0]);
   }
+  await mkdir(join(scratch, "node_modules/@brightbay"), { recursive: true });
+  await symlink(join(WEB, ".."), join(scratch, "node_modules/@brightbay/brightrelay"));
   const env = { BRIGHTRELAY_URL: cluster.info.api, BRIGHTRELAY_API_KEY: cluster.info.api_key, PORT: "0" };
   const backend = spawn(process.execPath, ["server.mjs"], { cwd: scratch, env, stdio: ["ignore", "pipe", "inherit"] });
   t.after(() => backend.kill());
