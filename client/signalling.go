@@ -89,6 +89,11 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		if s == c.ownerSocket() {
 			c.keepPauses(nil) // it repeats those that still hold
 		}
+	case protocol.TypeQueued:
+		if s.ticket != nil {
+			s.ticket.enough.Store(true)
+		}
+		c.step(failover.Event{Kind: failover.Queued, URL: s.url})
 	case protocol.TypeIsolated:
 		c.step(failover.Event{Kind: failover.Isolated, URL: s.url})
 	case protocol.TypeError:

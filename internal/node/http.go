@@ -56,7 +56,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 	sources := metrics.Sources{
 		Engine: n.engine, Store: n.store.Stats, Load: n.cluster.Load, Cluster: n.cluster.Counters, Signal: n.hub.Counters,
-		Awaited: n.cluster.Awaited, Standing: n.cluster.Standing, Ports: n.ports, Unrecorded: n.cluster.Unrecorded,
+		Awaited: n.cluster.Awaited, Standing: n.cluster.Standing, Ports: n.ports, Unrecorded: n.cluster.Unrecorded, Waiting: n.cluster.Waiting,
 	}
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats

@@ -47,6 +47,11 @@ func (s *Store) UpdateKnown(ctx context.Context, known []room.Room, change Chang
 	s.changeMany(ctx, known, edit{change: change}, done)
 }
 
+// UpdateJoined is UpdateKnown for joins, which an overloaded member refuses, and which are not sent twice only because the store is slow.
+func (s *Store) UpdateJoined(ctx context.Context, known []room.Room, change Change, done func([]Result)) {
+	s.UpdateKnown(context.WithValue(ctx, refusable{}, true), known, change, done)
+}
+
 func (s *Store) changeAll(ctx context.Context, ids []string, e edit) []Result {
 	rooms, place := make([]room.Room, len(ids)), make(map[string]int, len(ids))
 	for i, id := range ids {

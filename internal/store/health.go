@@ -55,11 +55,16 @@ func (s *Store) MembersOut(ctx context.Context, readWithin time.Duration) []stri
 
 // Probe shows that a quorum answers this node, and returns how long ago it did. Any
 // call that began within fresh shows that, so a busy node adds no load by probing.
+// With an error, the time is still that of the latest such call, or zero if there was none.
 func (s *Store) Probe(ctx context.Context, fresh time.Duration) (time.Duration, error) {
 	if ago, ok := s.confirmedAgo(); ok && ago < fresh {
 		return ago, nil
 	}
-	return 0, s.probe(ctx)
+	err := s.probe(ctx)
+	if ago, ok := s.confirmedAgo(); err != nil && ok {
+		return ago, err
+	}
+	return 0, err
 }
 
 // Leader names the node whose embedded member leads, or is empty if none is known.

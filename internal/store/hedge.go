@@ -209,3 +209,12 @@ func final(err error) error {
 	}
 	return nil
 }
+
+// IsPassing reports whether a call failed only because the store was slow or silent, so that the next may succeed.
+func IsPassing(err error) bool {
+	cause, named := errors.AsType[UnavailableError](err)
+	return errors.Is(err, ErrUnavailable) && (!named || cause == errOverloaded)
+}
+
+// WhyUnavailable is the error for a caller that has given up waiting for a call.
+func (s *Store) WhyUnavailable() error { return s.whyUnavailable() }

@@ -36,7 +36,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
  *   | {type: "paused" | "resumed", member: string, track?: TrackSource}
  *   | {type: "quality", quality: LinkReport}
  *   | {type: "needs", needs?: Need[]}
- *   | {type: "isolated" | "pong"}
+ *   | {type: "isolated" | "queued" | "pong"}
  *   | {type: "value", value: string}
  *   | {type: "token", token: string}
  *   | {type: "error", error: Failure}} Message

@@ -20,6 +20,8 @@ const (
 	Offered EventKind = "offer"
 	// Isolated is an isolated message: URL.
 	Isolated EventKind = "isolated"
+	// Queued is a queued message: URL.
+	Queued EventKind = "queued"
 	// Refused is an error message: URL, Code, Final.
 	Refused EventKind = "error"
 	// Spoke is any other message: URL.

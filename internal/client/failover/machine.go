@@ -55,9 +55,6 @@ func New(now time.Duration, urls []string, random func() float64) *Machine {
 	for _, url := range urls {
 		m.node(url)
 	}
-	if len(m.nodes) > tokenRelays {
-		m.nodes[len(m.nodes)-1].lastResort = true
-	}
 	return m
 }
 

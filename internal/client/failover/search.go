@@ -15,9 +15,6 @@ const (
 	takeoverWithin = time.Second
 	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
 	enoughTries = 3
-	// A token names tokenRelays, and then a last resort, which is usually a member of the store. A crowd's dials would take that
-	// one's time just when the store is slow. So once a node has answered `unavailable`, it gets one turn in lastResortEvery.
-	tokenRelays, lastResortEvery = 4, 32
 )
 
 // node is a URL that may be dialled.
@@ -25,9 +22,6 @@ type node struct {
 	url      string
 	failures int // in a row
 	due      time.Duration
-
-	lastResort bool
-	passed     int // searches that have passed it over
 }
 
 // tries is the case against an owner whose socket does not open.
@@ -129,17 +123,15 @@ func (m *Machine) noteLost(lost bool) {
 
 // search asks the next of the other nodes for its route.
 func (m *Machine) search() {
-	// The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
+	if m.queued() {
+		return
+	}
+	// The cluster is reachable and has no store, so more dials would only keep it so. A failover is never slowed.
 	crowded := m.busyAnswers >= enoughTries && len(m.connections) == 0
 	if m.now < m.nextSearch && (crowded || m.route.Owner.ID != "" || len(m.sockets) > 0) {
 		return
 	}
 	for _, n := range m.nodes {
-		if n.lastResort && m.busyAnswers > 0 && m.relayAt(n.url) == "" {
-			if n.passed++; n.passed%lastResortEvery != 0 {
-				continue
-			}
-		}
 		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
 			if m.nextSearch = m.now + searchEvery; crowded {
 				m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2
@@ -147,6 +139,11 @@ func (m *Machine) search() {
 			return
 		}
 	}
+}
+
+// queued reports whether a dial waits in a node's line. A client with a connection is failing over, and is never held back.
+func (m *Machine) queued() bool {
+	return len(m.connections) == 0 && slices.ContainsFunc(m.sockets, func(s *socket) bool { return s.relay == "" && m.now < s.queuedUntil })
 }
 
 func (m *Machine) noteAnswer(s *socket) {

@@ -28,6 +28,7 @@ type socket struct {
 	answered           bool
 	searching          bool // it has reported the present search
 	dialledAt, spokeAt time.Duration
+	queuedUntil        time.Duration
 }
 
 func (m *Machine) socketAt(url string) *socket {
@@ -66,6 +67,8 @@ func (m *Machine) onSocket(s *socket, event Event) {
 		m.welcomed(s, event.Relay, event.Connection)
 	case Refused:
 		m.refused(s, event.Code, event.Final)
+	case Queued:
+		s.queuedUntil = m.now + protocol.QueuedHolds
 	case Isolated:
 		m.isolatedEpoch, m.isolatedAt = s.epoch, m.now
 		if m.socketWith(m.firstStandby().ID) == nil {
@@ -138,7 +141,7 @@ func (m *Machine) expireSockets() {
 		if m.socketAt(s.url) != s {
 			continue // it went with an earlier one
 		}
-		if s.relay == "" && m.now-s.dialledAt >= m.welcomeTime(s) {
+		if s.relay == "" && m.now-max(s.dialledAt, s.queuedUntil) >= m.welcomeTime(s) {
 			m.lose(s, Stalled)
 		} else if m.fellSilent(s) {
 			if m.lose(s, Silent); s.relay == m.route.Owner.ID && !m.awaitsRoute(s) {

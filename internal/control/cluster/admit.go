@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,20 +8,15 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
-	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
-	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // judgeWithin is enough for a verdict on a relay that was not being watched.
 const judgeWithin = 2 * detect.DeadAfter
-
-// spaceWaits lets a crowd that fits all in, within the time that a join may take. Each class that opens
-// shows the capacity to be higher, and so does each moment without joins.
-const spaceWaits = 6
 
 var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
 
@@ -34,34 +28,26 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
-	if seen.Epoch == 0 && ask(c, (*plan.Planner).Isolated) {
+	if seen.Epoch == 0 && !c.ExpectsStore() {
 		if route := c.guessRoute(claims, client, func() room.Room { return c.peek(ctx, claims.Room) }); route.Owner.ID != "" {
 			return room.Room{}, route, store.ErrUnavailable
 		}
 	}
 	j := &joiner{claims: claims, client: client, seen: seen}
-	if seen.Epoch == 0 && ask(c, func(p *plan.Planner, now time.Duration) bool { return p.PutsOff(now, claims.Room) }) {
-		return c.admitBriefly(ctx, j)
-	}
-	return c.admit(ctx, j)
-}
-
-func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Route, error) {
-	r, err := c.parties.join(j, func(party []*joiner) (room.Room, error) { return c.join(ctx, party, room.Room{}) })
-	if err == nil && j.refusal == nil && c.orphaned(ctx, r) {
+	r, err := c.wait(ctx, j, c.rank(j))
+	if err == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
-		orphan := r
-		if r, err = c.join(ctx, []*joiner{j}, orphan); err == nil && slices.Contains(orphan.Clients, j.client) { // or its lesson may be long over
-			c.reportMove(r.ID, r.Owner, plan.Arrival{From: orphan.Owner, Cause: plan.Dead, Clients: orphan.Clients})
+		j.orphan = r
+		if r, err = c.wait(ctx, j, line.Passing); err == nil && slices.Contains(j.orphan.Clients, j.client) { // or its lesson may be long over
+			c.reportMove(r.ID, r.Owner, plan.Arrival{From: j.orphan.Owner, Cause: plan.Dead, Clients: j.orphan.Clients})
 		}
 	}
 	switch {
-	case j.refusal != nil:
-		return r, protocol.Route{}, j.refusal
 	case errors.Is(err, store.ErrNotFound):
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
 	case errors.Is(err, plan.ErrFull):
-		return r, protocol.Route{}, c.refuseAsFull()
+		c.count("refused_full", 1)
+		return r, protocol.Route{}, protocol.NewError(protocol.CodeFull, plan.ErrFull.Error())
 	case err != nil:
 		return r, protocol.Route{}, err
 	}
@@ -72,10 +58,11 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 	return r, route, nil
 }
 
-func (c *Cluster) refuseAsFull() error {
-	c.count("refused_full", 1)
-	return protocol.NewError(protocol.CodeFull, plan.ErrFull.Error())
-}
+// ExpectsStore implements signal.Directory.
+func (c *Cluster) ExpectsStore() bool { return ask(c, (*plan.Planner).ExpectsStore) }
+
+// Waiting counts the dials in line.
+func (c *Cluster) Waiting() int { return c.line.Len() }
 
 // peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.
 func (c *Cluster) peek(ctx context.Context, id string) room.Room {
@@ -88,55 +75,6 @@ func (c *Cluster) peek(ctx context.Context, id string) room.Room {
 		c.emptyInOutage.Store(id, c.now())
 	}
 	return r
-}
-
-// join makes sure that a room has an owner, and stores the members' clients if that is this relay.
-// Orphan, unless empty, is the room as it was when all of its relays were found dead.
-func (c *Cluster) join(ctx context.Context, party []*joiner, orphan room.Room) (room.Room, error) {
-	patient, full := true, false
-	admit := func(r *room.Room) error {
-		var clients []string
-		outsideHours := lesson.OutsideHours(r.Rules, c.config.Clock.Now())
-		for _, j := range party {
-			if j.refusal = cmp.Or(lesson.Admissible(*r, j.claims, j.client, j.seen), outsideHours); j.refusal == nil {
-				j.refusal = c.outrun(r, j.seen)
-			}
-			if j.refusal == nil {
-				clients = append(clients, j.client)
-			}
-		}
-		if len(clients) == 0 {
-			return party[0].refusal
-		}
-		c.observeBeforeJoin(r)
-		before := r.Clone()
-		plan.ReleaseOrphan(r, orphan)
-		err := ask(c, func(p *plan.Planner, now time.Duration) error {
-			return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
-		})
-		if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.stop.Resumed) {
-			r.EndStoppedLesson(before, c.config.Hub.Presence(r.ID), clients, c.stop.Resumed)
-		}
-		if full = errors.Is(err, plan.ErrFull); full {
-			return nil // the refusal is stored
-		}
-		return err
-	}
-	r, err := c.config.Store.UpdateFrom(ctx, c.ownedRecord(party[0].claims.Room), admit)
-	// The wait is outside the write, where it holds up no other room's.
-	for waits := 1; errors.Is(err, plan.ErrSpaceSoon) && wait.Sleep(ctx, plan.ReportLag); waits++ {
-		patient = waits < spaceWaits
-		r, err = c.config.Store.Update(ctx, party[0].claims.Room, admit)
-	}
-	if err == nil && full {
-		err = plan.ErrFull
-	}
-	if r.Revision == 0 { // the store gave no record, so a refusal may rest on one that is out of date
-		for _, j := range party {
-			j.refusal = nil
-		}
-	}
-	return r, err
 }
 
 // outrun releases a room whose client has seen a route above its record, because the store went back.

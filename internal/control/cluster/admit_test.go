@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
@@ -76,7 +77,7 @@ func TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile(t *testing.
 	c.planner.StoreProbed(c.now()+time.Hour, true)
 
 	j := &joiner{claims: token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, client: "tab"}
-	if r, err := c.join(t.Context(), []*joiner{j}, room.Room{}); err != nil || r.Owner != "other" {
+	if r, err := c.wait(t.Context(), j, line.First); err != nil || r.Owner != "other" {
 		t.Errorf("got %v, on %q", err, r.Owner)
 	}
 }

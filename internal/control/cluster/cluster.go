@@ -19,6 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/control/signal"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
@@ -73,7 +74,7 @@ type Cluster struct {
 	sealer     sealer
 	outlet     *outlet
 	peerHTTP   *http.Client
-	parties    parties
+	line       *line.Line[*joiner]
 	applying   roomLocks
 	departures departures
 	controls   controls
@@ -92,8 +93,6 @@ type Cluster struct {
 	unbilled sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
 	emptyInOutage sync.Map
-	// enquiries maps a room to its latest *enquiry.
-	enquiries sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
 	rebuildTellers sync.Map
 	// inCompanyUntil is how long a peer of the same store shows that this node is no leftover.
@@ -130,12 +129,12 @@ func New(config Config) *Cluster {
 		sealer:     sealer{config.Keys.Secret("heartbeats")},
 		outlet:     newOutlet(config.Heartbeats),
 		peerHTTP:   newPeerClient(config.Keys),
-		parties:    parties{last: map[string]*party{}},
 		departures: departures{words: map[leaver]heldWord{}, counts: map[leaver]int{}},
 		joined:     make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{}, desertions: map[string]desertion{},
 	}
 	c.wakeTakeovers, c.planner = mailbox.Ring(c.takeoverDue), plan.New(c.now(), config.Self)
+	c.line = line.New(c.admitParties)
 	c.planner.SetEntrances(plan.Entrances{ClusterURL: config.ClusterURL, StoreMembers: config.StoreMembers})
 	c.planner.SetTokenKeys(config.Keys.Tokens.IDs())
 	c.holdings.Recall(readOwn[map[string]recorders.Spool](config.DataDir, spoolsFile))
@@ -144,7 +143,7 @@ func New(config Config) *Cluster {
 		c.counters[takeoverCounter(why)] = 0
 	}
 	for _, name := range []string{
-		"refused_full", "newcomers_put_off", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
+		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
 		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped", "mirrors_throttled",
 	} {
 		c.counters[name] = 0

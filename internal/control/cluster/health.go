@@ -65,10 +65,10 @@ func (c *Cluster) probeStore(ctx context.Context) {
 	began := c.now()
 	ago, err := c.config.Store.Probe(ctx, probeStoreEvery-detect.PingEvery/2)
 	c.with(func(p *plan.Planner, now time.Duration) {
-		if err != nil {
+		if err != nil && ago == 0 {
 			p.StoreProbed(0, false)
-		} else {
-			p.StoreProbed(now-ago, now-began < prompt)
+		} else { // a store that is too slow for a probe may still answer joins
+			p.StoreProbed(now-ago, err == nil && now-began < prompt)
 		}
 	})
 }

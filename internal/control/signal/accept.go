@@ -128,17 +128,11 @@ func (h *Hub) accept(dial Dial) (accepted bool) {
 
 // admit has the room's lesson accept or refuse a channel.
 func (h *Hub) admit(c *conn) {
-	channel, resumed := &c.channel, false
+	channel := &c.channel
 	channel.Key, channel.Arrived = h.config.keyOf(channel.Join.Token), time.Now()
-	if h.with(channel.Claims.Room, func(l *lesson.Lesson) { resumed = l.Resume(channel) }); resumed {
+	if h.with(channel.Claims.Room, func(l *lesson.Lesson) { c.resumed = l.Resume(channel) }); c.resumed {
 		return
 	}
-	turn, ok := h.turns.take()
-	if !ok {
-		c.decide(nil, protocol.NewError(protocol.CodeUnavailable, "this relay has too many joins waiting"))
-		return
-	}
-	c.turn = &turn
 	// The lesson exists before the store is read, so no later record can miss it.
 	h.open(channel.Claims.Room, func(l *lesson.Lesson) { l.Join(channel) })
 }

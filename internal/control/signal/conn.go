@@ -2,11 +2,13 @@ package signal
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 )
@@ -50,7 +52,11 @@ type conn struct {
 	Carrier
 	hub     *Hub
 	channel lesson.Channel
-	turn    *turn // nil unless it has taken one
+	turn    atomic.Pointer[turn] // nil unless it has taken one
+	resumed bool                 // its session was here already. The runner's lock guards it.
+	// present ends if the client goes before it has been answered.
+	present context.Context
+	gone    context.CancelFunc
 
 	decided chan struct{}
 	runner  *runner // once it is decided, unless it was refused
@@ -58,6 +64,7 @@ type conn struct {
 
 func newConn(h *Hub, carrier Carrier, join protocol.Join) *conn {
 	c := &conn{Carrier: carrier, hub: h, decided: make(chan struct{})}
+	c.present, c.gone = context.WithCancel(context.Background())
 	c.channel = lesson.Channel{Join: join, Carrier: c}
 	c.SetReadLimit(protocol.MaxMessageBytes)
 	return c
@@ -82,20 +89,15 @@ func (c *conn) Send(m protocol.Message) {
 func (c *conn) decide(r *runner, refusal *protocol.Error) {
 	defer close(c.decided)
 	if c.runner = r; r != nil {
-		if c.turn != nil {
-			c.turn.awaitClient()
+		if turn := c.turn.Load(); turn != nil {
+			turn.awaitClient()
 		}
 		return
 	}
 	// Anybody can be refused, and be slow to close. That must use up no place.
 	c.endTurn()
 	c.hub.connections.Add(-1)
-	c.hub.count("refused_" + string(refusal.Code))
-	if claims := c.channel.Claims; refusal.Code != protocol.CodeElsewhere && refusal.Code != protocol.CodeReconnect { // those only redirect
-		c.hub.config.Report(quality.Entry{
-			Room: claims.Room, Person: quality.Person{ID: claims.Member}, Event: &quality.Event{Type: quality.Refused, Reason: string(refusal.Code)},
-		})
-	}
+	c.noteRefusal(refusal.Code)
 	c.SetReadLimit(lastMessageBytes)
 	// A client that will not dial again may still say "leave", since changes to its room may be waiting for a former owner on its account.
 	switch {
@@ -111,9 +113,34 @@ func (c *conn) decide(r *runner, refusal *protocol.Error) {
 // isKnown reports whether its token has shown who it is.
 func (c *conn) isKnown() bool { return c.channel.Claims.Room != "" }
 
+func (c *conn) noteRefusal(code protocol.Code) {
+	if code == protocol.CodeUnavailable && c.present.Err() != nil {
+		c.hub.count("gave_up_waiting")
+		return
+	}
+	c.hub.count("refused_" + string(code))
+	if claims := c.channel.Claims; code != protocol.CodeElsewhere && code != protocol.CodeReconnect { // those only redirect
+		c.hub.config.Report(quality.Entry{
+			Room: claims.Room, Person: quality.Person{ID: claims.Member}, Event: &quality.Event{Type: quality.Refused, Reason: string(code)},
+		})
+	}
+}
+
+func (c *conn) takeTurn(ctx context.Context) error {
+	if c.turn.Load() != nil {
+		return nil
+	}
+	turn, ok := c.hub.turns.take(ctx)
+	if !ok {
+		return line.ErrFull
+	}
+	c.turn.Store(&turn)
+	return nil
+}
+
 func (c *conn) endTurn() {
-	if c.turn != nil {
-		c.turn.end()
+	if turn := c.turn.Load(); turn != nil {
+		turn.end()
 	}
 }
 
@@ -130,6 +157,9 @@ func (c *conn) hangUp(reason *protocol.Error, delay time.Duration) {
 // serve reads until the carrier ends. The first read begins before the decision, which may wait for a ping.
 func (c *conn) serve() {
 	data, err := c.Read()
+	if err != nil || len(data) <= lastMessageBytes && isLeave(data) {
+		c.gone()
+	}
 	if <-c.decided; c.runner == nil {
 		c.awaitLeave(data, err)
 		return
@@ -186,9 +216,14 @@ func (c *conn) receive(data []byte, limits limits) (attached bool) {
 // awaitLeave reads a refused client, from a first read's results on.
 func (c *conn) awaitLeave(data []byte, err error) {
 	for awaited := c.isKnown(); err == nil; data, err = c.Read() {
-		if m, err := protocol.DecodeFromClient(data); awaited && err == nil && m.Type == protocol.TypeLeave {
+		if awaited && isLeave(data) {
 			awaited = false
 			c.hub.left(c.channel.Claims, c.channel.Client())
 		}
 	}
+}
+
+func isLeave(data []byte) bool {
+	m, err := protocol.DecodeFromClient(data)
+	return err == nil && m.Type == protocol.TypeLeave
 }

@@ -64,6 +64,8 @@ type Directory interface {
 	// Hub.Apply. If this relay is the owner, the client is stored in it.
 	// A *protocol.Error goes to the client as it is.
 	Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
+	// ExpectsStore reports whether a dial does better to wait here than to try another node.
+	ExpectsStore() bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
 	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route
 	// Complained says that a room's Presence has a complaint.
@@ -109,7 +111,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	counters := map[string]uint64{
-		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "mirrors_failed": 0,
+		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "dials_queued": 0, "mirrors_failed": 0,
 		"dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0, "leaves_refused": 0,
 	}
 	for _, name := range lesson.Counts {

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
-
-// admitWithin spans an election in the store.
-const admitWithin = 2500 * time.Millisecond
 
 // runner gives one lesson its events, one at a time, and carries out its actions.
 type runner struct {
@@ -135,10 +133,24 @@ func (r *runner) ping(a lesson.Ping) {
 	r.step(func(l *lesson.Lesson) { l.Pong(a.Channel, a.ID, answered) })
 }
 
+// admit waits for the store, and then for a turn if the client is to have a session here.
 func (r *runner) admit(a lesson.Admit) {
-	ctx, cancel := context.WithTimeout(context.Background(), admitWithin)
-	defer cancel()
-	record, route, err := r.hub.Directory.Admit(ctx, a.Channel.Claims, a.Client, a.Channel.Join.Seen)
+	h, c, join := r.hub, connOf(a.Channel), a.Channel.Join
+	count := sync.OnceFunc(func() { h.count("dials_queued") })
+	ctx, stop := line.Hold(c.present, func() bool {
+		// A client that is failing over must go on searching.
+		if join.Seen.Welcomed() || !h.Directory.ExpectsStore() {
+			return false
+		}
+		count()
+		c.Send(protocol.Message{Type: protocol.TypeQueued})
+		return true
+	})
+	record, route, err := h.Directory.Admit(ctx, a.Channel.Claims, a.Client, join.Seen)
+	if err == nil && record.Owner == h.config.Relay && !r.resumes(c) {
+		err = c.takeTurn(ctx)
+	}
+	stop()
 	refusal, ok := errors.AsType[*protocol.Error](err)
 	if err != nil && !ok {
 		refusal = protocol.NewError(protocol.CodeUnavailable, err.Error())
@@ -146,6 +158,12 @@ func (r *runner) admit(a lesson.Admit) {
 	r.step(func(l *lesson.Lesson) {
 		l.Admitted(a.Channel, lesson.Admission{Record: record, Route: route, Refusal: refusal})
 	})
+}
+
+func (r *runner) resumes(c *conn) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return c.resumed
 }
 
 func (r *runner) callStandby(a lesson.CallStandby) {

@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -9,15 +10,13 @@ const (
 	// turnsPerCore is about half a second of a core's work, and enough to keep it
 	// busy while each join waits for its round trips.
 	turnsPerCore = 128
-	// turnWithin leaves time for the store before a client gives up on its welcome.
-	turnWithin = 2 * time.Second
 	// turnLasts is longer than a client waits for its media, so few turns end that way in a crowd.
 	turnLasts = 3 * time.Second
 	// reviewTurnEvery frees turns faster than the door lets joins in.
 	reviewTurnEvery = 250 * time.Millisecond
 )
 
-// turns bounds the joins that are under way, from admission until the media is
+// turns bounds the joins that are under way, from the store's answer until the media is
 // connected, and lets the others wait in order. If a crowd shared the processors
 // evenly, each would give up half done and start again, and nobody would get in.
 type turns struct {
@@ -35,10 +34,10 @@ type turn struct {
 }
 
 // take waits for a turn.
-func (t turns) take() (turn, bool) {
+func (t turns) take(ctx context.Context) (turn, bool) {
 	select {
 	case t.taken <- struct{}{}:
-	case <-time.After(turnWithin):
+	case <-ctx.Done():
 		return turn{}, false
 	}
 	end := sync.OnceFunc(func() { <-t.taken })

@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,16 +10,16 @@ import (
 func TestAJoinWaitsForATurnAndIsRefusedIfNoneComes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		one, began := turns{taken: make(chan struct{}, 1)}, time.Now()
-		first, _ := one.take()
+		first, _ := one.take(briefly(t))
 		time.AfterFunc(time.Second, first.end)
-		if _, ok := one.take(); !ok || time.Since(began) != time.Second {
+		if _, ok := one.take(briefly(t)); !ok || time.Since(began) != time.Second {
 			t.Fatalf("the second join's turn came after %v: %v", time.Since(began), ok)
 		}
 		first.end() // again, which must not end the second's turn
-		if _, ok := one.take(); ok {
+		if _, ok := one.take(briefly(t)); ok {
 			t.Error("a third join got in beside the second")
 		}
-		if _, ok := one.take(); !ok || time.Since(began) != time.Second+turnLasts {
+		if _, ok := one.take(briefly(t)); !ok || time.Since(began) != time.Second+turnLasts {
 			t.Errorf("a join that never finished held its turn until %v", time.Since(began))
 		}
 	})
@@ -29,11 +30,17 @@ func TestAJoinThatWaitsForItsClientKeepsItsTurnOnlyInACrowd(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			one := turns{make(chan struct{}, 1), func() bool { return time.Since(began) <= crowdFor }}
-			idle, _ := one.take()
+			idle, _ := one.take(briefly(t))
 			idle.awaitClient()
-			if _, ok := one.take(); !ok || time.Since(began) != crowdFor+reviewTurnEvery {
+			if _, ok := one.take(briefly(t)); !ok || time.Since(began) != crowdFor+reviewTurnEvery {
 				t.Errorf("with a crowd for %v, the next turn came after %v: %v", crowdFor, time.Since(began), ok)
 			}
 		})
 	}
+}
+
+func briefly(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	t.Cleanup(cancel)
+	return ctx
 }

@@ -28,6 +28,8 @@ type Sources struct {
 	Ports           map[string]*connlimit.Listener
 	// Awaited counts the rooms that wait for each silent relay.
 	Awaited func() map[string]int
+	// Waiting counts the dials in line for the store.
+	Waiting func() int
 	// Unrecorded counts what should be recorded and is not.
 	Unrecorded func() (lessons, untold, unstored int)
 	// TURN is nil on a node without it.
@@ -48,6 +50,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.store(c.Store())
 	out.load(c.Load())
 	out.standing(c.Standing())
+	out.gauge("dials_waiting", "Dials that wait in line for the store.", float64(c.Waiting()))
 	unrecorded, untold, unstored := c.Unrecorded()
 	out.gauge("lessons_unrecorded", "Lessons that should be recorded, and have no recorder.", float64(unrecorded))
 	out.gauge("people_unrecorded", "Members of recorded rooms whose clients have not confirmed that they were told.", float64(untold))

@@ -21,7 +21,10 @@ export function eventOf(url, message) {
       return { kind: "welcome", url, relay: message.relay, connection: message.connection };
     case "error":
       return { kind: "error", url, code: message.error.code, final: message.error.final ?? false };
+    case "isolated":
+    case "queued":
+      return { kind: message.type, url };
     default:
-      return { kind: message.type === "isolated" ? "isolated" : "spoke", url };
+      return { kind: "spoke", url };
   }
 }

@@ -5,7 +5,7 @@
 
 import { connectionWith, expireConnections, historyOf, offered, onConnection, ownerWorks, setupTime, STANDBY_SETUP_MS } from "./failover/connections.js";
 import { expireKept, mayUse } from "./failover/kept.js";
-import { nodeAt, TOKEN_RELAYS } from "./failover/search.js";
+import { nodeAt } from "./failover/search.js";
 import { arrangeSockets, expireSockets, onSocket, QUICK_TRY_MS, socketWith } from "./failover/sockets.js";
 import { NO_ROUTE, State } from "./failover/state.js";
 
@@ -28,7 +28,6 @@ export class Failover {
     m.lastStep = now;
     m.random = random;
     for (const url of urls) nodeAt(m, url);
-    m.lastResort = m.nodes.length > TOKEN_RELAYS ? m.nodes.at(-1)?.url : undefined;
   }
 
   /** For a client that reports `announced`, and can `keep`. */

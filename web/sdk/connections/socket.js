@@ -147,6 +147,7 @@ export class Socket {
       else if (isNext && this.#socket) this.#behindSince = Math.min(this.#behindSince, performance.now());
       if (!isNext) return;
       if (message.type === "pong") this.#awaitedSince = (message.id ?? 0) < this.#pings ? performance.now() : Infinity;
+      if (message.type === "queued") this.ticket?.askNoMore();
       if (message.type === "offer") this.ticket?.settle();
       if (message.type === "welcome") this.#settleConnection(message.connection);
       this.#hooks.message(message);

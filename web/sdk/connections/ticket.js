@@ -71,9 +71,14 @@ export class Ticket {
     socket.closed.addEventListener("abort", () => this.settle());
   }
 
+  /** For when the relay has the dial. Requests under way go on. */
+  askNoMore() {
+    clearInterval(this.#timer);
+  }
+
   /** Ends the requests, since the offer has come. */
   settle() {
-    clearInterval(this.#timer);
+    this.askNoMore();
     this.#settled.abort();
   }
 
@@ -92,12 +97,12 @@ export class Ticket {
     try {
       const response = await post(this.#socket.url, "ticket", this.#credentials, this.#settled.signal);
       if (!response.ok) throw new Error(response.statusText);
-      if (response.status === HELD) clearInterval(this.#timer);
+      if (response.status === HELD) this.askNoMore();
       this.#socket.takeTicket(await response.json());
       this.settle();
     } catch {
       this.#failed ||= !this.#settled.signal.aborted;
-      clearInterval(this.#timer);
+      this.askNoMore();
     }
   }
 }

@@ -56,11 +56,6 @@ func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients
 	return nil
 }
 
-// StaysRefused reports whether a stored record, however old, shows that no node may admit the room's lesson now.
-func StaysRefused(r room.Room, wall time.Time) bool {
-	return len(r.Clients) == 0 && !hasBegun(r, wall) && wall.Sub(r.Refused).Abs() < refusedFor
-}
-
 // hasBegun reports whether a room without clients is in mid-lesson. The lists alone cannot say,
 // since both may empty between a move and the first reconnect.
 func hasBegun(r room.Room, wall time.Time) bool {

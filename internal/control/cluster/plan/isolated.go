@@ -1,6 +1,10 @@
 package plan
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+)
 
 const (
 	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
@@ -21,4 +25,14 @@ func (p *Planner) StoreIsFar() bool {
 func (p *Planner) Isolated(now time.Duration) bool {
 	prompt, _ := p.ProbeWithin() // also the time between two answers of a far store, less the slack
 	return p.Storeless(now) > min(max(isolatedAfter, prompt+probeSlack), isolatedBy)
+}
+
+// ExpectsStore reports whether a dial does well to wait here: the store answers, or has just stopped for the peers too, as in an election.
+func (p *Planner) ExpectsStore(now time.Duration) bool {
+	if !p.Isolated(now) {
+		return true
+	}
+	storeless := p.Storeless(now)
+	hasStore := func(r detect.Report) bool { return r.Storeless+isolatedAfter < storeless }
+	return storeless < storelessAfter && !p.anyPeer(now, hasStore) && (len(p.LivePeers(now)) > 0 || len(p.Peers.Watched()) == 0)
 }

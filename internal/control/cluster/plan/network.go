@@ -79,11 +79,6 @@ func (p *Planner) noteNetwork(now time.Duration) {
 	}
 }
 
-// PutsOff reports whether a room's newcomers should not wait for the store here, since their dials may be what fills the network.
-func (p *Planner) PutsOff(now time.Duration, id string) bool {
-	return p.rooms.held[id] == nil && p.amongFullNetworks(now)
-}
-
 // amongFullNetworks reports whether this relay's network has lately been full, or others' are.
 func (p *Planner) amongFullNetworks(now time.Duration) bool {
 	congested := func(r detect.Report) bool { return r.Congested }

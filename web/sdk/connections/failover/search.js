@@ -9,9 +9,6 @@ import { without } from "./state.js";
 const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
 /** Half of what TCP would wait for a lost SYN. */
 export const SEARCH_EVERY_MS = 500;
-// A token names so many relays, and then a last resort, which is usually a member of the store. A crowd's dials would take that
-// one's time just when the store is slow. So once a node has answered `unavailable`, it gets one turn in so many.
-export const [TOKEN_RELAYS, LAST_RESORT_EVERY] = [4, 32];
 /** How long a relay that has a socket gets to announce a takeover. */
 const TAKEOVER_WITHIN_MS = 1000;
 /** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
@@ -59,7 +56,7 @@ export function dial(m, url) {
   // An unknown URL may lead to the owner, and a dial without the id would replace the connection.
   const kept = m.connections.find((connection) => connection.kept && connection.url === url);
   const connection = connectionWith(m, relayAt(m, url) || kept?.relay || m.owner.id)?.id ?? "";
-  m.sockets = [...m.sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, searching: false, dialledAt: m.now, spokeAt: 0 }];
+  m.sockets = [...m.sockets, { url, relay: "", epoch: 0, switched: 0, answered: false, searching: false, dialledAt: m.now, spokeAt: 0, queuedUntil: 0 }];
   m.do({ kind: "dial", url, connection, unreached: unreached(m) && url !== m.owner.url ? m.owner.id : "" });
   return true;
 }
@@ -84,12 +81,12 @@ export function isLost(m) {
  * @param {State} m
  */
 export function search(m) {
-  // The cluster is reachable and overloaded, so more dials would only keep it so. A failover is never slowed.
+  // A dial waits in a node's line. A client with a connection is failing over, and is never held back.
+  if (m.connections.length === 0 && m.sockets.some((socket) => !socket.relay && m.now < socket.queuedUntil)) return;
+  // The cluster is reachable and has no store, so more dials would only keep it so. A failover is never slowed.
   const crowded = m.busyAnswers >= ENOUGH_TRIES && m.connections.length === 0;
   if (m.now < m.nextSearch && (crowded || m.owner.id || m.sockets.length > 0)) return;
-  const spares = (/** @type {string} */ url) =>
-    url === m.lastResort && m.busyAnswers > 0 && !relayAt(m, url) && ++m.passed % LAST_RESORT_EVERY !== 0;
-  const dials = (/** @type {Node} */ { url }) => !spares(url) && url !== m.owner.url && !socketWith(m, relayAt(m, url)) && dial(m, url);
+  const dials = (/** @type {Node} */ { url }) => url !== m.owner.url && !socketWith(m, relayAt(m, url)) && dial(m, url);
   if (m.nodes.some(dials)) m.nextSearch = m.now + (crowded ? 1.5 * pause(m, m.busyAnswers - 1) : SEARCH_EVERY_MS);
 }
 

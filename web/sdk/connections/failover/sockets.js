@@ -9,6 +9,8 @@ import { noTries, without } from "./state.js";
 export const WELCOME_WITHIN_MS = 5000;
 /** For the owner, whom the client is waiting for: a new dial beats TCP's back-off. */
 export const QUICK_TRY_MS = 2000;
+/** Spans two of a node's `queued` messages. */
+const QUEUED_HOLDS_MS = 2000;
 /** Spans two of the owner's quality messages. */
 const OWNER_SPEAKS_WITHIN_MS = 5000;
 /** Spans two of the routes that keep a standby's socket open. */
@@ -52,6 +54,9 @@ export function onSocket(m, event) {
       break;
     case "error":
       refused(m, socket, event.code, event.final);
+      break;
+    case "queued":
+      socket.queuedUntil = m.now + QUEUED_HOLDS_MS;
       break;
     case "isolated":
       m.isolated = { epoch: socket.epoch, at: m.now };
@@ -117,7 +122,7 @@ function refused(m, socket, code, final) {
 export function expireSockets(m) {
   for (const socket of m.sockets) {
     if (!m.sockets.includes(socket)) continue; // it went with an earlier one
-    if (!socket.relay && m.now - socket.dialledAt >= welcomeTime(m, socket)) lose(m, socket, "stalled");
+    if (!socket.relay && m.now - Math.max(socket.dialledAt, socket.queuedUntil) >= welcomeTime(m, socket)) lose(m, socket, "stalled");
     else if (fellSilent(m, socket)) {
       lose(m, socket, "silent");
       // What killed it, such as a NAT, has probably killed the standby's.

@@ -6,7 +6,7 @@
  * @typedef {{kind: "route", url: string, route: Route}
  *   | {kind: "welcome", url: string, relay: string, connection: string}
  *   | {kind: "error", url: string, code: string, final: boolean}
- *   | {kind: "isolated" | "spoke" | "disconnected", url: string}} SocketEvent
+ *   | {kind: "isolated" | "queued" | "spoke" | "disconnected", url: string}} SocketEvent
  * @typedef {{kind: "up" | "failed" | "media" | "announced" | "heard" | "quiet", relay: string, epoch?: number}} ConnectionEvent
  * @typedef {SocketEvent | ConnectionEvent | {kind: "offer", relay: string, connection: string} | {kind: "tick"}} Event
  */
@@ -34,6 +34,7 @@
  * @property {boolean} answered
  * @property {boolean} searching it has reported the present search
  * @property {number} dialledAt
+ * @property {number} queuedUntil
  * @property {number} spokeAt
  */
 /**
@@ -108,10 +109,6 @@ export class State {
   nextSearch = 0;
   /** `unavailable`s since the last welcome. */
   busyAnswers = 0;
-  /** @type {string | undefined} */
-  lastResort;
-  /** Searches that have passed it over. */
-  passed = 0;
   wasLost = false;
   tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */

@@ -1,0 +1,33 @@
+package line
+
+import (
+	"context"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+const (
+	// Patience spans an election in the store.
+	Patience = 2500 * time.Millisecond
+	// queuedAfter is longer than a healthy admission, and well before a client asks by other ways.
+	queuedAfter = 50 * time.Millisecond
+)
+
+// Hold returns the context of a dial's wait, which ends after Patience. Each time that
+// tell reports that it has told the client `queued`, the dial gets that long again.
+func Hold(client context.Context, tell func() bool) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(client)
+	giveUp, stopped := time.AfterFunc(Patience, cancel), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for pause := queuedAfter; wait.Sleep(ctx, pause); pause = protocol.QueuedEvery {
+			if tell() {
+				giveUp.Reset(Patience)
+			}
+		}
+		giveUp.Stop()
+	}()
+	return ctx, func() { cancel(); <-stopped }
+}
