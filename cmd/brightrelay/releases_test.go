@@ -34,3 +34,18 @@ func TestTheBackupOfEachReleaseIsRestoredWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOfVersion06NamesItsArchiveAndHoldsTheFormerOne(t *testing.T) {
+	const id = "dcfec28bc79d26e14307118238729154"
+	captureOutput(t)
+	s, ctx := emptyStore(t, compat.Newest), t.Context()
+	patiently(t, func() (room.ArchiveAnswer, error) { // as a node does that has taken the mount point for a new archive
+		return s.OfferArchive(ctx, room.ArchiveName{Kind: room.ReportsArchive, ID: "1", Location: "/srv/archive"})
+	})
+	must(t, (&restoreCommand{Admin: serveAPI(t, s), File: "../../internal/egress/recording/testdata/f80b0d0b/backup.json", EarlierNodesStopped: true}).Run())
+	names := patiently(t, func() ([]room.ArchiveName, error) { return s.ArchiveNames(ctx) })
+	holders := patiently(t, func() ([]room.Holder, error) { return s.Holders(ctx) })
+	if len(names) != 2 || names[0].ID != id || names[1].ID != id || !slices.ContainsFunc(holders, func(h room.Holder) bool { return h.Place == "/srv/former" }) {
+		t.Errorf("the names are %+v, and the holders %+v", names, holders)
+	}
+}

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -29,10 +31,13 @@ func (s *Store) RestoreListed(ctx context.Context, uses []room.Archive) error {
 	if err == nil {
 		err = s.RestoreArchiveNames(ctx, names)
 	}
-	if err != nil {
-		return err
-	} else if s.Version() < room.ArchiveMoves.Since {
+	if err == nil {
+		err = s.Require(ctx, room.ArchiveMoves)
+	}
+	if errors.As(err, new(compat.Error)) { // the raise takes them up
 		return s.NoteArchives(ctx, uses...)
+	} else if err != nil {
+		return err
 	}
 	return s.holdListed(ctx, uses)
 }

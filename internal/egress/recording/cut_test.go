@@ -172,10 +172,13 @@ func fillRoom(t testing.TB, a archive.Archive, lessons int, lastMS int64) (last 
 		if i == int64(lessons)-1 {
 			length = lastMS
 		}
-		last = newScriptOf(t, a, at(from).UnixMilli(), at(from).UnixMilli(), 1, from, ann)
-		for ms := from; ms < from+length; ms += 1000 {
-			last.sound("ann", ms, min(ms+1000, from+length), ms > from)
-			last.run(min(ms+1000, from+length))
+		last = newScriptOf(t, a, at(from).UnixMilli(), at(from).UnixMilli(), 1, from, ann, sending("bob", track.Microphone, track.Camera))
+		for ms := from; ms < from+length; ms += 990 {
+			for _, member := range []string{"ann", "bob"} {
+				last.sound(member, ms, min(ms+990, from+length), ms > from)
+				last.video(member, ms, min(ms+990, from+length), ms > from)
+			}
+			last.run(min(ms+990, from+length))
 		}
 		last.finish(from + length)
 	}
@@ -197,11 +200,11 @@ func TestTheLatestLessonIsReadWithoutTheOthers(t *testing.T) {
 	}
 }
 
-// BenchmarkLatestLesson lists and exports the last lesson of a room, which is ten minutes of one microphone, and a minute for the export.
+// BenchmarkLatestLesson lists and exports the last lesson of a room, which is 50 minutes of two people. The export is of its first ten seconds of sound.
 func BenchmarkLatestLesson(b *testing.B) {
 	for _, lessons := range []int{1, 1001} {
 		a := must(archive.Open(b.TempDir()))
-		fillRoom(b, a, lessons, 600_000)
+		fillRoom(b, a, lessons, 3000_000)
 		b.Run(fmt.Sprint("list/", lessons), func(b *testing.B) {
 			for b.ReportAllocs(); b.Loop(); {
 				readLatest(b, a)
@@ -210,7 +213,8 @@ func BenchmarkLatestLesson(b *testing.B) {
 		b.Run(fmt.Sprint("export/", lessons), func(b *testing.B) {
 			for b.ReportAllocs(); b.Loop(); {
 				cut := readLatest(b, a).Whole()
-				cut.spans[0].Until = 60_000
+				cut.spans[0].Until = 10_000
+				cut.Tracks = slices.DeleteFunc(cut.Tracks, func(t Track) bool { return t.Source.Video() }) // which is no real video
 				check(b, (&Exporter{Archive: a, FFmpeg: "ffmpeg"}).Export(b.Context(), cut, filepath.Join(b.TempDir(), "lesson.mp4")))
 			}
 		})

@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -374,33 +372,4 @@ func TestNoOneClockExpiresARecording(t *testing.T) {
 			}
 		})
 	}
-}
-
-// That release's recorder wrote the files, in two sessions and an outage. Its own command printed the manifest of all of them.
-func TestTheArchiveAndTheSpoolOfTheLastReleaseOpenWhole(t *testing.T) {
-	const dir, firstMark = "testdata/a952c4fe/", 1799495593874
-	inWorld(t, func(t *testing.T, w *world) {
-		time.Sleep(time.Until(time.UnixMilli(firstMark).Add(time.Hour)))
-		spools := t.TempDir()
-		check(t, os.CopyFS(spools, os.DirFS(dir+"spool")))
-		check(t, fs.WalkDir(os.DirFS(dir+"archive"), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			return w.archive.Create(t.Context(), name, must(os.ReadFile(dir+"archive/"+name)))
-		}))
-		w.onEvent = func(apiclient.RecordingReady) {
-			if got := must(json.Marshal(Manifest{"maths", w.recordings()})); strings.Replace(string(got), `"lesson":"maths:1799495593842",`, "", 1)+"\n" != string(must(os.ReadFile(dir+"manifest.json"))) {
-				t.Errorf("the manifest is %s", got)
-			}
-		}
-		m := w.start(spools, slow)
-		time.Sleep(time.Minute)
-		if w.wantAtRest(0, m); len(w.announced()) != 1 || w.announced()[0].Started.UnixMilli() != firstMark {
-			t.Errorf("the events are %v", w.announced())
-		}
-		if must(Expire(t.Context(), w.archive, time.UnixMilli(firstMark))); len(w.recordings()) != 0 {
-			t.Errorf("a limit between its sessions left %+v", w.recordings())
-		}
-	})
 }

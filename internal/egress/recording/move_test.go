@@ -1,0 +1,70 @@
+package recording
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+// The archive's path is a link, so that the nodes come to have the new volume as they would after a mount.
+func TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced(t *testing.T) {
+	ready := make(chan client.EventData, 10)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var event client.WebhookEvent
+		if json.NewDecoder(r.Body).Decode(&event) == nil && event.Type == "recording.ready" {
+			ready <- event.Data
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	ctx, from, to, path := t.Context(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	check(t, os.Symlink(from, path))
+	cluster := harnesstest.Start(t, 1, "--shards=1", "--archive", path, "--webhook-url", receiver.URL)
+	node := cluster.Nodes[0].API()
+	t.Cleanup(must(cluster.StartRecorder()).Stop)
+	must(node.PutRoom(ctx, "maths", api.RoomChange{Members: []api.Member{{ID: "ann"}}, Record: new(true)}))
+	ann := must(client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: must(node.Token(ctx, "maths", "ann", 0)).Token, Audio: true}))
+	t.Cleanup(ann.Close)
+	go func() {
+		for began := time.Now(); wait.Sleep(ctx, 20*time.Millisecond); {
+			_ = ann.WriteAudio(uint32(time.Since(began).Milliseconds()/20*960), 30, silences[0])
+		}
+	}()
+	segmentsIn := func(dir string) int {
+		return len(must(filepath.Glob(dir + "/rooms/maths/recordings/*/ann/microphone/*.webm")))
+	}
+	await(t, "some sound", func() bool { return segmentsIn(from) > 0 })
+
+	move := exec.CommandContext(ctx, harnesstest.Binary(t), "archive", "move", from, to, "--url", strings.Join(cluster.URLs(), ","), "--keys", cluster.Keys.Dir, "--api-key=")
+	if output, err := move.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	left := segmentsIn(from)
+	time.Sleep(flushEvery)
+	check(t, os.Remove(path))
+	check(t, os.Symlink(to, path))
+	await(t, "sound in the new archive", func() bool { return segmentsIn(to) > left })
+	check(t, node.DeleteRoom(ctx, "maths"))
+
+	await(t, "the event", func() bool { return len(ready) > 0 })
+	all, event := must(ReadManifest(ctx, must(archive.Open(to)), "maths")).Recordings, <-ready
+	if len(all) != 1 || all[0].Lesson != string(event.Lesson) || event.Missing != nil || segmentsIn(from) != left {
+		t.Fatalf("%+v announced %+v, and the former archive went from %d segments to %d", event, all, left, segmentsIn(from))
+	}
+	for i, segment := range all[0].Tracks[0].Segments {
+		if segment.number != i {
+			t.Fatalf("a segment is missing before %+v", segment)
+		}
+	}
+}
