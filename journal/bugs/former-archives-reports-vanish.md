@@ -1,6 +1,6 @@
 # After a change of `archive`, earlier lessons' reports say that nobody was there
 
-**State:** open. No fix was tried, since no tester was left to check one.
+**State:** fixed by [one archive](../one-archive.md). A node refuses another archive, `archive move` copies the reports, and a place that no move has copied is in `missing`. The rest of this entry is from before that.
 
 **Found by:** a model tester of the operator's tools, on real processes.
 

@@ -1,6 +1,6 @@
 # A new volume at the archive's path hid the former one from erasures
 
-**State.** Fixed for a new archive. Open for a copy that takes its original's path.
+**State.** Fixed. The first fix, below, missed a copy that takes its original's path. With [one archive](../one-archive.md) a copy is another place, by its marker's inode and birth time, so its original stays a holder. `TestACopyByHandIsAnotherPlaceAndAMoveLeavesItsOriginalBehind` shows that.
 
 **Found by.** A model tester, at 7312fad7, on real processes: [its report](../testers-of-7312fad7-operator.md).
 

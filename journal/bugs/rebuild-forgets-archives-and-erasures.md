@@ -1,6 +1,6 @@
 # A rebuilt store forgets the archives and the erasures
 
-**State.** Fixed, but for the files that Cost names. The fix caused [another bug](trial-cluster-erases-production.md).
+**State.** Fixed. The first fix, below, left the files that Cost names, and caused [another bug](trial-cluster-erases-production.md). [One archive](../one-archive.md) replaced it: a restore brings the archive's ID before any room, and nothing is written under another. `TestARestoreShowsANodeThatItsArchiveIsAMountPoint` shows that.
 
 **Found by.** A model tester, at 2ed203ca, on real processes: [its report](../testers-of-2ed203ca-operator.md).
 

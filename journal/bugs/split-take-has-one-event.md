@@ -1,6 +1,6 @@
 # A take that lies in two archives is announced for only one
 
-**State:** open. No fix was tried.
+**State:** fixed by [one archive](../one-archive.md). Only a move changes it, and the event waits until that has copied the take. `TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced` replaces the test below. The rest of this entry is from before that.
 
 **Found by:** a model tester of the operator's tools, on real processes.
 

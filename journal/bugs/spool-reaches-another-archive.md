@@ -1,6 +1,6 @@
 # A spool was uploaded to another archive than its own
 
-**State:** fixed for spools that this release writes. Open for those of earlier releases.
+**State:** fixed. A spool of version 0.5 has no label, but with [one archive](../one-archive.md) a recorder uploads only to the cluster's. Emptying such a spool before the upgrade is a step in the changelog, and the test that was expected to fail has gone.
 
 **Found by:** a model tester.
 

@@ -1,0 +1,27 @@
+# A recording is one lesson
+
+## The problem
+
+A recording was whatever a room had recorded with no pause of ten minutes. Model testers found three results of that:
+
+- A tutor taught Ann and then Ben. Ben's export showed all 6 s of Ann's lesson. If the tutor stayed between them it was one lesson, so no rule about lessons could have helped.
+- Each camera that ever came had a tile. With 24 students in turn, the picture was 3200 by 1800, and 51 s took 75 s of CPU.
+- Finding the latest recording read every file of the room: 206 MB with 40 recorded hours, and 367 MB with 80.
+
+## What was chosen
+
+**A session's name has its lesson.** So one listing of the room's folders finds any lesson, and only that one's files are read. An index file for each lesson would have made `list` of a whole room quick too, but it could disagree with the files, which the manifest never does.
+Each take of version 0.6 counts as a lesson, since nothing in it says which belong together. Splitting a lesson shows nobody another child, and joining two can.
+
+**`--member` cuts by the recorder's notes,** which now have each person's role. A role counts at its time, so a student who is made a tutor shows only from then on. Earlier notes have no roles. Guessing the tutor, say as whoever stayed longest, could pick a child, so `--tutor` must name them.
+The time between a member's visits is cut out, since the tutor may then be talking to another child.
+
+**A recorder can stay from one lesson into the next,** and hears of the new take only from a claim. Its old folder may then have the next child's first moments. Whoever first shows there after the next lesson has begun is left out.
+
+**The picture is 1600 by 900, with cells by the most cameras at once.** Cameras take cells as intervals take colours, and microphones share the mixer's inputs in the same way.
+Laying out anew at each join would use the picture better, but each decoder scales to its cell, and would have to begin again from a keyframe that may be a minute old.
+1280 by 720 is cheaper, but leaves a shared screen less than the 1280 by 720 that it had.
+
+## Numbers
+
+NUMBERS
