@@ -159,6 +159,8 @@ Each entry records one design decision: the problem, every option that was tried
 - [Attendance and events](attendance.md)
 - [Lesson reports](reports.md)
 - [Recording](recording.md)
+- [A recording is one lesson](one-lesson-one-recording.md)
+- [One archive](one-archive.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)
 - [Permissions, the waiting room, observers and hours](permissions.md)

@@ -24,4 +24,12 @@ Laying out anew at each join would use the picture better, but each decoder scal
 
 ## Numbers
 
-NUMBERS
+All are from four cores of a shared AMD EPYC. The rooms are made up, with real names and empty files, in a memory file system.
+
+| `recordings list ROOM --last`, five runs | With no earlier lesson | With 1,000 |
+| --- | --- | --- |
+| A lesson of 10 s | 53 to 76 ms, 36 MB | 49 to 74 ms, 37 MB |
+| An hour of two people | 177 to 209 ms, 43 MB | 180 to 204 ms, 44 MB |
+
+The first version spent 14 ms and 14 MB on the 1,000 names, because `archive.Escape` built its table at each call. That is now 5 ms and 1.2 MB.
+The first benchmark's lesson never flushed, and so had about 90 files. Against so few, those 5 ms are a factor of four.

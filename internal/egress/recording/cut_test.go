@@ -173,12 +173,12 @@ func fillRoom(t testing.TB, a archive.Archive, lessons int, lastMS int64) (last 
 			length = lastMS
 		}
 		last = newScriptOf(t, a, at(from).UnixMilli(), at(from).UnixMilli(), 1, from, ann, sending("bob", track.Microphone, track.Camera))
-		for ms := from; ms < from+length; ms += 990 {
+		for ms := from; ms < from+length; ms += 2000 {
 			for _, member := range []string{"ann", "bob"} {
-				last.sound(member, ms, min(ms+990, from+length), ms > from)
-				last.video(member, ms, min(ms+990, from+length), ms > from)
+				last.sound(member, ms, min(ms+2000, from+length), ms > from)
+				last.video(member, ms, min(ms+2000, from+length), ms > from)
 			}
-			last.run(min(ms+990, from+length))
+			last.run(min(ms+2000, from+length))
 		}
 		last.finish(from + length)
 	}
