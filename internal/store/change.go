@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxChanges of single rooms go to the store at once from one node. The rest
-	// wait here, where a burst of joins does not delay a takeover or a read.
+	// wait here, where a burst of them does not delay a takeover or a read.
 	maxChanges = 128
 	// maxQueueWait leaves a change that does get its turn the time to finish.
 	maxQueueWait = CallTimeout / 2
@@ -64,8 +64,7 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		return room.Room{}, s.giveUpQueueing(errRoomBusy)
 	}
 	defer pass()
-	// A join at the room's owner is a lesson's last step. Were it to queue as a newcomer does, most earlier steps would be in vain.
-	if urgent := e.upsert || known.Revision != 0; !s.changes.enter(urgent, queued.Done()) {
+	if !s.changes.enter(queued.Done()) {
 		return room.Room{}, s.giveUpQueueing(errOverloaded)
 	}
 	began := time.Now()

@@ -18,15 +18,11 @@ const (
 	recoveredAfter = time.Second
 	// For slowRecursWithin after slow changes, only quick ones do that.
 	slowRecursWithin = 10 * time.Second
-	// backlogAfter is the wait from which a queue is served newest first. It is half the time after which a client dials a second node.
-	backlogAfter = 250 * time.Millisecond
 )
 
 // window bounds a node's changes in progress. The rest wait at the node, where giving up costs the store nothing.
 // It narrows when a member refuses a call, or when changes are slow, since a member that is short of CPU is too late to refuse.
 // An external etcd refuses nothing, so there it is timed: it starts narrow, and grows only while answers are quick.
-//
-// In an overload, the order of the wait decides whether the store's work is of any use: see journal/whole-peak.md.
 type window struct {
 	timed bool
 
@@ -36,12 +32,7 @@ type window struct {
 	slowAt, promptAt time.Time
 	mean             time.Duration // of the latest changes
 	inUse            int
-	urgent, others   list.List // of *waiter, the oldest first
-}
-
-type waiter struct {
-	since    time.Time
-	admitted chan struct{}
+	waiting          list.List // of channels that admission closes, the oldest first
 }
 
 func newWindow(timed bool) *window {
@@ -51,42 +42,33 @@ func newWindow(timed bool) *window {
 	return &window{size: maxChanges}
 }
 
-// enter reports whether a change got a place before giveUp was closed. Urgent ones pass all others.
-func (w *window) enter(urgent bool, giveUp <-chan struct{}) bool {
-	queue, me := &w.others, &waiter{time.Now(), make(chan struct{})}
-	if urgent {
-		queue = &w.urgent
-	}
+// enter reports whether a change got a place before giveUp was closed.
+func (w *window) enter(giveUp <-chan struct{}) bool {
+	admitted := make(chan struct{})
 	w.mu.Lock()
-	place := queue.PushBack(me)
+	place := w.waiting.PushBack(admitted)
 	w.admit()
 	w.mu.Unlock()
 	select {
-	case <-me.admitted:
+	case <-admitted:
 		return true
 	case <-giveUp:
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	select {
-	case <-me.admitted:
+	case <-admitted:
 		return true
 	default:
-		queue.Remove(place)
+		w.waiting.Remove(place)
 		return false
 	}
 }
 
-// admit fills the free places. The callers at the head of a backlog have mostly asked elsewhere by now, or will not await the answer.
+// admit fills the free places.
 func (w *window) admit() {
-	for _, queue := range []*list.List{&w.urgent, &w.others} {
-		for ; queue.Len() > 0 && w.inUse < int(w.size); w.inUse++ {
-			next := queue.Front()
-			if time.Since(next.Value.(*waiter).since) > backlogAfter {
-				next = queue.Back()
-			}
-			close(queue.Remove(next).(*waiter).admitted)
-		}
+	for ; w.waiting.Len() > 0 && w.inUse < int(w.size); w.inUse++ {
+		close(w.waiting.Remove(w.waiting.Front()).(chan struct{}))
 	}
 }
 

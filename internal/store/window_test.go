@@ -7,7 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-	"unicode"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -18,33 +17,10 @@ import (
 // fill takes and counts the free places.
 func fill(w *window) (taken int) {
 	atOnce := make(chan struct{})
-	for close(atOnce); w.enter(false, atOnce); {
+	for close(atOnce); w.enter(atOnce); {
 		taken++
 	}
 	return taken
-}
-
-func TestWaitingChangesGoUrgentFirstAndInABacklogNewestFirst(t *testing.T) {
-	for wait, want := range map[time.Duration]string{backlogAfter / 2: "BDace", backlogAfter: "DBeca"} {
-		synctest.Test(t, func(t *testing.T) {
-			w, order := newWindow(false), make(chan rune, len(want))
-			w.refused()
-			fill(w)
-			for _, name := range "aBcDe" {
-				go func() { w.enter(unicode.IsUpper(name), nil); order <- name }()
-				time.Sleep(time.Millisecond)
-			}
-			time.Sleep(wait)
-			var got []rune
-			for range want {
-				w.leave(time.Millisecond, false)
-				got = append(got, <-order)
-			}
-			if string(got) != want {
-				t.Errorf("after %v they went as %s, not %s", wait, string(got), want)
-			}
-		})
-	}
 }
 
 func TestAFullWindowGrowsOnAStoreThatIsOnlyFarAway(t *testing.T) {
@@ -139,7 +115,7 @@ func (s *crowdedStore) offer(nodes, perSecond, seconds int) int {
 		go func() {
 			queued, stop := context.WithTimeout(context.Background(), maxQueueWait)
 			defer stop()
-			if w, deadline := s.windows[i%nodes], time.Now().Add(CallTimeout); w.enter(true, queued.Done()) {
+			if w, deadline := s.windows[i%nodes], time.Now().Add(CallTimeout); w.enter(queued.Done()) {
 				takes, left := s.begin(), time.Until(deadline)
 				time.Sleep(min(takes, left))
 				if w.leave(min(takes, left), takes > left); takes <= left {
@@ -218,7 +194,7 @@ func TestAMemberThatIsTooSlowToRefuseStillDoesItsShareUnderOverload(t *testing.T
 				defer cancel()
 				queued, stop := context.WithTimeout(ctx, maxQueueWait)
 				defer stop()
-				if !s.changes.enter(true, queued.Done()) {
+				if !s.changes.enter(queued.Done()) {
 					return
 				}
 				began := time.Now()
