@@ -75,18 +75,18 @@ func (n *node) guard(s *sockets) {
 	} {
 		if *port.listener != nil {
 			n.ports[port.name] = connlimit.New(*port.listener, port.limit)
-			*port.listener = n.ports[port.name].Paced(n.engine.NewPacer(acceptPrice).Wait, requestWithin)
+			*port.listener = n.ports[port.name].Paced(n.watchers.skip(n.engine.NewPacer(acceptPrice).Wait), requestWithin)
 		}
 	}
 	if n.sharedTURN != "" {
 		n.ports[sharedTURNPort] = connlimit.New(nil, share.turn) // it takes its connections from the port of HTTP
 	}
 	if s.tls != nil {
-		pacer := n.engine.NewPacer(tlsPrice)
+		wait := n.watchers.skip(n.engine.NewPacer(tlsPrice).Wait)
 		s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			ctx, cancel := context.WithTimeout(hello.Context(), tlsWaitsFor)
 			defer cancel()
-			return nil, pacer.Wait(ctx)
+			return nil, wait(ctx, hello.Conn)
 		}
 	}
 }

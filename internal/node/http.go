@@ -47,8 +47,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
 	mux.HandleFunc("POST /speedtest", speedTest)
-	mux.HandleFunc("GET /healthz", n.health)
-	mux.HandleFunc("GET /readyz", n.readiness)
+	mux.HandleFunc("GET /healthz", n.watchers.probes.note(n.health))
+	mux.HandleFunc("GET /readyz", n.watchers.probes.note(n.readiness))
 	if n.Pprof {
 		mux.Handle("/debug/pprof/", forKeys(n.fullKeys, pprof.Index))
 		mux.Handle("/debug/pprof/profile", forKeys(n.fullKeys, pprof.Profile))
@@ -61,8 +61,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 	if n.turn != nil {
 		sources.TURN = n.turn.Stats
 	}
-	scrape := n.metrics.Handler(sources)
-	mux.Handle("GET /metrics", forKeys(n.anyKeys, scrape.ServeHTTP))
+	scrape := n.watchers.scrapers.note(n.metrics.Handler(sources).ServeHTTP)
+	mux.Handle("GET /metrics", forKeys(n.anyKeys, scrape))
 	if sockets.metrics != nil {
 		private := http.NewServeMux()
 		private.Handle("GET /metrics", scrape)

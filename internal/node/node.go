@@ -43,7 +43,8 @@ type node struct {
 	metrics *metrics.Metrics
 	clock   *wallclock.Clock
 
-	ports map[string]*connlimit.Listener
+	ports    map[string]*connlimit.Listener
+	watchers watchers
 
 	turnConnections int // that each of TURN's ports may hold
 	engine          *shard.Engine

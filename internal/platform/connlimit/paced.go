@@ -14,7 +14,7 @@ const maxWaiting = 4096
 //
 // The line is here so that wait can choose the order. The kernel's is first come, first served: once that
 // is longer than clients wait, every connection at its head has been given up, and nobody gets in.
-func (l *Listener) Paced(wait func(context.Context) error, patience time.Duration) net.Listener {
+func (l *Listener) Paced(wait func(context.Context, net.Conn) error, patience time.Duration) net.Listener {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &paced{Listener: l, wait: wait, patience: patience, ready: make(chan net.Conn), closed: ctx.Done(), stop: stop}
 	p.start = sync.OnceFunc(func() { go p.fill(ctx) })
@@ -23,7 +23,7 @@ func (l *Listener) Paced(wait func(context.Context) error, patience time.Duratio
 
 type paced struct {
 	*Listener
-	wait        func(context.Context) error
+	wait        func(context.Context, net.Conn) error
 	patience    time.Duration
 	ready       chan net.Conn
 	closed      <-chan struct{}
@@ -60,7 +60,7 @@ func (p *paced) fill(ctx context.Context) {
 func (p *paced) pass(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, p.patience)
 	defer cancel()
-	if p.wait(ctx) == nil {
+	if p.wait(ctx, conn) == nil {
 		select {
 		case p.ready <- conn:
 			return

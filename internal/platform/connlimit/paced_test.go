@@ -26,7 +26,7 @@ func TestANewcomerNeedNotWaitBehindOldConnectionsAndAFloodStaysOutside(t *testin
 		const limit, patience = 100, 10 * time.Second
 		queue, turns := make(backlog, 1000), make(chan chan struct{}, 1000)
 		inner := New(queue, limit)
-		l := inner.Paced(func(ctx context.Context) error {
+		l := inner.Paced(func(ctx context.Context, _ net.Conn) error {
 			turn := make(chan struct{})
 			turns <- turn
 			select {
