@@ -10,6 +10,7 @@ import { knownBug } from "./lib/known-bug.js";
 import { Messenger } from "./lib/messenger.js";
 import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+import { inTime } from "./lib/timed.js";
 
 const DTLS_1_2 = { "media.peerconnection.dtls.version.max": 771 };
 const MARKUP = "<img src=x>Ada";
@@ -160,10 +161,11 @@ test("messages between browsers, of which one has no control channel", async (t)
     assert.equal(tutor.sent, 210);
   });
 
-  await t.test("large messages cross a lossy link within 600 ms", knownBug("messages-miss-600-ms"), async () => {
+  await t.test("large messages cross a lossy link", async (t) => {
     await tutor.send({ count: 3, perSecond: 1, bytes: 16 * 1024 });
     const took = (await student.hasAllOf(tutor)).slice(-3);
-    assert.ok(Math.max(...took) <= 600, `they took ${took} ms`);
+    await inTime(t, "they come", took, 15_000); // the open bug's ceiling
+    await inTime(t, "they come", took, 600, knownBug("messages-miss-600-ms"));
   });
   await closeWithoutErrors(all.map(({ tab }) => tab));
 });

@@ -5,11 +5,12 @@ import { browserFor, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
 import { Messenger } from "./lib/messenger.js";
 import { sleep } from "./lib/support.js";
+import { timed } from "./lib/timed.js";
 
 /** A join alone fills such a link for a while. */
 const SETTLES_MS = 10_000;
 
-test("many messages on a thin uplink cost under 1% of the sound", knownBug("messages-on-thin-links"), async (t) => {
+test("many messages on a thin uplink cost little of the sound", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const link = { name: "clean", upBps: 200_000 };
   const { members } = await cluster.room({ link }, { link });
@@ -22,5 +23,8 @@ test("many messages on a thin uplink cost under 1% of the sound", knownBug("mess
   const before = await sound();
   await Promise.all(both.map((one) => one.send({ count: 600, perSecond: 60, bytes: 60 })));
   const [concealed, pauses, samples] = (await sound()).map((value, i) => value - before[i]);
-  assert.ok((concealed - pauses) / samples < 0.01, `${concealed - pauses} of ${samples} samples were concealed`);
+  const said = `${concealed - pauses} of ${samples} samples were concealed`;
+  t.diagnostic(said);
+  await timed(t, "under 15%, the open bug's ceiling", () => assert.ok((concealed - pauses) / samples < 0.15, said));
+  await timed(t, "under 1%", () => assert.ok((concealed - pauses) / samples < 0.01, said), knownBug("messages-on-thin-links"));
 });

@@ -125,10 +125,11 @@ test("where only the handshake is stopped, a join takes under 3 s", async (t) =>
   assert.ok(school.changedAt < 3000, `it took ${school.changedAt} ms`);
 });
 
-test("so it does on a lossy link", certainBug("blocked-handshake-slows-a-join", async (t) => {
-  const school = await new School(t, { udp: "path tests", tcpLoses: true }).run(10);
-  assert.ok(school.changedAt < 3000, `it took ${school.changedAt} ms`);
-}));
+test("on a lossy link, such a join takes under 8 s", async (t) => {
+  const { changedAt } = await new School(t, { udp: "path tests", tcpLoses: true }).run(10);
+  assert.ok(changedAt < 8000, `it took ${changedAt} ms`);
+  await t.test("and under 3 s", certainBug("blocked-handshake-slows-a-join", () => assert.ok(changedAt < 3000, `it took ${changedAt} ms`)));
+});
 
 test("a handshake that is slow on a lossy link keeps UDP", async (t) => {
   const school = await new School(t, { udp: "path tests", tcpLoses: true }).run(2.9);

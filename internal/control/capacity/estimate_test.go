@@ -340,11 +340,7 @@ func TestWhatIsAdmittedInAFastSpellLosesNoVideoInADeathOnCoresThatOthersTakeAThi
 	load := r.cpu() + slow*r.playing.asPairs()/peers
 	s := newShard(withSignalling * load / left)
 	s.play(10 * time.Second)
-	knownbug.Expect(t, "time-that-others-take", func(t testing.TB) {
-		if s.changes > 0 {
-			t.Errorf("a load of %.2f leaves %.2f of the video", load, s.carried())
-		}
-	})
+	knownbug.Over(t, "time-that-others-take", "the share of video that is shed", 1-s.carried(), 0, 0.25)
 }
 
 func TestVerySlowCoresAreNotPricedAsFasterOnes(t *testing.T) {

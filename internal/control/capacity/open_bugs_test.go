@@ -12,11 +12,7 @@ import (
 func TestARelayForwardsNoMoreThanItsCapacity(t *testing.T) {
 	l := newLink(520, Network{Streams: 1000})
 	l.run(10 * Window)
-	knownbug.Expect(t, "capacity-is-exceeded-after-a-death", func(t testing.TB) {
-		if carried := TrafficOf(l.rooms, 0, 0, Window).Carried; carried > 1000 {
-			t.Errorf("it carries %v streams", carried)
-		}
-	})
+	knownbug.Over(t, "capacity-is-exceeded-after-a-death", "the streams that it carries", TrafficOf(l.rooms, 0, 0, Window).Carried, 1000, 1050)
 }
 
 // In a second, the relay used a tenth of the core, and process 8 all but a tick of the rest.

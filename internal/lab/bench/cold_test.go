@@ -41,6 +41,9 @@ duration: 7s
 rooms: [{name: pairs, count: 9, people: [{count: 2, link: mobile15}]}]
 events: [{at: 200ms, kill: busiest}]
 `), Options{Cold: true})
+	if median := result.Report.Total.ResumeP50MS; median > 5000 {
+		timed.Missed(t, "the median resume took %v ms, which is over the open bug's ceiling", median)
+	}
 	knownbug.Tolerate(t, coldBug, func(t testing.TB) {
 		if resume := result.Report.Promises.Resume; resume.Violations > 0 || resume.Checked == 0 {
 			t.Errorf("%+v", resume)

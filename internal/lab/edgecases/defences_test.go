@@ -105,12 +105,12 @@ expect: {campus.peak_load: {max: 1.2}}
 
 func TestLossyStudentsDoNotSwampTheirLinkAfterItsOutage(t *testing.T) {
 	t.Parallel()
-	if miss := firstMiss(t, `
+	if what, got, bound := firstMiss(t, `
 duration: 4s
 shared: {campus: {down: 1.25x, up: 2x}}
 rooms: [{name: behind, count: 30, join_over: 3s, people: [{link: clean}, {link: wifi8, via: campus, camera: false}]}]
 events: [{at: 2s, outage: campus, for: 300ms}]
-expect: {campus.peak_load: {max: 1.2}}`); miss != "" {
-		t.Error(miss)
+expect: {campus.peak_load: {max: 1.2}}`); got > bound {
+		t.Errorf("%s is %.4g, against %v", what, got, bound)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
@@ -25,7 +26,12 @@ rooms: [{name: class, count: 12, people: [{count: 3, link: far}]}]`
 // worstResume moves every room of a scenario, and returns milliseconds.
 func worstResume(t *testing.T, file string) float64 {
 	t.Helper()
-	return playWith(t, fmt.Sprintln("duration: 12s\nwarmup: 10s", file), sim.Options{Takeover: time.Second}).Total.ResumeMaxMS
+	return resumes(t, file).ResumeMaxMS
+}
+
+func resumes(t *testing.T, file string) report.Calls {
+	t.Helper()
+	return playWith(t, fmt.Sprintln("duration: 12s\nwarmup: 10s", file), sim.Options{Takeover: time.Second}).Total
 }
 
 func TestPicturesResumeInTimeThoughTheirFirstKeyframesFail(t *testing.T) {

@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -14,6 +15,20 @@ func Expect(t testing.TB, name string, test func(t testing.TB)) {
 	t.Helper()
 	run(t, name, test)
 	t.Errorf("known bug journal/bugs/%s.md did not show: if it is fixed, take knownbug.Expect off this test", name)
+}
+
+// Over is Expect for a figure that is over its bound. One that is over its ceiling fails t, so the bug cannot grow unseen.
+func Over[T cmp.Ordered](t testing.TB, name, what string, got, bound, ceiling T) {
+	t.Helper()
+	if got > ceiling {
+		t.Errorf("known bug journal/bugs/%s.md has grown: %s is %v, and its ceiling is %v", name, what, got, ceiling)
+		return
+	}
+	Expect(t, name, func(t testing.TB) {
+		if t.Helper(); got > bound {
+			t.Errorf("%s is %v, against %v", what, got, bound)
+		}
+	})
 }
 
 // Tolerate is Expect for a bug that depends on real time, and so does not show in every run. It skips t either way.

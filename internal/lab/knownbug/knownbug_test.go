@@ -30,6 +30,9 @@ func TestOnlyACertainBugThatDoesNotShowFailsItsTest(t *testing.T) {
 		t.Fatalf("saw %d", 2)
 		t.Error("went on")
 	}
+	over := func(got int) func(testing.TB, string, func(testing.TB)) {
+		return func(t testing.TB, name string, _ func(testing.TB)) { Over(t, name, "it", got, 1, 2) }
+	}
 	for _, c := range []struct {
 		mark func(testing.TB, string, func(testing.TB))
 		test func(testing.TB)
@@ -38,6 +41,9 @@ func TestOnlyACertainBugThatDoesNotShowFailsItsTest(t *testing.T) {
 		{Expect, fails, "saw 1|saw 2|SKIP known bug journal/bugs/a.md failed as expected"},
 		{Tolerate, fails, "saw 1|saw 2|SKIP known bug journal/bugs/a.md failed as expected"},
 		{Expect, passes, "FAIL known bug journal/bugs/a.md did not show: if it is fixed, take knownbug.Expect off this test"},
+		{over(1), nil, "FAIL known bug journal/bugs/a.md did not show: if it is fixed, take knownbug.Expect off this test"},
+		{over(2), nil, "it is 2, against 1|SKIP known bug journal/bugs/a.md failed as expected"},
+		{over(3), nil, "FAIL known bug journal/bugs/a.md has grown: it is 3, and its ceiling is 2"},
 		{Tolerate, passes, "SKIP known bug journal/bugs/a.md did not show in this run"},
 	} {
 		test := &recorder{TB: t}

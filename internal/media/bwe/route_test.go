@@ -69,10 +69,12 @@ func TestAQueueThatOthersHoldFullIsNotTakenForARoute(t *testing.T) {
 }
 
 func TestVideoGoesOnWithinThreeSecondsOfARoutesLastStep(t *testing.T) {
-	estimate, _ := slowDetour{by: 600 * ms}.play(0, 5400*ms)
-	knownbug.Expect(t, "longer-route", func(t testing.TB) {
-		if estimate < 300*unit.Kbps {
-			t.Errorf("the estimate is %v", estimate)
+	const lastStep = 2400 * ms
+	stopped := 3 * time.Second
+	for ; stopped < time.Minute; stopped += time.Second {
+		if estimate, _ := (slowDetour{by: 600 * ms}).play(0, lastStep+stopped); estimate >= 300*unit.Kbps {
+			break
 		}
-	})
+	}
+	knownbug.Over(t, "longer-route", "the wait for video", stopped, 3*time.Second, 9*time.Second)
 }

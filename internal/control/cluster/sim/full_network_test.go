@@ -126,17 +126,15 @@ func TestADipWithShortQueuesIsSatOutOnceItsLossHasShown(t *testing.T) {
 func TestTheStartOfADipWithShortQueuesPassesForNoDeath(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
-	knownbug.Expect(t, "full-network-moves-rooms", func(t testing.TB) {
-		for seed := range uint64(12) {
-			w := newWorld(seed+1, 5, 1, 600)
-			onCards(func(w *world, limit func(float64)) {
-				limit(0.5)
-				if w.run(time.Second); w.mistaken > 0 {
-					t.Fatalf("%d rooms were taken from sound relays as dead", w.mistaken)
-				}
-			}).play(w, shortQueue)
-		}
-	})
+	mistaken := 0
+	for seed := uint64(1); seed <= 12 && mistaken == 0; seed++ {
+		onCards(func(w *world, limit func(float64)) {
+			limit(0.5)
+			w.run(time.Second)
+			mistaken = w.mistaken
+		}).play(newWorld(seed, 5, 1, 600), shortQueue)
+	}
+	knownbug.Over(t, "full-network-moves-rooms", "the count of rooms that were taken from sound relays as dead", mistaken, 0, 35)
 }
 
 func TestNetworksWithShortQueuesRefuseACrowdInTime(t *testing.T) {
@@ -172,11 +170,7 @@ func TestASecondBurstOfLossThatMeetsTheClientsTooRefusesNobody(t *testing.T) {
 			n.losingUntil = n.process.now() + 11*time.Second
 		}
 	})
-	knownbug.Expect(t, "burst-of-loss-refuses-lessons", func(t testing.TB) {
-		if len(w.violations) > 0 {
-			t.Error(w.violations[0])
-		}
-	})
+	knownbug.Over(t, "burst-of-loss-refuses-lessons", "the count of lessons that have not begun", len(w.violations), 0, 16)
 }
 
 func (w *world) burstOfLoss(in time.Duration) {

@@ -9,18 +9,17 @@ import (
 
 func TestABlipBetweenZonesMovesNoLessonThatHasJustBegun(t *testing.T) {
 	skipUnderRace(t)
-	knownbug.Expect(t, "blip-moves-a-cold-lesson", func(t testing.TB) {
-		for seed := range uint64(8) {
-			w := newWorld(seed, 12, 3, 600)
-			w.run(3 * time.Second)
-			w.fill(0.1, time.Second)
-			w.run(time.Second)
-			heal := w.inflictOnAll(setApart, w.zoneOf(pick(w, w.nodes)))
-			w.run(time.Second)
-			heal()
-			if w.run(5 * time.Second); len(w.moves) > 0 {
-				t.Fatalf("seed %d moved rooms: %v", seed, w.moves)
-			}
-		}
-	})
+	moved := 0
+	for seed := uint64(0); seed < 8 && moved == 0; seed++ {
+		w := newWorld(seed, 12, 3, 600)
+		w.run(3 * time.Second)
+		w.fill(0.1, time.Second)
+		w.run(time.Second)
+		heal := w.inflictOnAll(setApart, w.zoneOf(pick(w, w.nodes)))
+		w.run(time.Second)
+		heal()
+		w.run(5 * time.Second)
+		moved = len(w.moves)
+	}
+	knownbug.Over(t, "blip-moves-a-cold-lesson", "the count of rooms that moved", moved, 0, 4)
 }

@@ -10,17 +10,17 @@ import (
 func TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
-	w := newWorld(1, 6, 3, 600)
-	w.fillWithPairs(10)
-	w.promised = false
-	w.haltAll()
-	w.run(4 * time.Second)
-	leader, began := w.store.leader, w.now
-	w.inflict(crash, leader)
-	w.runUntil(20*time.Second, func() bool { return w.load[leader.name] == 0 })
-	knownbug.Tolerate(t, "rush-keeps-the-store-down", func(t testing.TB) { // it depends on where the stalls fall
-		if w.now-began > resumeWithin {
-			t.Errorf("its last lesson moved after %v", w.now-began)
-		}
-	})
+	var waited time.Duration
+	for seed := uint64(1); seed <= 8 && waited <= resumeWithin; seed++ { // it depends on where the stalls fall
+		w := newWorld(seed, 6, 3, 600)
+		w.fillWithPairs(10)
+		w.promised = false
+		w.haltAll()
+		w.run(4 * time.Second)
+		leader, began := w.store.leader, w.now
+		w.inflict(crash, leader)
+		w.runUntil(20*time.Second, func() bool { return w.load[leader.name] == 0 })
+		waited = w.now - began
+	}
+	knownbug.Over(t, "rush-keeps-the-store-down", "the last lesson's wait", waited, resumeWithin, 7*time.Second)
 }

@@ -91,17 +91,17 @@ func TestAFastFlapIsFoundOutInTimeOnALossyLink(t *testing.T) {
 }
 
 func TestAFastFlapIsFoundOutInTimeThroughLongBursts(t *testing.T) {
-	knownbug.Expect(t, "short-flaps", func(t testing.TB) {
-		for seed := range uint64(100) {
-			const from = time.Minute
-			own := flaps(rand.New(rand.NewPCG(seed, 9)), 10*ms, 150*ms, 0, 907*ms, 2*from)
-			p := ordinary(own.and(flapping(80*ms, 80*ms).from(from)), own)
-			p.seed = seed
-			if after, _ := p.run(from + 2500*ms); after < from {
-				t.Fatalf("with seed %d, the flap is not proven in time", seed)
-			}
+	missed := 0
+	for seed := range uint64(100) {
+		const from = time.Minute
+		own := flaps(rand.New(rand.NewPCG(seed, 9)), 10*ms, 150*ms, 0, 907*ms, 2*from)
+		p := ordinary(own.and(flapping(80*ms, 80*ms).from(from)), own)
+		p.seed = seed
+		if after, _ := p.run(from + 2500*ms); after < from {
+			missed++
 		}
-	})
+	}
+	knownbug.Over(t, "short-flaps", "the count of flaps, of 100, that are not proven in time", missed, 0, 3)
 }
 
 // The two relays' probes pass a client's own link at different times, however closely they keep step.
