@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type (
@@ -28,6 +29,15 @@ func (a *API) ReportBetween(ctx context.Context, room string, from, until time.T
 	return repeat(ctx, a, func(ctx context.Context) (Report, error) {
 		return a.calls.Report(ctx, room, quality.Period{From: from, Until: until})
 	})
+}
+
+// LessonReport is Report for one lesson, by the ID that its events have.
+func (a *API) LessonReport(ctx context.Context, lesson string) (Report, error) {
+	id, err := room.ParseLessonID("lesson", lesson)
+	if err != nil {
+		return Report{}, err
+	}
+	return repeat(ctx, a, func(ctx context.Context) (Report, error) { return a.calls.LessonReport(ctx, id) })
 }
 
 // EraseReport removes all of a room's reports for good.

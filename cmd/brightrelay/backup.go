@@ -42,6 +42,7 @@ func (c *backupCommand) Run() error {
 	}
 	backup := recovery.File[json.RawMessage]{Version: recovery.Version, Taken: taken, Origin: found.Origin, Rooms: found.Rooms, Backlog: found.Backlog}
 	backup.Erasures, backup.Archives, backup.Names = found.Erasures, found.Archives, found.Names
+	backup.Jobs, backup.Holders, backup.Counter = found.Jobs, found.Holders, found.Counter
 	if len(found.Marks) > 0 {
 		backup.Mark = found.Marks[len(found.Marks)-1]
 	}
@@ -69,6 +70,7 @@ func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
 		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)
 		all.Erasures, all.Archives = append(all.Erasures, page.Erasures...), append(all.Archives, page.Archives...)
 		all.Names = append(all.Names, page.Names...)
+		all.Jobs, all.Holders, all.Counter = append(all.Jobs, page.Jobs...), append(all.Holders, page.Holders...), page.Counter
 		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)
 	}
 	return all, nil

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/egress/recording"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -22,74 +24,119 @@ import (
 
 type noReports struct{ api.Reports }
 
-func (noReports) Erase(context.Context, string) error { return nil }
+func (noReports) Spread(context.Context, room.Job) ([]string, error) { return nil, nil }
 
-func TestEraseReachesEveryArchiveThatWasUsedOrFails(t *testing.T) {
+func (noReports) Counter() room.JobNumber { return 0 }
+
+const sessionFile = "rooms/a/recordings/20300101T120000.000Z-K7RQ2MXA/ann/camera/1.webm"
+
+// erasable is a cluster in which no recorder runs.
+type erasable struct {
+	*testing.T
+	store *store.Store
+	flags admin
+}
+
+func newErasable(t *testing.T, location string) erasable {
 	captureOutput(t)
-	s, ctx := emptyStore(t, compat.Newest), t.Context()
-	former, moved, gone, present := t.TempDir(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "present")
-	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: present, Reports: noReports{}}))
-	defer node.Close()
-	flags := admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
-	for _, location := range []string{former, moved, gone} {
-		a, err := archive.Open(location)
-		must(t, err)
-		id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
-		_, unnoted := ask(&flags, func(ctx context.Context, c *api.Client) (apiclient.ArchiveUse, error) {
-			return c.UseArchive(ctx, apiclient.ArchiveUse{Location: location, Used: true, ID: id, Stamp: archive.UseOf(ctx, a, location, id).Stamp})
-		})
-		must(t, errors.Join(err, unnoted, a.Create(ctx, "rooms/a/1", nil)))
-	}
-	must(t, errors.Join(os.Rename(moved, present), os.RemoveAll(gone), os.Mkdir(gone, 0o700)))
-	if (&eraseRecordings{Admin: flags, Room: "a"}).Run() == nil {
-		t.Error("it passed while an archive was not mounted")
-	}
-	for _, location := range []string{former, present} {
-		if _, err := os.Stat(filepath.Join(location, "rooms/a/1")); err == nil {
-			t.Errorf("the file in %s is left", location)
-		}
-	}
-	must(t, (&forgetArchive{Admin: flags, Place: gone}).Run())
-	must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run())
-	if (&forgetArchive{Admin: flags, Place: present}).Run() == nil || (&forgetArchive{Admin: flags, Place: former + "x"}).Run() == nil {
-		t.Error("the present archive, or a misspelt one, was forgotten")
+	s := emptyStore(t, compat.Newest)
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: location, Reports: noReports{}}))
+	t.Cleanup(node.Close)
+	return erasable{t, s, admin{URL: node.URL, APIKey: "key", Wait: time.Second}}
+}
+
+func (c erasable) list(h room.Holder) string {
+	patiently(c.T, func() (room.Work, error) { return c.store.Work(c.Context(), h) })
+	return h.ID
+}
+
+// use puts a file in an archive, and lists that as a recorder would.
+func (c erasable) use(location string) (holder string) {
+	a, err := archive.Open(location)
+	must(c.T, errors.Join(err, a.Create(c.Context(), sessionFile, nil), os.WriteFile(filepath.Join(location, ".brightrelay-archive"), []byte("the same"), 0o600)))
+	h, err := recording.HoldingOf(c.store).At(c.Context(), a)
+	must(c.T, err)
+	return c.list(h.Holder)
+}
+
+// erase expects to succeed, or else to wait for a holder.
+func (c erasable) erase(location, waitsFor string) {
+	c.Helper()
+	if err := (&eraseRecordings{Admin: c.flags, Archive: location, Room: "a"}).Run(); (err == nil) != (waitsFor == "") || !strings.Contains(fmt.Sprint(err), waitsFor) {
+		c.Errorf("it gives %v, and should wait for %q", err, waitsFor)
 	}
 }
 
-func TestATrialClusterErasesNothingInTheArchiveOfItsBackup(t *testing.T) {
-	captureOutput(t)
-	for _, c := range []struct{ isRebuild, isCopy bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
-		isRebuild := c.isRebuild
-		s, ctx := emptyStore(t, compat.Newest), t.Context()
-		production, own := t.TempDir(), t.TempDir()
-		a, err := archive.Open(production)
-		must(t, err)
-		id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
-		must(t, errors.Join(err, a.Create(ctx, "rooms/a/1", nil), os.CopyFS(own, os.DirFS(production))))
-		node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: own, Reports: noReports{}}))
-		t.Cleanup(node.Close)
-		flags := admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}
-		patiently(t, func() (int, error) {
-			return 0, s.NoteArchives(ctx, room.Archive{Location: production, ID: id, Heir: production, Restored: !c.isCopy})
-		})
-		has := func(location string) bool {
-			_, err := os.Stat(filepath.Join(location, "rooms/a/1"))
-			return err == nil
+func (c erasable) forget(id string) {
+	must(c.T, holdersForget{id}.Run(&holdersCommand{Admin: c.flags}))
+}
+
+func hasSession(location string) bool {
+	_, err := os.Stat(filepath.Join(location, sessionFile))
+	return err == nil
+}
+
+// The other is a former archive, or production's in a trial. The present one is a copy of it.
+func TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt(t *testing.T) {
+	for _, given := range []bool{true, false} {
+		other, present := t.TempDir(), t.TempDir()
+		c := newErasable(t, present)
+		id := c.use(other)
+		c.use(present)
+		if c.erase("", id); !hasSession(other) || hasSession(present) {
+			t.Errorf("the other has the file: %t, and the present one: %t", hasSession(other), hasSession(present))
 		}
-		if err := (&eraseRecordings{Admin: flags, Room: "a"}).Run(); err == nil || !has(production) || has(own) {
-			t.Fatalf("it said %v; production has the file: %t, and its own archive: %t", err, has(production), has(own))
+		if given {
+			c.erase(other, "recordings-") // that new job is still to be applied to the present one
 		}
-		if (&adoptArchive{forgetArchive: forgetArchive{flags, production + "x"}}).Run() == nil {
-			t.Error("a misspelt archive was adopted")
+		c.forget(id)
+		if c.erase("", ""); hasSession(other) == given {
+			t.Errorf("it was given the other: %t, and the file is there: %[1]t", given)
 		}
-		if isRebuild {
-			must(t, (&adoptArchive{forgetArchive: forgetArchive{flags, production}}).Run())
-		} else {
-			must(t, (&forgetArchive{Admin: flags, Place: production}).Run())
-		}
-		if must(t, (&eraseRecordings{Admin: flags, Room: "a"}).Run()); has(production) == isRebuild {
-			t.Errorf("adopted: %t, and the file is there: %[1]t", isRebuild)
-		}
+	}
+}
+
+func TestEraseFailsWhileTheArchiveIsNotMountedOrAnotherVolumeHasItsPath(t *testing.T) {
+	location, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
+	c := newErasable(t, location)
+	former := c.use(location)
+	must(t, errors.Join(os.Rename(location, away), os.Mkdir(location, 0o700)))
+	c.erase("", former)
+	if left, _ := os.ReadDir(location); len(left) > 0 {
+		t.Errorf("it wrote %v beneath the mount", left)
+	}
+	c.use(location)
+	c.erase("", former)
+	c.forget(former)
+	c.erase("", "")
+}
+
+func TestEraseWaitsForASpoolThatOnlyTheStoreKnows(t *testing.T) {
+	c := newErasable(t, "")
+	id := c.list(room.Holder{ID: "recorder-dead", Kind: room.RecorderSpool, Place: "/spool/0"})
+	c.erase("", id)
+	c.forget(id)
+	c.erase("", "")
+}
+
+func TestEraseReachesAnArchiveThatIsNotListedAndLeavesItOffTheList(t *testing.T) {
+	c, copied := newErasable(t, ""), t.TempDir()
+	c.forget(c.use(copied))
+	if c.erase(copied, ""); hasSession(copied) {
+		t.Error("the file is left")
+	}
+	c.erase("", "")
+}
+
+func TestEraseWithNoClusterLeavesNoDateAndRefusesToNarrow(t *testing.T) {
+	location := t.TempDir()
+	newErasable(t, "").use(location)
+	if (&eraseRecordings{Archive: location, Room: "a", Member: new("bob")}).Run() == nil || !hasSession(location) {
+		t.Error("it took --member")
+	}
+	must(t, (&eraseRecordings{Archive: location, Room: "a"}).Run())
+	if left, _ := os.ReadDir(location); len(left) != 1 {
+		t.Errorf("it leaves %v beside the marker", left)
 	}
 }
 
@@ -97,72 +144,35 @@ func (noRelays) ClaimUnrecorded(string, int) ([]room.Room, []string) { return ni
 
 func (noRelays) Holdings() *recorders.Holdings { return &recorders.Holdings{} }
 
-type withRecorders struct {
-	noRelays
-	holdings recorders.Holdings
-}
-
-func (c *withRecorders) Holdings() *recorders.Holdings { return &c.holdings }
-
-func TestEraseReachesARecordersOwnArchiveOnlyOnceTheNodeHasHeardIt(t *testing.T) {
-	captureOutput(t)
-	s, ctx, own := emptyStore(t, compat.Newest), t.Context(), t.TempDir()
-	a, err := archive.Open(own)
-	must(t, err)
-	id, err := archive.Identify(ctx, a, func() (bool, error) { return false, nil })
-	must(t, errors.Join(err, a.Create(ctx, "rooms/a/1", nil)))
-	patiently(t, func() (int, error) { return 0, s.NoteArchives(ctx, archive.UseOf(ctx, a, own, id)) })
-	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: &withRecorders{noRelays: noRelays{store: s}}, APIKeys: []string{"key"}, Reports: noReports{}}))
-	defer node.Close()
-	for _, heard := range []bool{false, true} {
-		if heard { // a report with unstored files counts for minutes
-			must(t, (&api.Client{URL: node.URL, Key: "key"}).ReportHoldings(ctx, "r", apiclient.Holdings{Archive: own, Takes: []apiclient.HeldTake{{Room: "b", Unstored: true}}}))
-		}
-		err := (&eraseRecordings{Admin: admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}, Room: "a"}).Run()
-		if _, gone := a.Read(ctx, "rooms/a/1"); (err == nil) != heard || (gone != nil) != heard {
-			t.Errorf("heard: %t; it said %v, and reading the file gives %v", heard, err, gone)
-		}
-	}
-}
-
 func (noRelays) ProvenTime(time.Duration) time.Time { return time.Now() }
 
 func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 	s, rebuilt := emptyStore(t, compat.Newest), emptyCluster(t, compat.Newest)
 	var erasures []store.Erasure
+	var jobs room.Jobs
+	holders, counter := []room.Holder{{ID: "recorder-dead", Kind: room.RecorderSpool, Place: "/spool/0"}}, room.JobCounter{Last: 5000, Since: 7}
 	for i := range 2*api.MaxRestoreRooms + 1 {
+		jobs = append(jobs, room.Job{Number: room.JobNumber(i + 1), Room: "a", Member: fmt.Sprint("m", i)})
 		erasures = append(erasures, store.Erasure{Room: fmt.Sprint("r", i), At: time.Now().Add(-time.Hour)})
 	}
 	patiently(t, func() (int, error) {
-		return 0, errors.Join(s.NoteErasures(t.Context(), erasures), s.NoteArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
+		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreHolders(t.Context(), holders, counter), s.NoteArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
 	})
 	file := filepath.Join(t.TempDir(), "rooms.json")
 	must(t, (&backupCommand{Admin: serveAPI(t, s), File: outputFile(file)}).Run())
 	must(t, (&restoreCommand{Admin: rebuilt, File: file, EarlierNodesStopped: true}).Run())
 	got := backupBy(t, backupCommand{Admin: rebuilt})
+	if !slices.Equal(got.Jobs, jobs) || !slices.Contains(got.Holders, holders[0]) || got.Counter != counter {
+		t.Errorf("it has %d jobs, the holders %+v and the counter %+v", len(got.Jobs), got.Holders, got.Counter)
+	}
 	if len(got.Erasures) != len(erasures) || len(got.Archives) != 1 || got.Archives[0] != (room.Archive{Location: "/a", ID: "1", Reports: true, Restored: true}) {
 		t.Errorf("it has %d erasures, and the archives %+v", len(got.Erasures), got.Archives)
 	}
 }
 
-func TestAnErasureReachesAFormerArchiveOfVersion05(t *testing.T) {
-	captureOutput(t)
-	s, former := emptyStore(t, compat.Newest), t.TempDir()
-	a, err := archive.Open(former)
-	must(t, errors.Join(err, a.Create(t.Context(), "rooms/a/1", nil))) // that version left no marker, and told the store nothing
-	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: t.TempDir(), Reports: noReports{}}))
-	defer node.Close()
-	must(t, (&eraseRecordings{Admin: admin{URL: node.URL, APIKey: "key", Wait: 2 * time.Minute}, Room: "a"}).Run())
-	knownbug.Expect(t, "erasure-misses-an-archive", func(t testing.TB) {
-		if _, err := a.Read(t.Context(), "rooms/a/1"); err == nil {
-			t.Error("it passed, and the file is left")
-		}
-	})
-}
-
 func TestANodeNamesItsArchiveByItsFullPath(t *testing.T) {
 	s := emptyStore(t, compat.Newest)
-	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: "./archive"}))
+	node := httptest.NewServer(api.NewHandler(api.Config{Store: s, Cluster: noRelays{store: s}, APIKeys: []string{"key"}, Archive: "./archive", Reports: noReports{}}))
 	defer node.Close()
 	var claims apiclient.Claims
 	patiently(t, func() (_ int, err error) {

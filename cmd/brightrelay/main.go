@@ -28,6 +28,7 @@ type commands struct {
 	Rooms   roomsCommand   `cmd:"" help:"Manage rooms."`
 	Members membersCommand `cmd:"" help:"Manage a room's members."`
 	Relays  relaysCommand  `cmd:"" help:"List and drain relays."`
+	Holders holdersCommand `cmd:"" help:"List and forget the disks and archives that erasures wait for."`
 	Backup  backupCommand  `cmd:"" help:"Save all rooms to a file."`
 	Restore restoreCommand `cmd:"" help:"Add the rooms of a backup that do not exist."`
 

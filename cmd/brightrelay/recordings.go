@@ -25,11 +25,8 @@ type recordingsCommand struct {
 	List     listRecordings   `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
 	Manifest showManifest     `cmd:"" help:"Print a room's segments and gaps, as JSON."`
 	Export   exportRecording  `cmd:"" help:"Make one playable file of a lesson, by default the latest, through ffmpeg."`
-	Erase    eraseRecordings  `cmd:"" help:"Remove a room's recordings and reports, for good."`
+	Erase    eraseRecordings  `cmd:"" help:"Remove the recordings and reports of a room, a lesson or a member, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
-
-	ForgetArchive forgetArchive `cmd:"" help:"Have erasures no longer look in an archive that is gone for good, or is another cluster's."`
-	AdoptArchive  adoptArchive  `cmd:"" help:"Let erasures remove files from a former archive of this cluster."`
 }
 
 // inArchive holds the flag of the commands that need only the archive.

@@ -3,22 +3,32 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type roomsReport struct {
 	roomArg
-	From  time.Time `and:"period" placeholder:"TIME" help:"The start of a period, such as 2027-03-01T16:00:00+01:00. Default: the room's latest lesson."`
-	Until time.Time `and:"period" placeholder:"TIME" help:"Its end, at most 12 hours later."`
+	From   time.Time `and:"period" xor:"which" placeholder:"TIME" help:"The start of a period, such as 2027-03-01T16:00:00+01:00. Default: the room's latest lesson."`
+	Until  time.Time `and:"period" placeholder:"TIME" help:"Its end, at most 12 hours later."`
+	Lesson *string   `xor:"which" placeholder:"ID" help:"One lesson, by the ID that its events have."`
 }
 
 func (r roomsReport) Run(parent *roomsCommand) error {
+	lesson, err := room.ParseLessonID("--lesson", *cmp.Or(r.Lesson, new("")))
+	if r.Lesson != nil && (err != nil || lesson.Room != r.Room) {
+		return cmp.Or(err, errors.New("--lesson is of another room"))
+	}
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *apiclient.Client) (quality.Report, error) {
+		if r.Lesson != nil {
+			return c.LessonReport(ctx, lesson)
+		}
 		return c.Report(ctx, r.Room, quality.Period{From: r.From, Until: r.Until})
 	}, printReport)
 }

@@ -66,7 +66,7 @@ func (c *restoreCommand) Run() error {
 	}))
 }
 
-// pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog. The first has the archives, and each has some erasures.
+// pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog. The first has the archives and the holders, and each has some erasures.
 type pager struct {
 	rest api.BackupPage
 	run  string
@@ -93,8 +93,8 @@ func (p *pager) next() api.BackupPage {
 	if most == 0 {
 		page.Backlog = room.Fit(p.rest.Backlog, p.bytes, room.Batch.Bytes)
 	}
-	page.Erasures = page.Erasures[:min(len(page.Erasures), p.rooms)]
-	if page.HasBills() || len(page.Erasures)+len(page.Archives)+len(page.Names) > 0 {
+	page.Erasures, page.Jobs = page.Erasures[:min(len(page.Erasures), p.rooms)], page.Jobs[:min(len(page.Jobs), p.rooms)]
+	if page.HasBills() || len(page.Erasures)+len(page.Jobs)+len(page.Holders)+len(page.Archives)+len(page.Names) > 0 {
 		page.Version = compat.Newest
 	}
 	return page
@@ -104,7 +104,7 @@ func (p *pager) next() api.BackupPage {
 func (p *pager) shrink(page api.BackupPage) bool {
 	p.rooms, p.bytes = smallPageRooms, room.RestoreBytes
 	small := p.next()
-	return len(small.Rooms)+len(small.Backlog)+len(small.Erasures) < len(page.Rooms)+len(page.Backlog)+len(page.Erasures)
+	return len(small.Rooms)+len(small.Backlog)+len(small.Erasures)+len(small.Jobs) < len(page.Rooms)+len(page.Backlog)+len(page.Erasures)+len(page.Jobs)
 }
 
 // pass goes past a page that is stored, and reports whether another follows.
@@ -112,7 +112,8 @@ func (p *pager) pass(page api.BackupPage) bool {
 	p.done += len(page.Rooms)
 	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
 	p.rest.Erasures, p.rest.Archives, p.rest.Names = p.rest.Erasures[len(page.Erasures):], nil, nil
-	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures) > 0
+	p.rest.Jobs, p.rest.Holders, p.rest.Counter = p.rest.Jobs[len(page.Jobs):], nil, room.JobCounter{}
+	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures)+len(p.rest.Jobs) > 0
 }
 
 // pendingPage is stored, and was answered as pending on some relays.

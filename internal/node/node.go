@@ -185,6 +185,7 @@ func (n *node) start() (err error) {
 	n.startCluster(sockets)
 	n.untilEnd(n.followArchive)
 	n.untilEnd(n.reports.Run)
+	n.untilEnd(n.watchErasures)
 	n.atEnd(func() {
 		n.hub.Close()
 		time.Sleep(lastMessagesWithin)
@@ -240,7 +241,7 @@ func (n *node) startCluster(sockets *sockets) {
 		config.OfferEvents, config.ReachesReceiver = n.events.Offer, n.events.Reaches
 	}
 	n.cluster = cluster.New(config)
-	n.hub.Directory, n.reports.Cluster, n.reports.Erasures = n.cluster, n.cluster, n.store
+	n.hub.Directory, n.reports.Cluster, n.reports.Registry = n.cluster, n.cluster, n.store
 	n.untilEnd(func(ctx context.Context) {
 		if err := n.cluster.Run(ctx); err != nil {
 			n.fail(err)

@@ -40,6 +40,7 @@ func (n *node) prepareReports() (err error) {
 		var volume unix.Statfs_t
 		if err = errors.Join(durable.MkdirPrivate(n.DataDir), unix.Statfs(n.DataDir, &volume)); err == nil {
 			config.DiskBytes = min(config.DiskBytes, int64(volume.Blocks*uint64(volume.Bsize)/2)) // the store needs the rest
+			config.DiskPath = archive.FullLocation(n.DataDir)
 			config.Disk, err = archive.Open(n.DataDir)
 		}
 		if err != nil { // a relay with a broken disk still carries lessons

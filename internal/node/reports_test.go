@@ -157,7 +157,8 @@ func TestARestartedRelayStillWaitsForADeadRecordersSpool(t *testing.T) {
 	t.Parallel()
 	n := harnesstest.Start(t, 1, "--shards", "1").Nodes[0]
 	eventually(t, "report the spool", func(ctx context.Context) error {
-		return n.API().ReportHoldings(ctx, "dead", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "maths", Unstored: true}}})
+		_, err := n.API().Work(ctx, room.Holder{ID: "spool", Kind: room.RecorderSpool, Place: "/spool/0", Spooled: true})
+		return errors.Join(err, n.API().ReportHoldings(ctx, "spool.dead", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "maths", Unstored: true}}}))
 	})
 	announces := func() bool {
 		var got apiclient.Announcement
@@ -170,16 +171,12 @@ func TestARestartedRelayStillWaitsForADeadRecordersSpool(t *testing.T) {
 	if announces() {
 		t.Fatal("it did not wait even before its restart")
 	}
-	eventually(t, "save it", func(context.Context) error {
-		_, err := os.Stat(filepath.Join(n.DataDir(), "spools"))
-		return err
-	})
 	n.Kill()
 	if must(0, n.Restart(harness.KeptDisk)); announces() {
 		t.Error("it has forgotten the spool")
 	}
 	eventually(t, "take over the spool", func(ctx context.Context) error {
-		return n.API().ReportHoldings(ctx, "next", apiclient.Holdings{Replaces: []string{"dead"}})
+		return n.API().ReportHoldings(ctx, "spool.next", apiclient.Holdings{Replaces: []string{"spool.dead"}})
 	})
 	if !announces() {
 		t.Error("it waits for a spool that another recorder has emptied")

@@ -25,6 +25,8 @@ const (
 	inBacklog = "/"
 	// inErasures begins one that is past the backlog, whose keys begin with digits.
 	inErasures = "//"
+	// inJobs begins one that is past those too.
+	inJobs = "///"
 )
 
 // reader reads a running store, or the disk of a stopped member.
@@ -40,6 +42,9 @@ type Backup struct {
 	Rooms    []room.Room
 	Backlog  []room.Batch
 	Erasures []Erasure
+	Jobs     room.Jobs
+	Holders  []room.Holder
+	Counter  room.JobCounter
 	Archives []room.Archive
 	Names    []room.ArchiveName
 	// Unreadable has the keys of what it lacks.
@@ -73,9 +78,12 @@ func (b *backupReading) fill(ctx context.Context, bytes int64) error {
 	b.space.Store(bytes)
 	for step := 2 * RoomsAtOnce; ; step = min(2*step, longestStep) { // a few rooms may fill the page
 		add := b.addRooms
-		if strings.HasPrefix(b.Next, inErasures) {
+		switch {
+		case strings.HasPrefix(b.Next, inJobs):
+			add = b.addJobs
+		case strings.HasPrefix(b.Next, inErasures):
 			add = b.addErasures
-		} else if strings.HasPrefix(b.Next, inBacklog) {
+		case strings.HasPrefix(b.Next, inBacklog):
 			add = b.addBacklog
 		}
 		if err := add(ctx, step); err != nil || b.Next == "" || b.space.Load() <= 0 {
@@ -146,7 +154,7 @@ func (b *backupReading) addBacklog(ctx context.Context, limit int) error {
 	return nil
 }
 
-// addErasures ends the backup with the archives, which are few.
+// addErasures ends with the archives, which are few.
 func (b *backupReading) addErasures(ctx context.Context, limit int) error {
 	found, err := b.pageAfter(ctx, layout.Erasures, strings.TrimPrefix(b.Next, inErasures), limit, b.revision)
 	if err != nil {
@@ -168,7 +176,7 @@ func (b *backupReading) addErasures(ctx context.Context, limit int) error {
 		return err
 	}
 	b.Archives, unreadable = decodeAll(found.Kvs, decodeJSON[room.Archive], b.note)
-	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
+	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), inJobs
 	return nil
 }
 

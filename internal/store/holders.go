@@ -1,13 +1,13 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -40,11 +40,12 @@ func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 			return room.Work{}, err
 		}
 		stored := decodeOrZero[room.Holder](found[0], s.noteUnreadable)
-		if h.Cursor > decodeOrZero[room.JobCounter](found[1], s.noteUnreadable).Last {
+		switch {
+		case h.Cursor > decodeOrZero[room.JobCounter](found[1], s.noteUnreadable).Last:
 			_, err = s.RaiseCounter(ctx, room.JobCounter{Last: h.Cursor})
-		} else if stored.Kind != h.Kind || h.Host != "" && (stored.Host != h.Host || stored.Place != h.Place) { // an archive may have many paths
+		case stored.Kind != h.Kind || h.Host != "" && (stored.Host != h.Host || stored.Place != h.Place || stored.Spooled != h.Spooled): // an archive may have many paths
 			err = s.register(ctx, h, room.MaxJobNumber)
-		} else {
+		default:
 			work, err := s.workAt(ctx, stored.Cursor, found[1], revision)
 			work.Revision, work.Failure = found[0].ModRevision, stored.Failure
 			return work, err
@@ -120,9 +121,15 @@ func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
 
 // RestoreHolders stores a backup's, and its counter. One that has registered since goes back to the cursor that it had then.
 func (s *Store) RestoreHolders(ctx context.Context, holders []room.Holder, counter room.JobCounter) error {
-	_, err := s.RaiseCounter(ctx, counter)
-	for _, h := range holders {
-		err = cmp.Or(err, s.register(ctx, h, h.Cursor))
+	if counter != (room.JobCounter{}) {
+		if _, err := s.RaiseCounter(ctx, counter); err != nil {
+			return err
+		}
 	}
-	return err
+	var writes errgroup.Group
+	writes.SetLimit(RoomsAtOnce)
+	for _, h := range holders {
+		writes.Go(func() error { return s.register(ctx, h, h.Cursor) })
+	}
+	return writes.Wait()
 }

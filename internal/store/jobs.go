@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -80,6 +81,10 @@ func (s *Store) JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work
 
 func (s *Store) workAt(ctx context.Context, cursor room.JobNumber, counter *mvccpb.KeyValue, revision int64) (room.Work, error) {
 	work := room.Work{Cursor: cursor, Counter: decodeOrZero[room.JobCounter](counter, s.noteUnreadable)}
+	later, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Jobs + jobName(cursor+1)), RangeEnd: prefixEnd(layout.Jobs), CountOnly: true, Revision: revision})
+	if err != nil || later.Count == 0 { // as nearly always, and a page takes three calls
+		return work, err
+	}
 	page, err := s.reader().pageAfter(ctx, layout.Jobs, jobName(cursor), jobsAtOnce, revision)
 	if err == nil {
 		work.Jobs, _ = decodeAll(page.Kvs, decodeJSON[room.Job], s.noteUnreadable) // Job fails for such a one, so it never shows as done
@@ -99,6 +104,18 @@ func (s *Store) Job(ctx context.Context, number room.JobNumber) (j room.Job, wai
 	}
 	holders, err := s.Holders(ctx)
 	return j, slices.DeleteFunc(holders, func(h room.Holder) bool { return !h.Owes(j) }), err
+}
+
+// MarkSpread notes that every running relay knows of a job.
+func (s *Store) MarkSpread(ctx context.Context, j room.Job) error {
+	j.Spread = true
+	_, err := s.swap(ctx, []string{jobKey(j)}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, nil
+		}
+		return []*pb.RequestOp{jsonOp(jobKey(j), j)}, nil
+	})
+	return err
 }
 
 // DropJobs forgets those that every holder has passed, but for the last few.
@@ -142,4 +159,27 @@ func (s *Store) RestoreJobs(ctx context.Context, jobs room.Jobs) error {
 	}
 	first := slices.MinFunc(jobs, func(a, b room.Job) int { return cmp.Compare(a.Number, b.Number) })
 	return s.rewind(ctx, first.Number-1, func(room.Holder) bool { return true })
+}
+
+// addJobs ends a backup. Its last page has the holders and the counter.
+func (b *backupReading) addJobs(ctx context.Context, limit int) error {
+	found, err := b.pageAfter(ctx, layout.Jobs, strings.TrimPrefix(b.Next, inJobs), limit, b.revision)
+	if err != nil {
+		return err
+	}
+	jobs, unreadable := decodeAll(found.Kvs, decodeJSON[room.Job], b.note)
+	b.Jobs, b.Unreadable, b.Next = append(b.Jobs, jobs...), append(b.Unreadable, unreadable...), inJobs+found.last
+	if b.space.Add(-found.bytes()); found.More {
+		return nil
+	}
+	if found, err = b.pageAfter(ctx, layout.Holders, "", 0, b.revision); err != nil {
+		return err
+	}
+	b.Holders, unreadable = decodeAll(found.Kvs, decodeJSON[room.Holder], b.note)
+	counter, err := b.read(ctx, &pb.RangeRequest{Key: []byte(layout.LastJob), Revision: b.revision})
+	for _, kv := range counter.GetKvs() {
+		b.Counter = decodeOrZero[room.JobCounter](kv, b.note)
+	}
+	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
+	return err
 }

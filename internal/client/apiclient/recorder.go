@@ -32,6 +32,8 @@ type Claims struct {
 	Time time.Time `json:"time,omitzero"`
 	// Proven has passed, even if the cluster's only clock was set forward.
 	Proven time.Time `json:"proven,omitzero"`
+	// Erasure is the counter of jobs, as far as that relay knows.
+	Erasure room.JobNumber `json:"erasure,omitempty"`
 }
 
 // Passed is the time to delete by. An older relay proves none.
@@ -116,8 +118,6 @@ type ArchiveList struct {
 	Archives []room.Archive `json:"archives"`
 	// Recording has the locations of the recorders that are running.
 	Recording []string `json:"recording,omitempty"`
-	// Spools has the recorders whose spools hold files of the room that was asked about.
-	Spools []string `json:"spools,omitempty"`
 }
 
 // ClaimLessons names the recorder in the query, since an older relay refuses a field that it does not know.
@@ -158,12 +158,6 @@ func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, er
 // Archives lists where an erasure must look.
 func (c *Client) Archives(ctx context.Context) (ArchiveList, error) {
 	return request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives", nil)
-}
-
-// SpoolsOf lists the recorders that have files of a room which have not reached their archive.
-func (c *Client) SpoolsOf(ctx context.Context, room string) ([]string, error) {
-	list, err := request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives?room="+url.QueryEscape(room), nil)
-	return list.Spools, err
 }
 
 // ForgetArchive takes a location off that list.

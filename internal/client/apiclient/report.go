@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // ReportPath is where a room's report is, for a period or, if that is zero, for its latest lesson.
@@ -20,6 +21,11 @@ func ReportPath(roomID string, period quality.Period) string {
 // Report returns each member's quality over a period, or else over the room's latest lesson.
 func (c *Client) Report(ctx context.Context, roomID string, period quality.Period) (quality.Report, error) {
 	return request[quality.Report](ctx, c, http.MethodGet, ReportPath(roomID, period), nil)
+}
+
+// LessonReport is Report for one lesson, by its ID.
+func (c *Client) LessonReport(ctx context.Context, id room.LessonID) (quality.Report, error) {
+	return request[quality.Report](ctx, c, http.MethodGet, ReportPath(id.Room, quality.Period{})+"?lesson="+id.String(), nil)
 }
 
 // EraseReport removes all of a room's reports for good.

@@ -206,7 +206,11 @@ type BackupPage struct {
 	Archives []room.Archive `json:"archives,omitempty"`
 	// Names say which archive is the cluster's.
 	Names []room.ArchiveName `json:"archive_names,omitempty"`
-	Next  string             `json:"next,omitempty"`
+	// These are the erasures from cluster version 4 on, and those for whom they wait.
+	Jobs    room.Jobs       `json:"jobs,omitempty"`
+	Holders []room.Holder   `json:"holders,omitempty"`
+	Counter room.JobCounter `json:"counter,omitzero"`
+	Next    string          `json:"next,omitempty"`
 	// Unreadable names the store's records that were left out.
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Origin is on every page. It tells a restore which pages are of one backup.

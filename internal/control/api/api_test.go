@@ -32,7 +32,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		r.ReportHoldings(ctx, "one", apiclient.Holdings{}), errOf(r.Take(ctx, "gone", 1)), errOf(r.UseArchive(ctx, apiclient.ArchiveUse{Location: "/a"})),
 		errOf(r.ClaimLessons(ctx, "", 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
 		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 3), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
-		errOf(r.Report(ctx, "gone", quality.Period{})), r.EraseReport(ctx, "gone"), errOf(r.Archives(ctx)), r.ForgetArchive(ctx, "/a"),
+		errOf(r.Report(ctx, "gone", quality.Period{})), errOf(r.Archives(ctx)), r.ForgetArchive(ctx, "/a"),
 	} {
 		must(t, err)
 	}
@@ -42,6 +42,9 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 	r.raiseToNewest()
 	name := room.ArchiveName{Kind: room.ReportsArchive, ID: "1", Location: "/a"}
 	must(t, errors.Join(errOf(r.OfferArchive(ctx, name)), errOf(r.ArchiveNames(ctx)), r.MoveArchive(ctx, "1", name)))
+	e, err := r.Erase(ctx, apiclient.ErasureRequest{Room: new("gone")})
+	must(t, errors.Join(err, errOf(r.Erasure(ctx, e.ID)), r.EraseReport(ctx, "gone"), errOf(r.Holders(ctx))))
+	must(t, errors.Join(errOf(r.Work(ctx, room.Holder{ID: "h", Kind: room.RecorderSpool, Place: "/a"})), r.Confirm(ctx, "h", room.Progress{}), r.ForgetHolder(ctx, "h", "")))
 
 	doc := description(t)
 	var described, codes []string
@@ -81,9 +84,12 @@ func TestEveryRouteNeedsAKey(t *testing.T) {
 func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
 	r := newRigWithRoom(t)
 	before := r.lesson("room")
+	r.raiseToNewest()
+	e, err := r.Erase(t.Context(), apiclient.ErasureRequest{Room: new("gone")})
+	must(t, err)
 	r.Key = r.stores.Keys.ReadOnlyKeys[0]
 	for route := range (&server{}).routes() {
-		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{", "", "}", "").Replace(route), "")
+		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{erasure}", e.ID, "{", "", "}", "").Replace(route), "")
 		if reads := strings.HasPrefix(route, "GET") && route != "GET /v1/backup"; reads && status/100 != 2 || !reads && status != http.StatusForbidden {
 			t.Errorf("%s: %d %s", route, status, body)
 		}

@@ -34,7 +34,7 @@ func (s *server) listArchives(r *http.Request) (any, error) {
 	uses, err := s.Store.Archives(r.Context())
 	holdings := s.Cluster.Holdings()
 	return apiclient.ArchiveList{
-		Archives: append([]room.Archive{}, uses...), Recording: holdings.Archives(), Spools: holdings.Spooling(r.URL.Query().Get("room")),
+		Archives: append([]room.Archive{}, uses...), Recording: holdings.Archives(),
 	}, err
 }
 
@@ -63,5 +63,5 @@ func (s *server) restoreArchives(ctx context.Context, page BackupPage) error {
 	if err := cmp.Or(s.Store.RestoreArchiveNames(ctx, page.Names), s.Store.RestoreListed(ctx, page.Archives), s.Store.NoteArchives(ctx, page.Archives...)); err != nil {
 		return err
 	}
-	return s.Store.NoteErasures(ctx, page.Erasures)
+	return s.restoreErasures(ctx, page)
 }

@@ -46,7 +46,7 @@ func (s *server) backup(r *http.Request) (any, error) {
 func PageOf(b store.Backup) BackupPage {
 	return BackupPage{
 		Version: compat.Newest, Rooms: append([]room.Room{}, b.Rooms...), Backlog: b.Backlog, Erasures: b.Erasures, Archives: b.Archives, Names: b.Names,
-		Unreadable: b.Unreadable, Origin: &b.Origin,
+		Jobs: b.Jobs, Holders: b.Holders, Counter: b.Counter, Unreadable: b.Unreadable, Origin: &b.Origin,
 	}
 }
 

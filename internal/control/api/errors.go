@@ -38,7 +38,7 @@ func asError(err error) *Error {
 	}
 	code := CodeInternal
 	switch {
-	case errors.Is(err, store.ErrNotFound), errors.Is(err, room.ErrNoMember):
+	case errors.Is(err, store.ErrNotFound), errors.Is(err, room.ErrNoMember), errors.Is(err, store.ErrNoJob), errors.Is(err, store.ErrNoHolder):
 		code = CodeNotFound
 	case errors.As(err, new(compat.Error)):
 		code = CodeVersion

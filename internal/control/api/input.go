@@ -48,7 +48,7 @@ func RefuseUncleanPaths(next http.Handler) http.Handler {
 }
 
 func validatePath(r *http.Request) error {
-	for _, name := range []string{"room", "member", "relay"} {
+	for _, name := range []string{"room", "member", "relay", "holder"} {
 		if id := r.PathValue(name); id != "" {
 			if err := room.ValidateID(name, id); err != nil {
 				return err

@@ -144,11 +144,11 @@ paths:
     get:
       operationId: report
       summary: Read each member's quality over a lesson, also of a room that has been deleted
-      description: Give both `from` and `until`, at most 12 hours apart, or neither for the latest lesson.
+      description: Give both `from` and `until`, at most 12 hours apart, or `lesson`, or neither for the latest use of the room.
       parameters:
         - {name: from, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, schema: {type: string, format: date-time}}
-        - {name: lesson, in: query, schema: {type: boolean, enum: [true]}, description: "As in the path of `report.ready`. It leaves out the lessons just before and after."}
+        - {name: lesson, in: query, schema: {type: string}, description: "A lesson's ID, for that lesson alone. Events of cluster version 3 have `true` here."}
       responses:
         "200":
           description: The report. It has no members if nobody came.
@@ -158,7 +158,70 @@ paths:
       operationId: eraseReport
       summary: Erase all of a room's reports for good
       responses:
-        "204": {description: No listed relay and no archive has any.}
+        "204": {description: "The erasure is done. After 10 s the answer is `unavailable`, with its ID and for whom it waits. It then goes on."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/erasures:
+    post:
+      operationId: erase
+      summary: Start erasing the recordings and reports of a room, a lesson or a member
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: Give `room` or `lesson`, or both. `member` narrows either. An empty or null field is refused.
+              properties: {room: {$ref: "#/components/schemas/ID"}, lesson: {$ref: "#/components/schemas/LessonID"}, member: {$ref: "#/components/schemas/ID"}}
+      responses:
+        "201":
+          description: It is stored, and goes on by itself.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/erasures/{erasure}:
+    parameters: [{name: erasure, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getErasure
+      summary: Read whether an erasure is done, or for whom it waits
+      responses:
+        "200":
+          description: Pending erasures and the last 10,000 that are done are kept.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holders:
+    get:
+      operationId: listHolders
+      summary: List the disks and archives that must confirm each erasure
+      responses:
+        "200":
+          description: All of them.
+          content: {application/json: {schema: {type: object, required: [holders], properties: {holders: {type: array, items: {$ref: "#/components/schemas/Holder"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holders/{holder}:
+    parameters: [{name: holder, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}]
+    delete:
+      operationId: forgetHolder
+      summary: Declare a disk or an archive wiped, or gone for good
+      parameters: [{name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}]
+      responses:
+        "204": {description: No erasure waits for it. The archive applies again those that did.}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: holdersWork
+      summary: For `brightrelay record`, register a holder and read its pending erasures
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
+      responses:
+        "200":
+          description: The erasures after its cursor, in order.
+          content: {application/json: {schema: {type: object, required: [cursor, jobs, counter, revision], properties: {cursor: {type: integer}, jobs: {type: array, items: {type: object}}, more: {type: boolean}, counter: {type: object}, revision: {type: integer}, failure: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: confirmWork
+      summary: For `brightrelay record`, move a holder's cursor
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, failure: {type: string}}}}}
+      responses:
+        "204": {description: "It has moved, unless the holder has changed since that revision."}
         default: {$ref: "#/components/responses/Error"}
   /v1/recordings:
     post:
@@ -183,6 +246,7 @@ paths:
                   archive: {type: string, description: "The relay's setting, with a directory's full path."}
                   archive_id: {type: string, description: The one that the cluster names for recordings.}
                   time: {type: string, format: date-time, description: The cluster's.}
+                  erasure: {type: integer, description: No erasure that the relay knows has a higher number.}
                   proven: {type: string, format: date-time, description: The time to delete by. In a cluster of one with no time service it leaves out what the clock has gained on the machine's running time in 30 days.}
         default: {$ref: "#/components/responses/Error"}
   /v1/recorders/{recorder}:
@@ -206,11 +270,10 @@ paths:
     get:
       operationId: listArchives
       summary: For `brightrelay recordings erase`, list the archives that nodes and recorders have used
-      parameters: [{name: room, in: query, schema: {type: string}, description: "The recorders whose spools have its files are listed in `spools`."}]
       responses:
         "200":
           description: A location may be listed several times. Those of running recorders are in `recording` too.
-          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, spools: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
+          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: forgetArchive
@@ -722,6 +785,31 @@ components:
         relay: {type: string}
         from: {type: string, description: The relay that a move left.}
         reason: {type: string, description: "A move's cause, or else an error code of the protocol."}
+    Erasure:
+      type: object
+      additionalProperties: false
+      required: [id, room, asked, state, waiting_for]
+      properties:
+        id: {type: string}
+        room: {$ref: "#/components/schemas/ID"}
+        lesson: {$ref: "#/components/schemas/LessonID"}
+        member: {$ref: "#/components/schemas/ID"}
+        reports_only: {type: boolean}
+        asked: {type: string, format: date-time}
+        state: {type: string, enum: [pending, done]}
+        waiting_for: {type: array, items: {$ref: "#/components/schemas/Holder"}}
+    Holder:
+      type: object
+      additionalProperties: false
+      required: [id, kind, place, cursor]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [relay, recorder, reports, recordings, memory], description: "A relay's disk, a recorder's spool, an archive's reports or recordings, or a running relay that has yet to learn of the erasure."}
+        host: {type: string, description: "A relay's name, or a recorder's machine."}
+        place: {type: string}
+        cursor: {type: integer, description: It has applied every erasure up to this ID.}
+        spooled: {type: boolean, description: A recorder's files do not reach the archive.}
+        failure: {type: string, description: Why it could not apply the next.}
     BackupPage:
       type: object
       additionalProperties: false
@@ -729,9 +817,12 @@ components:
       properties:
         rooms: {type: array, items: {type: object}, description: Stored records. Keep them as they are.}
         backlog: {type: array, items: {type: object}, description: Undelivered events. They follow the last room. Keep them as they are.}
-        erasures: {type: array, items: {type: object}, description: The erasures of reports. They follow the backlog. Keep them as they are.}
         archives: {type: array, items: {type: object}, description: The archives that version 0.6 has listed. They are on the last page. Keep them as they are.}
         archive_names: {type: array, items: {$ref: "#/components/schemas/ArchiveName"}, description: They are on the last page too.}
+        erasures: {type: array, items: {type: object}, description: The erasures of earlier releases. They follow the backlog. Keep them as they are.}
+        jobs: {type: array, items: {type: object}, description: The erasures since cluster version 4. Keep them as they are.}
+        holders: {type: array, items: {$ref: "#/components/schemas/Holder"}, description: They are on the last page. Restore them no later than the jobs.}
+        counter: {type: object, description: It numbers the jobs. Keep it as it is.}
         version: {type: integer, description: The newest cluster version of the program that made the page. A page without it is of an earlier release and lacks the backlog.}
         next: {type: string, description: Absent on the last page.}
         unreadable: {type: array, items: {type: string}, description: The keys of records that were left out.}

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -36,9 +38,13 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	if err := room.ValidateID("recorder", recorder); err != nil && recorder != "" {
 		return nil, err
 	}
+	if asked.Limit > 0 && recorders.IsOlder(recorder) && s.Store.Version() >= room.Erasing.Since {
+		return nil, compat.Error("this recorder is of an earlier release, which heeds no erasure: upgrade it")
+	}
 	rooms, relays := s.Cluster.ClaimUnrecorded(recorder, asked.Limit)
 	claims := apiclient.Claims{Lessons: []apiclient.Claim{}, Relays: append([]string{}, relays...), Archive: archive.FullLocation(s.Archive), Time: s.Clock.Now().UTC()}
 	claims.ArchiveID, claims.Proven = s.recordingsName().ID, s.Cluster.ProvenTime(doubtsClockFor).UTC()
+	claims.Erasure = s.Reports.Counter()
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
 		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})

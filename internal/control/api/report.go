@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // reportWithin lets a relay and the archive each fail in both rounds of a read.
@@ -15,8 +16,9 @@ const reportWithin = 10 * time.Second
 // Reports is the cluster's reports. report.Keeper documents its methods.
 type Reports interface {
 	Report(ctx context.Context, room string, period quality.Period) (quality.Report, error)
-	LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error)
-	Erase(ctx context.Context, room string) error
+	LessonReport(ctx context.Context, id room.LessonID, period quality.Period) (quality.Report, error)
+	Spread(ctx context.Context, j room.Job) (behind []string, err error)
+	Counter() room.JobNumber
 }
 
 // report asks the store only about a room of which nothing is kept.
@@ -26,10 +28,17 @@ func (s *server) report(r *http.Request) (any, error) {
 		return nil, err
 	}
 	read := s.Reports.Report
-	if query := r.URL.Query(); query.Get("lesson") == "true" && !period.From.IsZero() {
-		read = s.Reports.LessonReport
-	} else if query.Has("lesson") {
-		return nil, invalid("lesson", "must be true, beside the from and until that report.ready gives")
+	if query := r.URL.Query(); query.Has("lesson") {
+		id, err := room.ParseLessonID("lesson", query.Get("lesson"))
+		if query.Get("lesson") == "true" && !period.From.IsZero() { // as in the events of cluster version 3
+			id, err = room.LessonID{Room: r.PathValue("room"), Started: room.MillisOf(period.Lesson().From)}, nil
+		}
+		if err != nil || id.Room != r.PathValue("room") {
+			return nil, invalid("lesson", "must be the ID of one of this room's lessons, such as %s:1799550000000", r.PathValue("room"))
+		}
+		read = func(ctx context.Context, _ string, period quality.Period) (quality.Report, error) {
+			return s.Reports.LessonReport(ctx, id, period)
+		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
 	defer cancel()
@@ -63,10 +72,4 @@ func periodOf(r *http.Request) (period quality.Period, err error) {
 		return period, invalid("until", "must be after from, by at most %.0f hours", quality.MaxPeriod.Hours())
 	}
 	return quality.Period{From: ends[0].UTC(), Until: ends[1].UTC()}, nil
-}
-
-func (s *server) eraseReport(r *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
-	defer cancel()
-	return nil, s.Reports.Erase(ctx, r.PathValue("room"))
 }

@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // fakeReports has a report of the room "gone" alone.
 type fakeReports struct{}
 
-func (fakeReports) Erase(context.Context, string) error { return nil }
+func (fakeReports) Spread(context.Context, room.Job) ([]string, error) { return nil, nil }
 
-func (f fakeReports) LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
-	return f.Report(ctx, room, period)
+func (fakeReports) Counter() room.JobNumber { return 1 }
+
+func (f fakeReports) LessonReport(ctx context.Context, id room.LessonID, period quality.Period) (quality.Report, error) {
+	return f.Report(ctx, id.Room, period)
 }
 
 func (fakeReports) Report(_ context.Context, room string, period quality.Period) (quality.Report, error) {
@@ -41,7 +44,8 @@ func TestAReportNeedsARoomOrALessonAndAValidPeriod(t *testing.T) {
 		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-02T16:00:00Z":             http.StatusBadRequest,
 		"gone/report?from=2027-03-01T16:00:00Z":                                        http.StatusBadRequest,
 		"gone/report?from=2027-03-01T16:00:00Z&until=2027-03-01T17:00:00Z&lesson=true": http.StatusOK,
-		"gone/report?lesson=true":            http.StatusBadRequest,
+		"gone/report?lesson=true":    http.StatusBadRequest,
+		"gone/report?lesson=gone:12": http.StatusOK, "gone/report?lesson=other:12": http.StatusBadRequest, "gone/report?lesson=": http.StatusBadRequest,
 		"gone/report?from=16:00&until=17:00": http.StatusBadRequest,
 	} {
 		if status, body := r.raw("GET /v1/rooms/"+path, ""); status != want {

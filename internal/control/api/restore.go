@@ -127,7 +127,10 @@ func checkPage(page BackupPage) error {
 	if len(page.Rooms) > MaxRestoreRooms {
 		return invalid("rooms", "must be at most %d in a call", MaxRestoreRooms)
 	}
-	return cmp.Or(validateEach("erasures", page.Erasures), validateEach("archives", page.Archives), validateEach("archive_names", page.Names), validateEach("rooms", page.Rooms), validateEach("backlog", page.Backlog))
+	return cmp.Or(
+		validateEach("erasures", page.Erasures), validateEach("jobs", page.Jobs), validateEach("holders", page.Holders), page.Counter.Validate(),
+		validateEach("archives", page.Archives), validateEach("archive_names", page.Names), validateEach("rooms", page.Rooms), validateEach("backlog", page.Backlog),
+	)
 }
 
 func validateEach[T interface{ Validate() error }](field string, items []T) error {

@@ -85,6 +85,12 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
 		"GET /v1/rooms/{room}/report":                  s.report,
 		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
+		"POST /v1/erasures":                            change(maxBody, s.startErasure),
+		"GET /v1/erasures/{erasure}":                   s.getErasure,
+		"GET /v1/holders":                              s.listHolders,
+		"DELETE /v1/holders/{holder}":                  plainChange(s.forgetHolder),
+		"PUT /v1/holders/{holder}":                     s.holdersWork,
+		"PATCH /v1/holders/{holder}":                   s.confirmWork,
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
 		"GET /v1/archive":                              s.getArchive,
@@ -112,7 +118,7 @@ func (s *server) routes() map[string]handler {
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
 	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archives", "GET /v1/archive",
-	"GET /v1/takes/{room}",
+	"GET /v1/takes/{room}", "GET /v1/erasures/{erasure}", "GET /v1/holders",
 }
 
 // NewHandler returns the handler for every path under /v1/.

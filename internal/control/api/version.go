@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func (s *server) raiseVersion(r *http.Request) (any, error) {
@@ -17,5 +18,11 @@ func (s *server) raiseVersion(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	return nil, s.Store.RaiseVersion(ctx, body.Version)
+	if body.Version >= room.Erasing.Since && s.Store.Version() < room.Erasing.Since && s.Cluster.Holdings().HearsOlder() {
+		return nil, compat.Error("a recorder of an earlier release is running, or was until a moment ago: upgrade it first")
+	}
+	if err = s.Store.RaiseVersion(ctx, body.Version); err == nil && body.Version >= room.Erasing.Since {
+		_, err = s.Store.RaiseCounter(ctx, room.JobCounter{Since: room.MillisOf(s.Clock.Now())})
+	}
+	return nil, err
 }

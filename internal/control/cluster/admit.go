@@ -39,7 +39,7 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 		c.count("orphans_claimed", 1)
 		j.orphan = r
 		if r, err = c.wait(ctx, j, line.Passing); err == nil && slices.Contains(j.orphan.Clients, j.client) { // or its lesson may be long over
-			c.reportMove(r.ID, r.Owner, plan.Arrival{From: j.orphan.Owner, Cause: plan.Dead, Clients: j.orphan.Clients})
+			c.reportMove(r, r.Owner, plan.Arrival{From: j.orphan.Owner, Cause: plan.Dead, Clients: j.orphan.Clients})
 		}
 	}
 	switch {

@@ -183,7 +183,6 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
 		tasks.Go(func() { c.pulseAlone(ctx) })
-		tasks.Go(func() { c.saveSpools(ctx) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"context"
-	"reflect"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
@@ -45,17 +43,8 @@ func (c *Cluster) ClaimUnrecorded(recorder string, limit int) (rooms []room.Room
 // Holdings implements api.Cluster.
 func (c *Cluster) Holdings() *recorders.Holdings { return &c.holdings }
 
-// spoolsFile has what recorders have yet to store, since a dead one does not tell this relay's next process.
+// spoolsFile is where version 0.6 saved what recorders had yet to store.
 const spoolsFile = "spools"
-
-func (c *Cluster) saveSpools(ctx context.Context) {
-	saved := readOwn[map[string]recorders.Spool](c.config.DataDir, spoolsFile)
-	every(ctx, recorders.ReportEvery, func(context.Context) {
-		if now := c.holdings.Spools(); len(now)+len(saved) > 0 && !reflect.DeepEqual(now, saved) && writeOwn(c.config.DataDir, spoolsFile, now) == nil {
-			saved = now
-		}
-	})
-}
 
 // Unrecorded counts this relay's lessons that lack their recorder, the members of recorded ones who have not been told,
 // and the whole cluster's takes whose files do not reach the archive.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -14,35 +13,21 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/platform/hostclock"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type keeperRequest struct {
 	addressee
 	report.Request
-	// From and Started name the process that asks. Earlier releases leave them out.
-	From    string    `json:"from,omitempty"`
-	Started time.Time `json:"started,omitzero"`
 }
 
 // AskKeeper implements report.Cluster.
 func (c *Cluster) AskKeeper(ctx context.Context, relay string, r report.Request) (report.Reply, error) {
-	return call[report.Reply](ctx, c, keeperPath, keeperRequest{addressee{relay}, r, c.name, c.config.Self.Started})
+	return call[report.Reply](ctx, c, keeperPath, keeperRequest{addressee{relay}, r})
 }
 
-// onKeeper lets no process erase that this relay's registry lacks, since a copy of the store lists this relay too.
 func (c *Cluster) onKeeper(r keeperRequest) (report.Reply, error) {
-	stranger := r.From != "" && r.Room != "" && !ask(c, func(p *plan.Planner, _ time.Duration) bool {
-		relay, _ := p.Relay(r.From)
-		return relay.Started.Equal(r.Started)
-	})
-	if stranger && !r.Erase.IsZero() {
-		return report.Reply{}, errors.New("the relay that asks is not registered here")
-	}
-	reply, err := c.config.Reports.Answer(context.Background(), r.Request)
-	if stranger {
-		reply.Archive = ""
-	}
-	return reply, err
+	return c.config.Reports.Answer(context.Background(), r.Request)
 }
 
 // Living implements report.Cluster.
@@ -128,13 +113,13 @@ func partners(self store.Relay, relays []store.Relay) []string {
 const listedUnheard = 40 * time.Second
 
 // reportMove notes a move for each member who was in the room.
-func (c *Cluster) reportMove(roomID, to string, move plan.Arrival) {
+func (c *Cluster) reportMove(r room.Room, to string, move plan.Arrival) {
 	var members []string
 	for _, client := range move.Clients {
 		if member, _, _ := strings.Cut(client, "/"); c.config.Reports != nil && !slices.Contains(members, member) {
 			members = append(members, member)
 			c.config.Reports.Add(quality.Entry{
-				Room: roomID, Person: quality.Person{ID: member}, Unheard: listedUnheard,
+				Room: r.ID, Lesson: int64(r.Attendance.Started), Person: quality.Person{ID: member}, Unheard: listedUnheard,
 				Event: &quality.Event{Type: quality.Moved, Relay: to, From: move.From, Reason: string(move.Cause)},
 			})
 		}

@@ -106,7 +106,7 @@ func (c *Cluster) apply(r room.Room) (room.Room, protocol.Route) {
 			move, _ = p.Arrival(r.ID)
 		}
 	})
-	c.reportMove(r.ID, c.name, move)
+	c.reportMove(r, c.name, move)
 	return r, route
 }
 

@@ -54,10 +54,11 @@ type Session struct {
 	id       string // the protocol's "connection"
 	client   string // a room.ClientKey
 	claims   token.Claims
-	began    time.Time // when the client first dialled, by its age
-	identity string    // of its room
-	revision int64     // of the record that let it in
-	unlisted bool      // it came on another client's reservation, so revision is only what it has seen
+	began    time.Time   // when the client first dialled, by its age
+	identity string      // of its room
+	revision int64       // of the record that let it in
+	lesson   room.Millis // the start of the last in which it was heard
+	unlisted bool        // it came on another client's reservation, so revision is only what it has seen
 	mode     mode
 	layout   track.Layout
 	features protocol.Features

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -15,6 +16,10 @@ func (l *Lesson) report(s *Session, entry quality.Entry) {
 	if entry.Unheard = s.media.Silence(); s.stage < connected {
 		entry.Unheard = l.since(s.sampledAt) // its dial
 	}
+	if s.lesson == 0 || entry.Unheard < readyFor { // a connection can outlast its member, into the next lesson
+		s.lesson = cmp.Or(l.record.Attendance.Started, s.lesson)
+	}
+	entry.Lesson = int64(s.lesson)
 	l.emit(Reported{entry})
 }
 

@@ -107,6 +107,8 @@ type Entry struct {
 	MaxAgeMS int
 	// Unheard is how long before it the member last showed that they were there.
 	Unheard time.Duration
+	// Lesson is the start that names its lesson, if it belongs to one. Erasure is that of its part, as in room.Stamp.
+	Lesson, Erasure int64
 }
 
 // Heard is when that was.

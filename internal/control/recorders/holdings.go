@@ -1,15 +1,17 @@
 // Package recorders is what one relay knows of the recorders: which has been given each lesson, and what each has yet to store.
-// Recorders repeat it, so only what they have in their spools must outlast a restart. See journal/recording.md.
+// Recorders repeat it, and the store lists their spools, so none of it must outlast a restart. See journal/recording.md.
 package recorders
 
 import (
-	"cmp"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -29,6 +31,8 @@ type Holdings struct {
 	reports map[string]report
 	// Reports have come without a break from since until last.
 	since, last time.Time
+	// spools has those that the store lists. One that has files, and whose recorder this process has never heard, holds every take until a time.
+	spools map[string]time.Time
 }
 
 type report struct {
@@ -64,6 +68,9 @@ func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken b
 		h.since = now
 	}
 	h.reports[recorder], h.last = fresh, now
+	if _, listed := h.spools[spoolOf(recorder)]; listed {
+		h.spools[spoolOf(recorder)] = time.Time{}
+	}
 	return true
 }
 
@@ -88,7 +95,7 @@ func (h *Holdings) Held(room string, take int64) bool {
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.spools)), time.Now().Before)
 }
 
 // Overrun reports whether a running take is being recorded as an earlier one, by a recorder that has stayed since then.
@@ -122,25 +129,62 @@ func (h *Holdings) Complete() bool {
 	return h.last.Sub(h.since) >= heardAllAfter && time.Since(h.last) <= heardAllAfter
 }
 
-// Unstored counts the takes whose files do not reach the archive.
-func (h *Holdings) Unstored() (takes int) {
-	defer h.lock()()
-	for _, r := range h.reports {
-		takes += r.unstored
-	}
-	return takes
-}
+// olderName is how a recorder of version 0.6 named itself. Since then a name begins with its spool's ID and a dot.
+var olderName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
-// Spooling lists the recorders that have unstored takes of a room.
-func (h *Holdings) Spooling(room string) (names []string) {
+// IsOlder reports whether a recorder is of a release that heeds no job.
+func IsOlder(recorder string) bool { return olderName.MatchString(recorder) }
+
+// HearsOlder reports whether such a one is running.
+func (h *Holdings) HearsOlder() bool {
 	defer h.lock()()
 	for name, r := range h.reports {
-		if slices.ContainsFunc(r.takes[room], func(held apiclient.HeldTake) bool { return held.Unstored }) {
-			names = append(names, name)
+		if IsOlder(name) && time.Since(r.heard) <= heardAllAfter {
+			return true
 		}
 	}
-	slices.Sort(names)
-	return names
+	return false
+}
+
+// Listed takes the store's holders.
+func (h *Holdings) Listed(holders []room.Holder) {
+	defer h.lock()()
+	before := h.spools
+	h.spools = map[string]time.Time{}
+	for _, holder := range holders {
+		if holder.Kind != room.RecorderSpool {
+			continue
+		}
+		awaited, known := before[holder.ID]
+		if !known && holder.Spooled && !h.hears(holder.ID) {
+			awaited = time.Now().Add(goneWithFilesAfter)
+		}
+		h.spools[holder.ID] = awaited
+	}
+}
+
+func spoolOf(recorder string) string {
+	spool, _, _ := strings.Cut(recorder, ".")
+	return spool
+}
+
+func (h *Holdings) hears(spool string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(h.reports)), func(recorder string) bool { return spoolOf(recorder) == spool })
+}
+
+// Unstored counts the takes whose files do not reach the archive, and one for each listed spool whose recorder is gone.
+func (h *Holdings) Unstored() (takes int) {
+	defer h.lock()()
+	heard := map[string]bool{}
+	for name, r := range h.reports {
+		takes, heard[spoolOf(name)] = takes+r.unstored, true
+	}
+	for spool := range h.spools {
+		if !heard[spool] {
+			takes++
+		}
+	}
+	return takes
 }
 
 // Archives lists the locations of the recorders that this process has heard lately.
@@ -154,37 +198,13 @@ func (h *Holdings) Archives() (locations []string) {
 	return locations
 }
 
-// Spool is a recorder's unstored takes, as a relay saves them. Heard is rounded up, so that it seldom changes.
+// Spool is a recorder's unstored takes, as a relay of version 0.6 saved them.
 type Spool struct {
 	Takes []apiclient.HeldTake `json:"takes"`
 	Heard time.Time            `json:"heard"`
 }
 
-// Spools returns those that are not empty, by recorder.
-func (h *Holdings) Spools() map[string]Spool {
-	defer h.lock()()
-	spools := map[string]Spool{}
-	for recorder, r := range h.reports {
-		if r.unstored == 0 {
-			continue
-		}
-		var takes []apiclient.HeldTake
-		for _, some := range r.takes {
-			for _, held := range some {
-				if held.Live = false; held.Unstored {
-					takes = append(takes, held)
-				}
-			}
-		}
-		slices.SortFunc(takes, func(a, b apiclient.HeldTake) int {
-			return cmp.Or(cmp.Compare(a.Room, b.Room), cmp.Compare(a.Take, b.Take))
-		})
-		spools[recorder] = Spool{takes, r.heard.Add(time.Minute - 1).Truncate(time.Minute).UTC()}
-	}
-	return spools
-}
-
-// Recall takes over an earlier process's Spools. It must come before any Report.
+// Recall takes over those of this relay's earlier process. It must come before any Report.
 func (h *Holdings) Recall(spools map[string]Spool) {
 	defer h.lock()()
 	for recorder, spool := range spools {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const poll = 250 * time.Millisecond
@@ -107,33 +107,32 @@ func TestATakeIsOverrunOnlyWhileItsRoomIsRecordedAsAnEarlierOne(t *testing.T) {
 	}
 }
 
-// unstoredAfter counts what a dead recorder has left, at a relay that restarts each minute.
-func unstoredAfter(t *testing.T, minutes int) (takes int) {
+func TestADeadRecordersSpoolCountsUntilItIsOffTheListThoughTheRelayRestarts(t *testing.T) {
 	synctest.Test(t, func(*testing.T) {
-		h := &Holdings{}
-		h.Report("dead", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: 7, Live: true, Unstored: true}, {Room: "b", Take: 7}}})
-		for range minutes {
-			saved := h.Spools()
-			time.Sleep(time.Minute)
-			h = &Holdings{}
-			h.Recall(saved)
+		listed := []room.Holder{{ID: "dead", Kind: room.RecorderSpool, Spooled: true}, {ID: "well", Kind: room.RecorderSpool}, {ID: "disk", Kind: room.RelayDisk}}
+		var h Holdings
+		expect := func(after time.Duration, unstored int, held bool) {
+			t.Helper()
+			time.Sleep(after)
+			h.Report("well.1", apiclient.Holdings{})
+			if h.Listed(listed); h.Unstored() != unstored || h.Held("maths", 7) != held {
+				t.Errorf("%d are unstored, and the take is held: %t", h.Unstored(), h.Held("maths", 7))
+			}
 		}
-		takes = h.Unstored()
+		expect(0, 1, true)
+		expect(14*time.Minute, 1, true)
+		expect(24*time.Hour, 1, false)
+		listed = listed[1:]
+		expect(0, 0, false)
 	})
-	return takes
 }
 
-func TestRestartsDoNotShortenTheWaitForASpool(t *testing.T) {
-	if takes := unstoredAfter(t, 14); takes != 1 {
-		t.Errorf("%d takes are unstored", takes)
-	}
-}
-
-func TestADeadRecordersSpoolCountsAsUnstoredUntilItIsUploaded(t *testing.T) {
-	takes := unstoredAfter(t, 17)
-	knownbug.Expect(t, "restart-forgets-a-dead-recorders-spool", func(t testing.TB) {
-		if takes == 0 {
-			t.Error("its alert has cleared")
+func TestTheSpoolsThatVersion06SavedAreStillAwaited(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		var h Holdings
+		h.Recall(map[string]Spool{"dead": {[]apiclient.HeldTake{{Room: "a", Take: 7, Unstored: true}}, time.Now()}})
+		if time.Sleep(14 * time.Minute); h.Unstored() != 1 || !h.Held("a", 7) {
+			t.Errorf("%d takes are unstored", h.Unstored())
 		}
 	})
 }

@@ -22,6 +22,9 @@ const Version = 1
 // versionWithBacklog is written only where it is needed. It keeps out the earlier releases, which would drop those events.
 const versionWithBacklog = 2
 
+// versionWithJobs does the same for erasures.
+const versionWithJobs = 3
+
 // File is one JSON value, so a file that was cut short does not parse.
 type File[Room any] struct {
 	Version int           `json:"brightrelay_backup"`
@@ -33,13 +36,18 @@ type File[Room any] struct {
 	Erasures []room.Erasure     `json:"erasures,omitempty"`
 	Archives []room.Archive     `json:"archives,omitempty"`
 	Names    []room.ArchiveName `json:"archive_names,omitempty"`
+	Jobs     room.Jobs          `json:"jobs,omitempty"`
+	Holders  []room.Holder      `json:"holders,omitempty"`
+	Counter  room.JobCounter    `json:"counter,omitzero"`
 	// Rooms must come last, for Write.
 	Rooms []Room `json:"rooms"`
 }
 
 // Write leaves a file that only its owner can read, since it holds children's names.
 func (b File[Room]) Write(path string) error {
-	if len(b.Backlog) > 0 {
+	if len(b.Jobs) > 0 {
+		b.Version = versionWithJobs
+	} else if len(b.Backlog) > 0 {
 		b.Version = versionWithBacklog
 	}
 	rooms := b.Rooms // they may take gigabytes, so they are not joined in memory
@@ -102,7 +110,7 @@ func KeepUnlessSuperseded(path string, backup api.RawBackupPage) (aside string, 
 		return "", err
 	}
 	var earlier File[roomKey]
-	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms)+len(earlier.Backlog)+len(earlier.Erasures)+len(earlier.Archives) == 0 || supersedes(backup, earlier) {
+	if text, err := textfile.UTF8(data); err != nil || json.Unmarshal(text, &earlier) != nil || len(earlier.Rooms)+len(earlier.Backlog)+len(earlier.Erasures)+len(earlier.Jobs)+len(earlier.Archives) == 0 || supersedes(backup, earlier) {
 		return "", nil //nolint:nilerr // nothing could be restored from it
 	}
 	aside = path + earlier.Taken.UTC().Format(".20060102T150405.000Z")

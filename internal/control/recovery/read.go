@@ -34,8 +34,8 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 	if err := json.Unmarshal(data, &backup); err != nil {
 		return saved, nil, err
 	}
-	if backup.Version != Version && backup.Version != versionWithBacklog {
-		return saved, nil, fmt.Errorf("it has version %d, and this program reads versions up to %d", backup.Version, versionWithBacklog)
+	if backup.Version < Version || backup.Version > versionWithJobs {
+		return saved, nil, fmt.Errorf("it has version %d, and this program reads versions up to %d", backup.Version, versionWithJobs)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
 		if fieldsOf(data)["rooms"] == nil {
@@ -65,6 +65,8 @@ func Read(path string) (saved api.BackupPage, unreadable, err error) {
 		}
 	}
 	saved.Backlog = keepValid(backup.Backlog, "batch", "backlog", &problems)
+	saved.Jobs, saved.Counter = keepValid(backup.Jobs, "entry", "jobs", &problems), backup.Counter
+	saved.Holders = keepValid(backup.Holders, "entry", "holders", &problems)
 	saved.Erasures = keepValid(backup.Erasures, "entry", "erasures", &problems)
 	saved.Names = keepValid(backup.Names, "entry", "archive_names", &problems)
 	saved.Archives = keepValid(backup.Archives, "entry", "archives", &problems)

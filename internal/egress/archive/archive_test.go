@@ -88,11 +88,11 @@ func behaves(t *testing.T, a Archive) {
 		if data := must(a.Read(ctx, RoomFolder(room)+"x/1")); string(data) != "of "+room {
 			t.Errorf("room %q has %q", room, data)
 		}
-		if count := must(Erase(ctx, a, room)); count < 2 || names(a, RoomFolder(room)) != nil {
+		if count := must(erase(ctx, a, room)); count < 2 || names(a, RoomFolder(room)) != nil {
 			t.Errorf("erasing %q removed %d files, and left %q", room, count, names(a, RoomFolder(room)))
 		}
 	}
-	if left := names(a, Rooms); left != nil || must(Erase(ctx, a, "a")) != 0 {
+	if left := names(a, Rooms); left != nil || must(erase(ctx, a, "a")) != 0 {
 		t.Errorf("%q are left", left)
 	}
 }
@@ -106,8 +106,8 @@ func TestALinkInADirectoryCostsNoOtherRoomAndPassesForNoErasure(t *testing.T) {
 	for _, room := range []string{"erased", "kept", "moved"} {
 		check(t, a.Create(ctx, RoomFolder(room)+"x/1", nil))
 	}
-	must(Erase(ctx, a, "erased"))
-	if _, err := Erase(ctx, a, "moved"); err == nil || !strings.Contains(err.Error(), "is a link") {
+	must(erase(ctx, a, "erased"))
+	if _, err := erase(ctx, a, "moved"); err == nil || !strings.Contains(err.Error(), "is a link") {
 		t.Errorf("erasing a link got %v", err)
 	}
 	if left := must(a.Folders(ctx, Rooms)); !slices.Equal(left, []string{"rooms/kept/", "rooms/moved/"}) {
@@ -125,7 +125,7 @@ func TestABucket(t *testing.T) {
 		versions := func() []minio.ObjectInfo {
 			return slices.Collect(server.ListObjectsIter(ctx, "versioned", minio.ListObjectsOptions{Prefix: "rooms/a/1", Recursive: true, WithVersions: true}))
 		}
-		if before, count := versions(), must(Erase(ctx, a, "a")); len(before) != 1 || count != 1 || len(versions()) != 0 {
+		if before, count := versions(), must(erase(ctx, a, "a")); len(before) != 1 || count != 1 || len(versions()) != 0 {
 			t.Errorf("of %v, %d were erased and %v are left", before, count, versions())
 		}
 	})
@@ -142,7 +142,7 @@ func TestABucket(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		if listed, erased := len(names(a, "rooms/long/")), must(Erase(ctx, a, "long")); listed != 1100 || erased != 1100 || names(a, "rooms/long/") != nil {
+		if listed, erased := len(names(a, "rooms/long/")), must(erase(ctx, a, "long")); listed != 1100 || erased != 1100 || names(a, "rooms/long/") != nil {
 			t.Errorf("%d listed and %d erased", listed, erased)
 		}
 	})
@@ -156,7 +156,7 @@ func TestABucket(t *testing.T) {
 			})
 		}
 		check(t, writers.Wait())
-		if erased, left := must(Erase(ctx, a, "paged")), names(a, "rooms/paged/"); erased != 1100 || left != nil {
+		if erased, left := must(erase(ctx, a, "paged")), names(a, "rooms/paged/"); erased != 1100 || left != nil {
 			t.Errorf("%d were erased, and %d are left", erased, len(left))
 		}
 	})
@@ -165,7 +165,7 @@ func TestABucket(t *testing.T) {
 			t.Error(err)
 		}
 		t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-		if _, err := Erase(ctx, must(Open("s3://plain")), "a"); err == nil {
+		if _, err := erase(ctx, must(Open("s3://plain")), "a"); err == nil {
 			t.Error("a wrong key erased a room")
 		}
 	})
@@ -263,28 +263,4 @@ func TestASpoolOutlastsAnOutageAndItsOwnProcessAndRefusesPastItsLimit(t *testing
 			t.Errorf("the archive has %q, and the spool %d bytes in %v", got, spool.Bytes(), must(os.ReadDir(dir)))
 		}
 	})
-}
-
-func TestASpoolBringsBackNothingThatWasErased(t *testing.T) {
-	a := &flaky{Archive: must(Open(t.TempDir()))}
-	a.set(full)
-	spool := must(NewSpool(a, t.TempDir(), 100, nil))
-	for _, room := range []string{"before", "during", "kept"} {
-		check(t, spool.Put(RoomFolder(room)+"old", []byte("x")))
-	}
-	must(Erase(t.Context(), a.Archive, "before"))
-	time.Sleep(30 * time.Millisecond) // a file's time is coarse
-	check(t, spool.Put("rooms/before/new", []byte("x")))
-	a.set(func(name string, write func() error) error {
-		if name == "rooms/during/old" {
-			must(Erase(t.Context(), a.Archive, "during"))
-		}
-		return write()
-	})
-	for _, folder := range must(spool.disk.Folders(t.Context(), Rooms)) {
-		check(t, spool.drain(t.Context(), folder))
-	}
-	if got := names(a, Rooms); !slices.Equal(got, []string{"rooms/before/new", "rooms/kept/old"}) || spool.Bytes() != 0 {
-		t.Errorf("the archive has %q, and the spool %d bytes", got, spool.Bytes())
-	}
 }

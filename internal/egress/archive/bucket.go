@@ -121,7 +121,14 @@ func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *bucket) list(ctx context.Context, name string, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {
-	options.Prefix = b.prefix + name
+	if options.Prefix = b.prefix + name; listsHidden(ctx) && !options.WithVersions { // in both ways, as in Remove
+		shown, err := b.list(context.WithValue(ctx, withHidden{}, nil), name, options)
+		options.WithVersions = true
+		versions, failed := b.list(ctx, name, options)
+		objects = slices.Concat(shown, slices.DeleteFunc(versions, func(o minio.ObjectInfo) bool { return o.IsDeleteMarker }))
+		slices.SortStableFunc(objects, func(a, b minio.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
+		return slices.CompactFunc(objects, func(a, b minio.ObjectInfo) bool { return a.Key == b.Key }), cmp.Or(err, failed)
+	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, b.failure(name, object.Err)
@@ -224,7 +231,7 @@ func (b *bucket) hide(ctx context.Context, keys []string) error {
 
 // Withdraw hides a file whose versions cannot be removed, as under Object Lock.
 func (b *bucket) Withdraw(ctx context.Context, name string) error {
-	if _, err := b.Remove(ctx, name); unlessLocked(err) == nil {
+	if _, err := b.Remove(ctx, name); UnlessLocked(err) == nil {
 		return nil
 	}
 	return b.failure(name, b.hide(ctx, []string{b.prefix + name}))

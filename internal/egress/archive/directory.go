@@ -124,7 +124,7 @@ func (d *directory) Read(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (d *directory) Files(_ context.Context, folder string) (files []File, err error) {
+func (d *directory) Files(ctx context.Context, folder string) (files []File, err error) {
 	if _, err := d.path(folder); err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (d *directory) Files(_ context.Context, folder string) (files []File, err e
 		if err == nil {
 			info, err = entry.Info()
 		}
-		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), partial) {
+		if err == nil && !entry.IsDir() && (listsHidden(ctx) || !strings.HasPrefix(entry.Name(), partial)) {
 			files = append(files, File{Name: name, Size: info.Size(), Made: info.ModTime()})
 		}
 		return unlessMissing(err)

@@ -1,115 +1,76 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
+	"reflect"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-func TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, dir, made := t.Context(), t.TempDir(), time.Now()
-		a := must(Open(dir))
-		must(EraseAt(ctx, a, "a", made.Add(time.Hour)))
-		check(t, os.Chtimes(filepath.Join(dir, must(a.Files(ctx, erasures))[0].Name), made, made))
-		must(ErasedAt(ctx, a, "a"))
-		time.Sleep(2 * time.Hour)
-		check(t, os.Rename(filepath.Join(dir, erasures, "a"), filepath.Join(dir, erasures, "b"))) // so that no memory of it helps
-		if at := must(ErasedAt(ctx, a, "b")); !at.Equal(made.Add(time.Second)) {
-			t.Errorf("it counts from %v after it was made", at.Sub(made))
-		}
+// erase removes all of a room's files, after a job's note.
+func erase(ctx context.Context, a Archive, id string) (files int, err error) {
+	err = RecordingNotes.Apply(ctx, a, room.Job{Number: 1, Room: id}, func() (err error) {
+		files, err = a.Remove(ctx, RoomFolder(id))
+		return err
 	})
+	return files, err
 }
 
-// spooledAroundASetBack has a clock go back by an hour after an erasure. It reports whether a spooled file of some date reaches the archive,
-// with or without a restart of its recorder.
-func spooledAroundASetBack(t *testing.T, afterErasure time.Duration, restarts bool) bool {
-	ctx, dir, disk, name, erased := t.Context(), t.TempDir(), t.TempDir(), RoomFolder("a")+"1", time.Now().Add(time.Hour)
-	a := must(Open(dir))
-	must(EraseAt(ctx, a, "a", erased))
-	check(t, os.Chtimes(filepath.Join(dir, must(a.Files(ctx, erasures))[0].Name), erased, erased))
-	must(ErasedAt(ctx, a, "a"))
-	s := must(NewSpool(a, disk, 100, nil))
-	check(t, s.disk.Create(ctx, name, []byte("x")))
-	check(t, os.Chtimes(filepath.Join(disk, name), erased, erased.Add(afterErasure)))
-	if !restarts {
-		s.spooled.Store(name, time.Now())
-	}
-	check(t, s.drain(ctx, RoomFolder("a")))
-	return len(must(a.Files(ctx, Rooms))) > 0
-}
-
-func TestASpooledFileOutlastsNoErasureThoughTheClockIsSetBack(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		if before, after := spooledAroundASetBack(t, -time.Minute, restarts), spooledAroundASetBack(t, time.Minute, restarts); before || !after {
-			t.Errorf("a file from before it is kept: %t, and one from after it: %t", before, after)
+func TestANoteHasItsJobAndNoMembersID(t *testing.T) {
+	a := must(Open(t.TempDir()))
+	for i, j := range []room.Job{{}, {Lesson: 77}, {Member: "1_0"}, {Lesson: 77, Member: "ann@school"}} {
+		j.Number, j.Room = 1<<45, fmt.Sprint("a:", i)
+		check(t, ReportNotes.Apply(t.Context(), a, j, func() error { return nil }))
+		if got := must(ReportNotes.Read(t.Context(), a, j.Room)); !reflect.DeepEqual(got, Notes{Jobs: room.Jobs{j.Aliased()}}) {
+			t.Errorf("%+v is read as %+v", j, got)
 		}
 	}
 }
 
-func TestARunningRecorderKeepsWhatItSpoolsAfterTheClockWasSetBack(t *testing.T) {
-	ctx, dir, erased := t.Context(), t.TempDir(), time.Now().Add(time.Hour)
-	a := &flaky{Archive: must(Open(dir))}
-	a.set(works)
-	must(EraseAt(ctx, a, "a", erased))
-	must(ErasedAt(ctx, a, "a"))
-	for i, at := range []time.Time{erased, time.Now().Add(-time.Minute)} { // the note, and its witness
-		check(t, os.Chtimes(filepath.Join(dir, must(a.Files(ctx, erasures))[i].Name), at, at))
-	}
-	s := must(NewSpool(a, t.TempDir(), 100, nil))
-	for i, erasedAgain := range []bool{false, true} {
-		name := fmt.Sprint(RoomFolder("a"), i)
-		a.set(full)
-		check(t, s.Put(name, []byte("x")))
-		if a.set(works); erasedAgain {
-			must(Erase(ctx, a, "a"))
-		}
-		check(t, s.drain(ctx, RoomFolder("a")))
-		if _, err := a.Read(ctx, name); (err != nil) != erasedAgain {
-			t.Errorf("erased again: %t, and reading it gives %v", erasedAgain, err)
+func TestADatedNoteThatWasAheadCountsFromWhenItWasThere(t *testing.T) {
+	made := time.Now().Add(-24 * time.Hour).Truncate(time.Second)
+	note := func(at time.Time) File { return File{Name: fmt.Sprint("erased/a/", at.UnixMilli()), Made: made} }
+	witness := func(of File, made time.Time) File { return File{Name: of.Name + witnessSuffix, Made: made} }
+	soon, after := note(made.Add(time.Hour)), made.Add(time.Second)
+	for name, c := range map[string]struct {
+		files         []File
+		byNow, byThen time.Time
+	}{
+		"the last of two":     {[]File{note(made), note(made.Add(-time.Hour))}, made, made},
+		"still ahead":         {[]File{note(time.Now().Add(time.Hour))}, after, after},
+		"seen to be ahead":    {[]File{soon, witness(soon, made.Add(time.Minute))}, after, after},
+		"before a set-back":   {[]File{note(made), witness(note(made), made.Add(-time.Hour))}, after.Add(-time.Hour), made},
+		"no such note at all": {[]File{{Name: "erased/a/job-12-0"}}, time.Time{}, time.Time{}},
+	} {
+		if byNow, byThen := datedNotes(c.files); !byNow.Equal(c.byNow) || !byThen.Equal(c.byThen) {
+			t.Errorf("%s: it counts from %v, and for a spool from %v", name, byNow, byThen)
 		}
 	}
 }
 
-func TestAFileThatIsSpooledAfterTheClockWasSetBackIsKept(t *testing.T) {
-	kept := spooledAroundASetBack(t, -30*time.Minute, true)
-	knownbug.Expect(t, "set-back-clock-spares-spooled-files", func(t testing.TB) {
-		if !kept {
-			t.Error("the earlier erasure voids it")
+func TestAJobThatFailsHoldsBackTheCursorButNoLaterJob(t *testing.T) {
+	var registry archivetest.Registry
+	applied, failure := "", errors.New("it is locked")
+	h := Holding{Registry: &registry, Holder: room.Holder{ID: "h", Kind: room.RecordingsArchive}, Place: must(Open(t.TempDir())), Notes: RecordingNotes}
+	h.Apply = func(_ context.Context, _ Archive, j room.Job) error {
+		if applied += j.Room; j.Room == "b" {
+			return failure
 		}
-	})
-}
-
-func TestAnErasureUnderObjectLockHidesTheFilesAndFailsUntilTheyAreGone(t *testing.T) {
-	ctx, server := t.Context(), archivetest.Start(t, "plain")
-	check(t, server.MakeBucket(ctx, "locked", minio.MakeBucketOptions{ObjectLocking: true}))
-	a, name := must(Open("s3://locked")), RoomFolder("a")+"1"
-	hold := func(status minio.LegalHoldStatus) {
-		version := must(a.(*bucket).list(ctx, name, minio.ListObjectsOptions{WithVersions: true}))
-		version = slices.DeleteFunc(version, func(o minio.ObjectInfo) bool { return o.IsDeleteMarker })
-		check(t, server.PutObjectLegalHold(ctx, "locked", name, minio.PutObjectLegalHoldOptions{Status: &status, VersionID: version[0].VersionID}))
+		return nil
 	}
-	check(t, a.Create(ctx, name, []byte("x")))
-	hold(minio.LegalHoldEnabled)
-	for range 2 {
-		if _, err := Erase(ctx, a, "a"); !errors.Is(err, ErrLocked) || len(must(a.Files(ctx, Rooms))) > 0 {
-			t.Errorf("the erasure gives %v, and leaves %v", err, must(a.Files(ctx, Rooms)))
-		}
+	for _, j := range []room.Job{{Room: "a"}, {Room: "b"}, {Room: "r", Reports: true}, {Room: "c"}} {
+		registry.Add(j, time.UnixMilli(0))
 	}
-	check(t, Void(ctx, a, name))
-	hold(minio.LegalHoldDisabled)
-	must(Erase(ctx, a, "a"))
-	if left := must(a.(*bucket).list(ctx, name, minio.ListObjectsOptions{WithVersions: true})); len(left) > 0 {
-		t.Errorf("the bucket keeps %+v", left)
+	if _, err := h.CatchUp(t.Context()); !errors.Is(err, failure) || applied != "abc" || registry.Holders()[0].Cursor != 1 || registry.Holders()[0].Failure != "it is locked" {
+		t.Errorf("it applied %q with %v, and is %+v", applied, err, registry.Holders())
+	}
+	failure = nil
+	if must(h.CatchUp(t.Context())); applied != "abcbc" || registry.Holders()[0] != (room.Holder{ID: "h", Kind: room.RecordingsArchive, Cursor: 4}) {
+		t.Errorf("it applied %q, and is %+v", applied, registry.Holders())
 	}
 }

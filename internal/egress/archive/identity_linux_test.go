@@ -31,3 +31,5 @@ func TestADirectoryWhoseMarkerMayNotBeReadIsIdentifiedWithoutAnID(t *testing.T) 
 		t.Error("where no marker can be written it got", err)
 	}
 }
+
+func neverUsed() (bool, error) { return false, nil }

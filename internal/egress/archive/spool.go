@@ -45,7 +45,6 @@ type Spool struct {
 	warn    rate.Sometimes
 	direct  chan struct{}
 	bytes   atomic.Int64
-	spooled sync.Map     // when this process wrote each file that waits, by name
 	folders sync.RWMutex // keeps an empty one from being removed under a write
 }
 
@@ -109,14 +108,12 @@ func (s *Spool) Put(name string, data []byte) error {
 	})
 	s.folders.RLock()
 	defer s.folders.RUnlock()
-	s.spooled.Store(name, time.Now())
 	err := ErrSpoolFull
 	if s.bytes.Add(int64(len(data))) <= s.limit {
 		err = cmp.Or(durable.MkdirPrivate(s.disk.root), s.disk.Create(context.Background(), name, data)) // a cache may be cleared at any time
 	}
 	if err != nil {
 		s.bytes.Add(-int64(len(data)))
-		s.spooled.Delete(name)
 		return fmt.Errorf("%w, and the archive failed: %w", err, cause)
 	}
 	return nil
@@ -163,31 +160,20 @@ func (s *Spool) drain(ctx context.Context, folder string) error {
 	if err != nil || len(files) == 0 {
 		return cmp.Or(err, s.removeEmpty(ctx, folder))
 	}
-	erased, err := s.lastErasure(ctx, RoomOf(folder))
 	for batch := range slices.Chunk(files, 16*drainers) {
 		if err == nil {
-			erased, err = s.move(ctx, batch, erased)
+			err = s.move(ctx, batch)
 		}
 	}
 	return err
 }
 
-// erasure is a room's last, by the clock as it then was. If that has been set back and has not caught up, byNow is a time after it by the present clock.
-type erasure struct{ byThen, byNow time.Time }
-
-func (s *Spool) lastErasure(ctx context.Context, room string) (e erasure, err error) {
-	if e.byThen, err = spoolErasedAt(ctx, s.archive, room); err == nil && time.Until(e.byThen) > mostAhead {
-		e.byNow, err = ErasedAt(ctx, s.archive, room)
-	}
-	return e, err
-}
-
-// follows reports whether a file came after an erasure. Only the monotonic clock can show that its date is by the present clock.
-func (s *Spool) follows(file File, e erasure) bool {
-	if at, own := s.spooled.Load(file.Name); own && !e.byNow.IsZero() && (time.Since(at.(time.Time))-time.Since(file.Made)).Abs() < mostAhead/2 {
-		return file.Made.After(e.byNow)
-	}
-	return file.Made.After(e.byThen)
+// Edit changes the disk's files while nothing else does.
+func (s *Spool) Edit(change func(disk Archive) error) error {
+	s.folders.Lock()
+	err := change(s.disk)
+	s.folders.Unlock()
+	return cmp.Or(err, s.count())
 }
 
 // removeEmpty removes the folders that a failed write has left, which would pass for files that wait.
@@ -201,43 +187,29 @@ func (s *Spool) removeEmpty(ctx context.Context, folder string) error {
 	return err
 }
 
-// move uploads some of one room's files. It lets go of them only once it has seen that no erasure came meanwhile.
-func (s *Spool) move(ctx context.Context, files []File, erased erasure) (erasedNow erasure, err error) {
+// move uploads some of one room's files. The archive that it is given must heed erasures.
+func (s *Spool) move(ctx context.Context, files []File) error {
 	var uploads errgroup.Group
 	uploads.SetLimit(drainers)
 	failed := make([]error, len(files))
 	for i, file := range files {
-		if s.follows(file, erased) {
-			uploads.Go(func() error {
-				data, err := s.disk.Read(ctx, file.Name)
-				if err == nil {
-					err = Ensure(ctx, s.archive, file.Name, data)
-				}
-				failed[i] = err
-				return err
-			})
-		}
+		uploads.Go(func() error {
+			var data []byte
+			if data, failed[i] = s.disk.Read(ctx, file.Name); failed[i] == nil {
+				failed[i] = Ensure(ctx, s.archive, file.Name, data)
+			}
+			return failed[i]
+		})
 	}
-	firstFailure := uploads.Wait()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*directWithin)
-	defer cancel()
-	if erasedNow, err = s.lastErasure(ctx, RoomOf(files[0].Name)); err != nil {
-		return erased, err
-	}
-	for i, file := range files {
-		if !s.follows(file, erasedNow) {
-			failed[i] = Void(ctx, s.archive, file.Name)
-		}
-	}
+	err := uploads.Wait()
 	s.folders.Lock()
 	defer s.folders.Unlock()
 	for i, file := range files {
-		if failed[i] == nil {
+		if _, erased := os.Stat(filepath.Join(s.disk.root, file.Name)); failed[i] == nil && erased == nil {
 			if failed[i] = s.disk.removeFile(file.Name); failed[i] == nil {
 				s.bytes.Add(-file.Size)
-				s.spooled.Delete(file.Name)
 			}
 		}
 	}
-	return erasedNow, cmp.Or(firstFailure, cmp.Or(failed...))
+	return cmp.Or(err, cmp.Or(failed...))
 }

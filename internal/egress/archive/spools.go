@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,10 +18,11 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
-	lockFile, labelFile = "lock", "label"
+	lockFile, labelFile, holderFile = "lock", "label", "holder"
 	// maxReplaced is far more recorders than end on one machine while relays remember them.
 	maxReplaced = 64
 )
@@ -58,9 +60,13 @@ type Spools struct {
 	*Spool
 	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
 	Replaced []string
-	label    Label
-	ids      []string // all of the archive's
-	own      *lockedFolder
+	// Holder is the spool's ID as one. It stays with the folder for as long as the cluster lists that.
+	Holder string
+	// Absorb, unless nil, tells the cluster that another holder's files are all in this spool, and reports whether it could.
+	Absorb func(holder string) bool
+	label  Label
+	ids    []string // all of the archive's
+	own    *lockedFolder
 }
 
 type lockedFolder struct {
@@ -68,6 +74,8 @@ type lockedFolder struct {
 	lock  *fileutil.LockedFile
 	label Label
 	files []File
+	// holder is empty unless the cluster may list the folder.
+	holder string
 }
 
 func lockFolder(dir string) (*lockedFolder, error) {
@@ -82,6 +90,9 @@ func lockFolder(dir string) (*lockedFolder, error) {
 	text, err := f.Read(context.Background(), labelFile)
 	if err == nil && json.Unmarshal(text, &f.label) != nil {
 		f.label.Place = "an archive that its damaged label does not name"
+	}
+	if id, _ := f.Read(context.Background(), holderFile); room.ValidateID("holder", string(id)) == nil {
+		f.holder = string(id)
 	}
 	if err = unlessMissing(err); err == nil {
 		f.files, err = f.Files(context.Background(), Rooms)
@@ -108,12 +119,13 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 		if len(f.files) > 0 && label.Archive == "" {
 			label.Archive = f.label.Archive
 		}
-		s := &Spools{label: label, own: f}
+		s := &Spools{label: label, own: f, Holder: cmp.Or(f.holder, "recorder-"+rand.Text()[:12])}
+		s.label.Recorder = s.Holder + "." + label.Recorder
 		s.replace(f)
 		if s.Spool, err = NewSpool(archive, f.root, limit, log); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		if err := s.Identified(label.Archive); err != nil && len(f.files) == 0 { // a spool that has filled its disk must still be emptied
+		if err := cmp.Or(s.Identified(label.Archive), s.keepHolder()); err != nil && len(f.files) == 0 { // a spool that has filled its disk must still be emptied
 			return nil, errors.Join(err, s.Close())
 		}
 		return s, nil
@@ -122,6 +134,19 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 
 // Dir is the folder that this recorder has locked.
 func (s *Spools) Dir() string { return s.own.root }
+
+// Label is the spool's. Its Recorder is the one that was given, after Holder and a dot.
+func (s *Spools) Label() Label { return s.label }
+
+func (s *Spools) keepHolder() error {
+	if s.own.holder == s.Holder {
+		return nil
+	}
+	return durable.WritePrivate(filepath.Join(s.Dir(), holderFile), []byte(s.Holder))
+}
+
+// Unlisted says that the cluster no longer lists the spool.
+func (s *Spools) Unlisted() error { return s.own.removeFile(holderFile) }
 
 // Close leaves the folder to the machine's other recorders.
 func (s *Spools) Close() error { return s.own.lock.Close() }
@@ -179,7 +204,7 @@ func (s *Spools) relock() error {
 		return err
 	}
 	err, s.own = s.Close(), f
-	return errors.Join(err, s.count(), s.Identified(s.label.Archive, s.ids...))
+	return errors.Join(err, s.count(), s.Identified(s.label.Archive, s.ids...), s.keepHolder())
 }
 
 func (s *Spools) adopt(dir string) error {
@@ -206,7 +231,10 @@ func (s *Spools) adopt(dir string) error {
 		}
 	}
 	s.replace(f)
-	return errors.Join(f.removePartial(), f.removeFile(labelFile))
+	if err = errors.Join(f.removePartial(), f.removeFile(labelFile)); err == nil && f.holder != "" && s.Absorb != nil && s.Absorb(f.holder) {
+		err = f.removeFile(holderFile)
+	}
+	return err
 }
 
 func (s *Spools) replace(f *lockedFolder) {

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.T) {
@@ -34,7 +33,7 @@ func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.
 	}
 	err := s.Adopt()
 	if got := names(s.disk, Rooms); !slices.Equal(got, []string{"rooms/by-another-name/1", "rooms/unidentified/1"}) || s.Bytes() != 2 ||
-		!slices.Equal(s.Replaced, []string{"unidentified", "by-another-name"}) || strings.Count(fmt.Sprint(err), "for another archive") != 2 {
+		!slices.EqualFunc(s.Replaced, []string{".unidentified", ".by-another-name"}, strings.HasSuffix) || strings.Count(fmt.Sprint(err), "for another archive") != 2 {
 		t.Errorf("it took %q in place of %q, and said %v", got, s.Replaced, err)
 	}
 }
@@ -49,7 +48,7 @@ func TestAnEmptyMountPointIsNoArchive(t *testing.T) {
 	check(t, os.Mkdir(point, 0o700))
 	newMachine := must(Open(point))
 	_, err := Identify(ctx, newMachine, used(true))
-	_, erasure := Erase(ctx, reader, "a")
+	_, erasure := erase(ctx, reader, "a")
 	for i, err := range []error{err, erasure, running.Create(ctx, "rooms/a/1", nil), newMachine.Create(ctx, "rooms/a/2", nil)} {
 		if !strings.Contains(fmt.Sprint(err), "mount it") {
 			t.Errorf("call %d got %v", i, err)
@@ -68,7 +67,7 @@ func TestWhatRootWritesBelongsToTheArchivesUser(t *testing.T) {
 	if err := os.Chown(dir, user, user); err != nil {
 		t.Skip("it needs root:", err)
 	}
-	must(Erase(t.Context(), must(Open(dir)), "a"))
+	must(erase(t.Context(), must(Open(dir)), "a"))
 	var owners []uint32
 	check(t, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
 		owners = append(owners, info.Sys().(*syscall.Stat_t).Uid)
@@ -76,15 +75,6 @@ func TestWhatRootWritesBelongsToTheArchivesUser(t *testing.T) {
 	}))
 	if !slices.Equal(owners, []uint32{user, user, user, user}) {
 		t.Error(owners)
-	}
-}
-
-func TestAnErasureByAFastClockVoidsNoLaterLesson(t *testing.T) {
-	a := must(Open(t.TempDir()))
-	before := time.Now()
-	must(EraseAt(t.Context(), a, "a", before.Add(24*time.Hour)))
-	if at := must(ErasedAt(t.Context(), a, "a")); at.Before(before) || time.Until(at) > time.Second {
-		t.Errorf("an erasure at %v counts from %v", before, at)
 	}
 }
 

@@ -164,7 +164,9 @@ func render(roomID, outbox string, e room.Event) webhook.Event {
 	case e.Type == room.LessonEnded:
 		data.Attendance = new(apiclient.AttendanceOf(roomID, e.Stays))
 	case e.Type == room.ReportReady:
-		if data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())); e.OfLesson {
+		if data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())); e.Lesson != 0 {
+			data.Location += "&lesson=" + data.Lesson
+		} else if e.OfLesson {
 			data.Location += "&lesson=true"
 		}
 	case len(e.Stays) > 0:

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -164,14 +166,14 @@ func splitMarks(marks []mark, at int64) (before, from []mark) {
 // closeTake counts a take's segments. If it has any, it returns its closing note, which it writes unless someone has.
 func (s *Service) closeTake(ctx context.Context, id takeID, state takeState) (note closing, segments int, err error) {
 	for {
-		found, erased, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == id.take })
-		if err == nil && id.take < erased {
-			err = id.eraseClosing(ctx, s.Archive, erased)
+		found, from, notes, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == id.take })
+		if err == nil && from != id.take { // an erasure came in it, perhaps while its note was on its way
+			err = id.eraseClosing(ctx, s.Archive, from)
 		}
 		if err != nil || len(found) == 0 {
 			return closing{}, 0, err
 		}
-		note = closing{Span{max(id.take, erased), state.Ended}, len(found), state.After}
+		note = closing{Span{from, state.Ended}, len(found), state.After}
 		for _, segment := range found {
 			note.Until = max(note.Until, segment.Until)
 		}
@@ -182,25 +184,30 @@ func (s *Service) closeTake(ctx context.Context, id takeID, state takeState) (no
 		if first, failed := id.readClosing(ctx, s.Archive); !errors.Is(failed, fs.ErrPermission) { // a recorder's keys need not read
 			note, err = first, failed
 		}
-		if since, failed := erasedAt(ctx, s.Archive, id.room); failed != nil || since == erased {
+		if since, failed := archive.RecordingNotes.Read(ctx, s.Archive, id.room); failed != nil || reflect.DeepEqual(since, notes) {
 			return note, len(found), cmp.Or(failed, err)
 		}
 	}
 }
 
-// survivors returns the segments in some of a room's folders, and the last erasure, which it has applied to them.
-func (s *Service) survivors(ctx context.Context, room string, wanted func(folder) bool) (segments []Segment, erased int64, err error) {
-	if erased, err = erasedAt(ctx, s.Archive, room); err != nil {
-		return nil, 0, err
+// survivors returns the segments in some of a room's folders, and the erasures that it has applied to them.
+// Their recording runs from their take's start, or from an erasure that came in that. With no segment, it runs from never.
+func (s *Service) survivors(ctx context.Context, room string, wanted func(folder) bool) (segments []Segment, from int64, notes archive.Notes, err error) {
+	if notes, err = archive.RecordingNotes.Read(ctx, s.Archive, room); err != nil {
+		return nil, 0, notes, err
 	}
 	folders, err := listFolders(ctx, s.Archive, room)
+	from = math.MaxInt64
 	for _, f := range folders {
-		if wanted(f) {
-			some, failed := f.survivors(ctx, s.Archive, erased)
-			segments, err = append(segments, some...), errors.Join(err, failed)
+		if !wanted(f) {
+			continue
+		}
+		some, failed := f.survivors(ctx, s.Archive, notes)
+		if segments, err = append(segments, some...), errors.Join(err, failed); len(some) > 0 {
+			from = min(from, max(f.take, f.datedAt(notes.Dated), f.resumedAt(notes)))
 		}
 	}
-	return segments, erased, err
+	return segments, from, notes, err
 }
 
 func (s *Service) settleLoose(ctx context.Context, id takeID, marks []mark) error {
@@ -213,7 +220,7 @@ func (s *Service) settleLoose(ctx context.Context, id takeID, marks []mark) erro
 	}
 	// An earlier release made its mark once a member had been told, which may be long after the session began.
 	first := marks[0].at
-	segments, _, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == 0 && f.began > first-longestLessonMS })
+	segments, _, _, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == 0 && f.began > first-longestLessonMS })
 	if err != nil {
 		return err
 	}

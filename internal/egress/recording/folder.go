@@ -4,16 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const sessionTimeLayout = "20060102T150405.000Z"
@@ -24,23 +22,24 @@ type takeID struct {
 	take int64
 }
 
-// folder is a session's. Its name is TIME-RANDOM, and then .LESSON-TAKE-CREATED if it has a take, so no lost file can part it from those.
+// folder is a session's. Its name is TIME-RANDOM.LESSON.ERASURE, and then -TAKE-CREATED if it has a take, so no lost file can part it from those.
 type folder struct {
 	takeID
 	name  string
 	began int64
 	// created is when its room was. It is zero where take is.
 	created int64
-	// lesson is that one's start. Version 0.6 left it out.
-	lesson int64
+	// These are as in room.Stamp. Version 0.6 left them out.
+	lesson  int64
+	erasure room.JobNumber
 }
 
 func recordingsFolder(room string) string { return archive.RoomFolder(room) + "recordings/" }
 
-func newFolder(id takeID, lesson, created int64, began time.Time) folder {
-	name := recordingsFolder(id.room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8]
+func newFolder(id takeID, lesson, created int64, erasure room.JobNumber, began time.Time) folder {
+	name := recordingsFolder(id.room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8] + fmt.Sprintf(".%d.%d", lesson, erasure)
 	if id.take != 0 {
-		name += fmt.Sprintf(".%d-%d-%d", lesson, id.take, max(0, created))
+		name += fmt.Sprintf("-%d-%d", id.take, max(0, created))
 	}
 	f, _ := folderOf(name + "/")
 	return f
@@ -54,9 +53,12 @@ func folderOf(name string) (f folder, ok bool) {
 	parts := strings.Split(session, "-")
 	began, err := time.Parse(sessionTimeLayout, parts[0])
 	if f.name, f.began = recordingsFolder(f.room)+session+"/", began.UnixMilli(); len(parts) == 4 {
-		_, _ = fmt.Sscanf(strings.TrimLeftFunc(parts[1], func(r rune) bool { return r != '.' }), ".%d", &f.lesson)
 		f.take, _ = strconv.ParseInt(parts[2], 10, 64)
 		f.created, _ = strconv.ParseInt(parts[3], 10, 64)
+	}
+	if len(parts) > 1 {
+		_, numbers, _ := strings.Cut(parts[1], ".")
+		_, _ = fmt.Sscanf(numbers, "%d.%d", &f.lesson, &f.erasure) // or else it has none
 	}
 	return f, isRecording && isFolder && err == nil
 }
@@ -70,62 +72,6 @@ func listFolders(ctx context.Context, a archive.Archive, room string) (folders [
 		}
 	}
 	return folders, err
-}
-
-// capturedAt is the earliest time that one of the folder's files tells of. Only notes have to be read for that.
-func (f folder) capturedAt(name string, read func() ([]byte, error)) (int64, error) {
-	if _, segment, ok := parseSegment(f.name, name); ok {
-		return segment.From, nil
-	}
-	var n notes
-	if data, err := read(); err != nil || json.Unmarshal(data, &n) != nil {
-		return f.began, err
-	}
-	at := int64(math.MaxInt64)
-	for _, s := range n.States {
-		at = min(at, s.At)
-	}
-	for _, c := range slices.Concat(n.Corrections, n.Provisional) {
-		at = min(at, c.Until)
-	}
-	for _, l := range n.LostScreens {
-		at = min(at, l.At)
-	}
-	return at, nil
-}
-
-func erasedAt(ctx context.Context, a archive.Archive, room string) (int64, error) {
-	at, err := archive.ErasedAt(ctx, a, room)
-	return max(0, at.UnixMilli()), err
-}
-
-// survivors removes what a recorder wrote after an erasure and died before checking. It returns the segments that stay.
-func (f folder) survivors(ctx context.Context, a archive.Archive, erased int64) (segments []Segment, err error) {
-	files, err := a.Files(ctx, f.name)
-	if err != nil {
-		return nil, err
-	}
-	var others []archive.File
-	for _, file := range files {
-		if _, segment, ok := parseSegment(f.name, file.Name); ok && segment.From >= erased {
-			segments = append(segments, segment)
-		} else if f.began < erased {
-			others = append(others, file)
-		}
-	}
-	for _, file := range others {
-		captured, err := f.capturedAt(file.Name, func() ([]byte, error) { return a.Read(ctx, file.Name) })
-		if errors.Is(err, fs.ErrPermission) { // a session repeats its roster for longer than this after an erasure
-			captured, err = file.Made.Add(-staleAfter).UnixMilli(), nil
-		}
-		if err == nil && (captured < erased || len(segments) == 0) { // notes alone would still name who was there
-			err = archive.Void(ctx, a, file.Name)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	return segments, nil
 }
 
 // closing is the note of a take that has ended. No session can say how long it went on after their recorders had died.
@@ -150,15 +96,4 @@ func (id takeID) readClosing(ctx context.Context, a archive.Archive) (c closing,
 		return c, damaged(id.closingName(), err)
 	}
 	return c, nil
-}
-
-// eraseClosing removes a note that was on its way when its room was erased, or that these keys may not read.
-func (id takeID) eraseClosing(ctx context.Context, a archive.Archive, erased int64) error {
-	note, err := id.readClosing(ctx, a)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err == nil && note.From < erased || errors.Is(err, fs.ErrPermission) {
-		err = archive.Void(ctx, a, id.closingName())
-	}
-	return err
 }

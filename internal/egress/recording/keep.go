@@ -47,7 +47,7 @@ func Rooms(ctx context.Context, a archive.Archive) ([]Room, error) {
 
 // Expire removes the recordings that began before a time, each as a whole, and counts the files.
 func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int, err error) {
-	rooms, unlisted := Rooms(ctx, a)
+	rooms, unlisted := Rooms(archive.WithHidden(ctx), a)
 	var removed atomic.Int64
 	var removals errgroup.Group // one that fails stops no other
 	removals.SetLimit(readers)

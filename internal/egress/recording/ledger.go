@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,13 +14,12 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
-	// staleAfter without an answer from the archive, a room may have been erased, or its take announced.
+	// staleAfter without an answer from the archive, a take may have been announced.
 	staleAfter = 2*flushEvery + time.Second
-	// erasingTakes is how long an erasure may go on removing files after its note, fresh ones included.
-	erasingTakes = time.Minute
 	// uncheckedFor is how long files may wait for their check before they count as unstored.
 	uncheckedFor = 30 * time.Second
 	// reviewers get through 200 lessons in a second, at a bucket's 300 ms.
@@ -34,17 +34,21 @@ type ledger struct {
 
 	mu      sync.Mutex
 	entries map[folder]*entry
+	counter room.JobNumber // the highest that this recorder has heard of
+	pending room.Jobs      // of which the archive may have no note yet
 }
 
 type entry struct {
 	// Files may still come, from a session or from the spool.
 	live, spooled bool
 	marked        bool
-	// unchecked has the capture time of each file that may have been written since the last look for an erasure.
-	unchecked            map[string]int64
+	// unchecked has each file that may have been written since the last look for an erasure. Of notes it has the data, which may have to be written anew.
+	unchecked            map[string][]byte
+	writing              map[*room.Jobs]bool // what each write under way knew
 	checkedAt, changedAt time.Time
-	erased               int64 // the room, at last
-	erasureSeenAt        time.Time
+	reviewed             bool
+	jobs                 room.Jobs // that void the folder
+	dated                int64     // as in datedAt
 }
 
 func newLedger(a archive.Archive) *ledger { return &ledger{Archive: a, entries: map[folder]*entry{}} }
@@ -53,24 +57,94 @@ func newLedger(a archive.Archive) *ledger { return &ledger{Archive: a, entries: 
 func (l *ledger) edit(f folder, change func(*entry)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.entries[f] == nil {
-		l.entries[f] = &entry{unchecked: map[string]int64{}, checkedAt: time.Now()}
-	}
-	change(l.entries[f])
+	change(l.entryOf(f))
 }
 
-func (l *ledger) setLive(f folder, live bool) {
-	l.edit(f, func(e *entry) { e.live, e.changedAt = live, time.Now() })
+func (l *ledger) entryOf(f folder) *entry {
+	if l.entries[f] == nil {
+		l.entries[f] = &entry{unchecked: map[string][]byte{}, writing: map[*room.Jobs]bool{}, checkedAt: time.Now(), jobs: l.pending.Voiding(f.stamp())}
+	}
+	return l.entries[f]
+}
+
+// begin returns a new folder, which is live until end. No job that the ledger knows voids it.
+func (l *ledger) begin(id takeID, lesson, created int64) folder {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := newFolder(id, lesson, created, l.counter, time.Now())
+	l.entryOf(f).live = true
+	return f
+}
+
+func (l *ledger) end(f folder) {
+	l.edit(f, func(e *entry) { e.live, e.changedAt = false, time.Now() })
 }
 
 func (e *entry) stale() bool { return time.Since(e.checkedAt) > staleAfter }
 
-func (l *ledger) risk(f folder) (r risk) {
-	l.edit(f, func(e *entry) { r = risk{e.erased, e.stale() || time.Since(e.erasureSeenAt) < erasingTakes} })
-	return r
+// raise reports whether the number is news.
+func (l *ledger) raise(number room.JobNumber) (rose bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rose, l.counter = number > l.counter, max(l.counter, number)
+	return rose
 }
 
-// Create drops a file that is known to have been erased.
+func (l *ledger) lastJob() room.JobNumber {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.counter
+}
+
+func merged(known, more room.Jobs) room.Jobs {
+	return slices.Concat(known, slices.DeleteFunc(more, func(j room.Job) bool { return has(known, j) }))
+}
+
+func has(jobs room.Jobs, j room.Job) bool {
+	return slices.ContainsFunc(jobs, func(other room.Job) bool { return other.Number == j.Number })
+}
+
+// learn has every later write obey a job.
+func (l *ledger) learn(j room.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pending, l.counter = merged(l.pending, room.Jobs{j}), max(l.counter, j.Number)
+	for f, e := range l.entries {
+		if j.Voids(f.stamp()) {
+			e.jobs = merged(e.jobs, room.Jobs{j})
+		}
+	}
+}
+
+// applied says that the archive has the job's note, and this recorder nothing that it voids.
+func (l *ledger) applied(j room.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pending = slices.DeleteFunc(l.pending, func(other room.Job) bool { return other.Number == j.Number })
+}
+
+func (l *ledger) voiding(f folder) (jobs room.Jobs) {
+	l.edit(f, func(e *entry) { jobs = e.jobs })
+	return jobs
+}
+
+// voidedBy lists some of the folders that a job voids.
+func (l *ledger) voidedBy(j room.Job, which func(*entry) bool) (folders []folder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for f, e := range l.entries {
+		if j.Voids(f.stamp()) && which(e) {
+			folders = append(folders, f)
+		}
+	}
+	return folders
+}
+
+func (e *entry) writesWithout(j room.Job) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(e.writing)), func(knew *room.Jobs) bool { return !has(*knew, j) })
+}
+
+// Create writes what the known erasures leave of a file.
 func (l *ledger) Create(ctx context.Context, name string, data []byte) error {
 	f, ok := folderOf(name)
 	if !ok {
@@ -79,12 +153,29 @@ func (l *ledger) Create(ctx context.Context, name string, data []byte) error {
 	if err := l.prepare(ctx, f); err != nil {
 		return err
 	}
-	captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil })
-	if captured < l.risk(f).erased {
-		return archive.Void(ctx, l, name) // an earlier try may have written it
+	return l.write(ctx, f, name, data)
+}
+
+func (l *ledger) write(ctx context.Context, f folder, name string, data []byte) (err error) {
+	var jobs room.Jobs
+	var dated int64
+	l.edit(f, func(e *entry) { jobs, dated, e.writing[&jobs] = e.jobs, e.dated, true })
+	defer l.edit(f, func(e *entry) { delete(e.writing, &jobs) })
+	left, data := f.after(name, data, jobs)
+	if dated > 0 {
+		if captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil }); captured < dated {
+			left = ""
+		}
 	}
-	err := archive.Ensure(ctx, l.Archive, name, data)
-	l.edit(f, func(e *entry) { e.unchecked[name], e.marked = captured, e.marked && err == nil })
+	if left != "" {
+		if err = archive.Ensure(ctx, l.Archive, left, data); !strings.HasSuffix(left, ".json") {
+			data = nil
+		}
+		l.edit(f, func(e *entry) { e.unchecked[left], e.marked = data, e.marked && err == nil })
+	}
+	if left != name && err == nil {
+		err = archive.Void(ctx, l, name) // an earlier try may have written it
+	}
 	return err
 }
 
@@ -96,32 +187,35 @@ func (l *ledger) prepare(ctx context.Context, f folder) error {
 
 // mark is repeated after any trouble, in which another recorder may have taken this one for dead and settled the mark.
 func (l *ledger) mark(ctx context.Context, f folder) error {
-	var marked bool
-	if l.edit(f, func(e *entry) { marked = e.marked && !e.stale() }); marked {
+	var marked, informed bool
+	if l.edit(f, func(e *entry) { marked, informed = e.marked && !e.stale(), e.live || e.reviewed }); marked {
 		return nil
 	}
-	_ = l.review(ctx, f) // this only spares writing what the next review would remove
+	if err := l.review(ctx, f); err != nil && !informed { // a spool that was away may have missed any job
+		return err
+	}
 	err := leaveMark(ctx, l.Archive, f)
 	l.edit(f, func(e *entry) { e.marked = err == nil })
 	return err
 }
 
-// review looks for an erasure, and removes the files that one has voided.
+// review looks for an erasure, and applies it to the files that were written meanwhile.
 func (l *ledger) review(ctx context.Context, f folder) error {
-	var written map[string]int64
+	var written map[string][]byte
 	l.edit(f, func(e *entry) { written = maps.Clone(e.unchecked) })
-	erased, err := erasedAt(ctx, l.Archive, f.room)
+	notes, err := archive.RecordingNotes.Read(ctx, l.Archive, f.room)
 	if err != nil {
 		return err
 	}
+	var jobs room.Jobs
 	l.edit(f, func(e *entry) {
-		if e.marked, e.checkedAt = e.marked && !e.stale(), time.Now(); erased > max(e.erased, f.began) {
-			e.erased, e.erasureSeenAt = erased, time.Now()
-		}
+		e.marked, e.checkedAt, e.reviewed = e.marked && !e.stale(), time.Now(), true
+		e.jobs, e.dated, l.counter = merged(e.jobs, f.voiding(notes)), f.datedAt(notes.DatedThen), max(l.counter, notes.Jobs.Last())
+		jobs = e.jobs
 	})
-	for name, captured := range written {
-		if captured < erased {
-			if err := archive.Void(ctx, l, name); err != nil {
+	for name, data := range written {
+		if left, _ := f.after(name, data, jobs); left != name {
+			if err := l.write(ctx, f, name, data); err != nil {
 				return err
 			}
 		}

@@ -192,7 +192,8 @@ func readStretches(ctx context.Context, a archive.Archive, folders []folder) (st
 	return stretches, nil
 }
 
-var notesName = regexp.MustCompile(`^\d+\.json$`)
+// notesName has a second number once a member has been erased from them.
+var notesName = regexp.MustCompile(`^(\d+)(\.\d+)?\.json$`)
 
 // readSession passes over files that no recorder made.
 func readSession(ctx context.Context, a archive.Archive, folder string) (*stored, error) {
@@ -201,13 +202,15 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 		return nil, err
 	}
 	s, all := &stored{segments: map[trackID][]Segment{}}, make([]notes, len(files))
+	noted := map[string]bool{}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readers)
 	for i, file := range files {
 		if id, segment, ok := parseSegment(folder, file.Name); ok {
 			s.segments[id] = append(s.segments[id], segment)
 			s.extend(segment.Span)
-		} else if notesName.MatchString(strings.TrimPrefix(file.Name, folder)) {
+		} else if name := notesName.FindStringSubmatch(strings.TrimPrefix(file.Name, folder)); name != nil && !noted[name[1]] {
+			noted[name[1]] = true // an erasure leaves two editions for a moment
 			reads.Go(func() error { return readNotes(ctx, a, file.Name, &all[i]) })
 		}
 	}

@@ -215,7 +215,7 @@ func (u unreadable) Folders(ctx context.Context, folder string) ([]string, error
 func TestAnUnreadableRoomKeepsNoOtherFromExpiring(t *testing.T) {
 	a := newArchive(t)
 	for _, room := range []string{"a", "b", "c"} {
-		check(t, a.Create(t.Context(), newFolder(takeID{room: room}, 0, 0, noon).name+"000001.json", nil))
+		check(t, a.Create(t.Context(), newFolder(takeID{room: room}, 0, 0, 0, noon).name+"000001.json", nil))
 	}
 	if files, err := Expire(t.Context(), unreadable{a, recordingsFolder("a")}, at(1)); files != 2 || !errors.Is(err, fs.ErrPermission) {
 		t.Errorf("it removed %d files, and said %v", files, err)

@@ -85,7 +85,8 @@ func TestRecordingsMatchAModelThroughFaults(t *testing.T) {
 
 func playFaults(t *testing.T, random *rand.Rand) (frames int) {
 	w := newWorld(t)
-	var erased, wiped int64 // by the last erasure's note, and when it removed the files
+	var erased int64 // when the last erasure was asked for
+	var last room.Job
 	hasMedia := func(take int64) bool {
 		return slices.ContainsFunc(must(w.archive.Files(t.Context(), archive.Rooms)), func(f archive.File) bool {
 			folder, _ := folderOf(f.Name)
@@ -94,7 +95,7 @@ func playFaults(t *testing.T, random *rand.Rand) (frames int) {
 	}
 	w.onEvent = func(ready apiclient.RecordingReady) {
 		take := ready.Started.UnixMilli()
-		if frames += w.wantStored("at its event", take, wiped); take == w.running || ready.LateFiles > 0 || !hasMedia(take) && time.Now().UnixMilli() > wiped {
+		if frames += w.wantStored("at its event", take, erased); take == w.running || ready.LateFiles > 0 || !hasMedia(take) && time.Now().UnixMilli() > w.archive.wiped.Load() {
 			t.Errorf("%+v is of a take that runs, was announced early or has nothing", ready)
 		}
 	}
@@ -116,13 +117,8 @@ func playFaults(t *testing.T, random *rand.Rand) (frames int) {
 		case 9:
 			machines[i] = w.start(m.spools, random.Int32N(hung))
 			m.stop()
-		case 10: // it removes whatever it finds, fresh files too
-			erased = time.Now().UnixMilli()
-			must(archive.WithNote(t.Context(), w.archive, "erased/maths/", time.Now(), func() (files int, err error) {
-				pass(4)
-				w.locked(func() { wiped, files = time.Now().UnixMilli(), must(w.archive.Remove(t.Context(), archive.Rooms)) })
-				return files, nil
-			}))
+		case 10:
+			w.locked(func() { erased, last = time.Now().UnixMilli(), w.erase(room.Job{}) })
 		case 11:
 			time.Sleep(time.Second)
 			w.locked(func() { w.deadRelay = "a" })
@@ -138,10 +134,11 @@ func playFaults(t *testing.T, random *rand.Rand) (frames int) {
 	time.Sleep(70 * time.Second)
 
 	w.wantAtRest(erased, machines...)
+	w.wantWaiting(last, 0)
 	events := w.announced()
 	w.locked(func() {
 		for take := range w.captured {
-			if w.wantStored("at rest", take, wiped); !hasMedia(take) {
+			if w.wantStored("at rest", take, erased); !hasMedia(take) {
 				continue
 			}
 			if !slices.ContainsFunc(events, func(e apiclient.RecordingReady) bool { return e.Started.UnixMilli() == take }) {
@@ -173,7 +170,7 @@ func TestAnErasureInAnOutageCostsOnlySecondsOfWhatFollows(t *testing.T) {
 		m, take := w.start(t.TempDir(), down), w.record(true)
 		time.Sleep(11 * time.Second)
 		erased := time.Now().UnixMilli()
-		must(archive.Erase(t.Context(), w.archive, "maths"))
+		w.erase(room.Job{})
 		time.Sleep(20 * time.Second)
 		w.record(false)
 		unstored := w.relays["b"].Unstored()
@@ -289,7 +286,7 @@ func TestKeysThatCannotReadStillAnnounceATake(t *testing.T) {
 		w.record(true)
 		time.Sleep(5 * time.Second)
 		erased := time.Now().UnixMilli()
-		must(archive.Erase(t.Context(), w.archive, "maths"))
+		w.erase(room.Job{})
 		time.Sleep(10 * time.Second)
 		w.record(false)
 		time.Sleep(10 * time.Second)
@@ -365,7 +362,7 @@ func TestNoOneClockExpiresARecording(t *testing.T) {
 	}{{30 * day, 30 * day, 1}, {0, -30 * day, 1}, {30 * day, 0, 0}} {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.keep, w.behind = 7*day, c.clusterBehind
-			check(t, w.archive.Create(t.Context(), newFolder(takeID{room: "maths"}, 0, 0, time.Now().Add(-c.age)).name+"000001.json", nil))
+			check(t, w.archive.Create(t.Context(), newFolder(takeID{room: "maths"}, 0, 0, 0, time.Now().Add(-c.age)).name+"000001.json", nil))
 			w.start(t.TempDir(), sound)
 			if time.Sleep(time.Second); len(must(w.archive.Files(t.Context(), archive.Rooms))) != c.left {
 				t.Errorf("%+v went wrong", c)

@@ -43,7 +43,9 @@ type Config struct {
 
 	// A Service gives these.
 	folder folder
-	risk   func() risk
+	renew  func(folder) (folder, room.Jobs)
+	// ended is called once for each folder, when all of its files are stored.
+	ended func(folder)
 }
 
 // Stats counts what one session did.
@@ -56,7 +58,8 @@ type Stats struct {
 
 type recorder struct {
 	Config
-	storing sync.WaitGroup
+	ending  sync.WaitGroup  // folders
+	filling *sync.WaitGroup // the present folder's files; under mu
 	warn    rate.Sometimes
 	company bool // on the roster; only for the goroutine that polls
 
@@ -80,6 +83,7 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 		OnPeople: r.onPeople, OnStatus: r.onStatus,
 	}, sockets)
 	if err != nil {
+		r.finish()
 		return Stats{}, err
 	}
 	r.session.askForKeyframe = func(id trackID) { _ = lesson.RequestKeyframe(id.member, id.source) } // it is a video
@@ -95,9 +99,9 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	}
 	r.locked(r.session.end)
 	lesson.Close()
-	r.storing.Wait()
+	r.finish()
 	r.stats.FramesNotTold, r.stats.FramesUnusable, r.stats.FramesOverLimit = r.session.notTold, r.session.unusable, r.session.overLimit
-	if lesson.Err() == nil && r.session.notes == 0 {
+	if lesson.Err() == nil && !r.session.joined() {
 		return r.stats, errors.New("the recorder reached no relay")
 	}
 	return r.stats, lesson.Err()
@@ -106,21 +110,42 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 func newRecorder(config Config) *recorder {
 	now := time.Now()
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	if config.risk == nil {
-		config.folder, config.risk = newFolder(takeID{room: config.Room}, 0, 0, now), func() risk { return risk{} }
+	if config.renew == nil {
+		config.folder, config.ended = newFolder(takeID{room: config.Room}, 0, 0, 0, now), func(folder) {}
+		config.renew = func(f folder) (folder, room.Jobs) { return f, nil }
 	}
-	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now}
+	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now, filling: &sync.WaitGroup{}}
 	r.session.store = r.store
 	return r
 }
 
-// flushIfDue does not wait after an erasure, which voids the open segments.
+// flushIfDue also leaves a folder that an erasure has voided.
 func (r *recorder) flushIfDue(now time.Time) {
-	if risk := r.risk(); now.Sub(r.flushed) >= flushEvery-pollEvery || risk.erased != r.session.erased && r.session.joined() {
+	if next, jobs := r.renew(r.folder); len(jobs) > 0 {
+		r.session.moveTo(now, next, jobs)
+		r.endFolder()
+		r.folder, r.flushed = next, now
+	} else if now.Sub(r.flushed) >= flushEvery-pollEvery {
 		r.flushed = now
 		r.session.flush(now)
-		r.session.guard(now, risk)
 	}
+}
+
+func (r *recorder) endFolder() {
+	f, files := r.folder, r.filling
+	r.filling = &sync.WaitGroup{}
+	r.ending.Go(func() {
+		files.Wait()
+		r.ended(f)
+	})
+}
+
+// finish returns once all is stored.
+func (r *recorder) finish() {
+	r.mu.Lock()
+	r.endFolder()
+	r.mu.Unlock()
+	r.ending.Wait()
 }
 
 func (r *recorder) locked(do func(now time.Time)) {
@@ -161,7 +186,7 @@ func (r *recorder) store(f file) {
 		return
 	}
 	r.pending += f.size + fileWeight
-	r.storing.Go(func() {
+	r.filling.Go(func() {
 		data, err := f.encode()
 		if err == nil {
 			err = r.Spool.Put(f.name, data)

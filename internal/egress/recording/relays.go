@@ -58,7 +58,7 @@ func (s *Service) wanted(url string) (lessons int, listed bool) {
 		delete(s.relays, url)
 		delete(s.archives, url)
 	}
-	if time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
+	if !s.enlisted.Load() || time.Since(s.lostAt) < restAfterLoss || len(s.holdings.Load().Takes) >= apiclient.MaxHeldTakes {
 		return 0, listed
 	}
 	return min(s.MaxLessons-len(s.lessons), claimAtOnce), listed
@@ -131,7 +131,7 @@ func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error
 		s.bound.Follow(slices.DeleteFunc(slices.Compact(slices.Sorted(maps.Values(s.archives))), func(location string) bool { return location == "" }))
 	}
 	s.mu.Unlock()
-	if len(claims.Relays) > 0 {
+	if s.heed(claims.Erasure); len(claims.Relays) > 0 {
 		s.follow(ctx, claims.Relays)
 	}
 	for _, claim := range claims.Lessons {

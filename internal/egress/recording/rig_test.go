@@ -72,7 +72,7 @@ func newScript(t testing.TB, a archive.Archive, from int64, people ...person) *s
 // newScriptOf plays a session of a take.
 func newScriptOf(t testing.TB, a archive.Archive, lesson, take, created, from int64, people ...person) *script {
 	s := &script{t: t, archive: a, now: from}
-	s.session = newSession(newFolder(takeID{roomID, take}, lesson, created, at(from)), at(from))
+	s.session = newSession(newFolder(takeID{roomID, take}, lesson, created, 0, at(from)), at(from))
 	s.askForKeyframe = func(trackID) { s.asked = append(s.asked, s.now) }
 	s.store = func(f file) {
 		if s.refuse != nil && s.refuse(f.name) {

@@ -55,8 +55,13 @@ type Service struct {
 	holdings atomic.Pointer[apiclient.Holdings] // another only when they have changed
 	bound    *archive.Bound
 
-	spoolsMu sync.Mutex
-	spools   *archive.Spools
+	spoolsMu          sync.Mutex
+	spools            *archive.Spools
+	spoolDir          string
+	enlisted          atomic.Bool // the spool, as a holder
+	learning, erasing archive.Chore
+	// saidSpooled is as the store lists the spool.
+	saidSpooled atomic.Bool
 
 	mu                 sync.Mutex
 	listed             []string                     // relays' URLs, as one last gave them
@@ -97,7 +102,9 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	if archive.IsDirectory(s.bound.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	return s.spools.Dir(), nil
+	s.spoolDir, s.spools.Absorb, s.learning, s.erasing = s.spools.Dir(), s.absorb, archive.NewChore(), archive.NewChore()
+	s.name = s.spools.Label().Recorder
+	return s.spoolDir, nil
 }
 
 // Run returns once ctx has ended or the cluster refuses this recorder, and all that was recorded is in the archive or the spool.
@@ -108,6 +115,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.spools.Run(ctx) })
 	s.follow(ctx, nil)
 	go s.bound.Run(ctx) // a file system may hang
+	s.followJobs(ctx)
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
@@ -141,6 +149,9 @@ func (s *Service) farewell(ctx context.Context) {
 	defer cancel()
 	for _, relay := range s.answering() {
 		s.tasks.Go(func() { _ = relay.ReportHoldings(ctx, s.name, *s.holdings.Load()) }) // or else the last report lapses
+	}
+	if s.spoolIsEmpty(ctx) && s.forget(ctx, s.spools.Holder, "") == nil {
+		_ = s.spools.Unlisted() // or else the next recorder here lists it again
 	}
 	s.tasks.Wait()
 	if left := s.spools.Bytes(); left > 0 {
@@ -176,7 +187,9 @@ func (s *Service) takeStock(ctx context.Context) error {
 		}
 		s.replaced = slices.Clone(s.spools.Replaced)
 	}
-	s.publish()
+	if s.publish(); !s.saidSpooled.Load() && s.hasUnstored() {
+		s.learning.Wake()
+	}
 	return err
 }
 
@@ -198,9 +211,8 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
-	lesson, f := &lessonInHand{claim.Take, stop}, newFolder(takeID{claim.Room, claim.Take}, claim.Lesson, claim.Created, time.Now())
+	lesson, f := &lessonInHand{claim.Take, stop}, s.ledger.begin(takeID{claim.Room, claim.Take}, claim.Lesson, claim.Created)
 	s.lessons[claim.Room] = lesson
-	s.ledger.setLive(f, true)
 	s.publish()
 	joined := sync.OnceFunc(func() { s.tasks.Go(func() { s.markAhead(ctx, f) }) })
 	s.tasks.Go(func() {
@@ -209,10 +221,9 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 		stats, err := s.record(ctx, Config{
 			Room: claim.Room, URLs: claim.URLs, Token: claim.Token, TLS: trust, Spool: s.spools.Spool, Log: s.Log, OnLoss: stop,
 			Told:   func(p client.Person) bool { joined(); return p.State.Told },
-			folder: f, risk: func() risk { return s.ledger.risk(f) },
+			folder: f, renew: s.renew, ended: s.ledger.end,
 		})
 		s.Log.Info("stopped recording", "room", claim.Room, "files", stats.Files, "files_lost", stats.FilesLost, "frames_over_limit", stats.FramesOverLimit, "reason", err)
-		s.ledger.setLive(f, false)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.lessons[claim.Room] == lesson {

@@ -22,8 +22,6 @@ const (
 	// A missing segment spoils its video until the next keyframe. Browsers send one only when asked, and every viewer pays for it.
 	keyframeEveryMS = 60_000
 	askAgainMS      = 1000
-	// While an erasure may take the last keyframe, they come more often. A screen's text takes seconds to turn sharp after one.
-	waryCameraMS, waryScreenMS = 4000, 10_000
 	// Between two flushes a track begins at most so many segments, so that no member's files can crowd out the others'.
 	// Each break begins one: sound at 15% of loss with no repair has half as many.
 	maxVideoSegments, maxSoundSegments = 12, 32
@@ -53,14 +51,10 @@ type session struct {
 	notTold      uint64 // frames of those who may not be recorded
 	unusable     uint64 // video frames with no keyframe before them in the archive
 	overLimit    uint64 // frames that would have begun a segment too many
-	erased       int64  // as of the last guard
-}
 
-// risk is what an erasure has done, or may yet do, to the files that a session has stored.
-type risk struct {
-	erased int64
-	// wary says that one is under way, or would go unnoticed.
-	wary bool
+	roster   []person         // state has those who are not withheld
+	withheld map[string]int64 // since when, by member: see moveTo
+	dormant  bool             // nobody has been heard since all was erased, so nothing is stored
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
@@ -90,7 +84,7 @@ type cutter struct {
 }
 
 func newSession(f folder, began time.Time) session {
-	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}}
+	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}, withheld: map[string]int64{}}
 }
 
 // millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
@@ -99,16 +93,17 @@ func (s *session) millis(t time.Time) int64 { return s.began.Add(t.Sub(s.began))
 // note takes a change of who is there, or of the connection.
 func (s *session) note(now time.Time, change func(*state)) {
 	next := s.state
-	if change(&next); reflect.DeepEqual(next, s.state) {
+	next.People = s.roster
+	change(&next)
+	if s.roster, next.People = next.People, s.shown(next.People); reflect.DeepEqual(next, s.state) {
 		return
 	}
 	for id, c := range s.cutters {
 		if next.sends(id) != s.state.sends(id) {
 			s.cut(id, c) // so that even a short mute lies between segments
 		}
-		if c.provisional.LaterMS > 0 && (!next.Connected || !next.sends(id)) {
-			s.corrections = append(s.corrections, trackCorrection{id.member, id.source, c.provisional})
-			c.settledAt, c.provisional = c.provisional.Until, Correction{}
+		if !next.Connected || !next.sends(id) {
+			s.settle(id, c)
 		}
 	}
 	told := map[string]int64{}
@@ -117,6 +112,14 @@ func (s *session) note(now time.Time, change func(*state)) {
 	}
 	s.state, s.told = next, told
 	s.mark(now)
+}
+
+// settle makes a track's provisional correction final.
+func (s *session) settle(id trackID, c *cutter) {
+	if c.provisional.LaterMS > 0 {
+		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, c.provisional})
+		c.settledAt, c.provisional = c.provisional.Until, Correction{}
+	}
 }
 
 // running must come before every other call, and often. It notes a pause of the process, whose gap would pass for loss.
@@ -137,6 +140,9 @@ func (s *session) mark(now time.Time) {
 
 func (s *session) add(f *client.Frame) {
 	id, at := trackID{f.Member, f.Stream.Track}, s.millis(f.Captured)
+	if !s.hear(f.Member, at) {
+		return
+	}
 	c := s.cutters[id]
 	if c == nil {
 		c = &cutter{broken: true}
@@ -235,27 +241,12 @@ func (s *session) cut(id trackID, c *cutter) {
 	})
 }
 
-// guard must follow each flush. What comes after an erasure needs the names and the keyframes again, since those went with it.
-func (s *session) guard(now time.Time, r risk) {
-	if !s.joined() || !r.wary && r.erased == s.erased {
-		return
-	}
-	s.mark(now)
-	for id, c := range s.cutters {
-		every := int64(waryCameraMS)
-		if id.source == track.Screen {
-			every = waryScreenMS
-		}
-		if id.source.Video() && s.state.sends(id) && (r.erased != s.erased || s.millis(now.Add(flushEvery/2))-c.keyframeAt >= every) {
-			c.askedAt = s.millis(now)
-			s.askForKeyframe(id)
-		}
-	}
-	s.erased = r.erased
-}
-
 // flush stores all that it holds.
 func (s *session) flush(now time.Time) {
+	if s.dormant {
+		s.unsaved = nil
+		return
+	}
 	var provisional []trackCorrection
 	for id, c := range s.cutters {
 		c.begun = 0
@@ -269,12 +260,16 @@ func (s *session) flush(now time.Time) {
 	if states, corrections, screens := s.unsaved, s.corrections, s.lostScreens; len(states)+len(corrections)+len(screens) > 0 || s.reconsidered {
 		s.unsaved, s.corrections, s.lostScreens, s.reconsidered = nil, nil, nil, false
 		s.notes++
+		folder := s.folder
 		s.store(file{
 			name: fmt.Sprintf("%s%06d.json", s.folder, s.notes),
 			encode: func() ([]byte, error) {
 				return json.Marshal(notes{notesVersion, states, corrections, provisional, screens})
 			},
 			lost: func() {
+				if folder != s.folder { // they may name someone who has been erased
+					return
+				}
 				s.unsaved, s.corrections = slices.Concat(states, s.unsaved), slices.Concat(corrections, s.corrections)
 				s.lostScreens, s.reconsidered = slices.Concat(screens, s.lostScreens), true
 			},

@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -34,6 +35,9 @@ type world struct {
 	relays   map[string]*recorders.Holdings
 	keep     time.Duration
 	sessions atomic.Int32
+	registry archivetest.Registry
+	// classmate has Ben send what Ann does. If he did at a session's start, he stays on its roster.
+	classmate atomic.Bool
 	// noReads makes the recorders' keys good for all but reading a file.
 	noReads bool
 	// olderRelays cannot be asked about a take, and Ann sends nothing for silentFor.
@@ -90,6 +94,10 @@ func (w *world) announced() (events []apiclient.RecordingReady) {
 func (w *world) answer(r *http.Request) any {
 	holdings, read := w.relays[r.URL.Host], func(into any) { must(0, json.NewDecoder(r.Body).Decode(into)) }
 	isOver := func(take int64) bool { return w.running == 0 || take != 0 && take != w.running }
+	holder, isHolder := strings.CutPrefix(r.URL.Path, "/v1/holders/")
+	if isHolder {
+		return w.answerHolder(r, holder, read)
+	}
 	switch route := r.Method + " " + r.URL.Path; route {
 	case "GET /v1/time":
 		return nil
@@ -105,7 +113,8 @@ func (w *world) answer(r *http.Request) any {
 		var asked apiclient.ClaimRequest
 		read(&asked)
 		claims, take := apiclient.Claims{Relays: []string{"http://a", "http://b"}, ArchiveID: w.named.ID, Time: time.Now().Add(-w.behind)}, w.running
-		if w.noTakes {
+		counter, _ := w.registry.RaiseCounter(r.Context(), room.JobCounter{Last: 1})
+		if claims.Erasure = counter.Last; w.noTakes {
 			take = 0
 		}
 		lesson := recorders.Lesson{Room: "maths", Take: take, LacksRecorder: w.sessions.Load() == 0}
@@ -113,6 +122,8 @@ func (w *world) answer(r *http.Request) any {
 			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10)}}
 		}
 		return claims
+	case "GET /v1/takes/kept", "GET /v1/takes/gone": // of version 0.6
+		return apiclient.TakeState{}
 	case "GET /v1/takes/maths":
 		take := must(strconv.ParseInt(r.URL.Query().Get("take"), 10, 64))
 		var after int64
@@ -137,6 +148,26 @@ func (w *world) answer(r *http.Request) any {
 		holdings.Report(strings.TrimPrefix(route, "PUT /v1/recorders/"), report)
 		return nil
 	}
+}
+
+func (w *world) answerHolder(r *http.Request, id string, read func(any)) (answer any) {
+	var err error
+	switch r.Method {
+	case http.MethodPut:
+		var h room.Holder
+		read(&h)
+		answer, err = w.registry.Work(r.Context(), h)
+	case http.MethodPatch:
+		var p room.Progress
+		read(&p)
+		err = w.registry.Confirm(r.Context(), id, p)
+	default:
+		err = w.registry.ForgetHolder(r.Context(), id, r.URL.Query().Get("heir"))
+	}
+	if err != nil {
+		return &apiclient.Error{Code: apiclient.CodeUnavailable}
+	}
+	return answer
 }
 
 // The states of a recorder's way to the archive.
@@ -206,6 +237,8 @@ func (m *machine) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else if answer = w.answer(r); answer == nil {
 		response.WriteHeader(http.StatusNoContent)
 		return response.Result(), nil
+	} else if _, failed := answer.(error); failed {
+		response.WriteHeader(http.StatusServiceUnavailable)
 	}
 	err := json.NewEncoder(response).Encode(answer)
 	return response.Result(), err
@@ -220,8 +253,12 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 		w.locked(func() { w.captured[take], unflushed = append(w.captured[take], unflushed...), nil })
 	}
 	r.session.askForKeyframe = func(trackID) { asked = true }
+	people := []person{ann}
+	if w.classmate.Load() {
+		people = append(people, person{Member: "ben.ray", Name: "BEN.RAY", Sending: ann.Sending})
+	}
 	r.locked(func(now time.Time) {
-		r.session.note(now, func(s *state) { s.Connected, s.People = true, []person{ann} })
+		r.session.note(now, func(s *state) { s.Connected, s.People = true, people })
 	})
 	config.Told(client.Person{})
 	w.sessions.Add(1)
@@ -229,8 +266,12 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 	for follows := false; running && wait.Sleep(ctx, 400*time.Millisecond); follows = true {
 		r.locked(func(now time.Time) {
 			picture := map[bool][]byte{true: keyframe, false: delta}[asked]
-			r.session.add(&client.Frame{Member: "ann", Stream: client.Stream{Track: track.Microphone}, Codec: track.Opus, Data: silences[0], Keyframe: true, Follows: follows, Captured: now})
-			r.session.add(&client.Frame{Member: "ann", Stream: client.Stream{Track: track.Camera}, Codec: track.VP8, Data: picture, Keyframe: asked, Follows: follows, Captured: now})
+			for _, p := range people {
+				if p.Member == "ann" || w.classmate.Load() {
+					r.session.add(&client.Frame{Member: p.Member, Stream: client.Stream{Track: track.Microphone}, Codec: track.Opus, Data: silences[0], Keyframe: true, Follows: follows, Captured: now})
+					r.session.add(&client.Frame{Member: p.Member, Stream: client.Stream{Track: track.Camera}, Codec: track.VP8, Data: picture, Keyframe: asked, Follows: follows, Captured: now})
+				}
+			}
 			asked, unflushed = false, append(unflushed, now.UnixMilli())
 			if r.flushIfDue(now); r.flushed.Equal(now) {
 				commit()
@@ -242,7 +283,7 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 		r.locked(r.session.end)
 		commit()
 	}
-	r.storing.Wait()
+	r.finish()
 	return r.stats, nil
 }
 
@@ -290,6 +331,8 @@ func (m *machine) Remove(ctx context.Context, name string) (int, error) {
 type memory struct {
 	mu    sync.Mutex
 	files map[string][]byte
+	// wiped is when recordings were last removed, in Unix milliseconds.
+	wiped atomic.Int64
 }
 
 func (m *memory) Create(_ context.Context, name string, data []byte) error {
@@ -337,6 +380,9 @@ func (m *memory) Remove(_ context.Context, name string) (int, error) {
 	defer m.mu.Unlock()
 	before := len(m.files)
 	maps.DeleteFunc(m.files, func(other string, _ []byte) bool { return strings.HasPrefix(other, name) })
+	if len(m.files) < before && strings.HasPrefix(name, archive.Rooms) {
+		m.wiped.Store(time.Now().UnixMilli())
+	}
 	return before - len(m.files), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -23,7 +24,7 @@ func choose(names []string, erased time.Time, asked quality.Period) (lessons []q
 	}
 	spans := make([]span, len(names))
 	for i, name := range names {
-		if spans[i].Period, spans[i].samples, _ = parseName(name); spans[i].From.Before(erased) {
+		if spans[i].Period, spans[i].samples, _ = parseName(name); spans[i].From.Before(erased) && isUnstamped(stampOf(name)) {
 			spans[i].From = erased.UTC()
 		}
 	}
@@ -49,14 +50,39 @@ func choose(names []string, erased time.Time, asked quality.Period) (lessons []q
 	return lessons, lessons[latest]
 }
 
-// selection is what a reader wants. With oneLesson, the period is one that quality.Around gave.
+// selection is what a reader wants: a period, or a lesson.
 type selection struct {
-	period    quality.Period
-	oneLesson bool
+	period quality.Period
+	lesson room.Millis
+}
+
+// excludes reports whether a file is of another lesson.
+func (s selection) excludes(name string) bool {
+	lesson := stampOf(name).Lesson
+	return s.lesson != 0 && lesson != 0 && lesson != s.lesson
+}
+
+// cover returns the period, widened to all of the lesson's parts as far as one report may go.
+func (s selection) cover(names []string) quality.Period {
+	if s.lesson == 0 {
+		return s.period
+	}
+	whole := s.period
+	if whole.From.IsZero() {
+		whole = quality.Around(s.lesson.Time(), s.lesson.Time())
+	}
+	for _, name := range names {
+		if covers, _, _ := parseName(name); stampOf(name).Lesson == s.lesson {
+			whole.From = slices.MinFunc([]time.Time{whole.From, covers.From}, time.Time.Compare)
+			whole.Until = slices.MaxFunc([]time.Time{whole.Until, covers.Until}, time.Time.Compare)
+		}
+	}
+	whole.Until = whole.From.Add(min(whole.Until.Sub(whole.From), quality.MaxPeriod))
+	return whole
 }
 
 // assemble merges parts, which may overlap, and names those that it cannot read.
-func assemble(files map[string][]byte, wanted selection, erased time.Time) (members []quality.Member, unreadable []string) {
+func assemble(files map[string][]byte, period quality.Period, wanted selection, erased Erased) (members []quality.Member, unreadable []string) {
 	var parts []*part
 	for name, data := range files {
 		if p, err := decode(data); err != nil {
@@ -67,13 +93,16 @@ func assemble(files map[string][]byte, wanted selection, erased time.Time) (memb
 	}
 	slices.SortFunc(parts, func(a, b *part) int { return a.From.Compare(b.From) })
 	members = []quality.Member{}
-	maxAgeMS, heard := 0, map[string]time.Time{}
+	maxAgeMS, heard, certain := 0, map[string]time.Time{}, map[string]bool{}
 	dropPoorerCopies(parts)
 	for _, p := range parts {
-		p.keepOnly(wanted.period)
+		if p.keepOnly(period); p.Lesson == 0 && wanted.lesson != 0 {
+			p.keepOnly(wanted.period)
+		}
 		maxAgeMS = cmp.Or(p.MaxAgeMS, maxAgeMS)
 		for _, some := range p.Members {
 			m := memberIn(&members, some.Person)
+			certain[m.ID] = certain[m.ID] || p.Lesson != 0
 			m.Samples, m.Events = append(m.Samples, some.Samples...), append(m.Events, some.Events...)
 			if at := cmp.Or(p.Heard[m.ID], p.Until); at.After(heard[m.ID]) {
 				heard[m.ID] = at
@@ -82,7 +111,7 @@ func assemble(files map[string][]byte, wanted selection, erased time.Time) (memb
 	}
 	for i, m := range members {
 		m.Events = distinctEvents(m.Events)
-		if dropOutdated(&m); wanted.oneLesson {
+		if dropOutdated(&m); wanted.lesson != 0 && !certain[m.ID] {
 			dropOtherLessons(&m, wanted.period.Lesson(), heard[m.ID])
 		}
 		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events

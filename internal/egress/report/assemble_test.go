@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestALessonsReportHasNothingOfTheLessonsBesideIt(t *testing.T) {
@@ -37,7 +38,7 @@ func TestALessonsReportHasNothingOfTheLessonsBesideIt(t *testing.T) {
 		first, second := hold("ann", "al"), hold("bob", "bea")
 		for period, want := range map[quality.Period]string{first: "[al 0 1][ann 6 2][tutor 6 2]", second: "[bea 0 1][bob 6 2][tutor 6 2]"} {
 			got := ""
-			for _, m := range must(c.LessonReport(t.Context(), "maths", period)).Members {
+			for _, m := range must(c.LessonReport(t.Context(), room.LessonID{Room: "maths", Started: room.MillisOf(period.Lesson().From)}, period)).Members {
 				got += fmt.Sprint([]any{m.ID, m.Totals.Seconds, len(m.Events)})
 			}
 			if got != want {
@@ -58,7 +59,7 @@ func TestACopyByVersion05HidesNoTimeInTheWaitingRoom(t *testing.T) {
 		return (&part{Version: formatVersion, Period: period, Members: []quality.Member{m}, Heard: heard}).encode()
 	}
 	files := map[string][]byte{"own": write(4*time.Second, map[string]time.Time{ann.ID: period.Until}), "copy": write(10*time.Second, nil)}
-	members, _ := assemble(files, selection{period: period}, time.Time{})
+	members, _ := assemble(files, period, selection{}, Erased{})
 	if m := members[0]; m.Totals.Seconds != 20 || !strings.Contains(m.Diagnosis, "were not let in") {
 		t.Error(m.Diagnosis)
 	}

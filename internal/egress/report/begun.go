@@ -28,13 +28,15 @@ const (
 type begun struct {
 	place archive.Archive
 	name  string
-	from  time.Time // its part's, which an erasure can change
+	from  time.Time // its part's, which a partner's copy can change
 }
 
 func (p *part) begunName() string {
 	from := p.From.UnixMilli()
-	return fmt.Sprintf("%s%s%d-%[3]d-0-%s", folderIn(root+p.From.UTC().Format(time.DateOnly)+"/", p.Room), begunPrefix, from, archive.Escape(p.Relay))
+	return fmt.Sprintf("%s%s%d-%[3]d-0-%s", folderIn(root+p.From.UTC().Format(time.DateOnly)+"/", p.Room), begunPrefix, from, p.author())
 }
+
+func isBegun(name string) bool { return strings.HasPrefix(path.Base(name), begunPrefix) }
 
 // unnoted returns the names of the notes that open parts lack. A partner makes those of a relay that can write none.
 func (k *Keeper) unnoted() map[source]string {
@@ -57,7 +59,7 @@ func (k *Keeper) noteBegun(ctx context.Context) {
 		writes.SetLimit(atOnce)
 		for key, name := range k.unnoted() {
 			writes.Go(func() error {
-				err := k.change(writing, place, func(ctx context.Context) error { return archive.Ensure(ctx, place, name, nil) })
+				err := k.keep(writing, place, key.room, func(ctx context.Context) error { return archive.Ensure(ctx, place, name, nil) })
 				if err == nil {
 					k.noted(key, begun{place: place, name: name})
 				}
@@ -97,12 +99,12 @@ func (k *Keeper) dropSpent(ctx context.Context) {
 }
 
 // lostParts describes those that began within a period, with the most that each can have covered. A relay that has not answered may still have its own.
-func (g *gathered) lostParts(within quality.Period) map[string]quality.Period {
+func (g *gathered) lostParts(within quality.Period, wanted selection) map[string]quality.Period {
 	lost := map[string]quality.Period{}
 	for _, note := range g.Names {
 		began, _, _ := parseName(note)
 		relay := relayOf(note)
-		if !strings.HasPrefix(path.Base(note), begunPrefix) || !began.Within(within) || !began.From.After(g.Erased) || slices.Contains(g.missing, relay) {
+		if !isBegun(note) || !began.Within(within) || g.takesAll(note) || slices.Contains(g.missing, relay) || wanted.excludes(note) {
 			continue
 		}
 		most, found := quality.Period{From: began.From, Until: began.From.Add(partLasts)}, false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // crash kills relays at once, and waits until they are back.
@@ -40,7 +41,7 @@ func TestAReportThatTwoCrashesAtOnceCutShortSaysSo(t *testing.T) {
 			if a.teach(time.Minute); len(c.latest().Missing) > 0 {
 				t.Errorf("the next lesson names %q", c.latest().Missing)
 			}
-			must(0, c.Erase(t.Context(), "maths"))
+			c.erase(t, room.Job{})
 			if missing := must(c.Report(t.Context(), "maths", lesson)).Missing; len(missing) > 0 {
 				t.Errorf("an erased lesson names %q", missing)
 			}

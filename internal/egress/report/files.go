@@ -13,16 +13,16 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Folder holds the reports, in an archive or a data directory.
 const Folder = root
 
-// A part's name is reports/DAY/SHARD/ROOM/FROM-UNTIL-SAMPLES-RELAY.json.gz. So expiry lists only the
+// A part's name is reports/DAY/SHARD/ROOM/FROM-UNTIL-SAMPLES-RELAY~LESSON~ERASURE.json.gz. So expiry lists only the
 // days that it removes, a 256th at a time, and a room's lessons are known from the names alone.
 const (
-	root     = "reports/"
-	erasures = root + "erased/"
+	root = "reports/"
 	// atOnce calls are made to an archive.
 	atOnce = 8
 )
@@ -37,7 +37,22 @@ func (p *part) name() string {
 		samples += len(m.Samples)
 	}
 	return fmt.Sprintf("%s%d-%d-%d-%s.json.gz", folderIn(root+p.Until.UTC().Format(time.DateOnly)+"/", p.Room),
-		p.From.UnixMilli(), p.Until.UnixMilli(), samples, archive.Escape(p.Relay))
+		p.From.UnixMilli(), p.Until.UnixMilli(), samples, p.author())
+}
+
+// author ends a name. Escape leaves no tilde, and an earlier release takes all of it for the relay's name.
+func (p *part) author() string {
+	if isUnstamped(p.stamp()) {
+		return archive.Escape(p.Relay)
+	}
+	return fmt.Sprint(archive.Escape(p.Relay), "~", int64(p.Lesson), "~", int64(p.Erasure))
+}
+
+func stampOf(name string) room.Stamp {
+	stamp := room.Stamp{Room: roomOf(name)}
+	_, numbers, _ := strings.Cut(path.Base(name), "~")
+	_, _ = fmt.Sscanf(numbers, "%d~%d", &stamp.Lesson, &stamp.Erasure) // or else it has none
+	return stamp
 }
 
 // file is a part as it is stored.
@@ -55,7 +70,8 @@ func isPartName(name string) bool {
 
 func relayOf(name string) string {
 	fields := strings.SplitN(strings.TrimSuffix(path.Base(name), ".json.gz"), "-", 4)
-	return archive.Unescape(fields[len(fields)-1])
+	relay, _, _ := strings.Cut(fields[len(fields)-1], "~")
+	return archive.Unescape(relay)
 }
 
 // parseName says whether a name is a part's. It has the time of a begun note too.
@@ -77,8 +93,8 @@ func days(ctx context.Context, a archive.Archive) ([]string, error) {
 	return slices.DeleteFunc(folders, func(folder string) bool { _, err := dayOf(folder); return err != nil }), err
 }
 
-// list names a room's parts, and says when it was last erased.
-func list(ctx context.Context, a archive.Archive, room string) (names []string, erased time.Time, err error) {
+// list names a room's parts, and reads the notes of its erasures.
+func list(ctx context.Context, a archive.Archive, room string) (names []string, erased Erased, err error) {
 	folders, err := days(ctx, a)
 	if err != nil {
 		return nil, erased, err
@@ -86,7 +102,7 @@ func list(ctx context.Context, a archive.Archive, room string) (names []string, 
 	files := make([][]archive.File, len(folders))
 	var lists errgroup.Group
 	lists.SetLimit(atOnce)
-	lists.Go(func() (err error) { erased, err = erasedAt(ctx, a, room); return err })
+	lists.Go(func() (err error) { erased, err = notedIn(ctx, a, room); return err })
 	for i, day := range folders {
 		lists.Go(func() (err error) { files[i], err = a.Files(ctx, folderIn(day, room)); return err })
 	}

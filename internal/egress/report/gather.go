@@ -2,13 +2,16 @@ package report
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 type gathered struct {
 	Reply
 	holders, missing, archives []string
+	// removed describes the days that disks were too full to keep.
+	removed map[string]quality.Period
 }
 
 func (g *gathered) add(from string, reply Reply, err error) {
@@ -33,12 +38,14 @@ func (g *gathered) add(from string, reply Reply, err error) {
 	if reply.Archive != "" && !slices.Contains(g.archives, reply.Archive) {
 		g.archives = append(g.archives, reply.Archive)
 	}
+	for _, name := range reply.Removed {
+		began, _ := dayOf(name)
+		g.removed[fmt.Sprintf("what %s removed of %s, for lack of disk", from, path.Base(name))] = quality.Period{From: began.Add(-partLasts), Until: began.Add(day)}
+	}
 	if len(reply.Names) > 0 && from != theArchive {
 		g.holders = append(g.holders, from)
 	}
-	if g.Names = append(g.Names, reply.Names...); reply.Erased.After(g.Erased) {
-		g.Erased = reply.Erased
-	}
+	g.Names, g.Erased = append(g.Names, reply.Names...), g.and(reply.Erased)
 	for name, data := range reply.Parts {
 		g.Parts[from+": "+name] = data
 	}
@@ -89,7 +96,7 @@ func (k *Keeper) askEveryRelay(ctx context.Context, r Request) (*gathered, error
 	if err != nil {
 		return nil, err
 	}
-	g := &gathered{Reply: Reply{Parts: map[string][]byte{}}, missing: dead}
+	g := &gathered{Reply: Reply{Parts: map[string][]byte{}}, missing: dead, removed: map[string]quality.Period{}}
 	k.askRelays(ctx, g, append(alive, k.config.Relay), r)
 	return g, nil
 }
@@ -108,9 +115,9 @@ func (k *Keeper) Report(ctx context.Context, room string, period quality.Period)
 	return k.report(ctx, room, selection{period: period})
 }
 
-// LessonReport is Report for a period that quality.Around gave. It leaves out what the margins hold of the lessons before and after.
-func (k *Keeper) LessonReport(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
-	return k.report(ctx, room, selection{period: period, oneLesson: true})
+// LessonReport is Report for one lesson. What names no lesson, as from an earlier release, goes by the period: one that quality.Around gave, or zero.
+func (k *Keeper) LessonReport(ctx context.Context, id room.LessonID, period quality.Period) (quality.Report, error) {
+	return k.report(ctx, id.Room, selection{period, id.Started})
 }
 
 func (k *Keeper) report(ctx context.Context, room string, wanted selection) (quality.Report, error) {
@@ -123,16 +130,21 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 	k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.listIn(ctx, k.config.Archive, room) })
 	gone := func(name string) bool {
 		covers, _, ok := parseName(name)
-		return !ok || !covers.Until.After(g.Erased) || k.config.Now().Sub(covers.Until) > k.config.Keep
+		return !ok || g.takesAll(name) || k.config.Now().Sub(covers.Until) > k.config.Keep
 	}
 	var period quality.Period
-	lost := g.lostParts(quality.Period{From: asked.Add(-k.config.Keep), Until: asked})
+	lost := g.lostParts(quality.Period{From: asked.Add(-k.config.Keep), Until: asked}, wanted)
 	g.Names = slices.DeleteFunc(g.Names, gone)
-	if report.Lessons, period = choose(g.Names, g.Erased, wanted.period); len(report.Lessons) > 0 {
+	whole := wanted.cover(g.Names)
+	if wanted.lesson != 0 && wanted.period.From.IsZero() {
+		wanted.period = whole
+	}
+	if report.Lessons, period = choose(g.Names, g.Until, whole); len(report.Lessons) > 0 {
 		k.askRelays(ctx, g, g.holders, Request{Room: room, Read: &period})
 		k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.readIn(ctx, k.config.Archive, room, period) })
+		g.Names = slices.DeleteFunc(g.Names, wanted.excludes)
 		g.noteUnread(period)
-		maps.DeleteFunc(g.Parts, func(name string, _ []byte) bool { return gone(name) })
+		maps.DeleteFunc(g.Parts, func(name string, _ []byte) bool { return gone(name) || wanted.excludes(name) })
 		select {
 		case k.reading <- struct{}{}:
 			defer func() { <-k.reading }()
@@ -141,9 +153,11 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		}
 		var unreadable []string
 		report.From, report.Until = period.From, period.Until
-		report.Members, unreadable = assemble(g.Parts, selection{period, wanted.oneLesson}, g.Erased)
+		report.Members, unreadable = assemble(g.Parts, period, wanted, g.Erased)
 		g.missing = append(g.missing, unreadable...)
 	}
+	maps.DeleteFunc(g.removed, func(_ string, removed quality.Period) bool { return asked.Sub(removed.Until) > k.config.Keep })
+	maps.Copy(lost, g.removed)
 	for name, most := range lost {
 		// With no period asked for, what follows the latest lesson that is left may be a later one.
 		if !most.Until.Before(period.From) && (wanted.period.From.IsZero() || most.Overlaps(wanted.period)) {

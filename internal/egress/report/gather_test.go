@@ -1,19 +1,21 @@
 package report
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestAReportInAFormerArchiveIsReadOrNamedAsMissing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		former, present := t.TempDir(), t.TempDir()
 		use := func(location string) func(*Config) {
+			must(0, os.WriteFile(filepath.Join(location, ".brightrelay-archive"), []byte(location), 0o600))
 			return func(c *Config) { c.Archive, c.Location, c.Disk = must(archive.Open(location)), location, nil }
 		}
 		a := startInZones(t, nil, use(former), "")[0]
@@ -22,7 +24,6 @@ func TestAReportInAFormerArchiveIsReadOrNamedAsMissing(t *testing.T) {
 			t.Fatal("the archive has no report")
 		}
 		a.kill()
-		a.Erasures.(*erasureList).archives = []room.Archive{{Location: former, Reports: true}, {Location: former, Heir: present}}
 		a.restart(t, use(present))
 		report := a.latest()
 		knownbug.Expect(t, "former-archives-reports-vanish", func(t testing.TB) {

@@ -21,7 +21,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -30,8 +29,8 @@ type Config struct {
 	Relay string
 	// Archive is the cluster's, and Disk this node's own. Either may be nil.
 	Archive, Disk archive.Archive
-	// Location is Archive's.
-	Location string
+	// Location is Archive's, and DiskPath is Disk's.
+	Location, DiskPath string
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -63,57 +62,70 @@ type Cluster interface {
 	ProvenTime(span time.Duration) time.Time
 }
 
-// Erasures is the store's list of them, and of the archives that they must reach.
-type Erasures interface {
-	Archives(ctx context.Context) ([]room.Archive, error)
-	NoteErasure(ctx context.Context, e store.Erasure) error
-	EachErasure(ctx context.Context, from time.Time, visit func(store.Erasure) error) error
-	RedateErasure(ctx context.Context, e store.Erasure, at time.Time) error
+// Registry is the store's list of jobs and holders. store.Store documents its methods.
+type Registry interface {
+	archive.Registry
+	JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work, error)
+	RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobCounter, error)
+	ForgetHolder(ctx context.Context, id, heir string) error
+	EachErasure(ctx context.Context, visit func(room.Erasure) error) error
 	DropErasures(ctx context.Context, before time.Time) error
 }
 
 // Keeper is one node's share of the reports. It is safe for concurrent use.
 type Keeper struct {
-	// Cluster and Erasures must be set before any use but Add.
+	// Cluster and Registry must be set before any use but Add.
 	Cluster  Cluster
-	Erasures Erasures
+	Registry Registry
 
 	config  Config
 	process string // tells this run of the relay from its others
 	// Anybody can be refused, and must not fill the log or the disk by that.
-	refusals, strangers *rate.Limiter
-	eachRefused         *perkey.Limiter[refused] // so that none uses up the others' share
-	reading             chan struct{}
-	warn                rate.Sometimes
-	dropped, failed     atomic.Uint64
-	partner             partner          // for copy alone
-	daySizes            map[string]int64 // for sweep alone
-	notesSweptAt        time.Time        // for sweep alone
-	uploadFailed        bool             // for sweep alone
-	caughtUpAt          time.Time        // the archive, with the erasures; for sweep alone
-	reshuffled          atomic.Bool      // replicas have come or gone, so daySizes is out of date
-	diskUsed            atomic.Int64
-	measured            atomic.Bool // diskUsed includes what earlier processes wrote
-	toArchive, toDisk   lanes
-	expiring, elsewhere turns
-	stopping, emptied   atomic.Bool
+	refusals, strangers     *rate.Limiter
+	eachRefused             *perkey.Limiter[refused] // so that none uses up the others' share
+	reading                 chan struct{}
+	warn, warnErasing       rate.Sometimes
+	dropped, failed         atomic.Uint64
+	partner                 partner          // for copy alone
+	daySizes                map[string]int64 // for sweep alone
+	notesSweptAt            time.Time        // for sweep alone
+	uploadFailed            bool             // for sweep alone
+	reshuffled              atomic.Bool      // replicas have come or gone, so daySizes is out of date
+	diskUsed                atomic.Int64
+	measured                atomic.Bool // diskUsed includes what earlier processes wrote
+	toArchive, toDisk       lanes
+	expiring, learning      turns
+	stopping, emptied       atomic.Bool
+	counter                 atomic.Int64 // as in Counter; it changes under mu
+	archiveListed           atomic.Bool  // as a holder
+	diskChore, archiveChore archive.Chore
+
+	listing turns // guards the next two
+	diskID  string
+	listed  bool // the disk, as a holder
 
 	mu       sync.Mutex
 	open     map[source]*part
 	sealed   []*part // these no longer change, and wait to be written
 	unsent   Copy
-	holder   string                     // the process that took the last Copy
-	uncopied bool                       // some entries were too many to wait in unsent
-	unshared []*part                    // sealed ones that no other relay has
-	spent    []begun                    // the notes of parts that have been written
-	heard    map[string]time.Time       // when each other process last sent a Copy, if that was within silentFor
-	erased   map[string]time.Time       // the recent erasures, by room
-	moves    map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
+	holder   string               // the process that took the last Copy
+	uncopied bool                 // some entries were too many to wait in unsent
+	unshared []*part              // sealed ones that no other relay has
+	spent    []begun              // the notes of parts that have been written
+	heard    map[string]time.Time // when each other process last sent a Copy, if that was within silentFor
+	jobs     map[string][]learned // those that the store keeps, by room
+	dated    map[string]time.Time // likewise, the erasures of earlier releases
+	writing  map[*writing]bool
+	// These are from the store's counter: its first value in this process, and its last Dropped.
+	firstCounter, droppedJobs room.JobNumber
+	moves                     map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
 }
 
 type source struct {
 	room, relay, process string
 	placeless            bool // as in Copy
+	lesson               room.Millis
+	erasure              room.JobNumber // of a partner's copy
 }
 
 type memberOf struct{ room, member string }
@@ -126,8 +138,9 @@ func NewKeeper(config Config) *Keeper {
 		config: config, refusals: rate.NewLimiter(200, 4000), strangers: rate.NewLimiter(1, 20), reading: make(chan struct{}, maxReading),
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
 		eachRefused: perkey.NewLimiter[refused](time.Second, 100), moves: map[memberOf]quality.Entry{},
-		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), erased: map[string]time.Time{},
-		elsewhere: make(turns, maxUses), heard: map[string]time.Time{},
+		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), heard: map[string]time.Time{},
+		learning: make(turns, 1), listing: make(turns, 1), jobs: map[string][]learned{}, writing: map[*writing]bool{},
+		diskChore: archive.NewChore(), archiveChore: archive.NewChore(), warnErasing: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -147,6 +160,9 @@ func (k *Keeper) Add(e quality.Entry) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if e.Event != nil && e.Event.Type == quality.Refused { // who refuses a join may not have the room's record
+		e.Lesson = int64(k.lessonIn(e.Room))
+	}
 	if move, ok := k.passMove(e); ok {
 		k.addOwn(move)
 	}
@@ -154,12 +170,28 @@ func (k *Keeper) Add(e quality.Entry) {
 }
 
 func (k *Keeper) addOwn(e quality.Entry) {
-	k.add(source{e.Room, k.config.Relay, k.process, false}, e)
-	if len(k.unsent.Entries) >= maxUnsent {
+	if k.isErased(e) {
+		return
+	}
+	from := source{room: e.Room, relay: k.config.Relay, process: k.process, lesson: room.Millis(e.Lesson)}
+	if e.Erasure = int64(k.Counter()); k.open[from] != nil {
+		e.Erasure = int64(k.open[from].Erasure)
+	}
+	if k.add(from, e); len(k.unsent.Entries) >= maxUnsent {
 		k.uncopied = true
-	} else if !k.isErased(e) {
+	} else {
 		k.unsent.Entries = append(k.unsent.Entries, e)
 	}
+}
+
+// lessonIn returns the latest that this relay is reporting of a room, if any. It needs mu held.
+func (k *Keeper) lessonIn(id string) (lesson room.Millis) {
+	for from := range k.open {
+		if from.room == id && from.process == k.process {
+			lesson = max(lesson, from.lesson)
+		}
+	}
+	return lesson
 }
 
 func (k *Keeper) notesRefusal(e quality.Entry) bool {
@@ -181,11 +213,11 @@ func (k *Keeper) log(e quality.Entry) {
 }
 
 func (k *Keeper) add(from source, e quality.Entry) {
-	if k.isErased(e) {
-		return
-	}
 	if k.open[from] == nil {
-		k.open[from] = &part{Version: formatVersion, Room: e.Room, Relay: from.relay, Heard: map[string]time.Time{}, packed: map[string]packed{}}
+		k.open[from] = &part{
+			Version: formatVersion, Room: e.Room, Relay: from.relay, Lesson: from.lesson, Erasure: room.JobNumber(e.Erasure),
+			Heard: map[string]time.Time{}, packed: map[string]packed{},
+		}
 	}
 	k.open[from].add(e)
 }
@@ -233,7 +265,14 @@ func (k *Keeper) Run(ctx context.Context) {
 	if k.config.Archive == nil && k.config.Disk != nil {
 		writers.Go(func() { k.tendReplicas(ctx) })
 	}
-	tasks.Go(func() { k.followErasures(ctx) })
+	if k.config.Disk != nil {
+		writers.Go(func() { k.chore(ctx, k.diskChore, followEvery, k.tendDisk) })
+	}
+	if k.config.Archive != nil {
+		tasks.Go(func() { k.chore(ctx, k.archiveChore, followEvery, k.tendArchive) })
+	}
+	tasks.Go(func() { k.followJobs(ctx) })
+	tasks.Go(func() { k.chore(ctx, archive.NewChore(), rereadEvery, k.followDated) })
 	tasks.Go(func() { writers.Wait(); k.leaveDisk(last) })
 	go func() { tasks.Wait(); cancel() }()
 	<-ctx.Done()
@@ -255,6 +294,9 @@ func (k *Keeper) leaveDisk(ctx context.Context) {
 	} else {
 		_ = k.repair(ctx) // it stays listed, so readers will miss it
 	}
+	unlisting, cancel := context.WithTimeout(ctx, unlistWithin)
+	defer cancel()
+	_, _ = k.unlist(unlisting) // or else erasures wait for the disk until it returns or is forgotten
 }
 
 // LeftReports reports, once Run has returned, whether the disk of a relay that Leaves may still hold any.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // inEachSetup runs a test in virtual time, for each way in which a cluster may keep its reports.
@@ -110,11 +110,7 @@ func TestARelayThatWasCutOffAddsNoOutage(t *testing.T) {
 func TestNothingComesBackAfterAnErasure(t *testing.T) {
 	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
 		a.teach(20 * time.Minute)
-		if c.config.Archive != nil && c.config.Disk == nil { // as the command does it without the cluster
-			must(Erase(t.Context(), c.config.Archive, "maths", time.Now()))
-		} else {
-			must(0, b.Erase(t.Context(), "maths"))
-		}
+		b.erase(t, room.Job{})
 		for range 2 {
 			if report := c.latest(); len(report.Lessons)+len(report.Members) > 0 {
 				t.Errorf("%+v", report.Lessons)
@@ -129,8 +125,8 @@ func TestNothingComesBackAfterAnErasure(t *testing.T) {
 		a.teach(time.Minute)
 		expectSeconds(t, c.latest(), 60)
 		a.kill()
-		if err := b.Erase(t.Context(), "maths"); err == nil || !strings.Contains(err.Error(), "a did not answer") {
-			t.Errorf("with a relay down, an erasure gives %v", err)
+		if waiting := b.await(b.start(room.Job{})); slices.Contains(waiting, "relay a") != (a.config.Archive == nil && a.config.Disk != nil) {
+			t.Errorf("with a relay down, an erasure waits for %q", waiting)
 		}
 	})
 }
@@ -196,14 +192,14 @@ func TestOldReportsGoAndTheDiskKeepsItsLimit(t *testing.T) {
 	})
 }
 
-func TestAFullDiskKeepsEveryReportForItsDays(t *testing.T) {
-	var kept int
+func TestAReportNamesTheDaysThatAFullDiskHasRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, c := startRelays(t, nil, func(*Config) {})
 		a.stop()
 		b.stop()
 		c.stop()
 		c.config.DiskBytes = 2 * blockBytes
+		first := quality.Period{From: time.Now().Add(day), Until: time.Now().Add(day + time.Minute)}
 		for range 2 {
 			time.Sleep(day)
 			c.teach(time.Minute)
@@ -211,11 +207,12 @@ func TestAFullDiskKeepsEveryReportForItsDays(t *testing.T) {
 			c.writeSealed(t.Context())
 			c.sweep(t.Context())
 		}
-		kept = len(c.latest().Lessons)
-	})
-	knownbug.Expect(t, "full-disk-removes-young-reports", func(t testing.TB) {
-		if kept != 2 {
-			t.Errorf("%d of 2 lessons are left", kept)
+		if got := must(c.Report(t.Context(), "maths", first)); len(got.Lessons) != 1 || !slices.Contains(got.Missing, "what c removed of 2000-01-02, for lack of disk") {
+			t.Errorf("%d lessons are left, and the first names %q", len(got.Lessons), got.Missing)
+		}
+		time.Sleep(c.config.Keep + day)
+		if c.sweep(t.Context()); len(must(c.config.Disk.Files(t.Context(), removals))) > 0 {
+			t.Error("the note outlasts the reports' days")
 		}
 	})
 }

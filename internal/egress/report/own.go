@@ -19,9 +19,13 @@ import (
 func (k *Keeper) inMemory(room string) (parts []*part) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	erased := k.erasedLocked(room)
 	for _, p := range slices.AppendSeq(slices.Clone(k.sealed), maps.Values(k.open)) {
-		if p.Room == room {
-			parts = append(parts, p.unpacked())
+		if p.Room != room {
+			continue
+		}
+		if left := p.unpacked().after(erased); left != nil {
+			parts = append(parts, left)
 		}
 	}
 	return parts
@@ -29,7 +33,11 @@ func (k *Keeper) inMemory(room string) (parts []*part) {
 
 func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string) (Reply, error) {
 	return k.look(ctx, place, func() (reply Reply, err error) {
-		reply.Names, reply.Erased, err = list(ctx, place, room)
+		if reply.Names, reply.Erased, err = list(ctx, place, room); err == nil && place == k.config.Disk {
+			var notes []archive.File
+			notes, err = place.Files(ctx, removals)
+			reply.Removed = namesOf(notes)
+		}
 		return reply, err
 	})
 }
@@ -41,7 +49,7 @@ func (k *Keeper) readIn(ctx context.Context, place archive.Archive, room string,
 func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
 	held := k.inMemory(room)
 	reply, err := k.listIn(ctx, k.config.Disk, room)
-	reply.Archive = k.config.Location
+	reply.Archive, reply.Erased = k.config.Location, reply.and(k.erased(room))
 	for _, p := range held {
 		reply.Names = append(reply.Names, p.name())
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -23,11 +24,14 @@ const (
 	repeatsWithin = time.Minute
 )
 
-// part is what one relay saw of one room, for some minutes. Its file is its JSON, in gzip.
+// part is what one relay saw of one lesson, for some minutes. Its file is its JSON, in gzip.
 type part struct {
 	Version int    `json:"version"`
 	Room    string `json:"room"`
 	Relay   string `json:"relay"`
+	// Lesson and Erasure are as in room.Stamp.
+	Lesson  room.Millis    `json:"lesson,omitempty"`
+	Erasure room.JobNumber `json:"erasure,omitempty"`
 	// Period runs from its first entry to its last.
 	quality.Period
 	MaxAgeMS int              `json:"max_age_ms"`
@@ -39,6 +43,10 @@ type part struct {
 	packed      map[string]packed
 	packedCount int
 	begun       begun
+}
+
+func (p *part) stamp() room.Stamp {
+	return room.Stamp{Room: p.Room, Lesson: p.Lesson, Erasure: p.Erasure}
 }
 
 func (p *part) add(e quality.Entry) {

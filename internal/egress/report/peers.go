@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -27,9 +28,12 @@ type Request struct {
 	// Copy is a Copy in gob, which takes a third of JSON's time and bytes.
 	Copy []byte `json:"copy,omitempty"`
 
-	Room  string          `json:"room,omitempty"`
-	Read  *quality.Period `json:"read,omitempty"`
-	Erase time.Time       `json:"erase,omitzero"`
+	Room string          `json:"room,omitempty"`
+	Read *quality.Period `json:"read,omitempty"`
+	// Job has the relay learn of that one, which is for Room.
+	Job room.JobNumber `json:"job,omitempty"`
+	// Erase is refused, so that an earlier release does not take its erasure for done.
+	Erase time.Time `json:"erase,omitzero"`
 
 	// Offer asks which of some files the relay has on its disk, once it has written those in Give.
 	Offer []string          `json:"offer,omitempty"`
@@ -38,11 +42,13 @@ type Request struct {
 
 // Reply answers a Request.
 type Reply struct {
-	Names  []string          `json:"names,omitempty"`
-	Erased time.Time         `json:"erased,omitzero"`
-	Parts  map[string][]byte `json:"parts,omitempty"`
+	Names []string `json:"names,omitempty"`
+	Erased
+	Parts map[string][]byte `json:"parts,omitempty"`
 	// Archive is the location of the relay's, beside Names.
 	Archive string `json:"archive,omitempty"`
+	// Removed has the days of which its disk was too full to keep all.
+	Removed []string `json:"removed,omitempty"`
 	// Process answers a Copy, which is lost when that process ends.
 	Process string `json:"process,omitempty"`
 	// Takes answers an Offer, if the relay keeps reports on a disk and is not leaving.
@@ -62,6 +68,9 @@ type Copy struct {
 type Archived struct {
 	Room  string
 	Until time.Time
+	// These are its part's.
+	Lesson  room.Millis
+	Erasure room.JobNumber
 }
 
 type partner struct {
@@ -153,8 +162,9 @@ func (k *Keeper) Answer(ctx context.Context, r Request) (Reply, error) {
 	case r.Offer != nil:
 		return k.take(ctx, r)
 	case !r.Erase.IsZero():
-		k.eraseInMemory(r.Room, r.Erase)
-		return Reply{}, k.eraseIn(ctx, k.config.Disk, r.Room, r.Erase)
+		return Reply{}, room.Erasing.Check(room.Erasing.Since - 1)
+	case r.Job != 0:
+		return Reply{}, k.onJob(ctx, r)
 	case r.Read != nil:
 		return k.readOwn(ctx, r.Room, *r.Read)
 	default:
@@ -178,11 +188,11 @@ func (k *Keeper) hold(data []byte) error {
 	k.heard[c.Process] = time.Now()
 	for _, e := range c.Entries {
 		if e.Sample != nil || e.Event != nil { // a later release may have other kinds
-			k.add(source{e.Room, c.Relay, c.Process, c.Placeless}, e)
+			k.add(source{e.Room, c.Relay, c.Process, c.Placeless, room.Millis(e.Lesson), room.JobNumber(e.Erasure)}, e)
 		}
 	}
 	for _, done := range c.Archived {
-		from := source{done.Room, c.Relay, c.Process, c.Placeless}
+		from := source{done.Room, c.Relay, c.Process, c.Placeless, done.Lesson, done.Erasure}
 		if p := k.open[from]; p != nil {
 			*p = *p.unpacked()
 			if p.keepOnly(quality.Period{From: done.Until.Add(time.Millisecond), Until: p.Until}); p.size() == 0 {

@@ -79,7 +79,25 @@ func (k *Keeper) change(ctx context.Context, place archive.Archive, use func(con
 func (k *Keeper) writeIn(ctx context.Context, place archive.Archive, f file) error {
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
-	return k.change(ctx, place, func(ctx context.Context) error { return write(ctx, place, f) })
+	id := roomOf(f.name)
+	return k.keep(ctx, place, id, func(ctx context.Context) error {
+		return write(ctx, place, f, func() Erased { return k.erased(id) })
+	})
+}
+
+// keep is change for one that adds a file of a room.
+func (k *Keeper) keep(ctx context.Context, place archive.Archive, id string, use func(context.Context) error) error {
+	return k.change(ctx, place, func(ctx context.Context) error {
+		defer k.begin(place, id)()
+		enlist := k.enlistArchive
+		if place == k.config.Disk {
+			enlist = k.enlist
+		}
+		if err := enlist(ctx); err != nil {
+			return err
+		}
+		return use(ctx)
+	})
 }
 
 func (k *Keeper) writesDisk() bool { return k.config.Disk != nil && k.config.DiskBytes > 0 }

@@ -277,7 +277,7 @@ func isCovered(name string, by []string) bool {
 	wanted, _, _ := parseName(name)
 	next := wanted.From
 	for _, other := range slices.Sorted(slices.Values(by)) {
-		if has, _, isPart := parseName(other); (isPart || other == name) && relayOf(other) == relayOf(name) && has.Overlaps(wanted) && !has.From.After(next) {
+		if has, _, isPart := parseName(other); (isPart || other == name) && relayOf(other) == relayOf(name) && stampOf(other).Lesson == stampOf(name).Lesson && has.Overlaps(wanted) && !has.From.After(next) {
 			if !has.Until.Before(wanted.Until) {
 				return true
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func partsOn(relays ...*relay) (counts []int) {
@@ -186,7 +187,7 @@ func distinctParts(relays ...*relay) (names []string) {
 	for _, r := range relays {
 		names = append(names, namesOf(must(r.config.Disk.Files(context.Background(), root)))...)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return !isPartName(name) })
 }
 
 // hanging heeds no context until it thaws.
@@ -219,7 +220,7 @@ func TestAnArchiveThatHangsCountsAsDown(t *testing.T) {
 			if expectSeconds(t, report, 60); countParts(a.config.Disk) != 1 || a.failed.Load() == 0 || slices.Contains(report.Missing, theArchive) != reads {
 				t.Errorf("the disk has %v parts, %d failures were counted, and %v is missing", partsOn(a), a.failed.Load(), report.Missing)
 			}
-			must(Erase(t.Context(), shared.Archive, "maths", time.Now()))
+			must(0, Apply(t.Context(), shared.Archive, c.start(room.Job{})))
 			close(shared.thaw)
 			if synctest.Wait(); countParts(shared) > 0 {
 				t.Error("a write that had hung undid an erasure")

@@ -14,8 +14,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 )
 
 func must[T any](value T, err error) T {
@@ -52,51 +51,7 @@ type relay struct {
 	unlisted, draining, unchecked atomic.Bool
 }
 
-// erasureList stands in for the store.
-type erasureList struct {
-	mu       sync.Mutex
-	all      []store.Erasure
-	archives []room.Archive
-}
-
-func (l *erasureList) Archives(context.Context) ([]room.Archive, error) {
-	return slices.Clone(l.archives), nil
-}
-
-func (l *erasureList) NoteErasure(_ context.Context, e store.Erasure) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.all = append(l.all, e)
-	return nil
-}
-
-func (l *erasureList) EachErasure(_ context.Context, from time.Time, visit func(store.Erasure) error) (err error) {
-	l.mu.Lock()
-	all := slices.Clone(l.all)
-	l.mu.Unlock()
-	for _, e := range all {
-		if err == nil && !e.At.Before(from) {
-			err = visit(e)
-		}
-	}
-	return err
-}
-
-func (l *erasureList) RedateErasure(_ context.Context, e store.Erasure, at time.Time) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.Index(l.all, e); i >= 0 {
-		l.all[i].At = at
-	}
-	return nil
-}
-
-func (l *erasureList) DropErasures(_ context.Context, before time.Time) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.all = slices.DeleteFunc(l.all, func(e store.Erasure) bool { return e.At.Before(before) })
-	return nil
-}
+func (r *relay) registry() *archivetest.Registry { return r.Registry.(*archivetest.Registry) }
 
 // startRelays runs a, b and c, each of which copies to the next.
 func startRelays(t *testing.T, shared archive.Archive, change func(*Config)) (a, b, c *relay) {
@@ -109,7 +64,7 @@ func startInZones(t *testing.T, shared archive.Archive, change func(*Config), zo
 	for _, zone := range zones {
 		relays = append(relays, &relay{zone: zone})
 	}
-	erasures := &erasureList{}
+	erasures := &archivetest.Registry{}
 	for i, r := range relays {
 		name := string(rune('a' + i))
 		r.others = slices.Concat(relays[i+1:], relays[:i])
@@ -128,11 +83,11 @@ func startInZones(t *testing.T, shared archive.Archive, change func(*Config), zo
 	return relays
 }
 
-func (r *relay) install(config Config, erasures Erasures) {
+func (r *relay) install(config Config, erasures Registry) {
 	if r.Keeper = NewKeeper(config); r.name == "" {
 		r.name = config.Relay
 	}
-	r.Cluster, r.Erasures = r, erasures
+	r.Cluster, r.Registry = r, erasures
 	r.running.Store(r.Keeper)
 }
 
@@ -150,7 +105,7 @@ func (r *relay) restart(t *testing.T, changes ...func(*Config)) {
 	for _, change := range changes {
 		change(&config)
 	}
-	r.install(config, r.Erasures)
+	r.install(config, r.Registry)
 	r.dead.Store(false)
 	r.unlisted.Store(false)
 	r.run(t)

@@ -26,10 +26,10 @@ func (k *Keeper) sweep(ctx context.Context) {
 		clear(k.daySizes)
 	}
 	if k.config.Disk != nil {
-		err = errors.Join(k.expire(ctx, k.config.Disk), k.uploadOrCount(ctx), k.trimDisk(ctx), k.expireNotes(ctx))
+		err = errors.Join(k.expire(ctx, k.config.Disk), k.uploadOrCount(ctx), k.trimDisk(ctx), k.expireNotes(ctx), k.expireRemovals(ctx))
 	}
 	if k.Cluster.KnowsTime() && k.Cluster.Sweeps(ctx) {
-		err = errors.Join(err, k.catchUpArchive(ctx), k.Erasures.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
+		err = errors.Join(err, k.Registry.DropErasures(ctx, k.keptFrom().Add(-erasuresOutlast)), k.expireArchive(ctx))
 	}
 	if err != nil && ctx.Err() == nil {
 		k.config.Log.Warn("reports will be expired or archived later", "error", err)
@@ -42,8 +42,8 @@ func (k *Keeper) expireArchive(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
 	defer cancel()
-	_, err := k.expiring.run(ctx, func() (Reply, error) { return Reply{}, k.expire(ctx, k.config.Archive) })
-	return err
+	_, err := k.expiring.run(ctx, func() (Reply, error) { return Reply{}, k.expire(archive.WithHidden(ctx), k.config.Archive) })
+	return errors.Join(err, k.purgeAgain(ctx))
 }
 
 // eachShard visits the folders within some days, and stops at an error.
@@ -86,22 +86,6 @@ func (k *Keeper) expire(ctx context.Context, a archive.Archive) error {
 }
 
 func (k *Keeper) keptFrom() time.Time { return k.Cluster.ProvenTime(k.config.Keep).Add(-k.config.Keep) }
-
-// expireNotes removes the disk's notes of erasures once all that they void has expired. It reads each, and so runs once a day.
-func (k *Keeper) expireNotes(ctx context.Context) error {
-	if time.Since(k.notesSweptAt) < day || !k.Cluster.KnowsTime() {
-		return nil
-	}
-	k.notesSweptAt = time.Now()
-	before := k.keptFrom().Add(-erasuresOutlast)
-	rooms, err := k.config.Disk.Folders(ctx, erasures)
-	for _, folder := range rooms {
-		if err == nil {
-			err = errors.Join(ctx.Err(), archive.DropNotes(ctx, k.config.Disk, folder, before))
-		}
-	}
-	return err
-}
 
 // awaitSweep repeats a failed upload during a pause. It returns false once ctx has ended.
 func (k *Keeper) awaitSweep(ctx context.Context, pause time.Duration) bool {
@@ -157,10 +141,31 @@ func (k *Keeper) trimDisk(ctx context.Context) error {
 		return err
 	}
 	_, _, _ = k.moveDays(ctx, excess) // what is left is counted below
-	files, err := removeDays(ctx, k.config.Disk, excess)
+	var files int
+	for _, folder := range excess {
+		if left, _ := k.config.Disk.Folders(ctx, folder); len(left) > 0 {
+			note := func() error { return archive.Ensure(ctx, k.config.Disk, removals+path.Base(folder), nil) }
+			_ = note() // a full disk may take it only afterwards
+			count, failed := removeDays(ctx, k.config.Disk, []string{folder})
+			files, err = files+count, errors.Join(err, failed, note())
+		}
+	}
 	if files > 0 {
 		k.dropped.Add(uint64(files))
 		k.config.Log.Warn("removed reports before their time: raise --report-disk-mb, or set --archive", "up_to", path.Base(excess[len(excess)-1]))
+	}
+	return err
+}
+
+// removals has an empty file for each day that trimDisk has removed, so that readers are told.
+const removals = root + "removed/"
+
+func (k *Keeper) expireRemovals(ctx context.Context) error {
+	notes, err := k.config.Disk.Files(ctx, removals)
+	for _, name := range namesOf(notes) {
+		if err == nil && k.Cluster.KnowsTime() && k.endedAgo(name) > k.config.Now().Sub(k.keptFrom()) {
+			_, err = k.config.Disk.Remove(ctx, name)
+		}
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func (k *Keeper) writePart(ctx context.Context, place archive.Archive, p *part) 
 	}
 	k.sealed = slices.DeleteFunc(k.sealed, func(other *part) bool { return other == p })
 	if place == k.config.Archive && p.Relay == k.config.Relay {
-		k.unsent.Archived = append(k.unsent.Archived, Archived{p.Room, p.Until})
+		k.unsent.Archived = append(k.unsent.Archived, Archived{p.Room, p.Until, p.Lesson, p.Erasure})
 	}
 	return nil
 }

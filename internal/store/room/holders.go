@@ -34,6 +34,8 @@ type Holder struct {
 	Place string `json:"place"`
 	// Cursor says that it has applied every job up to that number.
 	Cursor JobNumber `json:"cursor"`
+	// Spooled says that a recorder's files do not reach the archive.
+	Spooled bool `json:"spooled,omitempty"`
 	// Failure is why it could not apply the next.
 	Failure string `json:"failure,omitempty"`
 }

@@ -28,6 +28,8 @@ type Job struct {
 	Reports bool   `json:"reports,omitempty"`
 	// Asked is only shown.
 	Asked Millis `json:"asked,omitempty"`
+	// Spread says that the running relays have learned of it. They are no holders for what they have only in memory.
+	Spread bool `json:"spread,omitempty"`
 }
 
 // Stamp is what a file's name says of it.
@@ -106,4 +108,12 @@ type JobCounter struct {
 	Dropped JobNumber `json:"dropped,omitempty"`
 	// Since is when no older program was left. The files of a lesson that began earlier may not name it.
 	Since Millis `json:"since,omitempty"`
+}
+
+// Validate is for one from a backup.
+func (c JobCounter) Validate() error {
+	if c.Dropped < 0 || c.Last < c.Dropped || c.Last > MaxJobNumber || c.Since < 0 {
+		return &FieldError{"counter", "must be as the backup had it"}
+	}
+	return nil
 }

@@ -36,6 +36,10 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
 /** @typedef {{members: {id: string, role?: Member["role"], seconds: number, stays: Stay[]}[]}} Attendance */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
+/**
+ * @typedef {{id: string, room: string, lesson?: string, member?: string, reports_only?: boolean, asked: string, state: "pending" | "done",
+ *   waiting_for: {id: string, kind: string, host?: string, place: string, cursor: number, failure?: string}[]}} Erasure
+ */
 
 const PAGE = 1000;
 
@@ -193,6 +197,34 @@ export class API {
    */
   async eraseReport(room) {
     await this.#call("DELETE", `${roomPath(room)}/report`);
+  }
+
+  /**
+   * Each member's quality over one lesson, by the ID that its events have.
+   * @param {string} lesson
+   * @returns {Promise<import("./report.js").Report>}
+   */
+  async lessonReport(lesson) {
+    return this.#call("GET", `${roomPath(lesson.slice(0, lesson.lastIndexOf(":")))}/report${queryOf({ lesson })}`);
+  }
+
+  /**
+   * Starts removing the recordings and reports of a room or a lesson for good. A member narrows either.
+   * @param {{ room?: string, lesson?: string, member?: string }} scope
+   * @returns {Promise<Erasure>}
+   */
+  async erase(scope) {
+    // An undefined member must be refused, and not erase everyone.
+    return this.#call("POST", "erasures", Object.fromEntries(Object.entries(scope).map(([field, id]) => [field, id ?? null])));
+  }
+
+  /**
+   * Whether an erasure is done, or else for whom it waits.
+   * @param {string} id
+   * @returns {Promise<Erasure>}
+   */
+  async erasure(id) {
+    return this.#call("GET", `erasures/${segment("erasure", id)}`);
   }
 
   /** @returns {Promise<Relay[]>} */

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// relayMemory is shown as a holder's kind, for a running relay that has yet to learn of a job.
+const relayMemory room.HolderKind = "memory"
+
+// scopeField tells an empty or null field from one that is left out, since only that may widen an erasure.
+type scopeField struct {
+	given bool
+	text  string
+}
+
+func (f *scopeField) UnmarshalJSON(data []byte) error {
+	f.given = true
+	_ = json.Unmarshal(data, &f.text) // or else it is empty, which is no ID
+	return nil
+}
+
+func (s *server) startErasure(r *http.Request) (any, error) {
+	asked, err := readBody[struct{ Room, Lesson, Member scopeField }](r, maxBody)
+	if err != nil {
+		return nil, err
+	}
+	j := room.Job{Room: asked.Room.text, Member: asked.Member.text}
+	if asked.Lesson.given {
+		id, err := room.ParseLessonID("lesson", asked.Lesson.text)
+		if err != nil {
+			return nil, err
+		} else if asked.Room.given && id.Room != j.Room {
+			return nil, invalid("lesson", "is of another room")
+		}
+		j.Room, j.Lesson = id.Room, id.Started
+	}
+	if err = room.ValidateID("room", j.Room); err == nil && asked.Member.given {
+		err = room.ValidateID("member", j.Member)
+	}
+	if err == nil && j.Lesson != 0 {
+		err = s.checkNamed(r.Context(), j.Lesson)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if j, err = s.addJob(r, j); err != nil {
+		return nil, err
+	}
+	e, err := s.stateOf(r.Context(), j.Number)
+	if err != nil { // it is stored all the same
+		e = erasureOf(j, apiclient.ErasurePending, nil)
+	}
+	return created{e}, nil
+}
+
+// checkNamed refuses a lesson whose files may not say that they are its own.
+func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
+	if err := s.Store.Require(ctx, room.Erasing); err != nil {
+		return err
+	}
+	counter, err := s.Store.RaiseCounter(ctx, room.JobCounter{})
+	if err == nil && counter.Since == 0 {
+		return errStarting
+	} else if err == nil && lesson < counter.Since {
+		return invalid("lesson", "began before this cluster had version %d, so its files may not name it: erase the room, or a member of the room", room.Erasing.Since)
+	}
+	return err
+}
+
+func (s *server) addJob(r *http.Request, j room.Job) (room.Job, error) {
+	ctx, cancel := whileWanted(r)
+	defer cancel()
+	j.Asked = room.MillisOf(s.Clock.Now())
+	return s.Store.AddJob(ctx, j)
+}
+
+func (s *server) getErasure(r *http.Request) (any, error) {
+	number, err := strconv.ParseInt(r.PathValue("erasure"), 10, 64)
+	if err != nil || number < 1 {
+		return nil, invalid("erasure", "must be the id that POST /v1/erasures gave")
+	}
+	return s.stateOf(r.Context(), room.JobNumber(number))
+}
+
+// stateOf also tells the relays of a job that is pending, so that none waits for its next round.
+func (s *server) stateOf(ctx context.Context, number room.JobNumber) (apiclient.Erasure, error) {
+	j, waiting, err := s.Store.Job(ctx, number)
+	if err == nil && (!j.Spread || len(waiting) > 0) {
+		var behind []string
+		if behind, err = s.Reports.Spread(ctx, j); err == nil && !j.Spread && len(behind) == 0 {
+			err = s.Store.MarkSpread(ctx, j)
+		}
+		if err == nil && !j.Spread { // a relay that was writing may have become a holder
+			_, waiting, err = s.Store.Job(ctx, number)
+			for _, relay := range behind {
+				waiting = append(waiting, room.Holder{ID: relay, Kind: relayMemory, Host: relay, Place: "its memory"})
+			}
+		}
+	}
+	if len(waiting) > 0 {
+		return erasureOf(j, apiclient.ErasurePending, waiting), err
+	}
+	return erasureOf(j, apiclient.ErasureDone, nil), err
+}
+
+func erasureOf(j room.Job, state string, waiting []room.Holder) apiclient.Erasure {
+	return apiclient.Erasure{
+		ID: fmt.Sprint(j.Number), Room: j.Room, Lesson: apiclient.LessonIDOf(j.Room, j.Lesson), Member: j.Member, ReportsOnly: j.Reports,
+		Asked: j.Asked.Time(), State: state, WaitingFor: append([]room.Holder{}, waiting...),
+	}
+}
+
+// eraseReport succeeds once its job is done.
+func (s *server) eraseReport(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
+	defer cancel()
+	j, err := s.addJob(r, room.Job{Room: r.PathValue("room"), Reports: true})
+	if err != nil {
+		return nil, err
+	}
+	var unfinished error
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		e, err := s.stateOf(ctx, j.Number)
+		if err == nil {
+			if unfinished = e.Unfinished(); unfinished == nil {
+				return nil, nil
+			}
+		}
+		if !wait.Sleep(ctx, pause) {
+			return nil, cmp.Or(unfinished, error(store.UnavailableError(fmt.Sprintf("the erasure %d goes on, and its state is unknown: %v", j.Number, err))))
+		}
+	}
+}
+
+func (s *server) listHolders(r *http.Request) (any, error) {
+	holders, err := s.Store.Holders(r.Context())
+	return apiclient.HolderList{Holders: holders}, err
+}
+
+func (s *server) forgetHolder(r *http.Request) (any, error) {
+	ctx, cancel := whileWanted(r)
+	defer cancel()
+	return nil, s.Store.ForgetHolder(ctx, r.PathValue("holder"), r.URL.Query().Get("heir"))
+}
+
+func (s *server) holdersWork(r *http.Request) (any, error) {
+	h, err := readBody[room.Holder](r, maxBody)
+	if h.ID = r.PathValue("holder"); cmp.Or(err, h.Validate()) != nil {
+		return nil, cmp.Or(err, h.Validate())
+	}
+	work, err := s.Store.Work(r.Context(), h)
+	work.Jobs = append(room.Jobs{}, work.Jobs...)
+	return work, err
+}
+
+func (s *server) confirmWork(r *http.Request) (any, error) {
+	p, err := readBody[room.Progress](r, maxBody)
+	if err := cmp.Or(err, p.Validate()); err != nil {
+		return nil, err
+	}
+	return nil, s.Store.Confirm(r.Context(), r.PathValue("holder"), p)
+}
+
+// restoreErasures stores those of another store's backup. Holders come first, so that no job passes for done without them.
+func (s *server) restoreErasures(ctx context.Context, page BackupPage) error {
+	if err := s.Store.RestoreHolders(ctx, page.Holders, page.Counter); err != nil {
+		return err
+	}
+	return errors.Join(s.Store.RestoreJobs(ctx, page.Jobs), s.Store.RestoreErasures(ctx, page.Erasures))
+}

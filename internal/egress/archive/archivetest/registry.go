@@ -1,0 +1,159 @@
+package archivetest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Registry stands in for the store's jobs and holders, in virtual time. The zero value is ready. store.Store documents its methods.
+type Registry struct {
+	// Down makes a holder's calls fail.
+	Down atomic.Bool
+
+	mu        sync.Mutex
+	counter   room.JobCounter
+	jobs      room.Jobs
+	holders   map[string]*record
+	revisions int64
+	dated     []room.Erasure
+}
+
+type record struct {
+	room.Holder
+	revision int64
+}
+
+func (r *Registry) call(do func()) error {
+	if r.Down.Load() {
+		return errors.New("the store is down")
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+	return nil
+}
+
+func (r *Registry) move(h *record, cursor room.JobNumber) {
+	r.revisions++
+	h.Cursor, h.revision = cursor, r.revisions
+}
+
+// Add numbers a job by a clock, and stores it.
+func (r *Registry) Add(j room.Job, now time.Time) room.Job {
+	_ = r.call(func() {
+		r.counter.Last = max(r.counter.Last+1, room.JobNumber(now.UnixMilli()))
+		j.Number = r.counter.Last
+		r.jobs = append(r.jobs, j)
+	})
+	return j
+}
+
+// Restore adds a job that has its number, and some dated erasures.
+func (r *Registry) Restore(jobs room.Jobs, dated ...room.Erasure) {
+	_ = r.call(func() {
+		r.jobs, r.dated = append(jobs, r.jobs...), append(r.dated, dated...)
+		for _, h := range r.holders {
+			if len(jobs) > 0 {
+				r.move(h, min(h.Cursor, jobs[0].Number-1))
+			}
+		}
+	})
+}
+
+// DropJobs forgets them all.
+func (r *Registry) DropJobs() {
+	_ = r.call(func() { r.counter.Dropped, r.jobs = r.jobs.Last(), nil })
+}
+
+// Waiting returns the holders that owe a job.
+func (r *Registry) Waiting(j room.Job) (holders []room.Holder) {
+	_ = r.call(func() {
+		for _, id := range slices.Sorted(maps.Keys(r.holders)) {
+			if r.holders[id].Owes(j) {
+				holders = append(holders, r.holders[id].Holder)
+			}
+		}
+	})
+	return holders
+}
+
+// Holders returns them all.
+func (r *Registry) Holders() []room.Holder { return r.Waiting(room.Job{Number: room.MaxJobNumber}) }
+
+// RaiseCounter raises only Last.
+func (r *Registry) RaiseCounter(_ context.Context, to room.JobCounter) (counter room.JobCounter, err error) {
+	err = r.call(func() { r.counter.Last = max(r.counter.Last, to.Last); counter = r.counter })
+	return counter, err
+}
+
+func (r *Registry) after(cursor room.JobNumber) room.Work {
+	return room.Work{Cursor: cursor, Counter: r.counter, Jobs: slices.DeleteFunc(slices.Clone(r.jobs), func(j room.Job) bool { return j.Number <= cursor })}
+}
+
+// JobsAfter returns them in one page.
+func (r *Registry) JobsAfter(_ context.Context, cursor room.JobNumber) (work room.Work, err error) {
+	err = r.call(func() { work = r.after(cursor) })
+	return work, err
+}
+
+// Work implements archive.Registry.
+func (r *Registry) Work(_ context.Context, h room.Holder) (work room.Work, err error) {
+	err = r.call(func() {
+		if r.counter.Last = max(r.counter.Last, h.Cursor); r.holders == nil {
+			r.holders = map[string]*record{}
+		}
+		if r.holders[h.ID] == nil {
+			r.holders[h.ID] = &record{Holder: h}
+			r.move(r.holders[h.ID], h.Cursor)
+		}
+		known := r.holders[h.ID]
+		work = r.after(known.Cursor)
+		work.Revision, work.Failure = known.revision, known.Failure
+	})
+	return work, err
+}
+
+// Confirm implements archive.Registry.
+func (r *Registry) Confirm(_ context.Context, id string, p room.Progress) error {
+	return r.call(func() {
+		if h := r.holders[id]; h != nil && h.revision == p.Revision {
+			h.Failure = p.Failure
+			r.move(h, p.Cursor)
+		}
+	})
+}
+
+// ForgetHolder passes over one that is not listed.
+func (r *Registry) ForgetHolder(_ context.Context, id, heir string) error {
+	return r.call(func() {
+		gone := r.holders[id]
+		delete(r.holders, id)
+		for _, h := range r.holders {
+			if gone != nil && r.jobs.Last() > gone.Cursor && (h.ID == heir || h.Kind == gone.Kind.Archive()) {
+				r.move(h, min(h.Cursor, gone.Cursor))
+			}
+		}
+	})
+}
+
+// EachErasure visits the dated ones.
+func (r *Registry) EachErasure(_ context.Context, visit func(room.Erasure) error) error {
+	var all []room.Erasure
+	err := r.call(func() { all = slices.Clone(r.dated) })
+	for _, e := range all {
+		err = errors.Join(err, visit(e))
+	}
+	return err
+}
+
+// DropErasures forgets the dated ones before a time.
+func (r *Registry) DropErasures(_ context.Context, before time.Time) error {
+	return r.call(func() { r.dated = slices.DeleteFunc(r.dated, func(e room.Erasure) bool { return e.At.Before(before) }) })
+}

@@ -1,0 +1,180 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Invariant: a recorder takes no lesson until its spool is listed as a holder, and confirms a job only once it can add no file that the job voids.
+
+const (
+	// followEvery a recorder looks for work. Its claims tell it of a new job at once.
+	followEvery = 20 * time.Second
+	// quietWithin a session has begun another folder, and its last files are stored.
+	quietWithin = 10 * time.Second
+)
+
+// registry asks any relay.
+type registry struct{ *Service }
+
+func (s registry) Work(ctx context.Context, h room.Holder) (work room.Work, err error) {
+	err = s.askRelays(func(relay *apiclient.Client) (_ bool, err error) {
+		work, err = relay.Work(ctx, h)
+		return err == nil, err
+	})
+	if s.heed(work.Counter.Last); h.Kind == room.RecorderSpool && unlessOlder(err) == nil {
+		s.enlisted.Store(true)
+	}
+	return work, err
+}
+
+func (s registry) Confirm(ctx context.Context, id string, p room.Progress) error {
+	return s.askRelays(func(relay *apiclient.Client) (bool, error) {
+		err := relay.Confirm(ctx, id, p)
+		return err == nil, err
+	})
+}
+
+// forget takes an empty spool off the list. If its files went to another, that is its heir.
+func (s *Service) forget(ctx context.Context, id, heir string) error {
+	return s.askRelays(func(relay *apiclient.Client) (bool, error) {
+		err := unlessOlder(relay.ForgetHolder(ctx, id, heir))
+		return err == nil, err
+	})
+}
+
+// absorb is for a spool whose files are all in this one.
+func (s *Service) absorb(id string) (done bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	defer cancel()
+	if done = s.enlisted.Load() && s.forget(ctx, id, s.spools.Holder) == nil; done {
+		s.erasing.Wake()
+	}
+	return done
+}
+
+// heed takes the counter that a relay knows.
+func (s *Service) heed(counter room.JobNumber) {
+	if s.ledger.raise(counter) {
+		s.learning.Wake()
+	}
+}
+
+func (s *Service) spoolIsEmpty(ctx context.Context) bool {
+	rooms, err := s.spools.Folders(ctx, archive.Rooms)
+	return err == nil && len(rooms) == 0 && len(s.ledger.held()) == 0
+}
+
+func (s *Service) hasUnstored() bool {
+	return slices.ContainsFunc(s.ledger.held(), func(held apiclient.HeldTake) bool { return held.Unstored })
+}
+
+func (s *Service) spoolHolding(ctx context.Context) archive.Holding {
+	host, _ := os.Hostname() // it is only shown
+	spool := room.Holder{ID: s.spools.Holder, Kind: room.RecorderSpool, Host: host, Place: s.spoolDir, Spooled: s.hasUnstored()}
+	if counter := s.ledger.lastJob(); s.spoolIsEmpty(ctx) {
+		spool.Cursor = counter // so that it makes no job pending again
+	}
+	s.saidSpooled.Store(spool.Spooled)
+	return archive.Holding{Registry: registry{s}, Holder: spool, Apply: s.applyToSpool}
+}
+
+// learnJobs needs no archive, so one that hangs keeps no session in a void folder.
+func (s *Service) learnJobs(ctx context.Context) error {
+	h := s.spoolHolding(ctx)
+	work, err := h.Register(ctx)
+	for _, j := range work.Jobs {
+		if h.Holder.Cursor = work.Cursor; h.Holder.Owes(j) {
+			s.ledger.learn(j)
+		}
+	}
+	s.erasing.Wake()
+	return unlessOlder(err)
+}
+
+// applyJobs does so for the spool, and then for the archive.
+func (s *Service) applyJobs(ctx context.Context) error {
+	_, err := s.spoolHolding(ctx).CatchUp(ctx)
+	place, failed := HoldingOf(registry{s}).At(ctx, s.Archive)
+	if failed == nil {
+		_, failed = place.CatchUp(ctx)
+	}
+	return unlessOlder(cmp.Or(err, failed))
+}
+
+// followJobs starts both.
+func (s *Service) followJobs(ctx context.Context) {
+	s.tasks.Go(func() { s.learning.Run(ctx, time.Hour, s.learnJobs) })
+	s.tasks.Go(func() {
+		warn := rate.Sometimes{Interval: time.Minute}
+		s.erasing.Run(ctx, followEvery, func(within context.Context) error {
+			err := s.applyJobs(within)
+			if err != nil && ctx.Err() == nil {
+				warn.Do(func() { s.Log.Warn("erasures will be applied later", "error", err) })
+			}
+			return err
+		})
+	})
+}
+
+// HoldingOf applies jobs to the recordings of an archive, which archive.Holding.At must give it.
+func HoldingOf(r archive.Registry) archive.Holding {
+	return archive.Holding{Registry: r, Holder: room.Holder{Kind: room.RecordingsArchive}, Notes: archive.RecordingNotes, Apply: Apply}
+}
+
+// applyToSpool also purges the archive, since this recorder or the spool's last one may have written there after the others did so.
+func (s *Service) applyToSpool(ctx context.Context, _ archive.Archive, j room.Job) error {
+	s.ledger.learn(j)
+	await := func(busy func(*entry) bool) error {
+		ctx, cancel := context.WithTimeout(ctx, quietWithin)
+		defer cancel()
+		for len(s.ledger.voidedBy(j, busy)) > 0 {
+			if !wait.Sleep(ctx, quietWithin/200) {
+				return errors.New("files of the room are still being written")
+			}
+		}
+		return nil
+	}
+	err := await(func(e *entry) bool { return e.live })
+	err = cmp.Or(err, s.spools.Edit(func(disk archive.Archive) error { return purge(ctx, disk, j) }))
+	err = cmp.Or(err, await(func(e *entry) bool { return e.writesWithout(j) }))
+	for _, f := range s.ledger.voidedBy(j, func(e *entry) bool { return len(e.unchecked) > 0 }) {
+		err = cmp.Or(err, s.ledger.review(ctx, f))
+	}
+	// What only these keys or a lock forbid is the archive's own to confirm.
+	if failed := archive.UnlessLocked(Apply(ctx, s.Archive, j)); j.Member == "" || !errors.Is(failed, fs.ErrPermission) {
+		err = cmp.Or(err, failed)
+	}
+	if err == nil {
+		s.ledger.applied(j)
+	}
+	return err
+}
+
+// renew gives a session whose folder is void another, and says by which jobs.
+func (s *Service) renew(f folder) (next folder, jobs room.Jobs) {
+	if jobs = s.ledger.voiding(f); len(jobs) == 0 {
+		return f, nil
+	}
+	return s.ledger.begin(f.takeID, f.lesson, f.created), jobs
+}
+
+// unlessOlder passes over a relay of version 0.6, which has no holders and makes no job.
+func unlessOlder(err error) error {
+	if apiclient.CodeOf(err) == apiclient.CodeNotFound {
+		return nil
+	}
+	return err
+}

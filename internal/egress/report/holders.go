@@ -1,0 +1,203 @@
+package report
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Invariant: a disk that has a report is listed as a holder. With an archive that works it has none, so its relay can be killed and block no erasure.
+
+// diskIDs has one empty file, whose name is the disk's ID as a holder.
+const diskIDs = string(archive.ReportNotes) + ".holder/"
+
+// unlistWithin is short, since the store may be stopping too.
+const unlistWithin = time.Second
+
+func (k *Keeper) diskHolding(ctx context.Context) (archive.Holding, error) {
+	disk := k.config.Disk
+	if k.diskID == "" {
+		files, err := disk.Files(ctx, diskIDs)
+		id := "relay-" + rand.Text()[:12]
+		if len(files) > 0 {
+			id = path.Base(files[0].Name)
+		}
+		if err = cmp.Or(err, archive.Ensure(ctx, disk, diskIDs+id, nil)); err != nil {
+			return archive.Holding{}, err
+		}
+		k.diskID = id
+	}
+	return archive.Holding{
+		Registry: k.Registry, Holder: room.Holder{ID: k.diskID, Kind: room.RelayDisk, Host: k.config.Relay, Place: k.config.DiskPath},
+		Place: disk, Notes: archive.ReportNotes, Behind: k.dropUnjudged,
+		Apply: func(ctx context.Context, disk archive.Archive, j room.Job) error {
+			err := k.heedRestored(ctx, j)
+			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)))
+		},
+	}, nil
+}
+
+// heedRestored is heed for a job that may be older than the counter.
+func (k *Keeper) heedRestored(ctx context.Context, j room.Job) error {
+	err := k.heed(ctx, j.Room, j.Number)
+	if k.Counter() >= j.Number {
+		k.know(room.Jobs{j}, 0, 0)
+	}
+	return err
+}
+
+// enlist must come between begin and each write to the disk.
+func (k *Keeper) enlist(ctx context.Context) error {
+	_, err := k.listing.run(ctx, func() (Reply, error) {
+		if k.listed {
+			return Reply{}, nil
+		}
+		h, err := k.diskHolding(ctx)
+		if err = cmp.Or(err, k.learn(ctx, room.MaxJobNumber)); err != nil {
+			return Reply{}, err
+		}
+		if k.diskIsEmpty(ctx) { // so it owes no job, and makes none pending again
+			err = archive.ReportNotes.SetCursor(ctx, k.config.Disk, k.Counter())
+		}
+		if err == nil {
+			_, err = h.Register(ctx)
+		}
+		k.listed = err == nil
+		return Reply{}, err
+	})
+	return err
+}
+
+func (k *Keeper) diskIsEmpty(ctx context.Context) bool {
+	folders, err := days(ctx, k.config.Disk)
+	return err == nil && len(folders) == 0
+}
+
+// unlist takes the disk off the list if it is empty, and reports whether it is.
+func (k *Keeper) unlist(ctx context.Context) (empty bool, err error) {
+	reply, err := k.listing.run(ctx, func() (Reply, error) {
+		if k.isWriting(func(w *writing) bool { return w.place == k.config.Disk }) || !k.diskIsEmpty(ctx) {
+			return Reply{}, nil
+		}
+		k.listed = false
+		ids, err := k.config.Disk.Files(ctx, diskIDs)
+		for _, id := range ids {
+			if err = k.Registry.ForgetHolder(ctx, path.Base(id.Name), ""); err == nil || errors.Is(err, store.ErrNoHolder) {
+				k.diskID = ""
+				_, err = k.config.Disk.Remove(ctx, id.Name)
+			}
+		}
+		return Reply{Takes: true}, err
+	})
+	return reply.Takes, err
+}
+
+// tendDisk lists at once a disk that is the reports' only place, so that they can be written while the store is down.
+func (k *Keeper) tendDisk(ctx context.Context) error {
+	if k.config.Archive != nil || !k.writesDisk() {
+		if empty, err := k.unlist(ctx); empty || err != nil {
+			return err
+		}
+	}
+	if err := k.enlist(ctx); err != nil {
+		return err
+	}
+	var h archive.Holding
+	_, err := k.listing.run(ctx, func() (_ Reply, err error) { h, err = k.diskHolding(ctx); return Reply{}, err })
+	if err == nil {
+		_, err = h.CatchUp(ctx)
+	}
+	return err
+}
+
+// dropUnjudged removes the files that a job which is no longer kept may have voided. An archive has the notes to judge them by.
+func (k *Keeper) dropUnjudged(ctx context.Context, dropped room.JobNumber) error {
+	if k.config.Archive != nil {
+		return nil
+	}
+	disk := k.config.Disk
+	folders, err := days(ctx, disk)
+	return cmp.Or(err, eachShard(ctx, disk, folders, func(shard string) error {
+		files, err := disk.Files(ctx, shard)
+		for _, name := range namesOf(files) {
+			if err == nil && stampOf(name).Erasure < dropped {
+				_, err = disk.Remove(ctx, name)
+				k.dropped.Add(1)
+				k.reshuffled.Store(true)
+			}
+		}
+		return err
+	}))
+}
+
+// HoldingOf applies jobs to the reports of an archive, which archive.Holding.At must give it.
+func HoldingOf(r archive.Registry) archive.Holding {
+	return archive.Holding{Registry: r, Holder: room.Holder{Kind: room.ReportsArchive}, Notes: archive.ReportNotes, Apply: Apply}
+}
+
+func (k *Keeper) archiveHolding(ctx context.Context) (archive.Holding, error) {
+	h, err := HoldingOf(k.Registry).At(ctx, k.config.Archive)
+	apply := h.Apply
+	h.Apply = func(ctx context.Context, a archive.Archive, j room.Job) error {
+		_ = k.heedRestored(ctx, j) // Spread waits for this relay's writes
+		return apply(ctx, a, j)
+	}
+	return h, err
+}
+
+// enlistArchive must come before each write there. Only a process's first needs the store.
+func (k *Keeper) enlistArchive(ctx context.Context) error {
+	if k.archiveListed.Load() {
+		return nil
+	}
+	h, err := k.archiveHolding(ctx)
+	if err == nil {
+		_, err = h.Register(ctx)
+	}
+	k.archiveListed.CompareAndSwap(false, err == nil)
+	return err
+}
+
+func (k *Keeper) tendArchive(ctx context.Context) error {
+	h, err := k.archiveHolding(ctx)
+	if err = cmp.Or(err, k.enlistArchive(ctx)); err == nil {
+		_, err = h.CatchUp(ctx)
+	}
+	return err
+}
+
+// purgeAgain removes what a relay wrote just after a job had been applied, and was killed before it could check. No reader shows that meanwhile.
+func (k *Keeper) purgeAgain(ctx context.Context) (err error) {
+	var rooms []string
+	k.mu.Lock()
+	for id, jobs := range k.jobs {
+		if slices.ContainsFunc(jobs, func(l learned) bool { return l.Number > k.firstCounter && time.Since(l.at) < 2*sweepEvery }) {
+			rooms = append(rooms, id)
+		}
+	}
+	k.mu.Unlock()
+	for _, id := range rooms {
+		err = cmp.Or(err, k.change(ctx, k.config.Archive, func(ctx context.Context) error { return purge(ctx, k.config.Archive, id, Erased{}) }))
+	}
+	return err
+}
+
+// chore runs the rounds of a place, which may hang.
+func (k *Keeper) chore(ctx context.Context, c archive.Chore, every time.Duration, round func(context.Context) error) {
+	turn := make(turns, 1)
+	c.Run(ctx, every, func(within context.Context) error {
+		_, err := turn.run(within, func() (Reply, error) { return Reply{}, round(within) })
+		if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrUnavailable) {
+			k.warnErasing.Do(func() { k.config.Log.Warn("erasures will be applied later", "error", err) })
+		}
+		return err
+	})
+}
