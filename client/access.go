@@ -22,7 +22,7 @@ var errNotInLesson = errors.New("the client is not in a lesson")
 
 // Allow says all that another member may publish, and returns once that is in force. With no sources it mutes them wholly.
 //
-// Allow, Admit and Remove are for a tutor. Anybody else gets an *APIError with the code "forbidden".
+// Allow, Admit, SendBack and Remove are for a tutor. Anybody else gets an *APIError with the code "forbidden".
 // They repeat their call as API does. They wait, so a callback must not call them.
 func (c *Client) Allow(ctx context.Context, member string, sources ...Source) error {
 	return c.setPermissions(ctx, member, Permissions{MayPublish: append([]Source{}, sources...)})
@@ -31,6 +31,11 @@ func (c *Client) Allow(ctx context.Context, member string, sources ...Source) er
 // Admit lets in a member who waits.
 func (c *Client) Admit(ctx context.Context, member string) error {
 	return c.setPermissions(ctx, member, Permissions{Waiting: new(false)})
+}
+
+// SendBack sends another member to the waiting room. Their tokens stay valid.
+func (c *Client) SendBack(ctx context.Context, member string) error {
+	return c.setPermissions(ctx, member, Permissions{Waiting: new(true)})
 }
 
 // Remove ends another member's media, and voids their tokens.

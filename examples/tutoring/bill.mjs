@@ -82,7 +82,11 @@ export class Bill {
     const location = this.#data("recording.ready")[0]?.location;
     lines.push(`  Recording: ${location ?? "not announced"}`);
     const [archive, rest] = location?.split(`/rooms/${room}`) ?? [];
-    if (rest !== undefined) lines.push(`  Export: bin/brightrelay recordings export --archive ${quoted(archive)} ${room} lesson.mp4`);
+    // A booking has several lessons if all left and came back, or the cluster was started again.
+    const lessons = [...new Set([...this.#events.values()].flatMap(({ data }) => data.lesson ?? []))].sort();
+    for (const [i, lesson] of rest === undefined ? [] : (lessons.length > 0 ? lessons : [""]).entries()) {
+      lines.push(`  Export: bin/brightrelay recordings export --archive ${quoted(archive)}${lesson && ` --lesson ${lesson}`} ${room} lesson${i ? `-${i + 1}` : ""}.mp4`);
+    }
     if (peopleOf(this.#booking).some(({ id }) => this.#stays(id).some(({ estimated }) => estimated))) lines.push("  Some of this time is estimated.");
     return lines.join("\n");
   }

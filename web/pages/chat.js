@@ -47,7 +47,7 @@ export function setUpChat(lesson) {
   function toggle() {
     panel.hidden = !panel.hidden;
     show();
-    (panel.hidden ? opener : input).focus();
+    (panel.hidden ? opener : form.hidden ? find("[role=log]", HTMLElement, panel) : input).focus();
   }
 
   lesson.on("message", ({ from, topic, data }) => {

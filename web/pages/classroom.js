@@ -54,7 +54,7 @@ function showStatus() {
   else if (lesson.state === "connecting") text = "Joining your lesson…";
   else if (waiting) text = "";
   else if (lesson.awaitsTutor && role === "student") text = "You'll see and hear the other students when your tutor is here.";
-  else if (lesson.state === "connected" && alone) text = hadCompany ? "Everyone else has left." : "You're the first one here.";
+  else if (lesson.state === "connected" && lesson.people.length === 0) text = hadCompany ? "Everyone else has left." : "You're the first one here.";
   else if (poorLink) text = "Your connection is weak.";
   const status = find("#status", HTMLElement);
   status.classList.toggle("reconnecting", reconnecting);
@@ -83,11 +83,13 @@ function showHands() {
 async function acceptInvite(check = false) {
   const name = find("#name", HTMLInputElement).value.trim();
   save("name", name);
-  const body = JSON.stringify({ invite: link.get("invite"), name, check });
+  const body = JSON.stringify({ invite: link.get("invite"), name, check, former: load("guest", "") });
   const response = await fetch("dev/join", { method: "POST", body, headers: { "Content-Type": "application/json" } });
   if (response.status === 409) throw new LessonError("room_full", "the room is full");
   if (!response.ok) throw new LessonError(response.status < 500 ? "bad_token" : "unreachable", await response.text());
-  return response.json();
+  const guest = await response.json();
+  save("guest", guest.token); // a reload gives up its seat
+  return guest;
 }
 
 /**

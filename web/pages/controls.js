@@ -153,6 +153,7 @@ function toggle(lesson, device, labels) {
 function list(lesson, device, choice) {
   const select = find(`#${device}s`, HTMLSelectElement);
   const show = () => {
+    /** @type {HTMLElement} */ (select.parentElement).hidden = lesson.me.role === "observer";
     select.value = lesson.devices[device]?.getSettings().deviceId ?? choice.id;
     if (select.selectedIndex < 0) select.value = "";
   };

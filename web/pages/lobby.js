@@ -1,10 +1,14 @@
-// What someone must know before they join: whether the lesson is recorded, and whether they only watch.
+// What someone must know before they join: whether the lesson is recorded, whether they only watch, and whether the link works.
 
 import { askRelay } from "../sdk/check/network.js";
 import { baseURL } from "../sdk/protocol.js";
-import { find } from "./dom.js";
+import { find, setText } from "./dom.js";
+import { ending } from "./messages.js";
 
 const ASK_AGAIN_MS = 2000;
+/** A recording may be switched on while someone waits here. */
+const REFRESH_MS = 10_000;
+const DEAD = ["bad_token", "removed", "no_room", "closed"];
 
 /**
  * Nodes that cannot read the room just now have not said that it is unrecorded.
@@ -28,11 +32,20 @@ async function askUntilRead(...[urls, token, done]) {
 export async function describeLesson({ urls, token }) {
   const done = new AbortController();
   /** @type {Promise<undefined>} */
-  const joined = new Promise((resolve) => find("#lobby", HTMLElement).addEventListener("submit", () => resolve(undefined), { capture: true }));
+  const joined = new Promise((resolve) => find("#lobby", HTMLElement).addEventListener("submit", () => resolve(undefined), { capture: true, signal: done.signal }));
   const reply = await Promise.race([joined, askUntilRead(urls.map(baseURL), token ?? "", done.signal).catch(() => undefined)]);
   done.abort();
-  const observes = reply?.check?.role === "observer";
-  find("#will-record", HTMLElement).hidden = !reply?.check?.record;
-  find("#will-observe", HTMLElement).hidden = !observes;
+  const [lobby, observes] = [find("#lobby", HTMLElement), reply?.check?.role === "observer"];
+  if (reply?.error && DEAD.includes(reply.error.code)) {
+    const { title, advice } = ending(reply.error.code, reply.error.at ? new Date(reply.error.at) : undefined);
+    setText(find("h1", HTMLElement, lobby), title);
+    Object.assign(find("#dead-link", HTMLElement), { textContent: advice, hidden: false });
+    return false;
+  }
+  if (reply?.check) {
+    find("#will-record", HTMLElement).hidden = !reply.check.record;
+    find("#will-observe", HTMLElement).hidden = !observes;
+  }
+  setTimeout(() => document.body.dataset.view === "lobby" && describeLesson({ urls, token }), REFRESH_MS);
   return observes;
 }

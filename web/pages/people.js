@@ -49,6 +49,7 @@ class Row {
   #allowed = element("span", { className: "allowed" });
   #remove = element("button", { type: "button", className: "remove" }, "Remove");
   #lower = element("button", { type: "button", className: "lower" }, "Lower hand");
+  #move = element("button", { type: "button", className: "move" });
   #admit = element("button", { className: "primary" }, "Let in");
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #settling;
@@ -68,7 +69,7 @@ class Row {
     this.#person = person;
     for (const [i, box] of this.#boxes.entries()) this.#allowed.append(element("label", {}, box, LABELS[SOURCES[i]]));
     this.knock = element("p", {}, element("span", {}, this.#names[1], " is waiting."), this.#admit);
-    this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#lower, this.#remove, this.#allowed);
+    this.root.append(element("span", { className: "who" }, this.#names[0], this.#note), this.#remove, this.#move, this.#lower, this.#allowed);
     this.root.dataset.member = this.knock.dataset.member = person.id;
     this.knock.hidden = !person.waiting;
     this.#admit.addEventListener("click", ({ isTrusted, detail }) => {
@@ -76,6 +77,7 @@ class Row {
       if (byKeyboard || !this.#admit.ariaDisabled) report(person, lesson.admit(person.id));
     });
     this.#lower.addEventListener("click", () => hands.lower(person.id));
+    this.#move.addEventListener("click", ({ detail }) => detail > 1 || report(person, person.waiting ? lesson.admit(person.id) : lesson.sendBack(person.id)));
     this.#remove.addEventListener("click", () => askToRemove(lesson, person));
     this.#allowed.addEventListener("change", async ({ target }) => {
       this.#calls++;
@@ -100,7 +102,8 @@ class Row {
     for (const name of this.#names) setText(name, nameOf(this.#person));
     setText(this.#note, this.#calls > 0 ? "changing…" : waiting ? "waiting" : role);
     this.knock.hidden = !waiting;
-    this.#remove.hidden = !moderates;
+    this.#remove.hidden = this.#move.hidden = !moderates;
+    setText(this.#move, waiting ? "Let in" : "Send to wait");
     this.#lower.hidden = !moderates || !this.#hands.raised.has(this.#person.id);
     this.#allowed.hidden = !moderates || role === "observer";
     if (this.#calls === 0) this.#boxes.forEach((box, i) => (box.checked = mayPublish.includes(SOURCES[i])));
@@ -153,7 +156,7 @@ function guardKnocks(rows) {
 }
 
 /**
- * Ignores the pointer on the boxes and on "Lower hand" for a moment after someone comes or goes, since that moves every row.
+ * Ignores the pointer on the boxes and the other buttons for a moment after someone comes or goes, since that moves every row.
  * "Remove" needs no guard: its question names the person.
  * @param {Lesson} lesson
  */
@@ -171,7 +174,7 @@ function guardRows(lesson) {
   lesson.on("left", settle);
   dialog.addEventListener("click", (event) => {
     const byPointer = event.detail > 0;
-    if (!byPointer || !(event.target instanceof Element) || !event.target.closest(".moved :is(.allowed, .lower)")) return;
+    if (!byPointer || !(event.target instanceof Element) || !event.target.closest(".moved :is(.allowed, .lower, .move)")) return;
     event.preventDefault();
     event.stopPropagation();
   }, { capture: true });

@@ -91,6 +91,7 @@ export class Lesson extends Emitter {
   #mayPublish = SOURCES;
   /** @type {number[] | undefined} likewise */
   #denials;
+  #wasIn = false;
   /** @type {RosterLesson} as the page was last told */
   #told = {};
   #tutorCalls = new TutorCalls(() => this.#relays?.standing);
@@ -306,6 +307,14 @@ export class Lesson extends Emitter {
   }
 
   /**
+   * For a tutor: sends another member back to the waiting room. Their tokens stay valid.
+   * @param {string} id
+   */
+  sendBack(id) {
+    return this.#tutorCalls.make("PATCH", id, { waiting: true });
+  }
+
+  /**
    * For a tutor: removes another member from the room, which voids their tokens.
    * @param {string} id
    */
@@ -342,6 +351,8 @@ export class Lesson extends Emitter {
   #followPermissions() {
     const counts = this.#people.denials;
     if (!counts) return;
+    if (this.me.waiting && this.#wasIn) this.#screen.set(false); // it would return by itself, large for the whole class
+    this.#wasIn = !this.me.waiting;
     const [before, heeded] = [this.#mayPublish, this.#denials];
     const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
     [this.#mayPublish, this.#denials] = [this.me.mayPublish, denials];

@@ -88,6 +88,16 @@ test("a lesson is booked once, and its links and its bill outlast a restart", as
   assert.equal((await second.post("/join", JSON.stringify({ secret: people[1].link.split("#")[1] }))).status, 200);
 });
 
+test("a bill has an export for each lesson of its booking", async (t) => {
+  const school = await start(t);
+  const { room } = await school.post("/lessons", JSON.stringify(FORM));
+  const event = ended({ tutor: [[0, 20]] });
+  await school.deliver("lost", { type: "lesson.started", data: { room, lesson: `${room}:1` } });
+  await school.deliver("end", { ...event, data: { ...event.data, room, lesson: `${room}:2` } });
+  await school.deliver("ready", { type: "recording.ready", data: { room, lesson: `${room}:2`, location: `/archive/rooms/${room}/recordings` } });
+  assert.match(String(school.bills.at(-1)), /--lesson \S+:1 \S+ lesson.mp4\n.*--lesson \S+:2 \S+ lesson-2.mp4/);
+});
+
 test("a lesson whose cluster is killed is billed once, from its last attendance", async (t) => {
   const directory = mkdtempSync(join(scratch, "school"));
   const { attendance } = ended({ tutor: [[0, 5], [10, 20]], "student-1": [[0, 5], [10, 20]] }).data;

@@ -49,3 +49,35 @@ test("a page with a wrong clock", async (t) => {
     }
   });
 });
+
+test("the classroom", async (t) => {
+  const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+
+  await t.test("says in its lobby that a recording has begun, or that the link is dead", async () => {
+    const { id, members } = await cluster.room({}, {});
+    await cluster.api("DELETE", `rooms/${id}/members/m1`);
+    const tabs = await Promise.all(members.map((member) => Tab.lobby(browser, cluster.info.api, member)));
+    await tabs[1].shows("no longer in this lesson");
+    await until("the first answer", () => tabs[0].page.$eval("#camera small", ({ hidden }) => hidden));
+    await cluster.api("PUT", `rooms/${id}`, { record: true });
+    await tabs[0].shows("will be recorded");
+    await closeWithoutErrors(tabs);
+  });
+
+  await t.test("lets a tutor send a student back to wait, which ends their share", async () => {
+    const { members } = await cluster.room({}, { name: "Sam" });
+    const fakeScreen = () => void (navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: { width: 320 } }));
+    const [tutor, student] = await Promise.all(members.map((member) => Tab.join(browser, cluster.info.api, member, [fakeScreen])));
+    await tutor.plays(1);
+    await student.click("#screen");
+    await tutor.page.waitForSelector(".tile.screen");
+    await tutor.click("#open-people");
+    await tutor.click("#people .move");
+    await Promise.all([student.shows("waiting room"), tutor.shows("Sam is waiting")]);
+    assert.equal(await tutor.page.$eval("#status", ({ textContent }) => textContent), "");
+    await tutor.click("#people .move");
+    await tutor.plays(1);
+    assert.doesNotMatch(await student.shows("Share"), /Stop sharing|waiting room/);
+    await closeWithoutErrors([tutor, student]);
+  });
+});

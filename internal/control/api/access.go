@@ -85,9 +85,6 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if byMember(r) && permissions.Waiting != nil && *permissions.Waiting {
-		return nil, &Error{Code: CodeForbidden, Message: "a tutor can admit a member, but only the API key can make one wait"}
-	}
 	kept, err := keptSources(r)
 	if err != nil {
 		return nil, err

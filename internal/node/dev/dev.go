@@ -95,7 +95,7 @@ func (c Config) link() (*scenario.Link, error) {
 func Run(ctx context.Context, config Config, ready func(Info)) error {
 	links := &links{gates: map[string]*gate.Gate{}}
 	defer links.close()
-	lobby := &lobby{invite: rand.Text(), links: links, seats: map[string]time.Time{}}
+	lobby := &lobby{invite: rand.Text(), links: links, seats: map[string]seat{}}
 	var err error
 	if links.link, err = config.link(); err != nil {
 		return err

@@ -124,3 +124,21 @@ func TestTheLinkSeatsATutorAndStudentsAndNobodyElse(t *testing.T) {
 	}
 	expectNodesToEnd(t, cmd, info, syscall.SIGINT)
 }
+
+func TestReloadsOfOneTabDoNotFillTheRoom(t *testing.T) {
+	t.Parallel()
+	cmd, info := start(t)
+	_, invite, _ := strings.Cut(info.Link, "#invite=")
+	var last api.Token
+	for range room.MaxMembers + 2 {
+		response, err := http.Post(info.API+"/dev/join", "application/json", strings.NewReader(fmt.Sprintf(`{"invite":%q,"former":%q}`, invite, last.Token)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = json.NewDecoder(response.Body).Decode(&last)
+		if response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("join: %s, %v", response.Status, err)
+		}
+	}
+	expectNodesToEnd(t, cmd, info, syscall.SIGINT)
+}

@@ -31,13 +31,19 @@ type lobby struct {
 
 	mu     sync.Mutex
 	joined int
-	seats  map[string]time.Time // when each member was admitted
+	seats  map[string]seat // by member
+}
+
+type seat struct {
+	taken time.Time
+	token string
 }
 
 func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var request struct {
 		Invite, Name string
-		Check        bool // the token is only for a check, which must not take the tutor's seat
+		Former       string // the token that this tab had before
+		Check        bool   // the token is only for a check, which must not take the tutor's seat
 	}
 	w.Header().Set("Content-Type", "application/json")
 	reply := func(status int, body any) {
@@ -51,7 +57,7 @@ func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), admitWithin)
 	defer cancel()
-	token, err := l.admit(ctx, request.Name, request.Check)
+	token, err := l.admit(ctx, request.Name, request.Former, request.Check)
 	switch code := api.CodeOf(err); {
 	case err == nil:
 		reply(http.StatusOK, token)
@@ -64,9 +70,14 @@ func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (l *lobby) admit(ctx context.Context, name string, check bool) (token api.Token, err error) {
+func (l *lobby) admit(ctx context.Context, name, former string, check bool) (token api.Token, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for id, held := range l.seats {
+		if held.token == former { // it need not be held any longer, but a copy of the tab may still be connected
+			l.seats[id] = seat{}
+		}
+	}
 	client := liveNode(ctx, l.cluster).API()
 	present, err := l.freeSeats(ctx, client)
 	if err != nil {
@@ -86,7 +97,7 @@ func (l *lobby) admit(ctx context.Context, name string, check bool) (token api.T
 	if token, err = client.Token(ctx, roomID, member.ID, 0); err != nil {
 		return token, err
 	}
-	l.seats[member.ID] = time.Now()
+	l.seats[member.ID] = seat{time.Now(), token.Token}
 	token.URLs, err = l.links.urls(roomID, member.ID, token.URLs)
 	return token, err
 }
@@ -102,8 +113,8 @@ func (l *lobby) freeSeats(ctx context.Context, client *api.Client) (present []ap
 		return nil, err
 	}
 	for _, person := range stats.People {
-		taken, ours := l.seats[person.ID]
-		hasLeft := len(person.Samples) > 0 || time.Since(taken) > connectWithin
+		held, ours := l.seats[person.ID]
+		hasLeft := len(person.Samples) > 0 || time.Since(held.taken) > connectWithin
 		switch {
 		case person.Connected || !ours || !hasLeft:
 			present = append(present, person.Member)
