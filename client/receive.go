@@ -2,11 +2,9 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
-	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -45,6 +43,8 @@ type Frame struct {
 	EarlySince time.Time
 	// ProbablyEarlyBy is the best guess in those seconds. Use the last frame's, if the stream ends before EarlyBy comes.
 	ProbablyEarlyBy time.Duration
+	// Skipped is the sound that the microphone did not take before this packet, as in a stall. It is negative if an earlier one was too high.
+	Skipped time.Duration
 	// Timestamp is the publisher's, at 90 kHz for video and 48 kHz for audio. It starts anywhere.
 	Timestamp uint32
 }
@@ -71,18 +71,6 @@ func (c *Client) RequestKeyframe(member string, video Source) error {
 	return nil
 }
 
-func (c *Client) watchScreens() {
-	watcher, watches := c.network.(clienthooks.ScreenWatcher)
-	if !watches || c.live == nil {
-		return
-	}
-	for _, t := range c.live.offered {
-		if t.Source == Screen && (c.live.endpoint.Lacks(t.Track) || slices.Contains(c.paused, pausedVideo{t.member, Screen})) {
-			watcher.LacksScreen(t.member)
-		}
-	}
-}
-
 // assemble has a viewed track delivered to OnFrame.
 func (c *connection) assemble(t offeredTrack) {
 	onFrame := c.client.config.OnFrame
@@ -94,7 +82,7 @@ func (c *connection) assemble(t offeredTrack) {
 	c.endpoint.Assemble(t.Track, t.member, func(f *endpoint.Frame) {
 		frame = Frame{
 			Member: t.member, Stream: f.Stream, Codec: f.Codec, Data: f.Data, Keyframe: f.Keyframe, Follows: f.Follows,
-			Captured: origin.Add(f.Captured), Timestamp: f.Timestamp,
+			Captured: origin.Add(f.Captured), Timestamp: f.Timestamp, Skipped: f.Skipped,
 		}
 		if f.Correction.Provisional {
 			frame.ProbablyEarlyBy, frame.EarlySince = f.Correction.By, origin.Add(f.Correction.Since)

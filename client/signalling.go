@@ -133,10 +133,15 @@ func (c *Client) take(s *socket, m protocol.Message) {
 	case protocol.TypeQuality:
 		if fromOwner {
 			c.noteQuality(m.Quality)
+			c.tellOfLostScreen(s, m.Quality.ScreenSeq)
 		}
 		c.messages.uplinkBps = cmp.Or(m.Quality.UplinkEstimateBps, c.messages.uplinkBps)
 		if fromOwner && c.config.OnQuality != nil {
 			c.config.OnQuality(*m.Quality)
+		}
+	case protocol.TypeScreenLost:
+		if fromOwner {
+			c.noteLostScreen(m.Member, m.Seq)
 		}
 	case protocol.TypeNeeds:
 		if fromOwner && c.adaptive() {

@@ -42,6 +42,7 @@ type socket struct {
 	webSocketFailed bool
 	byWebSocket     uint32        // the messages that it has brought
 	keptUpAt        time.Duration // when it last brought one, or lacked none
+	screenSeq       *uint16       // of its last quality message
 }
 
 func newSocket(url string) *socket {

@@ -6,6 +6,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // PeerStats is a snapshot of one peer. Counts run from its Join.
@@ -26,6 +27,8 @@ type PeerStats struct {
 	// Silent is the time in which nothing came from the peer, though something should have.
 	Silent     time.Duration
 	SendsVideo bool
+	// ScreenEnd is one more than the number of the newest packet of its screen, or zero if none has come.
+	ScreenEnd int64
 	// Short says that the link is too small for what the peer views. Otherwise its estimate may be far below its capacity.
 	Short bool
 	// LimitBps is the estimate while the link itself, and not a small tile or the relay's CPU, holds the media down. Else it is zero.
@@ -51,6 +54,11 @@ func (p *Peer) Stats() PeerStats {
 		stats.LimitBps = stats.EstimateBps
 	}
 	stats.Silent, stats.SendsVideo = p.hearing.silent, p.up.sendsVideo()
+	for _, s := range p.up.videos {
+		if s.id == track.Screen {
+			stats.ScreenEnd = s.packets.End()
+		}
+	}
 	if link, known := p.Downlink(); known {
 		stats.Downlink = &link
 	}

@@ -93,3 +93,10 @@ One run on a quieter machine failed the test's check of itself. That put one fre
 The freeze now lasts until the picture is dark, is put in at every beep in turn, and must be noticed at most of them. It was at 224 of those 225. A beep beside a stall again counts for no freeze, as in 8d1ad12d.
 
 **A cost that was not traced:** at that load the beeps had 6 to 33 short breaks a person with capture times, and up to 3 without. Silence now stands where samples were lost. A capture time that goes back also drops sound: 37 ms in 68 s of Web Audio, on a less busy machine.
+
+## Dropped sound, and breaks that no gap listed
+
+The export dropped a packet that was over 20 ms behind. When a capture time goes back, it now first moves up to 2 s of sound back into the break that the same wavering made. With no such break the sound runs up to 50 ms late, until a pause takes that up.
+Beyond that it still drops, since sound that overlaps for good cannot be both whole and in step. The recorder stores each move of a sound's clock, and the manifest lists what is left of them as gaps with the cause `device`.
+They are stored as corrections that move no frame, so earlier releases read the notes, and a member's erasure already takes them. `web/test/recording.test.js` excuses no flash for such a gap.
+`TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed` has six cases.

@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed in the export. `Frame.Captured` is still late behind a queue that stands for seconds or empties slowly, if the member sends no video and its audio has no capture times, as Firefox's and the Go client's have none.
+**State:** fixed in the export and the recorder. A live program's `Frame.Captured` is late until the next sender report, for sound with no video and no capture times.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -16,7 +16,7 @@ A queue that stands shows only when it ends. So the export moves sound that over
 Chromium's audio now has [capture times](recording-briefly-out-of-step.md#sound-that-says-when-it-was-taken), which it sends at once if its timestamps have stood still. Without such word, a leap is a queue, and is treated as a video's is.
 If a packet is missing just before the leap, it may have had that word, and the sound waits as before.
 
-**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. The first plays each queue with capture times too. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` plays what is open, and is expected to fail.
+**Test:** `TestWhatALinkHeldForSecondsKeepsItsCaptureTimes` and `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. The first plays each queue with capture times too. `TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue` has lasting queues.
 `TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid` has the export.
 
 **Cost:** such sound reaches a recorder 300 ms after it has caught up, and at most 10 s late. [Other programs wait less](live-sound-held-back.md).
@@ -25,3 +25,17 @@ If a packet is missing just before the leap, it may have had that word, and the 
 Keeping the old clock through every silence was not built: it would date the words after a mute into the mute.
 I had taken Chromium's sound to have send times too. A real browser behind a standing queue showed otherwise: the relay does not offer them for audio.
 To try: a sender report that waited in the queue shows its length. A browser's next may be 7 s away, so the sound must be corrected afterwards. Holding it so long would lose more than 5 s at a recorder's death.
+
+## What the reports vouch for
+
+A report pairs timestamps with the publisher's clock. While that pairing is unchanged the timestamps have not stood still, so a late packet was held (`internal/client/endpoint/vouched.go`). That dates a growing queue with no wait.
+After a sudden leap only the next report can tell, and a recorder now waits for it, for 10 s at most. I had rejected that wait above. But it follows only a leap of over half a second in sound with no video, and SDK clients keep their clock running through a mute.
+If the recorder dies in that wait, it loses what it held, and the manifest lists that. The Go client reports its sound each second, where it was five.
+
+In virtual time, sound behind a standing queue of 3.5 s was dated 3.5 s late. It is now within 10 ms, with reports 1 s or 5 s apart. No real Firefox was put behind such a queue.
+
+**A trap:** the relay repeats the last report each second, moved on to the present. After a leap such a repeat has the old pairing too, and would date the words after a mute into the mute. So a report counts only if its timestamp is that of the packets beside it.
+The test of that showed an older fault: after a mute of 1.2 s, the least transit was still remembered, and words were dated 1.2 s early. The report now ends that.
+
+**Not built:** capture times from the Go client. It knows only when a program wrote a packet. One that stalls and then catches up would have its sound put on one instant, which arrivals date rightly today.
+A live program cannot wait seconds, and before the report a queue and a mute are the same packets at the same times.

@@ -25,7 +25,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /**
  * @typedef {{level: "good" | "fair" | "poor" | "unknown", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
- *   recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
+ *   screen_seq?: number, recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
  */
 /** @typedef {{type: "welcome", time?: string, relay: string, room: string, member: string, connection: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */

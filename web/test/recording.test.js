@@ -208,7 +208,8 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
 
   const [tiles, sound] = await Promise.all([decode(file, "-vf scale=2:4:flags=area -pix_fmt gray -f rawvideo"), decode(file, "-ac 1 -ar 8000 -f s16le")]);
   const people = TONES.map((tone, i) => {
-    const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id);
+    const [microphone, camera] = tracks.filter(({ member }) => member === members[i].id)
+      .map((track) => ({ ...track, gaps: track.gaps.filter(({ cause }) => cause !== "device") })); // a stall excuses nothing
     const stalled = stalls[i].map((stall) => ({ from_ms: stall.from_ms - Date.parse(began), until_ms: stall.until_ms - Date.parse(began) }));
     // The end may fall between a flash and its beep, as a gap may.
     const end = { from_ms: Math.min(...[microphone, camera].map(({ segments }) => segments[segments.length - 1].until_ms)), until_ms: Infinity };

@@ -52,8 +52,11 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 			path.add(now, wire.AbsSendTime(max(0, elapsed)))
 		} else if c.slips.known {
 			*path = pathDelay{}
+		} else {
+			c.vouched.add(now, now-elapsed)
 		}
 	}
+	c.encoder.timed = c.encoder.timed || extensions.HasTiming
 	c.encoder.add(now, time.Duration(extensions.EncodingMs)*time.Millisecond)
 	before, backlog := c.transit, e.backlog(now, s)
 	if c.onPacket(now, backlog, p.Timestamp, rate); c.catchUp.lasts(now) { // a video may explain the leap only now
@@ -61,19 +64,30 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 	}
 	if before.known && !s.frames.path.least.known {
 		c.catchUp.follow(now, before.value(), c.transit.value(), e.patience())
+		if limit := c.vouched.leaptAt + e.patience().longest; e.config.Records && c.vouched.doubted && now < limit { // the next report is worth the wait
+			if !c.catchUp.lasts(now) {
+				c.catchUp = catchUp{from: before.value(), transit: c.transit.value(), limit: limit}
+			}
+			c.catchUp.until = min(now+plausibleLag, limit)
+		}
 	}
 }
 
-// backlog is how long the network has held a packet, if that was long. A stream with no send times goes by its publisher's others.
+// backlog is how long the network has held a packet, if that was long. A stream with no send times goes by its publisher's others, or else by its reports.
 func (e *Endpoint) backlog(now time.Duration, s *incoming) (backlog time.Duration) {
 	if path := &s.frames.path; path.least.known && !s.frames.clock.slips.known {
 		return path.backlog
 	}
+	measured := false
 	for _, other := range e.streams {
 		if sharesClock(s, other) && now-other.lastPacketAt < arrivalMemory {
-			backlog = max(backlog, other.frames.path.backlog)
+			backlog, measured = max(backlog, other.frames.path.backlog), measured || other.frames.path.least.known
 		}
 	}
+	if !measured && !s.frames.clock.slips.known {
+		return s.frames.clock.vouched.backlog()
+	}
+	s.frames.clock.vouched.doubted = false
 	return backlog
 }
 

@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -16,6 +16,7 @@ import (
 type speaker struct {
 	camera, live bool
 	captures     bool // its sound has capture times, as Chromium's does
+	reportsEvery int  // packets, if not 50
 }
 
 // withCaptureTime takes a bare header.
@@ -33,7 +34,7 @@ func (s speaker) send(r *rig, n int, sent, stamped time.Duration) {
 		} else if s.captures && n%50 == 0 {
 			header = withCaptureTime(header, sent)
 		}
-		if r.ReceiveRTP(r.now, append(header, payload...)); n%50 == 49 {
+		if r.ReceiveRTP(r.now, append(header, payload...)); (n+1)%cmp.Or(s.reportsEvery, 50) == 0 {
 			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(sent), Timestamp: h.Timestamp}))
 		}
 	}
@@ -97,7 +98,37 @@ func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
 }
 
 func TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
-	knownbug.Expect(t, "stalled-speech-not-exported", func(t testing.TB) { speaker{}.wantDatedThrough(t, standingQueue) })
+	for _, s := range []speaker{{}, {reportsEvery: 250}} {
+		s.wantDatedThrough(t, standingQueue)
+		s.wantDatedThrough(t, growingQueue)
+	}
+}
+
+// The relay repeats the last report meanwhile, by which the timestamps have run on.
+func TestARecorderDatesWordsAfterAMuteByTheNextReport(t *testing.T) {
+	const before, after = 200, 400
+	for _, pause := range []time.Duration{1200 * ms, 5 * time.Second} {
+		r, got := assemblingAs(t, endpoint.Config{Records: true})
+		var said []time.Duration
+		for n := range before + after {
+			if r.wait(20 * ms); n == before {
+				r.wait(pause)
+			}
+			said = append(said, r.now)
+			speaker{reportsEvery: 150}.send(r, n, r.now, time.Duration(n)*20*ms)
+			if n == before+10 {
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: wire.Ticks(r.now-said[0], 48_000)}))
+			}
+		}
+		if len(*got) != len(said) {
+			t.Fatalf("%d frames came", len(*got))
+		}
+		for n, f := range *got {
+			if late := f.Captured + 20*ms - said[n]; late.Abs() > ms {
+				t.Fatalf("after a mute of %v, frame %d is dated %v late", pause, n, late)
+			}
+		}
+	}
 }
 
 func TestTimestampsThatStoodStillInAPauseAreNoBacklog(t *testing.T) {
@@ -137,7 +168,7 @@ func TestAQueueInAPauseOfSpeechIsNotTakenForACamerasLeap(t *testing.T) {
 				r.ReceiveRTP(r.now, append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
 			}
 			h := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(stamped, 90_000), Marker: true}
-			r.ReceiveRTP(r.now, append(wire.AppendAbsSendTime(wire.AppendRTPHeader(nil, h), sent), keyStart...))
+			r.ReceiveRTP(r.now, append(wire.AppendAbsSendTime(timedPicture(h, 0, 0), sent), keyStart...))
 		}
 		if guess := (*got)[len(*got)-1].Correction.By; (guess - want).Abs() > ms {
 			t.Errorf("with a queue %t, the last pictures would be moved by %v", queued, guess)

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -46,6 +47,7 @@ type captureClock struct {
 	spoken     time.Duration // a clock that runs by the packets of sound
 	catchUp    catchUp
 	slips      slips
+	vouched    vouchedDelay
 	encoder    encoderDelay
 	wasAllowed time.Duration // by encoder, at quick
 
@@ -127,10 +129,21 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
 			}
 		}
-		c.doubted = lag - max(min(lag, sound+c.encoder.allowed()), sound, sound+slip)
+		believed := lag
+		if e.stampsEarly(s) {
+			believed = min(lag, sound+c.encoder.allowed())
+		}
+		c.doubted = lag - max(believed, sound, sound+slip)
 	}
 	c.last = max(c.last, c.arrival(timestamp)-lag+c.doubted)
 	return c.last
+}
+
+// stampsEarly reports whether a camera is Chromium's, which alone sends video-timing, or capture times with its sound.
+func (e *Endpoint) stampsEarly(s *incoming) bool {
+	return slices.ContainsFunc(e.streams, func(other *incoming) bool {
+		return sharesClock(s, other) && (other.frames.clock.encoder.timed || other.frames.clock.slips.known)
+	})
 }
 
 // correction reports a camera's leap once it is sure, and a likely one with each frame until then. It takes off what the sound has shared of it.
@@ -141,7 +154,7 @@ func (e *Endpoint) correction(s *incoming, timestamp uint32) Correction {
 	if rise := c.level.value() - c.transit.value() - max(0, c.encoder.latest-c.wasAllowed); provisional && c.steady && rise > leastLeap && rise < mostLeap {
 		leap.by, leap.noticed, leap.after = rise, s.lastPacketAt, c.quick
 	}
-	if leap.by == 0 || s.name.Track != track.Camera {
+	if leap.by == 0 || s.name.Track != track.Camera || !e.stampsEarly(s) {
 		return Correction{}
 	}
 	c.leap.by = 0

@@ -7,6 +7,7 @@ import "time"
 type encoderDelay struct {
 	least  least         // over the periods of a captureClock's transit, so it rises no later than that
 	latest time.Duration // the last that was told
+	timed  bool          // some packet has had the element
 }
 
 // add takes each packet's, which is zero for most.

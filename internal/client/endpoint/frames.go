@@ -27,6 +27,8 @@ type Frame struct {
 	// Captured is on the Endpoint's clock: see captureClock.
 	Captured   time.Duration
 	Correction Correction
+	// Skipped is the time that a sound's timestamps left out before this frame, by its capture times. It is negative if those went back.
+	Skipped time.Duration
 }
 
 // framer makes frames of one stream's packets.
@@ -35,7 +37,8 @@ type framer struct {
 	deliver   func(*Frame)
 	clock     captureClock
 	path      pathDelay
-	next      Frame // being built; Follows is known before the rest
+	skipped   time.Duration // in all, by the last frame
+	next      Frame         // being built; Follows is known before the rest
 
 	depacketizer rtp.Depacketizer // nil between pictures
 	held         map[int64]Packet // video that waits behind a gap
@@ -70,6 +73,15 @@ func (e *Endpoint) Lacks(t track.Track) bool {
 		}
 	}
 	return latest != nil && (latest.unheard || latest.needed <= latest.highest || latest.frames.depacketizer != nil || !latest.frames.next.Follows)
+}
+
+// NoteLost takes a publisher's word that it has sent a picture after a packet, which the relay has not had.
+func (e *Endpoint) NoteLost(t track.Track, after uint16) {
+	for _, encoding := range t.Encodings {
+		if s := e.stream(encoding.SSRC); s != nil && s.highest != 0 && uint16(s.highest) == after {
+			s.unheard = true
+		}
+	}
 }
 
 // hold keeps a video packet that the decoder cannot take yet.
@@ -141,6 +153,8 @@ func (e *Endpoint) deliverFrame(s *incoming) {
 	}
 	f.next.Stream, f.next.SSRC, f.next.Captured = s.name, s.ssrc, e.captured(s, timestamp)
 	f.next.Correction = e.correction(s, timestamp)
+	skipped := f.clock.slips.at(timestamp)
+	f.next.Skipped, f.skipped = skipped-f.skipped, skipped
 	f.deliver(&f.next)
 	f.next.Follows = true
 }

@@ -74,10 +74,10 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 	if o.packets == 0 || now < o.reportDue {
 		return
 	}
-	interval := audioReportInterval
-	if o.video() && e.config.Browser && now-o.lastWritten > reportInterval {
-		interval = reportInterval
-	} else if o.video() {
+	interval := reportInterval // a sound's next report tells a recorder whether it was held or had stopped
+	if !o.video() && e.config.Browser {
+		interval = audioReportInterval
+	} else if o.video() && (!e.config.Browser || now-o.lastWritten <= reportInterval) {
 		interval = e.rate.reportInterval()
 	}
 	o.reportDue = now + e.around(interval)
@@ -100,6 +100,9 @@ func (e *Endpoint) onReport(now time.Duration, p wire.RTCP) {
 		s.reception.senderNTP, s.reception.senderReportAt = p.SenderReport().NTP, now
 		if s.frames != nil {
 			s.frames.clock.onReport(now, p.SenderReport())
+		}
+		if s.frames != nil && !s.video {
+			e.vouch(now, s, p.SenderReport())
 		}
 	}
 	var worstLoss float64

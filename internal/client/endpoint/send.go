@@ -78,6 +78,12 @@ func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, 
 	}
 }
 
+// SentAfter reports whether a stream has sent a packet after the one with a number.
+func (e *Endpoint) SentAfter(stream Stream, seq uint16) bool {
+	o := e.outgoingOf(stream)
+	return o != nil && o.packets > 0 && int16(uint16(o.unsent-1)-seq) > 0
+}
+
 func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {
 	n := o.unsent
 	p := o.packet(n)

@@ -47,7 +47,14 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 		r.ReceiveRTP(r.now, append(wire.AppendRTPHeader(nil, picture), keyStart...))
 	}
 	sounds, pictures = map[int]time.Duration{}, map[int]time.Duration{}
+	var skipped time.Duration
+	defer func() {
+		if !s.lost && (skipped-s.by).Abs() > 15*ms {
+			t.Errorf("the frames say that %v was skipped, not %v", skipped, s.by)
+		}
+	}()
 	for _, f := range *got {
+		skipped += f.Skipped
 		if n := taken[f.SSRC][f.Timestamp]; f.SSRC == other.Audio {
 			sounds[n] = f.Captured + 20*ms - times[n]
 		} else {

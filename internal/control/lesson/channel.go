@@ -77,6 +77,8 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 		l.ReceiveMessageValue(s, m.Value)
 	case protocol.TypePlayback:
 		s.playback = s.playback.Plus(m.Playback.Bounded()).Bounded()
+	case protocol.TypeScreenLost:
+		l.passOnScreenLost(s, m.Seq)
 	case protocol.TypePing:
 		c.pingedAt = l.now
 		l.send(s, protocol.Message{Type: protocol.TypePong, ID: m.ID})

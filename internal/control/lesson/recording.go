@@ -3,6 +3,7 @@ package lesson
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -58,4 +59,12 @@ func (l *Lesson) introduceToRecorder(s *Session) {
 	s.justIntroduced = true
 	l.after(announceEvery, func() { s.justIntroduced = false })
 	l.sendRosterTo(recorder)
+}
+
+// passOnScreenLost lets the recorder tell a screen that its uplink drops from one that stands still.
+func (l *Lesson) passOnScreenLost(s *Session, seq uint16) {
+	if recorder := l.sessionOf(room.RecorderID); recorder != nil && s.mayLoseScreen && s.state.Told && seq == uint16(s.sampled.ScreenEnd-1) {
+		s.mayLoseScreen = false
+		l.send(recorder, protocol.Message{Type: protocol.TypeScreenLost, Member: s.member(), Seq: seq})
+	}
 }

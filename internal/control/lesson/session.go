@@ -105,6 +105,8 @@ type Session struct {
 	unreported int
 	playback   quality.Playback // since then
 	recent     protocol.RecentLoss
+	// mayLoseScreen allows one screen_lost for each quality message.
+	mayLoseScreen bool
 }
 
 func (s *Session) member() string { return s.claims.Member }

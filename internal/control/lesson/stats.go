@@ -104,6 +104,9 @@ func (l *Lesson) sendQuality(s *Session) {
 		RTTMillis: stats.RTT.Milliseconds(), Resends: stats.Resends, Refusals: stats.Refusals,
 		LimitBps: stats.LimitBps, NarrowPath: s.media.Narrow(), UnheardMillis: s.media.SinceMedia().Truncate(time.Second).Milliseconds(),
 	}
+	if s.state.Screen && stats.ScreenEnd != 0 {
+		report.ScreenSeq, s.mayLoseScreen = new(uint16(stats.ScreenEnd-1)), true
+	}
 	if s.features.Adaptive {
 		report.Recent, report.Others = s.recent, l.otherLinks(s)
 	}

@@ -28,6 +28,8 @@ func (m *Message) fields(fromClient bool) map[string]any {
 		return map[string]any{"value": &m.Value}
 	case TypePlayback:
 		return map[string]any{"playback": &m.Playback}
+	case TypeScreenLost:
+		return map[string]any{"seq": &m.Seq, "member": &m.Member}
 	case TypeReopen:
 		return map[string]any{"relay": &m.Relay}
 	default:

@@ -52,6 +52,10 @@ const (
 	TypeLeave     Type = "leave"  // Epoch, if only its isolated owner is told
 )
 
+// TypeScreenLost says that a picture of a screen was sent after the packet Seq, and has not reached the relay.
+// It goes from the publisher to the owner, and on to the recorder with its Member. A still screen would look the same.
+const TypeScreenLost Type = "screen_lost"
+
 // TypeValue goes either way. Its Value is one of the lane of messages, for a connection without a control channel.
 const TypeValue Type = "value"
 
@@ -59,6 +63,7 @@ const TypeValue Type = "value"
 type Message struct {
 	Type       Type          `json:"type"`
 	ID         uint64        `json:"id,omitempty"`
+	Seq        uint16        `json:"seq,omitempty"`
 	Epoch      uint64        `json:"epoch,omitempty"`
 	Route      *Route        `json:"route,omitempty"`
 	Relay      string        `json:"relay,omitempty"`
@@ -207,6 +212,8 @@ type Quality struct {
 	NarrowPath bool `json:"narrow_path,omitempty"`
 	// UnheardMillis is the time since the client's last SRTP or SRTCP arrived, in whole seconds.
 	UnheardMillis int64 `json:"unheard_ms,omitempty"`
+	// ScreenSeq is the number of the newest packet of the client's screen, while it shares one.
+	ScreenSeq *uint16 `json:"screen_seq,omitempty"`
 	// The rest is only for an adaptive client.
 	Recent RecentLoss           `json:"recent,omitzero"`
 	Others map[string]OtherLink `json:"others,omitempty"` // by member

@@ -128,7 +128,7 @@ func TestEveryFieldIsReadForSomeType(t *testing.T) {
 	read := map[string]any{"type": nil}
 	for _, m.Type = range []Type{
 		TypeRoute, TypeWelcome, TypeOffer, TypeRoster, TypePaused, TypeQuality, TypeNeeds, TypeToken, TypeError, TypeState, TypeView, TypeSwitched, TypeValue,
-		TypePlayback, TypeCheck,
+		TypePlayback, TypeScreenLost, TypeCheck,
 	} {
 		maps.Copy(read, m.fields(false))
 	}

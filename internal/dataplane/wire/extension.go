@@ -27,6 +27,7 @@ type Extensions struct {
 	CaptureTime                     uint64 // as NTP on the sender's clock, or zero
 	// EncodingMs is how long the frame took from the start of its encoding to its packets, or zero.
 	EncodingMs uint16
+	HasTiming  bool
 	// HasRequest is set by any element with ExtensionReportRequest's id. Request is valid if it is the relay's.
 	HasRequest bool
 	Request    ReportRequest
@@ -70,7 +71,7 @@ func ParseExtensions(header []byte) (e Extensions, ok bool) {
 			e.CaptureTime = binary.BigEndian.Uint64(value)
 		case id == ExtensionVideoTiming && size == videoTimingSize:
 			began, packetized := binary.BigEndian.Uint16(value[1:]), binary.BigEndian.Uint16(value[5:])
-			e.EncodingMs = max(began, packetized) - began
+			e.HasTiming, e.EncodingMs = true, max(began, packetized)-began
 		case id == ExtensionTransportSeq && size == 2:
 			e.HasTransportSeq, e.TransportSeq = true, binary.BigEndian.Uint16(value)
 		case id == ExtensionTransportSeq:

@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
 // encoders are ffmpeg's arguments, by the file's extension.
@@ -129,6 +130,9 @@ func (e *Exporter) ffmpeg(ctx context.Context, args ...string) *process {
 	return p
 }
 
+// Start ends ffmpeg with this process, which may be killed.
+func (p *process) Start() error { return tether.Start(p.Cmd) }
+
 func (p *process) wait() error {
 	if err := p.Wait(); err != nil {
 		return fmt.Errorf("ffmpeg: %w: %s", err, bytes.TrimSpace(p.log))
@@ -190,6 +194,8 @@ var silences = [][]byte{{0xf8, 0xff, 0xfe}, {0xe0, 0xff, 0xfe}}
 const (
 	// slackMS is how far sound may run from its capture times, which waver, before a packet is added or left out.
 	slackMS = 20
+	// mostLateMS is how late it may run after a capture time has gone back, until a pause takes that up.
+	mostLateMS = 50
 	// lookAheadMS is how late an Opus encoder's output is.
 	lookAheadMS = 6
 )
@@ -238,6 +244,7 @@ func (e *Exporter) saveSound(ctx context.Context, lane []Track, r Cut, path stri
 	}
 	err = opusHeader.write(w, r.LengthMS())
 	for _, t := range lane {
+		var playing bool // the packet before was not left out
 		packets := unstacker{place: func(p soundPacket) {
 			at, kept := r.fromRecording(p.at)
 			if !kept || covers(t.hidden, p.at) {
@@ -248,7 +255,8 @@ func (e *Exporter) saveSound(ctx context.Context, lane []Track, r Cut, path stri
 			if behind > slackMS || p.afterBreak {
 				fill(at)
 			}
-			if behind >= -slackMS && codec.OpusSamples(p.data) > 0 {
+			playing = behind >= -slackMS || playing && !p.afterBreak && behind >= -mostLateMS
+			if playing && codec.OpusSamples(p.data) > 0 {
 				add(p.data)
 			}
 		}}

@@ -24,6 +24,7 @@ const (
 	NoRecorder Cause = "recorder" // none was running, or it died before it had stored this
 	NoFile     Cause = "archive"  // a file is missing, or is still in a spool
 	Loss       Cause = "loss"     // the network lost it
+	Stalled    Cause = "device"   // the microphone took no samples, as on a computer that is short of CPU. It may lie within a segment.
 )
 
 // Lost reports whether there may have been something to record.

@@ -292,7 +292,9 @@ func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
 		for i := range t.Gaps {
 			t.Gaps[i].shift(-whole.From)
 		}
-		t.Corrections = correctionsOf(id, sessions, whole.From)
+		if t.Corrections = correctionsOf(id, sessions, whole.From); !id.source.Video() {
+			t.Gaps, t.Corrections = withStalls(t.Gaps, t.Corrections), nil
+		}
 		r.Tracks = append(r.Tracks, t)
 	}
 	return r

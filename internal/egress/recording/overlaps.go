@@ -51,10 +51,11 @@ func (u *unstacker) flush() {
 	u.pending = nil
 }
 
-// spreadBefore moves the last packets back so that they end by a time, if they overlap by much. It returns the last that fits as it is.
+// spreadBefore moves the last packets back so that they end by a time, if they overlap by much, or there is a break just before them
+// that a wavering capture time may have made. It returns the last that fits as it is.
 func spreadBefore(packets []soundPacket, until int64) (fits int) {
 	var starts []int64
-	var stacked bool
+	var stacked, overlaps bool
 	samples := until * 48
 	for fits = len(packets) - 1; fits >= 0; fits-- {
 		if samples -= codec.OpusSamples(packets[fits].data); packets[fits].at <= samples/48 {
@@ -62,9 +63,9 @@ func spreadBefore(packets []soundPacket, until int64) (fits int) {
 		}
 		start := samples / 48
 		stacked = stacked || packets[fits].at-start >= max(leastOverlapMS, int64(mostDrift*float64(until-start)))
-		starts = append(starts, start)
+		overlaps, starts = overlaps || packets[fits].at-start > slackMS, append(starts, start)
 	}
-	if slices.Reverse(starts); stacked {
+	if slices.Reverse(starts); stacked || overlaps && fits >= 0 && until-samples/48 < waverMS {
 		for i, at := range starts {
 			packets[fits+1+i].at = at
 		}

@@ -154,6 +154,7 @@ func (s *session) add(f *client.Frame) {
 		return
 	}
 	s.correct(id, c, f)
+	s.noteSkipped(id, at, f.Skipped)
 	c.broken = c.broken || !f.Follows
 	header, length := opusHeader, int64(pictureMS)
 	if f.Codec == track.Opus {

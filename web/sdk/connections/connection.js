@@ -81,6 +81,7 @@ export class Connection {
   /** @type {Report} */
   #report;
   #publisher = new Publisher();
+  screen = this.#publisher.screen;
   /** @type {Output | undefined} only the owner's has any */
   #output;
   #negotiated = false;

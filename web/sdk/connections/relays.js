@@ -495,6 +495,7 @@ export class Relays {
         this.messages.pace.follow(performance.now(), message.quality, connection.bytes.sent);
         this.#demand.settle();
         connection.publish(this.#output);
+        if (connection.screen.isLostAfter(message.quality.screen_seq)) socket.send({ type: "screen_lost", seq: message.quality.screen_seq });
         this.#hooks.quality(message.quality);
         this.#hooks.playback?.([...connection.receivers.values()].flatMap(({ microphone }) => microphone ?? []))
           .then((playback) => playback && socket.send({ type: "playback", playback }));

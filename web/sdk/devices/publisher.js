@@ -1,6 +1,7 @@
 import { Blank } from "./blank.js";
 import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
+import { ScreenProgress } from "./screen-progress.js";
 import { SoundSender } from "./sound-sender.js";
 import { PLAYS_RED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 
@@ -67,6 +68,7 @@ export const NO_DEVICES = { microphone: null, camera: null, screen: null };
 
 /** The sending half of one connection. */
 export class Publisher {
+  screen = new ScreenProgress();
   /** @type {Map<string, Line>} by mid */
   #lines = new Map();
   /** @type {Output | undefined} a standby's has none */
@@ -130,14 +132,15 @@ export class Publisher {
     return this.#apply();
   }
 
-  /** @param {{mid: string, bytesSent: number, pliCount?: number, timestamp: number, framesPerSecond?: number, targetBitrate?: number}[]} videos the statistics of the video senders */
+  /** @param {{mid: string, bytesSent: number, pliCount?: number, framesSent?: number, timestamp: number, framesPerSecond?: number, targetBitrate?: number}[]} videos the statistics of the video senders */
   observe(videos) {
-    for (const { mid, bytesSent, pliCount = 0, ...frames } of videos) {
+    for (const { mid, bytesSent, pliCount = 0, framesSent = 0, ...frames } of videos) {
       const line = this.#lines.get(mid);
       if (!line) continue;
       // Chromium pads even an idle sender, and only `bytesSent` leaves that out.
       if (bytesSent > (line.bytesSent ?? 0)) this.#opening = false;
       line.bytesSent = bytesSent;
+      if (line.source === "screen") this.screen.look(framesSent);
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;

@@ -1,0 +1,61 @@
+package recording
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+func TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed(t *testing.T) {
+	const count = 400
+	for name, c := range map[string]struct {
+		skipped map[int]int64 // milliseconds, by packet
+		gaps    string
+	}{
+		"a stall":              {map[int]int64{100: 300}, "device 2.1-2.4"},
+		"a long stall":         {map[int]int64{100: 1500}, "device 2.1-3.6"},
+		"on, and back":         {map[int]int64{100: 70, 150: -70}, ""},
+		"on, and partly back":  {map[int]int64{100: 300, 150: -100}, "device 2.1-2.3"},
+		"back, with no pause":  {map[int]int64{200: -37}, ""},
+		"back, and on at last": {map[int]int64{200: -37, 350: 26}, ""},
+	} {
+		a := newArchive(t)
+		s := newScript(t, a, 0, sending("ann", track.Microphone))
+		var taken []int64
+		for n, ms, last := 0, int64(100), int64(0); n < count; n, ms = n+1, ms+20 {
+			ms += c.skipped[n]
+			last, taken = max(last, ms), append(taken, ms) // Captured never goes back
+			f := client.Frame{
+				Member: "ann", Stream: client.Stream{Track: track.Microphone}, Codec: track.Opus, Data: []byte{0xf8, byte(n >> 8), byte(n), 0},
+				Keyframe: true, Follows: n > 0, Captured: at(last), Skipped: time.Duration(c.skipped[n]) * time.Millisecond,
+			}
+			s.steps = append(s.steps, step{last, func() { s.add(&f) }})
+		}
+		s.finish(taken[count-1] + 100)
+		r, path := recordings(a)[0], filepath.Join(t.TempDir(), "sound")
+		t.Run(name, func(t *testing.T) {
+			sound := r.Tracks[0]
+			wantGaps(t, Track{Gaps: sound.Gaps[1:]}, c.gaps) // the first is before the first word
+			check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[:1], r.Whole(), path))
+			_, frames, err := readFile(must(os.ReadFile(path)))
+			check(t, err)
+			exported := 0
+			for _, f := range frames {
+				if len(f.data) != 4 { // silence
+					continue
+				}
+				n := int(f.data[1])<<8 | int(f.data[2])
+				if exported++; n >= 150 && max(f.at-taken[n], taken[n]-f.at) > mostLateMS {
+					t.Fatalf("packet %d of %d ms is at %d", n, taken[n], f.at)
+				}
+			}
+			if exported != count {
+				t.Errorf("%d packets of %d were exported", exported, count)
+			}
+		})
+	}
+}
