@@ -1,6 +1,6 @@
 # A restarted member never got its copy over a slow link
 
-**State:** partly fixed. Nothing is lost, but the store has one member fewer meanwhile.
+**State:** fixed in virtual time. The link of 600 kbit/s was not played again.
 
 **Found by:** a model that tested the fixes for [full links](full-links-stall-the-log.md), and looked for [the same mistake](slow-stream-is-left.md) elsewhere.
 
@@ -12,7 +12,7 @@
 
 **Cost:** a donor keeps its snapshot open for as long as such a slow copy takes.
 
-**What is left:** either side ends a copy that stalls for 3 s, and the next one starts from nothing. At 600 kbit/s, TCP's back-off does that about once a minute, and the member was not ready in 130 and 150 s.
-A trial with 12 s on both sides was ready after 131 s. It was not kept, since a paused donor would then hold up a start four times as long. A wait that doubles after each stalled copy, and that the asker tells the donor, is left to try.
+**The second cause:** either side ended a copy that stalls for 3 s, and the next one starts from nothing. At 600 kbit/s, TCP's back-off does that about once a minute, and the member was not ready in 130 and 150 s.
+A trial with 12 s on both sides was ready after 131 s. It was not kept, since a paused donor would then hold up a start four times as long. A wait that doubles after each stalled copy, and that the asker tells the donor, replaced it: 3, 6, 12 and then 24 s. A paused donor still costs a first try only 3 s.
 
-**Test:** `TestAnImageIsSentForAsLongAsItsReaderTakesAny` in `internal/store/member` fails without the fix. `TestAnImageOutlastsFourLossesOfOnePacket` is expected to fail.
+**Test:** `TestAnImageIsSentForAsLongAsItsReaderTakesAny` in `internal/store/member` fails without the fix. `TestAnImageOutlastsFourLossesOfOnePacket` has both tries.

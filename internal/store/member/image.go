@@ -29,6 +29,8 @@ const (
 	barrierTimeout = 2 * time.Second
 	// stallTimeout ends a transfer in which the other side has been paused or cut off.
 	stallTimeout = 3 * time.Second
+	// mostStall is as far as that grows for an asker whose copies keep stalling, as TCP's back-off makes them behind a full link.
+	mostStall = 8 * stallTimeout
 	// imageBuffer gathers the small entries, since each write also sets a deadline.
 	imageBuffer = 256 << 10
 	// imagePiece is how much must leave within stallTimeout. A whole buffer takes longer than that behind a full link.
@@ -47,9 +49,15 @@ func (m *server) serveImage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer image.database.Close()
-	if err := image.send(progressWriter{w}); err != nil {
+	if err := image.send(progressWriter{w, stallOf(r)}); err != nil {
 		panic(http.ErrAbortHandler) // so that the asker cannot take a part for the whole
 	}
+}
+
+// stallOf is how long a transfer may stall, by the asker's wish.
+func stallOf(r *http.Request) time.Duration {
+	wanted, _ := time.ParseDuration(r.URL.Query().Get("stall"))
+	return min(max(wanted, stallTimeout), mostStall)
 }
 
 type image struct {
@@ -129,11 +137,14 @@ func receiveImage(r io.Reader, database io.Writer) (*disk.Log, error) {
 
 // progressWriter fails when the reader stalls. An open snapshot of the database
 // would keep etcd from reusing its pages.
-type progressWriter struct{ w http.ResponseWriter }
+type progressWriter struct {
+	w        http.ResponseWriter
+	patience time.Duration
+}
 
 func (p progressWriter) Write(data []byte) (sent int, err error) {
 	for piece := range slices.Chunk(data, imagePiece) {
-		if err := http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		if err := http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(p.patience)); err != nil {
 			return sent, err
 		}
 		n, err := p.w.Write(piece)
@@ -146,12 +157,13 @@ func (p progressWriter) Write(data []byte) (sent int, err error) {
 
 // progressReader puts off a timer for as long as data comes.
 type progressReader struct {
-	r     io.Reader
-	stall *time.Timer
+	r        io.Reader
+	stall    *time.Timer
+	patience time.Duration
 }
 
 func (p progressReader) Read(data []byte) (int, error) {
-	p.stall.Reset(stallTimeout)
+	p.stall.Reset(p.patience)
 	defer p.stall.Stop()
 	return p.r.Read(data)
 }

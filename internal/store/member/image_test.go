@@ -2,14 +2,15 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/disk"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -68,7 +69,7 @@ func TestAnImageIsSentForAsLongAsItsReaderTakesAny(t *testing.T) {
 				}
 				stopped <- time.Now()
 			}()
-			sent, err := progressWriter{connResponse{Conn: near}}.Write(make([]byte, size))
+			sent, err := progressWriter{connResponse{Conn: near}, stallTimeout}.Write(make([]byte, size))
 			ended := time.Now()
 			near.Close()
 			if late := ended.Sub(<-stopped); sent != taken || (err == nil) != (taken == size) || late > stallTimeout {
@@ -78,18 +79,37 @@ func TestAnImageIsSentForAsLongAsItsReaderTakesAny(t *testing.T) {
 	}
 }
 
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
 func TestAnImageOutlastsFourLossesOfOnePacket(t *testing.T) {
 	const backOff = (1 + 2 + 4 + 8) * 350 * time.Millisecond // TCP's, behind a queue of 100 ms
-	var err error
-	synctest.Test(t, func(*testing.T) {
-		near, far := net.Pipe()
-		time.AfterFunc(backOff, func() { _, _ = io.Copy(io.Discard, far) })
-		_, err = progressWriter{connResponse{Conn: near}}.Write([]byte("an entry"))
-		near.Close()
-	})
-	knownbug.Expect(t, "copy-starts-again-on-a-slow-link", func(t testing.TB) {
-		if err != nil {
-			t.Error(err)
+	whole := encode(t, &disk.Log{Metadata: &pb.Metadata{}, Start: &walpb.Snapshot{}, HardState: &raftpb.HardState{}}, []byte("database"))
+	synctest.Test(t, func(t *testing.T) {
+		m := &server{config: orders{Config: Config{Members: map[string]string{"donor": "donor:1"}}}}
+		m.peers = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			near, far := net.Pipe()
+			body, link := io.Pipe()
+			context.AfterFunc(r.Context(), func() { link.CloseWithError(r.Context().Err()) })
+			time.AfterFunc(backOff, func() { _, _ = io.Copy(link, far); link.Close() })
+			go func() {
+				_, err := progressWriter{connResponse{Conn: near}, stallOf(r)}.Write(whole)
+				if near.Close(); err != nil {
+					link.CloseWithError(err)
+				}
+			}()
+			header := http.Header{}
+			header.Set(senderHeader, "donor")
+			header.Set(rosterHeader, m.roster())
+			return &http.Response{StatusCode: http.StatusOK, Header: header, Body: body}, nil
+		})}
+		began, file := time.Now(), filepath.Join(t.TempDir(), "db")
+		if _, err := m.download(t.Context(), decision{donor: "donor", live: true}, true, file); err == nil || time.Since(began) > stallTimeout {
+			t.Errorf("the first try, whose donor may be paused, ended after %v with %v", time.Since(began), err)
+		}
+		if _, err := m.download(t.Context(), decision{donor: "donor", live: true}, true, file); err != nil {
+			t.Errorf("the second try: %v", err)
 		}
 	})
 }

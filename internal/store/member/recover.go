@@ -295,9 +295,10 @@ func (m *server) stage(ctx context.Context, d decision, surveyed status) (err er
 func (m *server) download(ctx context.Context, d decision, runs bool, database string) (*disk.Log, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	path, patience := imagePath, m.donorPatience
+	mayStall := min(stallTimeout<<min(m.brokenCopies, 8), mostStall)
+	path, patience := imagePath+"?stall="+mayStall.String(), m.donorPatience
 	if d.live {
-		path, patience = imagePath+"?live", barrierTimeout+stallTimeout
+		path, patience = path+"&live", barrierTimeout+mayStall
 	} else if runs {
 		patience /= runningDonorSpeed
 	}
@@ -315,7 +316,10 @@ func (m *server) download(ctx context.Context, d decision, runs bool, database s
 	if err != nil {
 		return nil, err
 	}
-	log, err := receiveImage(progressReader{body, stall}, file)
+	log, err := receiveImage(progressReader{body, stall, mayStall}, file)
+	if err != nil {
+		m.brokenCopies++
+	}
 	return log, errors.Join(err, file.Sync(), file.Close())
 }
 

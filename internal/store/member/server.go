@@ -43,6 +43,8 @@ type server struct {
 
 	// donorPatience is how long a stopped donor may check its disk before it sends a copy. It doubles whenever it runs out.
 	donorPatience time.Duration
+	// brokenCopies have begun and not ended. Each doubles the time for which the next may stall.
+	brokenCopies int
 }
 
 // running is a started etcd.
