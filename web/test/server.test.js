@@ -96,11 +96,13 @@ test("a room is settled before it is read after a change that failed", async () 
       const path = String(url).slice("http://a/v1/".length);
       if (path === "time") return new Response(null, { status: 204, headers: { "Brightrelay-Time": new Date().toISOString() } });
       if (init?.method === "DELETE") return refuse("unavailable")();
+      if (init?.method === "PATCH") return refuse("not_found")();
       calls.push(`${init?.method} ${path}`);
       return Response.json({ rooms: [] });
     },
   });
   for (const room of ["read", "listed", "changed"]) await assert.rejects(api.removeMember(room, "ann"), { code: "unavailable" });
+  await assert.rejects(api.setPermissions("read", "nobody"), { code: "not_found" }); // it writes nothing
   for (const room of ["other", "read", "read"]) await api.room(room);
   await api.putRoom("changed");
   await api.rooms().next();

@@ -51,7 +51,8 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 			return ctx.Err()
 		}
 		began = time.Now()
-		if err := c.rotate(ctx, http.MethodGet, doubted+settleQuery, nil, &struct{}{}); repeatable(err) {
+		// A room that is missing is settled too, and nothing lands on a damaged one.
+		if err := c.rotate(ctx, http.MethodGet, doubted+settleQuery, nil, &struct{}{}); err != nil && CodeOf(err) != CodeNotFound && CodeOf(err) != CodeInternal {
 			return err
 		}
 		c.doubts.note(doubted, began, nil)

@@ -42,6 +42,8 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  */
 
 const PAGE = 1000;
+/** A room that is missing is settled too, and nothing lands on a damaged one. */
+const UNCHANGEABLE = ["not_found", "internal"];
 
 /** @param {Record<string, Date | string | number | undefined>} values */
 function queryOf(values) {
@@ -243,30 +245,37 @@ export class API {
   /** @type {Caller["call"]} */
   async #call(method, path, body) {
     const [room] = /^rooms\/[^/?]+/.exec(path) ?? [];
-    if (room && method !== "GET" && /^(\/budget|\/members\/[^/]+)?$/.test(path.slice(room.length))) return this.#write(room, method, path, body);
+    if (room && method !== "GET" && /^(\/budget|\/members\/[^/]+)?$/.test(path.slice(room.length))) return this.#change(room, method, path, body);
     for (const doubted of [...this.#doubts.keys()].filter((one) => one === room || path.startsWith("rooms?"))) {
-      await this.#write(doubted, "GET", `${doubted}?settle=true`).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
+      const earlier = this.#doubts.get(doubted);
+      await this.#caller.call("GET", `${doubted}?settle=true`).catch((error) => UNCHANGEABLE.includes(error.code) || Promise.reject(error));
+      this.#settle(doubted, earlier);
     }
     return this.#caller.call(method, path, body);
   }
 
   /**
-   * Makes a call that voids a room's earlier changes if it is answered, and leaves the room in doubt if it may still land.
+   * Any try of a change that fails may still land, whatever the last one was told.
    * @param {string} room its path
    * @param {Parameters<Caller["call"]>} call
    */
-  async #write(room, ...call) {
+  async #change(room, ...call) {
     const earlier = this.#doubts.get(room);
-    const settle = () => this.#doubts.get(room) === earlier && this.#doubts.delete(room);
     try {
       const answer = await this.#caller.call(...call);
-      settle();
+      this.#settle(room, earlier);
       return answer;
     } catch (error) {
-      const { code } = /** @type {APIError} */ (error);
-      if (code === "unavailable" || code === "no_answer") this.#doubts.set(room, error);
-      else if (code === "not_found") settle();
+      if (!["forbidden", "unauthorized"].includes(/** @type {APIError} */ (error).code)) this.#doubts.set(room, error);
       throw error;
     }
+  }
+
+  /**
+   * @param {string} room
+   * @param {unknown} earlier its doubt when the write began that has voided it
+   */
+  #settle(room, earlier) {
+    if (this.#doubts.get(room) === earlier) this.#doubts.delete(room);
   }
 }
