@@ -156,7 +156,7 @@ func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 		erasures = append(erasures, store.Erasure{Room: fmt.Sprint("r", i), At: time.Now().Add(-time.Hour)})
 	}
 	patiently(t, func() (int, error) {
-		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreHolders(t.Context(), holders, counter), s.NoteArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
+		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreHolders(t.Context(), holders, counter), s.ListArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
 	})
 	file := filepath.Join(t.TempDir(), "rooms.json")
 	must(t, (&backupCommand{Admin: serveAPI(t, s), File: outputFile(file)}).Run())
@@ -165,8 +165,8 @@ func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 	if !slices.Equal(got.Jobs, jobs) || !slices.Contains(got.Holders, holders[0]) || got.Counter != counter {
 		t.Errorf("it has %d jobs, the holders %+v and the counter %+v", len(got.Jobs), got.Holders, got.Counter)
 	}
-	if len(got.Erasures) != len(erasures) || len(got.Archives) != 1 || got.Archives[0] != (room.Archive{Location: "/a", ID: "1", Reports: true, Restored: true}) {
-		t.Errorf("it has %d erasures, and the archives %+v", len(got.Erasures), got.Archives)
+	if len(got.Erasures) != len(erasures) || !slices.ContainsFunc(got.Holders, func(h room.Holder) bool { return h.Place == "/a" && h.Kind == room.ReportsArchive }) {
+		t.Errorf("it has %d erasures, and the holders %+v", len(got.Erasures), got.Holders)
 	}
 }
 

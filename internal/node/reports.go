@@ -34,7 +34,7 @@ func (n *node) prepareReports() (err error) {
 			return wrong("archive", "%w", err)
 		}
 		n.archive = n.bindArchive(config.Archive)
-		config.Archive, config.Location = n.archive, n.archive.Location
+		config.Archive, config.Place = n.archive, n.archive.PlaceID
 	}
 	if n.hasReportDisk() {
 		var volume unix.Statfs_t
@@ -78,15 +78,6 @@ func (n *node) bindArchive(a archive.Archive) *archive.Bound {
 		}
 		binding.OnUse = func(name room.ArchiveName) {
 			_ = durable.WritePrivate(file, []byte(name.Location+"\n"+name.ID)) // the store knows it too
-		}
-	}
-	onUse := binding.OnUse
-	binding.OnUse = func(name room.ArchiveName) {
-		use := archive.UseOf(context.Background(), a, name.Location, archive.IDAt(name.Location))
-		use.Reports = true
-		_ = n.store.NoteArchives(context.Background(), use)
-		if onUse != nil {
-			onUse(name)
 		}
 	}
 	return archive.Bind(binding)

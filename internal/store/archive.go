@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,11 +58,11 @@ func (s *Store) OfferArchive(ctx context.Context, offer room.ArchiveName) (answe
 // HasUsed reports whether a location has had an archive.
 func (s *Store) HasUsed(ctx context.Context, location string) (bool, error) {
 	names, err := s.ArchiveNames(ctx)
-	if err != nil || slices.ContainsFunc(names, func(n room.ArchiveName) bool { return n.Location == location }) {
-		return err == nil, err
-	}
-	uses, err := s.Archives(ctx)
-	return slices.ContainsFunc(uses, func(use room.Archive) bool { return use.Location == location }), err
+	holders, unread := s.Holders(ctx)
+	uses, unlisted := s.listed(ctx)
+	return slices.ContainsFunc(names, func(n room.ArchiveName) bool { return n.Location == location }) ||
+		slices.ContainsFunc(holders, func(h room.Holder) bool { return h.Kind == h.Kind.Archive() && h.Place == location }) ||
+		slices.ContainsFunc(uses, func(use room.Archive) bool { return use.Location == location }), cmp.Or(err, unread, unlisted)
 }
 
 // MoveArchive replaces the name that has an ID, which may be empty. With the same ID it notes that a copy has ended.

@@ -2,14 +2,45 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/store/compat"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Version 0.6 listed each archive that had been used. Stores and backups of that time still have the list.
+
+// ListArchives notes some uses under the keys that version 0.6 reads, until the raise.
+func (s *Store) ListArchives(ctx context.Context, uses ...room.Archive) error {
+	return putAll(ctx, s, uses, func(a room.Archive) string {
+		return fmt.Sprintf("%s%.16x/%s/%t/%t/%s", layout.Archives, sha256.Sum256([]byte(a.Location)), a.ID, a.Reports, a.Restored, digestOf(a.Server, a.Stamp, a.Heir))
+	})
+}
+
+func (s *Store) listed(ctx context.Context) ([]room.Archive, error) {
+	return readAll(ctx, s, layout.Archives, decodeJSON[room.Archive])
+}
+
+// RaiseWithListed turns the store's list into holders before a raise, and drops it afterwards.
+func (s *Store) RaiseWithListed(ctx context.Context, to compat.Version) error {
+	uses, err := s.listed(ctx)
+	if err != nil {
+		return err
+	} else if len(uses) == 0 || to < room.ArchiveMoves.Since {
+		return s.RaiseVersion(ctx, to)
+	}
+	if err = s.holdListed(ctx, uses); err == nil {
+		err = s.RaiseVersion(ctx, to)
+	}
+	if err != nil {
+		return err
+	}
+	return s.dropRange(ctx, layout.Archives, string(prefixEnd(layout.Archives)), 0)
+}
 
 // RestoreListed takes a backup's list. It names the archive that was at a location which this store's nodes have, in case that is a mount point.
 func (s *Store) RestoreListed(ctx context.Context, uses []room.Archive) error {
@@ -35,7 +66,7 @@ func (s *Store) RestoreListed(ctx context.Context, uses []room.Archive) error {
 		err = s.Require(ctx, room.ArchiveMoves)
 	}
 	if errors.As(err, new(compat.Error)) { // the raise takes them up
-		return s.NoteArchives(ctx, uses...)
+		return s.ListArchives(ctx, uses...)
 	} else if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ type Holdings struct {
 	Takes []HeldTake `json:"takes,omitempty"`
 	// Replaces names the recorders whose spools this one has taken over.
 	Replaces []string `json:"replaces,omitempty"`
-	// Archive is its location. It goes in the query, since an older relay refuses a field that it does not know.
+	// Archive is the ID of its archive's place. It goes in the query, since an older relay refuses a field that it does not know.
 	Archive string `json:"-"`
 }
 
@@ -102,24 +102,6 @@ type Announcement struct {
 	Announced bool `json:"announced"`
 }
 
-// ArchiveUse says whether a recorder has used the archive at a location.
-type ArchiveUse struct {
-	Location string `json:"location"`
-	Used     bool   `json:"used"`
-	// These are as in room.Archive, where Heir is the relay's own archive unless it is given.
-	// They go in the query, since an older relay refuses a field that it does not know.
-	Server, ID, Stamp, Heir string `json:"-"`
-	// Earlier, in an answer, has the IDs that restored backups name at the location.
-	Earlier []string `json:"earlier,omitempty"`
-}
-
-// ArchiveList has every use that the cluster remembers.
-type ArchiveList struct {
-	Archives []room.Archive `json:"archives"`
-	// Recording has the locations of the recorders that are running.
-	Recording []string `json:"recording,omitempty"`
-}
-
 // ClaimLessons names the recorder in the query, since an older relay refuses a field that it does not know.
 func (c *Client) ClaimLessons(ctx context.Context, recorder string, limit int) (Claims, error) {
 	return request[Claims](ctx, c, http.MethodPost, "/v1/recordings?recorder="+url.QueryEscape(recorder), ClaimRequest{limit})
@@ -147,20 +129,4 @@ func askOfTakes[T any](ctx context.Context, c *Client, method, roomID, query str
 // AnnounceRecording stores the event recording.ready. A repeat has the same ID.
 func (c *Client) AnnounceRecording(ctx context.Context, roomID string, ready RecordingReady) (Announcement, error) {
 	return askOfTakes[Announcement](ctx, c, http.MethodPost, roomID, "", ready)
-}
-
-// UseArchive notes a use if it is given one, and says whether there has been any.
-func (c *Client) UseArchive(ctx context.Context, use ArchiveUse) (ArchiveUse, error) {
-	query := url.Values{"server": {use.Server}, "id": {use.ID}, "stamp": {use.Stamp}, "heir": {use.Heir}}
-	return request[ArchiveUse](ctx, c, http.MethodPost, "/v1/archives?"+query.Encode(), use)
-}
-
-// Archives lists where an erasure must look.
-func (c *Client) Archives(ctx context.Context) (ArchiveList, error) {
-	return request[ArchiveList](ctx, c, http.MethodGet, "/v1/archives", nil)
-}
-
-// ForgetArchive takes a location off that list.
-func (c *Client) ForgetArchive(ctx context.Context, location string) error {
-	return c.do(ctx, http.MethodDelete, "/v1/archives?location="+url.QueryEscape(location), nil, nil)
 }

@@ -29,14 +29,15 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 		errOf(r.Token(ctx, "a", "x", time.Hour)), r.RemoveMember(ctx, "a", "x"), errOf(r.Stats(ctx, "a")),
 		errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.2)})), errOf(r.Relays(ctx)),
 		r.Drain(ctx, "n0", true), r.Drain(ctx, "n0", false), r.ForgetRelay(ctx, "gone"),
-		r.ReportHoldings(ctx, "one", apiclient.Holdings{}), errOf(r.Take(ctx, "gone", 1)), errOf(r.UseArchive(ctx, apiclient.ArchiveUse{Location: "/a"})),
+		r.ReportHoldings(ctx, "one", apiclient.Holdings{}), errOf(r.Take(ctx, "gone", 1)),
 		errOf(r.ClaimLessons(ctx, "", 1)), errOf(r.AnnounceRecording(ctx, "gone", apiclient.RecordingReady{Started: time.Now(), Location: "/a"})),
 		errOf(r.Attendance(ctx, "a")), r.RaiseVersion(ctx, 3), r.DeleteRoom(ctx, "a"), errOf(r.Restore(ctx, backup)),
-		errOf(r.Report(ctx, "gone", quality.Period{})), errOf(r.Archives(ctx)), r.ForgetArchive(ctx, "/a"),
+		errOf(r.Report(ctx, "gone", quality.Period{})),
 	} {
 		must(t, err)
 	}
 	r.raw("GET /v1/rooms/a/budget", "")
+	r.raw("POST /v1/archives", `{"location":"/a"}`)
 	r.raw("GET /v1/rooms/a/recordings", "")
 	r.raw("POST /v1/rooms/a/recordings", `{"started":"2030-01-01T00:00:00Z","location":"/a"}`)
 	r.raiseToNewest()

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +88,25 @@ func TestAnEventNamesEachPlaceThatNoRecorderHasAndNoMoveHasCopied(t *testing.T) 
 	if err != nil || !slices.Equal(cursors, []room.JobNumber{0, 0, 7, 7}) {
 		t.Errorf("after the copy, the holders are %+v, %v", holders, err)
 	}
+}
+
+func TestTheRaiseMakesAHolderOfEachListedArchiveThatNoProcessHas(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	stored := r.stores.Stores[0]
+	r.expect("POST /v1/archives", `{"location":"/present"}`, http.StatusOK, `"used":false`)
+	for _, use := range [][2]string{{"/present", "1"}, {"/present", "2"}, {"/former", "1"}} {
+		r.expect("POST /v1/archives?heir=&server=&stamp=ab&id="+use[1], `{"used":true,"location":"`+use[0]+`"}`, http.StatusOK, `"used":true`)
+	}
+	r.expect("POST /v1/archives", `{"location":"/present"}`, http.StatusOK, `"used":true`)
+	must(t, errOf(r.OfferArchive(ctx, room.ArchiveName{Kind: room.RecordingsArchive, ID: "1", Location: "/present"})))
+	must(t, errOf(stored.Work(ctx, room.Holder{ID: room.RecordingsArchive.HolderID("a"), Kind: room.RecordingsArchive, Place: "/present"})))
+	r.raiseToNewest()
+	others, err := stored.OtherPlaces(ctx, room.RecordingsArchive, []string{"a"})
+	if slices.Sort(others); err != nil || len(others) != 2 || !strings.Contains(others[0], "/former") || !strings.Contains(others[1], "/present") {
+		t.Errorf("the others are %q, %v", others, err)
+	}
+	if page, err := r.Backup(ctx, ""); err != nil || len(page.Archives) > 0 {
+		t.Errorf("the backup still lists %+v, %v", page.Archives, err)
+	}
+	r.expect("POST /v1/archives", `{"location":"/former"}`, http.StatusOK, `"used":true`)
 }

@@ -267,35 +267,21 @@ paths:
         "204": {description: "It counts for 30 s, or for 15 minutes if any take is unstored."}
         default: {$ref: "#/components/responses/Error"}
   /v1/archives:
-    get:
-      operationId: listArchives
-      summary: For `brightrelay recordings erase`, list the archives that nodes and recorders have used
-      responses:
-        "200":
-          description: A location may be listed several times. Those of running recorders are in `recording` too.
-          content: {application/json: {schema: {type: object, required: [archives], properties: {recording: {type: array, items: {type: string}}, archives: {type: array, items: {type: object, required: [location], properties: {location: {type: string}}}}}}}}
-        default: {$ref: "#/components/responses/Error"}
-    delete:
-      operationId: forgetArchive
-      summary: Have erasures no longer look in a former archive
-      parameters: [{name: location, in: query, required: true, schema: {type: string}}]
-      responses:
-        "204": {description: "It is not listed. Of the node's own archive, only the uses on other servers or volumes go."}
-        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: useArchive
+      deprecated: true
       parameters:
         - {name: id, in: query, allowEmptyValue: true, schema: {type: string}, description: That of the archive's marker.}
         - {name: stamp, in: query, allowEmptyValue: true, schema: {type: string}, description: Tells that marker from its copies.}
         - {name: server, in: query, allowEmptyValue: true, schema: {type: string}, description: A bucket's.}
-        - {name: heir, in: query, allowEmptyValue: true, schema: {type: string}, description: The location whose erasures may reach this one too. The default is the node's archive.}
-      summary: For `brightrelay record`, note or ask whether an archive has been used
+        - {name: heir, in: query, allowEmptyValue: true, schema: {type: string}, description: It is ignored.}
+      summary: For recorders of version 0.6, note or ask whether an archive has been used
       requestBody:
         content: {application/json: {schema: {type: object, required: [location], properties: {location: {type: string}, used: {type: boolean}}}}}
       responses:
         "200":
-          description: Whether it has been used, and the IDs that restored backups name there.
-          content: {application/json: {schema: {type: object, required: [used], properties: {earlier: {type: array, items: {type: string}}, location: {type: string}, used: {type: boolean}}}}}
+          description: Whether it has been used.
+          content: {application/json: {schema: {type: object, required: [used], properties: {location: {type: string}, used: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/takes/{room}:
     parameters: [{$ref: "#/components/parameters/room"}]

@@ -46,15 +46,3 @@ func TestATakesEndOutlivesTheNextTakeAndTheRoom(t *testing.T) {
 		t.Errorf("the backlog is %+v, %v", backlog, err)
 	}
 }
-
-func TestTheClusterRemembersThatAnArchiveWasUsed(t *testing.T) {
-	r := newRig(t)
-	for i, step := range []struct {
-		location   string
-		uses, want bool
-	}{{"/a", false, false}, {"/a", true, true}, {"/a", false, true}, {"/b", false, false}} {
-		if got, err := r.UseArchive(t.Context(), apiclient.ArchiveUse{Location: step.location, Used: step.uses}); err != nil || got.Used != step.want {
-			t.Errorf("step %d got %+v, %v", i, got, err)
-		}
-	}
-}

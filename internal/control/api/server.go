@@ -98,8 +98,6 @@ func (s *server) routes() map[string]handler {
 		"PUT /v1/archive":                              change(maxBody, s.moveArchive),
 		"GET /v1/takes/{room}":                         s.getTake,
 		"POST /v1/takes/{room}":                        s.announceRecording,
-		"GET /v1/archives":                             s.listArchives,
-		"DELETE /v1/archives":                          plainChange(s.forgetArchive),
 		"POST /v1/archives":                            s.useArchive,
 		"GET /v1/rooms/{room}/recordings":              s.ofRoom(s.getTake),
 		"POST /v1/rooms/{room}/recordings":             s.ofRoom(s.announceRecording),
@@ -117,7 +115,7 @@ func (s *server) routes() map[string]handler {
 // readable lists what a read-only key may call. A new route is closed to it, since a GET too may give away a lesson.
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
-	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archives", "GET /v1/archive",
+	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archive",
 	"GET /v1/takes/{room}", "GET /v1/erasures/{erasure}", "GET /v1/holders",
 }
 

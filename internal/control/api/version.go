@@ -21,7 +21,7 @@ func (s *server) raiseVersion(r *http.Request) (any, error) {
 	if body.Version >= room.Erasing.Since && s.Store.Version() < room.Erasing.Since && s.Cluster.Holdings().HearsOlder() {
 		return nil, compat.Error("a recorder of an earlier release is running, or was until a moment ago: upgrade it first")
 	}
-	if err = s.Store.RaiseVersion(ctx, body.Version); err == nil && body.Version >= room.Erasing.Since {
+	if err = s.Store.RaiseWithListed(ctx, body.Version); err == nil && body.Version >= room.Erasing.Since {
 		_, err = s.Store.RaiseCounter(ctx, room.JobCounter{Since: room.MillisOf(s.Clock.Now())})
 	}
 	return nil, err

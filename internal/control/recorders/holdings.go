@@ -187,7 +187,7 @@ func (h *Holdings) Unstored() (takes int) {
 	return takes
 }
 
-// Archives lists the locations of the recorders that this process has heard lately.
+// Archives lists the places of the recorders that this process has heard lately.
 func (h *Holdings) Archives() (locations []string) {
 	defer h.lock()()
 	for _, r := range h.reports {

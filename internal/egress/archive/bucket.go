@@ -77,7 +77,7 @@ func openBucket(location string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxDirect
+	transport.MaxIdleConnsPerHost = maxUses
 	if secure {
 		transport.TLSClientConfig.RootCAs = nil // it has read SSL_CERT_FILE for good
 	}

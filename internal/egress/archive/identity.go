@@ -85,6 +85,13 @@ func mark(ctx context.Context, a Archive, more ...string) ([]string, error) {
 	return ids, err
 }
 
+// RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.
+func RequireMarker(a Archive) {
+	if d, ok := a.(*directory); ok {
+		d.needsMarker.Store(true)
+	}
+}
+
 func (d *directory) isMarked() bool {
 	_, err := os.Stat(filepath.Join(d.root, marker))
 	return err == nil

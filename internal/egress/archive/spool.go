@@ -23,8 +23,6 @@ import (
 const (
 	// directWithin is how long a file may be only in memory.
 	directWithin = time.Second
-	// maxDirect bounds the calls that an archive which hangs can hold.
-	maxDirect = 256
 	// The backlog goes drainers at a time, and is tried again each drainEvery.
 	drainers, drainEvery, drainWithin = 16, time.Second, time.Minute
 )
@@ -43,7 +41,7 @@ type Spool struct {
 	limit   int64
 	log     *slog.Logger
 	warn    rate.Sometimes
-	direct  chan struct{}
+	direct  *Guard
 	bytes   atomic.Int64
 	folders sync.RWMutex // keeps an empty one from being removed under a write
 }
@@ -52,7 +50,7 @@ type Spool struct {
 func NewSpool(archive Archive, dir string, limit int64, log *slog.Logger) (*Spool, error) {
 	s := &Spool{
 		archive: archive, disk: &directory{root: dir}, limit: limit, log: cmp.Or(log, slog.New(slog.DiscardHandler)),
-		warn: rate.Sometimes{Interval: time.Minute}, direct: make(chan struct{}, maxDirect),
+		warn: rate.Sometimes{Interval: time.Minute}, direct: NewGuard(archive),
 	}
 	if IsDirectory(archive, dir) {
 		return nil, ErrOwnSpool
@@ -99,7 +97,9 @@ func (s *Spool) takeFrom(other *directory, file File) error {
 // Put returns once a file under Rooms is in the archive, or on the disk. No other data may ever have its name.
 // The data must not change afterwards.
 func (s *Spool) Put(name string, data []byte) error {
-	cause := s.putDirectly(name, data)
+	ctx, cancel := context.WithTimeout(context.Background(), directWithin)
+	defer cancel()
+	cause := Ensure(ctx, s.direct, name, data)
 	if cause == nil {
 		return nil
 	}
@@ -117,27 +117,6 @@ func (s *Spool) Put(name string, data []byte) error {
 		return fmt.Errorf("%w, and the archive failed: %w", err, cause)
 	}
 	return nil
-}
-
-func (s *Spool) putDirectly(name string, data []byte) error {
-	select {
-	case s.direct <- struct{}{}:
-	default:
-		return errors.New("too many writes are in progress")
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), directWithin)
-	defer cancel()
-	done := make(chan error, 1)
-	go func() { // a network file system heeds no context
-		done <- Ensure(ctx, s.archive, name, data)
-		<-s.direct
-	}()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return fmt.Errorf("no answer in %v", directWithin)
-	}
 }
 
 // Run moves what waits on the disk to the archive, until ctx ends.

@@ -38,29 +38,6 @@ func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.
 	}
 }
 
-func TestAnEmptyMountPointIsNoArchive(t *testing.T) {
-	point, volume, ctx := t.TempDir(), filepath.Join(t.TempDir(), "volume"), t.Context()
-	used := func(was bool) func() (bool, error) { return func() (bool, error) { return was, nil } }
-	running := must(Open(point))
-	id := must(Identify(ctx, running, used(false)))
-	reader := must(Open(point))
-	check(t, os.Rename(point, volume))
-	check(t, os.Mkdir(point, 0o700))
-	newMachine := must(Open(point))
-	_, err := Identify(ctx, newMachine, used(true))
-	_, erasure := erase(ctx, reader, "a")
-	for i, err := range []error{err, erasure, running.Create(ctx, "rooms/a/1", nil), newMachine.Create(ctx, "rooms/a/2", nil)} {
-		if !strings.Contains(fmt.Sprint(err), "mount it") {
-			t.Errorf("call %d got %v", i, err)
-		}
-	}
-	check(t, os.Remove(point))
-	check(t, os.Rename(volume, point))
-	if check(t, running.Create(ctx, "rooms/a/1", nil)); must(Identify(ctx, newMachine, used(true))) != id {
-		t.Error("the archive has another ID")
-	}
-}
-
 func TestWhatRootWritesBelongsToTheArchivesUser(t *testing.T) {
 	const user = 61002
 	dir := t.TempDir()
@@ -118,16 +95,22 @@ func TestABucketWithANewMarkerStillGetsItsSpool(t *testing.T) {
 	}
 }
 
-func TestABucketThatRefusesReadsHasNoID(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+func TestABucketThatRefusesReadsIsKnownByAListing(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("prefix") != bucketMarkers {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		fmt.Fprint(w, "<ListBucketResult><Contents><Key>reports/archive/1a</Key></Contents></ListBucketResult>")
+	}))
 	defer server.Close()
 	for name, value := range map[string]string{endpointVariable: server.URL, "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b", "AWS_REGION": "c"} {
 		t.Setenv(name, value)
 	}
-	a := must(Open("s3://lessons"))
+	a := (&namer{t: t}).bind("s3://lessons")
 	_, refusal := a.Read(t.Context(), "rooms/a/1")
-	if id, err := Identify(t.Context(), a, nil); id != "" || err != nil || !errors.Is(refusal, fs.ErrPermission) {
-		t.Errorf("a read got %v, and the ID is %q, %v", refusal, id, err)
+	if id, _ := a.Identity(); id != "1a" || !errors.Is(refusal, fs.ErrPermission) {
+		t.Errorf("a read got %v, and the ID is %q", refusal, id)
 	}
 }
 

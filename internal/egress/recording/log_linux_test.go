@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
@@ -26,7 +25,7 @@ func TestARecorderWaitsForNoReaderOfItsLog(t *testing.T) {
 	check(t, recorder.Start())
 	t.Cleanup(func() { _ = recorder.Wait() }) // it is killed
 	await(t, "what follows its first line", func() bool {
-		use, _ := cluster.Nodes[0].API().UseArchive(t.Context(), apiclient.ArchiveUse{Location: dir})
-		return use.Used
+		all, _ := cluster.Nodes[0].API().ArchiveNames(t.Context())
+		return len(all.Names) > 0
 	})
 }

@@ -59,7 +59,7 @@ func TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced(t *tes
 
 	await(t, "the event", func() bool { return len(ready) > 0 })
 	all, event := must(ReadManifest(ctx, must(archive.Open(to)), "maths")).Recordings, <-ready
-	if len(all) != 1 || all[0].Lesson != string(event.Lesson) || event.Missing != nil || segmentsIn(from) != left {
+	if len(all) != 1 || all[0].Lesson != event.Lesson || event.Missing != nil || segmentsIn(from) != left {
 		t.Fatalf("%+v announced %+v, and the former archive went from %d segments to %d", event, all, left, segmentsIn(from))
 	}
 	for i, segment := range all[0].Tracks[0].Segments {

@@ -81,13 +81,7 @@ type lessonInHand struct {
 
 // Open must come before Run. It locks one of the spools in a directory, and returns that one's.
 func (s *Service) Open(spools string, limit int64) (dir string, err error) {
-	s.bound = archive.Bind(archive.Binding{Kind: room.RecordingsArchive, Archive: s.Archive, Location: s.Location, Offer: s.offerArchive, Log: s.Log, OnUse: func(name room.ArchiveName) {
-		_ = s.askRelays(func(relay *apiclient.Client) (bool, error) {
-			seen := archive.UseOf(context.Background(), s.bound.Archive, name.Location, archive.IDAt(name.Location))
-			_, err := relay.UseArchive(context.Background(), apiclient.ArchiveUse{Location: name.Location, Used: true, Server: seen.Server, ID: seen.ID, Stamp: seen.Stamp})
-			return err == nil, err
-		})
-	}})
+	s.bound = archive.Bind(archive.Binding{Kind: room.RecordingsArchive, Archive: s.Archive, Location: s.Location, Offer: s.offerArchive, Log: s.Log})
 	s.name, s.Archive, s.ledger, s.record = rand.Text(), s.bound, newLedger(s.bound), Record
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
 	s.archives = map[string]string{}

@@ -101,8 +101,6 @@ func (w *world) answer(r *http.Request) any {
 	switch route := r.Method + " " + r.URL.Path; route {
 	case "GET /v1/time":
 		return nil
-	case "POST /v1/archives":
-		return apiclient.ArchiveUse{}
 	case "POST /v1/archive":
 		var offer room.ArchiveName
 		if read(&offer); w.named.ID == "" && offer.ID != "" {

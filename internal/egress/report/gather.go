@@ -110,6 +110,19 @@ func (k *Keeper) askArchive(ctx context.Context, g *gathered, ask func(context.C
 	}
 }
 
+// noteOtherPlaces names the archives that may have parts, and that no relay has any more.
+func (k *Keeper) noteOtherPlaces(ctx context.Context, g *gathered) {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	if k.config.Archive == nil { // it reads none of those either
+		g.archives = nil
+	}
+	others, err := k.Registry.OtherPlaces(ctx, room.ReportsArchive, g.archives)
+	if g.missing = append(g.missing, others...); err != nil {
+		g.missing = append(g.missing, "any former archive")
+	}
+}
+
 // Report returns a room's report for a period or, if that is zero, for its latest lesson. A room of which nothing is kept has no Lessons.
 func (k *Keeper) Report(ctx context.Context, room string, period quality.Period) (quality.Report, error) {
 	return k.report(ctx, room, selection{period: period})
@@ -128,6 +141,7 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		return report, err
 	}
 	k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.listIn(ctx, k.config.Archive, room) })
+	k.noteOtherPlaces(ctx, g)
 	gone := func(name string) bool {
 		covers, _, ok := parseName(name)
 		return !ok || g.takesAll(name) || k.config.Now().Sub(covers.Until) > k.config.Keep

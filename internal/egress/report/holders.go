@@ -56,7 +56,7 @@ func (k *Keeper) heedRestored(ctx context.Context, j room.Job) error {
 
 // enlist must come between begin and each write to the disk.
 func (k *Keeper) enlist(ctx context.Context) error {
-	_, err := k.listing.run(ctx, func() (Reply, error) {
+	_, err := archive.InTurn(ctx, k.listing, func() (Reply, error) {
 		if k.listed {
 			return Reply{}, nil
 		}
@@ -83,7 +83,7 @@ func (k *Keeper) diskIsEmpty(ctx context.Context) bool {
 
 // unlist takes the disk off the list if it is empty, and reports whether it is.
 func (k *Keeper) unlist(ctx context.Context) (empty bool, err error) {
-	reply, err := k.listing.run(ctx, func() (Reply, error) {
+	reply, err := archive.InTurn(ctx, k.listing, func() (Reply, error) {
 		if k.isWriting(func(w *writing) bool { return w.place == k.config.Disk }) || !k.diskIsEmpty(ctx) {
 			return Reply{}, nil
 		}
@@ -111,7 +111,7 @@ func (k *Keeper) tendDisk(ctx context.Context) error {
 		return err
 	}
 	var h archive.Holding
-	_, err := k.listing.run(ctx, func() (_ Reply, err error) { h, err = k.diskHolding(ctx); return Reply{}, err })
+	_, err := archive.InTurn(ctx, k.listing, func() (_ Reply, err error) { h, err = k.diskHolding(ctx); return Reply{}, err })
 	if err == nil {
 		_, err = h.CatchUp(ctx)
 	}
@@ -192,9 +192,9 @@ func (k *Keeper) purgeAgain(ctx context.Context) (err error) {
 
 // chore runs the rounds of a place, which may hang.
 func (k *Keeper) chore(ctx context.Context, c archive.Chore, every time.Duration, round func(context.Context) error) {
-	turn := make(turns, 1)
+	turn := make(archive.Turns, 1)
 	c.Run(ctx, every, func(within context.Context) error {
-		_, err := turn.run(within, func() (Reply, error) { return Reply{}, round(within) })
+		_, err := archive.InTurn(within, turn, func() (Reply, error) { return Reply{}, round(within) })
 		if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrUnavailable) {
 			k.warnErasing.Do(func() { k.config.Log.Warn("erasures will be applied later", "error", err) })
 		}

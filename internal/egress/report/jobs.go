@@ -41,7 +41,7 @@ var errWriting = errors.New("a report of the room is still being written")
 
 // learn reads the jobs up to a number, or else up to the present.
 func (k *Keeper) learn(ctx context.Context, upTo room.JobNumber) error {
-	_, err := k.learning.run(ctx, func() (Reply, error) {
+	_, err := archive.InTurn(ctx, k.learning, func() (Reply, error) {
 		var jobs room.Jobs
 		for k.Counter() < upTo {
 			work, err := k.Registry.JobsAfter(ctx, max(k.Counter(), jobs.Last()))

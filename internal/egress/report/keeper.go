@@ -29,8 +29,9 @@ type Config struct {
 	Relay string
 	// Archive is the cluster's, and Disk this node's own. Either may be nil.
 	Archive, Disk archive.Archive
-	// Location is Archive's, and DiskPath is Disk's.
-	Location, DiskPath string
+	// Place, unless nil, returns the ID of Archive's, if that is known. DiskPath is Disk's.
+	Place    func() string
+	DiskPath string
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -67,6 +68,7 @@ type Registry interface {
 	archive.Registry
 	JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work, error)
 	RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobCounter, error)
+	OtherPlaces(ctx context.Context, kind room.HolderKind, places []string) ([]string, error)
 	ForgetHolder(ctx context.Context, id, heir string) error
 	EachErasure(ctx context.Context, visit func(room.Erasure) error) error
 	DropErasures(ctx context.Context, before time.Time) error
@@ -93,14 +95,14 @@ type Keeper struct {
 	reshuffled              atomic.Bool      // replicas have come or gone, so daySizes is out of date
 	diskUsed                atomic.Int64
 	measured                atomic.Bool // diskUsed includes what earlier processes wrote
-	toArchive, toDisk       lanes
-	expiring, learning      turns
+	toArchive, toDisk       *archive.Guard
+	expiring, learning      archive.Turns
 	stopping, emptied       atomic.Bool
 	counter                 atomic.Int64 // as in Counter; it changes under mu
 	archiveListed           atomic.Bool  // as a holder
 	diskChore, archiveChore archive.Chore
 
-	listing turns // guards the next two
+	listing archive.Turns // guards the next two
 	diskID  string
 	listed  bool // the disk, as a holder
 
@@ -138,8 +140,8 @@ func NewKeeper(config Config) *Keeper {
 		config: config, refusals: rate.NewLimiter(200, 4000), strangers: rate.NewLimiter(1, 20), reading: make(chan struct{}, maxReading),
 		warn: rate.Sometimes{Interval: time.Minute}, daySizes: map[string]int64{}, open: map[source]*part{},
 		eachRefused: perkey.NewLimiter[refused](time.Second, 100), moves: map[memberOf]quality.Entry{},
-		process: rand.Text(), toArchive: newLanes(), toDisk: newLanes(), expiring: make(turns, 1), heard: map[string]time.Time{},
-		learning: make(turns, 1), listing: make(turns, 1), jobs: map[string][]learned{}, writing: map[*writing]bool{},
+		process: rand.Text(), toArchive: archive.NewGuard(config.Archive), toDisk: archive.NewGuard(config.Disk), expiring: make(archive.Turns, 1), heard: map[string]time.Time{},
+		learning: make(archive.Turns, 1), listing: make(archive.Turns, 1), jobs: map[string][]learned{}, writing: map[*writing]bool{},
 		diskChore: archive.NewChore(), archiveChore: archive.NewChore(), warnErasing: rate.Sometimes{Interval: time.Minute},
 	}
 }

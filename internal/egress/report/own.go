@@ -31,25 +31,32 @@ func (k *Keeper) inMemory(room string) (parts []*part) {
 	return parts
 }
 
-func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string) (Reply, error) {
-	return k.look(ctx, place, func() (reply Reply, err error) {
-		if reply.Names, reply.Erased, err = list(ctx, place, room); err == nil && place == k.config.Disk {
-			var notes []archive.File
-			notes, err = place.Files(ctx, removals)
-			reply.Removed = namesOf(notes)
-		}
-		return reply, err
-	})
+// listIn finds nothing in a place that is nil, and nor does readIn.
+func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string) (reply Reply, err error) {
+	if place == nil {
+		return reply, nil
+	}
+	if reply.Names, reply.Erased, err = list(ctx, k.guardOf(place), room); err == nil && place == k.config.Disk {
+		var notes []archive.File
+		notes, err = k.toDisk.Files(ctx, removals)
+		reply.Removed = namesOf(notes)
+	}
+	return reply, err
 }
 
 func (k *Keeper) readIn(ctx context.Context, place archive.Archive, room string, period quality.Period) (Reply, error) {
-	return k.look(ctx, place, func() (Reply, error) { return read(ctx, place, room, period) })
+	if place == nil {
+		return Reply{}, nil
+	}
+	return read(ctx, k.guardOf(place), room, period)
 }
 
 func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
 	held := k.inMemory(room)
 	reply, err := k.listIn(ctx, k.config.Disk, room)
-	reply.Archive, reply.Erased = k.config.Location, reply.and(k.erased(room))
+	if reply.Erased = reply.and(k.erased(room)); k.config.Place != nil {
+		reply.Archive = k.config.Place()
+	}
 	for _, p := range held {
 		reply.Names = append(reply.Names, p.name())
 	}

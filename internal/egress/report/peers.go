@@ -45,7 +45,7 @@ type Reply struct {
 	Names []string `json:"names,omitempty"`
 	Erased
 	Parts map[string][]byte `json:"parts,omitempty"`
-	// Archive is the location of the relay's, beside Names.
+	// Archive is the ID of the place that the relay has, beside Names.
 	Archive string `json:"archive,omitempty"`
 	// Removed has the days of which its disk was too full to keep all.
 	Removed []string `json:"removed,omitempty"`

@@ -245,19 +245,17 @@ func (k *Keeper) take(ctx context.Context, r Request) (Reply, error) {
 	if err := writes.Wait(); err != nil {
 		return Reply{}, err
 	}
-	return k.look(ctx, disk, func() (Reply, error) {
-		reply := Reply{Takes: true}
-		for _, name := range slices.DeleteFunc(r.Offer, func(name string) bool { return !isPartName(name) }) {
-			files, err := disk.Files(ctx, path.Dir(name)+"/")
-			if err != nil {
-				return Reply{}, err
-			}
-			if isCovered(name, namesOf(files)) {
-				reply.Names = append(reply.Names, name)
-			}
+	reply := Reply{Takes: true}
+	for _, name := range slices.DeleteFunc(r.Offer, func(name string) bool { return !isPartName(name) }) {
+		files, err := k.toDisk.Files(ctx, path.Dir(name)+"/")
+		if err != nil {
+			return Reply{}, err
 		}
-		return reply, nil
-	})
+		if isCovered(name, namesOf(files)) {
+			reply.Names = append(reply.Names, name)
+		}
+	}
+	return reply, nil
 }
 
 // reserve leaves a tenth of the limit for the relay's own lessons.

@@ -84,6 +84,10 @@ func startInZones(t *testing.T, shared archive.Archive, change func(*Config), zo
 }
 
 func (r *relay) install(config Config, erasures Registry) {
+	config.Place = func() string {
+		place, _ := archive.Locate(context.Background(), config.Archive)
+		return place.ID
+	}
 	if r.Keeper = NewKeeper(config); r.name == "" {
 		r.name = config.Relay
 	}

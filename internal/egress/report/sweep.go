@@ -42,7 +42,7 @@ func (k *Keeper) expireArchive(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
 	defer cancel()
-	_, err := k.expiring.run(ctx, func() (Reply, error) { return Reply{}, k.expire(archive.WithHidden(ctx), k.config.Archive) })
+	_, err := archive.InTurn(ctx, k.expiring, func() (Reply, error) { return Reply{}, k.expire(archive.WithHidden(ctx), k.config.Archive) })
 	return errors.Join(err, k.purgeAgain(ctx))
 }
 

@@ -157,3 +157,15 @@ func (r *Registry) EachErasure(_ context.Context, visit func(room.Erasure) error
 func (r *Registry) DropErasures(_ context.Context, before time.Time) error {
 	return r.call(func() { r.dated = slices.DeleteFunc(r.dated, func(e room.Erasure) bool { return e.At.Before(before) }) })
 }
+
+// OtherPlaces knows of no move, and answers while the registry is down.
+func (r *Registry) OtherPlaces(_ context.Context, kind room.HolderKind, places []string) (others []string, _ error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, h := range r.holders {
+		if h.Kind == kind && !(room.ArchiveName{Copied: places}).HasCopied(h.Holder) {
+			others = append(others, h.Place)
+		}
+	}
+	return others, nil
+}

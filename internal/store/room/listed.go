@@ -3,7 +3,6 @@ package room
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 )
@@ -25,29 +24,19 @@ func (e Erasure) Validate() error {
 // MaxLocation bounds an archive's, in bytes.
 const MaxLocation = 4096
 
-// Archive is one use of a location, which may therefore have any room's files.
+// Archive is one use of a location, as version 0.6 listed it.
 type Archive struct {
 	Location string `json:"location"`
 	// Server is a bucket's.
 	Server string `json:"server,omitempty"`
 	// ID is that of the marker that was there, if it is known.
 	ID string `json:"id,omitempty"`
-	// Stamp tells that marker from its copies.
-	Stamp string `json:"stamp,omitempty"`
-	// Heir is another location. Whoever is given that one may erase in this one too.
-	Heir string `json:"heir,omitempty"`
 	// Reports says that the user was a node.
 	Reports bool `json:"reports,omitempty"`
-	// Restored says that the use was known to an earlier store.
-	Restored bool `json:"restored,omitempty"`
-}
-
-// OwnsArchive reports whether a process that has been given some locations may remove files at one. A use alone does not show that:
-// it may have come with a backup or a copy of the store, from a cluster that is still running.
-func OwnsArchive(uses []Archive, location string, given []string) bool {
-	return slices.Contains(given, location) || slices.ContainsFunc(uses, func(use Archive) bool {
-		return use.Location == location && !use.Restored && use.Heir != "" && slices.Contains(given, use.Heir)
-	})
+	// Only nodes of that version read these.
+	Stamp    string `json:"stamp,omitempty"`
+	Heir     string `json:"heir,omitempty"`
+	Restored bool   `json:"restored,omitempty"`
 }
 
 // Kind is that of its holder.
