@@ -188,4 +188,10 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again."
+          summary: "Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again. If its disk is gone, run brightrelay holders forget."
+      - alert: ErasurePending
+        expr: max by (job) (brightrelay_erasure_oldest_pending_seconds) > 3600
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "An erasure has been pending for over an hour. See which disk or archive is behind in brightrelay holders list."

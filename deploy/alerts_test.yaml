@@ -157,7 +157,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again.
+              summary: Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again. If its disk is gone, run brightrelay holders forget.
+
+  - name: an erasure waits for a minute, and another for an hour
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_erasure_oldest_pending_seconds{instance="a"}', values: 0 60 0 0+60x70}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: ErasurePending}
+      - eval_time: 70m
+        alertname: ErasurePending
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: An erasure has been pending for over an hour. See which disk or archive is behind in brightrelay holders list.
 
   - name: one lesson has no recorder, one has an old client, and one waits a moment
     interval: 15s

@@ -37,6 +37,8 @@ A confirmation counts only if the holder's record is unchanged since it read its
 
 - **A relay wrote to an archive that was not yet listed.** A test's archive could not be identified, so jobs were done at once and its files stayed. A process now lists the archive before its first write.
 - **A member's name came back.** One who has shut their laptop stays on the roster for half a minute, and a new session would have noted them again. They are now left out until a frame of theirs comes.
+- **A lesson's first moments were in the folder of the one before.** On real processes, a member's erasure rewrote notes of a lesson that she had not been in. The recorder had stayed, and noted her before its next claim came.
+  Erasing her lesson would have left that. The owner now ends a recorder's session when the next lesson begins, so that lesson starts about 0.1 s late, as any does.
 - **One loop was not enough for a recorder.** While the archive hung in one job, it would not have learned of the next, and all that it recorded meanwhile would have been void. Learning now needs no archive.
 - **Deleting the relays' saved lists of spools would have let `recording.ready` come early** after a restart. A holder now says whether its spool has files. A relay that has never heard such a one holds every take for 15 minutes, where it used to hold only that spool's.
 - **An expiry could not see what it had hidden.** Under Object Lock a removal only hides files, and Amazon then lists their folder no more. So the repeat found nothing, and succeeded. Whoever promises that files are gone now lists versions too: `archive.WithHidden`.

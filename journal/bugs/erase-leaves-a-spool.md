@@ -1,6 +1,6 @@
 # An erasure succeeded while a stopped recorder's spool kept the lesson
 
-**State.** Fixed while the relays remember the spool. [They forget it](restart-forgets-a-dead-recorders-spool.md) after 15 minutes. Open for a node that never heard of it.
+**State.** Fixed.
 
 **Found by.** A model tester, at 7312fad7, on real processes: [its report](../testers-of-7312fad7-operator.md).
 
@@ -17,3 +17,5 @@ At first it did not ask if the store listed no archive, which it took for an ear
 
 **What stays open.** The command asks one node. A [model tester](../testers-of-fixes-volumes-and-spools.md) kept one of three down while a recorder spooled and stopped. `erase` then failed at another node, but exited 0 at that one, and the spool kept 25 files.
 A fix left to try is to ask every relay. It was not tried, and has a cost: a relay that missed the spool's upload would then fail every erasure of that room for 15 minutes.
+
+**How it ended.** The store lists each spool as a holder, for which [a job](../erasures.md) waits with no timer. The tests are `TestAnErasureWaitsForAKilledRecordersSpool` in `internal/egress/recording` and `TestEraseWaitsForASpoolThatOnlyTheStoreKnows` in `cmd/brightrelay`.

@@ -17,3 +17,5 @@ A disk's notes of erasures go two days after the reports that they void (`TestAD
 
 **What failed.** Passing the notes from relay to relay would have spared the store. It was not built: a note is lost once all relays that had it have been replaced.
 Dropping an erasure once all listed relays have it was ruled out too. A forgotten relay that returns would then have to drop all of its reports, or bring erased ones back.
+
+**How it ended.** A relay's disk is [a holder](../erasures.md), which `relays forget` does not remove, and the store keeps only 10,000 jobs that are done. The tests are `TestAnErasureWaitsForTheDiskOfARelayThatWasForgotten` in `internal/egress/report` and `TestOnlyPendingJobsAndTheLastDoneAreKept` in `internal/store`.

@@ -1,6 +1,6 @@
 # Reports can go before `report-days` have passed
 
-**State:** open.
+**State:** A limit, stated as an assumption.
 
 **Found by:** a model that listed the manual's promises.
 
@@ -12,3 +12,5 @@
 No fix is possible: lessons can always make more reports in `report-days` than a fixed space holds. The other ways out are worse. Filling the disk stops the store, and refusing lessons costs more than their reports.
 
 **Test:** `TestAFullDiskKeepsEveryReportForItsDays` in `internal/egress/report` is expected to fail.
+
+**How it ended.** The disk keeps an empty note of each day that it removes, and reports name those in `missing`. `TestAReportNamesTheDaysThatAFullDiskHasRemoved` replaces the test that was expected to fail.

@@ -1,6 +1,6 @@
 # A restart of the relays forgets a dead recorder's spool
 
-**State.** Fixed for relays with a data directory. The alert still clears after 15 minutes.
+**State.** Fixed.
 
 **Found by.** A model tester, at 2ed203ca: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -16,3 +16,5 @@
 
 **What failed.** Keeping the takes in the store was ruled out: every relay hears each change, and an archive's outage changes thousands.
 An alert that never lapses was ruled out too. A lost machine's would stand for ever on each relay and hide the next, as would that of a relay which missed the upload. It needs a command that gives up a spool.
+
+**How it ended.** The store lists each spool as [a holder](../erasures.md), and the alert stands until that is emptied or forgotten. Relays save no list any more. The test is `TestADeadRecordersSpoolCountsUntilItIsOffTheListThoughTheRelayRestarts` in `internal/control/recorders`.

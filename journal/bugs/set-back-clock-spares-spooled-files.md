@@ -1,6 +1,6 @@
 # A clock that was set back let spooled files outlast an erasure
 
-**State:** fixed. Its cost is open.
+**State:** Fixed.
 
 **Found by:** the model that fixed [postdated erasures](postdated-erasure-voids-later-lessons.md), as that fix's cost. A model tester reproduced it with files whose dates it set.
 
@@ -17,3 +17,5 @@ That cost a later lesson its spooled files. So a recorder now follows the witnes
 
 **What failed:** voiding only the files that are dated in the future was ruled out by reasoning. It misses a spool that is emptied after the clock has caught up.
 Dating a spooled file just after the erasure would outlast a restart, but a second erasure by the earlier clock would then spare it. A list of the notes that a session had seen is empty if the archive was down.
+
+**How it ended.** [Jobs](../erasures.md) go by numbers, and `erase` with no cluster leaves no date. The test is `TestNoClockDecidesWhichSpooledLessonAnErasureTakes` in `internal/egress/recording`.

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -41,6 +42,15 @@ func (l *Lesson) mayRecord(from, to room.Member) bool {
 	}
 	s := l.sessionOf(from.ID)
 	return s != nil && s.state.Told
+}
+
+// outstays reports whether a recorder is still there when the room's next lesson begins. That would reach the files of the one before, where its erasure does not look.
+func (l *Lesson) outstays(s *Session, old room.Room) bool {
+	if s.member() != room.RecorderID || s.role != Active { // a standby's record may lag
+		return false
+	}
+	s.lesson = cmp.Or(s.lesson, old.Attendance.Started)
+	return s.lesson != 0 && cmp.Or(l.record.Attendance.Started, s.lesson) != s.lesson
 }
 
 // limitRecorder must follow a new session, and a change of any one's state.

@@ -65,3 +65,13 @@ func TestTheRecorderLearnsThatAMemberWasToldBeforeItGetsTheirMedia(t *testing.T)
 		t.Errorf("a client's flood brought the recorder %d more rosters at once", more)
 	}
 }
+
+func TestARecorderGetsNothingOfTheLessonAfterItsOwn(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann", room.RecorderID)
+	for _, started := range []room.Millis{5, 5, 0, 9} {
+		c.write(func(r *room.Room) { r.Attendance.Started = started })
+		if stays := c.a.sessionOf(room.RecorderID) != nil; stays != (started != 9) || c.a.sessionOf("ann") == nil {
+			t.Errorf("in the lesson %d, the recorder stays: %t", started, stays)
+		}
+	}
+}

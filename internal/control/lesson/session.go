@@ -57,7 +57,7 @@ type Session struct {
 	began    time.Time   // when the client first dialled, by its age
 	identity string      // of its room
 	revision int64       // of the record that let it in
-	lesson   room.Millis // the start of the last in which it was heard
+	lesson   room.Millis // the start of the last in which it was heard, or of a recorder's only one
 	unlisted bool        // it came on another client's reservation, so revision is only what it has seen
 	mode     mode
 	layout   track.Layout

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -16,7 +17,7 @@ func (l *Lesson) report(s *Session, entry quality.Entry) {
 	if entry.Unheard = s.media.Silence(); s.stage < connected {
 		entry.Unheard = l.since(s.sampledAt) // its dial
 	}
-	if s.lesson == 0 || entry.Unheard < readyFor { // a connection can outlast its member, into the next lesson
+	if s.member() != room.RecorderID && (s.lesson == 0 || entry.Unheard < readyFor) { // a connection can outlast its member, into the next lesson
 		s.lesson = cmp.Or(l.record.Attendance.Started, s.lesson)
 	}
 	entry.Lesson = int64(s.lesson)
