@@ -115,10 +115,16 @@ func (o *overload) defeatsRepair() bool {
 	return float64(givenUp) > unrepairedShare*float64(all)
 }
 
+// overflowsByItself reports drops that the rules for a queue and a fall answer, with no cap to outlast them:
+// of what was made for an earlier rate, or of a large frame on a link that this publisher fills alone.
+func (u *Uplink) overflowsByItself(now time.Duration) bool {
+	return u.Fallen(now) || !u.Capped() && u.WasFullSince(now-unit.Upkeep) && u.Link() < 2*u.received.Rate()
+}
+
 // WatchOverload holds the estimate under the cap. Call it after each Upkeep.
 func (u *Uplink) WatchOverload(now time.Duration) {
 	o := &u.overload
-	if u.Fallen(now) { // What was made for the old rate overflows it, whatever the limit is now.
+	if u.overflowsByItself(now) {
 		o.spans = [lossSpans]lossSpan{}
 	}
 	if o.upkeeps++; o.upkeeps%spanUpkeeps == 0 {
