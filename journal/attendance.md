@@ -1,5 +1,7 @@
 # Attendance and events
 
+[Books](books.md) have since replaced the estimates and checkpoints that this page describes.
+
 ## The problem
 
 A tutoring company bills by who attended, and nothing told it. The goals: times right to 3 s, no leave for a reload or a failover, no event lost through a relay's death,

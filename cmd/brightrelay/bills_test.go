@@ -55,6 +55,7 @@ func emptyStore(t *testing.T, version compat.Version) *store.Store {
 	patiently(t, func() (store.Relay, error) {
 		return s.UpdateRelay(t.Context(), "n0", func(entry *store.Relay) error { entry.Version = version; return nil })
 	})
+	patiently(t, func() ([]store.Relay, error) { return s.Relays(t.Context()) }) // it learns the version, as a node's watch would
 	return s
 }
 
@@ -163,9 +164,8 @@ func TestARoomKeepsItsRunWhenThePagesShrink(t *testing.T) {
 	}
 }
 
-// That release held three lessons of art while its receiver was down. It was killed 4 s into one of drama, right after its backup.
-func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
-	const dir = "../../internal/store/testdata/a952c4fe/"
+// openRelease returns a release's cluster as it is upgraded, rebuilt from its disk and restored from its backup. Art is that room's attendance as the release gave it.
+func openRelease(t *testing.T, dir string) (upgraded, rebuilt, restored admin, original api.BackupPage, art apiclient.Attendance) {
 	captureOutput(t)
 	disk, err := zip.OpenReader(dir + "disk.zip")
 	must(t, err)
@@ -181,12 +181,50 @@ func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
 	}
 	original, unreadable, err := recovery.Read(dir + "backup.json")
 	must(t, errors.Join(unreadable, err))
-	upgraded, rebuilt, restored := serveAPI(t, c.Stores[0]), emptyCluster(t, compat.Newest), emptyCluster(t, compat.Newest)
+	upgraded, rebuilt, restored = serveAPI(t, c.Stores[0]), emptyCluster(t, compat.Newest), emptyCluster(t, compat.Newest)
 	must(t, errors.Join(restoreTo(t, rebuilt, salvaged), restoreTo(t, restored, original)))
 
-	var art apiclient.Attendance
 	answered, err := os.ReadFile(dir + "attendance.json")
 	must(t, errors.Join(err, json.Unmarshal(answered, &art)))
+	return upgraded, rebuilt, restored, original, art
+}
+
+// That release held three lessons of art while its receiver was down, and one of drama for 61 s until its backup.
+func TestTheDiskAndTheBackupOfRelease06OpenWhole(t *testing.T) {
+	upgraded, rebuilt, restored, original, art := openRelease(t, "../../internal/store/testdata/f80b0d0b/bills/")
+	var started []string
+	for _, e := range original.Rooms[0].Outbox.Events {
+		if e.Type == room.LessonStarted {
+			started = append(started, apiclient.LessonIDOf("art", e.At))
+		}
+	}
+	for name, node := range map[string]admin{"upgraded": upgraded, "rebuilt": rebuilt, "restored": restored} {
+		got, err := attendanceAt(node, "art")
+		must(t, err)
+		var lessons []string
+		for _, stay := range got.Members[1].Stays {
+			lessons = append(lessons, stay.Lesson)
+		}
+		if name != "upgraded" && !slices.Equal(lessons, started) || len(started) != 3 || !reflect.DeepEqual(withoutLessons(got), art) {
+			t.Errorf("%s: art has %+v in %q", name, got, lessons)
+		}
+		saved, bills := backupBy(t, backupCommand{Admin: node}), map[string]int{}
+		for _, batch := range append(saved.Backlog, saved.Rooms[0].LastEvents(), saved.Rooms[1].LastEvents()) {
+			for _, e := range batch.Events {
+				if e.Type == room.LessonEnded {
+					bills[batch.Room] += apiclient.AttendanceOf(batch.Room, e.Stays).Members[0].Seconds
+				}
+			}
+		}
+		if bills["art"] != 6 || bills["drama"] < 60 || bills["drama"] > 65 {
+			t.Errorf("%s: Ann is billed %v", name, bills)
+		}
+	}
+}
+
+// That release held three lessons of art while its receiver was down. It was killed 4 s into one of drama, right after its backup.
+func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
+	upgraded, rebuilt, restored, original, art := openRelease(t, "../../internal/store/testdata/a952c4fe/")
 	for name, want := range map[string]struct {
 		node   admin
 		events int // art's are 21, which that release's backup lacks, and drama's are 7 once it has ended

@@ -97,7 +97,7 @@ export class Bill {
   }
 
   /**
-   * If all leave and come back, the room has another `lesson.ended`. Each stay is in exactly one.
+   * A booking can have several lessons, and a lesson a further `lesson.ended`. Each stay is in exactly one, so they add up.
    * @param {string} member
    * @returns {Span[]}
    */

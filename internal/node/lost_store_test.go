@@ -2,30 +2,39 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/store"
-	"github.com/brightbay/brightrelay/internal/store/checksum"
-	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// awaitPulse returns once the store knows that a lesson ran after a time.
-func (s *site) awaitPulse(after time.Time) {
-	etcd := s.etcd()
-	eventually(s.t, "get a pulse", func(ctx context.Context) error {
-		var pulse struct{ At time.Time }
-		found, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(layout.Pulse)})
-		if len(found.GetKvs()) == 0 || json.Unmarshal(found.Kvs[0].Value, &pulse) != nil || pulse.At.Before(after) {
-			return fmt.Errorf("the last was at %v, %w", pulse.At, err)
+// heardUntil is the latest packet in a book.
+func heardUntil(b room.Book) (last time.Time) {
+	for _, e := range b {
+		for _, span := range e.Spans {
+			if span.Until.Time().After(last) {
+				last = span.Until.Time()
+			}
 		}
-		return nil
+	}
+	return last
+}
+
+// awaitBook returns once the store knows that a member was heard after a time.
+func (s *site) awaitBook(after time.Time) {
+	records := s.openStore()
+	defer records.Close()
+	eventually(s.t, "store a book", func(ctx context.Context) error {
+		names, err := records.Books(ctx)
+		for name := range names {
+			if b, _ := records.Book(ctx, name); heardUntil(b).After(after) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the books are %v, %w", names, err)
 	})
 }
 
@@ -46,16 +55,15 @@ func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
 	}
 	join(first, "ann")
 	running := time.Now().Add(3 * time.Second)
-	s.awaitPulse(running)
+	s.awaitBook(running)
 	first.stop()
-	latest := time.Now().Add(store.PulseEvery)
+	latest := time.Now()
 
 	saved := must(store.Salvage(t.Context(), dir)).Rooms[0].Attendance
 	if until := saved.Stays[len(saved.Stays)-1].Until.Time(); until.Before(running) || until.After(latest) {
 		t.Errorf("a visit that ended between %v and %v is salvaged as %+v", running, latest, saved)
 	}
 
-	s.clock = func() time.Time { return time.Now().Add(time.Minute) }
 	first = s.start("first", "--data-dir", dir)
 	join(first, "bob")
 	records := s.openStore()
@@ -70,34 +78,4 @@ func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
 	if visits := read.Members[0].Stays; visits[len(visits)-1].Until.After(latest) {
 		t.Errorf("the cluster had stopped by %v, and the visits are %+v", latest, visits)
 	}
-}
-
-func TestAnOwnerStoresThatItsLessonHasOutlastedAStop(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	n := s.start("first", "--drain-timeout", "1s")
-	token := makeRoom(t, n.api, "maths", "ann")["ann"]
-	var ann *client.Client
-	eventually(t, "join", func(context.Context) (err error) {
-		ann, err = client.Join(t.Context(), client.Config{URLs: []string{n.url}, Token: token, Audio: true})
-		return err
-	})
-	defer ann.Close()
-	s.awaitPulse(time.Now().Add(2 * store.PulseEvery)) // the writes of her join are over
-
-	resumed := time.Now()
-	noted, etcd := must(json.Marshal(store.Stop{Stopped: resumed.Add(-time.Minute), Resumed: resumed})), s.etcd()
-	eventually(t, "note a stop", func(ctx context.Context) error {
-		_, err := etcd.Put(ctx, &pb.PutRequest{Key: []byte(layout.Pulse), Value: checksum.Add([]byte(layout.Pulse), noted)})
-		return err
-	})
-	records := s.openStore()
-	defer records.Close()
-	eventually(t, "store her visit again", func(ctx context.Context) error {
-		r, err := records.Get(ctx, "maths")
-		if err == nil && r.Attendance.Observed < room.MillisOf(resumed) {
-			return fmt.Errorf("the cluster resumed at %v, and the record has %+v", resumed, r.Attendance)
-		}
-		return err
-	})
 }

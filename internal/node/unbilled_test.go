@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,13 +18,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// awaitOwnPulse returns once a relay's disk says that it served Ann without the store after a time.
-func awaitOwnPulse(t *testing.T, n *harness.Node, after time.Time) {
-	eventually(t, "serve the lesson alone", func(context.Context) error {
-		var pulse map[string]room.LastSeen
-		text, _ := os.ReadFile(filepath.Join(n.DataDir(), "pulse"))
-		if json.Unmarshal(text, &pulse) != nil || pulse["maths"]["ann"].Time().Before(after) {
-			return fmt.Errorf("its pulse is %s", text)
+// awaitOwnBook returns once a relay's disk says that it heard someone after a time.
+func awaitOwnBook(t *testing.T, n *harness.Node, after time.Time) {
+	eventually(t, "save her visit", func(context.Context) error {
+		packed, _ := os.ReadFile(filepath.Join(n.DataDir(), "book"))
+		if b, err := room.DecodeBook(packed); heardUntil(b).Before(after) {
+			return fmt.Errorf("%s has %+v, %w", n.Name, b, err)
 		}
 		return nil
 	})
@@ -48,14 +49,7 @@ func TestAStandbyKeepsOnDiskTheVisitsThatItHearsWithoutTheStore(t *testing.T) {
 	}
 	heard := time.Now().Add(2 * time.Second)
 	for _, n := range relays {
-		eventually(t, "save her visit", func(context.Context) error {
-			var saved []struct{ Spans []room.Span }
-			text, _ := os.ReadFile(filepath.Join(n.DataDir(), "unbilled"))
-			if json.Unmarshal(text, &saved) != nil || len(saved) != 1 || saved[0].Spans[len(saved[0].Spans)-1].Until.Time().Before(heard) {
-				return fmt.Errorf("%s has %q", n.Name, text)
-			}
-			return nil
-		})
+		awaitOwnBook(t, n, heard)
 	}
 }
 
@@ -85,7 +79,7 @@ func TestARelayThatRestartsAfterLosingItsRoomBillsWhatOnlyItHeard(t *testing.T) 
 		n.Kill()
 	}
 	heard := time.Now().Add(8 * time.Second)
-	awaitOwnPulse(t, owner, heard.Add(8*time.Second)) // by then the store takes it for a stop
+	awaitOwnBook(t, owner, heard)
 	owner.Kill()
 	ann.Close()
 
@@ -104,4 +98,61 @@ func TestARelayThatRestartsAfterLosingItsRoomBillsWhatOnlyItHeard(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+// No relay that has heard Ann outlives her lesson, and her stored visit has no length. So only the book in the store shows it.
+func TestALessonThatLosesAllItsRelaysAndTheirDisksIsBilledUntilItsLastPacket(t *testing.T) {
+	t.Parallel()
+	app := &application{events: map[string]client.WebhookEvent{}}
+	receiver := httptest.NewServer(app)
+	t.Cleanup(receiver.Close)
+	c := harnesstest.Start(t, 6, "--shards", "1", "--webhook-url", receiver.URL)
+	app.key.Store(&c.Keys.WebhookKeys[0])
+	relays, other := c.Nodes[3:], c.Nodes[0]
+	for _, n := range c.Nodes[:3] {
+		eventually(t, "set a drain", func(ctx context.Context) error { return n.API().Drain(ctx, n.Name, true) })
+	}
+	token := makeRoom(t, relays[0].API(), "maths", "ann")["ann"]
+	var ann *client.Client
+	eventually(t, "join", func(context.Context) (err error) {
+		ann, err = client.Join(t.Context(), client.Config{URLs: []string{relays[0].URL}, Token: token, Audio: true})
+		return err
+	})
+	t.Cleanup(ann.Close)
+	stored := time.Now().Add(5 * time.Second)
+	eventually(t, "back her visit up", func(ctx context.Context) error {
+		page, err := other.API().Backup(ctx, "")
+		if err == nil && page.Rooms[0].Attendance.Stays[0].Until.Time().Before(stored) {
+			return fmt.Errorf("it has %+v", page.Rooms[0].Attendance)
+		}
+		return err
+	})
+	for _, n := range relays { // first, so that none takes over
+		n.Pause()
+	}
+	died := time.Now()
+	for _, n := range relays {
+		n.Kill()
+	}
+	ann.Close()
+	check := func(what string, got client.Attendance) {
+		if stays := got.Members[0].Stays; len(stays) != 1 || !stays[0].Estimated || stays[0].Until.Before(stored.Truncate(time.Millisecond)) || stays[0].Until.After(died) {
+			t.Errorf("she was last heard between %v and %v, and %s has %+v", stored, died, what, stays)
+		}
+	}
+	time.Sleep(4 * time.Second) // which an estimate would bill
+	var read client.Attendance
+	eventually(t, "read the attendance", func(ctx context.Context) (err error) { read, err = other.API().Attendance(ctx, "maths"); return err })
+	check("the API", read)
+	eventually(t, "forget the relays", func(ctx context.Context) error {
+		listed, err := other.API().Relays(ctx)
+		for _, relay := range listed {
+			if slices.Contains(relays, c.Named(relay.Name)) {
+				err = errors.Join(err, other.API().ForgetProcess(ctx, relay.Name, api.ProcessName(relay.Started)))
+			}
+		}
+		return err
+	})
+	eventually(t, "delete the room", func(ctx context.Context) error { return other.API().DeleteRoom(ctx, "maths") })
+	check("the bill", *app.await(t, "lesson.started", "member.joined ann", "member.left ann", "lesson.ended", "report.ready")["lesson.ended"].Data.Attendance)
 }

@@ -11,13 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
-
-// Attendance is kept only once every node does so. An older one would let clients come and go unrecorded.
-var Attendance = compat.Feature{Name: "attendance", Since: 2}
 
 func pagesOf(id string) string { return layout.Attendance + id + "/" }
 
@@ -35,9 +31,6 @@ func dropPagesOp(id string, from int) *pb.RequestOp {
 // track adds attendance and events to a change, and returns the writes for what no longer fits the record. Nearly always there are none.
 func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	a := &after.Attendance
-	if s.Version() < Attendance.Since && len(a.Stays) == 0 {
-		return nil
-	}
 	after.Track(before, s.now())
 	writes = s.trackTake(before, after)
 	after.Outbox.On, a.Named = after.Outbox.On && a.Started != 0, a.Named && a.Started != 0
@@ -57,8 +50,9 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 }
 
 // trackDeletion ends the lesson of a record that is about to go, and keeps its events.
-func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
+func (s *Store) trackDeletion(ctx context.Context, r room.Room) ([]*pb.RequestOp, error) {
 	gone := r.Clone()
+	failed := s.consult(ctx, &gone, &r)
 	gone.Close()
 	gone.Release()
 	writes := s.track(&r, &gone)
@@ -68,7 +62,7 @@ func (s *Store) trackDeletion(r room.Room) []*pb.RequestOp {
 		})
 		writes = append(writes, dropPagesOp(r.ID, 0))
 	}
-	return writes
+	return writes, failed()
 }
 
 // EarlierStays returns the stays that have left a room's record: all of the lessons that lasted until a time, and maybe more.

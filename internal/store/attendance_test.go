@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -51,7 +50,7 @@ func TestADamagedPageCostsOnlyItselfAndNoPageOutlastsADamagedRoom(t *testing.T) 
 	})
 	raw.put("attendance/a/00000000", `{"stays":7}`)
 	raw.put("attendance/a/00000001", `{"stays":[{"m":"ann"}]}`)
-	saved := patiently(t, func() (store.Backup, error) { return s.Backup(ctx, "", 0, time.Now()) })
+	saved := patiently(t, func() (store.Backup, error) { return s.Backup(ctx, "", 0) })
 	if len(saved.Unreadable) != 1 || len(saved.Rooms[0].Attendance.Stays) != 1 {
 		t.Errorf("its backup is %+v", saved)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -54,9 +53,10 @@ type Backup struct {
 	Next string
 }
 
-// Backup returns the first page of the present, or the one at a page's Next and revision. Open stays end at the given time.
-func (s *Store) Backup(ctx context.Context, next string, revision int64, at time.Time) (Backup, error) {
-	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, at: at}
+// Backup returns the first page of the present, or the one at a page's Next and revision.
+func (s *Store) Backup(ctx context.Context, next string, revision int64) (Backup, error) {
+	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision}
+	b.books = func() (shelf, error) { return s.sharedShelf(ctx, layout.Books, b.revision, backupsBooksKeptFor) }
 	err := b.fill(ctx, backupPageBytes)
 	if err == nil {
 		b.Origin, err = s.Origin(ctx, b.revision)
@@ -69,8 +69,8 @@ type backupReading struct {
 	reader
 	Backup
 	revision int64
-	at       time.Time
-	space    atomic.Int64 // in bytes
+	books    func() (shelf, error) // all, at that revision
+	space    atomic.Int64          // in bytes
 }
 
 func (b *backupReading) fill(ctx context.Context, bytes int64) error {
@@ -98,6 +98,10 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 		return err
 	}
 	b.revision = page.Revision
+	books, err := b.books()
+	if err != nil {
+		return err
+	}
 	rooms, lacking := page.Rooms, make([]bool, len(page.Rooms))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(RoomsAtOnce)
@@ -108,10 +112,11 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 		}
 		reads.Go(func() error {
 			pages, err := b.pages(ctx, r, 0, b.revision)
+			known := room.Known{Entries: books.of(r), Pulse: books.pulse, Stays: room.StaysIn(pages), Damaged: err != nil || r.Restoring.Done > 0}
 			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
 				lacking[i], err = true, nil
 			}
-			rooms[i] = r.ForBackup(room.StaysIn(pages), b.at)
+			rooms[i] = r.ForBackup(known)
 			b.space.Add(-int64(recordBytes + rooms[i].BillBytes()))
 			return err
 		})

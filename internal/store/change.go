@@ -137,9 +137,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	after.Outbox.On = after.Outbox.On || s.delivered != nil
 	after.Outbox.LessonReports = after.Outbox.On
 	after.Attendance.Named = after.Attendance.Named || s.Version() >= room.Lessons.Since
-	if stop := s.lastStop.Load(); stop != nil {
-		after.KnowOfStop(stop.Span())
-	}
+	evidenceFailed := s.consult(ctx, &after, &before)
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
@@ -160,11 +158,16 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 	}
 	if e.deletes && current != nil && isSpent(after) {
 		writes, err := deleteOps(after, holders, stored.handover != nil)
-		return after, append(writes, s.trackDeletion(before)...), err
+		last, failure := s.trackDeletion(ctx, before)
+		if err := cmp.Or(err, failure); err != nil {
+			return before, nil, err
+		}
+		after.Consult(nil)
+		return after, append(writes, last...), nil
 	}
 	overflow := s.track(&before, &after)
 	value, err := after.MarshalJSON()
-	if err != nil {
+	if err := cmp.Or(err, evidenceFailed()); err != nil {
 		return before, nil, err
 	}
 	if !e.upsert && stored.handover == nil && len(overflow) == 0 { // not against the stored bytes, whose fields another program may order differently

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -24,7 +25,8 @@ func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool
 			return nil, err
 		}
 		writes, err := deleteOps(r, r.Relays(), stored.handover != nil)
-		return append(writes, s.trackDeletion(r)...), err
+		last, failure := s.trackDeletion(ctx, r)
+		return append(writes, last...), cmp.Or(err, failure)
 	})
 	return err
 }

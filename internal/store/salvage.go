@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"math"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -23,14 +23,19 @@ func Salvage(ctx context.Context, dir string) (Backup, error) {
 		last := lastRoom.GetRequestRange()
 		last.SortTarget, last.SortOrder, last.Limit = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND, 1
 		found, err := disk.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
-			lastRoom, getOp(layout.Pulse), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
+			lastRoom, getOp(fmt.Sprint(layout.Versions, room.Lessons.Since)), prefixOp(layout.Relays), getOp(layout.LeftOut), getOp(layout.Label),
 		}})
 		if err != nil {
 			return err
 		}
 		latest, _ := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
 		registry, waits := found.Responses[2].GetResponseRange().Kvs, decodeWaits(firstIn(found.Responses[3]), ignore).open()
-		b.reader, b.at = reader{disk.Range, ignore}, lostBy(decodeOrZero[pulse](firstIn(found.Responses[1]), ignore), latest)
+		b.reader = reader{disk.Range, ignore}
+		books, err := b.shelf(ctx, layout.Books, 0)
+		if firstIn(found.Responses[1]) == nil && len(books.entries) == 0 { // an earlier release's, which may have no pulse either
+			books.pulse = max(books.pulse, lastRan(latest))
+		}
+		b.books = func() (shelf, error) { return books, err }
 		b.Origin = originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, waits)
 		return b.fill(ctx, math.MaxInt64)
 	})
@@ -38,14 +43,13 @@ func Salvage(ctx context.Context, dir string) (Backup, error) {
 	return b.Backup, err
 }
 
-// lostBy is when the pulse was due that a lost store never got. A file's date would not do, as a member outlives its quorum.
-func lostBy(p pulse, lastWritten []room.Room) time.Time {
-	last := room.MillisOf(p.ceased())
+// lastRan is the latest time that the room which was written last shows. A file's date would not do, as a member outlives its quorum.
+func lastRan(lastWritten []room.Room) (last room.Millis) {
 	for _, r := range lastWritten {
 		last = max(last, room.MillisOf(r.Used), r.Attendance.Observed)
 		for _, s := range r.Attendance.Stays {
 			last = max(last, s.Opened)
 		}
 	}
-	return last.Time().Add(PulseEvery)
+	return last
 }

@@ -77,11 +77,11 @@ type Config struct {
 // Store is safe for concurrent use. No call takes longer than CallTimeout.
 type Store struct {
 	endpoints         []*endpoint
-	preferred         atomic.Int32         // the endpoint that answered last
-	latency           atomic.Int64         // the mean time to an answer, as a Duration
-	latest            atomic.Int64         // the highest revision in any answer
-	version           atomic.Int64         // the cluster's
-	lastStop          atomic.Pointer[Stop] // by Resume
+	preferred         atomic.Int32 // the endpoint that answered last
+	latency           atomic.Int64 // the mean time to an answer, as a Duration
+	latest            atomic.Int64 // the highest revision in any answer
+	version           atomic.Int64 // the cluster's
+	shelves           sync.Map     // see sharedShelf
 	ages              atomic.Pointer[seenAges]
 	identity          atomic.Pointer[identity]
 	membership        atomic.Pointer[membership] // of an external etcd, as it was last known

@@ -1,6 +1,6 @@
 # An absence during a store outage is billed if the relay restarts
 
-**State:** fixed. Open for someone who leaves in a relay's last 5 s, or in an outage of under 15 s in all: their estimate runs until the cluster is back, which is up to 15 s more.
+**State:** fixed. A visit now ends at its last packet in a book. Before that, the estimate for someone who left in a relay's last 5 s ran up to 15 s too long.
 
 **Found by:** a model tester of fixes. 2ed203ca has it too.
 
@@ -13,8 +13,7 @@ The pulse also has the relay's own last time. A member who had gone over 3 s bef
 
 On real processes, the owner of three rooms never returned. Students who were there for 35 s in two visits had been billed 62 s in one, and now got 31 s in two. Those who left after 51 s, 7 s before the stop, had been billed 62 s, and now got 50 or 51. Each is one run.
 
-**Test:** `TestAnOwnersPulseCoversNoAbsence` in `internal/control/cluster`, `TestAShortStopAddsNothingToTheVisitOfSomeoneWhoHadLeft` in `internal/store/room`, and `TestAStandbyKeepsOnDiskTheVisitsThatItHearsWithoutTheStore` in `internal/node`.
-`TestALeaveInARelaysLastSecondsEndsTheVisit` in `internal/store/room` is expected to fail.
+**Test:** `TestNoSecondIsBilledTwiceOrUnheardAndNoneInASurvivingBookIsLost` in `internal/control/bills`. [Books](../books.md) have since replaced that fix, and its tests.
 
 **Cost:** the later visit comes in a further bill if the lesson has ended by then. In an outage, a relay's file has its standby rooms too.
 

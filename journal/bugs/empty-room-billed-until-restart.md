@@ -18,7 +18,7 @@ By reading, the excess grows with the outage, up to 16 minutes, or two hours wit
 
 **Fix:** the file has, for each member of each room, when they last had a media path. Each estimate ends there, whatever other lessons go on.
 
-**Test:** `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` and `TestAfterAStopEachVisitEndsWhenItsMemberWasLastSeen`.
+**Test:** `TestNoSecondIsBilledTwiceOrUnheardAndNoneInASurvivingBookIsLost` in `internal/control/bills`. [Books](../books.md) have since replaced that fix, and its tests.
 
 **Cost:** the file grows by a few dozen bytes for each member.
 

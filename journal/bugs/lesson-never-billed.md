@@ -12,7 +12,7 @@
 
 **Fix:** the sweep of rooms ends the lesson of a room that has no owner. If all of a room's relays are dead, it stores when it found that, which bounds the estimate, and ends the lesson 15 minutes later.
 
-**Test:** `TestAStrandedLessonEndsWhereItsRelaysWereFoundDead` in `internal/store/room`.
+**Test:** `TestAStrandedLessonEndsWhereItsBookDoes` in `internal/store/room`.
 
 **Cost:** one or two writes for each such lesson.
 

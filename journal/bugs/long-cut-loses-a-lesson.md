@@ -10,7 +10,7 @@
 
 **Fix:** the owner keeps its evidence until it has written the room. What goes on from the end of an estimate is billed, whatever has barred the member since.
 
-**Test:** `TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince` in `internal/store/room`, and `TestAnOwnerKeepsWhatItHeardThoughTheSweepHasEndedItsLesson` in `internal/control/lesson`.
+**Test:** `TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince` in `internal/store/room`, and `TestAnOwnerKeepsWhatItsLessonHasForgotten` in `internal/control/bills`.
 
 **Cost:** none. The rest comes in a second `lesson.ended`.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a stop goes on until an owner that has clients pulses. Every write knows of the stop, and relays that are found dead within five minutes of its end are taken to have died in it.
 
-**Test:** `TestAStopLastsThroughAStartInStagesUntilALessonRuns` and `TestAVisitEndsWithTheStopThatItsRelaysDidNotReturnFrom` in `internal/store`.
+**Test:** `TestNoSecondIsBilledTwiceOrUnheardAndNoneInASurvivingBookIsLost` in `internal/control/bills`. [Books](../books.md) have since replaced that fix, and its tests.
 
 **Cost:** if a lesson outlasts the stop and all of its relays die in those five minutes, its estimate [ends too early](standby-bills-lost-quorum.md).
 

@@ -10,7 +10,7 @@
 
 **Fix:** what a standby has saved waits 15 s from the store's return.
 
-**Test:** `TestWhatAStandbyHasSavedWaitsForTheOwnersWord` in `internal/control/cluster`.
+**Test:** `TestWhatAStandbyHasSavedWaitsForTheOwnersWord` in `internal/control/bills`.
 
 **Cost:** a visit that only a standby has is billed 15 s later, and so more often in a `lesson.ended` of its own.
 

@@ -10,7 +10,7 @@
 
 **Fix:** a stop only bounds the estimate, so the visit is marked. A relay that serves lessons without the store keeps [a pulse for each member](empty-room-billed-until-restart.md) on its own disk, and their stop begins after that.
 
-**Test:** `TestAVisitThatTheClustersStopEndedIsAnEstimate` in `internal/store/room`, and `TestARelaysOwnPulseEndsForEachMemberWhenTheyLeave` in `internal/control/cluster`.
+**Test:** `TestNoSecondIsBilledTwiceOrUnheardAndNoneInASurvivingBookIsLost` in `internal/control/bills`. [Books](../books.md) have since replaced that fix: any of the lesson's relays that has a disk saves the visit.
 `TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled` in `internal/store/room` is expected to fail.
 
 **Cost:** a small file each 2 s in an outage. If the room's next owner has no such file, the rest is [a further visit](cut-off-time-is-not-billed.md), once the first owner or [a standby](absence-in-an-outage-is-billed.md) is back.

@@ -16,7 +16,7 @@
 
 **Fix:** a relay keeps spans only while their member counts, so a new span always begins a visit. A read includes new pages. An unwatched time of under 3 s makes no estimate.
 
-**Test:** `TestBillsMatchThePacketsThroughMovesOutagesAndBars` in `internal/control/lesson`, `TestAReadHasTheLessonBeforeOneThatIsNotStoredYet` in `internal/control/cluster`, and `TestAFirstJoinThatIsRepeatedIsNoEstimate` in `internal/store/room`.
+**Test:** `TestBillsMatchThePacketsThroughMovesOutagesAndBars` in `internal/control/lesson`, `TestAReadHasTheLessonBeforeOneThatIsNotStoredYet` and `TestAFirstJoinThatIsRepeatedIsNoEstimate` in `internal/store/room`.
 
 **Cost:** none.
 

@@ -149,3 +149,13 @@ test("bad input gets an error that names it", async (t) => {
   }
   assert.equal((await fetch(`${origin}/sdk/${import.meta.dirname}/faults.js`)).status, 404);
 });
+
+test("a further bill of one lesson adds to the first, whichever comes first", async (t) => {
+  const { bills, post, deliver } = await start(t);
+  const events = [ended({ tutor: [[0, 60]], "student-1": [[0, 40]] }), ended({ "student-1": [[40, 60]] })];
+  for (const order of [[0, 1], [1, 0]]) {
+    const { room } = await post("/lessons", JSON.stringify({ ...FORM, minutes: 60 + order[0] }));
+    for (const i of order) await deliver(`${room}-${i}`, { ...events[i], data: { ...events[i].data, room, lesson: `${room}:1`, further: i === 1 } });
+    assert.match(bills.at(-1) ?? "", /Tutor Tom: 3600 s\n {2}Student Ann: 3600 s, \$36.00/);
+  }
+});

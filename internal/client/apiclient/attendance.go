@@ -31,7 +31,7 @@ type Stay struct {
 	Until  time.Time `json:"until"`
 	// Ongoing says that the member has not left yet, so that Until may still rise.
 	Ongoing bool `json:"ongoing,omitempty"`
-	// Estimated says that no relay could confirm all of it.
+	// Estimated says that no relay saw its end, so that it may be short.
 	Estimated bool `json:"estimated,omitempty"`
 }
 
@@ -47,6 +47,8 @@ type EventData struct {
 	Started time.Time `json:"started,omitzero"`
 	// Attendance is that of the lesson that has ended.
 	Attendance *Attendance `json:"attendance,omitempty"`
+	// Further marks a lesson.ended that adds stays to an earlier one of the same Lesson.
+	Further bool `json:"further,omitempty"`
 	// Location is the folder of a recording's files, or a report's path in the API.
 	Location string `json:"location,omitempty"`
 	// Missing lists the former archives that may have more of a recording.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -23,7 +21,7 @@ var errRestoring = &Error{Code: CodeUnavailable, Message: "a restore has brought
 
 func (s *server) attendance(r *http.Request) (any, error) {
 	from, until, err := endsOf(r)
-	if err := cmp.Or(err, s.Store.Require(r.Context(), store.Attendance)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	stays, err := s.staysSince(r, from)

@@ -22,7 +22,7 @@ func (s *server) backup(r *http.Request) (any, error) {
 			return nil, invalid("after", "must be the `next` of the page before")
 		}
 	}
-	found, err := s.Store.Backup(r.Context(), after, revision, s.Clock.Now())
+	found, err := s.Store.Backup(r.Context(), after, revision)
 	if errors.Is(err, store.ErrCompacted) {
 		return nil, invalid("after", "the backup took too long; start it again")
 	}

@@ -621,7 +621,7 @@ components:
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         ongoing: {type: boolean, description: "The member has not left yet, so `until` may still rise."}
-        estimated: {type: boolean, description: No relay could confirm all of it.}
+        estimated: {type: boolean, description: "No relay saw its end, so it may be short."}
     Event:
       description: The body of a webhook, which goes to the setting `webhook-url`.
       type: object
@@ -639,6 +639,7 @@ components:
             stay: {$ref: "#/components/schemas/Stay"}
             started: {type: string, format: date-time}
             attendance: {$ref: "#/components/schemas/Attendance"}
+            further: {type: boolean, description: This `lesson.ended` adds stays to an earlier one of the same lesson.}
             location: {type: string}
             missing: {type: array, items: {type: string}, description: The former archives that may have more of a recording.}
     LessonStats:

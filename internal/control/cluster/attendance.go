@@ -2,35 +2,45 @@ package cluster
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/bills"
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // staysWithin is how long a call of the API waits for an owner's word on attendance.
 const staysWithin = time.Second
 
-// outlastedPerRound spreads the writes of the lessons that have outlasted an outage: 16 a second for each relay.
-const outlastedPerRound = 4
+func (c *Cluster) newKeeper() *bills.Keeper {
+	return bills.New(bills.Config{
+		Relay: c.name, Process: rand.Text(), Dir: c.config.DataDir, Store: c.config.Store, Log: c.config.Log, Sweeps: c.Sweeps,
+		Now: c.config.Clock.Now, Heard: c.config.Hub.Heard,
+		HasStore: func() bool { return ask(c, (*plan.Planner).Storeless) <= writeWithin },
+		Relays:   func() int { return ask(c, func(p *plan.Planner, _ time.Duration) int { return len(p.Relays()) }) },
+		Rooms: func() (held []room.Room) {
+			c.heldRooms(func(r *room.Room) bool { held = append(held, *r); return false })
+			return held
+		},
+	})
+}
 
-// presence adds to the hub's when the whole cluster last stood still.
-func (c *Cluster) presence(id string) room.Presence {
-	present := c.config.Hub.Presence(id)
-	if c.hasJoined() && !c.stop.Stopped.IsZero() {
-		present.Stop = c.stop.Span()
-		present.RanOn = c.ranOn[id]
+func (c *Cluster) presence(id string) room.Presence { return c.config.Hub.Presence(id) }
+
+// noteLoss comes before a record is applied.
+func (c *Cluster) noteLoss(next room.Room) {
+	if owned := c.ownedRecord(next.ID); owned.Owner != "" && (owned.Tenure() != next.Tenure() || !owned.IsSame(next)) {
+		c.bills.Lose(owned, next)
 	}
-	c.outage.Load().bound(id, &present, c.config.Clock.Now())
-	return present
 }
 
 // observes reports whether a presence speaks for a record. An owner with no lesson has the zero presence, and nobody there.
 func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
-	return r.Owner == c.name && (present.Epoch == r.Epoch || present.Epoch == 0) && c.config.Store.Version() >= store.Attendance.Since
+	return r.Owner == c.name && (present.Epoch == r.Epoch || present.Epoch == 0)
 }
 
 // observeBeforeJoin lets a join go on with a stay that an outage of the store has kept out of the record.
@@ -40,23 +50,16 @@ func (c *Cluster) observeBeforeJoin(r *room.Room) {
 	}
 	now := c.config.Clock.Now()
 	if present := c.presence(r.ID); c.observes(r, present) {
-		r.Observe(present, now)
+		r.Observe(c.bills.Complete(*r, present), now)
 	}
 }
 
 // toObserve lists the rooms whose attendance needs a write, apart from those that get one anyway.
-func (c *Cluster) toObserve(presence map[string]room.Presence, written []string, storeBusy bool) []string {
-	now, outlasted := c.config.Clock.Now(), 0
+func (c *Cluster) toObserve(presence map[string]room.Presence, written []string) []string {
+	now := c.config.Clock.Now()
 	return c.heldRooms(func(r *room.Room) bool {
 		present, seen := presence[r.ID]
-		if !seen && len(r.Clients) > 0 || !c.observes(r, present) || slices.Contains(written, r.ID) {
-			return false
-		}
-		if !storeBusy && outlasted < outlastedPerRound && c.hasOutlasted(r.Attendance, now) {
-			outlasted++
-			return true
-		}
-		return r.NeedsObserving(present, now)
+		return (seen || len(r.Clients) == 0) && c.observes(r, present) && !slices.Contains(written, r.ID) && r.NeedsObserving(present, now)
 	})
 }
 
@@ -74,7 +77,7 @@ type staysRequest struct {
 	Room record `json:"room"`
 }
 
-// Stays implements api.Cluster. Only the owner knows them, so it estimates only once all of the room's relays are dead.
+// Stays implements api.Cluster. Only the owner knows them, so it goes by the books only once all of the room's relays are dead.
 func (c *Cluster) Stays(ctx context.Context, r room.Room) ([]room.Stay, error) {
 	request := staysRequest{addressee{r.Owner}, record{r, r.Revision}}
 	if r.Owner == c.name {
@@ -90,7 +93,7 @@ func (c *Cluster) Stays(ctx context.Context, r room.Room) ([]room.Stay, error) {
 			return nil, api.ErrStaysUnknown
 		}
 	}
-	return staysAt(r, room.Presence{}, c.config.Clock.Now()), nil
+	return c.staysAt(ctx, r, room.Presence{}, c.config.Clock.Now())
 }
 
 func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
@@ -106,17 +109,18 @@ func (c *Cluster) onStays(request staysRequest) ([]room.Stay, error) {
 	if len(r.Clients) > 0 && (!c.observes(&r, present) || c.ownedRecord(r.ID).Tenure() != r.Tenure()) {
 		return nil, api.ErrStaysUnknown
 	}
-	return staysAt(r, present, now), nil
+	ctx, cancel := context.WithTimeout(context.Background(), staysWithin)
+	defer cancel()
+	return c.staysAt(ctx, r, c.bills.Complete(r, present), now)
 }
 
-// staysAt includes a lesson that the owner's next write will move to a page.
-func staysAt(r room.Room, present room.Presence, at time.Time) []room.Stay {
-	r = r.Clone()
-	r.Observe(present, at)
-	return append(room.StaysIn(r.Attendance.NewPages), r.Attendance.Stays...)
+func (c *Cluster) staysAt(ctx context.Context, r room.Room, present room.Presence, at time.Time) ([]room.Stay, error) {
+	failed := c.config.Store.Consult(ctx, &r)
+	stays := r.StaysAt(present, at)
+	return stays, failed()
 }
 
-// awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must estimate them.
+// awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must go by its book.
 func (c *Cluster) awaitBill(ctx context.Context, r room.Room) {
 	ctx, cancel := context.WithTimeout(ctx, staysWithin)
 	defer cancel()

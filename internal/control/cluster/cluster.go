@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/bills"
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
@@ -89,8 +90,6 @@ type Cluster struct {
 	mirrorThrottles sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
-	// unbilled is a set of *lateVisits.
-	unbilled sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
 	emptyInOutage sync.Map
 	// rebuildTellers maps each other store to the first peer that told of it.
@@ -99,13 +98,9 @@ type Cluster struct {
 	inCompanyUntil atomic.Int64
 	// yielding is held while the store is asked to yield to another.
 	yielding sync.Mutex
-	// stop is what Store.Resume said. It is set before joined is closed.
-	stop  store.Stop
-	ranOn ownPulse // of the process before
-	// resumed is the end of the stop that the last pulse found, as room.Millis.
-	resumed atomic.Int64
-	// outage is this process's latest long one.
-	outage atomic.Pointer[ownOutage]
+	// started is by the cluster's clock. It is set before joined is closed.
+	started time.Time
+	bills   *bills.Keeper
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.
@@ -135,6 +130,7 @@ func New(config Config) *Cluster {
 	}
 	c.wakeTakeovers, c.planner = mailbox.Ring(c.takeoverDue), plan.New(c.now(), config.Self)
 	c.line = line.New(c.admitParties)
+	c.bills = c.newKeeper()
 	c.planner.SetEntrances(plan.Entrances{ClusterURL: config.ClusterURL, StoreMembers: config.StoreMembers})
 	c.planner.SetTokenKeys(config.Keys.Tokens.IDs())
 	c.holdings.Recall(readOwn[map[string]recorders.Spool](config.DataDir, spoolsFile))
@@ -181,8 +177,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.storeDepartures) })
 		tasks.Go(func() { every(ctx, awaitedAfter/2, c.countAwaited) })
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
-		tasks.Go(func() { every(ctx, store.PulseEvery, c.pulse) })
-		tasks.Go(func() { c.pulseAlone(ctx) })
+		tasks.Go(func() { c.bills.Run(ctx) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })

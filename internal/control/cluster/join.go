@@ -135,8 +135,8 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	err := ask(c, func(p *plan.Planner, now time.Duration) error {
 		return p.Admit(now, c.config.Clock.Now(), r, clients, party[0].waits < spaceWaits)
 	})
-	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.stop.Resumed) {
-		r.EndStoppedLesson(before, c.config.Hub.Presence(r.ID), clients, c.stop.Resumed)
+	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.started) {
+		r.EndStoppedLesson(before, c.presence(r.ID), clients, c.started, c.config.Clock.Now())
 	}
 	return err
 }

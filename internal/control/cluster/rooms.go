@@ -53,7 +53,7 @@ func (c *Cluster) applyBatch(batch store.Batch[room.Room]) {
 	}
 	inParallel(gone, func(id string) {
 		defer c.applying.lock(id)()
-		c.keepUnbilled(room.Room{ID: id})
+		c.noteLoss(room.Room{ID: id})
 		c.config.Hub.Drop(id, batch.Revision)
 		c.with(func(p *plan.Planner, _ time.Duration) { p.Remove(id, batch.Revision) })
 	})
@@ -94,7 +94,7 @@ func (c *Cluster) apply(r room.Room) (room.Room, protocol.Route) {
 	if successor != "" {
 		go c.tellOnce(tell{addressee: addressee{successor}, Room: &r, Revision: r.Revision})
 	}
-	c.keepUnbilled(r)
+	c.noteLoss(r)
 	c.config.Hub.Apply(r, route)
 	if r.Owner == c.name && c.config.OfferEvents != nil {
 		c.config.OfferEvents(r)

@@ -19,13 +19,13 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	if ask(c, (*plan.Planner).Storeless) > writeWithin {
 		return
 	}
-	c.billLate(ctx) // first, since a deleted room goes with its last former owner
-	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write, storeBusy)...), func(r *room.Room) {
+	c.bills.BillLate(ctx) // first, since a deleted room goes with its last former owner
+	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
 		now := c.config.Clock.Now()
 		present := c.presence(r.ID)
 		tended := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Tend(now, r, chores, present) })
-		if c.observes(r, present) && (tended || r.NeedsObserving(present, now) || c.hasOutlasted(r.Attendance, now)) {
-			r.Observe(present, now)
+		if c.observes(r, present) && (tended || r.NeedsObserving(present, now)) {
+			r.Observe(c.bills.Complete(*r, present), now)
 		}
 	})
 	c.deleteExpired(ctx, chores.Delete)

@@ -84,8 +84,10 @@ func (l *Lesson) listenBefore(next room.Room) {
 	l.listen()
 	l.followHours(next.Rules)
 	for _, s := range l.sessions {
-		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting {
+		was, _ := l.record.Member(s.member())
+		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting || member.Role.Watches() != was.Role.Watches() {
 			l.notePacket(s, true)
+			s.waitedAt = l.now
 		}
 	}
 	if !next.IsSame(l.record) {
@@ -109,11 +111,4 @@ func (l *Lesson) reviewHearing() {
 	if due && l.owned() {
 		l.mirror()
 	}
-}
-
-// holdsAttendance reports whether a leave has yet to be stored. Another node's estimate of it leaves the client listed.
-func (l *Lesson) holdsAttendance() bool {
-	a := l.record.Attendance
-	estimated := slices.ContainsFunc(a.Stays, func(s room.Stay) bool { return s.Estimated })
-	return len(l.hearing.Spans) > 0 && (a.AnyoneThere() || estimated && l.owned() && len(l.record.Clients) > 0)
 }

@@ -24,6 +24,7 @@ type school struct {
 	stored         room.Room
 	owner, standby *rig
 	storeBackAt    time.Time
+	books          map[*rig]room.Hearing // as the store has them
 	pupils         []*pupil
 	clients        int
 }
@@ -39,7 +40,7 @@ type pupil struct {
 }
 
 func newSchool(t *testing.T, seed uint64) *school {
-	s := &school{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), now: dawn, stored: room.New("maths", dawn)}
+	s := &school{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), books: map[*rig]room.Hearing{}, now: dawn, stored: room.New("maths", dawn)}
 	s.stored.Owner, s.stored.Standby, s.stored.Outbox.On = "a", "b", true
 	for _, id := range []string{"ann", "bob", "cat"} {
 		_ = s.stored.SetMember(id, "", room.Student)
@@ -67,6 +68,11 @@ func (s *school) write(change func(*room.Room)) {
 		return
 	}
 	before := s.stored.Clone()
+	var known room.Known
+	for _, book := range s.books {
+		known.Entries = append(known.Entries, room.Entry{Hearing: book})
+	}
+	s.stored.Consult(known)
 	change(&s.stored)
 	s.stored.Track(&before, s.now)
 	s.stored.Revision++
@@ -185,6 +191,9 @@ func (s *school) step(happen func()) {
 	s.owner.actions, s.standby.actions = nil, nil
 	s.deliver()
 	p := s.owner.Presence()
+	if s.storeUp() && s.now.Sub(dawn)%(2*time.Second) == 0 {
+		s.books[s.owner] = p.Hearing
+	}
 	if due := !slices.Equal(s.stored.Clients, p.Clients) || s.stored.NeedsObserving(p, s.now); due && s.random.IntN(4) > 0 {
 		s.write(func(r *room.Room) { r.Clients = p.Clients; r.Observe(p, s.now) })
 	}
@@ -239,7 +248,7 @@ func showStays(stays []room.Stay) (text string) {
 	return text
 }
 
-// A restart of both relays loses evidence. Then a bill may estimate or miss a visit, but what it gives as exact must still be true.
+// A restart of both relays loses evidence. Then a bill may be short, but all of it must still be true.
 func TestBillsMatchThePacketsThroughMovesOutagesAndBars(t *testing.T) {
 	const accuracy = 3000
 	for seed := range uint64(120) {
@@ -253,7 +262,7 @@ func TestBillsMatchThePacketsThroughMovesOutagesAndBars(t *testing.T) {
 			outside := func(stay room.Stay, others []room.Stay) bool {
 				return stay.Until-stay.From > accuracy && !slices.ContainsFunc(others, func(o room.Stay) bool { return o.From-accuracy <= stay.From && stay.Until <= o.Until+accuracy })
 			}
-			wrong := slices.ContainsFunc(bill, func(b room.Stay) bool { return b.Estimated && !restarts || !b.Estimated && outside(b, p.visits) })
+			wrong := slices.ContainsFunc(bill, func(b room.Stay) bool { return b.Estimated && !restarts || outside(b, p.visits) })
 			if wrong || !restarts && slices.ContainsFunc(p.visits, func(v room.Stay) bool { return outside(v, bill) }) {
 				t.Errorf("seed %d: %s was there%s\nand is billed%s", seed, p.id, showStays(p.visits), showStays(bill))
 			}
@@ -267,28 +276,6 @@ func (s *school) attend(d time.Duration) {
 	p.client = p.id + "/1"
 	for range d / schoolStep {
 		s.step(func() { s.sendPacket(p) })
-	}
-}
-
-func TestAnOwnerKeepsWhatItHeardThoughTheSweepHasEndedItsLesson(t *testing.T) {
-	s := newSchool(t, 0)
-	s.attend(5 * time.Second)
-	s.stored.NoteStranded(s.now)
-	s.storeBackAt = s.now.Add(time.Hour)
-	s.attend(time.Minute)
-	left := room.MillisOf(s.now)
-	s.owner.EndAll(nil)
-	s.now = s.storeBackAt
-	s.write(func(r *room.Room) { r.NoteStranded(s.now) })
-	for range 20 {
-		s.owner.SetTime(s.now)
-		if s.owner.Tick(); len(s.stored.Clients) > 0 && len(emitted[Forget](s.owner)) > 0 {
-			t.Fatal("it forgets the lesson before its next write")
-		}
-		s.step(func() {})
-	}
-	if stays := s.stored.Attendance.Stays; stays[len(stays)-1].Until != left {
-		t.Errorf("it bills%s", showStays(stays))
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 )
 
 func (l *Lesson) upkeep() {
-	if len(l.sessions) == 0 && len(l.joining) == 0 && len(l.reservations) == 0 && l.since(l.busyAt) > keepEmptyFor && !l.holdsAttendance() {
+	if len(l.sessions) == 0 && len(l.joining) == 0 && len(l.reservations) == 0 && l.since(l.busyAt) > keepEmptyFor {
 		l.forgotten = true
 		l.emit(Forget{})
 		return

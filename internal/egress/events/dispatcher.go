@@ -156,7 +156,7 @@ func (d *Dispatcher) done(name string, number uint64) {
 }
 
 func render(roomID, outbox string, e room.Event) webhook.Event {
-	data := apiclient.EventData{Room: roomID, Lesson: apiclient.LessonIDOf(roomID, e.Lesson), Member: e.Member, Location: e.Location, Missing: e.Missing}
+	data := apiclient.EventData{Room: roomID, Lesson: apiclient.LessonIDOf(roomID, e.Lesson), Member: e.Member, Location: e.Location, Missing: e.Missing, Further: e.Further}
 	if e.Started != 0 {
 		data.Started = e.Started.Time()
 	}

@@ -21,7 +21,7 @@ func (r *simulatedRelays) turnOnEvents(b *testing.B) {
 	_, err := r.stores[0].UpdateRelay(b.Context(), relayName(0), func(entry *store.Relay) error { entry.Version = compat.Newest; return nil })
 	must(b, err)
 	for _, s := range r.stores {
-		must(b, s.Require(b.Context(), store.Attendance))
+		must(b, s.Require(b.Context(), room.Lessons))
 	}
 }
 

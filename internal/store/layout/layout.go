@@ -40,7 +40,7 @@ const (
 	Versions = root + "versions/" // + version
 	// Ages says how long the store has run since some of its revisions.
 	Ages = root + "ages"
-	// Pulse says when a lesson was last running.
+	// Pulse says when a node of release 0.6 last ran a lesson. It is only read.
 	Pulse = root + "pulse"
 	// BackupMarks shows which backups are of this store's past.
 	BackupMarks = root + "backup-marks"

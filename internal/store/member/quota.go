@@ -34,7 +34,7 @@ func creates(request any) bool {
 
 // exempt records are few. No room expires without those of time, and a relay makes its own anew after a clean stop.
 func exempt(key string) bool {
-	return key == layout.Ages || key == layout.Pulse || strings.HasPrefix(key, layout.Relays)
+	return key == layout.Ages || strings.HasPrefix(key, layout.Relays)
 }
 
 // clearAlarms opens a store that once reached etcd's own quota. The alarm is on its disk.

@@ -3,6 +3,7 @@ package room
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 )
@@ -10,18 +11,17 @@ import (
 // Attendance rides on the writes that joins and leaves already make. The record alone says when a member
 // comes (Track). Only the owner knows when they were last heard (Observe). See journal/attendance.md.
 //
-// Invariant: only packets lengthen a stay or bridge a gap in it. Time that no relay watched is estimated, and stays marked.
+// Invariant: only packets lengthen a stay or bridge a gap in it. If no relay saw its end, it ends at the last that a Book has, and is marked.
 
 const (
 	// LeaveAfter is the longest absence that is no leave. It spans a reload, a cold failover and a change of network.
 	LeaveAfter = 15 * time.Second
 	// accuracy is that of a stay's ends. It spans the pause between two checks of an idle connection.
 	accuracy = 3 * time.Second
-	// MaxStays bounds the record. A lesson with that many is ended, and goes on as a new one.
+	// MaxStays bounds a bill. A lesson with that many is ended, and goes on as a new one.
 	MaxStays = 200
-	// An open stay is stored again this often. That bounds the estimate if all of a room's relays are lost.
-	checkpointEvery, checkpointWithEventsEvery = 2 * time.Hour, 15 * time.Minute
-	checkpointSlack                            = time.Minute
+	// stayPage finished stays leave the record in mid-lesson, since every change writes it whole.
+	stayPage = 16
 )
 
 // Millis is a Unix time, which is a third as long in the record as a time.Time.
@@ -31,6 +31,8 @@ type Millis int64
 func (m Millis) Time() time.Time { return time.UnixMilli(int64(m)).UTC() }
 
 func (m Millis) add(d time.Duration) Millis { return m + Millis(d.Milliseconds()) }
+
+func orNever(m Millis) Millis { return cmp.Or(m, never) }
 
 // MillisOf drops what is finer.
 func MillisOf(t time.Time) Millis { return Millis(t.UnixMilli()) }
@@ -43,9 +45,12 @@ type Stay struct {
 	Lesson Millis `json:"lesson,omitempty"`
 	From   Millis `json:"from"`
 	// Until is when they were last known to be there.
-	Until     Millis `json:"until"`
-	Estimated bool   `json:"estimated,omitempty"`
-	// EndHeard says that an estimate was followed by packets, so that Until is exact.
+	Until Millis `json:"until"`
+	// Estimated says that nobody saw its end, so that it may be short. From release 0.6 or earlier, it may also hold time that nobody heard.
+	Estimated bool `json:"estimated,omitempty"`
+	// Unseen becomes Estimated with Final, unless a later packet comes first.
+	Unseen bool `json:"unseen,omitempty"`
+	// EndHeard says that such a release's estimate was followed by packets, so that Until is exact.
 	EndHeard bool `json:"end_heard,omitempty"`
 	// Opened is when they last came. It is zero once they have gone.
 	Opened Millis `json:"opened,omitempty"`
@@ -53,6 +58,9 @@ type Stay struct {
 	Due Millis `json:"due,omitempty"`
 	// Barred is when it was cut short. If it is open, it waits for the owner to say when the member was last heard.
 	Barred Millis `json:"barred,omitempty"`
+	// Cut is when the member ceased to count, and Back when they did so again, if that was within LeaveAfter. Unlike Barred, they outlast Final.
+	Cut  Millis `json:"cut,omitempty"`
+	Back Millis `json:"back,omitempty"`
 	// Final says that it cannot go on.
 	Final bool `json:"final,omitempty"`
 }
@@ -61,7 +69,12 @@ type Stay struct {
 func (s Stay) Open() bool { return s.Opened != 0 }
 
 // hasExactEnd is false for an open stay, which a backup extends.
-func (s Stay) hasExactEnd() bool { return !s.Open() && (!s.Estimated || s.EndHeard) }
+func (s Stay) hasExactEnd() bool { return !s.Open() && !s.Unseen && (!s.Estimated || s.EndHeard) }
+
+// name tells it from the room's other stays, in a webhook's ID.
+func (s Stay) name() string {
+	return fmt.Sprintf("%08x_%d", crc32.ChecksumIEEE([]byte(s.Member)), s.From)
+}
 
 func (s Stay) empty() bool { return s.Until == s.From }
 
@@ -75,7 +88,7 @@ func (s Stay) due() Millis {
 
 // leftAt is when a stay that is not open could no longer go on. That is not before its end, whichever clock barred it.
 func (s Stay) leftAt() Millis {
-	barred := max(s.Until, cmp.Or(s.Barred, never))
+	barred := max(s.Until, orNever(s.Barred))
 	if s.empty() && s.Barred != 0 {
 		return barred
 	}
@@ -99,7 +112,11 @@ type Attendance struct {
 	Observed Millis `json:"observed,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
-	// Pages counts the earlier lessons, which each have a key of their own.
+	// Owners are the running lesson's earlier ones that the record no longer names: see Bookkeepers.
+	Owners []string `json:"owners,omitempty"`
+	// Moved counts the running lesson's stays that are in pages.
+	Moved int `json:"moved,omitempty"`
+	// Pages counts the room's, which each have a key of their own.
 	Pages int `json:"pages,omitempty"`
 	// Paged is the latest end of a stay in them. Zero means that it is not known.
 	Paged Millis `json:"paged,omitempty"`
@@ -110,8 +127,8 @@ type Attendance struct {
 	// Earlier counts the leading Stays that a backup has taken from pages.
 	Earlier int `json:"earlier,omitempty"`
 
-	restored []Stay // by the change in hand
-	stop     Span   // see KnowOfStop
+	restored []Stay   // by the change in hand
+	evidence Evidence // see Consult
 }
 
 // AnyoneThere reports whether a stay is open.
@@ -133,13 +150,15 @@ func (a Attendance) Lesson() Millis {
 	return 0
 }
 
+func (a Attendance) isFull() bool { return a.Moved+len(a.Stays) >= MaxStays }
+
 // begin stores a new stay. An observer has one only during a lesson.
 func (r *Room) begin(s Stay) {
 	a := &r.Attendance
-	if s.Role.Watches() && (a.Started == 0 || len(a.Stays) >= MaxStays) {
+	if s.Role.Watches() && (a.Started == 0 || a.isFull()) {
 		return
 	}
-	if a.Started != 0 && len(a.Stays) >= MaxStays {
+	if a.Started != 0 && a.isFull() {
 		r.endLesson(s.From)
 	}
 	r.startLesson(s.From)
@@ -170,7 +189,7 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	ended, anyLeft, anyStays := a.Started, false, false
 	for i, s := range a.Stays {
 		if !s.Final && isOver(s) {
-			r.finish(i)
+			r.finish(i, "")
 			anyLeft = true
 		} else if s.holdsLesson() {
 			anyStays = anyStays || s.From < before
@@ -186,16 +205,21 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	for i, s := range a.Stays {
 		if !s.Final && s.Role.Watches() && s.From < before {
 			a.Stays[i].Until, a.Stays[i].Opened = max(s.From, min(s.Until, ended)), 0
-			r.finish(i)
+			r.finish(i, "")
 		}
 	}
 	r.endLesson(ended)
 }
 
-func (r *Room) finish(i int) {
+func (r *Room) finish(i int, suffix string) {
 	s := &r.Attendance.Stays[i]
 	s.Due, s.Barred, s.Final, s.Lesson = 0, 0, true, r.Attendance.Lesson()
-	r.Outbox.addEnding(fmt.Sprint(i, "_", s.From), Event{Type: MemberLeft, At: s.Until, Member: s.Member, Lesson: s.Lesson, Stays: []Stay{*s}})
+	s.Estimated, s.EndHeard, s.Unseen = s.Estimated || s.Unseen, s.EndHeard && !s.Unseen, false
+	name := s.name() + suffix
+	if !r.Attendance.Named { // as release 0.6 would, where no stay leaves its place
+		name = fmt.Sprint(i, "_", s.From)
+	}
+	r.Outbox.addEnding(name, Event{Type: MemberLeft, At: s.Until, Member: s.Member, Lesson: s.Lesson, Stays: []Stay{*s}})
 }
 
 func (r *Room) settleAll() { r.settle(never, func(Stay) bool { return true }) }
@@ -205,25 +229,45 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
-	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, Stays: InOrder(r.Attendance.finished())})
+	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, Stays: InOrder(append(r.Attendance.moved(), r.Attendance.finished()...))})
 	// The report is ready at once, since the API also reads what relays have yet to write.
 	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})
-	r.Attendance.Started, r.Outbox.Lesson = 0, 0
+	r.Attendance.Started, r.Attendance.Moved, r.Outbox.Lesson = 0, 0, 0
+}
+
+// moved returns the running lesson's stays that are in pages. A damaged page costs only its own.
+func (a Attendance) moved() []Stay {
+	if a.Moved == 0 {
+		return nil
+	}
+	stays, _ := a.earlier(a.Started.add(-LeaveAfter))
+	return slices.DeleteFunc(stays, func(s Stay) bool { return s.Lesson != a.Started })
+}
+
+// moveFinished keeps each member's last stay, by which messages and late spans are judged. Release 0.6 would leave the others out of its bill.
+func (r *Room) moveFinished() {
+	a := &r.Attendance
+	if !a.Named || len(a.Stays) < stayPage {
+		return
+	}
+	var kept, gone []Stay
+	for i, s := range a.Stays {
+		isLater := func(other Stay) bool { return other.Final && other.Member == s.Member }
+		if s.Final && (r.indexOf(s.Member) < 0 || slices.ContainsFunc(a.Stays[i+1:], isLater)) {
+			gone = append(gone, s)
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	if len(gone) < stayPage {
+		return
+	}
+	a.Stays = kept
+	if a.addPage(gone); a.Started != 0 {
+		a.Moved += len(gone)
+	}
 }
 
 func (a Attendance) finished() []Stay {
 	return slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return !s.Final })
-}
-
-func (r *Room) checkpointEvery() time.Duration {
-	if r.Outbox.On {
-		return checkpointWithEventsEvery
-	}
-	return checkpointEvery
-}
-
-// estimate is the latest that a stay can have ended, if nobody who knows is left at a time.
-func (r *Room) estimate(s Stay, noticed Millis) Millis {
-	latest := min(noticed, s.Until.add(r.checkpointEvery()+checkpointSlack), cmp.Or(r.Attendance.Lost, never), cmp.Or(s.Barred, never))
-	return max(latest, s.Until)
 }

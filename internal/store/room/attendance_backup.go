@@ -3,18 +3,42 @@ package room
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
-// ForBackup returns the room with all of its attendance in the record. Open stays are seldom stored, so it extends them to the backup's time.
-func (r Room) ForBackup(earlier []Stay, at time.Time) Room {
-	r.Attendance.Stays, r.Attendance.Pages, r.Attendance.Earlier = slices.Concat(earlier, r.Attendance.Stays), 0, len(earlier)
-	r.Attendance.Paged = 0
-	for i, s := range r.Attendance.Stays {
-		if s.Open() {
-			r.Attendance.Stays[i].Until = r.estimate(s, MillisOf(at))
+// Known is Evidence that has been read already.
+type Known struct {
+	Entries []Entry
+	Pulse   Millis
+	Stays   []Stay
+	// Damaged says that some of the pages' Stays are missing.
+	Damaged bool
+}
+
+// Books implements Evidence.
+func (k Known) Books() ([]Entry, Millis) { return k.Entries, k.Pulse }
+
+// Earlier implements Evidence.
+func (k Known) Earlier(Millis) ([]Stay, bool) { return k.Stays, !k.Damaged }
+
+// ForBackup returns the room with all of its attendance in the record, and with all that the books have of it.
+func (r Room) ForBackup(known Known) Room {
+	r = r.Clone()
+	r.Consult(known)
+	a, heard := &r.Attendance, r.withBooks(Hearing{}, never)
+	for i, s := range a.Stays {
+		if !s.Final {
+			a.Stays[i], _ = extend(s, heard, min(nextStay(s, a.Stays), orNever(s.Barred)), s.Until)
+			a.Stays[i].Unseen = s.Unseen
 		}
 	}
+	for _, e := range known.Entries {
+		r.AddLate(e)
+	}
+	earlier, running := slices.Concat(known.Stays, StaysIn(a.NewPages)), a.moved()
+	if len(running) > 0 {
+		earlier = slices.DeleteFunc(earlier, func(s Stay) bool { return s.Lesson == a.Started })
+	}
+	*a = Attendance{Started: a.Started, Named: a.Named, Observed: a.Observed, Stays: slices.Concat(earlier, running, a.Stays), Earlier: len(earlier)}
 	if r.Outbox.Lesson != 0 || len(r.Outbox.Events) > 0 {
 		r.Outbox.SavedAs = r.OutboxName()
 	}
@@ -31,7 +55,7 @@ func toRestore(saved []Stay) []Stay {
 }
 
 func (s Stay) restored() Stay {
-	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Open(), EndHeard: s.EndHeard && !s.Open(), Final: true}
+	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Unseen || s.Open(), EndHeard: s.EndHeard && s.hasExactEnd(), Final: true}
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.

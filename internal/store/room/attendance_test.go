@@ -1,127 +1,11 @@
 package room
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 )
-
-// class runs one room as its owner and the store would, in steps of the owner's upkeep.
-type class struct {
-	room       Room
-	start, now time.Time
-	clients    []string        // connected to the owner
-	silent     map[string]bool // members
-	heard      Hearing
-	truth      Hearing // all that any owner has heard
-	forgot     bool    // some of it
-	storeless  bool
-	writes     int
-}
-
-func newClass() *class {
-	start := time.Unix(1_900_000_000, 0)
-	c := &class{room: New("maths", start), start: start, now: start, silent: map[string]bool{}}
-	c.room.Members = []Member{{ID: "ann", Incarnation: "1"}, {ID: "bob", Incarnation: "1"}}
-	c.room.Owner, c.room.Outbox.On = "r1", true
-	return c
-}
-
-func (c *class) write(change func(*Room)) {
-	before := c.room.Clone()
-	change(&c.room)
-	c.room.Track(&before, c.now)
-	c.writes++
-	c.listen()
-}
-
-func (c *class) join(client string) {
-	c.clients = append(c.clients, client)
-	c.write(func(r *Room) { r.AddClients([]string{client}) })
-}
-
-func (c *class) leave(client string) {
-	c.hear(memberOf(client), true)
-	c.clients = slices.DeleteFunc(c.clients, func(other string) bool { return other == client })
-}
-
-// move gives the room an owner that knows nothing of the past.
-func (c *class) move() { c.heard, c.forgot = Hearing{}, true }
-
-// failOver gives it one that has heard the same clients, and nothing from the last owner.
-func (c *class) failOver() { c.heard.Watched = nil }
-
-func (c *class) hear(member string, ends bool) {
-	now := MillisOf(c.now)
-	last := Span{Member: member}
-	for _, s := range c.heard.Spans {
-		if s.Member == member && !s.Ended {
-			last = s
-		}
-	}
-	if !c.silent[member] && c.room.HasLetIn(member) {
-		last.From, last.Until = now, now
-	}
-	if last.Listened, last.Ended = now, ends || !c.room.HasLetIn(member); last.From != 0 {
-		c.heard.Hear(last)
-		c.truth.Hear(last)
-	}
-}
-
-func (c *class) listen() {
-	for _, client := range c.clients {
-		c.hear(memberOf(client), false)
-	}
-}
-
-func (c *class) presence() Presence {
-	c.listen()
-	c.heard.Watch(MillisOf(c.now.Add(-time.Second/4)), MillisOf(c.now))
-	c.heard.DropStored(c.room.Attendance)
-	return Presence{Clients: c.clients, Hearing: c.heard}
-}
-
-// quiet lets time pass in which a member is not heard.
-func (c *class) quiet(member string, seconds int) {
-	c.silent[member] = true
-	c.pass(seconds)
-	clear(c.silent)
-}
-
-func (c *class) pass(seconds int) {
-	for range 4 * seconds {
-		c.now = c.now.Add(time.Second / 4)
-		p := c.presence()
-		if !c.storeless && (!slices.Equal(c.room.Clients, c.clients) || c.room.NeedsObserving(p, c.now)) {
-			c.write(func(r *Room) { r.Observe(p, c.now); r.Clients = slices.Clone(c.clients) })
-		}
-	}
-}
-
-// events gives times in seconds, and marks an estimate with a tilde.
-func (c *class) events() string {
-	second := func(m Millis) int { return int(m.Time().Sub(c.start).Seconds()) }
-	var all []string
-	for events := c.room.Outbox.Events; len(events) > 0; events = events[1:] {
-		e := events[0]
-		if e.Type == LessonEnded { // each is followed by its report
-			if events = events[1:]; len(events) == 0 || events[0].Type != ReportReady || events[0].Started != e.Started || events[0].At != e.At {
-				return "a lesson has no report.ready"
-			}
-		}
-		_, verb, _ := strings.Cut(string(e.Type), ".")
-		text := strings.TrimSpace(fmt.Sprint(e.Member, " ", verb, " ", second(e.At)))
-		for _, s := range e.Stays {
-			if e.Type == LessonEnded {
-				text += fmt.Sprintf(" [%s %d-%d%s]", s.Member, second(s.From), second(s.Until), map[bool]string{true: "~"}[s.Estimated])
-			}
-		}
-		all = append(all, text)
-	}
-	return strings.Join(all, ", ")
-}
 
 func TestAttendance(t *testing.T) {
 	const unbroken = "ann left 200, ended 200 [ann 0-200]"
@@ -133,12 +17,19 @@ func TestAttendance(t *testing.T) {
 		"a reload":        {func(c *class) { c.leave("ann/1"); c.pass(5); c.join("ann/2") }, unbroken},
 		"a short outage":  {func(c *class) { c.silent["ann"] = true; c.pass(14); clear(c.silent) }, unbroken},
 		"a warm failover": {(*class).failOver, unbroken},
-		"a cold failover": {func(c *class) { c.move(); c.leave("ann/1"); c.pass(3); c.join("ann/1") }, "ann left 200, ended 200 [ann 0-200~]"},
+		"a cold failover": {func(c *class) { c.move(); c.leave("ann/1"); c.pass(3); c.join("ann/1") }, unbroken},
 		"a move to a relay that hears them only from then on": {
-			(*class).move, "ann left 200, ended 200 [ann 0-200~]",
+			(*class).move, unbroken,
 		},
 		"a cold failover with a quick dial": {
-			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, "ann left 200, ended 200 [ann 0-200~]",
+			func(c *class) { c.move(); c.silent["ann"] = true; c.pass(3); clear(c.silent) }, unbroken,
+		},
+		"a cold failover that she does not follow": {
+			func(c *class) { c.move(); c.clients = nil; c.now = c.now.Add(5 * time.Second) }, "ann left 100, ended 100 [ann 0-100~]",
+		},
+		"a cold failover that takes long": {
+			func(c *class) { c.move(); c.now = c.now.Add(20 * time.Second) },
+			"ann left 100, ended 100 [ann 0-100~], started 120, ann joined 120, ann left 200, ended 200 [ann 120-200]",
 		},
 		"a long outage that the connection survives": {
 			func(c *class) { c.silent["ann"] = true; c.pass(25); clear(c.silent) },
@@ -148,9 +39,9 @@ func TestAttendance(t *testing.T) {
 			func(c *class) { c.join("bob/1"); c.leave("ann/1"); c.pass(30); c.join("ann/2") },
 			"bob joined 100, ann left 100, ann joined 130, bob left 200, ann left 200, ended 200 [ann 0-100] [bob 100-200] [ann 130-200]",
 		},
-		"a laptop that is shut":            {func(c *class) { c.silent["ann"] = true; c.pass(10); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]"},
-		"a deletion after that":            {func(c *class) { c.silent["ann"] = true; c.pass(10); c.write((*Room).Close) }, "ann left 100, ended 100 [ann 0-100]"},
-		"a leave that dies with the owner": {func(c *class) { c.leave("ann/1"); c.move() }, "ann left 100, ended 100 [ann 0-100~]"},
+		"a laptop that is shut":              {func(c *class) { c.silent["ann"] = true; c.pass(10); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]"},
+		"a deletion after that":              {func(c *class) { c.silent["ann"] = true; c.pass(10); c.write((*Room).Close) }, "ann left 100, ended 100 [ann 0-100]"},
+		"a leave just before the owner dies": {func(c *class) { c.leave("ann/1"); c.move() }, "ann left 100, ended 100 [ann 0-100]"},
 		"time in the waiting room": {
 			func(c *class) {
 				wait := func(waiting bool) { c.write(func(r *Room) { r.Members[1].Waiting = waiting }); c.pass(5) }
@@ -182,9 +73,10 @@ func TestAttendance(t *testing.T) {
 				members := c.room.Members
 				c.write((*Room).Close)
 				c.leave("ann/1")
+				c.move()
 				c.write(func(r *Room) { r.Reopen(c.now); r.Members = members })
 			},
-			"ann left 100, ended 100 [ann 0-100~]",
+			"ann left 100, ended 100 [ann 0-100]",
 		},
 		"a slow first join": {
 			func(c *class) { c.silent["bob"] = true; c.join("bob/1"); c.quiet("bob", 8) },
@@ -306,14 +198,16 @@ func TestARoomThatLostAllItsRelaysIsNotBilledUntilNextWeek(t *testing.T) {
 	c := newClass()
 	c.join("ann/1")
 	c.pass(1000)
+	c.move()
+	c.clients = nil
 	c.now = c.now.Add(7 * 24 * time.Hour)
 	c.write(func(r *Room) { r.Release(); r.Owner = "r2"; r.AddClients([]string{"ann/2"}) })
-	if got := c.events(); !strings.Contains(got, "ended 1860 [ann 0-1860~], started 605800") {
+	if got := c.events(); !strings.Contains(got, "ended 1000 [ann 0-1000~], started 605800") {
 		t.Error(got)
 	}
 }
 
-func TestAStrandedLessonEndsWhereItsRelaysWereFoundDead(t *testing.T) {
+func TestAStrandedLessonEndsWhereItsBookDoes(t *testing.T) {
 	for name, test := range map[string]struct {
 		then func(*class)
 		want string
@@ -321,19 +215,20 @@ func TestAStrandedLessonEndsWhereItsRelaysWereFoundDead(t *testing.T) {
 		"they stay dead": {func(c *class) {
 			c.now = c.now.Add(strandedFor)
 			c.write(func(r *Room) { r.NoteStranded(c.now) })
-		}, "ended 160 [ann 0-160~]"},
+		}, "ended 100 [ann 0-100~]"},
 		"they were only cut off": {func(c *class) {
 			c.storeless = false
 			c.pass(40)
 			c.leave("ann/1")
 			c.move()
 			c.pass(20)
-		}, "ended 200 [ann 0-200~]"},
+		}, "ended 200 [ann 0-200]"},
 	} {
 		c := newClass()
 		c.join("ann/1")
-		c.storeless = true
-		c.pass(160)
+		c.pass(100)
+		c.book, c.storeless = c.heard.Clone(), true
+		c.pass(60)
 		c.write(func(r *Room) { r.NoteStranded(c.now) })
 		if test.then(c); !strings.HasSuffix(c.events(), test.want) || strings.Count(c.events(), "ended") != 1 {
 			t.Errorf("%s: %s", name, c.events())
@@ -362,8 +257,8 @@ func TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince(t *tes
 	} {
 		c := newClass()
 		c.join("ann/1")
-		c.storeless = true
 		c.pass(60)
+		c.book, c.storeless, c.room.Attendance.Named = c.heard.Clone(), true, true
 		c.write(func(r *Room) { r.NoteStranded(c.now) })
 		c.pass(540)
 		c.leave("ann/1")
@@ -371,30 +266,16 @@ func TestTheRestOfAStrandedLessonIsBilledWhateverHasBarredItsMembersSince(t *tes
 		c.write(func(r *Room) { r.NoteStranded(c.now) })
 		c.write(bar)
 		c.storeless = false
-		if c.pass(20); !strings.HasSuffix(c.events(), "ended 60 [ann 0-60~], started 60, ann joined 60, ann left 600, ended 600 [ann 60-600]") {
+		c.pass(20)
+		if c.addLate(c.truth.Spans...); !strings.HasSuffix(c.events(), "ended 60 [ann 0-60~], ann joined 60, ann left 600, further 600 [ann 60-600]") {
 			t.Errorf("%s: %s", name, c.events())
-		}
-	}
-}
-
-func TestAVisitThatTheClustersStopEndedIsAnEstimate(t *testing.T) {
-	for stopped, want := range map[time.Duration]string{
-		-time.Hour: "[ann 0-0~]", 2 * time.Second: "[ann 0-2~]", 30 * time.Second: "[ann 0-30~]", 90 * time.Second: "[ann 0-100~]",
-	} {
-		c := newClass()
-		c.join("ann/1")
-		c.now = c.now.Add(100 * time.Second)
-		stop := Span{From: MillisOf(c.start.Add(stopped)), Until: MillisOf(c.now)}
-		c.room.Observe(Presence{Stop: stop}, c.now)
-		c.room.Observe(Presence{Stop: stop}, c.now.Add(time.Minute))
-		if !strings.HasSuffix(c.events(), want) {
-			t.Errorf("after a stop at %v: %s", stopped, c.events())
 		}
 	}
 }
 
 func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
 	c := newClass()
+	c.room.Attendance.Named = true
 	c.join("ann/1")
 	c.pass(100)
 	heard := []Span{{Member: "ann", From: MillisOf(c.start), Until: MillisOf(c.start.Add(300 * time.Second))}}
@@ -403,12 +284,12 @@ func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
 	c.pass(201)
 	c.join("ann/2")
 	for range 2 {
-		c.write(func(r *Room) { r.AddLate(heard, StaysIn(r.Attendance.NewPages)) })
+		c.addLate(heard...)
 		c.pass(10)
 	}
 	c.leave("ann/2")
 	c.pass(20)
-	if got := c.events(); !strings.Contains(got, "ended 100 [ann 0-100~]") || !strings.HasSuffix(got, "ended 321 [ann 100-300] [ann 301-321]") {
+	if got := c.events(); !strings.HasSuffix(got, "ended 100 [ann 0-100], started 301, ann joined 301, ann joined 100, ann left 300, further 300 [ann 100-300~], ann left 321, ended 321 [ann 301-321]") {
 		t.Error(got)
 	}
 }
@@ -416,12 +297,13 @@ func TestAFormerOwnersTimeIsBilledOnce(t *testing.T) {
 func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
 	const visits = 3 * MaxStays
 	c := newClass()
+	c.room.Attendance.Named = true
 	c.join("ann/1")
 	for range visits {
 		c.join("bob/1")
 		c.pass(1)
 		c.leave("bob/1")
-		if c.pass(20); len(c.room.Attendance.Stays) > MaxStays {
+		if c.pass(20); len(c.room.Attendance.Stays) > stayPage+2 {
 			t.Fatal("the record has too many stays")
 		}
 	}
@@ -430,10 +312,12 @@ func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
 	var billed []Stay
 	for _, e := range c.room.Outbox.Events {
 		if e.Type == LessonEnded {
-			billed = append(billed, e.Stays...)
+			if billed = append(billed, e.Stays...); len(e.Stays) > MaxStays {
+				t.Errorf("a bill has %d stays", len(e.Stays))
+			}
 		}
 	}
-	if kept := append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(kept, billed) {
+	if kept := append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(InOrder(kept), InOrder(billed)) {
 		t.Errorf("of %d stays, %d are kept and %d billed", visits+1, len(kept), len(billed))
 	}
 }
@@ -442,18 +326,6 @@ func TestNoChangeWaitsForARecorderThatDiedWithItsRelay(t *testing.T) {
 	r := Room{Owner: "r1", Standby: "r2", Clients: []string{"ann/1", RecorderID + "/1"}}
 	if r.Promote("r2", 1); !slices.Equal(r.Former[0].Clients, []string{"ann/1"}) {
 		t.Error(r.Former)
-	}
-}
-
-func TestEveryStayThatBeganBeforeAttendanceWasKeptIsEstimated(t *testing.T) {
-	c := newClass()
-	c.clients = []string{"ann/1", "bob/1"}
-	c.room.Clients = slices.Clone(c.clients)
-	c.pass(10)
-	c.clients = nil
-	c.pass(20)
-	if got := c.events(); !strings.HasSuffix(got, "ended 10 [ann 0-10~] [bob 0-10~]") {
-		t.Error(got)
 	}
 }
 
@@ -469,7 +341,7 @@ func TestARestoreEndsOnlyTheLessonThatWasRunning(t *testing.T) {
 	c.room.Outbox.Events = nil // delivered
 	restored := New("maths", c.now)
 	restored.Outbox.On = true
-	restored.Restore(c.room.Clone().ForBackup(c.room.Attendance.NewPages[0].Stays, c.now), c.now.Add(time.Hour), 1)
+	restored.Restore(c.backup(c.room.Attendance.NewPages[0].Stays...), c.now.Add(time.Hour), 1)
 	c.pass(30)
 	c.clients = nil
 	c.pass(30)

@@ -56,7 +56,7 @@ func (c *class) act(g *rand.Rand) string {
 		heard := []Span{{Member: member, From: MillisOf(c.now.Add(-time.Minute)), Until: MillisOf(c.now.Add(-time.Second))}}
 		c.truth.Hear(heard[0])
 		c.forgot = true // an open stay is left to its owner
-		c.write(func(r *Room) { r.AddLate(heard, StaysIn(r.Attendance.NewPages)) })
+		c.addLate(heard...)
 	}
 	return fmt.Sprint(c.now.Sub(c.start).Seconds(), " ", act, " ", member, ";")
 }
@@ -66,6 +66,9 @@ func (c *class) checkEvents() error {
 	counts, names := map[EventType]int{}, map[string]bool{}
 	var billed []Stay
 	for _, e := range c.room.Outbox.Events {
+		if e.Further {
+			counts[LessonEnded]--
+		}
 		if counts[e.Type]++; e.Name != "" && names[e.Name] {
 			return fmt.Errorf("two events are named %s", e.Name)
 		}
@@ -98,8 +101,8 @@ func (c *class) checkBills(billed []Stay) error {
 			}
 		}
 		isLeave := func(gap Span) bool { return gap.Until > gap.From.add(LeaveAfter) }
-		if !s.Estimated && (s.Until > last.add(accuracy) || slices.ContainsFunc(unheard, isLeave)) {
-			return fmt.Errorf("%+v bills %+v as exact", s, unheard)
+		if s.Until > last.add(accuracy) || slices.ContainsFunc(unheard, isLeave) {
+			return fmt.Errorf("%+v bills %+v", s, unheard)
 		}
 		for _, other := range billed[:i] {
 			if s.Member == other.Member && min(s.Until, other.Until) > max(s.From, other.From).add(accuracy) {
@@ -113,6 +116,7 @@ func (c *class) checkBills(billed []Stay) error {
 func TestEveryLessonEndsAndEveryVisitIsBilledOnce(t *testing.T) {
 	for seed := range uint64(500) {
 		c, g := newClass(), rand.New(rand.NewPCG(seed, 0))
+		c.room.Attendance.Named = seed%2 == 0
 		c.join("ann/0")
 		var acts []string
 		for range 2 + seed%20 {

@@ -8,7 +8,7 @@ import (
 // maxSpans is where a Hearing stops telling a member's sessions apart, so that it grows by one span in LeaveAfter at most.
 const maxSpans = 256
 
-// Hearing is a relay's evidence of attendance. Owners and standbys keep it in memory, and owners mirror it.
+// Hearing is a relay's evidence of attendance. Owners and standbys keep it in their lessons and their Books, and owners mirror it.
 // Its times are the cluster's time of day, so evidence that comes twice changes nothing.
 type Hearing struct {
 	// Spans are sorted by their starts.
@@ -34,8 +34,10 @@ type Span struct {
 func (h *Hearing) Hear(s Span) { h.Spans = addSpan(h.Spans, s) }
 
 // Watch adds a time in which this relay owned the room.
-func (h *Hearing) Watch(from, until Millis) {
-	h.Watched = addSpan(h.Watched, Span{From: min(from, until), Until: until, Listened: until, Ended: true})
+func (h *Hearing) Watch(from, until Millis) { h.Watched = addTime(h.Watched, from, until) }
+
+func addTime(times []Span, from, until Millis) []Span {
+	return addSpan(times, Span{From: min(from, until), Until: until, Listened: until, Ended: true})
 }
 
 // Merge adds another relay's evidence.

@@ -2,39 +2,146 @@ package room
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
-// Unstored returns what an owner has heard since its last write.
-func (r Room) Unstored(h Hearing) []Span { return cut(h.Spans, 0, r.Attendance.Observed) }
+// Invariant: a bill never changes. Time that a book shows late, less every stored visit, makes a further one.
 
-// AddLate bills what a relay heard while it had no store, and reports whether there was any. Earlier are the stays of the room's pages.
-// It also returns what must be offered again, since an open stay may or may not come to cover it.
-func (r *Room) AddLate(spans []Span, earlier []Stay) (added bool, undecided []Span) {
-	var visits Hearing
-	for _, span := range spans {
-		if !cmp.Or(span.Role, r.roleOf(span.Member)).Watches() {
-			visits.Hear(Span{Member: span.Member, From: span.From, Until: span.Until})
+// Unbilled returns those of an entry's spans that the record's stays do not settle. Of those, late are the ones that no stay will come to cover.
+func (r Room) Unbilled(e Entry) (spans, late []Span) {
+	for _, span := range e.Spans {
+		parts, undecided := r.lateParts(e, span, r.Attendance.Stays)
+		if len(parts) > 0 {
+			late = append(late, span)
+		}
+		if len(parts) > 0 || undecided {
+			spans = append(spans, span)
 		}
 	}
-	billed := slices.Concat(earlier, r.Attendance.Stays) // a new lesson takes the last one's out of the record
-	for _, span := range visits.Spans {
-		for _, part := range r.lateParts(span, billed) {
-			s := Stay{Member: span.Member, Role: r.roleOf(span.Member), From: part.From, Until: part.Until, Barred: part.Until}
-			r.begin(s)
-			billed, added = append(billed, s), true
-		}
-		undecided = append(undecided, r.lateParts(span, toRestore(billed))...)
-	}
-	r.settle(never, func(s Stay) bool { return added && !s.Open() && s.Barred != 0 })
-	return added, undecided
+	return spans, late
 }
 
-// lateParts leaves out what clocks and delays leave over at a stay's edges.
-func (r *Room) lateParts(span Span, stays []Stay) []Span {
-	least := accuracy
-	if member, _ := r.Member(span.Member); member.Waiting { // a connection outlasts a move by some seconds, in which they may have been sent to wait
-		least = LeaveAfter
+// AddLate bills what an entry has and the room lacks. It returns the spans to offer again, since an unfinished stay may or may not come to cover them.
+// It bills nothing if a page is damaged, since that may have billed the same time.
+func (r *Room) AddLate(e Entry) (undecided []Span) {
+	spans, late := r.Unbilled(e)
+	if len(late) == 0 {
+		return spans
 	}
-	return slices.DeleteFunc(unbilled(span, stays), func(part Span) bool { return part.Until <= part.From.add(least) })
+	earlier, whole := r.Attendance.earlier(late[0].From.add(-LeaveAfter))
+	if !whole {
+		return nil
+	}
+	stored := slices.Concat(earlier, r.Attendance.Stays)
+	var added []Stay
+	for _, span := range spans {
+		parts, waits := r.lateParts(e, span, slices.Concat(stored, added))
+		if waits {
+			undecided = append(undecided, span)
+		}
+		for _, part := range parts {
+			unseen := part.Until == span.Until && !span.Ended && span.Listened <= span.Until.add(accuracy)
+			added = join(added, Stay{Member: span.Member, Role: cmp.Or(span.Role, r.roleOf(span.Member)), From: part.From, Until: part.Until, Estimated: unseen, Final: true}, stored)
+		}
+	}
+	r.billLate(InOrder(added), stored)
+	return undecided
+}
+
+// join adds a stay to others. It continues its member's last, if only a short gap with no stored stay in it lies between them.
+func join(stays []Stay, s Stay, stored []Stay) []Stay {
+	for i, last := range stays {
+		gap := Span{Member: s.Member, From: last.Until, Until: s.From}
+		isShort := last.Member == s.Member && gap.From <= gap.Until && gap.Until <= gap.From.add(LeaveAfter)
+		if isShort && (gap.From == gap.Until || slices.Equal(uncovered(gap, stored), []Span{gap})) {
+			stays[i].Until, stays[i].Estimated = s.Until, s.Estimated
+			return stays
+		}
+	}
+	return append(stays, s)
+}
+
+// lateParts returns what is to be billed of a span, and whether more may follow. An observer's time is never billed late.
+func (r Room) lateParts(e Entry, span Span, stays []Stay) (parts []Span, undecided bool) {
+	if cmp.Or(span.Role, r.roleOf(span.Member)).Watches() {
+		return nil, slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && !s.Final && s.Until < span.Until })
+	}
+	for _, part := range uncovered(span, stays) {
+		follows := func(test func(Stay) bool) bool {
+			return slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && s.From <= part.From && test(s) })
+		}
+		switch {
+		case follows(func(s Stay) bool { return s.Open() || !s.Final && part.From <= s.due() }):
+			undecided = true
+		case follows(func(s Stay) bool { return s.Until == part.From && !s.empty() && s.hasExactEnd() }): // its owner knew better than a standby
+			for _, owned := range e.Owned {
+				parts = append(parts, Span{From: max(part.From, owned.From), Until: min(part.Until, owned.Until)})
+			}
+		default:
+			parts = append(parts, part)
+		}
+	}
+	// A connection outlasts a move by some seconds, in which its member may cease to count. One that lasts longer is being served.
+	for _, s := range stays {
+		if s.Member == span.Member && s.Cut >= span.From {
+			parts = cut(parts, s.Cut, min(s.Cut.add(LeaveAfter), orNever(s.Back), nextStay(s, stays)))
+		}
+	}
+	// Clocks and delays leave a little over at a stay's edges.
+	return slices.DeleteFunc(parts, func(part Span) bool { return part.Until <= part.From.add(accuracy) }), undecided
+}
+
+// billLate gives each of some finished stays to the lesson that it touches, or else begins one with it.
+func (r *Room) billLate(added, stored []Stay) {
+	a, lessons, bills := &r.Attendance, LessonsOf(r.ID, stored), map[Millis][]Stay{}
+	if !a.Named { // nothing would show the application that two bills are of one lesson
+		lessons = slices.DeleteFunc(lessons, func(l Lesson) bool { return !l.Running })
+	}
+	known := len(lessons)
+	for _, s := range added {
+		i := slices.IndexFunc(lessons, func(l Lesson) bool {
+			return s.Until.add(LeaveAfter) >= l.ID.Started && (l.Running || s.From <= l.Until.add(LeaveAfter))
+		})
+		if i < 0 {
+			i, lessons = len(lessons), append(lessons, Lesson{ID: LessonID{r.ID, s.From}})
+		}
+		if l := &lessons[i]; l.Running {
+			r.begin(s)
+			r.finish(len(a.Stays)-1, "_late") // an empty stay may have the same start
+		} else {
+			l.Until, bills[l.ID.Started] = max(l.Until, s.Until), append(bills[l.ID.Started], s)
+		}
+	}
+	var paged []Stay
+	for _, started := range slices.Sorted(maps.Keys(bills)) {
+		further := slices.ContainsFunc(lessons[:known], func(l Lesson) bool { return l.ID.Started == started })
+		paged = append(paged, r.sendBill(started, bills[started], further)...)
+	}
+	a.addPage(paged)
+}
+
+// sendBill names its events after their stays, so that a backup's repeat of them has the same IDs.
+func (r *Room) sendBill(started Millis, stays []Stay, further bool) []Stay {
+	var lesson, until Millis
+	if r.Attendance.Named {
+		lesson = started
+	}
+	add := func(what string, of Stay, e Event) {
+		e.Lesson, e.Name = lesson, of.name()+"_late_"+what
+		r.Outbox.add(e)
+	}
+	if !further {
+		add("start", stays[0], Event{Type: LessonStarted, At: started})
+	}
+	for i, s := range stays {
+		stays[i].Lesson, until = lesson, max(until, s.Until)
+		add("join", s, Event{Type: MemberJoined, At: s.From, Member: s.Member})
+		add("leave", s, Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{stays[i]}})
+	}
+	add("end", stays[0], Event{Type: LessonEnded, At: until, Started: started, Stays: stays, Further: further})
+	if !further {
+		add("report", stays[0], Event{Type: ReportReady, At: until, Started: started, OfLesson: true})
+	}
+	return stays
 }

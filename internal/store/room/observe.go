@@ -18,6 +18,10 @@ const (
 // Observe adds to the attendance what the owner knows. The presence must be newer than the record, and than at.
 func (r *Room) Observe(p Presence, at time.Time) {
 	a, stays := &r.Attendance, r.review(p, at)
+	if slices.ContainsFunc(stays, func(s Stay) bool { return s.Unseen }) {
+		p.Hearing = r.withBooks(p.Hearing, MillisOf(at))
+		stays = r.review(p, at)
+	}
 	stored := copy(a.Stays, stays)
 	if r.replay(stays[stored:], at); len(a.Stays) > 0 {
 		a.Observed = MillisOf(at)
@@ -25,15 +29,25 @@ func (r *Room) Observe(p Presence, at time.Time) {
 	a.Lost = 0
 }
 
+// StaysAt returns the record's stays as Observe would leave them, with those that it would move to a page.
+func (r Room) StaysAt(p Presence, at time.Time) []Stay {
+	r = r.Clone()
+	r.Observe(p, at)
+	stays := append(StaysIn(r.Attendance.NewPages), r.Attendance.Stays...)
+	for i, s := range stays {
+		stays[i].Estimated = s.Estimated || s.Unseen
+	}
+	return stays
+}
+
 // NeedsObserving reports whether Observe has something to store that cannot wait for the next write.
 func (r *Room) NeedsObserving(p Presence, at time.Time) bool {
 	a, stays := r.Attendance, r.review(p, at)
 	watched := slices.ContainsFunc(stays, func(s Stay) bool { return s.Open() && s.Role.Watches() }) // so no release will end the lesson
 	for i, s := range a.Stays {
-		stale := s.Open() && MillisOf(at) > max(s.Until, a.Observed).add(r.checkpointEvery())
 		cameOrWent := s.Open() != stays[i].Open() || !s.Open() && stays[i].Until > s.Until.add(accuracy)
 		// Only a write can rule out that someone who has left is back elsewhere.
-		if stale || cameOrWent || (r.Outbox.On || watched) && !s.Final && r.hasLeft(stays[i], at) {
+		if cameOrWent || (r.Outbox.On || watched) && !s.Final && r.hasLeft(stays[i], at) {
 			return true
 		}
 	}
@@ -60,14 +74,9 @@ func (r *Room) review(p Presence, at time.Time) []Stay {
 
 // follow takes a stay as far as the evidence goes, but not into a later one among the others, and closes it if the member has gone.
 func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
-	now, next, stored := MillisOf(at), never, s.Until
-	for _, other := range others {
-		if other.Member == s.Member && other.From > s.From {
-			next = min(next, other.From)
-		}
-	}
+	now, next, stored := MillisOf(at), nextStay(s, others), s.Until
 	s = r.barred(s, at)
-	s, resumed := r.extend(s, p, min(next, cmp.Or(s.Barred, never)), now)
+	s, resumed := extend(s, p.Hearing, min(next, orNever(s.Barred)), now)
 	next = min(next, resumed)
 
 	connected := hasClient(p.Clients, s.Member)
@@ -84,62 +93,74 @@ func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
 	case s.Until > stored:
 		s.Opened = cmp.Or(s.Opened, s.Until)
 	}
+	s.Unseen = s.Unseen && !s.Open()
 	return s
 }
 
+// nextStay is when the same member's next one begins, or never.
+func nextStay(s Stay, others []Stay) Millis {
+	next := never
+	for _, other := range others {
+		if other.Member == s.Member && other.From > s.From {
+			next = min(next, other.From)
+		}
+	}
+	return next
+}
+
 // extend adds to a stay the spans that continue it, up to a limit. It also returns the start of the first that comes too late, or never.
-func (r *Room) extend(s Stay, p Presence, limit, now Millis) (_ Stay, resumed Millis) {
+func extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
 	var last Span
-	for _, span := range p.Hearing.Spans {
+	stored, resumed := s.Until, never
+	for _, span := range h.Spans {
 		if span.Member != s.Member || span.Until < s.From || span.From >= limit {
 			continue
 		}
 		if span.From > s.due() {
-			if s = r.guess(s, last, p, p.Hearing.unwatched(s.Until, span.From)); span.From > s.due() {
-				return s, span.From
-			}
+			resumed = span.From
+			break
 		}
 		s.EndHeard = s.EndHeard || s.Estimated && min(span.Until, limit) > s.Until
 		s.Until, s.Due, last = max(s.Until, min(span.Until, limit)), 0, span
 	}
-	return r.guess(s, last, p, p.Hearing.unwatched(s.Until, min(limit, now))), never
-}
-
-// guess extends a stay, as an estimate, over the gaps in which the member may have been there unheard. Last is their latest span, if any.
-// A stop bounds the estimate. It proves no absence, since a lesson may have run on without the store.
-func (r *Room) guess(s Stay, last Span, p Presence, gaps []Span) Stay {
-	stop := p.stopFor(s.Member)
-	for _, gap := range gaps {
-		cameBack := last.Listened < s.Opened && s.Opened < gap.Until
-		gone := !s.Open() || gap.From > s.due() || last.Ended && !cameBack
-		knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
-		if !gone && !knownSilent && gap.Until > gap.From.add(accuracy) {
-			stopped := max(stop.From, gap.From)
-			ends := stop.Until > stopped.add(LeaveAfter) || p.leftInStop(s.Member) && stop.Until > stopped
-			if ends && r.Attendance.lostIn(stop, gap.Until) {
-				gap.Until = min(gap.Until, stopped)
-			}
-			s.Until, s.Estimated, s.EndHeard = r.estimate(s, gap.Until), true, false
-		}
+	if s.Open() || s.Unseen || s.Until > stored {
+		s.Unseen = slices.ContainsFunc(h.unwatched(s.Until, min(limit, now, resumed)), func(gap Span) bool { return mayHide(gap, s, last) })
 	}
-	return s
+	return s, resumed
 }
 
-// unbilled returns the parts of a span that are in none of the stays.
-func unbilled(span Span, stays []Stay) []Span {
+// mayHide reports whether a stay may have gone on in a time that no owner is known to have watched. Last is its latest span, if any.
+func mayHide(gap Span, s Stay, last Span) bool {
+	cameBack := last.Listened < s.Opened && s.Opened < gap.Until
+	gone := gap.From > s.due() || last.Ended && !cameBack
+	knownSilent := gap.Until <= min(last.Listened.add(accuracy), s.Until.add(believedFor))
+	return !gone && !knownSilent && gap.Until > gap.From.add(accuracy)
+}
+
+// uncovered returns the parts of a span that are in none of the stays.
+func uncovered(span Span, stays []Stay) []Span {
 	parts := []Span{span}
 	for _, s := range stays {
-		if s.Member == span.Member && s.Open() {
-			parts = cut(parts, s.From, never)
-		} else if s.Member == span.Member {
+		if s.Member == span.Member {
 			parts = cut(parts, s.From, s.Until)
 		}
 	}
 	return parts
 }
 
+// unbilled is uncovered, less all that follows the start of an open stay.
+func unbilled(span Span, stays []Stay) []Span {
+	parts := uncovered(span, stays)
+	for _, s := range stays {
+		if s.Member == span.Member && s.Open() {
+			parts = cut(parts, s.From, never)
+		}
+	}
+	return parts
+}
+
 // stayFrom returns the stay that an unbilled part of a span begins: the store was down, or the connection outlasted a long outage.
-// It reports false for what the record has barred or taken in, and for what clocks and delays leave over at a stay's edges.
+// It reports false for what the record has barred or taken in, and for what clocks and delays leave over at a stay's edges. AddLate has the last word on those.
 //
 // A packet may be noted only after a write that is dated later. So a span that began before Observed can still be news.
 func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time) (Stay, bool) {
@@ -150,38 +171,35 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 			earlier = s
 		}
 	}
-	early := slices.ContainsFunc(stays, func(s Stay) bool {
-		return s.Member == span.Member && part.From < s.From && s.From <= part.From.add(accuracy)
-	})
-	role := cmp.Or(r.roleOf(span.Member), span.Role)
+	role := cmp.Or(span.Role, r.roleOf(span.Member))
 	if role.Watches() {
 		return r.observersStay(span, part, p, at)
 	}
-	whole, takenIn := part.From == span.From, a.Observed
+	whole, takenIn := part.From == span.From, max(a.Observed, a.Paged)
 	if whole && earlier.Open() { // a write that had seen the span would have closed that
 		takenIn = 0
 	}
-	if early || part.From >= cmp.Or(earlier.Barred, never) || part.Until <= takenIn || r.ClosedBy(part.From.Time()) {
+	from := max(part.From, takenIn)
+	early := slices.ContainsFunc(stays, func(s Stay) bool {
+		return s.Member == span.Member && part.From < s.From && s.From <= from.add(accuracy)
+	})
+	if early || part.From >= orNever(earlier.Barred) || part.Until <= takenIn || r.ClosedBy(part.From.Time()) {
 		return Stay{}, false
 	}
-	from := max(part.From, takenIn)
 	if whole { // its stay may be in an earlier lesson's page
 		part.From = from
 	}
-	// If nothing is known, the stay may have begun on another relay, before the cluster kept attendance.
-	s := Stay{Member: span.Member, Role: role, From: from, Until: from, Opened: from, Barred: earlier.Barred, Estimated: a.Observed == 0 && earlier.From == 0}
-	// An estimate may have ended too soon, while this owner was cut off. The rest counts, whatever has barred the member since.
-	outlasted := earlier.Estimated && earlier.Until == from
+	s := Stay{Member: span.Member, Role: role, From: from, Until: from, Opened: from, Barred: earlier.Barred}
 	// Each write moves Observed on, so a span that had to outlast it by some seconds might never do so.
 	goesOn := whole && !span.Ended && hasClient(r.Clients, span.Member) && hasClient(p.Clients, span.Member)
-	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (outlasted || r.counts(span.Member, at))
+	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (whole || !span.Ended) && r.counts(span.Member, at)
 }
 
 // observersStay is stayFrom for an observer who is there during a lesson. Their stay begins no earlier than that.
 func (r *Room) observersStay(span, part Span, p Presence, at time.Time) (Stay, bool) {
 	a, from := r.Attendance, max(part.From, r.Attendance.Started)
 	isThere := part.Until == span.Until && !span.Ended && part.Until > from && hasClient(p.Clients, span.Member) && r.counts(span.Member, at)
-	return Stay{Member: span.Member, Role: Observer, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && len(a.Stays) < MaxStays
+	return Stay{Member: span.Member, Role: Observer, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && !a.isFull()
 }
 
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.

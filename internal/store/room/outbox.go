@@ -39,6 +39,8 @@ type Event struct {
 	Location string `json:"location,omitempty"`
 	// Missing lists the places that may have more of a recording.
 	Missing []string `json:"missing,omitempty"`
+	// Further marks a lesson's later bill.
+	Further bool `json:"further,omitempty"`
 	// OfLesson has a report's path select the lesson, and not all of its period.
 	OfLesson bool `json:"of_lesson,omitempty"`
 }
@@ -98,7 +100,8 @@ func (r *Room) Spill(delivered func(outbox string, number uint64) bool) (b Batch
 	if delivered != nil {
 		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
 	}
-	if ownerless || len(o.Events) > maxOutbox {
+	hasLongBill := slices.ContainsFunc(o.Events, func(e Event) bool { return len(e.Stays) > maxOutbox })
+	if ownerless || len(o.Events) > maxOutbox || hasLongBill {
 		b, o.Events = Batch{r.ID, name, o.Events}, nil
 	}
 	return b

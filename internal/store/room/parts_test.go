@@ -74,12 +74,15 @@ func TestARestoreThatStopsAnywhereShowsItAndAnyLaterBackupCompletesIt(t *testing
 	}
 }
 
+// guessedBackup is of a room whose owner runs release 0.6, so its open stays are estimated up to now.
+func (c *class) guessedBackup() Room { return c.room.ForBackup(Known{Pulse: MillisOf(c.now)}) }
+
 func TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder(t *testing.T) {
 	c := newClass()
 	var backups []Room
 	backUp := func(after int) {
 		c.pass(after)
-		backups = append(backups, c.room.Clone().ForBackup(nil, c.now))
+		backups = append(backups, c.guessedBackup())
 	}
 	c.join("ann/1")
 	backUp(5)
@@ -111,7 +114,7 @@ func TestAStoresOwnBackupLengthensNoVisitWhoseEndTheRoomSaw(t *testing.T) {
 	c.pass(30)
 	c.room.Attendance.Stays[0].Estimated, c.silent["ann"] = true, true
 	c.pass(10)
-	saved := c.room.Clone().ForBackup(nil, c.now)
+	saved := c.guessedBackup()
 	c.leave("ann/1")
 	c.pass(30)
 	r := restoredRoom{Room: c.room.Clone(), isOwn: true}
@@ -124,16 +127,16 @@ func TestAnUnrecognisedBackupLengthensNoVisit(t *testing.T) {
 	c := newClass()
 	c.join("ann/1")
 	c.pass(20)
-	c.move()
+	c.room.Attendance.Stays[0].Estimated = true // as that release left it after a cold move
 	c.pass(10)
 	c.quiet("ann", 10)
-	guessed := c.room.Clone().ForBackup(nil, c.now)
+	guessed := c.guessedBackup()
 	c.quiet("ann", 30)
 	r := restoredRoom{Room: c.room.Clone()}
 	if r.take(t, guessed); !slices.Equal(r.Attendance.Stays, c.room.Attendance.Stays) || !strings.HasSuffix(c.events(), "[ann 0-30~]") {
 		t.Errorf("%s became %+v", c.events(), r.Attendance.Stays)
 	}
-	final := c.room.Clone().ForBackup(nil, c.now)
+	final := c.backup()
 	for _, order := range [][]Room{{guessed, final}, {final, guessed}} {
 		var rebuilt restoredRoom
 		rebuilt.take(t, order...)
@@ -146,9 +149,9 @@ func TestALessonFromBeforeAStopTakesInNoNewOne(t *testing.T) {
 		c := newClass()
 		c.join("ann/1")
 		c.pass(10)
-		c.now, c.clients = c.now.Add(time.Minute), nil
+		c.now, c.clients = c.now.Add(2*time.Second), nil
 		c.move()
-		c.room.EndStoppedLesson(c.room.Clone(), Presence{}, []string{client}, c.now)
+		c.room.EndStoppedLesson(c.room.Clone(), Presence{}, []string{client}, c.now, c.now)
 		c.join(client)
 		c.pass(10)
 		c.leave(client)
@@ -169,7 +172,7 @@ func TestARestoreRepeatsABillAsItWas(t *testing.T) {
 	c := newClass()
 	c.join("ann/1")
 	c.pass(5)
-	repeated := c.room.Clone().ForBackup(nil, c.now).LastEvents().Events
+	repeated := c.backup().LastEvents().Events
 	c.pass(25)
 	c.leave("ann/1")
 	c.pass(20)
@@ -183,7 +186,7 @@ func TestARestoreRepeatsABillAsItWas(t *testing.T) {
 func TestASavedRoomKeepsItsEventsIDsUnderAnotherID(t *testing.T) {
 	c := newClass()
 	c.join("ann/1")
-	saved := c.room.Clone().ForBackup(nil, c.now)
+	saved := c.backup()
 	saved.ID = "maths-saved"
 	if got := saved.LastEvents(); got.Outbox != c.room.OutboxName() || got.Validate() != nil {
 		t.Errorf("%+v: %v", got, got.Validate())

@@ -29,36 +29,4 @@ type Presence struct {
 	Shard int
 	// Hearing is empty unless this relay is the owner.
 	Hearing Hearing
-	// Stop is the last time for which the whole cluster seems to have stood still, if any.
-	Stop Span
-	// RanOn has the members whom this relay served without the store before it restarted.
-	RanOn LastSeen
-}
-
-// stopFor leaves out of the Stop the time for which a member stayed on. A relay notices its end a little late.
-func (p Presence) stopFor(member string) Span {
-	if seen := p.RanOn[member]; seen < p.Stop.Until.add(LeaveAfter) {
-		p.Stop.From = max(p.Stop.From, seen)
-	}
-	return p.Stop
-}
-
-// leftInStop reports whether a member had gone while the relay ran on, so that the rest of the Stop hides nothing of them.
-func (p Presence) leftInStop(member string) bool {
-	seen, ran := p.RanOn[member], p.RanOn[theRelay]
-	return seen != 0 && seen.add(accuracy) < ran && p.Stop.From < ran && ran < p.Stop.Until
-}
-
-// LastSeen has when each member was last connected.
-type LastSeen map[string]Millis
-
-// theRelay has the time of the last Note. No member has that ID.
-const theRelay = ""
-
-// Note takes the clients that are connected at a time.
-func (l LastSeen) Note(clients []string, at Millis) {
-	l[theRelay] = at
-	for _, client := range clients {
-		l[memberOf(client)] = at
-	}
 }

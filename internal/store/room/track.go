@@ -11,8 +11,6 @@ const (
 	maxAwaited = MaxStays / 2
 	// strandedFor is how long a lesson outlasts all of its relays. They may only be cut off, and still be carrying it.
 	strandedFor = 15 * time.Minute
-	// sweptWithin is ample for a cluster that has started to find the rooms whose relays have not.
-	sweptWithin = 5 * time.Minute
 )
 
 // Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
@@ -21,19 +19,22 @@ func (r *Room) Track(before *Room, at time.Time) {
 	reopened := !r.Created.Equal(before.Created) || before.Closed && !r.Closed
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
 	for i, s := range a.Stays {
+		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
+			s.Back, a.Stays[i].Back = now, now
+		}
 		if s.Final {
 			continue
 		}
 		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
 		if s = before.barred(s, at); s != r.barred(s, at) {
-			s.Barred = now // also if the change closes the room as of an earlier time
+			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
 		} else if s.Barred == 0 {
 			s.Role = r.roleOf(s.Member)
 		}
-		if deserted || overrun && s.Barred != 0 {
-			s = r.closedByEstimate(s, now)
-		}
 		a.Stays[i] = s
+	}
+	if deserted || overrun {
+		a.Stays = r.closed(func(s Stay) bool { return deserted || s.Barred != 0 }, at)
 	}
 	if reopened {
 		r.settleAll()
@@ -63,21 +64,35 @@ func (r *Room) Track(before *Room, at time.Time) {
 			a.Stays[i].Lesson = a.Lesson()
 		}
 	}
-	a.stop = Span{}
+	r.trackOwners(before)
+	r.moveFinished()
+	a.evidence = nil
 }
 
-// NoteStranded is for a room that has no live relay. That bounds the estimate of its open stays, and in time ends its lesson.
-// Its events go to the backlog.
+// NoteStranded is for a room that has no live relay. In time that ends its lesson. Its events go to the backlog.
 func (r *Room) NoteStranded(at time.Time) {
 	now, a := MillisOf(at), &r.Attendance
 	r.Outbox.stranded = true
 	if a.Lost = cmp.Or(a.Lost, now); a.AnyoneThere() && now < a.Lost.add(strandedFor) {
 		return
 	}
-	for i, s := range a.Stays {
-		a.Stays[i] = r.closedByEstimate(r.barred(s, at), now)
-	}
+	a.Stays = r.closed(func(Stay) bool { return true }, at)
 	r.replay(nil, at)
+}
+
+// closed returns the record's stays, with some ended where the books do. It is for when no owner will say more.
+func (r Room) closed(which func(Stay) bool, at time.Time) []Stay {
+	inDoubt := func(s Stay) bool { return (s.Open() || s.Unseen) && which(s) }
+	if r.Attendance.Stays = slices.Clone(r.Attendance.Stays); !slices.ContainsFunc(r.Attendance.Stays, inDoubt) {
+		return r.Attendance.Stays
+	}
+	p, stays := Presence{Hearing: r.withBooks(Hearing{}, MillisOf(at))}, r.Attendance.Stays
+	for i, s := range stays {
+		if inDoubt(s) {
+			stays[i] = r.follow(s, stays, p, at)
+		}
+	}
+	return stays
 }
 
 // IsSame reports whether two records are of one room, and not only of one ID.
@@ -91,34 +106,14 @@ func (r *Room) releasedSince(before *Room) bool {
 	return r.Owner == "" || before.Owner == "" || r.Epoch != before.Epoch && len(before.Clients) > 0 && !kept
 }
 
-// KnowOfStop gives the change in hand, up to its Track, the last time for which the whole cluster stood still.
-func (r *Room) KnowOfStop(stop Span) { r.Attendance.stop = stop }
-
-// lostIn takes relays that are found dead soon after a stop to have died in it. Any that are found later may have outlasted it.
-func (a Attendance) lostIn(stop Span, noticed Millis) bool {
-	return cmp.Or(a.Lost, noticed) < stop.Until.add(sweptWithin)
-}
-
-func (r *Room) closedByEstimate(s Stay, now Millis) Stay {
-	if !s.Open() {
-		return s
-	}
-	a := r.Attendance
-	if known := max(s.Until, s.Opened, a.Observed); known.add(LeaveAfter) < a.stop.Until && a.lostIn(a.stop, now) {
-		now = min(now, max(known, a.stop.From))
-	}
-	s.Until, s.Estimated, s.EndHeard, s.Opened = r.estimate(s, now), true, false, 0
-	return s
-}
-
 // barred cuts a stay short if its member does not count.
 func (r *Room) barred(s Stay, at time.Time) Stay {
 	switch {
 	case s.Final || s.Barred != 0:
 	case r.ClosedBy(at):
-		s.Barred = MillisOf(r.Closes)
+		s.Barred, s.Cut = MillisOf(r.Closes), MillisOf(r.Closes)
 	case !r.counts(s.Member, at) || s.Role != "" && s.Role.Watches() != r.roleOf(s.Member).Watches():
-		s.Barred = MillisOf(at)
+		s.Barred, s.Cut = MillisOf(at), MillisOf(at)
 	}
 	return s
 }
@@ -173,7 +168,7 @@ func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 func (r *Room) trackAdmission(member string, now Millis) {
 	a := &r.Attendance
 	if !slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() || now <= s.Until.add(LeaveAfter) }) {
-		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or the stay would seem older than the cluster's attendance
+		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or an owner of release 0.6 would mark the stay as an estimate
 	} else if a.current(member, now) == nil {
 		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now, Due: now.add(accuracy)})
 	}

@@ -52,7 +52,9 @@ func Events(r *record.Record) *Check {
 		case "member.left":
 			until[name(e.Data.Member, e.Data.Stay.From)] = e.Data.Stay.Until.Sub(r.Began.Round(0))
 		case "lesson.ended":
-			name("", e.Data.Started)
+			if !e.Data.Further {
+				name("", e.Data.Started)
+			}
 			for _, m := range e.Data.Attendance.Members {
 				for _, stay := range m.Stays {
 					name(m.ID, stay.From)

@@ -13,6 +13,7 @@ type Event struct {
 	Data      struct {
 		Room, Member string
 		Started      time.Time
+		Further      bool
 		Stay         BilledStay
 		Attendance   struct {
 			Members []struct {

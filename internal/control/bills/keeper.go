@@ -1,0 +1,268 @@
+// Package bills keeps a relay's book: the spans in which it heard each member, until a stored visit covers them.
+// The book goes to the relay's disk and to the store, so that a bill needs no guess when the relay is lost. See journal/books.md.
+package bills
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+const (
+	// NoteEvery is how often the book is brought up to date, and written to disk.
+	NoteEvery = 2 * time.Second
+	// A cluster stores a book in each storeEach at most, and each relay its own at least every storeLatest.
+	storeEach, storeLatest = 250 * time.Millisecond, 10 * time.Second
+	// callWithin spans an election in the store. What fails is tried again.
+	callWithin = 3 * time.Second
+)
+
+// Store is what a Keeper needs of store.Store.
+type Store interface {
+	Update(ctx context.Context, id string, change store.Change) (room.Room, error)
+	WriteBook(ctx context.Context, name string, revision int64, b room.Book) (_ int64, written bool, _ error)
+	Books(ctx context.Context) (map[string]int64, error)
+	Book(ctx context.Context, name string) (room.Book, error)
+}
+
+// Config is what a Keeper needs.
+type Config struct {
+	// Relay and Process name the book.
+	Relay, Process string
+	// Dir may be empty.
+	Dir   string
+	Store Store
+	// Now is the cluster's time of day.
+	Now func() time.Time
+	// Rooms returns the records that the relay holds, and Heard what it has heard in one of those rooms.
+	Rooms func() []room.Room
+	Heard func(id string) room.Hearing
+	// HasStore reports whether a quorum has answered lately.
+	HasStore func() bool
+	// Relays counts the cluster's.
+	Relays func() int
+	// Sweeps reports whether this node settles the books of dead processes.
+	Sweeps func(context.Context) bool
+	Log    *slog.Logger
+}
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	config  Config
+	warning rate.Sometimes
+	onDisk  bool             // for save alone
+	stored  storedAt         // for store alone
+	swept   map[string]int64 // for sweep alone: the books' revisions at its last round
+
+	// mu is never held while a function of the Config runs.
+	mu      sync.Mutex
+	entries map[string][]*entry // by room
+	noted   room.Millis         // when the last note began
+}
+
+// storedAt is what is known of the book in the store.
+type storedAt struct {
+	revision int64
+	mayExist bool
+}
+
+// entry is a room's, with when to offer it to the store.
+type entry struct {
+	room.Entry
+	// settled has, by member, the end of the last span that has left. The lesson may show that one again.
+	settled map[string]room.Millis
+	// wait counts down the notes until the next offer, and pause is the wait after that.
+	wait, pause int
+	// recalled says that an earlier process heard it. Its spans stay apart from later ones, or the stop between them might be billed late.
+	recalled bool
+	// held says that the relay still follows the room, so that a span may be growing.
+	held bool
+	// urgent says that the relay has lost the room, and has time of it that no stay will cover.
+	urgent bool
+}
+
+// New returns a Keeper with the book that the process before has left on disk.
+func New(config Config) *Keeper {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	k := &Keeper{config: config, warning: rate.Sometimes{Interval: time.Minute}, entries: map[string][]*entry{}}
+	for _, saved := range k.recall() {
+		e := k.add(saved)
+		e.recalled, e.urgent = true, len(e.Owned) > 0
+	}
+	return k
+}
+
+// Start must come before the relay writes any room, once it holds their records.
+func (k *Keeper) Start(ctx context.Context) {
+	k.note()
+	k.store(ctx) // whoever ends those visits meanwhile should know what the disk does
+}
+
+// Run keeps the book until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	noted := make(chan struct{}, 1)
+	tasks.Go(func() {
+		var last time.Time
+		for range noted { // a slow store must not hold up the disk
+			if time.Since(last) >= min(time.Duration(k.config.Relays())*storeEach, storeLatest)-NoteEvery/2 {
+				last = time.Now()
+				k.store(ctx)
+			}
+		}
+	})
+	tasks.Go(func() {
+		for wait.Sleep(ctx, sweepEvery) {
+			k.sweep(ctx)
+		}
+	})
+	for ticker := time.NewTicker(NoteEvery); ctx.Err() == nil; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+		k.note()
+		select {
+		case noted <- struct{}{}:
+		default:
+		}
+		k.save()
+	}
+	close(noted)
+	tasks.Wait()
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	k.store(last)
+}
+
+func (k *Keeper) add(saved room.Entry) *entry {
+	e := &entry{Entry: saved, wait: firstPause, pause: firstPause}
+	k.entries[e.Room] = append(k.entries[e.Room], e)
+	return e
+}
+
+// note adds what the relay has heard, and drops what its records show to be billed.
+func (k *Keeper) note() {
+	began, rooms, hasStore := room.MillisOf(k.config.Now()), k.config.Rooms(), k.config.HasStore()
+	followed := make(map[*entry]bool, len(rooms))
+	for _, r := range rooms {
+		heard, now := k.config.Heard(r.ID), room.MillisOf(k.config.Now())
+		k.mu.Lock()
+		k.take(r, heard, now)
+		for _, e := range k.entries[r.ID] {
+			if e.IsOf(r) {
+				followed[e], e.held = true, true
+				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
+				e.count(e.review(r, now) && hasStore)
+			}
+		}
+		k.mu.Unlock()
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.noted = began
+	for id, entries := range k.entries {
+		for _, e := range entries {
+			if !followed[e] {
+				e.held = false
+				e.count(hasStore)
+			}
+		}
+		if k.entries[id] = slices.DeleteFunc(entries, func(e *entry) bool { return len(e.Spans) == 0 && (!e.held || e.recalled) }); len(k.entries[id]) == 0 {
+			delete(k.entries, id)
+		}
+	}
+}
+
+// take adds what was heard under a record.
+func (k *Keeper) take(r room.Room, heard room.Hearing, now room.Millis) {
+	if len(heard.Spans) == 0 {
+		return
+	}
+	i := slices.IndexFunc(k.entries[r.ID], func(e *entry) bool { return e.IsOf(r) && !e.recalled })
+	if i < 0 {
+		i = len(k.entries[r.ID])
+		k.add(room.Entry{Room: r.ID, Identity: r.Identity, Created: r.Created})
+	}
+	e := k.entries[r.ID][i]
+	heard.Spans = slices.DeleteFunc(heard.Spans, func(s room.Span) bool { return s.Until <= e.settled[s.Member] })
+	if e.Merge(heard); r.Owner == k.config.Relay {
+		e.Own(cmp.Or(k.noted, now), now)
+	}
+}
+
+// Lose comes before the relay applies the record that ends its time as a room's owner. One that was cut off may have served the room long after it moved.
+// Next has only its ID if it no longer names the relay.
+func (k *Keeper) Lose(owned, next room.Room) {
+	heard, now := k.config.Heard(owned.ID), room.MillisOf(k.config.Now())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.take(owned, heard, now)
+	for _, e := range k.entries[owned.ID] {
+		_, late := next.Unbilled(e.Entry)
+		e.urgent = e.urgent || len(late) > 0 && e.IsOf(next)
+	}
+}
+
+// Complete adds to an owner's presence what its lesson has forgotten, or the process before had heard.
+func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	present.Hearing = present.Hearing.Clone()
+	for _, e := range k.entries[r.ID] {
+		if e.IsOf(r) {
+			spans, _ := r.Unbilled(e.Entry) // a billed one must not join the next
+			present.Hearing.Merge(room.Hearing{Spans: spans, Watched: e.Watched})
+		}
+	}
+	return present
+}
+
+// all must be used with mu held.
+func (k *Keeper) all(yield func(*entry) bool) {
+	for _, entries := range k.entries {
+		for _, e := range entries {
+			if len(e.Spans) > 0 && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// book returns the entries that pass a test.
+func (k *Keeper) book(test func(*entry) bool) (b room.Book) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for e := range k.all {
+		if test(e) {
+			b = append(b, e.Clone())
+		}
+	}
+	return b
+}
+
+// store leaves out the rooms for which the relay has only stood by, since their owners' books have them.
+func (k *Keeper) store(ctx context.Context) {
+	b := k.book(func(e *entry) bool { return len(e.Owned) > 0 })
+	if len(b) == 0 && !k.stored.mayExist || !k.config.HasStore() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	for written := false; !written; { // a write whose answer was lost, or the sweep, has changed the revision
+		var err error
+		k.stored.revision, written, err = k.config.Store.WriteBook(ctx, k.config.Relay+"/"+k.config.Process, k.stored.revision, b)
+		if k.stored.mayExist = len(b) > 0 || !written; err != nil {
+			return // the next is as good
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package bills
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// fullRelay owns 750 rooms and stands by for twice as many. Its IDs are random, so they compress badly.
+func fullRelay(dir string) *Keeper {
+	var rooms []room.Room
+	heard, now := map[string]room.Hearing{}, time.Now()
+	for i := range 3 * 750 {
+		r, h, from := room.New(rand.Text(), now), room.Hearing{}, room.MillisOf(now)-room.Millis(997*i)
+		for range 2 + i%2 {
+			member := rand.Text()
+			r.Attendance.Stays = append(r.Attendance.Stays, room.Stay{Member: member, From: from, Until: from, Opened: from})
+			h.Hear(room.Span{Member: member, Role: room.Student, From: from, Until: room.MillisOf(now) + room.Millis(1+i), Listened: room.MillisOf(now) + 3000})
+		}
+		h.Watch(from, room.MillisOf(now))
+		r.Owner = fmt.Sprint("r", i%3)
+		rooms, heard[r.ID] = append(rooms, r), h
+	}
+	return New(Config{
+		Relay: "r0", Dir: dir, Now: time.Now, HasStore: func() bool { return true },
+		Rooms: func() []room.Room { return rooms }, Heard: func(id string) room.Hearing { return heard[id].Clone() },
+	})
+}
+
+func TestADiskKeepsTheWholeBookAndADamagedOneGivesNoneOfIt(t *testing.T) {
+	dir := t.TempDir()
+	k := fullRelay(dir)
+	k.note()
+	k.save()
+	if got := len(fullRelay(dir).entries); got != 3*750 {
+		t.Errorf("the next process has %d rooms", got)
+	}
+	packed, _ := os.ReadFile(filepath.Join(dir, bookFile))
+	packed[len(packed)/2]++
+	if err := os.WriteFile(filepath.Join(dir, bookFile), packed, 0o600); err != nil || len(fullRelay(dir).entries) > 0 {
+		t.Errorf("it takes a damaged book, or %v", err)
+	}
+}
+
+// BenchmarkBook is a full relay's work in each NoteEvery, without the disk's and the store's.
+func BenchmarkBook(b *testing.B) {
+	k := fullRelay("")
+	var onDisk, inStore []byte
+	for b.Loop() {
+		k.note()
+		onDisk = k.book(func(*entry) bool { return true }).Encode()
+		inStore = k.book(func(e *entry) bool { return len(e.Owned) > 0 }).Encode()
+	}
+	b.ReportMetric(float64(len(onDisk)), "disk-bytes")
+	b.ReportMetric(float64(len(inStore)), "store-bytes")
+}
+
+// alone returns a relay that holds the room in some role, and has heard Ann for a minute in which no visit was stored.
+func alone(t *testing.T, hold func(*room.Room)) *relay {
+	w := newWorld(t, 0)
+	w.edit(hold)
+	r := w.relay("a")
+	r.boot()
+	w.now = w.now.Add(time.Minute)
+	r.hearing.Hear(room.Span{Member: "ann", From: room.MillisOf(w.start), Until: w.ms(), Listened: w.ms(), Ended: true})
+	return r
+}
+
+func TestWhatAStandbyHasSavedWaitsForTheOwnersWord(t *testing.T) {
+	r := alone(t, func(r *room.Room) { r.Owner, r.Standby = "b", "a" })
+	r.storeBackAt = r.now.Add(time.Hour)
+	for len(r.stored.Outbox.Events) == 0 && r.now.Sub(r.storeBackAt) < time.Minute {
+		r.now = r.now.Add(NoteEvery)
+		r.keeper.note()
+		r.keeper.BillLate(t.Context())
+	}
+	if after := r.now.Sub(r.storeBackAt); after < room.LeaveAfter-NoteEvery || after > 2*room.LeaveAfter {
+		t.Errorf("it bills her %v after the store's return", after)
+	}
+}
+
+func TestAnOwnerKeepsWhatItsLessonHasForgotten(t *testing.T) {
+	r := alone(t, func(r *room.Room) { r.Owner = "a" })
+	r.keeper.note()
+	r.hearing = room.Hearing{}
+	r.keeper.note()
+	if stays := r.stored.StaysAt(r.keeper.Complete(r.stored, room.Presence{}), r.now); len(stays) != 1 || stays[0].Until != r.ms() {
+		t.Errorf("it has %+v", stays)
+	}
+}
+
+func TestAStopThatSplitsALessonIsNotBilledLate(t *testing.T) {
+	w := newWorld(t, 0)
+	ann := w.pupils[0]
+	pass := func(d time.Duration, client string) {
+		for step := range int(d / tick) {
+			w.now = w.now.Add(tick)
+			for _, r := range w.relays {
+				if ann.client = client; r.keeper == nil {
+					r.boot()
+				}
+				r.follow()
+				r.upkeep(step, 4)
+			}
+			ann.changeAt = w.now.Add(time.Hour)
+			w.act(ann, client != "")
+		}
+	}
+	pass(time.Minute, "ann/1")
+	for _, r := range w.relays {
+		r.crash(true, 0)
+	}
+	w.now, ann.at = w.now.Add(8*time.Second), nil
+	pass(10*time.Second, "ann/reloaded")
+	ann.at = nil
+	pass(2*time.Minute, "")
+	if billed, err := w.billed(); err != nil || len(billed) != 2 || billed[0].Lesson == billed[1].Lesson {
+		t.Errorf("it bills %+v, %v", billed, err)
+	}
+}
