@@ -57,21 +57,24 @@ func TestAnOngoingStayIsRestoredUpToItsBackup(t *testing.T) {
 	r, ctx := newRigWithRoom(t), t.Context()
 	r.runningLesson("a")
 	joined := room.Millis(time.Now().Add(-10 * time.Minute).UnixMilli())
-	must(t, errOf(r.stores.Stores[0].Update(ctx, "a", func(record *room.Room) error {
+	running, err := r.stores.Stores[0].Update(ctx, "a", func(record *room.Room) error {
 		record.Attendance.Stays = []room.Stay{
 			{Member: "left", From: joined, Until: joined + 1000},
 			{Member: "tutor", From: joined, Until: joined, Opened: joined},
 		}
 		return nil
-	})))
+	})
+	must(t, err)
+	heard := room.Hearing{Spans: []room.Span{{Member: "tutor", From: joined, Until: joined + 600_000}}}
+	_, _, err = r.stores.Stores[0].WriteBook(ctx, "n0/1", 0, room.Book{{Room: "a", Identity: running.Identity, Created: running.Created, Hearing: heard}})
+	must(t, err)
 	backup, err := r.Backup(ctx, "")
 	must(t, err)
-	most := time.Since(joined.Time()).Seconds() + 1
 	backup.Rooms[0].ID = "b"
 	must(t, errOf(r.Restore(ctx, backup)))
 	got, err := r.Attendance(ctx, "b")
 	must(t, err)
-	if left, tutor := got.Members[0], got.Members[1]; left.Seconds != 1 || tutor.Seconds < 600 || float64(tutor.Seconds) > most || !tutor.Stays[0].Estimated {
+	if left, tutor := got.Members[0], got.Members[1]; left.Seconds != 1 || tutor.Seconds != 600 || !tutor.Stays[0].Estimated {
 		t.Errorf("it has %+v", got.Members)
 	}
 }
