@@ -118,7 +118,7 @@ function showSigns(lesson, hands) {
   const isolated = (/** @type {Person} */ person) => `\u2068${person.self ? "You" : nameOf(person)}\u2069`;
   const raised = hands.queue.flatMap((id) => [lesson.me, ...lesson.people].filter((person) => person.id === id)).map(isolated);
   const observers = lesson.people.filter(({ role, waiting }) => role === "observer" && !waiting).map(isolated);
-  const minutes = Math.ceil(((lesson.closes?.getTime() ?? Infinity) - lesson.now.getTime()) / 60_000);
+  const minutes = lesson.closes ? Math.ceil((lesson.closes.getTime() - lesson.now.getTime()) / 60_000) : Infinity;
   const signs = {
     recording: lesson.recording && "This lesson is being recorded",
     observers: observers.length > 0 && `Watching: ${observers.join(", ")}`,
