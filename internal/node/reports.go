@@ -47,6 +47,9 @@ func (n *node) prepareReports() (err error) {
 			n.log.Warn("this node keeps no reports on its disk", "error", err)
 		}
 	}
+	if config.Disk != nil && config.DiskBytes > 0 {
+		config.Draft = filepath.Join(n.DataDir, "report-draft")
+	}
 	n.reports = report.NewKeeper(config)
 	n.metrics.Register(n.reports)
 	return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,9 +57,26 @@ func (s *Store) AddJob(ctx context.Context, j room.Job) (room.Job, error) {
 	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
 		c.Last = max(c.Last+1, room.JobNumber(j.Asked))
 		j.Number = c.Last
-		return []*pb.RequestOp{jsonOp(jobKey(j), j)}
+		return []*pb.RequestOp{jsonOp(jobKey(j), j), deleteOp(layout.DraftKey)}
 	})
 	return j, err
+}
+
+type draftKey struct {
+	Key string `json:"key"`
+}
+
+// DraftKey returns the secret that encrypts relays' unwritten reports, and the counter of the jobs. Each job deletes it, and no backup has it.
+func (s *Store) DraftKey(ctx context.Context) (key string, counter room.JobNumber, err error) {
+	_, err = s.swap(ctx, []string{layout.DraftKey, layout.LastJob}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		key, counter = decodeOrZero[draftKey](current[0], s.noteUnreadable).Key, decodeOrZero[room.JobCounter](current[1], s.noteUnreadable).Last
+		if key != "" {
+			return nil, nil
+		}
+		key = rand.Text()
+		return []*pb.RequestOp{jsonOp(layout.DraftKey, draftKey{key})}, nil
+	})
+	return key, counter, err
 }
 
 // RaiseCounter takes the higher of each number, and the earlier Since. Given zero, it only reads.

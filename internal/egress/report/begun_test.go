@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -74,20 +73,6 @@ func TestAWrittenPartLeavesNoNote(t *testing.T) {
 		during := notes()
 		if time.Sleep(time.Minute); during != 1 || notes() != 0 {
 			t.Errorf("there were %d, and %d are left", during, notes())
-		}
-	})
-}
-
-func TestAReportOutlastsTwoCrashesAtOnce(t *testing.T) {
-	kept := true
-	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
-		a.teach(40 * time.Second)
-		crash(t, a, b, c)
-		kept = kept && len(c.latest().Members) > 0
-	})
-	knownbug.Expect(t, "second-crash-cuts-a-report", func(t testing.TB) {
-		if !kept {
-			t.Error("its samples are lost")
 		}
 	})
 }

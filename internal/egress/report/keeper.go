@@ -32,6 +32,8 @@ type Config struct {
 	// Place, unless nil, returns the ID of Archive's, if that is known. DiskPath is Disk's.
 	Place    func() string
 	DiskPath string
+	// Draft, unless empty, is the file that keeps what is still to be written.
+	Draft string
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -67,6 +69,7 @@ type Cluster interface {
 type Registry interface {
 	archive.Registry
 	JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work, error)
+	DraftKey(ctx context.Context) (key string, counter room.JobNumber, err error)
 	RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobCounter, error)
 	OtherPlaces(ctx context.Context, kind room.HolderKind, places []string) ([]string, error)
 	ForgetHolder(ctx context.Context, id, heir string) error
@@ -106,18 +109,19 @@ type Keeper struct {
 	diskID  string
 	listed  bool // the disk, as a holder
 
-	mu       sync.Mutex
-	open     map[source]*part
-	sealed   []*part // these no longer change, and wait to be written
-	unsent   Copy
-	holder   string               // the process that took the last Copy
-	uncopied bool                 // some entries were too many to wait in unsent
-	unshared []*part              // sealed ones that no other relay has
-	spent    []begun              // the notes of parts that have been written
-	heard    map[string]time.Time // when each other process last sent a Copy, if that was within silentFor
-	jobs     map[string][]learned // those that the store keeps, by room
-	dated    map[string]time.Time // likewise, the erasures of earlier releases
-	writing  map[*writing]bool
+	mu        sync.Mutex
+	open      map[source]*part
+	sealed    []*part // these no longer change, and wait to be written
+	unsent    Copy
+	undrafted []draftEntry
+	holder    string               // the process that took the last Copy
+	uncopied  bool                 // some entries were too many to wait in unsent
+	unshared  []*part              // sealed ones that no other relay has
+	spent     []begun              // the notes of parts that have been written
+	heard     map[string]time.Time // when each other process last sent a Copy, if that was within silentFor
+	jobs      map[string][]learned // those that the store keeps, by room
+	dated     map[string]time.Time // likewise, the erasures of earlier releases
+	writing   map[*writing]bool
 	// These are from the store's counter: its first value in this process, and its last Dropped.
 	firstCounter, droppedJobs room.JobNumber
 	moves                     map[memberOf]quality.Entry // those since an erasure, of members who have yet to be heard
@@ -179,6 +183,7 @@ func (k *Keeper) addOwn(e quality.Entry) {
 	if e.Erasure = int64(k.Counter()); k.open[from] != nil {
 		e.Erasure = int64(k.open[from].Erasure)
 	}
+	k.noteForDraft(from, e)
 	if k.add(from, e); len(k.unsent.Entries) >= maxUnsent {
 		k.uncopied = true
 	} else {
@@ -240,7 +245,12 @@ func (k *Keeper) Run(ctx context.Context) {
 			}
 		}
 	})
+	written := make(chan struct{})
+	if k.config.Draft != "" {
+		tasks.Go(func() { k.keepDraft(ctx, written) })
+	}
 	writers.Go(func() {
+		defer close(written)
 		for wait.Sleep(ctx, writeEvery) {
 			k.seal(k.isDue)
 			k.writeSealed(ctx)

@@ -28,7 +28,7 @@ type bugCase struct {
 func TestPicturesResumeInTimeWhereKeyframesOftenFail(t *testing.T) {
 	for bug, c := range map[string]bugCase{
 		"small-budget-resumes-late": {12_000, underfundedPairs}, // whose publishers follow no limit
-		"small-burst-and-short-age": {4000, hurriedClasses},   // the same
+		"small-burst-and-short-age": {4000, hurriedClasses},     // the same
 		"slides-on-lossy-links-resume-late": {4000, `
 media: {client: sdk, adapts: true}
 rooms: [{name: class, count: 24, people: [{link: mobile15, screen: true}, {link: mobile15, count: 2}]}]`},

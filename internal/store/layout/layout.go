@@ -33,7 +33,9 @@ const (
 	// Jobs holds the erasures, which LastJob numbers. Holders are the disks and archives that must apply them.
 	Jobs    = root + "jobs/" // + number
 	LastJob = root + "jobs-last"
-	Holders = root + "holders/" // + ID
+	// DraftKey encrypts the reports that relays have yet to write.
+	DraftKey = root + "draft-key"
+	Holders  = root + "holders/" // + ID
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// Versions has each cluster version that a relay's entry has had. None is ever deleted.

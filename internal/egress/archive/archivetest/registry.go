@@ -1,7 +1,9 @@
 package archivetest
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -19,6 +21,7 @@ type Registry struct {
 
 	mu        sync.Mutex
 	counter   room.JobCounter
+	draftKey  string
 	jobs      room.Jobs
 	holders   map[string]*record
 	revisions int64
@@ -49,7 +52,7 @@ func (r *Registry) move(h *record, cursor room.JobNumber) {
 func (r *Registry) Add(j room.Job, now time.Time) room.Job {
 	_ = r.call(func() {
 		r.counter.Last = max(r.counter.Last+1, room.JobNumber(now.UnixMilli()))
-		j.Number = r.counter.Last
+		j.Number, r.draftKey = r.counter.Last, ""
 		r.jobs = append(r.jobs, j)
 	})
 	return j
@@ -86,6 +89,15 @@ func (r *Registry) Waiting(j room.Job) (holders []room.Holder) {
 
 // Holders returns them all.
 func (r *Registry) Holders() []room.Holder { return r.Waiting(room.Job{Number: room.MaxJobNumber}) }
+
+// DraftKey is new after each Add.
+func (r *Registry) DraftKey(context.Context) (key string, counter room.JobNumber, err error) {
+	err = r.call(func() {
+		r.draftKey = cmp.Or(r.draftKey, rand.Text())
+		key, counter = r.draftKey, r.counter.Last
+	})
+	return key, counter, err
+}
 
 // RaiseCounter raises only Last.
 func (r *Registry) RaiseCounter(_ context.Context, to room.JobCounter) (counter room.JobCounter, err error) {
