@@ -161,6 +161,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Recording](recording.md)
 - [A recording is one lesson](one-lesson-one-recording.md)
 - [One archive](one-archive.md)
+- [Links to videos](links.md)
 - [Erasures as jobs](erasures.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)

@@ -33,3 +33,5 @@ All are from four cores of a shared AMD EPYC. The rooms are made up, with real n
 
 The first version spent 14 ms and 14 MB on the 1,000 names, because `archive.Escape` built its table at each call. That is now 5 ms and 1.2 MB.
 The first benchmark's lesson never flushed, and so had about 90 files. Against so few, those 5 ms are a factor of four.
+
+**The fixed size costs time.** `BenchmarkExport`, of two cameras for five minutes, took 109 s where it had taken 60 s, in one run each. The picture has three times the pixels of the 1280 by 360 that a pair had. For 24 students in turn, 50 s took 49 s of CPU where it had taken 75 s.

@@ -4,19 +4,27 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 // lessonsPerCore is half of what a core records of pairs, which leaves room for classes.
@@ -31,6 +39,12 @@ type recordCommand struct {
 	MaxLessons uint16 `env:"BRIGHTRELAY_MAX_LESSONS" help:"The most to record at once. Default: 50 for each core."`
 	// KeepDays limits how long children's recordings exist. It is off because it deletes them for good. Set it to your retention period: journal/recording.md.
 	KeepDays uint16 `env:"BRIGHTRELAY_KEEP_DAYS" help:"Remove recordings that began over this many days ago. Default: keep them."`
+
+	// LinkListen lets parents watch recordings. It is off since it needs ffmpeg, and the nodes' link-url: journal/links.md.
+	LinkListen string `env:"BRIGHTRELAY_LINK_LISTEN" placeholder:"HOST:PORT" help:"Make and serve the videos of links here."`
+	LinkCert   string `env:"BRIGHTRELAY_LINK_CERT" and:"tls" type:"path" placeholder:"FILE" help:"Serve them by HTTPS with this certificate. Leave it out behind a proxy that does."`
+	LinkKey    string `env:"BRIGHTRELAY_LINK_KEY" and:"tls" type:"path" placeholder:"FILE" help:"Its key."`
+	FFmpeg     string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The ffmpeg that makes them."`
 }
 
 // recordingSetup reads the cluster's archives and its time, by claiming no lesson.
@@ -53,7 +67,7 @@ func (c *recordCommand) Run() error {
 		Reread: c.reread, Location: archive.FullLocation(location), Keep: time.Duration(c.KeepDays) * 24 * time.Hour,
 		MaxLessons: cmp.Or(int(c.MaxLessons), lessonsPerCore*runtime.GOMAXPROCS(0)), Log: slog.New(slog.NewJSONHandler(logqueue.Stderr(), nil)),
 	}
-	s.Follows = c.Archive == ""
+	s.Follows, s.FFmpeg = c.Archive == "", c.FFmpeg
 	if c.Spool == "" {
 		s.OtherSpools = defaultSpools
 	}
@@ -70,14 +84,45 @@ func (c *recordCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("--spool: %w", err)
 	}
+	ctx := untilSignal()
+	if c.LinkListen != "" {
+		if err := c.serveLinks(ctx, s); err != nil {
+			return fmt.Errorf("--link-listen: %w", err)
+		}
+	}
 	s.Log.Info("started", "archive", s.Location, "spool", spool, "max_lessons", s.MaxLessons)
-	return s.Run(untilSignal())
+	return s.Run(ctx)
+}
+
+func (c *recordCommand) serveLinks(ctx context.Context, s *recording.Service) error {
+	if _, err := exec.LookPath(c.FFmpeg); err != nil {
+		return fmt.Errorf("it needs ffmpeg: %w", err)
+	}
+	listener, err := net.Listen("tcp", c.LinkListen)
+	if err != nil {
+		return err
+	}
+	const mostConnections = 1024 // so that they leave descriptors for the lessons
+	if listener = netutil.LimitListener(listener, mostConnections); c.LinkCert != "" {
+		chain, err := fresh.Load(func(*tls.Certificate) (tls.Certificate, error) { return pki.LoadChain(c.LinkCert, c.LinkKey) }, c.LinkCert, c.LinkKey)
+		if err != nil {
+			return err
+		}
+		go chain.Follow(ctx, s.Log)
+		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return new(chain.Get()), nil
+		}})
+	}
+	server := &http.Server{Handler: s.Links(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug)}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return nil
 }
 
 func (c *recordCommand) reread() (recording.Credentials, error) {
-	fresh := admin{URL: c.Admin.URL, Keys: c.Admin.Keys, APIKey: c.Admin.APIKey}
-	err := fresh.connect()
-	return recording.Credentials{API: fresh.client, TLS: fresh.tls}, err
+	read := admin{URL: c.Admin.URL, Keys: c.Admin.Keys, APIKey: c.Admin.APIKey}
+	err := read.connect()
+	return recording.Credentials{API: read.client, TLS: read.tls}, err
 }
 
 func (c *recordCommand) spools(location string) (string, error) {

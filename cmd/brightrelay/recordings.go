@@ -25,6 +25,7 @@ type recordingsCommand struct {
 	List     listRecordings   `cmd:"" help:"List the rooms that have recordings, or one room's recordings."`
 	Manifest showManifest     `cmd:"" help:"Print a room's segments and gaps, as JSON."`
 	Export   exportRecording  `cmd:"" help:"Make one playable file of a lesson, by default the latest, through ffmpeg."`
+	Link     linkRecording    `cmd:"" help:"Print a link to a lesson's video, and whether that is ready."`
 	Erase    eraseRecordings  `cmd:"" help:"Remove the recordings and reports of a room, a lesson or a member, for good."`
 	Expire   expireRecordings `cmd:"" help:"Remove the recordings that are older than a limit, for good."`
 }

@@ -3,8 +3,13 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
+	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
@@ -12,7 +17,7 @@ import (
 // loadKeys reads token.key and cluster.key for good. Restarts pace a rotation of the first, so that running lessons get new tokens in time.
 func (n *node) loadKeys() (err error) {
 	if n.keys, err = pki.Load(n.Keys); err == nil {
-		n.access, err = fresh.Load(func(*pki.Access) (pki.Access, error) { return pki.ReadAccess(n.Keys) }, n.keys.Path(pki.APIKeyFile), n.keys.Path(pki.ReadOnlyKeyFile))
+		n.access, err = fresh.Load(func(*pki.Access) (pki.Access, error) { return pki.ReadAccess(n.Keys) }, n.keys.Path(pki.APIKeyFile), n.keys.Path(pki.ReadOnlyKeyFile), n.keys.Path(pki.RecordingsKeyFile))
 	}
 	if err != nil {
 		return wrong("keys", "%w", err)
@@ -22,7 +27,7 @@ func (n *node) loadKeys() (err error) {
 	n.chains.add("node", n.keys.NodeChain)
 	n.metrics.Register(&n.chains)
 	n.untilEnd(n.warnOfEnds)
-	return nil
+	return n.checkLinkURL()
 }
 
 // follow reloads files until the node ends. Nothing waits for it, since their disk may hang.
@@ -39,3 +44,23 @@ func (n *node) apiKeys() (full, readOnly []string) {
 
 func (n *node) fullKeys() []string { return n.access.Get().APIKeys }
 func (n *node) anyKeys() []string  { return slices.Concat(n.apiKeys()) }
+
+func (n *node) links() api.Links {
+	transport := fresh.NewTransport(http.DefaultTransport.(*http.Transport), nil)
+	return api.Links{URL: n.LinkURL, Keys: func() []string { return n.access.Get().RecordingsKeys }, HTTP: &http.Client{Transport: transport}}
+}
+
+// checkLinkURL keeps children's videos off plain HTTP.
+func (n *node) checkLinkURL() error {
+	if n.LinkURL == "" {
+		return nil
+	}
+	u, err := url.Parse(n.LinkURL)
+	if err != nil || u.Host == "" || u.User != nil || strings.ContainsAny(n.LinkURL, "?#") ||
+		u.Scheme != "https" && (u.Scheme != "http" || u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()) {
+		return wrong("link-url", "must be like https://videos.example.com")
+	} else if len(n.keys.RecordingsKeys) == 0 {
+		return wrong("link-url", "needs %s among the keys, which `brightrelay keys --add-missing` makes", pki.RecordingsKeyFile)
+	}
+	return nil
+}

@@ -61,6 +61,8 @@ type Settings struct {
 	// WebhookURL tells the application who attends, for about one more write a lesson. Only the operator knows it: journal/attendance.md.
 	WebhookURL string `env:"WEBHOOK_URL" group:"Events and recordings" help:"Post events here, signed with webhook.key. The same on every node."`
 	Archive    string `env:"ARCHIVE" group:"Events and recordings" placeholder:"PLACE" help:"A directory or s3://BUCKET/PREFIX, for reports, and for each 'brightrelay record' that names none."`
+	// LinkURL lets parents watch recordings. It is off since it needs a public address and a certificate: journal/links.md.
+	LinkURL string `env:"LINK_URL" group:"Events and recordings" help:"Where parents and nodes reach the recorders' --link-listen, such as https://videos.example.com."`
 
 	ReportDays   uint16 `env:"REPORT_DAYS" group:"Events and recordings" default:"30" help:"How long lessons' reports are kept. The same on every node."`
 	ReportDiskMB uint32 `name:"report-disk-mb" env:"REPORT_DISK_MB" group:"Events and recordings" default:"10000" help:"The most that reports take of --data-dir. Past it the oldest days go."`

@@ -157,3 +157,12 @@ test("a webhook is taken only with its signature, and while it is fresh", async 
   await assert.rejects(verifyWebhook(secret, headers, JSON.parse(body)), /not parsed/);
   await assert.rejects(verifyWebhook("", headers, body), /webhook.key/);
 });
+
+test("a link needs its own key, and takes no missing member for everyone", async (t) => {
+  const { info: { api, api_key, recordings_key } } = await clusterFor(t);
+  const links = new API({ urls: [api], key: recordings_key });
+  const { state, url } = await links.link("a.b:c:1", { member: "ben", ttl_seconds: 60 });
+  assert.deepEqual([state, (await fetch(url)).status], ["none", 404]);
+  await assert.rejects(links.link("a.b:c:1", { member: undefined }), TypeError);
+  await assert.rejects(new API({ urls: [api], key: api_key }).link("a.b:c:1"), { code: "unauthorized" });
+});

@@ -41,6 +41,8 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 	r.raw("GET /v1/rooms/a/recordings", "")
 	r.raw("POST /v1/rooms/a/recordings", `{"started":"2030-01-01T00:00:00Z","location":"/a"}`)
 	r.raiseToNewest()
+	link, err := r.link(linkKey, "a:1", apiclient.LinkRequest{})
+	must(t, errors.Join(err, errOf(r.CheckLink(ctx, apiclient.LinkCheck{Token: link}))))
 	name := room.ArchiveName{Kind: room.ReportsArchive, ID: "1", Location: "/a"}
 	must(t, errors.Join(errOf(r.OfferArchive(ctx, name)), errOf(r.ArchiveNames(ctx)), r.MoveArchive(ctx, "1", name)))
 	e, err := r.Erase(ctx, apiclient.ErasureRequest{Room: new("gone")})
@@ -90,6 +92,9 @@ func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
 	must(t, err)
 	r.Key = r.stores.Keys.ReadOnlyKeys[0]
 	for route := range (&server{}).routes() {
+		if route == linkRoute { // which takes no API key at all
+			continue
+		}
 		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{erasure}", e.ID, "{", "", "}", "").Replace(route), "")
 		if reads := strings.HasPrefix(route, "GET") && route != "GET /v1/backup"; reads && status/100 != 2 || !reads && status != http.StatusForbidden {
 			t.Errorf("%s: %d %s", route, status, body)

@@ -330,6 +330,45 @@ paths:
       responses:
         "200": {description: Whether it was announced., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lessons/{lesson}/link:
+    parameters: [{name: lesson, in: path, required: true, schema: {$ref: "#/components/schemas/LessonID"}}]
+    post:
+      operationId: makeLink
+      summary: Make a link to a lesson's video, which a recorder makes and serves
+      description: Repeat it until the state is not `preparing`. A link dies at any erasure in its lesson, and with the key that made it. It needs cluster version 4, and the room need not exist any more.
+      security: [{recordingsKey: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ttl_seconds: {type: integer, minimum: 0, maximum: 2592000, default: 86400}
+                member: {$ref: "#/components/schemas/ID"}
+      responses:
+        "200":
+          description: With `member`, the video has only their time, and only them and the tutors.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state, url, expires]
+                properties:
+                  state: {type: string, enum: [ready, preparing, none, failed]}
+                  url: {type: string}
+                  expires: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/links:
+    post:
+      operationId: checkLink
+      summary: For `brightrelay record`, ask what a link allows
+      description: It is `forbidden` if the link is false, has expired, or is from before an erasure.
+      requestBody: {content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}, place: {type: string}}}}}}
+      responses:
+        "200":
+          description: It is unfinished while the lesson runs, a recorder has files of it, or that place of the archive has yet to apply an erasure in it.
+          content: {application/json: {schema: {type: object, required: [lesson, erasure], properties: {lesson: {type: string}, member: {type: string}, erasure: {type: integer}, unfinished: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/archive:
     get:
       operationId: getArchive
@@ -439,6 +478,7 @@ paths:
 components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer, description: "An API key. The read-only key may make every GET but that of a backup."}
+    recordingsKey: {type: http, scheme: bearer, description: "A line of `recordings.key`. It makes links, and may read the time."}
     tutorToken: {type: http, scheme: bearer, description: "A tutor's join token, for the other members of their room while it is open. A page of any origin may send it."}
   parameters:
     room: {name: room, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}

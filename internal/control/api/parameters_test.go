@@ -14,6 +14,7 @@ func callOn(route, id string) string { return regexp.MustCompile(`{\w+}`).Replac
 func TestEveryRouteRefusesAParameterThatItDoesNotKnow(t *testing.T) {
 	r := newRig(t)
 	r.lesson("a")
+	r.linkKeys = append(r.linkKeys, r.Key)
 	for route := range new(server).routes() {
 		r.expect(callOn(route, "a")+"?month=3", "", http.StatusBadRequest, `"field":"month"`)
 		r.expect(callOn(route, "a")+"?month=%zz", "", http.StatusBadRequest, "query")

@@ -99,6 +99,7 @@ func (c *fakeCluster) ClaimUnrecorded(string, int) ([]room.Room, []string) {
 // rig is a client of a real handler and store. It checks every answer, and every
 // request that succeeds, against the OpenAPI description.
 type rig struct {
+	linkKeys []string
 	*Client
 	t       *testing.T
 	stores  *storetest.Cluster
@@ -119,13 +120,14 @@ func description(t *testing.T) *openapi3.T {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{t: t, stores: storetest.NewCluster(t, 1), cluster: &fakeCluster{}, succeeded: map[string]bool{}}
+	r := &rig{t: t, stores: storetest.NewCluster(t, 1), cluster: &fakeCluster{}, succeeded: map[string]bool{}, linkKeys: []string{linkKey, otherLinkKey}}
 	keys := r.stores.Keys
 	r.tokens = keys.Tokens
 	r.handler = NewHandler(Config{
 		SignToken: func(_ context.Context, claims token.Claims) (string, error) { return keys.Tokens.Sign(claims) },
 		Store:     r.stores.Stores[0], Cluster: r.cluster, APIKeys: append(keys.APIKeys, "the next key"), ReadOnlyKeys: keys.ReadOnlyKeys,
 		Tokens: keys.Tokens, Reports: fakeReports{},
+		Links: Links{URL: "https://videos.example", Keys: func() []string { return r.linkKeys }, HTTP: &http.Client{Transport: preparing{}}},
 	})
 	var err error
 	r.router, err = legacy.NewRouter(description(t))

@@ -48,6 +48,7 @@ type Config struct {
 	Archive string
 	// RecordingsName, unless nil, returns the latest that the store has told of.
 	RecordingsName func() room.ArchiveName
+	Links          Links
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -93,6 +94,8 @@ func (s *server) routes() map[string]handler {
 		"PATCH /v1/holders/{holder}":                   s.confirmWork,
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
+		linkRoute:                                      s.makeLink,
+		"POST /v1/links":                               s.checkLink,
 		"GET /v1/archive":                              s.getArchive,
 		"POST /v1/archive":                             s.offerArchive,
 		"PUT /v1/archive":                              change(maxBody, s.moveArchive),
@@ -219,6 +222,9 @@ func (s *server) keys() (full, readOnly []string) {
 
 // authorize returns the request, which has a member's claims if that is who makes it.
 func (s *server) authorize(r *http.Request, route string) (*http.Request, error) {
+	if err := s.Links.authorize(r); route == linkRoute || route == "GET /v1/time" && err == nil { // clients date each call
+		return r, err
+	}
 	full, readOnly := s.keys()
 	noKey := Authorize(r, full)
 	switch {

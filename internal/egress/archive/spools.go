@@ -27,6 +27,9 @@ const (
 	maxReplaced = 64
 )
 
+// Scratch is a folder in a spool's, for what its recorder needs only while it runs. Whoever next locks the spool removes it.
+const Scratch = "scratch"
+
 // Label says who fills a spool's folder, and for which archive.
 type Label struct {
 	Recorder string `json:"recorder"`
@@ -94,7 +97,7 @@ func lockFolder(dir string) (*lockedFolder, error) {
 	if id, _ := f.Read(context.Background(), holderFile); room.ValidateID("holder", string(id)) == nil {
 		f.holder = string(id)
 	}
-	if err = unlessMissing(err); err == nil {
+	if err = cmp.Or(unlessMissing(err), os.RemoveAll(filepath.Join(dir, Scratch))); err == nil {
 		f.files, err = f.Files(context.Background(), Rooms)
 	}
 	if err != nil {

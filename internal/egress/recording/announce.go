@@ -149,6 +149,11 @@ func (s *Service) settleTake(ctx context.Context, id takeID, own mark, loose []m
 	if err != nil {
 		return earlier, err
 	}
+	if segments > note.Segments {
+		if err := id.removeVideos(ctx, s.Archive); err != nil {
+			return earlier, err
+		}
+	}
 	within, after := splitMarks(later, note.Until+skewMS)
 	if late := max(0, segments-note.Segments); segments > 0 && own.name != "" || late > 0 {
 		if announced, err := s.announce(ctx, id.room, apiclient.RecordingReady{Started: time.UnixMilli(id.take), IsTake: true, LateFiles: late}); !announced {

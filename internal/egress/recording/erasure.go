@@ -53,6 +53,7 @@ func purge(ctx context.Context, a archive.Archive, j room.Job) error {
 	rand.Shuffle(len(folders), func(a, b int) { folders[a], folders[b] = folders[b], folders[a] }) // so that recorders share the work
 	var purges errgroup.Group
 	purges.SetLimit(readers)
+	purges.Go(func() error { return removeVideos(ctx, a, j) })
 	for _, f := range folders {
 		purges.Go(func() (err error) {
 			if f.take != 0 && !stays[f.take] {

@@ -31,6 +31,8 @@ var encoders = map[string]string{
 type Exporter struct {
 	Archive archive.Archive
 	FFmpeg  string
+	// Nice leaves the cores to other work.
+	Nice bool
 	// Progress, unless nil, is told how many milliseconds are done.
 	Progress func(ms int64)
 	// Undecodable is told of a stretch of video that ffmpeg could not decode, and that is left blank.
@@ -125,6 +127,9 @@ func (e *Exporter) ffmpeg(ctx context.Context, args ...string) *process {
 	p := &process{Cmd: exec.CommandContext(ctx, e.FFmpeg, append([]string{"-nostdin", "-hide_banner", "-loglevel", "error"}, args...)...)}
 	if path, err := filepath.Abs(p.Path); err == nil { // it may run elsewhere
 		p.Path = path
+	}
+	if e.Nice {
+		p.Cmd = exec.CommandContext(ctx, "nice", slices.Concat([]string{"-n", "19", p.Path}, p.Args[1:])...)
 	}
 	p.Stderr = &p.log
 	return p

@@ -157,7 +157,7 @@ func (s *Service) applyToSpool(ctx context.Context, _ archive.Archive, j room.Jo
 	if failed := archive.UnlessLocked(Apply(ctx, s.Archive, j)); j.Member == "" || !errors.Is(failed, fs.ErrPermission) {
 		err = cmp.Or(err, failed)
 	}
-	if err == nil {
+	if err = cmp.Or(err, s.studio.stopFor(ctx, j)); err == nil {
 		s.ledger.applied(j)
 	}
 	return err

@@ -54,16 +54,17 @@ func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int
 	for _, room := range rooms {
 		for _, lesson := range expired(ctx, a, room.folders, before.UnixMilli()) {
 			removals.Go(func() error {
-				for _, f := range slices.Backward(lesson) { // the oldest shows a repeat that the others are due
-					names := []string{f.name}
+				names := []string{videosOf(lesson.ID)}
+				for _, f := range slices.Backward(lesson.folders) { // the oldest shows a repeat that the others are due
 					if f.take != 0 {
-						names = []string{f.closingName(), f.name}
+						names = append(names, f.closingName())
 					}
-					for _, name := range names {
-						count, err := a.Remove(ctx, name)
-						if removed.Add(int64(count)); err != nil {
-							return err
-						}
+					names = append(names, f.name)
+				}
+				for _, name := range append(names, names[0]) { // a video may have been stored meanwhile
+					count, err := a.Remove(ctx, name)
+					if removed.Add(int64(count)); err != nil {
+						return err
 					}
 				}
 				return nil
@@ -74,12 +75,12 @@ func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int
 	return int(removed.Load()), err
 }
 
-// expired returns the folders of each lesson whose recording began before a time. What one that never rests has recorded long since then stays.
-func expired(ctx context.Context, a archive.Archive, folders []folder, before int64) (lessons [][]folder) {
+// expired returns each lesson whose recording began before a time. What one that never rests has recorded long since then stays.
+func expired(ctx context.Context, a archive.Archive, folders []folder, before int64) (lessons []Lesson) {
 	folders = slices.DeleteFunc(slices.Clone(folders), func(f folder) bool { return f.start() >= before+longestLessonMS })
 	for lesson := range lessonsIn(ctx, a, folders) {
 		if lesson.folders[0].start() < before {
-			lessons = append(lessons, lesson.folders)
+			lessons = append(lessons, lesson)
 		}
 	}
 	return lessons

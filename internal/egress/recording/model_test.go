@@ -199,8 +199,11 @@ func TestFilesThatComeAfterTheirRecorderWasGivenUpGetASecondEvent(t *testing.T) 
 			time.Sleep(pass)
 			counts = append(counts, len(w.announced()))
 		}
+		check(t, w.archive.Create(t.Context(), videosOf(room.LessonID{Room: "maths", Started: room.Millis(take)})+"0-a/index.json", nil))
 		w.start(lost.spools, sound)
-		time.Sleep(time.Minute)
+		if time.Sleep(time.Minute); must(w.archive.Files(t.Context(), videosFolder("maths"))) != nil {
+			t.Error("a video that lacks them is left")
+		}
 		if counts = append(counts, len(w.announced())); !slices.Equal(counts, []int{0, 1, 2}) {
 			t.Errorf("the events numbered %v", counts)
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -45,7 +46,9 @@ type Service struct {
 	MaxLessons int
 	// Keep, unless zero, is the age at which recordings are removed.
 	Keep time.Duration
-	Log  *slog.Logger
+	// FFmpeg makes the videos of Links.
+	FFmpeg string
+	Log    *slog.Logger
 
 	name     string // of this process
 	ledger   *ledger
@@ -54,6 +57,9 @@ type Service struct {
 	stop     context.CancelFunc
 	holdings atomic.Pointer[apiclient.Holdings] // another only when they have changed
 	bound    *archive.Bound
+
+	studio      *studio
+	linkWarning rate.Sometimes
 
 	spoolsMu          sync.Mutex
 	spools            *archive.Spools
@@ -98,6 +104,7 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	}
 	s.spoolDir, s.spools.Absorb, s.learning, s.erasing = s.spools.Dir(), s.absorb, archive.NewChore(), archive.NewChore()
 	s.name = s.spools.Label().Recorder
+	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch)), time.Minute
 	return s.spoolDir, nil
 }
 
@@ -110,6 +117,11 @@ func (s *Service) Run(ctx context.Context) error {
 	s.follow(ctx, nil)
 	go s.bound.Run(ctx) // a file system may hang
 	s.followJobs(ctx)
+	s.tasks.Go(func() {
+		s.studio.run(ctx, func(v video, err error) {
+			s.Log.Warn("a link has no video", "lesson", v.lesson.ID.String(), "error", err)
+		})
+	})
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")

@@ -13,13 +13,13 @@ import (
 type Recorder struct{ process *process }
 
 // StartRecorder starts one for a cluster whose nodes name an archive. It logs beside them.
-func (c *Cluster) StartRecorder() (Recorder, error) {
+func (c *Cluster) StartRecorder(args ...string) (Recorder, error) {
 	log, err := os.OpenFile(filepath.Join(c.config.Dir, "recorder.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return Recorder{}, err
 	}
 	p, err := startProcess(exec.CommandContext(c.ctx, c.config.Binary,
-		"record", "--url", strings.Join(c.URLs(), ","), "--keys", c.Keys.Dir, "--api-key=", "--spool", filepath.Join(c.config.Dir, "spool")), c.config.Cores, log)
+		append([]string{"record", "--url", strings.Join(c.URLs(), ","), "--keys", c.Keys.Dir, "--api-key=", "--spool", filepath.Join(c.config.Dir, "spool")}, args...)...), c.config.Cores, log)
 	return Recorder{p}, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -54,14 +55,15 @@ type Info struct {
 	API    string `json:"api"`
 	APIKey string `json:"api_key"`
 	// ReadOnlyKey is enough for the operator's page.
-	ReadOnlyKey string `json:"read_only_key"`
-	WebhookKey  string `json:"webhook_key"`
-	Room        string `json:"room"`
-	Dir         string `json:"dir"`
-	Archive     string `json:"archive"`
-	LinkGates   string `json:"link_gates"`
-	RecorderPID int    `json:"recorder_pid"`
-	Nodes       []Node `json:"nodes"`
+	ReadOnlyKey   string `json:"read_only_key"`
+	WebhookKey    string `json:"webhook_key"`
+	RecordingsKey string `json:"recordings_key"`
+	Room          string `json:"room"`
+	Dir           string `json:"dir"`
+	Archive       string `json:"archive"`
+	LinkGates     string `json:"link_gates"`
+	RecorderPID   int    `json:"recorder_pid"`
+	Nodes         []Node `json:"nodes"`
 }
 
 // Node is one relay's process.
@@ -117,7 +119,11 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 		return err
 	}
 	defer os.RemoveAll(links.directory)
-	cluster, err := startCluster(ctx, config, links.directory)
+	videos, recorderFlags, err := videoAddress()
+	if err != nil {
+		return err
+	}
+	cluster, err := startCluster(ctx, config, links.directory, videos)
 	if err != nil {
 		return err
 	}
@@ -138,7 +144,7 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 
-	recorder, err := cluster.StartRecorder()
+	recorder, err := cluster.StartRecorder(recorderFlags...)
 	if err != nil {
 		return err
 	}
@@ -147,19 +153,19 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	ready(info)
 	var recording sync.WaitGroup
 	defer recording.Wait()
-	recording.Go(func() { keepRecording(ctx, cluster, recorder) })
+	recording.Go(func() { keepRecording(ctx, cluster, recorder, recorderFlags) })
 	keepRunning(ctx, cluster)
 	return nil
 }
 
 // keepRecording restarts a recorder that has ended, until ctx does.
-func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harness.Recorder) {
+func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harness.Recorder, flags []string) {
 	defer func() { recorder.Stop() }()
 	for wait.Sleep(ctx, time.Second) {
 		if recorder.Running() {
 			continue
 		}
-		if next, err := cluster.StartRecorder(); err != nil {
+		if next, err := cluster.StartRecorder(flags...); err != nil {
 			fmt.Fprintf(os.Stderr, "The recorder cannot start again: %v\n", err)
 		} else {
 			recorder = next
@@ -168,7 +174,16 @@ func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harne
 	}
 }
 
-func startCluster(ctx context.Context, config Config, gates string) (*harness.Cluster, error) {
+// videoAddress picks where the recorder serves links. With no ffmpeg it serves none.
+func videoAddress() (url string, recorderFlags []string, err error) {
+	if path, _ := exec.LookPath("ffmpeg"); path == "" {
+		return "", nil, nil
+	}
+	free, err := harness.ReservePort()
+	return "http://" + free.String(), []string{"--link-listen", free.String()}, err
+}
+
+func startCluster(ctx context.Context, config Config, gates, videos string) (*harness.Cluster, error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -177,14 +192,15 @@ func startCluster(ctx context.Context, config Config, gates string) (*harness.Cl
 	defer cancel()
 	return harness.Start(ctx, harness.Config{Binary: binary, Nodes: nodes, Args: []string{
 		"--shards", "2", "--turn-listen", "127.0.0.1:0", "--log-format", "text", "--webhook-url=" + config.WebhookURL, "--archive=" + config.Archive,
-		"--link-gates", gates,
+		"--link-gates", gates, "--link-url=" + videos,
 	}})
 }
 
 func describe(cluster *harness.Cluster, base string, lobby *lobby) Info {
 	info := Info{
 		Link: base + "/#invite=" + lobby.invite, API: base, APIKey: cluster.Keys.APIKeys[0], ReadOnlyKey: cluster.Keys.ReadOnlyKeys[0],
-		WebhookKey: cluster.Keys.WebhookKeys[0], Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir), LinkGates: lobby.links.directory,
+		WebhookKey: cluster.Keys.WebhookKeys[0], RecordingsKey: cluster.Keys.RecordingsKeys[0],
+		Room: roomID, Dir: filepath.Dir(cluster.Keys.Dir), LinkGates: lobby.links.directory,
 	}
 	if lobby.links.link != nil {
 		info.Link += "&overlay"

@@ -66,8 +66,9 @@ func Generate(dir string, hosts ...string) (*Keys, error) {
 
 func optionalFiles() map[string][]byte {
 	return map[string][]byte{
-		ReadOnlyKeyFile: secretLines(newSecret()),
-		WebhookKeyFile:  secretLines("whsec_" + base64.StdEncoding.EncodeToString([]byte(newSecret()))),
+		ReadOnlyKeyFile:   secretLines(newSecret()),
+		RecordingsKeyFile: secretLines(newSecret()),
+		WebhookKeyFile:    secretLines("whsec_" + base64.StdEncoding.EncodeToString([]byte(newSecret()))),
 	}
 }
 

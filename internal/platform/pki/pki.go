@@ -31,8 +31,9 @@ const (
 	ClusterKeyFile = "cluster.key" // the root of Keys.Secret
 
 	// A directory may lack these.
-	ReadOnlyKeyFile = "readonly.key" // as APIKeyFile, for keys that only read
-	WebhookKeyFile  = "webhook.key"  // one Standard Webhooks secret a line; each signs
+	ReadOnlyKeyFile   = "readonly.key"   // as APIKeyFile, for keys that only read
+	WebhookKeyFile    = "webhook.key"    // one Standard Webhooks secret a line; each signs
+	RecordingsKeyFile = "recordings.key" // as APIKeyFile, for keys that make and sign links to videos
 )
 
 // NodeName is the name in the node certificate. Nodes check it in place of each
@@ -51,7 +52,7 @@ type Keys struct {
 }
 
 // Access is the keys of the HTTP API.
-type Access struct{ APIKeys, ReadOnlyKeys []string }
+type Access struct{ APIKeys, ReadOnlyKeys, RecordingsKeys []string }
 
 // ReadAccess reads those of a directory.
 func ReadAccess(dir string) (a Access, err error) {
@@ -63,6 +64,9 @@ func ReadAccess(dir string) (a Access, err error) {
 	}
 	if slices.ContainsFunc(a.ReadOnlyKeys, func(key string) bool { return slices.Contains(a.APIKeys, key) }) {
 		return a, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
+	}
+	if a.RecordingsKeys, err = readOptionalSecrets(filepath.Join(dir, RecordingsKeyFile)); err != nil {
+		return a, err
 	}
 	return a, nil
 }

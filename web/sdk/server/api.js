@@ -229,6 +229,18 @@ export class API {
     return this.#call("GET", `erasures/${segment("erasure", id)}`);
   }
 
+  /**
+   * Makes a link to a lesson's video. Repeat it while that is being prepared. This client's key must be a line of recordings.key.
+   * @param {string} lesson
+   * @param {{ttl_seconds?: number, member?: string}} [options] With `member`, it has only their time, and only them and the tutors.
+   * @returns {Promise<{state: "ready" | "preparing" | "none" | "failed", url: string, expires: string}>}
+   */
+  async link(lesson, options = {}) {
+    // JSON would drop such a member, and the video would show everyone.
+    if ("member" in options && typeof options.member !== "string") throw new TypeError("member must be an ID, or be left out");
+    return this.#call("POST", `lessons/${segment("lesson", lesson)}/link`, options);
+  }
+
   /** @returns {Promise<Relay[]>} */
   async relays() {
     return (await this.#call("GET", "relays")).relays;
