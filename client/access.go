@@ -43,6 +43,11 @@ func (c *Client) Remove(ctx context.Context, member string) error {
 	return c.asTutor(ctx, func(api *API, room string) error { return api.RemoveMember(ctx, room, member) })
 }
 
+// EndLesson sends everyone out, this client too, and keeps their tokens.
+func (c *Client) EndLesson(ctx context.Context) error {
+	return c.asTutor(ctx, func(api *API, room string) error { return api.EndLesson(ctx, room) })
+}
+
 func (c *Client) setPermissions(ctx context.Context, member string, change Permissions) error {
 	return c.asTutor(ctx, func(api *API, room string) error {
 		_, err := api.SetPermissions(ctx, room, member, change)

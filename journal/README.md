@@ -157,6 +157,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [API clients](api-clients.md)
 - [The sender of webhooks](webhooks.md)
 - [Attendance and events](attendance.md)
+- [Books of heard time](books.md)
 - [Lesson reports](reports.md)
 - [Recording](recording.md)
 - [A recording is one lesson](one-lesson-one-recording.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/api"
 )
 
 type roomsAttendance struct {
@@ -42,4 +43,43 @@ func printAttendance(w io.Writer, all apiclient.Attendance) {
 			total = ""
 		}
 	}
+}
+
+type roomsLessons struct {
+	roomArg
+	period
+}
+
+func (r roomsLessons) Run(parent *roomsCommand) error {
+	all := apiclient.LessonPage{Lessons: []apiclient.Lesson{}}
+	for more := true; more; more = all.Next != "" {
+		page, err := ask(&parent.Admin, func(ctx context.Context, c *apiclient.Client) (apiclient.LessonPage, error) {
+			return c.Lessons(ctx, r.Room, apiclient.LessonQuery{From: r.From, Until: r.Until, After: all.Next, Limit: api.MaxLessons})
+		})
+		if err != nil {
+			return err
+		}
+		all.Lessons, all.Next = append(all.Lessons, page.Lessons...), page.Next
+	}
+	return show(&parent.Admin, all, printLessons)
+}
+
+func printLessons(w io.Writer, page apiclient.LessonPage) {
+	fmt.Fprintln(w, "LESSON\tSTARTED\tLENGTH\tMEMBERS")
+	for _, l := range page.Lessons {
+		length, members := "ongoing", []string{}
+		if !l.Ended.IsZero() {
+			length = l.Ended.Sub(l.Started).Round(time.Second).String()
+		}
+		for _, m := range l.Attendance.Members {
+			members = append(members, m.ID)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", l.ID, l.Started.Format(time.RFC3339), length, strings.Join(members, ", "))
+	}
+}
+
+type roomsEnd struct{ roomArg }
+
+func (r roomsEnd) Run(parent *roomsCommand) error {
+	return order(&parent.Admin, func(ctx context.Context, c *apiclient.Client) error { return c.EndLesson(ctx, r.Room) }, r.Room+" has no lesson now")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ type roomsCommand struct {
 	Stats  roomsStats  `cmd:"" help:"Show how each person's link is doing."`
 
 	Attendance roomsAttendance `cmd:"" help:"Show who has been in a room, and when."`
+	Lessons    roomsLessons    `cmd:"" help:"List a room's lessons, the latest first."`
+	End        roomsEnd        `cmd:"" help:"End the running lesson, and keep the members and their tokens."`
 	Report     roomsReport     `cmd:"" help:"Explain each member's quality in a lesson, also of a room that has been deleted."`
 }
 
@@ -93,6 +96,7 @@ type roomsCreate struct {
 	Closes     *timeBound `placeholder:"TIME" help:"The lesson ends at this time. An empty one lifts the bound."`
 	NeedsTutor *bool      `negatable:"" help:"Students reach each other only while a tutor is in the lesson."`
 	Record     *bool      `negatable:"" help:"Record its lessons."`
+	Metadata   string     `placeholder:"JSON" help:"An object of up to 4 KiB that its events carry, or null to remove that."`
 }
 
 // timeBound is an RFC 3339 time, or empty for the zero time.
@@ -106,9 +110,13 @@ func (b *timeBound) UnmarshalText(text []byte) error {
 }
 
 func (r roomsCreate) Run(parent *roomsCommand) error {
+	if r.Metadata != "" && !json.Valid([]byte(r.Metadata)) {
+		return errors.New(`--metadata must be JSON, such as '{"booking": 17}'`)
+	}
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
 		return c.PutRoom(ctx, r.Room, api.RoomChange{
 			Budget: r.change(), Region: r.Region, Opens: (*time.Time)(r.Opens), Closes: (*time.Time)(r.Closes), NeedsTutor: r.NeedsTutor, Record: r.Record,
+			Metadata: json.RawMessage(r.Metadata),
 		})
 	}, printRoom)
 }
@@ -168,6 +176,7 @@ func printRoom(w io.Writer, r api.Room) {
 	line(!r.Closes.IsZero(), "closes", r.Closes.Format(time.RFC3339))
 	line(r.NeedsTutor, "needs tutor", true)
 	line(r.Record, "record", true)
+	line(len(r.Metadata) > 0, "metadata", string(r.Metadata))
 	if len(r.Members) > 0 {
 		fmt.Fprintln(w)
 		printMembers(w, r.Members...)

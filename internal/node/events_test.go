@@ -141,3 +141,54 @@ func TestARestoreEndsALessonUnderTheIDsThatItsFirstClusterUses(t *testing.T) {
 		}
 	}
 }
+
+func TestATutorEndsALessonAndTheSameTokensStartTheNext(t *testing.T) {
+	t.Parallel()
+	s, app := newSite(t), &application{events: map[string]client.WebhookEvent{}}
+	receiver := httptest.NewServer(app)
+	t.Cleanup(receiver.Close)
+	n, ctx := s.start("first", "--webhook-url", receiver.URL), t.Context()
+	tokens := makeRoom(t, n.api, "maths", "tom", "ann")
+	must(n.api.PutMember(ctx, "maths", api.Member{ID: "tom", Role: "tutor"}))
+	book := func(metadata string) { must(n.api.PutRoom(ctx, "maths", api.RoomChange{Metadata: []byte(metadata)})) }
+	join := func(member string) *client.Client {
+		joined := must(client.Join(ctx, client.Config{URLs: []string{n.url}, Token: tokens[member], Audio: true}))
+		t.Cleanup(joined.Close)
+		return joined
+	}
+	book(`{"booking":1}`)
+	tom, ann := join("tom"), join("ann")
+	if err := ann.EndLesson(ctx); err == nil {
+		t.Error("a student has ended it")
+	}
+	must(0, tom.EndLesson(ctx))
+	for _, c := range []*client.Client{tom, ann} {
+		if <-c.Done(); !strings.Contains(c.Err().Error(), "the lesson was ended") {
+			t.Errorf("it ends with %v", c.Err())
+		}
+	}
+	var first client.Lesson
+	eventually(t, "store the end", func(ctx context.Context) error {
+		if first = must(n.api.Lessons(ctx, "maths", client.LessonQuery{})).Lessons[0]; first.Ended.IsZero() {
+			return fmt.Errorf("it is %+v", first)
+		}
+		return nil
+	})
+	join("ann")
+	book(`{"booking":2}`) // the receiver is still down, and the earlier events must not change
+	app.key.Store(&s.keys.WebhookKeys[0])
+	eventually(t, "get the events", func(context.Context) error {
+		app.mu.Lock()
+		defer app.mu.Unlock()
+		ofLesson := map[string]int{}
+		for _, e := range app.events {
+			if ofLesson[e.Data.Lesson]++; string(e.Data.Metadata) != `{"booking":1}` {
+				t.Errorf("%s has the metadata %s", e.Type, e.Data.Metadata)
+			}
+		}
+		if len(ofLesson) != 2 || ofLesson[first.ID] != 7 || len(app.events) != 9 {
+			return fmt.Errorf("by lesson, they are %v", ofLesson)
+		}
+		return nil
+	})
+}

@@ -46,7 +46,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	}
 	writes = append(writes, batchOps(after.Outbox.Restored)...)
 	a.NewPages, a.Mended, after.Outbox.Restored = nil, nil, room.Batch{}
-	return append(writes, batchOps(after.Spill(s.delivered))...)
+	return append(writes, batchOps(after.Spill(before.Metadata, s.delivered))...)
 }
 
 // trackDeletion ends the lesson of a record that is about to go, and keeps its events.
@@ -65,10 +65,21 @@ func (s *Store) trackDeletion(ctx context.Context, r room.Room) ([]*pb.RequestOp
 	return writes, failed()
 }
 
-// EarlierStays returns the stays that have left a room's record: all of the lessons that lasted until a time, and maybe more.
+// Enough says whether a reader can do without a room's earlier pages. It gets those that are read, and the latest end of a stay in the others.
+type Enough func(read []room.Page, rest room.Millis) bool
+
+// Since is Enough for all the stays that lasted until a time. For zero it is nil, which reads all.
+func Since(at room.Millis) Enough {
+	if at <= 0 {
+		return nil
+	}
+	return func(_ []room.Page, rest room.Millis) bool { return rest < at }
+}
+
+// EarlierStays returns the last of the stays that have left a room's record.
 // It gives ErrNotFound if the room has been deleted since it was read.
-func (s *Store) EarlierStays(ctx context.Context, r room.Room, since room.Millis) ([]room.Stay, error) {
-	pages, err := s.reader().pages(ctx, r, since, 0)
+func (s *Store) EarlierStays(ctx context.Context, r room.Room, enough Enough) ([]room.Stay, error) {
+	pages, err := s.reader().pages(ctx, r, enough, 0)
 	if errors.Is(err, ErrUnreadable) {
 		if now, err := s.Get(ctx, r.ID); err != nil {
 			return nil, err
@@ -81,36 +92,36 @@ func (s *Store) EarlierStays(ctx context.Context, r room.Room, since room.Millis
 
 // Lesson returns one as it is stored, so an open stay's Until may be long past. It gives ErrNotFound if there is none, or its room has been deleted.
 func (s *Store) Lesson(ctx context.Context, id room.LessonID) (room.Lesson, error) {
-	lessons, err := s.lessonsSince(ctx, id.Room, id.Started)
+	_, lessons, err := s.lessonsSince(ctx, id.Room, id.Started)
 	if i := slices.IndexFunc(lessons, func(l room.Lesson) bool { return l.ID == id }); i >= 0 {
 		return lessons[i], nil
 	}
 	return room.Lesson{}, cmp.Or(err, ErrNotFound)
 }
 
-func (s *Store) lessonsSince(ctx context.Context, id string, since room.Millis) ([]room.Lesson, error) {
+func (s *Store) lessonsSince(ctx context.Context, id string, since room.Millis) (room.Room, []room.Lesson, error) {
 	r, err := s.Get(ctx, id)
 	if err != nil {
-		return nil, err
+		return r, nil, err
 	}
-	earlier, err := s.EarlierStays(ctx, r, since)
+	earlier, err := s.EarlierStays(ctx, r, Since(since))
 	if err != nil {
-		return nil, err
+		return r, nil, err
 	}
-	return room.LessonsOf(id, append(earlier, r.Attendance.Stays...)), nil
+	return r, room.LessonsOf(id, append(earlier, r.Attendance.Stays...)), nil
 }
 
-// pages returns a room's last pages of attendance, back to those that ended before a time. With ErrUnreadable, it returns the sound ones.
+// pages returns a room's last pages of attendance. With ErrUnreadable, it returns the sound ones.
 // A revision of zero is the present.
-func (from reader) pages(ctx context.Context, r room.Room, since room.Millis, revision int64) (pages []room.Page, _ error) {
+func (from reader) pages(ctx context.Context, r room.Room, enough Enough, revision int64) (pages []room.Page, _ error) {
 	// A page has a lesson of two people or of hundreds, so each read's size sets the next one's step. A backup makes
 	// RoomsAtOnce reads side by side, and each must end within CallTimeout on a slow machine too.
 	const longestStep, readBytes = 500, 256 << 10
 	first, step := r.Attendance.Pages, 16
-	if since != 0 {
+	if enough != nil {
 		step = 1
 	}
-	for more := r.Attendance.PagedSince(since); more && first > 0; {
+	for rest := r.Attendance.Paged; first > 0 && (enough == nil || rest == 0 || !enough(pages, rest)); {
 		end := first
 		first = max(0, end-step)
 		found, err := from.read(ctx, &pb.RangeRequest{Key: []byte(pageKey(r.ID, first)), RangeEnd: []byte(pageKey(r.ID, end)), Revision: revision})
@@ -119,12 +130,13 @@ func (from reader) pages(ctx context.Context, r room.Room, since room.Millis, re
 		}
 		revision = cmp.Or(revision, found.GetHeader().GetRevision())
 		step = min(1+step*readBytes/int(1+keyPage{RangeResponse: found}.bytes()), longestStep)
-		if since != 0 {
+		if enough != nil {
 			step = min(step, 4*(end-first))
 		}
 		sound, _ := decodeAll(found.Kvs, decodeJSON[room.Page], from.note)
-		pages = append(sound, pages...)
-		more = len(sound) == 0 || sound[0].Before == 0 || sound[0].Before >= since
+		if pages, rest = append(sound, pages...), 0; len(sound) == end-first {
+			rest = sound[0].Before
+		}
 	}
 	if len(pages) != r.Attendance.Pages-first {
 		return pages, fmt.Errorf("%w: some of %s is damaged or missing", ErrUnreadable, pagesOf(r.ID))
@@ -138,7 +150,7 @@ func (s *Store) AddPart(ctx context.Context, part room.Room, isOwn bool) error {
 		if r.Closed || !r.Created.Equal(part.Created) {
 			return nil
 		}
-		return r.AddPart(part, isOwn, func() ([]room.Page, error) { return s.reader().pages(ctx, *r, 0, 0) })
+		return r.AddPart(part, isOwn, func() ([]room.Page, error) { return s.reader().pages(ctx, *r, nil, 0) })
 	})
 	return err
 }

@@ -62,7 +62,7 @@ func TestADamagedPageCostsOnlyItselfAndNoPageOutlastsADamagedRoom(t *testing.T) 
 		t.Errorf("its deletion left %v, %v", left, err)
 	}
 	if !patiently(t, func() (bool, error) {
-		_, err := s.EarlierStays(ctx, r, 0)
+		_, err := s.EarlierStays(ctx, r, nil)
 		if errors.Is(err, store.ErrNotFound) {
 			return true, nil
 		}

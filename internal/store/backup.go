@@ -111,7 +111,7 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 			break
 		}
 		reads.Go(func() error {
-			pages, err := b.pages(ctx, r, 0, b.revision)
+			pages, err := b.pages(ctx, r, nil, b.revision)
 			known := room.Known{Entries: books.of(r), Pulse: books.pulse, Stays: room.StaysIn(pages), Damaged: err != nil || r.Restoring.Done > 0}
 			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
 				lacking[i], err = true, nil

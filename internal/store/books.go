@@ -182,7 +182,7 @@ func (e *evidence) Books() (entries []room.Entry, pulse room.Millis) {
 }
 
 func (e *evidence) Earlier(since room.Millis) (_ []room.Stay, whole bool) {
-	pages, err := e.store.reader().pages(e.ctx, *e.of, since, 0)
+	pages, err := e.store.reader().pages(e.ctx, *e.of, Since(since), 0)
 	if !errors.Is(err, ErrUnreadable) {
 		e.err = cmp.Or(e.err, err)
 	}

@@ -36,7 +36,7 @@ func TestAttendanceIsReadInFewSmallPiecesOfOneRevision(t *testing.T) {
 			}
 			return found, nil
 		}}
-		pages, err := from.pages(t.Context(), room.Room{ID: "a", Attendance: room.Attendance{Pages: lessons}}, 0, 0)
+		pages, err := from.pages(t.Context(), room.Room{ID: "a", Attendance: room.Attendance{Pages: lessons}}, nil, 0)
 		if err != nil || len(pages) != lessons || reads > mostReads {
 			t.Fatalf("lessons of %d: %d pages in %d reads, %v", people, len(pages), reads, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,6 +33,7 @@ func (s *Store) trackTake(before, after *room.Room) []*pb.RequestOp {
 	if ended.Started == 0 {
 		return nil
 	}
+	ended.Metadata = before.Metadata
 	value, _ := json.Marshal(ended) // it has only plain fields
 	return []*pb.RequestOp{putOp(takeKey(after.ID, ended.Started), value)}
 }
@@ -49,34 +49,33 @@ func (s *Store) EndedTake(ctx context.Context, id string, started room.Millis) (
 
 // AnnounceTake stores a batch with a take's event, and forgets the take.
 func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Batch) error {
-	lesson, err := s.lessonOfTake(ctx, b.Room, started)
+	take, err := s.recallTake(ctx, b.Room, started)
 	if err != nil {
 		return err
 	}
-	b.Events[0].Lesson = lesson
+	b.Events[0].Lesson, b.Metadata = take.Lesson, take.Metadata
 	_, err = s.transact(ctx, &pb.TxnRequest{Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)))})
 	return err
 }
 
-// lessonOfTake goes by the attendance once the take is forgotten. It returns zero if that has gone too.
-func (s *Store) lessonOfTake(ctx context.Context, id string, started room.Millis) (room.Millis, error) {
+// recallTake goes by the room once the take is forgotten. It returns zero if that has gone too.
+func (s *Store) recallTake(ctx context.Context, id string, started room.Millis) (take room.Take, err error) {
 	if started == 0 || s.Version() < room.Lessons.Since {
-		return 0, nil
+		return take, nil
 	}
-	take, err := s.EndedTake(ctx, id, started)
-	if err != nil || take.Lesson != 0 {
-		return take.Lesson, err
+	if take, err = s.EndedTake(ctx, id, started); err != nil || take.Lesson != 0 {
+		return take, err
 	}
-	lessons, err := s.lessonsSince(ctx, id, started-room.Millis(room.LeaveAfter.Milliseconds()))
+	r, lessons, err := s.lessonsSince(ctx, id, started-room.Millis(room.LeaveAfter.Milliseconds()))
 	if errors.Is(err, ErrUnavailable) {
-		return 0, err
+		return take, err
 	}
-	for _, l := range slices.Backward(lessons) {
+	for _, l := range lessons {
 		if l.ID.Started <= started {
-			return l.ID.Started, nil
+			take.Lesson, take.Metadata = l.ID.Started, r.Metadata
 		}
 	}
-	return 0, nil
+	return take, nil
 }
 
 func (s *Store) dropTakes(ctx context.Context) error {

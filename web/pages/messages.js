@@ -25,6 +25,7 @@ const ENDINGS = {
   replaced: { title: "You joined somewhere else", advice: "The lesson goes on in your other tab or device.", retry: true },
   not_open: { title: "This lesson hasn't opened yet", advice: "You can join from $.", retry: true },
   closed: { title: "This lesson has ended", advice: "It closed on $." },
+  ended: { title: "This lesson has ended", advice: "See you next time!", retry: true },
   no_room: { title: "This lesson is over", advice: "If you expected it to be on, ask your tutor for a new link." },
   bad_token: { title: "This link doesn't work", advice: "It may be incomplete or too old. Ask your tutor for a new one." },
   no_link: { title: "You need a lesson link", advice: "Open the link that your tutor sent you." },
@@ -50,7 +51,7 @@ export function deviceProblem(code) {
  * @param {Date} [at] when the room opens, or closed
  */
 export function ending(code, at) {
-  const known = ENDINGS[code] ?? { title: "Something went wrong", advice: `Please try again. (${code})`, retry: true };
+  const known = ENDINGS[code === "closed" && !at ? "ended" : code] ?? { title: "Something went wrong", advice: `Please try again. (${code})`, retry: true };
   return at ? { ...known, advice: known.advice.replace("$", at.toLocaleString([], { dateStyle: "full", timeStyle: "short" })) } : known;
 }
 

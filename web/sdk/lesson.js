@@ -322,6 +322,11 @@ export class Lesson extends Emitter {
     return this.#tutorCalls.make("DELETE", id);
   }
 
+  /** For a tutor: ends the lesson for everyone, this page too, with `closed`. Their tokens stay valid for the next. */
+  end() {
+    return this.#tutorCalls.end();
+  }
+
   /** Call it from a click, after a `soundblocked` event. */
   playSound() {
     this.#people.play();

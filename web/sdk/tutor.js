@@ -1,5 +1,5 @@
 import { Age } from "./connections/age.js";
-import { APIError, Caller, memberPath } from "./caller.js";
+import { APIError, Caller, memberPath, roomPath } from "./caller.js";
 import { LessonError } from "./errors.js";
 
 /** @typedef {{urls: string[], token: string, room: string}} Standing where a member's calls go, and with what */
@@ -33,25 +33,30 @@ export class TutorCalls {
     const turn = new Promise((resolve) => (stored = () => resolve(undefined)));
     this.#last.set(member, turn);
     const hooks = { stored, awaited: () => this.#last.get(member) !== turn };
-    const call = Promise.resolve(earlier).then(() => send(this.#standing() ?? known, method, member, query, body, hooks, age));
+    const call = Promise.resolve(earlier).then(() => send(this.#standing() ?? known, method, (room) => memberPath(room, member) + query, body, hooks, age));
     call.then(stored, stored);
     return call;
+  }
+
+  /** Ends the lesson, once the earlier calls are stored. */
+  end() {
+    const [known, age] = [this.#standing(), new Age()];
+    return Promise.all(this.#last.values()).then(() => send(this.#standing() ?? known, "POST", (room) => `${roomPath(room)}/end`, undefined, {}, age));
   }
 }
 
 /**
  * @param {Standing | undefined} standing
  * @param {string} method
- * @param {string} member
- * @param {string} query
+ * @param {(room: string) => string} pathIn
  * @param {object | undefined} body
  * @param {import("./caller.js").CallHooks} hooks
  * @param {Age} age
  */
-async function send(standing, method, member, query, body, hooks, age) {
+async function send(standing, method, pathIn, body, hooks, age) {
   if (!standing) throw new LessonError("not_joined", "this needs a Lesson that has joined, and has not ended");
   try {
-    await new Caller(standing.urls, standing.token, WAIT_MS, fetch, true).call(method, memberPath(standing.room, member) + query, body, hooks, age);
+    await new Caller(standing.urls, standing.token, WAIT_MS, fetch, true).call(method, pathIn(standing.room), body, hooks, age);
   } catch (cause) {
     throw cause instanceof APIError ? new LessonError(CODES[cause.code] ?? cause.code, cause.message, { cause }) : cause;
   }

@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"time"
@@ -47,6 +48,8 @@ type EventData struct {
 	Started time.Time `json:"started,omitzero"`
 	// Attendance is that of the lesson that has ended.
 	Attendance *Attendance `json:"attendance,omitempty"`
+	// Metadata is the room's.
+	Metadata json.RawMessage `json:"metadata,omitempty"`
 	// Further marks a lesson.ended that adds stays to an earlier one of the same Lesson.
 	Further bool `json:"further,omitempty"`
 	// Location is the folder of a recording's files, or a report's path in the API.

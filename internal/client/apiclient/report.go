@@ -25,7 +25,12 @@ func (c *Client) Report(ctx context.Context, roomID string, period quality.Perio
 
 // LessonReport is Report for one lesson, by its ID.
 func (c *Client) LessonReport(ctx context.Context, id room.LessonID) (quality.Report, error) {
-	return request[quality.Report](ctx, c, http.MethodGet, ReportPath(id.Room, quality.Period{})+"?lesson="+id.String(), nil)
+	return request[quality.Report](ctx, c, http.MethodGet, LessonReportPath(id), nil)
+}
+
+// LessonReportPath is where that is.
+func LessonReportPath(id room.LessonID) string {
+	return ReportPath(id.Room, quality.Period{}) + "?lesson=" + id.String()
 }
 
 // EraseReport removes all of a room's reports for good.

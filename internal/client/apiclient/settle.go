@@ -22,7 +22,7 @@ type doubts struct {
 
 var (
 	roomPrefix  = regexp.MustCompile(`^/v1/rooms/[^/?]+`)
-	recordPaths = regexp.MustCompile(`^/v1/rooms/[^/?]+(/budget|/members/[^/]+)?$`)
+	recordPaths = regexp.MustCompile(`^/v1/rooms/[^/?]+(/budget|/end|/members/[^/]+)?$`)
 )
 
 // SettledRoom is Room, after which no change that has failed can take effect. It costs a write.

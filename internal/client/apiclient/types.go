@@ -22,10 +22,11 @@ type Room struct {
 	Standby string    `json:"standby"`
 	Epoch   uint64    `json:"epoch"`
 	// Opens and Closes are zero if the room has no such bound.
-	Opens      time.Time `json:"opens,omitzero"`
-	Closes     time.Time `json:"closes,omitzero"`
-	NeedsTutor bool      `json:"needs_tutor"`
-	Record     bool      `json:"record"`
+	Opens      time.Time       `json:"opens,omitzero"`
+	Closes     time.Time       `json:"closes,omitzero"`
+	NeedsTutor bool            `json:"needs_tutor"`
+	Record     bool            `json:"record"`
+	Metadata   json.RawMessage `json:"metadata,omitempty"`
 }
 
 // Member is someone who may join a room. In a request, an empty field keeps its value, but a tutor needs their Role.
@@ -95,6 +96,8 @@ type RoomChange struct {
 	NeedsTutor *bool `json:"needs_tutor,omitempty"`
 	// Record, unless nil, says whether its lessons are recorded.
 	Record *bool `json:"record,omitempty"`
+	// Metadata, unless empty, is a JSON object of up to 4 KiB that goes into the room's events. JSON's null removes it.
+	Metadata json.RawMessage `json:"metadata,omitempty"`
 }
 
 // RoomPage is part of the list of rooms. Next is empty on the last page.

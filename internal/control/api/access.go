@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -29,6 +31,14 @@ func (b roomBody) applyRules(rules *room.Rules) error {
 	}
 	rules.NeedsTutor, rules.Record = *cmp.Or(b.NeedsTutor, &rules.NeedsTutor), *cmp.Or(b.Record, &rules.Record)
 	return nil
+}
+
+// applyMetadata leaves the checks to the record's.
+func applyMetadata(given json.RawMessage, record *room.Room) {
+	var compact bytes.Buffer
+	if json.Compact(&compact, given) == nil { // or else it was left out
+		record.Metadata = strings.TrimPrefix(compact.String(), "null")
+	}
 }
 
 func applyTime(field string, given json.RawMessage, to *time.Time) error {

@@ -48,6 +48,8 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 	e, err := r.Erase(ctx, apiclient.ErasureRequest{Room: new("gone")})
 	must(t, errors.Join(err, errOf(r.Erasure(ctx, e.ID)), r.EraseReport(ctx, "gone"), errOf(r.Holders(ctx))))
 	must(t, errors.Join(errOf(r.Work(ctx, room.Holder{ID: "h", Kind: room.RecorderSpool, Place: "/a"})), r.Confirm(ctx, "h", room.Progress{}), r.ForgetHolder(ctx, "h", "")))
+	teach(t, r.stores.Stores[0], "b", 1)
+	must(t, errors.Join(errOf(r.Lessons(ctx, "b", apiclient.LessonQuery{})), errOf(r.Lesson(ctx, lessonOn("b", 0))), r.EndLesson(ctx, "b")))
 
 	doc := description(t)
 	var described, codes []string
@@ -90,12 +92,13 @@ func TestAReadOnlyKeyChangesNothingAndGetsNoTokenOrBackup(t *testing.T) {
 	r.raiseToNewest()
 	e, err := r.Erase(t.Context(), apiclient.ErasureRequest{Room: new("gone")})
 	must(t, err)
+	teach(t, r.stores.Stores[0], "b", 1)
 	r.Key = r.stores.Keys.ReadOnlyKeys[0]
 	for route := range (&server{}).routes() {
 		if route == linkRoute { // which takes no API key at all
 			continue
 		}
-		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{erasure}", e.ID, "{", "", "}", "").Replace(route), "")
+		status, body := r.raw(strings.NewReplacer("{member}", "pupil", "{lesson}", lessonOn("b", 0), "{erasure}", e.ID, "{", "", "}", "").Replace(route), "")
 		if reads := strings.HasPrefix(route, "GET") && route != "GET /v1/backup"; reads && status/100 != 2 || !reads && status != http.StatusForbidden {
 			t.Errorf("%s: %d %s", route, status, body)
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -24,7 +26,7 @@ func (s *server) attendance(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stays, err := s.staysSince(r, from)
+	stays, err := s.stays(r.Context(), r.PathValue("room"), func([]room.Stay) store.Enough { return store.Since(from) })
 	return apiclient.AttendanceOf(r.PathValue("room"), room.Within(stays, from, until)), err
 }
 
@@ -48,29 +50,31 @@ func endsOf(r *http.Request) (from, until room.Millis, _ error) {
 	return ends[0], ends[1], nil
 }
 
-// staysSince returns, in order, at least the stays that lasted until a time. It waits out a move.
-func (s *server) staysSince(r *http.Request, since room.Millis) ([]room.Stay, error) {
+// stays returns a room's last ones in order, and waits out a move. Given those in the record, enough says how many more to read.
+func (s *server) stays(ctx context.Context, id string, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
 	for began := time.Now(); ; {
-		stays, err := s.readStays(r, since)
-		if !errors.Is(err, ErrStaysUnknown) || time.Since(began) > moveWithin || !wait.Sleep(r.Context(), moveWithin/30) {
+		stays, err := s.readStays(ctx, id, enough)
+		if !errors.Is(err, ErrStaysUnknown) || time.Since(began) > moveWithin || !wait.Sleep(ctx, moveWithin/30) {
 			return stays, err
 		}
 	}
 }
 
-func (s *server) readStays(r *http.Request, since room.Millis) ([]room.Stay, error) {
-	record, err := s.openRoom(r)
-	if err != nil {
+func (s *server) readStays(ctx context.Context, id string, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
+	record, err := s.Store.Get(ctx, id)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if record.Restoring.Done > 0 {
+	case record.Closed:
+		return nil, store.ErrNotFound
+	case record.Restoring.Done > 0:
 		return nil, errRestoring
 	}
-	earlier, err := s.Store.EarlierStays(r.Context(), record, since)
+	latest, err := s.Cluster.Stays(ctx, record)
 	if err != nil {
 		return nil, err
 	}
-	latest, err := s.Cluster.Stays(r.Context(), record)
+	earlier, err := s.Store.EarlierStays(ctx, record, enough(latest))
 	if err != nil {
 		return nil, err
 	}

@@ -139,6 +139,40 @@ paths:
           description: The stays of the room's lessons.
           content: {application/json: {schema: {$ref: "#/components/schemas/Attendance"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/lessons:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    get:
+      operationId: listLessons
+      summary: List the room's lessons, the latest first
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date-time}, description: Only those that started then or later.}
+        - {name: until, in: query, schema: {type: string, format: date-time}, description: Only those that started before then.}
+        - {name: after, in: query, schema: {type: string}, description: The `next` of the page before.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: A page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LessonPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lessons/{lesson}:
+    parameters: [{name: lesson, in: path, required: true, schema: {$ref: "#/components/schemas/LessonID"}}]
+    get:
+      operationId: getLesson
+      summary: Read who attended a lesson, and where its report and recording are
+      responses:
+        "200":
+          description: The lesson.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Lesson"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/end:
+    parameters: [{$ref: "#/components/parameters/room"}]
+    post:
+      operationId: endLesson
+      security: [{apiKey: []}, {tutorToken: []}]
+      summary: End the running lesson, and keep the members and their tokens
+      responses:
+        "204": {description: Everyone who was in the room has got `closed`. A new join starts another lesson.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/report:
     parameters: [{$ref: "#/components/parameters/room"}]
     get:
@@ -556,6 +590,7 @@ components:
         closes: {type: string, format: date-time, nullable: true, description: "The lesson ends then, and a later join gets `closed`. Null lifts the bound. If absent, it stays as it is."}
         needs_tutor: {type: boolean, description: "Students reach each other only while a tutor is in the lesson. If absent, it stays as it is."}
         record: {type: boolean, description: "Its lessons are recorded. If absent, it stays as it is."}
+        metadata: {type: object, nullable: true, description: "Your own data, of up to 4 KiB, which the room's events carry. Null removes it. If absent, it stays as it is."}
     Room:
       type: object
       additionalProperties: false
@@ -570,6 +605,7 @@ components:
         closes: {type: string, format: date-time, description: In UTC. Absent if there is no such bound.}
         needs_tutor: {type: boolean}
         record: {type: boolean}
+        metadata: {type: object}
         owner: {type: string, description: The relay that carries the room. Empty while it is idle.}
         standby: {type: string, description: The relay that would take over. May be empty.}
         epoch: {type: integer, format: int64, description: Rises whenever the owner changes.}
@@ -648,6 +684,25 @@ components:
               role: {$ref: "#/components/schemas/Role"}
               seconds: {type: integer, description: The sum of the stays.}
               stays: {type: array, items: {$ref: "#/components/schemas/Stay"}, description: The oldest first.}
+    Lesson:
+      type: object
+      additionalProperties: false
+      required: [id, room, started, attendance, report]
+      properties:
+        id: {$ref: "#/components/schemas/LessonID"}
+        room: {$ref: "#/components/schemas/ID"}
+        started: {type: string, format: date-time}
+        ended: {type: string, format: date-time, description: Absent while it runs.}
+        attendance: {$ref: "#/components/schemas/Attendance"}
+        report: {type: string, description: Its path in this API.}
+        recording: {type: string, description: "The folder of the room's recordings, if the lesson was to be recorded."}
+    LessonPage:
+      type: object
+      additionalProperties: false
+      required: [lessons]
+      properties:
+        lessons: {type: array, items: {$ref: "#/components/schemas/Lesson"}}
+        next: {type: string, description: Absent on the last page.}
     LessonID:
       type: string
       description: The room's ID, a colon and a number. Visits and events have it from cluster version 4.
@@ -679,6 +734,7 @@ components:
             stay: {$ref: "#/components/schemas/Stay"}
             started: {type: string, format: date-time}
             attendance: {$ref: "#/components/schemas/Attendance"}
+            metadata: {type: object, description: The room's.}
             further: {type: boolean, description: This `lesson.ended` adds stays to an earlier one of the same lesson.}
             location: {type: string}
             missing: {type: array, items: {type: string}, description: The former archives that may have more of a recording.}

@@ -41,6 +41,7 @@ func TestEveryRouteOfARoomAnswers404ForNoRoom(t *testing.T) {
 		"PUT /v1/rooms/{room}", "DELETE /v1/rooms/{room}", "DELETE /v1/rooms/{room}/report",
 		"GET /v1/takes/{room}", "POST /v1/takes/{room}", "POST /v1/rooms/{room}/recordings",
 	}
+	r.raiseToNewest()
 	r.lesson("deleted")
 	must(t, r.DeleteRoom(t.Context(), "deleted"))
 	for route := range new(server).routes() {

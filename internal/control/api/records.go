@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ func applyRoomChange(c roomBody, record *room.Room) error {
 	if err := applyBudgetChange(c.Budget, &record.Budget); err != nil {
 		return within("budget", err)
 	}
+	applyMetadata(c.Metadata, record)
 	if c.Region != nil {
 		if record.Region = *c.Region; record.Region != "" {
 			if err := room.ValidateID("region", record.Region); err != nil {
@@ -75,7 +77,7 @@ func (s *server) roomOf(record room.Room) Room {
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
 		Region: record.Region, Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
-		Opens: record.Opens, Closes: record.Closes, NeedsTutor: record.NeedsTutor, Record: record.Record,
+		Opens: record.Opens, Closes: record.Closes, NeedsTutor: record.NeedsTutor, Record: record.Record, Metadata: json.RawMessage(record.Metadata),
 	}
 }
 

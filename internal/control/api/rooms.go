@@ -24,12 +24,19 @@ const (
 	noteUseEvery = 24 * time.Hour
 )
 
-func (s *server) listRooms(r *http.Request) (any, error) {
-	limit := defaultPageSize
+func limitOf(r *http.Request, limit, most int) (int, error) {
 	if text := r.URL.Query().Get("limit"); text != "" {
-		if limit, _ = strconv.Atoi(text); limit < 1 || limit > MaxPageSize {
-			return nil, invalid("limit", "must be from 1 to %d", MaxPageSize)
+		if limit, _ = strconv.Atoi(text); limit < 1 || limit > most {
+			return 0, invalid("limit", "must be from 1 to %d", most)
 		}
+	}
+	return limit, nil
+}
+
+func (s *server) listRooms(r *http.Request) (any, error) {
+	limit, err := limitOf(r, defaultPageSize, MaxPageSize)
+	if err != nil {
+		return nil, err
 	}
 	found, err := s.Store.List(r.Context(), r.URL.Query().Get("after"), limit, 0)
 	if err != nil {

@@ -84,6 +84,9 @@ func (s *server) routes() map[string]handler {
 		"PATCH /v1/rooms/{room}/budget":                change(maxBody, s.once(s.setBudget)),
 		"GET /v1/rooms/{room}/stats":                   s.lessonStats,
 		"GET /v1/rooms/{room}/attendance":              s.attendance,
+		"GET /v1/rooms/{room}/lessons":                 s.listLessons,
+		"GET /v1/lessons/{lesson}":                     s.getLesson,
+		"POST /v1/rooms/{room}/end":                    plainChange(s.once(s.endLesson)),
 		"GET /v1/rooms/{room}/report":                  s.report,
 		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
 		"POST /v1/erasures":                            change(maxBody, s.startErasure),
@@ -119,7 +122,7 @@ func (s *server) routes() map[string]handler {
 var readable = []string{
 	"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/rooms/{room}/stats", "GET /v1/relays", "GET /v1/time",
 	"GET /v1/rooms/{room}/attendance", "GET /v1/rooms/{room}/report", "GET /v1/rooms/{room}/recordings", "GET /v1/archive",
-	"GET /v1/takes/{room}", "GET /v1/erasures/{erasure}", "GET /v1/holders",
+	"GET /v1/takes/{room}", "GET /v1/rooms/{room}/lessons", "GET /v1/lessons/{lesson}", "GET /v1/erasures/{erasure}", "GET /v1/holders",
 }
 
 // NewHandler returns the handler for every path under /v1/.

@@ -19,12 +19,12 @@ import (
 // A tutor's page makes a few of the API's own calls, with its join token in place of the key.
 // So they are ordered, stored and acknowledged like the backend's, and any node takes them.
 
-var tutorRoutes = []string{"PATCH /v1/rooms/{room}/members/{member}", "DELETE /v1/rooms/{room}/members/{member}", "GET /v1/time"}
+var tutorRoutes = []string{"PATCH /v1/rooms/{room}/members/{member}", "DELETE /v1/rooms/{room}/members/{member}", "POST /v1/rooms/{room}/end", "GET /v1/time"}
 
 // tokenCallsPerSecond lets a page change every member of a full room at once.
 const tokenCallsPerSecond = 32
 
-var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this, to another member of their room, while it is open"}
+var errNoTutor = &Error{Code: CodeForbidden, Message: "only a tutor may do this, in their own room while it is open, and not to themselves"}
 
 var errTooManyCalls = &Error{Code: CodeBusy, Message: "this member makes too many calls", Unstored: true}
 
@@ -101,7 +101,7 @@ func allowAnyOrigin(next http.HandlerFunc) http.HandlerFunc {
 }
 
 func preflight(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Access-Control-Allow-Methods", "PATCH, DELETE")
+	w.Header().Set("Access-Control-Allow-Methods", "PATCH, DELETE, POST")
 	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+deadlineHeader+", "+callHeader)
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)

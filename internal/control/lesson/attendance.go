@@ -85,7 +85,7 @@ func (l *Lesson) listenBefore(next room.Room) {
 	l.followHours(next.Rules)
 	for _, s := range l.sessions {
 		was, _ := l.record.Member(s.member())
-		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting || member.Role.Watches() != was.Role.Watches() {
+		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting || next.Ended > l.record.Ended || member.Role.Watches() != was.Role.Watches() {
 			l.notePacket(s, true)
 			s.waitedAt = l.now
 		}

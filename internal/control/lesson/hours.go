@@ -7,6 +7,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
+var errEnded = protocol.NewError(protocol.CodeClosed, "the lesson was ended")
+
 // OutsideHours says why nobody may be in a room at a time of day, if that is so.
 func OutsideHours(rules room.Rules, now time.Time) *protocol.Error {
 	var refusal *protocol.Error

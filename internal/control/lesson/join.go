@@ -41,6 +41,9 @@ type Admission struct {
 // Admissible says why a client may neither join nor be sent a route, if that is so.
 func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
 	_, refusal := membership(record, claims)
+	if refusal == nil && record.EndedFor(seen.AmongDevices()) {
+		return errEnded
+	}
 	if refusal == nil && record.IsReplaced(client, seen.AmongDevices()) {
 		return errReplaced
 	}

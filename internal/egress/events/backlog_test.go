@@ -186,7 +186,7 @@ func TestARecordDropsOnlyWhatWasDelivered(t *testing.T) {
 		if w.run(t, time.Minute, true, r).Delivered(r.OutboxName(), 1) {
 			t.Error("it counts as delivered to a receiver that is down")
 		}
-		d, id := w.run(t, time.Minute, false, r), render(r.ID, r.OutboxName(), r.Outbox.Events[0]).ID()
+		d, id := w.run(t, time.Minute, false, r), render(r.ID, r.OutboxName(), "", r.Outbox.Events[0]).ID()
 		if !d.Delivered(r.OutboxName(), 1) || d.Delivered(r.OutboxName(), 2) || w.accepted[id] != 1 {
 			t.Errorf("the receiver got %v", w.accepted)
 		}

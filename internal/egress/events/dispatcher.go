@@ -106,7 +106,7 @@ func (d *Dispatcher) Offer(r room.Room) {
 	o.missed = false
 	for _, e := range r.Outbox.Events {
 		if e.Number > o.offered {
-			if d.sender.Offer(render(r.ID, name, e)) != nil {
+			if d.sender.Offer(render(r.ID, name, r.Metadata, e)) != nil {
 				return
 			}
 			o.offered, o.waiting = e.Number, append(o.waiting, e.Number)
@@ -155,8 +155,9 @@ func (d *Dispatcher) done(name string, number uint64) {
 	d.settle(eventID{name, number})
 }
 
-func render(roomID, outbox string, e room.Event) webhook.Event {
+func render(roomID, outbox, metadata string, e room.Event) webhook.Event {
 	data := apiclient.EventData{Room: roomID, Lesson: apiclient.LessonIDOf(roomID, e.Lesson), Member: e.Member, Location: e.Location, Missing: e.Missing, Further: e.Further}
+	data.Metadata = json.RawMessage(metadata)
 	if e.Started != 0 {
 		data.Started = e.Started.Time()
 	}

@@ -66,19 +66,19 @@ func TestAWeeklyRoomKeepsItsSizeItsAttendanceAndItsEvents(t *testing.T) {
 		r = must(s.Update(ctx, "maths", func(r *room.Room) error { r.Clients = nil; r.Release(); return nil }))
 		sizes = append(sizes, len(must(json.Marshal(r))))
 	}
-	if stays := append(must(s.EarlierStays(ctx, r, 0)), r.Attendance.Stays...); len(stays) != weeks || sizes[weeks-1] > sizes[1]+5 {
+	if stays := append(must(s.EarlierStays(ctx, r, nil)), r.Attendance.Stays...); len(stays) != weeks || sizes[weeks-1] > sizes[1]+5 {
 		t.Errorf("%d stays, in records of %v bytes", len(stays), sizes)
 	}
 
 	must(s.Update(ctx, "maths", join("ann/1")))
 	must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
-	if _, err := s.EarlierStays(ctx, r, 0); err == nil {
+	if _, err := s.EarlierStays(ctx, r, nil); err == nil {
 		t.Error("the attendance outlived its room")
 	}
 	ids := map[string]bool{}
 	for _, b := range must(s.Backlog(ctx, "", pageSize)).Batches {
 		for _, e := range b.Events {
-			ids[render(b.Room, b.Outbox, e).ID()] = true
+			ids[render(b.Room, b.Outbox, "", e).ID()] = true
 		}
 	}
 	if len(ids) != 5*(weeks+1) {
@@ -92,10 +92,10 @@ func TestAReportIsOfItsLessonAndABillKeepsItsOrder(t *testing.T) {
 	must(s.Update(ctx, "maths", join("ann/1")))
 	must(0, s.Delete(ctx, "maths", func(room.Room) bool { return true }))
 	events := must(s.Backlog(ctx, "", pageSize)).Batches[0].Events
-	if last := render("maths", "", events[len(events)-1]); last.Type != "report.ready" || !strings.Contains(string(last.Data), "lesson=true") {
+	if last := render("maths", "", "", events[len(events)-1]); last.Type != "report.ready" || !strings.Contains(string(last.Data), "lesson=true") {
 		t.Errorf("%s has %s", last.Type, last.Data)
 	}
-	bill := render("maths", "", room.Event{Type: room.LessonEnded, Stays: []room.Stay{{Member: "ann", From: 9000, Until: 9000}, {Member: "ann", From: 1000, Until: 1000}}})
+	bill := render("maths", "", "", room.Event{Type: room.LessonEnded, Stays: []room.Stay{{Member: "ann", From: 9000, Until: 9000}, {Member: "ann", From: 1000, Until: 1000}}})
 	if text := string(bill.Data); strings.Index(text, ":09Z") > strings.Index(text, ":01Z") {
 		t.Errorf("the visits are not as stored: %s", text)
 	}

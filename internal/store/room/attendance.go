@@ -61,6 +61,8 @@ type Stay struct {
 	// Cut is when the member ceased to count, and Back when they did so again, if that was within LeaveAfter. Unlike Barred, they outlast Final.
 	Cut  Millis `json:"cut,omitempty"`
 	Back Millis `json:"back,omitempty"`
+	// Recorded says that the room had Record set at some time in it.
+	Recorded bool `json:"recorded,omitempty"`
 	// Final says that it cannot go on.
 	Final bool `json:"final,omitempty"`
 }
@@ -162,7 +164,7 @@ func (r *Room) begin(s Stay) {
 		r.endLesson(s.From)
 	}
 	r.startLesson(s.From)
-	s.Lesson = a.Lesson()
+	s.Lesson, s.Recorded = a.Lesson(), r.Record
 	a.Stays = append(a.Stays, s)
 	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member, Lesson: s.Lesson})
 }

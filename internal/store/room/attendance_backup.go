@@ -23,6 +23,7 @@ func (k Known) Earlier(Millis) ([]Stay, bool) { return k.Stays, !k.Damaged }
 // ForBackup returns the room with all of its attendance in the record, and with all that the books have of it.
 func (r Room) ForBackup(known Known) Room {
 	r = r.Clone()
+	r.Ended = 0 // it is a revision of this store's
 	r.Consult(known)
 	a, heard := &r.Attendance, r.withBooks(Hearing{}, never)
 	for i, s := range a.Stays {
@@ -55,7 +56,7 @@ func toRestore(saved []Stay) []Stay {
 }
 
 func (s Stay) restored() Stay {
-	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Unseen || s.Open(), EndHeard: s.EndHeard && s.hasExactEnd(), Final: true}
+	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, Recorded: s.Recorded, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Unseen || s.Open(), EndHeard: s.EndHeard && s.hasExactEnd(), Final: true}
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.
@@ -77,7 +78,7 @@ func (r *Room) AddPart(part Room, isOwn bool, readPages func() ([]Page, error)) 
 	case done != part.Part.From:
 		return &FieldError{"part", "must follow the one before"}
 	}
-	a.addPage(toRestore(stays))
+	a.addRestored(toRestore(stays))
 	r.notePart(part, next)
 	return nil
 }
@@ -143,5 +144,5 @@ func (r Room) LastEvents() Batch {
 	if r.Outbox.Lesson != 0 { // otherwise a second end would have another ID
 		r.settleAll()
 	}
-	return Batch{r.ID, cmp.Or(r.Outbox.SavedAs, r.OutboxName()), r.Outbox.Events}
+	return Batch{r.ID, cmp.Or(r.Outbox.SavedAs, r.OutboxName()), r.Outbox.Events, r.Metadata}
 }

@@ -152,7 +152,7 @@ func (r *Room) readPulse(h Hearing, pulse Millis) {
 
 // earlier returns at least the stays that have left the record and lasted until a time, and whether it has them all.
 func (a Attendance) earlier(since Millis) (stays []Stay, whole bool) {
-	if a.Pages == len(a.NewPages) || !a.PagedSince(since) {
+	if a.Pages == len(a.NewPages) || !a.pagedSince(since) {
 		return StaysIn(a.NewPages), true
 	}
 	if a.evidence != nil {

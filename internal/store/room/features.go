@@ -23,6 +23,8 @@ var features = []feature{
 	{compat.Feature{Name: "a room's opens or closes", Since: 2}, func(r Room) bool { return !r.Opens.IsZero() || !r.Closes.IsZero() }},
 	{compat.Feature{Name: "needs_tutor", Since: 2}, func(r Room) bool { return r.NeedsTutor }},
 	{compat.Feature{Name: "recording", Since: 2}, func(r Room) bool { return r.Record }},
+	{compat.Feature{Name: "a room's metadata", Since: 4}, func(r Room) bool { return r.Metadata != "" }},
+	{compat.Feature{Name: "ending a lesson", Since: 4}, func(r Room) bool { return r.Ended != 0 }},
 }
 
 func anyMember(test func(Member) bool) func(Room) bool {

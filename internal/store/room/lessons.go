@@ -86,5 +86,19 @@ func (a *Attendance) addPage(stays []Stay) {
 	}
 }
 
-// PagedSince reports whether a page may have a stay that lasted until a time.
-func (a Attendance) PagedSince(at Millis) bool { return a.Pages > 0 && (a.Paged == 0 || a.Paged >= at) }
+// addRestored is addPage for many lessons. The last few get a page of their own, so that they are as cheap to read as in any room.
+func (a *Attendance) addRestored(stays []Stay) {
+	const lastStays = 8
+	split := max(0, len(stays)-lastStays)
+	a.addPage(stays[:split])
+	a.addPage(stays[split:])
+}
+
+// pagedSince reports whether a page may have a stay that lasted until a time.
+func (a Attendance) pagedSince(at Millis) bool { return a.Pages > 0 && (a.Paged == 0 || a.Paged >= at) }
+
+// EndLesson sends everyone out, and keeps their tokens. A client that was let in before cannot come back, so only a new join starts the next lesson.
+func (r *Room) EndLesson() { r.Ended = r.Revision }
+
+// EndedFor reports whether a call has ended the lesson of a client that has had a revision of the room. Zero is a newcomer's.
+func (r Room) EndedFor(revision int64) bool { return 0 < revision && revision <= r.Ended }

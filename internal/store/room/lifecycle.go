@@ -20,7 +20,7 @@ func (r *Room) Reopen(now time.Time) {
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
 	r.Region, r.Rules, r.Refused = "", Rules{}, time.Time{}
 	r.Booked, r.Attended, r.Devices = time.Time{}, time.Time{}, nil
-	r.Restoring = Restoring{}
+	r.Restoring, r.Metadata, r.Ended = Restoring{}, "", 0
 }
 
 // Restore fills a new or closed room from a backup, as Reopen does. The backup's relays are not taken over.
@@ -31,7 +31,7 @@ func (r *Room) Reopen(now time.Time) {
 func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 	r.Reopen(saved.Created)
 	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
-	r.Region, r.Rules = saved.Region, saved.Rules
+	r.Region, r.Rules, r.Metadata = saved.Region, saved.Rules, saved.Metadata
 	r.Attendance.restored = toRestore(saved.Attendance.Stays)
 	r.notePart(saved, saved.progress())
 	r.Epoch = max(r.Epoch, min(saved.Epoch, maxEpoch)+leastJump, epoch)

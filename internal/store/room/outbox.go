@@ -88,10 +88,13 @@ type Batch struct {
 	Room   string  `json:"room"`
 	Outbox string  `json:"outbox"`
 	Events []Event `json:"events"`
+	// Metadata is the room's as it was for those events.
+	Metadata string `json:"metadata,omitempty"`
 }
 
 // Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no live owner.
-func (r *Room) Spill(delivered func(outbox string, number uint64) bool) (b Batch) {
+// It does so too if the room's metadata is no longer what it was for them, since a repeat must have the same body.
+func (r *Room) Spill(metadata string, delivered func(outbox string, number uint64) bool) (b Batch) {
 	o, ownerless := &r.Outbox, r.Owner == "" || r.Outbox.stranded
 	if o.stranded = false; len(o.Events) == 0 {
 		return b
@@ -101,8 +104,8 @@ func (r *Room) Spill(delivered func(outbox string, number uint64) bool) (b Batch
 		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
 	}
 	hasLongBill := slices.ContainsFunc(o.Events, func(e Event) bool { return len(e.Stays) > maxOutbox })
-	if ownerless || len(o.Events) > maxOutbox || hasLongBill {
-		b, o.Events = Batch{r.ID, name, o.Events}, nil
+	if ownerless || len(o.Events) > maxOutbox || hasLongBill || metadata != r.Metadata {
+		b, o.Events = Batch{r.ID, name, o.Events, metadata}, nil
 	}
 	return b
 }

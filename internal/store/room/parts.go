@@ -68,8 +68,12 @@ func (r Room) BillBytes() int {
 
 // Bytes is about the most that a batch takes in the store, with its compressed spare.
 func (b Batch) Bytes() (size int) {
+	size = 2 * len(b.Metadata)
 	for _, e := range b.Events {
 		size += eventBytes + len(b.Room) + len(b.Outbox) + len(e.Member) + len(e.Location) + bytesOf(e.Stays)
+	}
+	if len(b.Events) == 0 {
+		return 0
 	}
 	return size + size/2
 }

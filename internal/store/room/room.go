@@ -72,6 +72,10 @@ type Room struct {
 	// Region, unless empty, is where its relays should be.
 	Region string `json:"region,omitempty"`
 	Rules
+	// Metadata is the application's own JSON, compacted. It goes into events.
+	Metadata string `json:"metadata,omitempty"`
+	// Ended is the room's revision before the last call that ended its lesson: see EndLesson.
+	Ended int64 `json:"ended,omitempty"`
 
 	// Owner carries the media. Standby takes over from it, and then SecondStandby. Any may be empty.
 	Owner         string `json:"owner,omitempty"`

@@ -11,6 +11,8 @@ type Take struct {
 	Ended   Millis `json:"ended,omitempty"`
 	// Lesson is the Started of its LessonID, and zero before cluster version 4.
 	Lesson Millis `json:"lesson,omitempty"`
+	// Metadata is the room's at its end. Only the take's own key has it.
+	Metadata string `json:"metadata,omitempty"`
 	// After is when the take before it ended, not counting those that were over before a recorder could join.
 	After Millis `json:"after,omitempty"`
 }

@@ -26,10 +26,10 @@ func (r *Room) Track(before *Room, at time.Time) {
 			continue
 		}
 		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
-		if s = before.barred(s, at); s != r.barred(s, at) {
+		if s = before.barred(s, at); s != r.barred(s, at) || s.Barred == 0 && r.Ended > before.Ended {
 			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
 		} else if s.Barred == 0 {
-			s.Role = r.roleOf(s.Member)
+			s.Role, s.Recorded = r.roleOf(s.Member), s.Recorded || r.Record
 		}
 		a.Stays[i] = s
 	}
@@ -46,7 +46,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 	}
 	if restored := a.restored; reopened && a.Pages+len(a.Stays)+len(restored) > 0 {
 		*a = Attendance{Observed: now} // the owner may still remember the earlier room
-		a.addPage(restored)
+		a.addRestored(restored)
 	}
 	for _, watchers := range []bool{false, true} { // the class first, whose lesson those join
 		for _, client := range r.Clients {

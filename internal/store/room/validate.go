@@ -1,6 +1,8 @@
 package room
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
@@ -10,8 +12,9 @@ import (
 
 // Limits on what the application chooses. An ID has room for a prefixed UUID.
 const (
-	MaxIDLength   = 64
-	MaxNameLength = 100 // in characters
+	MaxIDLength      = 64
+	MaxNameLength    = 100 // in characters
+	MaxMetadataBytes = 4 << 10
 )
 
 // IDs appear in URL paths, store keys and logs, so they need no escaping anywhere.
@@ -73,7 +76,14 @@ func (r Room) Validate() error {
 			return err
 		}
 	}
-	return r.Budget.Validate()
+	return cmp.Or(validateMetadata(r.Metadata), r.Budget.Validate())
+}
+
+func validateMetadata(text string) error {
+	if text != "" && (len(text) > MaxMetadataBytes || text[0] != '{' || !utf8.ValidString(text) || !json.Valid([]byte(text))) {
+		return &FieldError{"metadata", fmt.Sprintf("must be a JSON object of up to %d bytes of UTF-8, or null", MaxMetadataBytes)}
+	}
+	return nil
 }
 
 // Validate checks a batch that comes from a backup.
@@ -81,5 +91,5 @@ func (b Batch) Validate() error {
 	if len(b.Events) == 0 || b.Outbox == "" {
 		return &FieldError{"events", "must not be empty, and nor must outbox"}
 	}
-	return ValidateID("room", b.Room)
+	return cmp.Or(ValidateID("room", b.Room), validateMetadata(b.Metadata))
 }

@@ -14,12 +14,12 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
 /**
  * What is left out keeps its value, and a time of `null` lifts that bound.
  * @typedef {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string,
- *   opens?: string | Date | null, closes?: string | Date | null, needs_tutor?: boolean, record?: boolean}} RoomChange
+ *   opens?: string | Date | null, closes?: string | Date | null, needs_tutor?: boolean, record?: boolean, metadata?: object | null}} RoomChange
  */
 /** @typedef {{ratio: number, burst_bytes: number, max_age_ms: number}} Budget */
 /**
  * @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number, region?: string,
- *   opens?: string, closes?: string, needs_tutor: boolean, record: boolean}} Room
+ *   opens?: string, closes?: string, needs_tutor: boolean, record: boolean, metadata?: object}} Room
  */
 /** @typedef {{token: string, expires: string, urls: string[]}} Token */
 /**
@@ -34,6 +34,7 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  */
 /** @typedef {{lesson?: string, from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
 /** @typedef {{members: {id: string, role?: Member["role"], seconds: number, stays: Stay[]}[]}} Attendance */
+/** @typedef {{id: string, room: string, started: string, ended?: string, attendance: Attendance, report: string, recording?: string}} Lesson */
 /** @typedef {{time: string, from: string, cause: string}} Move */
 /** @typedef {{room: string, relay: string, people: (Member & {connected: boolean, samples: Sample[], moved?: Move})[]}} LessonStats */
 /**
@@ -182,6 +183,37 @@ export class API {
   }
 
   /**
+   * A room's lessons, the latest first: all, or those that started in a period.
+   * @param {string} room
+   * @param {{from?: Date | string, until?: Date | string}} [period]
+   * @returns {AsyncGenerator<Lesson>}
+   */
+  async *lessons(room, period = {}) {
+    let after;
+    do {
+      const page = await this.#call("GET", `${roomPath(room)}/lessons${queryOf({ ...period, after })}`);
+      yield* page.lessons;
+      after = page.next;
+    } while (after);
+  }
+
+  /**
+   * @param {string} id as visits and events have it
+   * @returns {Promise<Lesson>}
+   */
+  async lesson(id) {
+    return this.#call("GET", `lessons/${encodeURIComponent(id)}`);
+  }
+
+  /**
+   * Sends everyone out of a room, and keeps their tokens.
+   * @param {string} room
+   */
+  async endLesson(room) {
+    await this.#call("POST", `${roomPath(room)}/end`);
+  }
+
+  /**
    * Each member's quality over a room's latest lesson, or over a period of up to 12 hours. The room may have been deleted.
    * @param {string} room
    * @param {{from: Date | string, until: Date | string}} [period]
@@ -257,7 +289,7 @@ export class API {
   /** @type {Caller["call"]} */
   async #call(method, path, body) {
     const [room] = /^rooms\/[^/?]+/.exec(path) ?? [];
-    if (room && method !== "GET" && /^(\/budget|\/members\/[^/]+)?$/.test(path.slice(room.length))) return this.#change(room, method, path, body);
+    if (room && method !== "GET" && /^(\/budget|\/end|\/members\/[^/]+)?$/.test(path.slice(room.length))) return this.#change(room, method, path, body);
     for (const doubted of [...this.#doubts.keys()].filter((one) => one === room || path.startsWith("rooms?"))) {
       const earlier = this.#doubts.get(doubted);
       await this.#caller.call("GET", `${doubted}?settle=true`).catch((error) => UNCHANGEABLE.includes(error.code) || Promise.reject(error));

@@ -7,6 +7,7 @@ export { verifyWebhook } from "./webhooks.js";
 /** @typedef {import("./api.js").APIOptions} APIOptions */
 /** @typedef {import("./api.js").Attendance} Attendance */
 /** @typedef {import("./api.js").Budget} Budget */
+/** @typedef {import("./api.js").Lesson} Lesson */
 /** @typedef {import("./api.js").LessonStats} LessonStats */
 /** @typedef {import("./api.js").Member} Member */
 /** @typedef {import("./api.js").Permissions} Permissions */

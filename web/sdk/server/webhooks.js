@@ -1,5 +1,5 @@
 /**
- * @typedef {{room: string, lesson?: string, member?: string, stay?: import("./api.js").Stay, started?: string,
+ * @typedef {{room: string, lesson?: string, metadata?: object, member?: string, stay?: import("./api.js").Stay, started?: string,
  *   attendance?: import("./api.js").Attendance, further?: boolean, location?: string}} EventData the event's type says which it has
  */
 /** @typedef {{id: string, type: string, timestamp: string, data: EventData}} WebhookEvent its repeats have the same `id` */
