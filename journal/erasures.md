@@ -27,7 +27,7 @@ Each disk and archive is a holder in the store, with one cursor. A job is done w
 | What does a note say of a member? | A hash. | Their ID in a file's name would outlast their erasure. |
 | What does `erase` do with no cluster? | It removes the files, and notes by name the sessions that were still being written. | With no note, a running recorder would not know that its keyframes are gone, and lose up to 60 s of video. A numbered note would void later lessons that wait in a spool, which is the old bug again. |
 | A lesson from before version 4? | It is refused. | Its files do not name it. Matching them by time would judge by a clock, and might succeed and leave some. |
-| Before the raise? | Erasures are refused. | Keeping dated ones for the upgrade would have kept all of their rules. |
+| Before the raise? | Erasures are refused. | Keeping dated ones for the upgrade would have kept all of their rules. Jobs before the raise would be worse: after a roll back, 0.6 writes files with no number, which they would void. |
 
 These were reasoned, and only the chosen ones were built.
 
@@ -39,6 +39,8 @@ A confirmation counts only if the holder's record is unchanged since it read its
 - **A member's name came back.** One who has shut their laptop stays on the roster for half a minute, and a new session would have noted them again. They are now left out until a frame of theirs comes.
 - **A lesson's first moments were in the folder of the one before.** On real processes, a member's erasure rewrote notes of a lesson that she had not been in. The recorder had stayed, and noted her before its next claim came.
   Erasing her lesson would have left that. The owner now ends a recorder's session when the next lesson begins, so that lesson starts about 0.1 s late, as any does.
+- **A slow bucket outlasted the command.** At 700 ms a request, a recorder took over the command's 10 s: it did its spool's pass and then the archive's, each with about 15 requests in a row.
+  The two now run side by side, a hidden listing is one round trip, and the command waits for a minute.
 - **One loop was not enough for a recorder.** While the archive hung in one job, it would not have learned of the next, and all that it recorded meanwhile would have been void. Learning now needs no archive.
 - **Deleting the relays' saved lists of spools would have let `recording.ready` come early** after a restart. A holder now says whether its spool has files. A relay that has never heard such a one holds every take for 15 minutes, where it used to hold only that spool's.
 - **An expiry could not see what it had hidden.** Under Object Lock a removal only hides files, and Amazon then lists their folder no more. So the repeat found nothing, and succeeded. Whoever promises that files are gone now lists versions too: `archive.WithHidden`.

@@ -28,7 +28,7 @@ type admin struct {
 	URL    string        `env:"BRIGHTRELAY_URL" default:"http://127.0.0.1:7440" help:"Any node, or several with commas between, to try in turn."`
 	Keys   string        `env:"BRIGHTRELAY_KEYS" type:"path" placeholder:"DIR" help:"Take the API key and an authority to trust from this key directory."`
 	APIKey string        `env:"BRIGHTRELAY_API_KEY" placeholder:"KEY" help:"The API key, in place of --keys."`
-	Wait   time.Duration `default:"10s" help:"Keep repeating a call that is pending or unavailable for this long."`
+	Wait   time.Duration `default:"${wait=10s}" help:"Keep repeating a call that is pending or unavailable for this long."`
 	JSON   bool          `help:"Print the answer, or the error, as JSON."`
 
 	client *api.Client

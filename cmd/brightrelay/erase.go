@@ -20,7 +20,7 @@ import (
 )
 
 type eraseRecordings struct {
-	Admin   admin   `embed:""`
+	Admin   admin   `embed:"" set:"wait=1m"`
 	Archive string  `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
 	Room    string  `arg:""`
 	Lesson  *string `placeholder:"ID" help:"Erase only this lesson."`
@@ -93,7 +93,7 @@ func (c *eraseRecordings) apply(ctx context.Context, location string, j room.Job
 }
 
 func (c *eraseRecordings) await(ctx context.Context, id string) (apiclient.Erasure, error) {
-	for began := time.Now(); ; {
+	for began, told := time.Now(), false; ; {
 		e, err := askQuietly(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Erasure, error) {
 			return api.Erasure(ctx, id)
 		})
@@ -101,6 +101,10 @@ func (c *eraseRecordings) await(ctx context.Context, id string) (apiclient.Erasu
 			return e, fmt.Errorf("the erasure %s goes on, and its state is unknown: %w", id, err)
 		} else if e.Unfinished() == nil || time.Since(began) > c.Admin.Wait || !wait.Sleep(ctx, 250*time.Millisecond) {
 			return e, e.Unfinished()
+		}
+		if !told && time.Since(began) > 3*time.Second {
+			told = true
+			fmt.Fprintf(os.Stderr, "Waiting for up to %v: %v\n", c.Admin.Wait, e.Unfinished())
 		}
 	}
 }

@@ -122,9 +122,14 @@ func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
 
 func (b *bucket) list(ctx context.Context, name string, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {
 	if options.Prefix = b.prefix + name; listsHidden(ctx) && !options.WithVersions { // in both ways, as in Remove
-		shown, err := b.list(context.WithValue(ctx, withHidden{}, nil), name, options)
-		options.WithVersions = true
-		versions, failed := b.list(ctx, name, options)
+		var shown []minio.ObjectInfo
+		var plain errgroup.Group
+		plain.Go(func() (err error) {
+			shown, err = b.list(context.WithValue(ctx, withHidden{}, nil), name, options)
+			return err
+		})
+		versions, err := b.list(ctx, name, minio.ListObjectsOptions{Recursive: options.Recursive, WithVersions: true})
+		failed := plain.Wait()
 		objects = slices.Concat(shown, slices.DeleteFunc(versions, func(o minio.ObjectInfo) bool { return o.IsDeleteMarker }))
 		slices.SortStableFunc(objects, func(a, b minio.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
 		return slices.CompactFunc(objects, func(a, b minio.ObjectInfo) bool { return a.Key == b.Key }), cmp.Or(err, failed)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -124,19 +125,16 @@ func cursorIn(file File) room.JobNumber {
 	return min(room.JobNumber(number), room.MaxJobNumber)
 }
 
-// SetCursor notes in a place that it owes no job up to a number.
+// SetCursor notes in a place that it owes no job up to a number. A repeat removes the lower ones, so that no job waits for that.
 func (n NoteFolder) SetCursor(ctx context.Context, a Archive, cursor room.JobNumber) error {
 	files, err := a.Files(ctx, n.cursors())
+	if err != nil || !slices.ContainsFunc(files, func(f File) bool { return cursorIn(f) >= cursor }) {
+		return cmp.Or(err, Ensure(ctx, a, fmt.Sprint(n.cursors(), cursor), nil))
+	}
 	for _, file := range files {
-		if cursorIn(file) >= cursor {
-			return err
+		if cursorIn(file) < cursor {
+			_ = a.Withdraw(ctx, file.Name) // the highest counts
 		}
-	}
-	if err = cmp.Or(err, Ensure(ctx, a, fmt.Sprint(n.cursors(), cursor), nil)); err != nil {
-		return err
-	}
-	for _, earlier := range files {
-		_ = a.Withdraw(ctx, earlier.Name) // the highest counts
 	}
 	return nil
 }

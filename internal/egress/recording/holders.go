@@ -60,7 +60,7 @@ func (s *Service) absorb(id string) (done bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
 	defer cancel()
 	if done = s.enlisted.Load() && s.forget(ctx, id, s.spools.Holder) == nil; done {
-		s.erasing.Wake()
+		s.learning.Wake()
 	}
 	return done
 }
@@ -100,33 +100,38 @@ func (s *Service) learnJobs(ctx context.Context) error {
 			s.ledger.learn(j)
 		}
 	}
-	s.erasing.Wake()
+	s.inSpool.Wake()
+	s.inArchive.Wake()
 	return unlessOlder(err)
 }
 
-// applyJobs does so for the spool, and then for the archive.
-func (s *Service) applyJobs(ctx context.Context) error {
+func (s *Service) tendSpool(ctx context.Context) error {
 	_, err := s.spoolHolding(ctx).CatchUp(ctx)
-	place, failed := HoldingOf(registry{s}).At(ctx, s.Archive)
-	if failed == nil {
-		_, failed = place.CatchUp(ctx)
-	}
-	return unlessOlder(cmp.Or(err, failed))
+	return err
 }
 
-// followJobs starts both.
+func (s *Service) tendArchive(ctx context.Context) error {
+	place, err := HoldingOf(registry{s}).At(ctx, s.Archive)
+	if err == nil {
+		_, err = place.CatchUp(ctx)
+	}
+	return err
+}
+
 func (s *Service) followJobs(ctx context.Context) {
 	s.tasks.Go(func() { s.learning.Run(ctx, time.Hour, s.learnJobs) })
-	s.tasks.Go(func() {
-		warn := rate.Sometimes{Interval: time.Minute}
-		s.erasing.Run(ctx, followEvery, func(within context.Context) error {
-			err := s.applyJobs(within)
-			if err != nil && ctx.Err() == nil {
-				warn.Do(func() { s.Log.Warn("erasures will be applied later", "error", err) })
-			}
-			return err
+	warn := rate.Sometimes{Interval: time.Minute}
+	for chore, round := range map[archive.Chore]func(context.Context) error{s.inSpool: s.tendSpool, s.inArchive: s.tendArchive} {
+		s.tasks.Go(func() {
+			chore.Run(ctx, followEvery, func(within context.Context) error {
+				err := unlessOlder(round(within))
+				if err != nil && ctx.Err() == nil {
+					warn.Do(func() { s.Log.Warn("erasures will be applied later", "error", err) })
+				}
+				return err
+			})
 		})
-	})
+	}
 }
 
 // HoldingOf applies jobs to the recordings of an archive, which archive.Holding.At must give it.

@@ -61,11 +61,11 @@ type Service struct {
 	studio      *studio
 	linkWarning rate.Sometimes
 
-	spoolsMu          sync.Mutex
-	spools            *archive.Spools
-	spoolDir          string
-	enlisted          atomic.Bool // the spool, as a holder
-	learning, erasing archive.Chore
+	spoolsMu                     sync.Mutex
+	spools                       *archive.Spools
+	spoolDir                     string
+	enlisted                     atomic.Bool // the spool, as a holder
+	learning, inSpool, inArchive archive.Chore
 	// saidSpooled is as the store lists the spool.
 	saidSpooled atomic.Bool
 
@@ -102,8 +102,8 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	if archive.IsDirectory(s.bound.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	s.spoolDir, s.spools.Absorb, s.learning, s.erasing = s.spools.Dir(), s.absorb, archive.NewChore(), archive.NewChore()
-	s.name = s.spools.Label().Recorder
+	s.name, s.spoolDir, s.spools.Absorb = s.spools.Label().Recorder, s.spools.Dir(), s.absorb
+	s.learning, s.inSpool, s.inArchive = archive.NewChore(), archive.NewChore(), archive.NewChore()
 	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch)), time.Minute
 	return s.spoolDir, nil
 }

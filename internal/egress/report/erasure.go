@@ -171,7 +171,7 @@ func purge(ctx context.Context, a archive.Archive, id string, e Erased) error {
 	return cmp.Or(err, unlisted, purges.Wait())
 }
 
-// purgeFolder lists again after any change, since another process may be replacing the same files by fewer jobs.
+// purgeFolder lists again after any rewrite, since another process may be replacing the same files by fewer jobs.
 func purgeFolder(ctx context.Context, a archive.Archive, folder string, e Erased) error {
 	for seen := map[string]bool{}; ; {
 		files, err := a.Files(archive.WithHidden(ctx), folder)
@@ -179,7 +179,7 @@ func purgeFolder(ctx context.Context, a archive.Archive, folder string, e Erased
 		for _, name := range names {
 			seen[name], err = true, cmp.Or(err, purgeFile(ctx, a, name, e))
 		}
-		if err != nil || len(names) == 0 {
+		if err != nil || !slices.ContainsFunc(names, func(name string) bool { return !e.takesAll(name) }) {
 			return err
 		}
 	}
