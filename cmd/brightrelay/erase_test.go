@@ -183,3 +183,12 @@ func TestANodeNamesItsArchiveByItsFullPath(t *testing.T) {
 		t.Errorf("it names %q, which a command in another directory takes for another place", claims.Archive)
 	}
 }
+
+func TestTheErasuresInABackupOfVersion06AreRestored(t *testing.T) {
+	captureOutput(t)
+	rebuilt := emptyCluster(t, compat.Newest)
+	must(t, (&restoreCommand{Admin: rebuilt, File: "../../internal/egress/report/testdata/0.6-erased/backup.json", EarlierNodesStopped: true}).Run())
+	if got := backupBy(t, backupCommand{Admin: rebuilt}); len(got.Rooms) != 2 || len(got.Erasures) != 9 || got.Erasures[0].Room != "gone" || len(got.Holders) != 1 {
+		t.Errorf("it has %d rooms, the erasures %v and the holders %v", len(got.Rooms), got.Erasures, got.Holders)
+	}
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -92,12 +93,14 @@ func (s *Store) changeHolder(ctx context.Context, id string, change func(h *room
 // rewind also writes a record whose cursor is no further, so that Work from before it confirms nothing.
 func (s *Store) rewind(ctx context.Context, to room.JobNumber, which func(room.Holder) bool) error {
 	holders, err := s.Holders(ctx)
-	for _, h := range holders {
-		if err == nil && which(h) {
-			err = s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { h.Cursor = min(h.Cursor, to); return true })
-		}
+	var writes errgroup.Group
+	writes.SetLimit(RoomsAtOnce)
+	for _, h := range slices.DeleteFunc(holders, func(h room.Holder) bool { return !which(h) }) {
+		writes.Go(func() error {
+			return s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { h.Cursor = min(h.Cursor, to); return true })
+		})
 	}
-	return err
+	return errors.Join(err, writes.Wait())
 }
 
 // ForgetHolder declares one empty. What it had yet to erase may have gone to an archive or to its heir, if it has one, so those go back to its cursor.

@@ -124,7 +124,11 @@ func erasureOf(j room.Job, state string, waiting []room.Holder) apiclient.Erasur
 
 // eraseReport succeeds once its job is done.
 func (s *server) eraseReport(r *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), reportWithin)
+	within := reportWithin
+	if deadline, has := r.Context().Deadline(); has { // so that the caller hears for whom it waits
+		within = min(within, time.Until(deadline)*9/10)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), within)
 	defer cancel()
 	j, err := s.addJob(r, room.Job{Room: r.PathValue("room"), Reports: true})
 	if err != nil {

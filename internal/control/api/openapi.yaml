@@ -192,7 +192,7 @@ paths:
       operationId: eraseReport
       summary: Erase all of a room's reports for good
       responses:
-        "204": {description: "The erasure is done. After 10 s the answer is `unavailable`, with its ID and for whom it waits. It then goes on."}
+        "204": {description: "The erasure is done. After up to 10 s the answer is `unavailable`, with its ID and for whom it waits. It then goes on."}
         default: {$ref: "#/components/responses/Error"}
   /v1/erasures:
     post:

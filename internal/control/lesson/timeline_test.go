@@ -56,3 +56,14 @@ func TestAMemberWithNothingToSendIsSilentOnceTheirChecksStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionThatOutlastsItsMemberIsNotReportedInTheNextLesson(t *testing.T) {
+	for silence, want := range map[time.Duration]int64{time.Second: 9, 20 * time.Second: 5} {
+		entry := annsEntry(func(l *rig, ann, _ *Session) {
+			ann.lesson, ann.media.(*fakePeer).silence, l.record.Attendance.Started = 5, silence, 9
+		})
+		if entry.Lesson != want {
+			t.Errorf("after %v of silence, her sample is of the lesson %d", silence, entry.Lesson)
+		}
+	}
+}
