@@ -44,6 +44,10 @@ test("each call works on a cluster whose first node is dead", async (t) => {
   for await (const { id } of reader.rooms()) ids.push(id);
   assert.deepEqual([ids[0], ids.at(-1), new Set(ids).size], [made.id, "z", ids.length]);
   await assert.rejects(reader.token(made.id, "token"), { code: "forbidden" });
+  await assert.rejects(api.erase({ room: made.id, member: undefined }), { code: "invalid", field: "member" });
+  const erasure = await api.erase({ room: made.id, member: "t" });
+  assert.deepEqual([erasure.member, (await reader.erasure(erasure.id)).room], ["t", made.id]);
+  assert.deepEqual((await reader.lessonReport(`${made.id}:12`)).members, []);
   await api.deleteRoom(made.id);
   await assert.rejects(api.room(made.id), { code: "not_found" });
 });
