@@ -4,8 +4,14 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -54,6 +60,33 @@ func TestATicketAndTheControlChannelAreEnoughToJoin(t *testing.T) {
 	for _, muted := range []bool{true, false} {
 		b.SetTrackState(client.TrackState{AudioMuted: muted})
 		a.await(t, "a switch of the microphone", func() bool { return len(a.people) == 2 && a.people[1].State.AudioMuted == muted })
+	}
+}
+
+func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	var told atomic.Bool
+	var later atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if told.Load() {
+			later.Add(1)
+		}
+		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}})
+		if err != nil {
+			return
+		}
+		defer conn.CloseNow() //nolint:errcheck // the client has gone
+		// The pong shows that the word has been read, and the pause lets in a request that was under way.
+		for open := conn.CloseRead(t.Context()); wsjson.Write(open, conn, protocol.Message{Type: protocol.TypeQueued}) == nil && conn.Ping(open) == nil; {
+			time.Sleep(300 * time.Millisecond)
+			told.Store(true)
+		}
+	}))
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL, node.URL + "/other"}, Token: "token"}); err == nil || !told.Load() || later.Load() > 0 {
+		t.Errorf("it made %d more requests, and ended with %v", later.Load(), err)
 	}
 }
 

@@ -105,6 +105,16 @@ test("the requests for a ticket are few, and end when the relay is busy or has n
   }
 });
 
+test("a client that is told `queued` makes no other dial, and asks for no ticket", async (t) => {
+  const world = new World(t);
+  const queries = ticketRequests(world, 0, assert.fail);
+  for (let second = 0; second < 10; second++) {
+    await world.socket("a").say({ type: "queued" });
+    await world.tick(10);
+  }
+  assert.deepEqual([world.sockets.length, world.socket("a").readyState, queries.length], [1, 1, 0]);
+});
+
 test("a search for a lost room asks for tickets too, but not from the relay whose connection it names", async (t) => {
   const world = new World(t);
   await world.socket("a").say(ROUTE, { ...ROUTE, route: { ...ROUTE.route, revision: 2, standbys: [] } }, WELCOME, { type: "offer", id: 1, sdp: "a" });

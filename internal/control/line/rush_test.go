@@ -1,0 +1,230 @@
+package line
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
+)
+
+// rush is tools/rush in virtual time: the real lines and the clients' real machines, before a model of the store with that rig's prices.
+type rush struct {
+	unit, stall time.Duration
+	apart       bool
+	deaf        bool // the clients do not know `queued`, as those of 0.6
+
+	lines []*Line[*owner]
+	busy  sync.WaitGroup
+
+	mu                             sync.Mutex
+	busyUntil                      time.Time
+	rooms                          map[string]record
+	dials, calls, writes, refusals int
+	waits                          []time.Duration
+}
+
+type record struct {
+	owner    *owner
+	revision int
+}
+
+// owner is where a dial learns which node has its room.
+type owner struct{ node int }
+
+const rushNodes, rushRate, rushLasts = 6, 30, 15 * time.Second
+
+func (r *rush) pay(units float64) {
+	r.mu.Lock()
+	r.busyUntil = time.Now().Add(max(time.Until(r.busyUntil), 0) + time.Duration(units*float64(r.unit)))
+	wait := time.Until(r.busyUntil)
+	r.calls++
+	r.mu.Unlock()
+	time.Sleep(wait)
+}
+
+func (r *rush) record(room string) record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rooms[room]
+}
+
+// call reads unless the node owns every room, and writes those that are its own or nobody's.
+func (r *rush) call(node int, parties []*Party[*owner]) bool {
+	for _, p := range parties {
+		if at := r.record(p.Room).owner; at == nil || at.node != node {
+			r.pay(1 + 0.1*float64(len(parties)))
+			break
+		}
+	}
+	for len(parties) > 0 {
+		read := map[*Party[*owner]]record{}
+		for _, p := range parties {
+			if found := r.record(p.Room); found.owner == nil || found.owner.node == node {
+				read[p] = found
+			} else {
+				answer(p, found.owner.node)
+			}
+		}
+		if parties = nil; len(read) > 0 {
+			r.pay(1.5 + 2*float64(len(read)))
+		}
+		for p, was := range read {
+			r.mu.Lock()
+			won := r.rooms[p.Room].revision == was.revision
+			if r.writes++; won {
+				r.rooms[p.Room] = record{&owner{node}, was.revision + 1}
+			}
+			if r.mu.Unlock(); won {
+				answer(p, node)
+			} else {
+				parties = append(parties, p)
+			}
+		}
+	}
+	return true
+}
+
+func answer(p *Party[*owner], node int) {
+	for _, d := range p.Dials {
+		d.node = node
+	}
+	p.Done()
+}
+
+func relayOf(node int) protocol.Relay {
+	return protocol.Relay{ID: fmt.Sprint(node), URL: fmt.Sprint(node)}
+}
+
+// serve is a node's part in a dial.
+func (r *rush) serve(client context.Context, node int, room string, routed bool, say func(failover.Event)) {
+	r.count(&r.dials)
+	ctx, stop := Hold(client, func() bool { say(failover.Event{Kind: failover.Queued}); return true })
+	rank, found := First, &owner{}
+	if at := r.record(room).owner; at != nil && at.node == node {
+		rank = Owned
+	} else if routed {
+		rank = Riding
+	}
+	err := r.lines[node].Wait(ctx, room, rank, found)
+	if stop(); client.Err() != nil {
+		return
+	} else if err != nil {
+		r.count(&r.refusals)
+		say(failover.Event{Kind: failover.Refused, Code: protocol.CodeUnavailable})
+		return
+	}
+	if say(failover.Event{Kind: failover.Routed, Route: protocol.Route{Epoch: 1, Revision: 1, Owner: relayOf(found.node)}}); found.node == node {
+		say(failover.Event{Kind: failover.Welcomed, Relay: fmt.Sprint(node), Connection: "c"})
+	} else {
+		say(failover.Event{Kind: failover.Refused, Code: protocol.CodeElsewhere})
+	}
+}
+
+func (r *rush) count(counter *int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*counter++
+}
+
+// join plays a client until it is welcomed, and then its standby's socket.
+func (r *rush) join(room int) {
+	var urls []string
+	for i := range 4 {
+		urls = append(urls, fmt.Sprint((room+i)%rushNodes))
+	}
+	began, ticks, events, hangUps := time.Now(), time.Tick(50*time.Millisecond), make(chan failover.Event, 100), map[string]func(){}
+	stay, leave := context.WithCancel(context.Background())
+	defer leave()
+	m := failover.New(0, urls, func() float64 { return 0.5 })
+	for event := (failover.Event{Kind: failover.Tick}); ; {
+		for _, a := range m.Step(time.Since(began), event) {
+			var node int
+			switch _, _ = fmt.Sscan(a.URL+a.Relay, &node); a.Kind {
+			case failover.Dial:
+				socket, hangUp := context.WithCancel(stay)
+				hangUps[a.URL] = hangUp
+				routed := m.Seen().Epoch != 0
+				r.busy.Go(func() {
+					r.serve(socket, node, fmt.Sprint(room), routed, func(e failover.Event) {
+						if e.URL = a.URL; !r.deaf || e.Kind != failover.Queued {
+							events <- e
+						}
+					})
+				})
+			case failover.HangUp:
+				hangUps[a.URL]()
+			case failover.Use:
+				r.mu.Lock()
+				r.waits = append(r.waits, time.Since(began))
+				r.mu.Unlock()
+				leave()
+				r.serve(context.Background(), (node+1)%rushNodes, fmt.Sprint(room), true, func(failover.Event) {})
+				return
+			default:
+			}
+		}
+		select {
+		case event = <-events:
+		case <-ticks:
+			event = failover.Event{Kind: failover.Tick}
+		}
+	}
+}
+
+// play brings pairs, and returns how many people got in.
+func (r *rush) play() (in int) {
+	r.rooms = map[string]record{}
+	for node := range rushNodes {
+		r.lines = append(r.lines, New(func(parties []*Party[*owner]) bool { return r.call(node, parties) }))
+	}
+	const people = rushRate * int(rushLasts/time.Second)
+	random := rand.New(rand.NewPCG(9, 0))
+	rooms, order := random.Perm(people/2), random.Perm(people)
+	for i := range people {
+		place := i &^ 1
+		if r.apart {
+			place = order[i]
+		}
+		r.busy.Go(func() { time.Sleep(time.Duration(place) * time.Second / rushRate); r.join(rooms[i/2]) })
+	}
+	time.Sleep(3 * time.Second)
+	r.pay(float64(r.stall) / float64(r.unit))
+	r.busy.Wait()
+	time.Sleep(time.Minute) // for the calls of dials that have gone
+	return len(r.waits)
+}
+
+func TestARushOnASlowStoreCostsOnlyWaiting(t *testing.T) {
+	const sixtyPercent = 11700 * time.Microsecond
+	type costs struct{ dials, calls, writes, waitSeconds float64 }
+	for name, c := range map[string]struct {
+		rush *rush
+		most costs
+	}{
+		"a store at 60%":  {&rush{unit: sixtyPercent}, costs{2, 1.5, 0.7, 0.5}},
+		"roommates apart": {&rush{unit: sixtyPercent, apart: true}, costs{2, 0.9, 1, 1.3}},
+		"a store at 30%":  {&rush{unit: 2 * sixtyPercent}, costs{2, 0.75, 0.6, 4}},
+		"a stall":         {&rush{unit: sixtyPercent / 2, stall: 2 * time.Second}, costs{2, 2.3, 1, 0.6}},
+		"older clients":   {&rush{unit: 2 * sixtyPercent, deaf: true}, costs{10, 1, 0.9, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, most := c.rush, c.most
+				people, waited := float64(r.play()), 0.0
+				for _, wait := range r.waits {
+					waited += wait.Seconds()
+				}
+				got := costs{float64(r.dials) / people, float64(r.calls) / people, float64(r.writes) / people, waited / people}
+				if r.refusals > 0 || got.dials > most.dials || got.calls > most.calls || got.writes > most.writes || got.waitSeconds > most.waitSeconds {
+					t.Errorf("%d refusals, and for each person %+.3v, where the bounds are %+v", r.refusals, got, most)
+				}
+			})
+		})
+	}
+}
