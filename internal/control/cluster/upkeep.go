@@ -13,7 +13,7 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	presence := c.presenceOf(ask(c, func(p *plan.Planner, _ time.Duration) []string { return p.Tended() }))
 	storeBusy := c.config.Store.Busy()
 	chores := ask(c, func(p *plan.Planner, now time.Duration) plan.Chores {
-		return p.Upkeep(now, c.config.Clock.Now(), presence, storeBusy)
+		return p.Upkeep(now, c.config.Clock.Now(), presence, storeBusy && c.line.Len() > 0) // a store that is only far is never done being slow
 	})
 	// Without the store, a write would only hold up the next round.
 	if ask(c, (*plan.Planner).Storeless) > writeWithin {

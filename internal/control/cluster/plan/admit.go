@@ -167,6 +167,9 @@ func (p *Planner) firstStandbys(now time.Duration, r room.Room) (names []string)
 			return p.mayAccept(now, name) && !slices.Contains(names, name) && !r.IsFormer(name)
 		}
 		preferred := p.standbysOf(now, r.Owner, usable)
+		if apart := keep(preferred, func(name string) bool { return len(names) > 0 && p.siteOf(name) != p.siteOf(names[0]) }); len(apart) > 0 {
+			preferred = apart
+		}
 		if guards := p.guardsOf(r.Owner, usable); len(names) > 0 && len(guards) > 0 {
 			preferred = guards
 		}

@@ -89,7 +89,7 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 // calm reports whether this relay can be trusted with lessons that are doing well elsewhere.
 func (p *Planner) calm(now time.Duration) bool {
 	troubledAt := max(p.Peers.LastStall(), p.outOfTouch, p.storeMissed, p.overload.spells[p.self.Name].last)
-	return now-troubledAt > evenAfterStall && !p.Report(now).Shunned && p.shortage.sound(now)
+	return now-troubledAt > evenAfterStall && !p.zones.justLost(now) && !p.Report(now).Shunned && p.shortage.sound(now)
 }
 
 // excess is the streams that would make a peer and this relay even if they moved here, or zero if they are even enough.

@@ -11,17 +11,9 @@ import (
 )
 
 const (
-	// standbysPerRound bounds the handshakes and sockets that changes of standby cause: 200 rooms a second.
-	standbysPerRound = 50
-	// busyPerRound takes its place, for changes that can wait, while the store is slow. Every owner makes them at once when a relay is shunned.
-	busyPerRound = 1
-	// busyClusterPerRound is what all owners then change of rooms that still have a live standby: 600 a second. A zone's loss leaves every room to be rewritten.
-	busyClusterPerRound = 150
-	// settleFor keeps those away from the moment when everyone resumes. It is also how long
+	// settleFor keeps changes of standby away from the moment when everyone resumes. It is also how long
 	// the first standby may be behind the second in connecting, before they change places.
 	settleFor = time.Second
-	// Meanwhile a few rooms get back the standby that their move has used up, since the next move needs it warm: journal/browser-sdk.md.
-	settlingSlower = 10
 	// tradeTakes is the time for pairs to make up for a class that has changed its first standby.
 	tradeTakes = 3 * time.Second
 	// replaceStandbyAfter is unhurried, since a room has another.
@@ -54,7 +46,7 @@ type lineup struct {
 
 // standby is what one round knows of a relay.
 type standby struct {
-	name                         string
+	name, site                   string
 	verdict                      detect.Verdict
 	preferred, draining, useless bool
 	near                         bool // it is in this relay's region
@@ -98,14 +90,11 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		count(h, l.of(h), 1)
 	}
 	p.lineup = &l
-	crowded := p.amongFullNetworks(now)
+	mayBalance := !storeBusy && !p.amongFullNetworks(now)
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
-		if len(changes) >= p.pace(now, h) {
-			continue
-		}
 		present, next := l.of(h), trials[h.ID]
-		if storeBusy && len(changes) > busyClusterPerRound/max(len(p.ring.relays), 1) && slices.ContainsFunc(present, (*standby).works) {
+		if len(changes) >= l.pace(h, present, presence[h.ID].Cold, next != nil) {
 			continue
 		}
 		if h.surveys.next = nil; next == nil {
@@ -114,7 +103,6 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		if survey := h.surveys.next; survey != nil {
 			next = []*standby{present[0], l.relay(survey.Relay)}
 		} else if next == nil {
-			mayBalance := !crowded && (!storeBusy || len(changes) < busyPerRound)
 			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, mayBalance)
 		}
 		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
@@ -129,18 +117,6 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 	return changes
 }
 
-// pace is the most changes in a round among which a room's may be.
-func (p *Planner) pace(now time.Duration, h *held) int {
-	full := p.health.affords(standbysPerRound)
-	switch {
-	case now-h.since >= settleFor:
-		return full
-	case h.SecondStandby == "":
-		return full / settlingSlower
-	}
-	return 0
-}
-
 func (l *lineup) relay(name string) *standby {
 	if s := l.relays[name]; s != nil {
 		return s
@@ -148,7 +124,7 @@ func (l *lineup) relay(name string) *standby {
 	p := l.p
 	r, _ := p.reportOf(l.now, name)
 	s := &standby{
-		name: name, verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
+		name: name, site: p.siteOf(name), verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
 	}
 	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
 	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles ||
@@ -227,7 +203,7 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string, mayBalance 
 	case !mayBalance || !warm(first) || second.verdict != detect.Alive:
 	case guarded:
 		return []*standby{first, l.secondFor(h, first, second)}
-	case spare != nil && better(spare, second, streams, spare.either+2*l.tolerance-second.either):
+	case spare != nil && cmp.Or(spare.fit(first, streams)-second.fit(first, streams), spare.either+2*l.tolerance-second.either+streams) < 0:
 		return []*standby{first, spare}
 	}
 	return standbys
@@ -243,9 +219,13 @@ func (l *lineup) trades(first, second *standby, streams int) bool {
 func (l *lineup) spareFor(h *held) *standby { return l.bestOf(l.usable, h) }
 
 func (l *lineup) bestOf(relays []*standby, h *held) (best *standby) {
-	streams := cost(h.Room)
+	streams, present := cost(h.Room), l.of(h)
+	var kept *standby
+	if i := slices.IndexFunc(present, (*standby).works); i >= 0 {
+		kept = present[i]
+	}
 	for _, s := range relays {
-		if (best == nil || cmp.Or(s.rank(streams)-best.rank(streams), s.either-best.either) < 0) && !h.Serves(s.name) && !h.IsFormer(s.name) {
+		if (best == nil || cmp.Or(s.fit(kept, streams)-best.fit(kept, streams), s.either-best.either) < 0) && !h.Serves(s.name) && !h.IsFormer(s.name) {
 			best = s
 		}
 	}
@@ -255,6 +235,16 @@ func (l *lineup) bestOf(relays []*standby, h *held) (best *standby) {
 // better reports whether a relay should take another's place, given by how much its share is the larger.
 func better(s, other *standby, streams, lead int) bool {
 	return cmp.Or(s.rank(streams)-other.rank(streams), lead+streams) < 0
+}
+
+// fit is rank for a relay that would stand by beside another, if any. Of equals, it puts first one in a third zone.
+//
+// Invariant: a room's relays are in three zones where there are that many, so a zone's loss leaves it a warm standby.
+func (s *standby) fit(beside *standby, streams int) int {
+	if beside != nil && s.site == beside.site {
+		return 2*s.rank(streams) + 1
+	}
+	return 2 * s.rank(streams)
 }
 
 // rank puts first a relay with space for a room, then a near one, and then a preferred one.

@@ -219,8 +219,8 @@ func TestOnlyAFewRoomsThatHaveJustMovedGetAStandbyThatTheyLack(t *testing.T) {
 		standbys []string
 		want     int
 	}{
-		"none left": {nil, standbysPerRound / settlingSlower},
-		"one left":  {[]string{"n1"}, standbysPerRound / settlingSlower},
+		"none left": {nil, repairsPerRound},
+		"one left":  {[]string{"n1"}, repairsPerRound},
 		"uneven":    {[]string{"n1", "n2"}, 0},
 	} {
 		f := newFixture(5)
@@ -237,7 +237,7 @@ func TestStandbysChangeSlowlyWhileTheStoreIsBusy(t *testing.T) {
 	for name, c := range map[string]struct {
 		standbys []string
 		want     int
-	}{"uneven": {[]string{"n1", "n2"}, busyPerRound}, "too few": {[]string{"n1"}, 1 + busyClusterPerRound/8}, "no": {nil, standbysPerRound}} {
+	}{"uneven": {[]string{"n1", "n2"}, 0}, "too few": {[]string{"n1"}, repairsPerRound}, "no": {nil, standbysPerRound}} {
 		f := newFixture(8)
 		for i := range 200 {
 			f.write(running(fmt.Sprint(i), 2, "n0", c.standbys...))

@@ -30,6 +30,9 @@ const (
 type zoneWatch struct {
 	// silentAt holds when all of a zone's relays had last fallen silent together.
 	silentAt map[string]time.Duration
+	// lostAt is when the latest such silence began, and lost is its zone.
+	lostAt time.Duration
+	lost   string
 	// This relay has lost many heartbeats to every other zone from the one to the other.
 	lossySince, lossyAt time.Duration
 	doubtful            bool
@@ -49,6 +52,9 @@ func (p *Planner) noteSilentZones(now time.Duration) {
 	}
 	for zone, s := range silences {
 		if slices.Sort(s); len(s) > 1 && s[0] >= detect.DoubtAfter && s[1]-s[0] < detect.DeadAfter {
+			if now-p.zones.silentAt[zone] >= detect.DeadAfter {
+				p.zones.lost, p.zones.lostAt = zone, now
+			}
 			p.zones.silentAt[zone] = now
 		}
 	}
@@ -56,8 +62,12 @@ func (p *Planner) noteSilentZones(now time.Duration) {
 
 // sinceZoneSilent is the time since a peer's whole zone was silent.
 func (p *Planner) sinceZoneSilent(now time.Duration, peer string) time.Duration {
-	relay, _ := p.ring.relay(peer)
-	return now - p.zones.silentAt[relay.Site()]
+	return now - p.zones.silentAt[p.siteOf(peer)]
+}
+
+func (p *Planner) siteOf(name string) string {
+	relay, _ := p.ring.relay(name)
+	return relay.Site()
 }
 
 // mayBeBlip reports whether a silent peer's zone is silent too, and not for long. When a cut heals, the first pong may be another's.

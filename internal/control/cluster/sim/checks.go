@@ -36,7 +36,11 @@ type checks struct {
 	// reassignedAt is when a running room last got another owner or standby.
 	reassignedAt time.Duration
 	lineups      int // changes of standby alone
+	work         work
 }
+
+// work counts what a cluster and its clients have done.
+type work struct{ dials, connections, writes, mirrors int }
 
 func newChecks() checks {
 	return checks{promised: true, warmResume: warmResumeWithin, load: map[string]int{}, moves: map[plan.Cause]int{}}

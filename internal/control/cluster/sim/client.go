@@ -198,6 +198,7 @@ func (c *client) do(a failover.Action) {
 	w, n := c.class.w, c.connectionWith(a.Relay)
 	switch a.Kind {
 	case failover.Dial:
+		w.work.dials++
 		c.sockets = append(c.sockets, c.dial(a.URL, protocol.Join{
 			Client: c.id, Age: w.now - c.began, Tracks: track.Layout(track.Microphone), Features: protocol.Features{SaysAll: true},
 			Standbys: true, Keeps: true, Connection: a.Connection, Unreached: a.Unreached, Seen: c.machine.Seen(),
@@ -207,6 +208,7 @@ func (c *client) do(a failover.Action) {
 		s.close()
 		c.sockets = slices.DeleteFunc(c.sockets, func(other *socket) bool { return other == s })
 	case failover.Open:
+		w.work.connections++
 		w.serial++
 		n = &connection{client: c, relay: a.Relay, id: a.Connection, peer: w.peers[a.Connection], ssrc: w.serial}
 		if c.connections = append(c.connections, n); n.peer != nil {

@@ -191,6 +191,7 @@ func (h *host) callStandby(a lesson.CallStandby) {
 		h.soon(func(l *lesson.Lesson) { l.Mirrored(a.Standby, lesson.Hosted{}) })
 		return
 	}
+	p.w.work.mirrors++
 	call(p, a.Standby, p.planner.CallWithin(a.Standby, lesson.MirrorWithin), func(peer *process) (hosted lesson.Hosted) {
 		if peer.joined {
 			peer.open(r.ID).step((*lesson.Lesson).Expect)

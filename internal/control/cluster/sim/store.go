@@ -213,6 +213,7 @@ func (s *storeModel) get(ids []string) (rooms []room.Room) {
 
 func (s *storeModel) keep(r room.Room, by string) room.Room {
 	s.revision++
+	s.w.work.writes++
 	before := s.rooms[r.ID]
 	r.Revision = s.revision
 	s.rooms[r.ID] = r
