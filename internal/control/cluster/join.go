@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// spaceWaits lets a crowd that fits all in, within the time that a join may take. Each class that opens
+	// spaceAwaited lets a crowd that fits all in, within the time that a join may take. Each class that opens
 	// shows the capacity to be higher, and so does each moment without joins.
-	spaceWaits = 6
+	spaceAwaited = 6 * plan.ReportLag
 	// mostFailures of its own calls end a dial's wait, since a store that answers probes may still take no write.
 	mostFailures, restAfterFailure = 4, 100 * time.Millisecond
 )
@@ -34,10 +34,11 @@ type joiner struct {
 	orphan room.Room
 
 	// These belong to the line's calls until the wait has ended well.
-	waits, failures int
-	refusal         *protocol.Error // by the record as it was last read
-	room            room.Room
-	err             error
+	spaceSoonAt time.Time // when that was first the answer
+	failures    int
+	refusal     *protocol.Error // by the record as it was last read
+	room        room.Room
+	err         error
 }
 
 func (c *Cluster) rank(j *joiner) line.Rank {
@@ -97,8 +98,9 @@ func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (answered bool) {
 func settle(party *line.Party[*joiner], result store.Result) {
 	switch oldest := party.Dials[0]; {
 	case errors.Is(result.Err, plan.ErrSpaceSoon):
+		since := cmp.Or(oldest.spaceSoonAt, time.Now())
 		for _, j := range party.Dials {
-			j.waits = max(j.waits+1, oldest.waits)
+			j.spaceSoonAt = since
 		}
 		party.Again(plan.ReportLag)
 	case store.IsPassing(result.Err) && oldest.failures+1 < mostFailures:
@@ -132,8 +134,9 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	for _, j := range party {
 		plan.ReleaseOrphan(r, j.orphan)
 	}
+	patient := party[0].spaceSoonAt.IsZero() || time.Since(party[0].spaceSoonAt) < spaceAwaited
 	err := ask(c, func(p *plan.Planner, now time.Duration) error {
-		return p.Admit(now, c.config.Clock.Now(), r, clients, party[0].waits < spaceWaits)
+		return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
 	})
 	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.started) {
 		r.EndStoppedLesson(before, c.presence(r.ID), clients, c.started, c.config.Clock.Now())
