@@ -89,13 +89,14 @@ func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (answered bool) {
 			} else if store.IsPassing(result.Err) {
 				failed.Store(true)
 			}
-			settle(byRoom[result.ID], result)
+			c.settle(byRoom[result.ID], result)
 		}
 	})
 	return !failed.Load()
 }
 
-func settle(party *line.Party[*joiner], result store.Result) {
+func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) {
+	slowed := store.IsPassing(result.Err) || errors.Is(result.Err, plan.ErrNoRelay) && c.config.Store.Busy()
 	switch oldest := party.Dials[0]; {
 	case errors.Is(result.Err, plan.ErrSpaceSoon):
 		since := cmp.Or(oldest.spaceSoonAt, time.Now())
@@ -103,7 +104,7 @@ func settle(party *line.Party[*joiner], result store.Result) {
 			j.spaceSoonAt = since
 		}
 		party.Again(plan.ReportLag)
-	case store.IsPassing(result.Err) && oldest.failures+1 < mostFailures:
+	case slowed && oldest.failures+1 < mostFailures:
 		oldest.failures++
 		party.Again(restAfterFailure)
 	default:

@@ -25,7 +25,8 @@ var (
 	// ErrSpaceSoon rests on placements that no report shows yet, or on a measure that has not settled. Ask again after ReportLag.
 	ErrSpaceSoon = errors.New("a relay may soon have capacity")
 	errUndecided = store.UnavailableError("it is not yet known whether a relay has capacity")
-	errNoRelay   = store.UnavailableError("no relay takes new rooms now")
+	// ErrNoRelay is also the answer while a slow store makes every relay seem to lack it.
+	ErrNoRelay = store.UnavailableError("no relay takes new rooms now")
 )
 
 // Admit edits a room for members who are joining through this relay. It gives the room relays if it has none,
@@ -75,7 +76,7 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		candidates = p.candidates(now, *r, p.lastResort)
 	}
 	if len(candidates) == 0 {
-		return errNoRelay
+		return ErrNoRelay
 	}
 	self := candidates[:0]
 	// A lesson in progress stays where it is, but the next one goes to the room's region, however soon it follows.
