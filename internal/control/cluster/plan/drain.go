@@ -38,7 +38,7 @@ const (
 	evenedShare = 0.04
 	// evenSteps rounds take a relay's excess, which keeps its sixteen standbys from taking it sixteen times.
 	evenSteps = spread / 2
-	// evenAfterStall keeps lessons off a relay that has lately stood still, heard no peer, missed the store, or lost a room because its clients did not reach it.
+	// evenAfterStall keeps lessons off a relay that has lately stood still, heard no peer or none of a zone, missed the store, or lost a room because its clients did not reach it.
 	evenAfterStall = 30 * time.Second
 	// evenAfterMove leaves alone a lesson whose standbys are still connecting. Even a large difference must
 	// last that long, since a relay is emptiest just as a fault takes its rooms.
@@ -88,8 +88,8 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 
 // calm reports whether this relay can be trusted with lessons that are doing well elsewhere.
 func (p *Planner) calm(now time.Duration) bool {
-	troubledAt := max(p.Peers.LastStall(), p.outOfTouch, p.storeMissed, p.overload.spells[p.self.Name].last)
-	return now-troubledAt > evenAfterStall && !p.zones.justLost(now) && !p.Report(now).Shunned && p.shortage.sound(now)
+	troubledAt := max(p.Peers.LastStall(), p.outOfTouch, p.storeMissed, p.zones.lostAt, p.overload.spells[p.self.Name].last)
+	return now-troubledAt > evenAfterStall && !p.Report(now).Shunned && p.shortage.sound(now)
 }
 
 // excess is the streams that would make a peer and this relay even if they moved here, or zero if they are even enough.

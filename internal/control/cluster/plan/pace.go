@@ -7,26 +7,26 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 )
 
-// Each change of standby costs a write, and most a handshake for every client. A room that still has
-// a standby can wait for it, so a fault makes no rush of its own. See journal/three-zones.md.
+// Each change of standby costs a write, and most a handshake for every client. While a zone is lost or coming back,
+// or joins wait for the store, a room that still has a standby can wait. So a fault makes no rush of its own. See journal/three-zones.md.
 const (
 	// standbysPerRound is for rooms that cannot wait: 200 a second.
 	standbysPerRound = 50
-	// The others get repairsPerRound on a relay, and clusterRepairsPerRound on all. That mends the whole peak in two and a half minutes.
+	// The others get repairsPerRound on a relay, and clusterRepairsPerRound on all. That mends the whole peak in repairsTake.
 	repairsPerRound, clusterRepairsPerRound = 5, 60
+	repairsTake                             = 150 * time.Second
 	// repairsRestFor leaves the time after a zone's loss to its takeovers and resumes.
 	repairsRestFor = 12 * time.Second
 )
 
 // pace is the most changes in a round among which a room's may be.
-func (l *lineup) pace(h *held, standbys []*standby, cold []string, onTrial bool) int {
+func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int {
 	p := l.p
 	full := p.health.affords(standbysPerRound)
 	slow := min(full*repairsPerRound/standbysPerRound, 1+(clusterRepairsPerRound-1)/max(len(p.ring.relays), 1))
 	leaving := p.Draining() || p.shortage.starved(l.now) || slices.ContainsFunc(standbys, func(s *standby) bool { return s.draining })
-	// A first standby that runs would take the room, even if its clients reach only the second.
-	misleads := len(standbys) > 1 && standbys[0].works() && slices.Contains(cold, standbys[0].name) && standbys[1].works() && !slices.Contains(cold, standbys[1].name)
-	canWait := !leaving && !onTrial && !misleads && slices.ContainsFunc(standbys, (*standby).works)
+	scarce := storeBusy || l.now-p.zones.silentAt[p.zones.lost] < repairsTake
+	canWait := scarce && !leaving && !onTrial && slices.ContainsFunc(standbys, (*standby).works)
 	switch settling := l.now-h.since < settleFor; {
 	case canWait && p.zones.justLost(l.now), settling && h.SecondStandby != "":
 		return 0

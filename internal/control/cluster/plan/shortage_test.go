@@ -112,7 +112,7 @@ func TestABusyRelayChangesFewStandbysAtATime(t *testing.T) {
 		f := newFixture(3)
 		f.health.Cores, f.health.Busy = 1, []float64{busy}
 		for i := range 100 {
-			f.write(running(fmt.Sprint(i), 2, "n0"))
+			f.write(running(fmt.Sprint(i), 2, "n0", "n1"))
 		}
 		if f.run(settleFor); f.upkeep() != want {
 			t.Errorf("%v busy: the next round changes %d rooms, want %d", busy, f.upkeep(), want)

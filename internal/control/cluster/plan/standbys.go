@@ -94,7 +94,7 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
 		present, next := l.of(h), trials[h.ID]
-		if len(changes) >= l.pace(h, present, presence[h.ID].Cold, next != nil) {
+		if len(changes) >= l.pace(h, present, next != nil, storeBusy) {
 			continue
 		}
 		if h.surveys.next = nil; next == nil {
