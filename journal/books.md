@@ -76,3 +76,18 @@ If all of a lesson's relays restart, and the first to return has reloaded, the l
 Finished visits leave the record 16 at a time, except each member's last. The lesson's end reads them back for its bill.
 Each page says how late the pages before it reach, and a read goes backwards until that is early enough. So the last lesson costs the same in any room.
 One key for each lesson would make old lessons as cheap, but needs a migration, and a restore would pass etcd's 128 writes for a transaction.
+
+`BenchmarkLastLesson` calls the API's handler on a store of one member, three runs each, while other work shared its cores. The differences in time are that work's.
+
+| Past lessons | Read the last | List the last |
+| --- | --- | --- |
+| 0 | 1.22 to 1.26 ms, 27 KB | 1.12 to 1.37 ms, 29 KB |
+| 1,000 | 0.80 to 0.89 ms, 28 KB | 0.85 to 1.16 ms, 30 KB |
+
+Pages of 0.6 do not say how far they reach. So a room reads them all until it has had one more lesson.
+
+## Ending a lesson, and metadata
+
+`POST /end` stores the room's revision. A client that has had that revision or an earlier one gets `closed`, so one that was offline cannot start the next lesson by reconnecting. A time would have needed agreed clocks, and new incarnations would have voided the tokens.
+
+Metadata in each stored event would put 32 copies of 4 KiB into a record. So events take it from their record or their batch, and a change of it moves the waiting events to the backlog with the old value.

@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -86,6 +88,27 @@ func decodeBatch(kv *mvccpb.KeyValue) (StoredBatch, error) {
 	}
 	err := unmarshal(&mvccpb.KeyValue{Key: kv.Key, Value: checksum.Correct(kv.Key, kv.Value)}, func(value []byte) error { return json.Unmarshal(value, &b) })
 	return b, err
+}
+
+// RebillBatch stores again the bills that a damaged batch may have held, if its room still has their visits. It goes by the batch's key alone.
+func (s *Store) RebillBatch(ctx context.Context, key string) error {
+	const lateBy = 24 * time.Hour // an event's number is no earlier than its time, and a bill is seldom as late as that
+	parts := strings.Split(strings.TrimPrefix(key, layout.Backlog), "/")
+	first, err := strconv.ParseInt(parts[0], 10, 64)
+	if err != nil || len(parts) < 3 {
+		return nil
+	}
+	r, err := s.Get(ctx, parts[1])
+	var earlier []room.Stay
+	if err == nil && r.Identity == parts[2] {
+		earlier, err = s.EarlierStays(ctx, r, nil)
+	}
+	if errors.Is(err, ErrUnavailable) {
+		return err
+	} else if err != nil || r.Identity != parts[2] { // with a damaged page, a bill might be short
+		return nil
+	}
+	return s.RestoreBacklog(ctx, r.BillsAgain(append(earlier, r.Attendance.Stays...), room.Millis(first-lateBy.Milliseconds())))
 }
 
 // BacklogFrom is where the batches start whose first event is no older than a time.

@@ -9,9 +9,9 @@
 **Cause:** the reader passed over it. With an external etcd or a store of one, no other member answers for it.
 
 **Fix:** each batch carries a compressed copy of itself, and each of the two has its own sum, which leaves out the key. Either is enough, whatever has become of the other. Earlier releases pass over the extra field.
-In a batch without one, a single flipped bit is found by the checksum and corrected. A batch that is past repair is logged in full, counted as dropped, and deleted. `GET attendance` still has its visits, unless the room was deleted.
+In a batch without one, a single flipped bit is found by the checksum and corrected. A batch that is past repair is logged in full, counted as dropped, and deleted. Unless the room was deleted, its bills from a day before that batch onwards are first made anew from its visits, each of which names its bill. They keep their IDs. Other events stay lost.
 
-**Test:** `TestABatchOutlastsTheLossOfEitherEndAndOfItsKey` and `TestTheBacklogIsCountedWholeAndOutlastsAFlippedBit` in `internal/store`, and `TestABatchThatIsPastRepairCountsAsLost` in `internal/egress/events`.
+**Test:** `TestABatchOutlastsTheLossOfEitherEndAndOfItsKey` and `TestTheBacklogIsCountedWholeAndOutlastsAFlippedBit` in `internal/store`, and `TestABatchThatIsPastRepairCountsAsLost` and `TestALostBatchsBillsAreSentAgainAsTheyWere` in `internal/egress/events`.
 `TestASpareOutlastsDamageAnywhere` in `internal/store/checksum` wipes every run of a record's bytes. It also shows what stays lost.
 
 **Cost:** the backlog takes more of the store, by the compressed copy in base64.

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -121,15 +122,17 @@ func BenchmarkLastLesson(b *testing.B) {
 	if _, err := s.UpdateRelay(b.Context(), "n0", func(entry *store.Relay) error { entry.Version = compat.Newest; return nil }); err != nil || s.Require(b.Context(), room.Lessons) != nil {
 		b.Fatal("the version does not rise: ", err)
 	}
-	r := &rig{handler: NewHandler(Config{Store: s, Cluster: &fakeCluster{}, APIKeys: []string{"key"}}), Client: &Client{Key: "key"}}
+	handler := NewHandler(Config{Store: s, Cluster: &fakeCluster{}, APIKeys: []string{"key"}})
 	for id, days := range map[string]int{"one": 1, "thousand": 1001} {
 		teach(b, s, id, days)
 		for name, path := range map[string]string{"read": "lessons/" + lessonOn(id, days-1), "list": "rooms/" + id + "/lessons?limit=1"} {
 			b.Run(name+"/"+id, func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					if status, body := r.raw("GET /v1/"+path, ""); status != http.StatusOK || !strings.Contains(body, lessonOn(id, days-1)) {
-						b.Fatal(status, body)
+					request, answer := httptest.NewRequest(http.MethodGet, "/v1/"+path, nil), httptest.NewRecorder()
+					request.Header.Set("Authorization", "Bearer key")
+					if handler.ServeHTTP(answer, request); answer.Code != http.StatusOK || !strings.Contains(answer.Body.String(), lessonOn(id, days-1)) {
+						b.Fatal(answer.Code, answer.Body)
 					}
 				}
 			})

@@ -46,7 +46,7 @@ func (w *world) billed() (billed []room.Stay, _ error) {
 	}
 	kept := append(room.StaysIn(w.pages), w.stored.Attendance.Stays...)
 	slices.SortFunc(billed, byMember)
-	if slices.SortFunc(kept, byMember); !slices.EqualFunc(billed, kept, func(a, b room.Stay) bool { a.Back = b.Back; return a == b }) {
+	if slices.SortFunc(kept, byMember); !slices.EqualFunc(billed, kept, func(a, b room.Stay) bool { a.Back, a.Bill = b.Back, b.Bill; return a == b }) {
 		return nil, fmt.Errorf("%+v are billed, and %+v stored", billed, kept)
 	}
 	return billed, nil

@@ -93,7 +93,9 @@ func (d *Dispatcher) advance(ctx context.Context, backlog Backlog, r *rounds) {
 func (d *Dispatcher) takePage(ctx context.Context, backlog Backlog, from string, seen int64) (store.BacklogPage, error) {
 	page, err := backlog.Backlog(ctx, from, pageSize)
 	for key, value := range page.Damaged {
-		d.dropDamaged(key, value)
+		if backlog.RebillBatch(ctx, key) == nil { // or the next round tries again
+			d.dropDamaged(key, value)
+		}
 	}
 	for _, stored := range page.Batches {
 		if stored.Revision <= seen {

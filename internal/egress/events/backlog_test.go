@@ -61,6 +61,11 @@ func (w *world) Backlog(_ context.Context, from string, limit int) (store.Backlo
 	return page, nil
 }
 
+func (w *world) RebillBatch(_ context.Context, key string) error {
+	w.add(key, 1)
+	return nil
+}
+
 func (w *world) CountBacklog(context.Context) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -146,8 +151,8 @@ func TestMoreRefusedEventsThanTheSenderTakesHoldUpNoOthers(t *testing.T) {
 func TestABatchThatIsPastRepairCountsAsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{damaged: map[string][]byte{"a": nil}}
-		if d := w.run(t, time.Minute, false); d.dropped.Load() != 1 || len(w.damaged) != 0 {
-			t.Errorf("%d count as dropped, and %d are left", d.dropped.Load(), len(w.damaged))
+		if d := w.run(t, time.Minute, false); d.dropped.Load() != 1 || len(w.damaged) != 0 || len(w.accepted) != 1 {
+			t.Errorf("%d count as dropped, %d are left, and %d were sent again", d.dropped.Load(), len(w.damaged), len(w.accepted))
 		}
 	})
 }

@@ -36,6 +36,7 @@ type Sources struct {
 type Backlog interface {
 	Backlog(ctx context.Context, from string, limit int) (store.BacklogPage, error)
 	CountBacklog(ctx context.Context) (int, error)
+	RebillBatch(ctx context.Context, key string) error
 	DropFromBacklog(ctx context.Context, keys []string) error
 }
 

@@ -3,6 +3,7 @@ package events
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -177,5 +178,53 @@ func rush(b *testing.B, mode string) {
 	if b.ReportMetric(float64(failed.Load()), "retries"); mode == "events" {
 		<-allCame
 		events.report(b, "event")
+	}
+}
+
+func TestALostBatchsBillsAreSentAgainAsTheyWere(t *testing.T) {
+	var now atomic.Int64
+	now.Store(1_900_000_000_000)
+	ctx, s := t.Context(), openStore(t, store.Config{
+		Now: func() time.Time { return time.UnixMilli(now.Load()) }, Delivered: func(string, uint64) bool { return false },
+	}, compat.Newest)
+	must(s.Upsert(ctx, "maths", create))
+	late := room.Span{Member: "bob", From: room.Millis(now.Load()), Until: room.Millis(now.Load() + 9000)}
+	for _, visits := range []int{1, 40} { // the second lesson's leave the record
+		must(s.Update(ctx, "maths", join("ann/1")))
+		for i := range visits {
+			now.Add(1000)
+			must(s.Update(ctx, "maths", func(r *room.Room) error { return r.SetMember(fmt.Sprint("guest", i), "", room.Student) }))
+			must(s.Update(ctx, "maths", join(fmt.Sprint("guest", i, "/1"))))
+			must(s.Update(ctx, "maths", func(r *room.Room) error {
+				r.RemoveMember(fmt.Sprint("guest", i))
+				r.Clients = r.Clients[:1]
+				r.Observe(room.Presence{Clients: r.Clients, Hearing: room.Hearing{Spans: []room.Span{{Member: "ann", From: r.Attendance.Started, Until: room.Millis(now.Load())}}}}, time.UnixMilli(now.Load()))
+				return nil
+			}))
+		}
+		now.Add(3600_000)
+		must(s.Update(ctx, "maths", func(r *room.Room) error { r.Clients = nil; r.Release(); return nil }))
+	}
+	must(s.Update(ctx, "maths", func(r *room.Room) error {
+		r.AddLate(room.Entry{Hearing: room.Hearing{Spans: []room.Span{late}}})
+		return nil
+	}))
+	takeBills := func() (keys []string, bills map[string]string) {
+		bills = map[string]string{}
+		for _, b := range must(s.Backlog(ctx, "", pageSize)).Batches {
+			keys = append(keys, b.Key)
+			for _, e := range b.Events {
+				if sent := render(b.Room, b.Outbox, b.Metadata, e); e.Type == room.LessonEnded {
+					bills[sent.ID()] = string(must(json.Marshal(sent)))
+				}
+			}
+		}
+		must(0, s.DropFromBacklog(ctx, keys))
+		return keys, bills
+	}
+	keys, lost := takeBills()
+	must(0, s.RebillBatch(ctx, keys[0]))
+	if _, again := takeBills(); len(lost) != 3 || !maps.Equal(again, lost) {
+		t.Errorf("%v\nare sent again as\n%v", lost, again)
 	}
 }

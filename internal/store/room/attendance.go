@@ -63,6 +63,9 @@ type Stay struct {
 	Back Millis `json:"back,omitempty"`
 	// Recorded says that the room had Record set at some time in it.
 	Recorded bool `json:"recorded,omitempty"`
+	// Bill is the Name of its LessonEnded, and Further is that event's: see BillsAgain. A stay that left the record in mid-lesson has neither.
+	Bill    string `json:"bill,omitempty"`
+	Further bool   `json:"further,omitempty"`
 	// Final says that it cannot go on.
 	Final bool `json:"final,omitempty"`
 }
@@ -231,6 +234,11 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
+	for i, s := range r.Attendance.Stays {
+		if s.Final && r.Attendance.Named {
+			r.Attendance.Stays[i].Bill = r.Outbox.endingName("end")
+		}
+	}
 	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, Stays: InOrder(append(r.Attendance.moved(), r.Attendance.finished()...))})
 	// The report is ready at once, since the API also reads what relays have yet to write.
 	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})

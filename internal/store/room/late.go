@@ -127,15 +127,18 @@ func (r *Room) sendBill(started Millis, stays []Stay, further bool) []Stay {
 	if r.Attendance.Named {
 		lesson = started
 	}
+	name := func(what string, of Stay) string { return of.name() + "_late_" + what }
 	add := func(what string, of Stay, e Event) {
-		e.Lesson, e.Name = lesson, of.name()+"_late_"+what
+		e.Lesson, e.Name = lesson, name(what, of)
 		r.Outbox.add(e)
 	}
 	if !further {
 		add("start", stays[0], Event{Type: LessonStarted, At: started})
 	}
 	for i, s := range stays {
-		stays[i].Lesson, until = lesson, max(until, s.Until)
+		if stays[i].Lesson, until = lesson, max(until, s.Until); lesson != 0 && r.Outbox.On {
+			stays[i].Bill, stays[i].Further = name("end", stays[0]), further
+		}
 		add("join", s, Event{Type: MemberJoined, At: s.From, Member: s.Member})
 		add("leave", s, Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{stays[i]}})
 	}

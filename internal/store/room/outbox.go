@@ -74,10 +74,15 @@ func (o *Outbox) add(e Event) {
 
 // addEnding names an event after its lesson. The store that a backup is of and the one that restores it may both end that, and must use one ID.
 func (o *Outbox) addEnding(what string, e Event) {
-	if o.Lesson != 0 {
-		e.Name = fmt.Sprint(o.Lesson, "_", what)
-	}
+	e.Name = o.endingName(what)
 	o.add(e)
+}
+
+func (o Outbox) endingName(what string) string {
+	if o.Lesson == 0 {
+		return ""
+	}
+	return fmt.Sprint(o.Lesson, "_", what)
 }
 
 // OutboxName tells a room's events from those of any other that has had its ID.

@@ -13,7 +13,7 @@ const (
 	// partBytes leaves room for a lesson's events, and for two pages that are corrected.
 	partBytes = RestoreBytes / 2
 	// These are sizes in JSON, without the IDs.
-	stayBytes, eventBytes = 125, 185
+	stayBytes, eventBytes = 150, 185
 )
 
 // Part says which of a saved room's stays a copy of it has. It is zero if that has all.
