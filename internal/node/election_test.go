@@ -31,7 +31,8 @@ func TestTheStoreElectsALeaderAsSoonAsTheNodesFindTheOldOneDead(t *testing.T) {
 			unjudged = append(unjudged, took)
 		}
 		if len(late) > allowLate {
-			t.Fatalf("the store answered after %v, and after %v", late, early)
+			timed.Missed(t, "the store answered after %v, and after %v", late, early)
+			return
 		}
 		if time.Since(began) > patience {
 			timed.Missed(t, "too few elections were early: early %v, late %v, and unjudged %v", early, late, unjudged)

@@ -21,7 +21,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/token"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -33,8 +32,6 @@ type Config struct {
 	OpenMedia   func(MediaConfig) Media
 	Credentials Credentials
 	Random      *rand.Rand
-	// Version returns the cluster's.
-	Version func() compat.Version
 	// TimeOfDay returns the cluster's.
 	TimeOfDay func() time.Time
 	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left it.

@@ -12,7 +12,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 	"github.com/brightbay/brightrelay/internal/transport"
@@ -28,15 +27,13 @@ var dawn = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
 type rig struct {
 	*Lesson
 	actions []Action
-	version compat.Version
 	ids     int
 }
 
 func newRig(relay string, record room.Room) *rig {
-	r := &rig{version: compat.Newest}
+	r := &rig{}
 	r.Lesson = New(Config{
 		Room: "maths", Relay: relay, Credentials: r, Random: rand.New(rand.NewPCG(1, 1)), MediaLifetime: mediaLifetime,
-		Version:   func() compat.Version { return r.version },
 		TimeOfDay: func() time.Time { return r.now },
 		Emit:      func(a Action) { r.actions = append(r.actions, a) },
 		OpenMedia: func(config MediaConfig) Media { return &fakeMedia{active: !config.Standby} },

@@ -8,7 +8,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -17,7 +16,7 @@ func TestStandbysChannelsLeaveHalfOfTheConnectionsToTheRelaysOwnRooms(t *testing
 	for _, r := range []room.Room{{ID: "own", Owner: "here", Revision: 1}, {ID: "other", Owner: "there", Standby: "here", Revision: 1}} {
 		l := lesson.New(lesson.Config{
 			Room: r.ID, Relay: "here", Emit: func(lesson.Action) {}, Random: rand.New(rand.NewPCG(1, 1)),
-			Version: func() compat.Version { return compat.Newest }, TimeOfDay: time.Now,
+			TimeOfDay: time.Now,
 		}, time.Now())
 		l.Apply(r, protocol.Route{})
 		h.runners[r.ID] = &runner{lesson: l, deadline: l.Deadline()}

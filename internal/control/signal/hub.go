@@ -21,7 +21,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -40,9 +39,7 @@ type Config struct {
 	Tokens *token.Keyring
 	// JudgesTokens, unless nil, reports whether those keys are the cluster's.
 	JudgesTokens func() bool
-	// Version returns the cluster's.
-	Version func() compat.Version
-	Clock   *wallclock.Clock
+	Clock        *wallclock.Clock
 	// ICEServers, unless nil, returns the TURN servers for one session. RevokeTURN is then called at its end, and must not wait.
 	ICEServers func(session string) []protocol.ICEServer
 	RevokeTURN func(session string)

@@ -29,7 +29,7 @@ func newRunner(h *Hub, roomID string) *runner {
 	r := &runner{hub: h, room: roomID}
 	r.lesson = lesson.New(lesson.Config{
 		Room: roomID, Relay: h.config.Relay, Emit: r.do, OpenMedia: r.openMedia, Credentials: credentials{&h.config},
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Version: h.config.Version, MediaLifetime: MediaLifetime,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), MediaLifetime: MediaLifetime,
 		TimeOfDay: h.config.Clock.Now,
 	}, time.Now())
 	return r

@@ -14,7 +14,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/signal"
 	"github.com/brightbay/brightrelay/internal/control/token"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -56,7 +55,6 @@ func (p *process) open(id string) *host {
 			TimeOfDay: func() time.Time { return dawn.Add(p.w.now) },
 			Room:      id, Relay: p.name, Emit: h.do, OpenMedia: h.openMedia, Credentials: credentials{p.w},
 			Random: rand.New(rand.NewPCG(p.w.random.Uint64(), 0)), MediaLifetime: signal.MediaLifetime,
-			Version: func() compat.Version { return compat.Newest },
 		}, dawn.Add(p.now()))
 		p.hosts[id], h.class.hosts = h, append(h.class.hosts, h)
 	}
