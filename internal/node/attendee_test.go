@@ -17,9 +17,11 @@ import (
 
 // attendee asks for standby connections and answers every offer, but has no media. What else it says is up to the test.
 type attendee struct {
-	t           *testing.T
-	join        protocol.Join
-	ice         transport.Credentials
+	t    *testing.T
+	join protocol.Join
+	ice  transport.Credentials
+	// untried leaves the standbys' offers unanswered. A drain waits longer for a client that is trying to connect there.
+	untried     bool
 	connections sync.Map // their ids, by relay
 }
 
@@ -59,7 +61,9 @@ func (a *attendee) answer(offer protocol.Message) protocol.Message {
 	answer := protocol.Message{Type: protocol.TypeAnswer, ID: offer.ID, SDP: accept(offer.SDP)}
 	for _, part := range offer.Standbys {
 		a.connections.Store(part.Relay, part.Connection)
-		answer.Standbys = append(answer.Standbys, protocol.StandbySDP{Relay: part.Relay, SDP: accept(part.SDP)})
+		if !a.untried {
+			answer.Standbys = append(answer.Standbys, protocol.StandbySDP{Relay: part.Relay, SDP: accept(part.SDP)})
+		}
 	}
 	return answer
 }
