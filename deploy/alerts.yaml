@@ -189,6 +189,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again. If its disk is gone, run brightrelay holders forget."
+      - alert: ArchiveMoveUnfinished
+        expr: max by (job) (brightrelay_archive_moving) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A move of the archive has not ended, so no recording is announced. If brightrelay archive move has stopped, run it again."
       - alert: ErasurePending
         expr: max by (job) (brightrelay_erasure_oldest_pending_seconds) > 3600
         for: 2m

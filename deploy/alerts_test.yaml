@@ -159,6 +159,19 @@ tests:
             exp_annotations:
               summary: Recordings do not reach the archive, and wait in a recorder's spool. Its log says why. If it has stopped, start it again. If its disk is gone, run brightrelay holders forget.
 
+  - name: a move of the archive ends, and another does not
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_archive_moving{instance="a"}', values: 1x30 0x10 1x70}
+    alert_rule_test:
+      - {eval_time: 70m, alertname: ArchiveMoveUnfinished}
+      - eval_time: 110m
+        alertname: ArchiveMoveUnfinished
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A move of the archive has not ended, so no recording is announced. If brightrelay archive move has stopped, run it again.
+
   - name: an erasure waits for a minute, and another for an hour
     interval: 1m
     input_series:

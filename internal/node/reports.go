@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
@@ -52,6 +53,9 @@ func (n *node) prepareReports() (err error) {
 	}
 	n.reports = report.NewKeeper(config)
 	n.metrics.Register(n.reports)
+	n.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "brightrelay_archive_moving", Help: "1 while a move of the recordings has yet to end."}, func() float64 {
+		return map[bool]float64{true: 1}[n.latestRecordingsName().Moving]
+	}))
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -99,7 +100,7 @@ func (b *Bound) rouse() {
 // Run checks whenever that may be due, until ctx ends.
 func (b *Bound) Run(ctx context.Context) {
 	warn := rate.Sometimes{Interval: time.Minute}
-	for checkedAt := (time.Time{}); ctx.Err() == nil; {
+	for checkedAt := (time.Time{}); ctx.Err() == nil; wait.Sleep(ctx, retryEvery/10) { // relays that disagree may wake it all the time
 		b.mu.Lock()
 		due := b.doubted || b.failure != nil || time.Since(checkedAt) >= recheckEvery
 		b.mu.Unlock()

@@ -169,7 +169,7 @@ func splitMarks(marks []mark, at int64) (before, from []mark) {
 }
 
 // closeTake counts a take's segments. If it has any, it returns its closing note, which it writes unless someone has.
-func (s *Service) closeTake(ctx context.Context, id takeID, state takeState) (note closing, segments int, err error) {
+func (s *Service) closeTake(ctx context.Context, id takeID, state apiclient.TakeState) (note closing, segments int, err error) {
 	for {
 		found, from, notes, err := s.survivors(ctx, id.room, func(f folder) bool { return f.take == id.take })
 		if err == nil && from != id.take { // an erasure came in it, perhaps while its note was on its way
@@ -233,8 +233,6 @@ func (s *Service) settleLoose(ctx context.Context, id takeID, marks []mark) erro
 		if announced, err := s.announce(ctx, id.room, apiclient.RecordingReady{Started: time.UnixMilli(first)}); !announced {
 			return err
 		}
-	} else if state.presumed { // the lesson may have yet to make a sound
-		return nil
 	}
 	return s.withdraw(ctx, id, marks)
 }
@@ -253,14 +251,8 @@ func (s *Service) withdraw(ctx context.Context, id takeID, marks []mark) error {
 	return nil
 }
 
-type takeState struct {
-	apiclient.TakeState
-	// presumed says that an older relay was asked, which tells whether it is over only when it is asked to announce.
-	presumed bool
-}
-
 // stateOf asks some relays, and stops at one that says that the take is not ready.
-func (s *Service) stateOf(ctx context.Context, id takeID) (state takeState, err error) {
+func (s *Service) stateOf(ctx context.Context, id takeID) (state apiclient.TakeState, err error) {
 	if slices.ContainsFunc(s.holdings.Load().Takes, func(held apiclient.HeldTake) bool { return held.Room == id.room && held.Covers(id.take) }) {
 		state.Held = true
 		return state, nil
@@ -268,15 +260,11 @@ func (s *Service) stateOf(ctx context.Context, id takeID) (state takeState, err 
 	answers := 0
 	err = s.askRelays(func(relay *apiclient.Client) (done bool, err error) {
 		answer, err := relay.Take(ctx, id.room, id.take)
-		older := apiclient.CodeOf(err) == apiclient.CodeMethod && id.take == 0
-		if older {
-			answer, err = apiclient.TakeState{Over: true}, nil
-		}
 		if err != nil {
 			return false, err
 		}
 		answer.Ended, answer.After = cmp.Or(answer.Ended, state.Ended), cmp.Or(answer.After, state.After)
-		state, answers = takeState{answer, older}, answers+1
+		state, answers = answer, answers+1
 		return !state.Over || state.Held || answers == witnesses, nil
 	})
 	return state, err

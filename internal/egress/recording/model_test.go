@@ -331,19 +331,6 @@ func TestTheFirstFilesForADistantArchiveNeedNoSpool(t *testing.T) {
 	})
 }
 
-func TestALessonThatBeginsInSilenceIsAnnouncedByOlderRelays(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		w.noTakes, w.olderRelays, w.silentFor = true, true, leftoversEvery+5*time.Second
-		w.start(t.TempDir(), sound)
-		m := w.start(t.TempDir(), sound)
-		w.lesson(w.silentFor + 5*time.Second)
-		time.Sleep(10 * time.Second)
-		if w.wantAtRest(0, m); len(w.announced()) != 1 {
-			t.Errorf("the events are %v", w.announced())
-		}
-	})
-}
-
 func TestARecorderTellsWhichTakeItIsInTheLessonFor(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.start(t.TempDir(), down)

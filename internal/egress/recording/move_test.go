@@ -1,9 +1,6 @@
 package recording
 
 import (
-	"encoding/json"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,14 +17,7 @@ import (
 
 // The archive's path is a link, so that the nodes come to have the new volume as they would after a mount.
 func TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced(t *testing.T) {
-	ready := make(chan client.EventData, 10)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var event client.WebhookEvent
-		if json.NewDecoder(r.Body).Decode(&event) == nil && event.Type == "recording.ready" {
-			ready <- event.Data
-		}
-	}))
-	t.Cleanup(receiver.Close)
+	ready, receiver := receiveReady(t)
 	ctx, from, to, path := t.Context(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	check(t, os.Symlink(from, path))
 	cluster := harnesstest.Start(t, 1, "--shards=1", "--archive", path, "--webhook-url", receiver.URL)

@@ -19,7 +19,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 )
 
-func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
+func receiveReady(t *testing.T) (chan client.EventData, *httptest.Server) {
 	ready := make(chan client.EventData, 10)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var event client.WebhookEvent
@@ -28,6 +28,11 @@ func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
 		}
 	}))
 	t.Cleanup(receiver.Close)
+	return ready, receiver
+}
+
+func TestWhatADeadRecorderLeftIsAnnouncedByTheNext(t *testing.T) {
+	ready, receiver := receiveReady(t)
 	ctx, dir := t.Context(), t.TempDir()
 	a, cluster := must(archive.Open(dir)), harnesstest.Start(t, 1, "--shards=1", "--archive", dir, "--webhook-url", receiver.URL)
 	node, first := cluster.Nodes[0].API(), must(cluster.StartRecorder())

@@ -40,9 +40,6 @@ type world struct {
 	classmate atomic.Bool
 	// noReads makes the recorders' keys good for all but reading a file.
 	noReads bool
-	// olderRelays cannot be asked about a take, and Ann sends nothing for silentFor.
-	olderRelays bool
-	silentFor   time.Duration
 	// onEvent, unless nil, is called with mu held.
 	onEvent func(apiclient.RecordingReady)
 
@@ -133,9 +130,7 @@ func (w *world) answer(r *http.Request) any {
 		return apiclient.TakeState{Over: isOver(take), Ended: w.ended[take] * min(take, 1), After: after, Held: !holdings.Complete() || holdings.Held("maths", take)}
 	case "POST /v1/takes/maths":
 		var ready apiclient.RecordingReady
-		if read(&ready); w.olderRelays && !isOver(0) {
-			return apiclient.Announcement{}
-		} else if w.onEvent != nil {
+		if read(&ready); w.onEvent != nil {
 			w.onEvent(ready)
 		}
 		w.events[ready] = true
@@ -229,9 +224,6 @@ func (m *machine) RoundTrip(r *http.Request) (*http.Response, error) {
 	var answer any = apiclient.Error{Code: apiclient.CodeUnauthorized}
 	if r.Header.Get("Authorization") != "Bearer "+w.key {
 		response.WriteHeader(http.StatusUnauthorized)
-	} else if w.olderRelays && r.Method+" "+r.URL.Path == "GET /v1/takes/maths" {
-		answer = apiclient.Error{Code: apiclient.CodeMethod}
-		response.WriteHeader(http.StatusMethodNotAllowed)
 	} else if answer = w.answer(r); answer == nil {
 		response.WriteHeader(http.StatusNoContent)
 		return response.Result(), nil
@@ -260,7 +252,6 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 	})
 	config.Told(client.Person{})
 	w.sessions.Add(1)
-	wait.Sleep(ctx, w.silentFor)
 	for follows := false; running && wait.Sleep(ctx, 400*time.Millisecond); follows = true {
 		r.locked(func(now time.Time) {
 			picture := map[bool][]byte{true: keyframe, false: delta}[asked]
