@@ -31,7 +31,7 @@ Nothing here was chosen by speed, so the options have arguments and tests, and f
 | May a recorder go to the location in the name? | No, only to a setting. | A trial's store names production's archive. |
 | What happens during the second copy? | The target takes files, and `recording.ready` waits. | Stopping all writers was simpler. But that copy lists the whole archive, and a default spool holds 17 minutes of 50 lessons. Announcing at once would send the event before the take's first half had come. |
 | How are late writes to the source stopped? | A call fails if the name has changed by its end. The move waits 3 s, and can be repeated. | A note in the source would be exact for a directory. But a trial that copies production's archive would then stop production. A lease would stop all archiving whenever the store has no quorum. |
-| Can a repeated move bring back what was erased? | For a moment. Its end sets the target's cursor to zero, so every kept job runs again. | Judging each file in the copy would put the formats of reports and recordings into the move. |
+| Can a repeated move bring back what was erased? | No sound or picture, since it skips the folders that the target's notes void. Reports and rosters can return until its end, which sets the target's cursor to zero, so that every kept job runs again. | At first it relied on the cursor alone. But a long copy would then have left an erased child's video there for hours. |
 | Do spools follow `--new`? | Only a running recorder's own. | A trial on production's machine would take the files of production's dead recorder. |
 
 The recorder used to start a second service when the nodes named another location, after they had agreed for 3 s. Now the one service looks at each location that a node has, and uses the one with the ID. So that timer has gone too.
@@ -47,3 +47,5 @@ The recorder used to start a second service when the nodes named another locatio
 
 The marker of version 0.6 gives an archive's first ID, so its spools' labels and its backups still match, and no file is rewritten. The raise to cluster version 4, or a restore of such a backup, makes a holder of each listed archive that no process has registered.
 `testdata/f80b0d0b` in `internal/egress/recording` has an archive, a spool and a backup that the release really wrote.
+
+One run on real processes went from three nodes of 0.6 through a rolling upgrade, the raise, and a move from a directory to SeaweedFS in mid-lesson with a rolling restart. It was played twice. The second lesson's manifest listed 0.1 and 0.3 s as lost, and both reports had every member and no `missing`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/recording"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -57,7 +58,7 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 	progress := rate.Sometimes{Interval: 10 * time.Second}
 	progress.Do(func() {})
 	move := archive.Move{
-		Names: all.Names, Only: room.HolderKind(m.Only),
+		Names: all.Names, Only: room.HolderKind(m.Only), Erased: recording.Erased,
 		Rename: func(replaces string, next room.ArchiveName) error {
 			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (any, error) {
 				return nil, api.MoveArchive(ctx, replaces, next)

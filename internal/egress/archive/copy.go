@@ -71,6 +71,7 @@ type Copied struct {
 type copier struct {
 	from, to lister
 	progress func(Copied)
+	erased   func(context.Context, Archive, string) (bool, error)
 	workers  *errgroup.Group
 
 	mu       sync.Mutex
@@ -129,6 +130,11 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 		}
 		for _, file := range there {
 			sizes[file.Name] = file.Size
+		}
+		if len(there) == 0 && c.erased != nil {
+			if erased, err := c.erased(ctx, c.to, folder); err != nil || erased {
+				return err
+			}
 		}
 	}
 	for _, file := range files {

@@ -32,6 +32,8 @@ type Move struct {
 	// Switched is told of each kind that TO has just become the archive of.
 	Switched func(room.HolderKind)
 	Progress func(Copied)
+	// Erased, unless nil, reports whether an archive's notes void a whole folder, which is then not copied there.
+	Erased func(ctx context.Context, a Archive, folder string) (bool, error)
 }
 
 func (m Move) names() []room.ArchiveName {
@@ -107,7 +109,7 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied
 	} else if target.ID == source.ID {
 		return Copied{}, errors.New("those are one and the same place")
 	}
-	c := &copier{from: from.lister, to: to.lister, progress: m.Progress}
+	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, erased: m.Erased}
 	if slices.ContainsFunc(names, func(n room.ArchiveName) bool { return slices.Contains(from.ids, n.ID) }) {
 		if err := c.pass(ctx, contents...); err != nil {
 			return c.copied, fmt.Errorf("the cluster still has its archive: %w", err)

@@ -32,6 +32,18 @@ func (f folder) voiding(notes archive.Notes) room.Jobs {
 	return jobs
 }
 
+// Erased reports whether an archive's notes take all of a session's folder, or of one inside that.
+func Erased(ctx context.Context, a archive.Archive, name string) (bool, error) {
+	f, ok := folderOf(name)
+	if !ok {
+		return false, nil
+	}
+	notes, err := archive.RecordingNotes.Read(ctx, a, f.room)
+	member, _, isTrack := strings.Cut(strings.TrimPrefix(name, f.name), "/")
+	jobs := f.voiding(notes)
+	return jobs.Whole() || isTrack && jobs.Take(archive.Unescape(member)), err
+}
+
 // Apply carries out a job in an archive.
 func Apply(ctx context.Context, a archive.Archive, j room.Job) error {
 	if _, err := a.Folders(ctx, archive.RoomFolder(j.Room)); errors.Is(err, fs.ErrPermission) {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
@@ -13,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // The archive's path is a link, so that the nodes come to have the new volume as they would after a mount.
@@ -57,4 +59,24 @@ func TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced(t *tes
 			t.Fatalf("a segment is missing before %+v", segment)
 		}
 	}
+}
+
+func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, from, to := t.Context(), t.TempDir(), t.TempDir()
+		former, present := must(archive.Open(from)), must(archive.Open(to))
+		speak(t, former, "ann", 0, 0, 0, 1000)
+		speak(t, former, "ben", 0, 0, 1000, 2000)
+		speak(t, former, "cy", 60_000, 60_000, 60_000, 61_000)
+		check(t, os.WriteFile(filepath.Join(from, ".brightrelay-archive-1"), nil, 0o600))
+		move := archive.Move{Names: []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1"}}, Erased: Erased, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {}}
+		move.Rename = func(_ string, next room.ArchiveName) error { move.Names[0] = next; return nil }
+		must(move.Copy(ctx, from, to))
+		check(t, Apply(ctx, present, room.Job{Number: 1, Room: roomID, Member: "ann"}))
+		check(t, Apply(ctx, present, room.Job{Number: 2, Room: roomID, Lesson: room.MillisOf(at(60_000))}))
+		must(move.Copy(ctx, from, to))
+		if sound := must(filepath.Glob(to + "/rooms/*/recordings/*/*/*/*.webm")); len(sound) != 1 || !strings.Contains(sound[0], "/ben/") {
+			t.Errorf("it has %q", sound)
+		}
+	})
 }
