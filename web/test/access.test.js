@@ -152,6 +152,22 @@ test("who may do what", async (t) => {
     await closeWithoutErrors([tutor, next]);
   });
 
+  await t.test("a tutor ends the lesson for everyone, and the same link starts the next", async () => {
+    const { id, members } = await cluster.room({}, {});
+    const ann = await Tab.join(browser, api, members[1], [withoutCamera]);
+    const tutor = await Tab.open(browser, `${api}/operator`);
+    await tutor.page.evaluate(async ({ urls, token }, sdk) => {
+      const lesson = new (await import(sdk)).Lesson();
+      await lesson.join({ url: urls, token });
+      await lesson.end();
+    }, { urls: members[0].urls, token: members[0].token }, `${api}/sdk/index.js`);
+    await ann.shows(/This lesson has ended\s+See you next time/);
+    const again = await Tab.join(browser, api, members[1], [withoutCamera]);
+    const { lessons } = await cluster.api("GET", `rooms/${id}/lessons`);
+    assert.deepEqual(lessons.map((/** @type {any} */ lesson) => [lesson.attendance.members.length, "ended" in lesson]), [[1, false], [2, true]]);
+    await closeWithoutErrors([tutor, ann, again]);
+  });
+
   await t.test("students hear each other only while a tutor is there, and cannot act as one", async () => {
     const { id, members } = await cluster.room({}, {}, {});
     await cluster.api("PUT", `rooms/${id}`, { needs_tutor: true });

@@ -228,3 +228,21 @@ func TestALostBatchsBillsAreSentAgainAsTheyWere(t *testing.T) {
 		t.Errorf("%v\nare sent again as\n%v", lost, again)
 	}
 }
+
+func TestARecordingsEventHasItsLessonAndMetadataAlsoWhenItIsRepeated(t *testing.T) {
+	ctx, s := t.Context(), openStore(t, store.Config{}, compat.Newest)
+	must(s.Upsert(ctx, "maths", func(r *room.Room) error { r.Metadata = `{"booking":1}`; return create(r) }))
+	lesson := must(s.Update(ctx, "maths", join("ann/1"))).Attendance.Started
+	time.Sleep(5 * time.Millisecond) // so that the take has another start
+	take := must(s.Update(ctx, "maths", func(r *room.Room) error { r.Record = true; return nil })).Take.Started
+	if r := must(s.Update(ctx, "maths", func(r *room.Room) error { r.Record = false; return nil })); !r.Attendance.Stays[0].Recorded {
+		t.Error("her visit does not show that it was recorded")
+	}
+	for range 2 {
+		must(0, s.AnnounceTake(ctx, take, room.Batch{Room: "maths", Outbox: "maths/recordings", Events: []room.Event{{Number: 1, Type: room.RecordingReady}}}))
+		b := must(s.Backlog(ctx, "", pageSize)).Batches[0]
+		if got, want := render(b.Room, b.Outbox, b.Metadata, b.Events[0]).Data, fmt.Sprintf(`"lesson":"maths:%d"`, lesson); !strings.Contains(string(got), want) || !strings.Contains(string(got), `{"booking":1}`) {
+			t.Errorf("it has %s", got)
+		}
+	}
+}
