@@ -192,7 +192,11 @@ func printStats(w io.Writer, stats api.LessonStats) {
 		for _, last = range person.Samples {
 			resends, refusals = resends+last.Resends, refusals+last.Refusals
 		}
-		fmt.Fprintf(w, "%s\t%t\t%d kbit/s\t%.1f%%\t%.1f%%\t%dms\t%d\t%d\t%d\n", person.ID, person.Connected,
-			last.EstimateBps/1000, 100*last.Loss, 100*last.UplinkLoss, last.RTTMS, resends, refusals, last.PausedStreams)
+		loss := fmt.Sprintf("%.1f%%", 100*last.Loss)
+		if last.LossUnknown {
+			loss = "unknown"
+		}
+		fmt.Fprintf(w, "%s\t%t\t%d kbit/s\t%s\t%.1f%%\t%dms\t%d\t%d\t%d\n", person.ID, person.Connected,
+			last.EstimateBps/1000, loss, 100*last.UplinkLoss, last.RTTMS, resends, refusals, last.PausedStreams)
 	}
 }

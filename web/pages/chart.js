@@ -70,14 +70,15 @@ export function drawChart({ title, least, most = Infinity, perSecond, format, li
     const [from, to] = [Date.parse(incident.from), Date.parse(incident.until)];
     plot.append(shape("rect", { x: x(from), width: Math.max(0.5, x(to) - x(from)), y: -3, height: 106 }));
   }
-  const sum = (/** @type {(sample: Sample) => number} */ of) => samples.reduce((total, sample) => total + of(sample), 0);
   const legend = fields.map((field, i) => {
+    const known = samples.filter((sample) => field !== "loss" || !sample.loss_unknown);
+    const sum = (/** @type {(sample: Sample) => number} */ of) => known.reduce((total, sample) => total + of(sample), 0);
     const point = (/** @type {Sample} */ sample, time = timeOf(sample)) => `${x(time)},${100 - (100 * value(sample, field)) / top}`;
-    for (const run of runsOf(samples)) {
+    for (const run of runsOf(known)) {
       plot.append(shape("polyline", { class: `line${i}`, points: [point(run[0], startOf(run[0])), ...run.map((sample) => point(sample))].join(" ") }));
     }
     const mean = sum((sample) => value(sample, field) * sample.duration_ms) / Math.max(1, sum((sample) => sample.duration_ms));
-    return element("span", { className: `line${i}` }, `${lines[field]} ${format(mean)}`);
+    return element("span", { className: `line${i}` }, `${lines[field]} ${known.length > 0 ? format(mean) : "unknown"}`);
   });
   return element("figure", {},
     element("figcaption", {}, element("b", {}, title), element("span", {}, `0 to ${format(top)}`)),
