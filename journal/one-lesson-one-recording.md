@@ -31,6 +31,13 @@ All are from four cores of a shared AMD EPYC. The rooms are made up, with real n
 | A lesson of 10 s | 53 to 76 ms, 36 MB | 49 to 74 ms, 37 MB |
 | An hour of two people | 177 to 209 ms, 43 MB | 180 to 204 ms, 44 MB |
 
+| `BenchmarkLatestLesson`, 50 minutes of two people, three runs | With no earlier lesson | With 1,000 |
+| --- | --- | --- |
+| Reading it, and the bytes allocated | 94 to 98 ms, 20.7 MB | 102 to 104 ms, 21.9 MB |
+| Exporting its first 10 s too | 1.8 to 2.2 s, 255 MB | 1.6 to 2.4 s, 256 MB |
+
+`list` of a whole room still reads every lesson, one at a time.
+
 The first version spent 14 ms and 14 MB on the 1,000 names, because `archive.Escape` built its table at each call. That is now 5 ms and 1.2 MB.
 The first benchmark's lesson never flushed, and so had about 90 files. Against so few, those 5 ms are a factor of four.
 
