@@ -35,6 +35,12 @@ test("each call works on a cluster whose first node is dead", async (t) => {
   assert.deepEqual((await api.room(made.id)).members.map(({ id }) => id), ["token"]);
   await assert.rejects(api.putMember(made.id, /** @type {any} */ ({ id: "x", role: "boss" })), { code: "invalid", field: "role" });
 
+  assert.deepEqual((await api.putRoom(made.id, { metadata: { name } })).metadata, { name });
+  await api.endLesson(made.id);
+  assert.deepEqual(await api.attendance(made.id, { from: new Date(0) }), { members: [] });
+  assert.ok((await api.lessons(made.id, { until: "2099-01-01T01:00:00+01:00" }).next()).done);
+  await assert.rejects(api.lesson(`${made.id}:1`), { code: "not_found", message: /no such lesson/ });
+
   await api.drain(nodes[1].id);
   await api.drain(nodes[1].id, false);
   const reader = new API({ urls, key: read_only_key, fetch: (url, init) => fetch(String(url).replace("limit=1000", "limit=1"), init) });
