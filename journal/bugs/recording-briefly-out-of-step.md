@@ -28,7 +28,7 @@ Two were corrected too much (−85 and −100 ms), probably because they fell in
 
 With none put in, eight of nine runs passed. Two of those had a real leap, of 143 and 149 ms. The ninth failed by a single flash at **−125 ms**, next to the recorder's death, and was not traced.
 It may be a queue that the new guess took for a leap, which the traces put at 0.2% of streams' ends. Or it was the first frames of the next recorder, which are dated late until a quick one has come.
-A sure answer is possible for a recorder's death, since its successor sees the same timestamps. That was not built.
+A sure answer is possible for a recorder's death, since its successor sees the same timestamps. See [below](#the-next-recorder-settles-the-guess).
 
 ## What else failed the test
 
@@ -100,3 +100,11 @@ The export dropped a packet that was over 20 ms behind. When a capture time goes
 Beyond that it still drops, since sound that overlaps for good cannot be both whole and in step. The recorder stores each move of a sound's clock, and the manifest lists what is left of them as gaps with the cause `device`.
 They are stored as corrections that move no frame, so earlier releases read the notes, and a member's erasure already takes them. `web/test/recording.test.js` excuses no flash for such a gap.
 `TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed` has six cases.
+
+## The next recorder settles the guess
+
+Each recorder now stores, for each camera, the time at which its timestamp was zero. A dead one's last guess has that too. If the two agree within 40 ms it was a queue, and the guess is dropped. Otherwise their difference is the leap.
+A difference of over 300 ms is another stream's or another clock's, and changes nothing. `TestTheNextRecorderSettlesADeadOnesGuess` has the three cases. No real run has met one.
+
+That does not close this bug. A leap with no guess may have come after the death, so it moves nothing. At a lesson's end no later frame exists. And the misses on swamped cores are still not traced.
+With the changes above, one run on four busy cores had 104 to 112 stalls a page, and 65 flashes from −37 to 60 ms.

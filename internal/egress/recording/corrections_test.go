@@ -46,3 +46,33 @@ func TestALikelyLeapIsCorrectedOnceIfItsStreamEndsUndecided(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextRecorderSettlesADeadOnesGuess(t *testing.T) {
+	for name, test := range map[string]struct {
+		behindMS int64 // the timestamps, at the next recorder
+		want     string
+	}{
+		"it was a queue":       {5, "[]"},
+		"it was a longer leap": {190, "[{{500 1500} 190}]"},
+		"it is another stream": {7000, "[{{500 1500} 140}]"},
+	} {
+		a := newArchive(t)
+		play := func(from, until, behindMS int64, likely time.Duration) *script {
+			s := newScript(t, a, from, sending("ann", track.Camera))
+			for ms := from; ms <= until; ms += 100 {
+				s.steps = append(s.steps, step{ms, func() {
+					s.add(&client.Frame{
+						Member: "ann", Stream: client.Stream{Track: track.Camera}, Codec: track.VP8, Data: keyframe, Keyframe: true, Follows: ms > from,
+						Captured: at(ms), Timestamp: uint32(90 * (10_000 + ms - behindMS)), EarlySince: at(500), ProbablyEarlyBy: likely,
+					})
+				}})
+			}
+			return s
+		}
+		play(0, 1500, 0, 140*time.Millisecond).run(2500)
+		play(5000, 7000, test.behindMS, 0).finish(7100)
+		if got := fmt.Sprint(recordings(a)[0].Tracks[0].Corrections); got != test.want {
+			t.Errorf("%s: got %v, want %s", name, got, test.want)
+		}
+	}
+}

@@ -303,8 +303,12 @@ func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
 func correctionsOf(id trackID, sessions []*stored, start int64) (all []Correction) {
 	for _, s := range sessions {
 		for _, c := range s.corrections {
-			if c.shift(-start); id == (trackID{c.Member, c.Source}) {
-				all = append(all, c.Correction)
+			if id != (trackID{c.Member, c.Source}) {
+				continue
+			}
+			if settled := c.settled(sessions); settled.LaterMS != 0 {
+				settled.shift(-start)
+				all = append(all, settled)
 			}
 		}
 	}

@@ -101,6 +101,7 @@ type trackCorrection struct {
 	Member string       `json:"member"`
 	Source track.Source `json:"source"`
 	Correction
+	Origin int64 `json:"origin_ms,omitempty"` // see successor.go
 }
 
 // state is what the recorder knew from one moment on. A session's last one marks its end.

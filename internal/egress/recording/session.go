@@ -79,6 +79,7 @@ type cutter struct {
 	// provisional holds if the stream ends here. Frames up to settledAt have had such a correction, and get no other.
 	provisional Correction
 	settledAt   int64
+	origin      origin
 	lack        lostScreen
 	lackNoted   bool
 }
@@ -117,7 +118,7 @@ func (s *session) note(now time.Time, change func(*state)) {
 // settle makes a track's provisional correction final.
 func (s *session) settle(id trackID, c *cutter) {
 	if c.provisional.LaterMS > 0 {
-		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, c.provisional})
+		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, c.provisional, 0})
 		c.settledAt, c.provisional = c.provisional.Until, Correction{}
 	}
 }
@@ -154,6 +155,7 @@ func (s *session) add(f *client.Frame) {
 		return
 	}
 	s.correct(id, c, f)
+	s.noteOrigin(id, &c.origin, f)
 	s.noteSkipped(id, at, f.Skipped)
 	c.broken = c.broken || !f.Follows
 	header, length := opusHeader, int64(pictureMS)
@@ -190,7 +192,7 @@ func (s *session) correct(id trackID, c *cutter, f *client.Frame) {
 		correction = Correction{Span{max(s.millis(f.EarlySince), c.settledAt), s.millis(f.Captured)}, by.Milliseconds()}
 	}
 	if f.EarlyBy > 0 {
-		s.corrections, correction = append(s.corrections, trackCorrection{id.member, id.source, correction}), Correction{}
+		s.corrections, correction = append(s.corrections, trackCorrection{id.member, id.source, correction, 0}), Correction{}
 	}
 	c.provisional, s.reconsidered = correction, s.reconsidered || correction != c.provisional
 }
@@ -252,7 +254,7 @@ func (s *session) flush(now time.Time) {
 	for id, c := range s.cutters {
 		c.begun = 0
 		if s.cut(id, c); c.provisional.LaterMS > 0 {
-			provisional = append(provisional, trackCorrection{id.member, id.source, c.provisional})
+			provisional = append(provisional, trackCorrection{id.member, id.source, c.provisional, c.origin.ms})
 		}
 	}
 	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {

@@ -16,7 +16,7 @@ const (
 // noteSkipped stores, as a correction that moves no frame, the time that a sound's timestamps left out before a packet.
 func (s *session) noteSkipped(id trackID, at int64, skipped time.Duration) {
 	if by := skipped.Milliseconds(); by != 0 {
-		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, Correction{Span{at - max(by, 0), at}, by}})
+		s.corrections = append(s.corrections, trackCorrection{id.member, id.source, Correction{Span{at - max(by, 0), at}, by}, 0})
 	}
 }
 
