@@ -51,7 +51,7 @@ async function get(path, withinMs = ANSWER_WITHIN_MS) {
     throw new Error("That API key was not accepted.");
   }
   const body = await response.json().catch(unanswered);
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw new Error(body.field ? `The ${body.field} ${body.message}.` : body.message);
   return body;
 }
 

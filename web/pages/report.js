@@ -10,6 +10,8 @@ import { element, percent, rate, setText } from "./dom.js";
 
 /** So many of the latest lines are never folded, and so many of the gravest. */
 const [LATEST_SHOWN, GRAVEST_SHOWN] = [8, 3];
+/** A connection ends up to so long after its last sample. */
+const UNSAMPLED_MS = 2000;
 const OUTAGES = ["silent", "other_silent", "microphone", "camera", "sound"];
 
 /** @type {Record<string, string>} */
@@ -72,10 +74,15 @@ function incidentLine({ from, until, cause, text, frozen_ms, concealed_ms }) {
   };
 }
 
-/** @param {ReportEvent} event */
-function eventLine({ time, type, relay, reason }) {
-  const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left: ${ENDS[reason] ?? reason}.` : "Left.";
-  return { at: Date.parse(time), lostMs: 0, item: element("li", {}, element("time", {}, clock(Date.parse(time))), text) };
+/**
+ * @param {ReportEvent} event
+ * @param {Incident[]} incidents
+ */
+function eventLine({ time, type, relay, reason }, incidents) {
+  const at = Date.parse(time);
+  const cutOff = incidents.some(({ cause, from, until }) => cause === "silent" && Date.parse(from) <= at && at <= Date.parse(until) + UNSAMPLED_MS);
+  const text = type === "joined" ? `Joined on ${relay}.` : reason ? `Left: ${ENDS[reason] ?? reason}.` : cutOff ? "Lost the connection." : "Left.";
+  return { at, lostMs: 0, item: element("li", {}, element("time", {}, clock(at)), text) };
 }
 
 /**
@@ -85,7 +92,7 @@ function eventLine({ time, type, relay, reason }) {
  */
 export function memberSection(member, live, span) {
   const { samples = [], incidents = [], events = [] } = member;
-  const lines = [...incidents.map(incidentLine), ...events.filter(({ type }) => type === "joined" || type === "left").map(eventLine)];
+  const lines = [...incidents.map(incidentLine), ...events.filter(({ type }) => type === "joined" || type === "left").map((event) => eventLine(event, incidents))];
   const gravest = lines.filter(({ lostMs }) => lostMs > 0).sort((a, b) => b.lostMs - a.lostMs).slice(0, GRAVEST_SHOWN);
   const items = lines.sort((a, b) => b.at - a.at).filter((line, i) => i < LATEST_SHOWN || gravest.includes(line)).map(({ item }) => item);
   const [id, earlier] = [`earlier-${member.id}`, lines.map(({ item }) => item).filter((item) => !items.includes(item))];

@@ -7,7 +7,8 @@ import { element } from "./dom.js";
 /** @import { MemberReport } from "../sdk/server/report.js" */
 
 const TICK_STEPS_S = [5, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 14_400];
-const TICK_WIDTH_PX = 130;
+/** The axis has what the margins and the names, at up to a fifth, leave of the page. */
+const [TICK_WIDTH_PX, MARGINS_PX] = [90, 80];
 const KEYS = { connected: "connected", trouble: "trouble", frozen: "picture froze", concealed: "sound filled in", moved: "moved", barred: "could not join" };
 
 /**
@@ -47,7 +48,7 @@ function row({ samples = [], incidents = [] }, x) {
  */
 export function drawTimeline(members, { from, to }, zoom) {
   const x = (/** @type {number} */ time) => (100 * (time - from)) / Math.max(1, to - from);
-  const most = Math.min(innerWidth, 1280) / TICK_WIDTH_PX;
+  const most = (0.8 * Math.min(innerWidth, 1280) - MARGINS_PX) / TICK_WIDTH_PX;
   const step = 1000 * (TICK_STEPS_S.find((seconds) => (to - from) / (1000 * seconds) < most) ?? 21_600);
   const ticks = element("div", { className: "ticks" });
   for (let time = Math.ceil(from / step) * step; x(time) < 97; time += step) {

@@ -204,6 +204,7 @@ export class Lesson extends Emitter {
     this.#relays = relays;
     for (const device of this.#allDevices) device.joining();
     this.#devicesChanged();
+    this.#faults.notePermission();
 
     /** @param {number} excusedMs a slow device's own time, which has been added to the wait */
     const expire = (excusedMs) => {

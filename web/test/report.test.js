@@ -75,7 +75,7 @@ test("the operator's page explains a deleted room's outage, from before its rela
 /**
  * Runs in a page. It joins with a camera and a microphone, and shows the others' `tracks.camera.element`.
  * @param {{urls: string[], token: string}} member
- * @param {"denied" | "silent" | "blocked" | "unplaced"} trouble
+ * @param {"denied" | "reloaded" | "silent" | "blocked" | "unplaced"} trouble
  */
 async function joinWith({ urls, token }, trouble) {
   /** @type {import("../sdk/index.js").Lesson} */
@@ -83,16 +83,19 @@ async function joinWith({ urls, token }, trouble) {
   const refuse = () => Promise.reject(new DOMException("", "NotAllowedError"));
   if (trouble !== "unplaced") lesson.on("joined", ({ tracks }) => document.body.prepend(Object.assign(tracks.camera.element, { width: 64 })));
   await lesson.setCamera(true);
+  if (trouble === "reloaded") navigator.permissions.query = async () => /** @type {PermissionStatus} */ ({ state: "denied" });
   if (trouble === "denied") navigator.mediaDevices.getUserMedia = refuse;
   if (trouble === "blocked") HTMLAudioElement.prototype.play = refuse;
-  await lesson.setMicrophone(trouble !== "silent" || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
+  if (trouble !== "reloaded") await lesson.setMicrophone(trouble !== "silent" || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
   await lesson.join({ url: urls, token });
 }
 
 test("a report names a device's fault, counts the freezes of any element, and says what was not measured", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
-  const troubles = /** @type {const} */ ([["denied", /not allow the microphone/], ["silent", /pure silence/], ["blocked", /waited for a click/], ["unplaced", /not measured/]]);
-  for (const group of [troubles.slice(0, 2), troubles.slice(2)]) {
+  const troubles = /** @type {const} */ ([
+    ["denied", /not allow the microphone/], ["silent", /pure silence/], ["blocked", /waited for a click/], ["unplaced", /not measured/], ["reloaded", /not allow the microphone/],
+  ]);
+  for (const group of [troubles.slice(0, 2), troubles.slice(2, 4), [troubles[4], troubles[0]]]) {
     const { id, members } = await cluster.room(...group.map(() => ({ link: { name: "clean" } })));
     const tabs = await Promise.all(members.map(async ({ urls, token }, i) => {
       const tab = await Tab.open(browser, cluster.info.api);
@@ -117,12 +120,13 @@ function answerInPage() {
   const incidents = Array.from({ length: 20 }, (_, i) => ({
     from: at(20 * i), until: at(20 * i + 6), cause: i ? "loss" : "silent", text: i ? "Some loss." : "An outage.", frozen_ms: i ? 300 : 0, concealed_ms: 0,
   }));
+  const events = [{ time: at(7), type: "left", relay: "a" }];
   const period = { from: at(0), until: at(400) };
   window.fetch = async (path, options) => {
     if (Reflect.get(window, "paused")) await new Promise((_, reject) => options?.signal?.addEventListener("abort", reject));
     if (String(path).endsWith("/stats")) return Response.json({ people: [{ id: "sam", role: "student", connected: true }] });
     if (!String(path).includes("/report")) return Response.json({ budget: {} });
-    return Response.json({ ...period, lessons: [period], members: String(path).includes("from=") ? [] : [{ id: "sam", role: "student", incidents }] });
+    return Response.json({ ...period, lessons: [period], members: String(path).includes("from=") ? [] : [{ id: "sam", role: "student", incidents, events }] });
   };
 }
 
@@ -139,6 +143,7 @@ test("the operator's page hides no outage, and passes no old figure for fresh", 
   await operator.shows("Nobody was in the room at that time");
   await operator.click("#latest");
   await operator.shows(/student, connected[^]*An outage[^]*earlier/);
+  assert.match(await operator.page.$eval("#people", ({ textContent }) => String(textContent)), /Lost the connection/);
 
   await operator.page.evaluate(() => {
     const fold = /** @type {HTMLElement} */ (document.querySelector("summary"));

@@ -21,6 +21,12 @@ export class DeviceFaults {
     if (!this.#devices?.[/** @type {TrackSource} */ (kind)]) this.#failures.set(kind, problem === "denied" || problem === "missing" ? problem : "failed");
   }
 
+  /** A page that knows its microphone is blocked, as after a reload, may not try it again. Not every browser knows this name. */
+  async notePermission() {
+    const permission = await navigator.permissions?.query({ name: "microphone" }).catch(() => undefined);
+    if (permission?.state === "denied") this.note({ code: "microphone_denied" });
+  }
+
   /**
    * Looks for the first sound of a microphone. Firefox does not state its energy.
    * @param {() => Promise<RTCStatsReport | undefined>} getStats
