@@ -30,7 +30,7 @@ To try: a sender report that waited in the queue shows its length. A browser's n
 
 A report pairs timestamps with the publisher's clock. While that pairing is unchanged the timestamps have not stood still, so a late packet was held (`internal/client/endpoint/vouched.go`). That dates a growing queue with no wait.
 After a sudden leap only the next report can tell, and a recorder now waits for it, for 10 s at most. I had rejected that wait above. But it follows only a leap of over half a second in sound with no video, and SDK clients keep their clock running through a mute.
-If the recorder dies in that wait, it loses what it held, and the manifest lists that. The Go client reports its sound each second, where it was five.
+If the recorder dies in that wait, it loses what it held, and the manifest lists that. The Go client reports at once when its timestamps have stood still. A report each second was tried first, and dropped, since it moves the random draws of every seeded scenario.
 
 In virtual time, sound behind a standing queue of 3.5 s was dated 3.5 s late. It is now within 10 ms, with reports 1 s or 5 s apart. No real Firefox was put behind such a queue.
 

@@ -74,10 +74,10 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 	if o.packets == 0 || now < o.reportDue {
 		return
 	}
-	interval := reportInterval // a sound's next report tells a recorder whether it was held or had stopped
-	if !o.video() && e.config.Browser {
-		interval = audioReportInterval
-	} else if o.video() && (!e.config.Browser || now-o.lastWritten <= reportInterval) {
+	interval := audioReportInterval
+	if o.video() && e.config.Browser && now-o.lastWritten > reportInterval {
+		interval = reportInterval
+	} else if o.video() {
 		interval = e.rate.reportInterval()
 	}
 	o.reportDue = now + e.around(interval)

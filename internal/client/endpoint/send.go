@@ -69,6 +69,9 @@ func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, 
 	if silence && o != nil && now < o.silentUntil {
 		return
 	}
+	if o != nil && !e.config.Browser && int32(o.lastTimestamp+wire.Ticks(now-o.lastWritten-leastBacklog, o.codec.ClockRate)-timestamp) > 0 {
+		o.reportDue = min(o.reportDue, now) // the timestamps have stood still, and a recorder waits to hear that
+	}
 	if p := e.store(now, o, timestamp, payload); p != nil {
 		p.level, p.marker = level, o.silentUntil != 0 && !silence // the start of a talkspurt (RFC 3551)
 		if o.silentUntil = 0; silence {

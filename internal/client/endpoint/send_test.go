@@ -104,6 +104,18 @@ func TestAudioIsResentWithTheSameBytes(t *testing.T) {
 	}
 }
 
+func TestSoundIsReportedAtOnceOnlyIfItsTimestampsHaveStoodStill(t *testing.T) {
+	for timestamp, want := range map[uint32]int{960: 2, 48_000: 1} {
+		r := newRig(t, endpoint.Config{})
+		r.WriteAudio(r.now, 0, 30, middle)
+		r.wait(time.Second)
+		r.WriteAudio(r.now, timestamp, 30, middle)
+		if r.wait(100 * ms); len(sent[*rtcp.SenderReport](r)) != want {
+			t.Errorf("with the timestamp %d, the reports are %v", timestamp, sent[*rtcp.SenderReport](r))
+		}
+	}
+}
+
 func TestRoundTripIsLearnedFromTheEchoOfASenderReport(t *testing.T) {
 	r := newRig(t, endpoint.Config{})
 	r.WriteVideo(r.now, camera, 0, true, keyStart)
