@@ -130,6 +130,7 @@ func (g *Group) calls() report.Calls {
 	}
 	if g.ReportsTracks {
 		calls.PageP99MS, calls.ShownLow = new(milliseconds(quantile(g.Pages, 0.99))), new(g.ShownLow.Value())
+		calls.ShownLate, calls.WithheldAudio = new(g.ShownLate.Value()), new(g.Withheld.Value())
 		calls.UplinkResentRatio = new(float64(g.Bytes.ResentUp) / float64(max(1, g.Bytes.VideoUp)))
 	}
 	return calls

@@ -38,6 +38,8 @@ func (g *Group) uncounted() (fields []string) {
 	unless(g.All().Frames.All > 0, "late_frames", "late_frames_250", "late_frames_worst")
 	unless(g.All().Watched > 0, "video_kbps", "fairness")
 	unless(g.ShownLow.All > 0, "shown_low")
+	unless(g.ShownLate.All > 0, "shown_late")
+	unless(g.Withheld.All > 0, "withheld_audio")
 	unless(len(g.Pages) > 0, "page_p99_ms")
 	unless(g.Bytes.VideoUp > 0, "uplink_resent_ratio")
 	unless(g.TutorFrames.All > 0, "late_tutor_frames")

@@ -123,11 +123,13 @@ type Calls struct {
 	// These are the TrackFields.
 	PageP99MS         *float64 `json:"page_p99_ms,omitempty"`
 	ShownLow          *float64 `json:"shown_low,omitempty"`
+	ShownLate         *float64 `json:"shown_late,omitempty"`
+	WithheldAudio     *float64 `json:"withheld_audio,omitempty"`
 	UplinkResentRatio *float64 `json:"uplink_resent_ratio,omitempty"`
 }
 
 // TrackFields are the figures that a report of plain clients with one video each leaves out.
-var TrackFields = []string{"page_p99_ms", "shown_low", "uplink_resent_ratio"}
+var TrackFields = []string{"page_p99_ms", "shown_low", "shown_late", "withheld_audio", "uplink_resent_ratio"}
 
 // Shared describes one shared link, downstream unless the name says otherwise.
 type Shared struct {

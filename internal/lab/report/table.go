@@ -56,7 +56,7 @@ func (r *Report) callRows() [][]string {
 		heading = append(heading, "resume p50/max")
 	}
 	if r.Total.ShownLow != nil {
-		heading = append(heading, "shown low", "page p99", "resent up")
+		heading = append(heading, "shown low", "shown late", "page p99", "resent up")
 	}
 	row := func(name string, c Calls) []string {
 		join := fmt.Sprintf("%.0f ms", c.JoinP99MS)
@@ -75,7 +75,7 @@ func (r *Report) callRows() [][]string {
 			cells = append(cells, fmt.Sprintf("%.0f/%.0f ms", c.ResumeP50MS, c.ResumeMaxMS))
 		}
 		if c.ShownLow != nil {
-			cells = append(cells, percent(*c.ShownLow), fmt.Sprintf("%.0f ms", *c.PageP99MS), percent(*c.UplinkResentRatio))
+			cells = append(cells, percent(*c.ShownLow), percent(*c.ShownLate), fmt.Sprintf("%.0f ms", *c.PageP99MS), percent(*c.UplinkResentRatio))
 		}
 		return cells
 	}

@@ -11,7 +11,7 @@ var (
 	// shares are from 0 to 1.
 	shares = []string{
 		"late_frames", "late_frames_250", "late_frames_worst", "late_tutor_frames", "late_audio", "frozen", "frozen_on_screen",
-		"shown_low", "fairness", "queue_drops", "up_queue_drops",
+		"shown_low", "shown_late", "withheld_audio", "fairness", "queue_drops", "up_queue_drops",
 	}
 	// smallRatios can pass 1, but a writer who says so more likely means percent.
 	smallRatios = []string{"resent_ratio", "uplink_resent_ratio", "rate_floor"}

@@ -13,6 +13,7 @@ type path struct {
 type receivedFrame struct {
 	complete time.Duration // zero until it is
 	shown    time.Duration // when the jitter buffer would let it out
+	lipSync  time.Duration // how long after its send its sound would
 	path     path
 	packets  uint16
 	asked    bool // for one of its packets
@@ -22,6 +23,7 @@ type receivedFrame struct {
 type decodedFrame struct {
 	sentFrame
 	ready, shown time.Duration // ready is Never if it could not be decoded
+	lipSync      time.Duration
 	path         path
 }
 
@@ -66,7 +68,7 @@ func (d *decoder) decode(n uint32) decodedFrame {
 	default:
 		d.ready = Never
 	}
-	return decodedFrame{sentFrame: *sent, ready: d.ready, shown: max(d.ready, f.shown), path: f.path}
+	return decodedFrame{sentFrame: *sent, ready: d.ready, shown: max(d.ready, f.shown), lipSync: f.lipSync, path: f.path}
 }
 
 // overtaken reports whether a later keyframe was ready before frame n, the last

@@ -11,6 +11,7 @@ type Tally struct {
 	Viewers                       []Counts
 	TutorFrames, Frames250, Audio Share
 	ShownLow                      Share         // of the on-time frames in large tiles
+	ShownLate, Withheld           Share         // of the decodable frames, and of the audio packets that reached a Browser
 	Frozen, FrozenOnScreen        Share         // in nanoseconds
 	LongestFreeze                 time.Duration // on screen
 	FrameDelay, RepairDelay       Histogram
@@ -106,6 +107,8 @@ func (t *Tally) Merge(o *Tally) {
 	t.Frames250.merge(o.Frames250)
 	t.Audio.merge(o.Audio)
 	t.ShownLow.merge(o.ShownLow)
+	t.ShownLate.merge(o.ShownLate)
+	t.Withheld.merge(o.Withheld)
 	t.Frozen.merge(o.Frozen)
 	t.FrozenOnScreen.merge(o.FrozenOnScreen)
 	t.LongestFreeze = max(t.LongestFreeze, o.LongestFreeze)

@@ -15,6 +15,9 @@ const joinGrace = time.Second
 // sameMoment is how far apart two encodings' frames may be captured, for one to stand in for the other.
 const sameMoment = 100 * time.Millisecond
 
+// lipSyncLasts is how long a picture still waits for a voice that has stopped.
+const lipSyncLasts = 10 * time.Second
+
 // view is what one person receives of another.
 type view struct {
 	viewer, publisher *Person
@@ -32,6 +35,7 @@ type view struct {
 	screenHas       time.Duration // the send time of its newest frame
 	largeShown      time.Duration // when it last took one of the large encoding
 	buffer          jitterBuffer
+	voice           *soundBuffer // nil unless the viewer is a Browser
 	framesSeen      Counts
 	lateSpans       []Span
 	pauses          pauses
@@ -60,6 +64,9 @@ func newView(viewer, publisher *Person) *view {
 	}
 	for _, e := range publisher.camera.encoders[1:] {
 		v.small = newDecoder(&e.log)
+	}
+	if viewer.camera.media.Browser {
+		v.voice = new(soundBuffer)
 	}
 	if publisher.screen != nil {
 		v.slides = newScreenView(publisher.screen)
@@ -103,6 +110,9 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 		if f.shown = sent.at + max(v.buffer.delay(now), v.transit+v.from.bufferTarget()); covers {
 			f.shown += coverLag
 		}
+		if v.voice != nil && now-v.voice.heardAt < lipSyncLasts {
+			f.lipSync = v.voice.pictureLag
+		}
 	}
 	v.timeRepair(now, sent.at, packet)
 }
@@ -110,6 +120,9 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet) {
 	log := &v.publisher.microphone.log
 	v.sound.play(now, path{packet.SSRC, v.viewer.connections})
+	if v.voice != nil {
+		v.bufferSound(now, s.frame)
+	}
 	if !log.holds(s.frame) {
 		return
 	}
@@ -122,6 +135,17 @@ func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet)
 		if n := s.frame - uint32(distance/interval); log.holds(n) && sent.at-log.frame(n).at < distance+interval {
 			v.hear(now, n)
 		}
+	}
+}
+
+// bufferSound also takes a frame that is too late to be in the log.
+func (v *view) bufferSound(now time.Duration, n uint32) {
+	microphone, room := &v.publisher.microphone, v.viewer.room
+	logged := min(max(n, microphone.log.settled), microphone.log.next-1)
+	sent := microphone.log.frame(logged).at - time.Duration(logged-n)*microphone.interval
+	withheld := v.voice.take(now, sent, v.from.bufferTarget(), !v.viewer.camera.media.NoWorker)
+	if room.measured.contains(sent) {
+		room.tally.Withheld.add(withheld)
 	}
 }
 
@@ -233,6 +257,7 @@ func (v *view) count(sent time.Duration, f decodedFrame, low bool) {
 	}
 	if f.ready != Never {
 		room.tally.FrameDelay.add(delay)
+		room.tally.ShownLate.add(max(delay, f.lipSync)+pipeline > Deadline)
 	}
 	if v.viewer.Size(v.publisher, track.Camera) == track.Large {
 		v.framesSeen.Watched += v.publisher.camera.interval

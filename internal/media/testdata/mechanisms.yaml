@@ -1302,3 +1302,33 @@
   with: "policedLoss = 1"
   package: internal/lab/edgecases
   test: TestAPublisherFollowsAPolicerThatPassesWholeFrames
+- name: up-overflows
+  file: bwe/overload.go
+  text: "o.overflows() ||"
+  with: "false && o.overflows() ||"
+  package: internal/lab/edgecases
+  test: TestASharedUplinkDoesNotCollapseUnderItsResends/short-buffer
+- name: up-defeats-repair
+  file: bwe/overload.go
+  text: "|| o.defeatsRepair()"
+  with: "|| false && o.defeatsRepair()"
+  package: internal/lab/edgecases
+  test: TestASharedUplinkDoesNotCollapseUnderItsResends/always-full
+- name: up-own-overflow
+  file: bwe/overload.go
+  text: "|| !u.Capped() &&"
+  with: "|| false && !u.Capped() &&"
+  package: internal/lab/edgecases
+  test: TestARadiosLossIsNoOverload
+- name: up-ladder
+  file: jam.go
+  text: "s.id == track.Camera &&"
+  with: "false && s.id == track.Camera &&"
+  package: internal/lab/edgecases
+  test: TestAJammedUplinkSendsOnlyItsSmallCameraAndThenBothAgain
+- name: up-fall-is-no-overload
+  file: bwe/overload.go
+  text: "if u.overflowsByItself(now)"
+  with: "if false && u.overflowsByItself(now)"
+  package: scenarios
+  test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
