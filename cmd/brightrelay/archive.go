@@ -84,7 +84,11 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 		return err
 	}
 	return show(&c.Admin, copied, func(w io.Writer, copied archive.Copied) {
+		if m.New { // the former one may be production's, so this must not ask for it to be wiped
+			fmt.Fprintf(w, "The archive is now %s. If the former one is lost or another cluster's, run `brightrelay holders forget` for it.\n", to)
+			return
+		}
 		fmt.Fprintf(w, "Copied %d files, of %d bytes, to %s. Nothing was removed.\n", copied.Files, copied.Bytes, to)
-		fmt.Fprintln(w, "Erasures wait for the former archive until you have wiped it, and run `brightrelay holders forget`.")
+		fmt.Fprintln(w, "Repeat this once every node and recorder has it. Erasures wait for the former archive until `brightrelay holders forget`.")
 	})
 }
