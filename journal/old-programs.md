@@ -18,6 +18,7 @@ A relay that is cut off from that check is evicted once it reaches the store, an
 **Kept:** two bugs that the review would have dropped also hit a client of someone's own that leaves out `first` or `seen`. They stay listed, with their tests.
 
 **Test:** `TestANodeRaisesAStoreOfRelease05UnlessOneOfItsRelaysRuns` in `internal/node`, and the tests that open the disks of earlier releases.
+With the real 0.5, three nodes started on its disks after a full stop, and a rolling upgrade was refused by name. From the real 0.6, a rolling upgrade and a roll back passed. Each ran once.
 
 ## Presets, and direct sessions with a standby
 
@@ -26,5 +27,7 @@ The smallest client, which has one session with the owner, stays.
 
 The audit's direct members became plain clients with standby connections, which is the Go client's default. They are now judged more strictly: their feeds with latecomers are timed, a hurried fault excuses nothing, and they send messages.
 The audit draws the same random numbers as before, so a seed keeps its links and faults.
+
+The fault tests in `internal/node` had used direct sessions with a standby too, and now attach to standby connections. Their members answer and never connect, which held one drain for 8 s, so that test's leave the standbys unanswered.
 
 **Cost:** no member of the audit has a session that ends with its socket. Tests in `internal/node` and `internal/lab/interop` still do.

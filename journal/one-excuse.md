@@ -44,6 +44,40 @@ The hold now lasts until the next relay's frame is decoded, and the page must fo
 
 The first form ended the hold at the first frame, and the sound SDK once took 1,459 ms. Probably a second frame came before its reader was ready, and passed for a moving screen. That was not traced, and is within the 3 s. The hold now outlasts the last frame by 250 ms.
 
+## Spoiled builds
+
+Each ran once, on four cores of a shared virtual machine. "Stolen" is the worst 5 s, where the runner played it.
+
+| Spoiled | What tripped | Stolen |
+| --- | --- | --- |
+| A takeover waits 3.2 s | Every resume of `moves`, `resume` and `still-screen`, at 3.6 to 4.3 s, and the eleven packets on TURN. The bench's resumes. | 0 to 3% |
+| It waits 5.5 s, a recorder's claim lasts 6 s, and the export's sound is 150 ms early | Both deaths' 5 s in `recording`, and lip sync, for want of flashes in step | 0% |
+| The same | The same, and the job had no verdict | 26% |
+| A token is renewed in its last 15 s, and any queue is called full | Both checks of `untroubled` | 2% |
+| Reports add 1% of loss | Its report without trouble | 0% |
+| 90 ms of silence is a fault | `silence`, which had passed that | 0% |
+| The SDK says `reconnecting` for no reason | `silence`, at both ends | 0% |
+| A standby's connection has 20 ms to come up | The first connections of `clocks` | 15% |
+| A resting sender has no silent track | The slip in `clocks`, by its unmarked check | 4% |
+| A cover in AV1 is always thin, and the stand-in sends a third less | Both benchmarks | |
+| A standby takes each new room | The four tests of `unsignalled_test.go`, the late lessons of `reach_test.go`, and the full disks' lesson | |
+| An owner waits 9 s to ask about unreached clients | The joins' 10 s | |
+| No node suspects the store's leader | The election, before its late answer was marked | |
+| Every other read of attendance is refused | The one try | |
+| The estimate is always 20 Mbit/s | The school's downlink | |
+| No node gets ready | The bench's set-up, by an unmarked failure | |
+
+No build was spoiled for these: the full disks' pending write and early refusals, the bench's late batch and its two checks beside a lagging generator, too few early elections, and a cover's size after a move.
+Two spoils tripped nothing at first. A needless takeover was dropped by the check before its write. An estimate of eight times the true one, with the true pace, still kept the school's link in bounds.
+
+The sound product passed the timed Go jobs of the bench, the school, the nodes and the full disks once, without the race detector, with up to 34 to 68% stolen. It passed each browser test that changed.
+
+## Ceilings
+
+`knownbug.Over` gives a figure its bound and a ceiling. A single run of `sim` is drawn anew by any change, so its ceiling is 1.3 to 2.2 times today's figure. Those of pure rules are closer.
+The worst resume under a small budget lasts as long as its run, so that test bounds the median too. Tests in real time have wide ceilings: large messages took 4.8 s in one run, and have 15.
+Bugs whose tests give only yes or no have none. Nor have `slow-disks`, `offer-waits-out-back-off`, `resends-leave-late` and `resume-on-saturated-cores` yet.
+
 ## What failed
 
 The runner first excused a JavaScript file that crashed after a miss, since Node reports no crash of a file that already has a failed test. Its own test showed that. A timed file now says that it ran to its end.
