@@ -37,13 +37,20 @@ func Handler() http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		// An upgrade must not leave a browser with modules of two versions.
 		w.Header().Set("Cache-Control", "no-cache")
-		// Some mail programs escape the # of a lesson's link. The location is relative, since a proxy may add a prefix.
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// MendLinks redirects a lesson's link whose # a mail program has escaped. It must come before anything that cleans paths, since the link holds URLs.
+func MendLinks(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The location is relative, since a proxy may add a prefix.
 		if fragment, ok := strings.CutPrefix(r.URL.EscapedPath(), "/%23"); ok {
 			w.Header().Set("Location", "./"+strings.Repeat("../", strings.Count(fragment, "/"))+"#"+fragment)
 			w.WriteHeader(http.StatusSeeOther)
 			return
 		}
-		mux.ServeHTTP(w, r)
+		next.ServeHTTP(w, r)
 	})
 }
 

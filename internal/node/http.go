@@ -69,7 +69,7 @@ func (n *node) serveHTTP(sockets *sockets) {
 		n.serve(sockets.metrics, private)
 	}
 
-	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(n.anyKeys, api.RefuseUncleanPaths(mux))))
+	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(n.anyKeys, web.MendLinks(api.RefuseUncleanPaths(mux)))))
 }
 
 // favourKeys lets a request with a key keep its connection, for as long as its answer takes.

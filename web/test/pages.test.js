@@ -45,7 +45,7 @@ test("what the pages say", async (t) => {
     const { members: [{ token, urls }] } = await cluster.room({});
     const start = `${api}/#token=${token}`;
     const ends = ["&url=", "&url=http://", `&url=${urls[0]}&url=ht`, `&url=${urls[0]}).`, "&url=http://127.0.0.1:1"];
-    for (const link of [...ends.map((end) => start + end), `${api}/%23token=${token}&url=${encodeURIComponent(urls[0])}`]) {
+    for (const link of [...ends.map((end) => start + end), `${api}/%23token=${token}&url=${encodeURIComponent(urls[0])}`, `${api}/%23token=${token}&url=${urls[0]}`]) {
       const tab = await Tab.open(browser, link);
       await tab.click("#join");
       await tab.shows("first one here");

@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", links.tokens(toLiveNode))
 	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /dev/join", lobby)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: startWithin}
+	server := &http.Server{Handler: web.MendLinks(mux), ReadHeaderTimeout: startWithin}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 
