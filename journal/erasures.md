@@ -52,3 +52,17 @@ A confirmation counts only if the holder's record is unchanged since it read its
 - A relay that is killed between a write to the archive and its check can leave a void part. No reader shows it, and the sweeper removes it within 10 minutes.
 - When idle, a node makes about 4 reads of the store in 10 s and lists the holders each 15 s. A recorder makes 4 reads in 20 s. These are counted from the code.
 - Every recorder lists a room's folders for each job, and for a member reads all of that room's notes. That was not measured with hundreds of recorders.
+
+## Evidence
+
+A model ran these on four shared cores. Each ran once, unless a count is given.
+
+| Check | Result |
+| --- | --- |
+| Three nodes, a recorder and two lessons of Go clients in one room. One child is erased in mid-lesson, then the recorder is killed, and the other lesson is erased. | On relays' disks with a directory, and on SeaweedFS: no file that was searched named either child. The classmate's 13 s had no gap at the erasure. The lesson's job waited for the dead spool, and ended at its restart. In the bucket, reports were checked only through the API. |
+| The time of an erasure there, with all holders running | 0.4 s for a member or a room, and 0.1 s for reports alone. |
+| A rolling upgrade from 0.6 under two lessons, with and without an archive for reports | Erasures failed at both kinds of node until the raise. After it, a room's and a member's left nothing in the files of either version. |
+| The recorders' seeded model, with kills, outages and erasures | 50 seeds passed. It allows an event whose files go in the same instant, as it did before. |
+| Nine lines of the new code, each spoiled in turn | A test failed for each. |
+
+No browser took part, and no run had more than one machine.
