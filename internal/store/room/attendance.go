@@ -246,12 +246,14 @@ func (r *Room) endLesson(at Millis) {
 }
 
 // moved returns the running lesson's stays that are in pages. A damaged page costs only its own.
-func (a Attendance) moved() []Stay {
-	if a.Moved == 0 {
-		return nil
+func (a Attendance) moved() (stays []Stay) {
+	for _, since := range []Millis{a.Started, 0} { // a late stay may have ended earlier, and so may one by another clock
+		if len(stays) < a.Moved {
+			stays, _ = a.earlier(since)
+			stays = slices.DeleteFunc(stays, func(s Stay) bool { return s.Lesson != a.Started })
+		}
 	}
-	stays, _ := a.earlier(a.Started.add(-LeaveAfter))
-	return slices.DeleteFunc(stays, func(s Stay) bool { return s.Lesson != a.Started })
+	return stays
 }
 
 // moveFinished keeps each member's last stay, by which messages and late spans are judged. Release 0.6 would leave the others out of its bill.
