@@ -52,6 +52,7 @@ Four nodes ran Go clients for two minutes on four shared cores. A model's checke
 | 1 | A cut, two drains, an outage, two pauses | 291 | One held waiting time |
 | 2 | Cuts, outages, three pauses of all nodes, a kill of all | About 290 | Three lessons got a further bill for the stop |
 | 2 again | The same | 261 | One further visit of 1 ms |
+| 2 a third time | The same, with other tests on its cores, so that it stalled for its first 15 s | 245 | No absence was billed, and no presence missed. Visits of those seconds came in five extra pieces, one of them in a further bill. The cause was not traced. |
 | An upgrade from 0.6 | A roll back, and the raise | 301 | None, if `lesson` is left out when answers from before and after the raise are compared |
 
 ## What failed
