@@ -91,11 +91,15 @@ test("the worker keeps each transform while its connection needs it", async (t) 
   await until("the receiver's to be let go", () => call("transformers"), ({ kept }) => kept < 2);
 });
 
-/** Runs before the classroom. The page's title shows that a frame of video has passed a receiver's transform. */
-function noteTransformedVideo() {
-  const channel = Object.assign(new BroadcastChannel("video"), { onmessage: () => (document.title = "transformed") });
-  const addition = `const channel = new BroadcastChannel("video"), { getMetadata } = RTCEncodedVideoFrame.prototype;
-    RTCEncodedVideoFrame.prototype.getMetadata = function () { return channel.postMessage(0), getMetadata.call(this); };`;
+/** Runs before the classroom. The page's title shows which kinds of frame have passed a receiver's transform. */
+function noteTransformed() {
+  const kinds = new Set();
+  const channel = Object.assign(new BroadcastChannel("frames"), { onmessage: (/** @type {MessageEvent} */ { data }) => (document.title = [...kinds.add(data)].sort().join()) });
+  const addition = `const channel = new BroadcastChannel("frames");
+    for (const [kind, { prototype }] of [["sound", RTCEncodedAudioFrame], ["video", RTCEncodedVideoFrame]]) {
+      const { getMetadata } = prototype;
+      prototype.getMetadata = function () { const data = getMetadata.call(this); return data.receiveTime && channel.postMessage(kind), data; };
+    };`;
   Object.assign(window, { channel, Blob: class extends Blob {
     /** @param {ConstructorParameters<typeof Blob>} args */
     constructor(...[parts = [], options]) {
@@ -104,13 +108,13 @@ function noteTransformedVideo() {
   } });
 }
 
-test("the worker sees the arrivals of a camera whose m-line was idle when it was first offered", async (t) => {
+test("the worker sees the arrivals of a camera and a voice whose m-lines were idle when they were first offered", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const { members } = await cluster.room({}, {});
-  const first = await Tab.join(browser, cluster.info.api, members[0], [noteTransformedVideo]);
+  const first = await Tab.join(browser, cluster.info.api, members[0], [noteTransformed]);
   await first.shows("first one here");
   const second = await Tab.join(browser, cluster.info.api, members[1]);
   await first.plays(1);
-  await until("a frame in the worker", () => first.page.title(), (title) => title === "transformed", 5000);
+  await until("a frame in the worker", () => first.page.title(), (title) => title === "sound,video", 5000);
   await closeWithoutErrors([first, second]);
 });
