@@ -51,7 +51,7 @@ In that outline, on the audio's arrivals from `sim` behind the deep buffer. Late
 | A limit of 270 ms | 1.4; 8.3; 386 | |
 | A limit of 340 ms | 13.3; 7.1; 447 | |
 
-I expected the two rows that resume nearer to fresh to bring the sound back sooner after the dip. They hardly did.
+I expected the two rows that resume nearer to fresh to bring the sound back sooner after the dip. They hardly did, nor did the second in one noisy run of Chromium.
 In Chromium a limit of 350 ms, on the six hardest traces and another seed, had 6.9; 8.7; 515 against 6.1; 9.6; 466. Late frames come first, so it stays at 300.
 
 A leap in delay that then stays level is let through after 200 ms. Without that, a speaker whose clock paused would lose 2.2 s. A queue that fills quickly and stays full still costs those 2.2 s, once.

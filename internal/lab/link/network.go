@@ -88,8 +88,8 @@ func (n *Network) build(name string, base scenario.Link, nominal scenario.Nomina
 		case scenario.CrossTraffic:
 			down.rivals = append(down.rivals, &crossTraffic{lasts, max(1, transmitTime(mtu, e.Rate.Of(subscribed)))})
 		case scenario.CompetingFlow:
-			for range e.Flows {
-				down.rivals = append(down.rivals, newCompetingFlow(lasts, e.RTT))
+			for i := range e.Flows {
+				down.rivals = append(down.rivals, &competingFlow{runs: lasts, rtt: e.RTT, now: lasts.from, control: newControl(e.Control, i)})
 			}
 		default:
 			moments = append(moments, lasts.from, lasts.to)

@@ -26,58 +26,45 @@ func (c *crossTraffic) next() time.Duration {
 
 func (c *crossTraffic) sent(_, _ time.Duration, _ bool) { c.rest.from += c.interval }
 
-const (
-	initialWindow = 10
-	minWindow     = 2
-	// maxWindow is a receive window of 6 MB, Linux's default limit.
-	maxWindow = 4096
-)
-
-// competingFlow is a bulk download with Reno's congestion control: it grows
-// until the queue drops a packet, then halves. The link's random loss spares it,
-// which makes it the harder rival.
+// competingFlow is a bulk download. The link's random loss spares it, which makes it the harder rival.
 type competingFlow struct {
 	runs      span
 	rtt       time.Duration
+	control   control
 	now       time.Duration
-	window    float64
-	slowStart bool
-	halvedAt  time.Duration
+	sentAt    time.Duration
 	inFlight  DelayLine[flowPacket] // due when the sender learns each one's fate
+	confirmed int                   // packets
 	delivered uint64                // bytes
 }
 
 type flowPacket struct {
-	sentAt    time.Duration
-	delivered bool
-}
-
-func newCompetingFlow(runs span, rtt time.Duration) *competingFlow {
-	return &competingFlow{runs: runs, rtt: rtt, now: runs.from, window: initialWindow, slowStart: true, halvedAt: -1}
+	sentAt          time.Duration
+	delivered       bool
+	deliveredBefore int // confirmed at its send
 }
 
 func (f *competingFlow) next() time.Duration {
-	for f.inFlight.Len() >= int(f.window) {
-		var packet flowPacket
-		packet, f.now, _ = f.inFlight.Pop(Never)
-		switch {
-		case !packet.delivered && packet.sentAt > f.halvedAt:
-			f.window, f.slowStart, f.halvedAt = max(minWindow, f.window/2), false, f.now
-		case packet.delivered && f.slowStart:
-			f.window = min(maxWindow, f.window+1)
-		case packet.delivered:
-			f.window = min(maxWindow, f.window+1/f.window)
+	for {
+		window, gap := f.control.allows(f.now)
+		// A flow that paces must first learn what it would have by then.
+		if at := max(f.now, f.sentAt+gap); f.inFlight.Len() < window && (gap == 0 || at <= f.inFlight.Next()) {
+			if f.now = at; at >= f.runs.to {
+				return Never
+			}
+			return at
 		}
+		packet, at, _ := f.inFlight.Pop(Never)
+		if f.now = at; packet.delivered {
+			f.confirmed++
+		}
+		f.control.learn(f.now, packet, f.confirmed)
 	}
-	if f.now >= f.runs.to {
-		return Never
-	}
-	return f.now
 }
 
 func (f *competingFlow) sent(at, left time.Duration, delivered bool) {
-	f.inFlight.Push(left+f.rtt, flowPacket{at, delivered})
-	if delivered {
+	f.inFlight.Push(left+f.rtt, flowPacket{at, delivered, f.confirmed})
+	if f.sentAt = at; delivered {
 		f.delivered += mtu
 	}
 }

@@ -94,6 +94,7 @@ type Event struct {
 
 	ChangeLink   func(Link) Link // SetLink
 	Rate         Rate            // CrossTraffic
+	Control      Control         // CompetingFlow; empty for Reno
 	Flows        int             // CompetingFlow
 	RTT          time.Duration   // CompetingFlow, without the queue
 	Share        float64         // Rebind, RemoveMember, SecondConnection, MuteStudents: see Scenario.Chosen
@@ -106,3 +107,13 @@ type Event struct {
 	Direction    Direction       // CutOff
 	CPU          float64         // Starve: the share of the time in which the node may run
 }
+
+// Control is a download's congestion control.
+type Control string
+
+// The controls.
+const (
+	Reno  Control = "reno"
+	Cubic Control = "cubic"
+	BBR   Control = "bbr"
+)

@@ -62,7 +62,9 @@ func (s *Scenario) eventFields(e *Event) (known fields, required []string) {
 		return fields{"for": lasts, "rate": rate(&e.Rate)}, []string{"rate"}
 	case CompetingFlow:
 		e.Flows, e.RTT = 1, defaultFlowRTT
-		return fields{"for": lasts, "flows": integer(&e.Flows, 1, 1000), "rtt": duration(&e.RTT, time.Millisecond)}, nil
+		return fields{
+			"for": lasts, "flows": integer(&e.Flows, 1, 1000), "rtt": duration(&e.RTT, time.Millisecond), "control": orZero(&e.Control, Reno, Cubic, BBR),
+		}, nil
 	case Rebind, RemoveMember, SecondConnection:
 		e.Share = 1
 		return fields{"share": number(&e.Share, 1e-6, 1)}, nil
