@@ -9,13 +9,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
-
-// takes are kept only once every node does so. An older one would pause a recording, and leave its take running.
-var takes = compat.Feature{Name: "takes", Since: 3}
 
 // takeKept bounds the takes that no recorder announces.
 const takeKept = 7 * 24 * time.Hour
@@ -26,9 +22,6 @@ func takeKey(id string, started room.Millis) string {
 
 // trackTake gives an ended take a key of its own, since a recorder may ask after the next has begun, or the room has gone.
 func (s *Store) trackTake(before, after *room.Room) []*pb.RequestOp {
-	if s.Version() < takes.Since && after.Take.Started == 0 {
-		return nil
-	}
 	ended := after.TrackTake(before, s.now())
 	if ended.Started == 0 {
 		return nil
