@@ -131,6 +131,8 @@ Each entry records one design decision: the problem, every option that was tried
 - [Why a survivor collapsed, and the cheaper harms before a pause](short-of-cpu.md)
 - [Forty relays and 74,000 people](forty-relays.md)
 - [The whole peak, and a zone lost in it](whole-peak.md)
+- [Waiting is free](waiting-is-free.md)
+- [A room in three zones, and slow repairs](three-zones.md)
 - [An overload that several relays share](common-overload.md)
 - [A zone as the unit of failure](zones.md)
 - [Regions](regions.md)

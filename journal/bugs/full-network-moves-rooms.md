@@ -17,7 +17,7 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 - A short queue shows only as loss. A relay with 12 people or more bears silence longer the more heartbeats it loses itself, and is congested once it and most of its peers have lost half.
 - Every move for a congested owner's load follows the rule for relief, whether it shows as a complaint, deafness, a lost store or loss.
 - A loss of 6% is enough if it came with more rooms and meets nearly all peers (`overflow.go` in `plan`). Refusals are final only once rationing has ended it, or a queue shows. Otherwise it is excused after 6 s.
-- Behind full networks a newcomer gets `unavailable` after 250 ms, while the store's decision goes on and serves the next dial. A client that waits dials twice a second, and one that is put off every 3 s. The answers to 100 waiting people fell from over 300 packets a second a relay to under 180.
+- Behind full networks a newcomer gets `unavailable` after 250 ms, while the store's decision goes on and serves the next dial. A client that waits dials twice a second, and one that is put off every 3 s. The answers to 100 waiting people fell from over 300 packets a second a relay to under 180. [The line](../waiting-is-free.md) has since replaced this, with its test.
 - No standby is changed for balance, or for a lost store that congestion explains, while any neighbour's network is full. A relay with space had kept sending handshakes to those without.
 
 **Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`, and `TestANewcomerBehindAFullNetworkIsAnsweredBeforeTheStoreAndRefusedAtItsNextDial`.

@@ -9,6 +9,8 @@ In the only run with the store on the relays, it lost its quorum for good.
 
 **Cause:** in part, [full networks](full-network-moves-rooms.md) and [an overloaded store](rush-keeps-the-store-down.md). The machines' hosts also took up to half of their time.
 
-**Fix:** those two have had fixes since, which were tried only on one machine. The peak has not been run again.
+Version 0.6 then ran with default settings, and collapsed in the rush's first 5 s under its clients' own retries.
+
+**Fix:** [dials wait in line](../waiting-is-free.md), and [a zone's loss makes no new connection](../three-zones.md). Both were tried only on one machine. A takeover still costs a write for each room, and the store still shares its machines with media.
 
 **Test:** none in `make test`. `tools/rig/peak` plays it on many machines.
