@@ -10,7 +10,7 @@
 
 **Fix:** it turns to TURN if no connection is up 1.2 s after a path test has passed, and 16 pings have come back evenly. Chromium then joined in 2.1 s and Firefox in 2.2 s, in one run each.
 
-**Test:** `web/test/transport.test.js`: "where only the handshake is stopped, a join takes under 3 s" and "a handshake that is slow on a lossy link keeps UDP". "so it does on a lossy link" is expected to fail. The case `tiny-packets` of `tools/viewer/firewalls` has real browsers.
+**Test:** `web/test/transport.test.js`: "where only the handshake is stopped, a join takes under 3 s" and "a handshake that is slow on a lossy link keeps UDP". "on a lossy link, such a join" is expected to fail. The case `tiny-packets` of `tools/viewer/firewalls` has real browsers.
 
 **Cost:** if every relay of a room delays a handshake that long while the owner answers pings promptly, that member moves to TURN needlessly, and stays while it delivers.
 

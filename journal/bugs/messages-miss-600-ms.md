@@ -10,7 +10,7 @@
 
 **Fix:** None yet. That page ends with two things to try.
 
-**Test:** `web/test/messages.test.js`: "large messages cross a lossy link within 600 ms", which may fail.
+**Test:** `web/test/messages.test.js`: "large messages cross a lossy link", which may fail.
 
 **Cost:** None.
 
