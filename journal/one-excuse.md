@@ -71,6 +71,7 @@ No build was spoiled for these: the full disks' pending write and early refusals
 Two spoils tripped nothing at first. A needless takeover was dropped by the check before its write. An estimate of eight times the true one, with the true pace, still kept the school's link in bounds.
 
 The sound product passed the timed Go jobs of the bench, the school, the nodes and the full disks once, without the race detector, with up to 34 to 68% stolen. It passed each browser test that changed.
+Under the race detector, four at once on four cores that also ran other tests, three late lessons of `reach_test.go` moved and failed it. The cause was not traced, and that is why the check had once been dropped. Two at once on idle cores, which is a lane's ratio, it passed three runs of three.
 
 ## Ceilings
 
