@@ -11,7 +11,7 @@
 **Fix.** After it has erased, the command asks a node which recorders have unstored takes of the room. It waits for `--wait`, and then fails with their names.
 At first it did not ask if the store listed no archive, which it took for an earlier release. A model tester showed that with a recorder whose archive had been read-only from the start.
 
-**Test.** `TestEraseFailsWhileASpoolHasTheRoomsFiles`, `TestEraseFailsForASpoolThoughNoArchiveIsListed`. `TestEraseFailsForASpoolThatOnlyAnotherNodeHasHeardOf` is expected to fail.
+**Test.** Three tests of the wait by a timer, one of them expected to fail, gave way to those named below.
 
 **Cost.** After a spool is deleted by hand, the command goes on failing until the relays forget it. While a bucket took 1.3 s for each file, it also failed for a lesson that was being recorded, until that ended.
 

@@ -11,7 +11,7 @@
 **Fix:** every write goes through one ledger, which looks afterwards and removes what was captured before the erasure. Whoever announces a take does so again, in case its recorder died in between. A take with no media gets no event.
 A note that is ahead of both the recorder's clock and the archive's counts from when it was made, so an operator's fast clock voids no later lesson.
 
-**Test:** `TestRecordingsMatchAModelThroughFaults` in `internal/egress/recording`. `TestAnErasureByAFastClockVoidsNoLaterLesson` in `internal/egress/archive`.
+**Test:** `TestRecordingsMatchAModelThroughFaults` in `internal/egress/recording`. `TestNoClockDecidesWhichSpooledLessonAnErasureTakes` there too.
 
 **Cost:** one listing for each lesson and 2 s. Such a file can be read for about 2 s before it goes.
 

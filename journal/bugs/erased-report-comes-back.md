@@ -10,10 +10,10 @@
 
 **Fix.** An erasure takes each entry up to its time, and each member who has not been heard since. A part stores when each member was last heard. The store lists erasures for as long as reports are kept, and each relay applies them at its start and each minute. A note that a fast clock has dated counts from when it was made. A relay that stops in good order [takes no file with it](reports-leave-with-their-relays.md).
 
-**Test.** `TestAConnectionThatOutlastsItsMemberUndoesNoErasure`, `TestWhatFollowsAnErasureIsKept`, `TestARelayThatHadLeftErasesWhenItReturns`, `TestAnErasureByAFastClockVoidsNoLessonToCome`, `TestTheReportsOfVersion05OpenWhole`.
+**Test.** `TestAConnectionThatOutlastsItsMemberUndoesNoErasure`, `TestWhatFollowsAnErasureIsKept`, `TestAnErasureThatReachesADiskLateTakesNoLaterLesson`, `TestNoClockDecidesWhatAnErasureTakes`, `TestTheReportsOfVersion05OpenWhole`.
 
-**Cost.** An erasure is one write of the store, and fails without it, having erased what it could. Each relay reads the store once a minute, and each part's write takes one more listing. A partner of version 0.5 still writes such late entries. The disk of a forgotten relay that never returns is out of reach. No program can remove a file there. Only a key for each room, kept in the store, could make it unreadable, and then a lost store would take every report with it. That was not built. `TestAnErasureReachesTheDiskOfARelayThatNeverReturns` is expected to fail.
-A disk's notes of erasures go two days after the reports that they void (`TestADisksNotesOfErasuresGoAfterTheReportsThatTheyVoid`). The store's list is bounded by that time alone, and each relay goes through it at its start. `TestTheListOfErasuresDoesNotGrowWithEachOne` is expected to fail.
+**Cost.** An erasure is one write of the store, and fails without it, having erased what it could. Each relay reads the store once a minute, and each part's write takes one more listing. A partner of version 0.5 still writes such late entries. The disk of a forgotten relay that never returns is out of reach. No program can remove a file there. Only a key for each room, kept in the store, could make it unreadable, and then a lost store would take every report with it. That was not built.
+A disk's notes of erasures go two days after the reports that they void (`TestADisksNotesOfDatedErasuresGoAfterTheReportsThatTheyVoid`). The store's list is bounded by that time alone, and each relay goes through it at its start.
 
 **What failed.** Passing the notes from relay to relay would have spared the store. It was not built: a note is lost once all relays that had it have been replaced.
 Dropping an erasure once all listed relays have it was ruled out too. A forgotten relay that returns would then have to drop all of its reports, or bring erased ones back.

@@ -10,6 +10,6 @@
 
 **Fix.** The special case is gone. An archive at another path stands for a listed one only by its stamp.
 
-**Test.** `TestACopyDoesNotStandForTheArchiveInUse`.
+**Test.** Since [jobs and holders](../erasures.md): `TestACopyByHandIsAnotherPlaceAndAMoveLeavesItsOriginalBehind` and `TestEraseReachesAnArchiveThatIsNotListedAndLeavesItOffTheList`.
 
 **Cost.** If a file server shows other inode numbers or change times at each mount, `erase` must run where the archive has the cluster's path. So it must after a `chown`, until a node or a recorder has restarted.

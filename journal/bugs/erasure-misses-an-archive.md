@@ -12,8 +12,7 @@
 A location that is out of reach fails the erasure, unless it was found at another. A copy has the same ID, so that goes by a stamp: the marker's inode and change time, or in a bucket its date.
 A bucket's use names its server, and one on another server needs the same stamp too. A former archive must be [adopted](trial-cluster-erases-production.md). `recordings forget-archive` takes one off the list. Each hour, one node also applies to its archive the erasures of which that has no note.
 
-**Test.** `TestAnErasureReachesAnArchiveThatItsNodeLacksOrFails`, `TestEraseReachesEveryArchiveThatWasUsedOrFails`, `TestAnErasureFailsWhileACopiedArchivesOriginalIsNotMounted`, `TestAnErasureFailsForABucketOfTheSameNameOnAFormerServer`.
-`TestAnErasureReachesAFormerArchiveOfVersion05` and `TestAnErasureFailsWhileAClonedVolumesOriginalIsNotMounted` are expected to fail.
+**Test.** `TestAnErasureWaitsForAnArchiveThatOnlyAnotherNodeHas`, `TestEraseFailsWhileTheArchiveIsNotMountedOrAnotherVolumeHasItsPath`, `TestACopyByHandIsAnotherPlaceAndAMoveLeavesItsOriginalBehind`.
 
 **Cost.** Erasures fail while a former archive is out of reach and not forgotten, and at a node that cannot yet reach a new one. The archive is listed once an hour for each erasure that the store keeps.
 An archive that was moved to another file system must be forgotten at its former location. A node whose key cannot list the marker takes a bucket of its own name on any server for its own, and so does everyone if no use has a stamp.

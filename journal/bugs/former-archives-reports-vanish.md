@@ -14,4 +14,4 @@ A lesson that ran through the change had 98 s of its 113, in one run. No file is
 - Name each listed archive in `missing`. The list has no dates, so every report would have that entry until the archive is forgotten, which also ends erasures there. One archive at two mount paths would be named too.
 - Read the adopted archives as well. That is the one to try. It adds a read of the store to each report, and must not open a location that is not mounted.
 
-**Test:** `TestAReportInAFormerArchiveIsReadOrNamedAsMissing` in `internal/egress/report` is expected to fail.
+**Test:** `TestAReportInAFormerArchiveIsNamedAsMissing` in `internal/egress/report`, which passes since the fix.

@@ -16,6 +16,6 @@ Three other messages misled, and are reworded:
 - `forget-archive` of the present path said that erasures no longer look there.
 - A failed erasure advised deleting a spool, and left out that it then fails for up to 15 minutes more.
 
-**Test.** `TestForgetArchiveSaysWhyItCannotTellAFormerVolume`.
+**Test.** `forget-archive` and its test are gone. `holders forget` takes an ID and reads no marker: `TestEraseFailsWhileTheArchiveIsNotMountedOrAnotherVolumeHasItsPath`.
 
 **Cost.** None. A node that may not read the marker still cannot see a change of volume, so its `DELETE /report` passes. The known issues name that. It has no test of its own.

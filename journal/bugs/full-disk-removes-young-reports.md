@@ -11,6 +11,6 @@
 **Fix:** none. With nowhere to put a report, either an old or a new one is lost. An archive has no such bound.
 No fix is possible: lessons can always make more reports in `report-days` than a fixed space holds. The other ways out are worse. Filling the disk stops the store, and refusing lessons costs more than their reports.
 
-**Test:** `TestAFullDiskKeepsEveryReportForItsDays` in `internal/egress/report` is expected to fail.
+**Test:** one that was expected to fail, until the change below.
 
 **How it ended.** The disk keeps an empty note of each day that it removes, and reports name those in `missing`. `TestAReportNamesTheDaysThatAFullDiskHasRemoved` replaces the test that was expected to fail.

@@ -20,7 +20,7 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 - Behind full networks a newcomer gets `unavailable` after 250 ms, while the store's decision goes on and serves the next dial. A client that waits dials twice a second, and one that is put off every 3 s. The answers to 100 waiting people fell from over 300 packets a second a relay to under 180. [The line](../waiting-is-free.md) has since replaced this, with its test.
 - No standby is changed for balance, or for a lost store that congestion explains, while any neighbour's network is full. A relay with space had kept sending handshakes to those without.
 
-**Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`, and `TestANewcomerBehindAFullNetworkIsAnsweredBeforeTheStoreAndRefusedAtItsNextDial`.
+**Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, and `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`. The test of a newcomer's early answer went with that code, in 7e5db73d.
 
 **Cost.** A real death during congestion is found after 1.5 s, in place of 0.3. After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
 A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each. Milder loss that begins on all links while lessons come delays those by 6 s, and a burst of it that soon ends passes for a dip.

@@ -10,7 +10,7 @@
 
 **Fix:** it goes by the note that it has worked out itself, and knows the bucket by its location. After an erasure it judges a session's notes by when they were stored.
 
-**Test:** `TestKeysThatCannotReadStillAnnounceATake` in `internal/egress/recording`. `TestABucketThatRefusesReadsHasNoID` in `internal/egress/archive`.
+**Test:** `TestKeysThatCannotReadStillAnnounceATake` in `internal/egress/recording`. `TestABucketThatRefusesReadsIsKnownByAListing` in `internal/egress/archive`.
 
 **Cost:** with such a key, late files repeat the first event's ID. Notes from before an erasure stay if they land over 5 s after it and their recorder dies before its check.
 

@@ -12,6 +12,6 @@
 
 **Fix.** The route refuses a late call, as other changes do. The call from node to node had the same fault, since a paused relay dropped all that it had once it went on. A relay now erases only up to the erasure's time.
 
-**Test.** `TestAnErasureThatReachesARelayLateTakesNoLaterLesson`. `TestAnErasureThatIsMeantForLessThanTheRoomIsRefused` shows that the route has the wrapper.
+**Test.** `TestAnErasureThatReachesADiskLateTakesNoLaterLesson`. `TestAnErasureThatIsMeantForLessThanTheRoomIsRefused` shows that the route has the wrapper.
 
 **Cost.** None.

@@ -11,7 +11,7 @@
 **Fix.** Each marker's ID at a path is an archive of its own, and each must be reached. `forget-archive` of the present path drops the other IDs, as it drops a bucket's other servers.
 It lists the present volume first, since a path with no use would let an empty mount point pass for a new archive.
 
-**Test.** `TestANewVolumeDoesNotStandForTheFormerOneAtItsPath`, `TestEraseFailsAfterAChangeOfVolumeUntilTheFormerOneIsForgotten`. `TestAnErasureFailsWhileAVolumeThatItsCopyReplacedIsNotMounted` is expected to fail.
+**Test.** `TestEraseFailsWhileTheArchiveIsNotMountedOrAnotherVolumeHasItsPath`.
 
 **Cost.** After a change of volume, erasures fail until one `forget-archive`. The same goes for a marker that was lost and made again, or that [was taken back from a mount point](rebuild-forgets-archives-and-erasures.md).
 

@@ -10,7 +10,7 @@
 
 **Fix:** if the bucket says that it has Object Lock, such files are hidden by a delete marker. `erase` still fails, and says to repeat it when their retention has ended. Recorders go on.
 
-**Test:** `TestAnErasureUnderObjectLockHidesTheFilesAndFailsUntilTheyAreGone` in `internal/egress/archive`.
+**Test:** `TestRemovalsInABucketLeaveNoVersionOrFail` in `internal/egress/recording`.
 
 **Cost:** the key must be allowed to read the bucket's lock configuration, or all is as before.
 

@@ -11,7 +11,7 @@ And a lone node whose clock was set back after an erasure kept no report of that
 
 **Fix:** a reader who finds a note ahead of its clock leaves an empty file beside it. The note then counts from the earlier of the two files' dates, if that is over 10 s before its time. A node that knows the time gives it to an erasure that the store lists in the future.
 
-**Test:** `TestAPostdatedNoteCountsFromWhenItWasMadeForEveryLaterReader` in `internal/egress/archive`, and `TestAnErasureBeforeALoneClockIsSetBackVoidsNoLaterLesson` in `internal/egress/report`.
+**Test:** `TestADatedNoteThatWasAheadCountsFromWhenItWasThere` in `internal/egress/archive`, and `TestNoClockDecidesWhatAnErasureTakes` in `internal/egress/report`.
 
 **Cost:** a clock that is wrongly set back looks the same as one that is corrected. So [a spool does not follow it](set-back-clock-spares-spooled-files.md).
 

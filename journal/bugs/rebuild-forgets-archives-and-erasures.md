@@ -12,8 +12,7 @@
 A node or a recorder takes back a marker if a restored backup names only other IDs at that location, a program wrote the marker, and the directory has no recordings. The directory then counts as not mounted. The manual's way to start an empty archive writes other text, and so still works.
 A node also names its directory in `last-archive` in its data directory, which a rebuild keeps. It then writes no marker there before the restore, and tells recorders so.
 
-**Test.** `TestANodeTakesNoEmptyMountPointForTheArchive`, `TestErasuresAndArchivesOutlastARebuild`, `TestARestoredErasureIsAppliedThoughALaterOneCameFirst`, `TestARestoreShowsANodeThatItsArchiveIsAMountPoint`, `TestOnlyAMarkerThatARestoreShowsToBeMistakenIsTakenBack`.
-`TestNoRecordingFromBeforeARestoreStaysBeneathAMountPoint` is expected to fail.
+**Test.** `TestANodeTakesNoEmptyMountPointForTheArchive`, `TestErasuresAndArchivesOutlastARebuild`, `TestARestoredErasureIsAppliedThoughALaterOneCameFirst`, `TestARestoreShowsANodeThatItsArchiveIsAMountPoint`, `TestOnlyTheFirstOfferAMoveAndARestoreIntoNoRoomsNameTheArchive`.
 
 **Cost.** While a directory has no recordings, each node reads one range of the store every 5 s, and each recorder one every second.
 If a node is new or has no data directory, what is written before the restore, or within 5 s of it, can still go beneath the mount point. Once a recording is there, later ones follow it. So can everything after a salvage of a store that 2ed203ca wrote last, since that has no IDs. An erasure after the backup must be repeated, like any later change.

@@ -10,6 +10,6 @@
 
 **Fix.** A recorder asks every 5 s whether its archive is listed, and lists it again if not. One that has made way for another archive does not, so that a former archive can be forgotten.
 
-**Test.** `TestARecorderListsItsArchiveAgainInARebuiltStoreUntilItHasMadeWay`.
+**Test.** `TestARecorderNamesItsArchiveAgainInARebuiltStore`.
 
 **Cost.** One read of the store every 5 s for each recorder. An erasure within 5 s of the new store's start can still miss that archive. `forget-archive` does not last while a recorder records there.

@@ -10,7 +10,7 @@
 
 **Fix:** once all the relays that answer name another archive, new lessons go there. Running lessons, the spool and the announcements of the old one are finished beside them.
 
-**Test:** `TestARecorderMakesWayOnceAllRelaysNameAnotherArchive` in `internal/egress/recording`.
+**Test:** since [one archive](../one-archive.md), `TestARecorderSpoolsWhileTheClusterNamesAnotherArchive` and `TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced` in `internal/egress/recording`.
 
 **Cost:** until its restart, that recorder polls the relays once for each archive.
 

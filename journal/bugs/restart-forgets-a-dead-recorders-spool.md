@@ -10,7 +10,7 @@
 
 **Fix.** A relay writes the unstored takes to `spools` in its data directory within 2 s of a change, and its next process goes on with the same wait.
 
-**Test.** `TestARestartedRelayStillWaitsForADeadRecordersSpool`, `TestRestartsDoNotShortenTheWaitForASpool`. `TestADeadRecordersSpoolCountsAsUnstoredUntilItIsUploaded` is expected to fail.
+**Test.** `TestARestartedRelayStillWaitsForADeadRecordersSpool`.
 
 **Cost.** One write a minute while a spool has files. If a recorder empties its spool and ends while a relay is down, and none follows it on that machine, that relay waits out the 15 minutes.
 

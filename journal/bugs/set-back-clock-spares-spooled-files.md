@@ -11,9 +11,9 @@
 **Fix:** a spool ignores the witness's date. It still corrects a note that is ahead of its own file's date.
 That cost a later lesson its spooled files. So a recorder now follows the witness for a file that it has spooled itself, if its monotonic clock shows that the clock has not been set since.
 
-**Test:** `TestASpooledFileOutlastsNoErasureThoughTheClockIsSetBack` and `TestARunningRecorderKeepsWhatItSpoolsAfterTheClockWasSetBack` in `internal/egress/archive`.
+**Test:** see the end.
 
-**Cost:** until that clock reaches the erasure's time again, a later lesson of the room still loses its spooled files if their recorder restarts, if the archive was down from before the lesson, or if they wait until the clock has caught up. `TestAFileThatIsSpooledAfterTheClockWasSetBackIsKept` is expected to fail.
+**Cost:** until that clock reaches the erasure's time again, a later lesson of the room still loses its spooled files if their recorder restarts, if the archive was down from before the lesson, or if they wait until the clock has caught up.
 
 **What failed:** voiding only the files that are dated in the future was ruled out by reasoning. It misses a spool that is emptied after the clock has caught up.
 Dating a spooled file just after the erasure would outlast a restart, but a second erasure by the earlier clock would then spare it. A list of the notes that a session had seen is empty if the archive was down.

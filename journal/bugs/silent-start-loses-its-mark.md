@@ -10,7 +10,7 @@
 
 **Fix:** a mark with no media stays until a relay has said that its lesson is over.
 
-**Test:** `TestALessonThatBeginsInSilenceIsAnnouncedByOlderRelays` in `internal/egress/recording`.
+**Test:** it went with the code for relays of 0.5, beside which no recorder may run now.
 
 **Cost:** until the nodes are upgraded, the event that follows a wholly silent lesson has that one's start.
 

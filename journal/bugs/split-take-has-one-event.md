@@ -1,6 +1,6 @@
 # A take that lies in two archives is announced for only one
 
-**State:** fixed by [one archive](../one-archive.md). Only a move changes it, and the event waits until that has copied the take. `TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced` replaces the test below. The rest of this entry is from before that.
+**State:** fixed by [one archive](../one-archive.md). Only a move changes it, and the event waits until that has copied the take. `TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced` shows it. The rest of this entry is from before that.
 
 **Found by:** a model tester of the operator's tools, on real processes.
 
@@ -11,4 +11,4 @@ Once, a recorder of the former archive was still running. It sent an event with 
 
 **Fix:** none. The manual says to change the archive between lessons. Putting the location in the ID would mend only the second case. It would also give a take two IDs during an upgrade, or where recorders mount one archive at different paths.
 
-**Test:** `TestATakeInTwoArchivesHasAnEventForEach` in `internal/control/api` is expected to fail. It has the second case.
+**Test:** one that was expected to fail, for the second case.

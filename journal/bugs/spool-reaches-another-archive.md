@@ -11,7 +11,6 @@
 **Fix:** each folder has a label with its archive's ID, location and server. The IDs decide if both are known, so one bucket under two addresses is still one. Other folders are left, and named in the log.
 
 **Test:** `TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone` in `internal/egress/archive`.
-`TestAnEarlierReleasesSpoolIsLeftForItsOwnArchive` in `internal/egress/archive` is expected to fail.
 
 **Cost:** one small file in each archive.
 

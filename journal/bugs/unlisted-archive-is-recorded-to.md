@@ -10,6 +10,6 @@
 
 **Fix.** A directory whose marker may not be read is listed without an ID, as a bucket already was. That covers nodes too.
 
-**Test.** `TestADirectoryWhoseMarkerMayNotBeReadIsIdentifiedWithoutAnID`.
+**Test.** `TestADirectoryWhoseMarkerMayNotBeReadGetsAnother`.
 
 **Cost.** Without an ID, such an archive is known only by its path. After a move it must be forgotten there.

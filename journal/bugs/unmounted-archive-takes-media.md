@@ -10,7 +10,7 @@
 
 **Fix:** an archive has a marker file, and a process that has seen it requires it before each call and after each write. The cluster remembers each location that a node or a recorder has used, so a new machine writes no second marker.
 
-**Test:** `TestAnEmptyMountPointIsNoArchive` in `internal/egress/archive`. `TestTheClusterRemembersThatAnArchiveWasUsed` in `internal/control/api`. `TestANodeTakesNoEmptyMountPointForTheArchive` in `internal/node`.
+**Test:** `TestAVolumeThatGoesOrIsSwappedTakesNoFile` in `internal/egress/archive`. `TestOnlyTheFirstOfferAMoveAndARestoreIntoNoRoomsNameTheArchive` in `internal/control/api`. `TestANodeTakesNoEmptyMountPointForTheArchive` in `internal/node`.
 
 **Cost:** an empty archive at a used path needs its marker made by hand.
 
