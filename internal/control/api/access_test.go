@@ -137,14 +137,14 @@ func TestOnlyATutorsTokenChangesTheOthersOfItsRoom(t *testing.T) {
 	wantCode(t, "a room that is missing", tutor.RemoveMember(ctx, "c", "pupil"), CodeForbidden)
 	wantCode(t, "the tutor themself", mute(tutor, "tutor"), CodeForbidden)
 	wantCode(t, "a student who sends one to wait", errOf(as("a", "pupil").SetPermissions(ctx, "a", "tutor", Permissions{Waiting: new(true)})), CodeForbidden)
+	wantCode(t, "another call", errOf(tutor.PutMember(ctx, "a", Member{ID: "friend"})), CodeUnauthorized)
+	if after, _ := r.stores.Stores[0].Get(ctx, "a"); after.Revision != before.Revision {
+		t.Error("a refused call was written to the store")
+	}
 	for _, waiting := range []bool{true, false} {
 		if m, err := tutor.SetPermissions(ctx, "a", "pupil", Permissions{Waiting: &waiting}); err != nil || *m.Waiting != waiting {
 			t.Errorf("a tutor's call for waiting %t gave %+v: %v", waiting, m, err)
 		}
-	}
-	wantCode(t, "another call", errOf(tutor.PutMember(ctx, "a", Member{ID: "friend"})), CodeUnauthorized)
-	if after, _ := r.stores.Stores[0].Get(ctx, "a"); after.Revision != before.Revision {
-		t.Error("a refused call was written to the store")
 	}
 	must(t, mute(tutor, "pupil"))
 	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"may_publish":[]`)
