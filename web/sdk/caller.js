@@ -10,6 +10,7 @@ import { Age } from "./connections/age.js";
 /**
  * @typedef {object} CallHooks
  * @property {() => void} [stored] the change is stored, and no try of it can undo a later one
+ * @property {() => void} [doubted] a try may have reached the store, and may still land
  * @property {() => boolean} [awaited] whether a later change waits for that
  */
 
@@ -25,6 +26,8 @@ const CALLS_PER_CONNECTION = 50;
 const REDIAL_MS = 15_000;
 /** @type {ErrorCode[]} */
 const REPEATED = ["pending", "unavailable", "busy", "no_answer"];
+/** @type {ErrorCode[]} */
+const IN_DOUBT = ["unavailable", "no_answer", "bad_answer"];
 
 const sleep = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -141,8 +144,8 @@ export class Caller {
    */
   async call(method, path, body, hooks = {}, age = new Age()) {
     const [text, tries] = [JSON.stringify(body, unchanged), new Tries()];
-    // The one POST makes a token, which does no harm if it is late.
-    const isChange = method !== "GET" && method !== "POST";
+    // A token or a link does no harm if it is made late, or twice.
+    const isChange = method !== "GET" && !(method === "POST" && /\/(token|link)$/.test(path));
     let [settlesAt, unnamedUntil, unauthorized] = [0, 0, 0];
     /** @type {APIError | undefined} */
     let failure;
@@ -170,6 +173,7 @@ export class Caller {
             settlesAt = Math.max(settlesAt, deadline);
             if (!name) unnamedUntil = Math.max(unnamedUntil, deadline);
           }
+          if (deadline && IN_DOUBT.includes(error.code) && !error.lastTry.unstored && !neverConnected(error.cause)) hooks.doubted?.();
           // That a change is stored says more than a later silence, or than a tutor's loss of their say.
           if (failure?.code !== "pending" || error.code === "pending" || !(repeated || tries.stored)) failure = error;
           if (!repeated || (name && !tries.end(error))) break;

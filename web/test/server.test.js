@@ -121,6 +121,40 @@ test("a room is settled before it is read after a change that failed", async () 
   ]);
 });
 
+test("a change that no node can have taken holds up no later read", async () => {
+  /** @type {string[]} */
+  const reads = [];
+  const api = new API({
+    urls: ["http://a"], key: "key", waitMs: 0,
+    async fetch(url, init) {
+      const path = String(url).slice("http://a/v1/".length);
+      if (path === "time") return new Response(null, { status: 204, headers: { "Brightrelay-Time": new Date().toISOString() } });
+      if (init?.method !== "GET") return refuse(init?.method === "PUT" ? "invalid" : "unavailable")();
+      reads.push(path);
+      return path.startsWith("rooms?") ? Response.json({ rooms: [] }) : refuse(path.includes("%20") ? "invalid" : "forbidden")();
+    },
+  });
+  await assert.rejects(api.putRoom("refused"), { code: "invalid" });
+  for (const room of ["no id", "read-only"]) await assert.rejects(api.deleteRoom(room), { code: "unavailable" });
+  await api.rooms().next();
+  await api.rooms().next();
+  assert.deepEqual(reads, ["rooms/no%20id?settle=true", "rooms/read-only?settle=true", "rooms?after=&limit=1000", "rooms?after=&limit=1000"]);
+});
+
+test("all tries to end a lesson have one name, so that none ends the next", async () => {
+  /** @type {(string | undefined)[]} */
+  const names = [];
+  const api = new API({
+    urls: ["http://a"], key: "key",
+    async fetch(_, init) {
+      if (init?.method === "GET") return new Response(null, { status: 204, headers: { "Brightrelay-Time": new Date().toISOString() } });
+      return names.push(new Headers(init?.headers).get("Brightrelay-Call")?.split(" ")[0]) > 1 ? done() : refuse("unavailable")();
+    },
+  });
+  await api.endLesson("room");
+  assert.ok(names[0] && names[0] === names[1], `${names}`);
+});
+
 test("a change goes from node to node, each time with a deadline by that node's clock", async (t) => {
   const silent = (/** @type {AbortSignal} */ signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   const { code, tries, took } = await removeAt(t, { a: refuse("pending"), b: refuse("unavailable"), c: fail("connect"), d: silent, e: done });

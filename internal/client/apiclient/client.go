@@ -104,7 +104,7 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 			return err
 		}
 	}
-	if tries := triesOf(ctx, method); tries != nil {
+	if tries := triesOf(ctx, method, path); tries != nil {
 		end, refusal := tries.begin(reading, req.Header)
 		if refusal != nil {
 			return refusal

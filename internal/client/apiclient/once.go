@@ -59,8 +59,8 @@ func once(ctx context.Context, patience time.Duration, nodes int, call func(cont
 }
 
 // triesOf returns nil unless the call is a change that Once repeats.
-func triesOf(ctx context.Context, method string) *tries {
-	if t, ok := ctx.Value(triesKey{}).(*tries); ok && method != http.MethodGet && method != http.MethodPost {
+func triesOf(ctx context.Context, method, path string) *tries {
+	if t, ok := ctx.Value(triesKey{}).(*tries); ok && method != http.MethodGet && (method != http.MethodPost || recordPaths.MatchString(path)) {
 		return t
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +57,24 @@ func TestAChangeIsNotSentAfterAPauseThatOutlastsItsPatience(t *testing.T) {
 		})
 		if sent != 1 || CodeOf(err) != CodeUnavailable {
 			t.Errorf("it was sent %d times, and got %v", sent, err)
+		}
+	})
+}
+
+func TestAllTriesToEndALessonHaveOneName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var names []string
+		c := refuser(func(r *http.Request) Code {
+			if r.Method == http.MethodGet {
+				return ""
+			}
+			name, _, _ := strings.Cut(r.Header.Get(CallHeader), " ")
+			names = append(names, name)
+			return map[string]Code{"older": CodeUnavailable}[r.Host]
+		}).client()
+		err := Once(t.Context(), time.Minute, func(ctx context.Context) error { return c.EndLesson(ctx, "maths") })
+		if err != nil || len(names) != 2 || names[0] == "" || names[0] != names[1] {
+			t.Errorf("the tries were named %q, and got %v", names, err)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ type doubts struct {
 var (
 	roomPrefix  = regexp.MustCompile(`^/v1/rooms/[^/?]+`)
 	recordPaths = regexp.MustCompile(`^/v1/rooms/[^/?]+(/budget|/end|/members/[^/]+)?$`)
+	// A room that is missing is settled too. Nothing lands on a damaged one, under an invalid ID, or by a key that only reads.
+	unchangeable = []Code{CodeNotFound, CodeInternal, CodeInvalid, CodeForbidden}
 )
 
 // SettledRoom is Room, after which no change that has failed can take effect. It costs a write.
@@ -51,8 +54,7 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 			return ctx.Err()
 		}
 		began = time.Now()
-		// A room that is missing is settled too, and nothing lands on a damaged one.
-		if err := c.rotate(ctx, http.MethodGet, doubted+settleQuery, nil, &struct{}{}); err != nil && CodeOf(err) != CodeNotFound && CodeOf(err) != CodeInternal {
+		if err := c.rotate(ctx, http.MethodGet, doubted+settleQuery, nil, &struct{}{}); err != nil && !slices.Contains(unchangeable, CodeOf(err)) {
 			return err
 		}
 		c.doubts.note(doubted, began, nil)

@@ -40,3 +40,23 @@ func TestARoomIsSettledBeforeItIsReadAfterAFailedChange(t *testing.T) {
 		t.Errorf("got %q", reads)
 	}
 }
+
+func TestARoomThatTheClientCannotChangeHoldsUpNoList(t *testing.T) {
+	for _, code := range []Code{CodeInvalid, CodeForbidden} {
+		settles := 0
+		c := refuser(func(r *http.Request) Code {
+			if r.URL.Query().Has("settle") {
+				settles++
+				return code
+			}
+			return map[string]Code{http.MethodDelete: CodeUnavailable}[r.Method]
+		}).client()
+		c.Settles = true
+		_ = c.RemoveMember(t.Context(), "no id", "ann")
+		for range 2 {
+			if err := c.do(t.Context(), http.MethodGet, "/v1/rooms?", nil, nil); err != nil || settles != 1 {
+				t.Errorf("after %d answers of %s, the list got %v", settles, code, err)
+			}
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (c *call) recall(calls room.Calls, now time.Time) error {
 // verdict is the edit's refusal, or else what recall said. A forgotten call may be repeated if that changes nothing.
 func verdict(recalled, refusal error, isRemoval bool, before, after room.Room) error {
 	same := before.Revision != 0 && slices.Equal(before.Members, after.Members) && before.Budget == after.Budget &&
-		before.Region == after.Region && before.Rules == after.Rules && before.Closed == after.Closed
+		before.Region == after.Region && before.Rules == after.Rules && before.Closed == after.Closed && before.Metadata == after.Metadata && before.Ended == after.Ended
 	switch {
 	case recalled == nil, isRemoval && errors.Is(refusal, store.ErrNotFound):
 		return refusal

@@ -223,3 +223,22 @@ func TestARoomTakesChangesOnceAFastClockIsCorrected(t *testing.T) {
 	skew.Store(0)
 	must(t, r.make(modelCall{"remove", "ann"}, r.Client))
 }
+
+func TestARepeatThatTheRoomHasForgottenChangesNothing(t *testing.T) {
+	r := newNewestRig(t)
+	r.lesson("a")
+	since := time.Now().Add(-time.Hour).Format(time.RFC3339)
+	for route, body := range map[string]string{"POST /v1/rooms/a/end": "", "PUT /v1/rooms/a": `{"metadata":{"order":1}}`} {
+		method, path, _ := strings.Cut(route, " ")
+		request := httptest.NewRequest(method, path, strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+r.Key)
+		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set(callHeader, "long-ago "+since)
+		response, err := r.RoundTrip(request)
+		must(t, err)
+		answer, _ := io.ReadAll(response.Body)
+		if response.Body.Close(); !bytes.Contains(answer, []byte(`"spent":true`)) {
+			t.Errorf("%s got %s %s", route, response.Status, answer)
+		}
+	}
+}

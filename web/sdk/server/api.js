@@ -43,8 +43,8 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  */
 
 const PAGE = 1000;
-/** A room that is missing is settled too, and nothing lands on a damaged one. */
-const UNCHANGEABLE = ["not_found", "internal"];
+/** A room that is missing is settled too. Nothing lands on a damaged one, under an invalid ID, or by a key that only reads. */
+const UNCHANGEABLE = ["not_found", "internal", "invalid", "forbidden"];
 
 /** @param {Record<string, Date | string | number | undefined>} values */
 function queryOf(values) {
@@ -299,18 +299,21 @@ export class API {
   }
 
   /**
-   * Any try of a change that fails may still land, whatever the last one was told.
+   * An earlier try of a change that fails may still land, whatever the last one was told.
    * @param {string} room its path
-   * @param {Parameters<Caller["call"]>} call
+   * @param {string} method
+   * @param {string} path
+   * @param {object} [body]
    */
-  async #change(room, ...call) {
+  async #change(room, method, path, body) {
     const earlier = this.#doubts.get(room);
+    let doubted = false;
     try {
-      const answer = await this.#caller.call(...call);
+      const answer = await this.#caller.call(method, path, body, { doubted: () => (doubted = true) });
       this.#settle(room, earlier);
       return answer;
     } catch (error) {
-      if (!["forbidden", "unauthorized"].includes(/** @type {APIError} */ (error).code)) this.#doubts.set(room, error);
+      if (doubted) this.#doubts.set(room, error);
       throw error;
     }
   }
