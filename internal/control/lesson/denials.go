@@ -24,9 +24,10 @@ func (l *Lesson) heedOf(s *Session) *heed {
 	}
 	h := &heed{client: s.client, guessed: !s.features.Denials}
 	if h.guessed { // it cannot say which denials came before its stay, and may have missed the others
-		began := l.config.TimeOfDay().Add(-l.since(s.began) - time.Second) // a count has whole seconds
-		denials := l.memberOf(s).Denials
-		h.counts = h.counts.RaisedTo(denials, track.AllSources&^denials.Above(track.DenialsAt(began)))
+		// These have whole seconds. Doubt blocks a source that was lost, but not one that was given back just before a join.
+		began, member := l.config.TimeOfDay().Add(-l.since(s.began)), l.memberOf(s)
+		inStay := member.Denials.Above(track.DenialsAt(began.Add(-time.Second))) | member.Unlocked.Above(track.DenialsAt(began.Add(time.Second)))
+		h.counts = h.counts.RaisedTo(member.Denials, track.AllSources&^inStay)
 	}
 	l.heeded[s.member()] = h
 	return h
