@@ -73,7 +73,7 @@ func (a *admin) trust() *tls.Config {
 		roots, _ = x509.SystemCertPool() // a system with none can still trust ca.crt
 	}
 	roots = cmp.Or(roots, x509.NewCertPool()).Clone()
-	if authority, err := os.ReadFile(filepath.Join(a.Keys, pki.CAFile)); a.Keys != "" && err == nil {
+	if authority, err := pki.ReadCertificates(filepath.Join(a.Keys, pki.CAFile)); a.Keys != "" && err == nil {
 		roots.AppendCertsFromPEM(authority)
 	}
 	return &tls.Config{RootCAs: roots}

@@ -22,7 +22,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
-	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
@@ -104,7 +103,7 @@ func (c *recordCommand) serveLinks(ctx context.Context, s *recording.Service) er
 	}
 	const mostConnections = 1024 // so that they leave descriptors for the lessons
 	if listener = netutil.LimitListener(listener, mostConnections); c.LinkCert != "" {
-		chain, err := fresh.Load(func(*tls.Certificate) (tls.Certificate, error) { return pki.LoadChain(c.LinkCert, c.LinkKey) }, c.LinkCert, c.LinkKey)
+		chain, err := pki.RenewableChain(c.LinkCert, c.LinkKey)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,11 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +21,7 @@ const (
 	// Automatic renewals come sooner. The alert CertificateEndsSoon has the same rule.
 	renewWithin   = 21 * 24 * time.Hour
 	warnOfEndEach = time.Hour
+	probeEvery    = time.Minute
 )
 
 var (
@@ -64,4 +69,33 @@ func (n *node) warnOfEnds(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// watchLinkCertificate looks at what parents' browsers get, since a recorder has no metrics and a proxy may stand before it.
+func (n *node) watchLinkCertificate(ctx context.Context) {
+	client := n.links().HTTP
+	defer client.CloseIdleConnections()
+	for ok := strings.HasPrefix(n.LinkURL, "https:"); ok; ok = wait.Sleep(ctx, probeEvery) {
+		if chain := shownAt(ctx, client, strings.TrimSuffix(n.LinkURL, "/")+"/healthz"); len(chain) > 0 {
+			n.chains.add("link-url", func() []*x509.Certificate { return chain })
+		}
+	}
+}
+
+// shownAt also returns a chain that is refused, as an expired one is.
+func shownAt(ctx context.Context, client *http.Client, url string) []*x509.Certificate {
+	ctx, cancel := context.WithTimeout(ctx, probeEvery)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return nil
+	}
+	response, err := client.Transport.RoundTrip(request)
+	if refused, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return refused.UnverifiedCertificates
+	} else if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	return response.TLS.VerifiedChains[0]
 }

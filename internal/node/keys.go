@@ -16,17 +16,21 @@ import (
 
 // loadKeys reads token.key and cluster.key for good. Restarts pace a rotation of the first, so that running lessons get new tokens in time.
 func (n *node) loadKeys() (err error) {
-	if n.keys, err = pki.Load(n.Keys); err == nil {
-		n.access, err = fresh.Load(func(*pki.Access) (pki.Access, error) { return pki.ReadAccess(n.Keys) }, n.keys.Path(pki.APIKeyFile), n.keys.Path(pki.ReadOnlyKeyFile), n.keys.Path(pki.RecordingsKeyFile))
-	}
-	if err != nil {
+	if n.keys, err = pki.Load(n.Keys); err != nil {
 		return wrong("keys", "%w", err)
 	}
-	n.follow(n.access.Follow)
+	n.access = map[string]*fresh.Files[[]string]{}
+	for _, file := range []string{pki.APIKeyFile, pki.ReadOnlyKeyFile, pki.RecordingsKeyFile} {
+		if n.access[file], err = fresh.Load(func(*[]string) ([]string, error) { return pki.ReadAccess(n.Keys, file) }, n.keys.Path(file)); err != nil {
+			return wrong("keys", "%w", err)
+		}
+		n.follow(n.access[file].Follow)
+	}
 	n.follow(n.keys.FollowCertificates)
 	n.chains.add("node", n.keys.NodeChain)
 	n.metrics.Register(&n.chains)
 	n.untilEnd(n.warnOfEnds)
+	n.untilEnd(n.watchLinkCertificate)
 	return n.checkLinkURL()
 }
 
@@ -38,16 +42,15 @@ func (n *node) follow(files func(context.Context, *slog.Logger)) {
 }
 
 func (n *node) apiKeys() (full, readOnly []string) {
-	access := n.access.Get()
-	return access.APIKeys, access.ReadOnlyKeys
+	return n.fullKeys(), n.access[pki.ReadOnlyKeyFile].Get()
 }
 
-func (n *node) fullKeys() []string { return n.access.Get().APIKeys }
+func (n *node) fullKeys() []string { return n.access[pki.APIKeyFile].Get() }
 func (n *node) anyKeys() []string  { return slices.Concat(n.apiKeys()) }
 
 func (n *node) links() api.Links {
 	transport := fresh.NewTransport(http.DefaultTransport.(*http.Transport), nil)
-	return api.Links{URL: n.LinkURL, Keys: func() []string { return n.access.Get().RecordingsKeys }, HTTP: &http.Client{Transport: transport}}
+	return api.Links{URL: n.LinkURL, Keys: n.access[pki.RecordingsKeyFile].Get, HTTP: &http.Client{Transport: transport}}
 }
 
 // checkLinkURL keeps children's videos off plain HTTP.

@@ -38,7 +38,7 @@ type node struct {
 	*plan
 	log     *slog.Logger
 	keys    *pki.Keys
-	access  *fresh.Files[pki.Access]
+	access  map[string]*fresh.Files[[]string] // by file
 	chains  chains
 	metrics *metrics.Metrics
 	clock   *wallclock.Clock

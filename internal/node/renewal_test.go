@@ -80,16 +80,50 @@ func TestANodeReachesAnExternalStoreOnceItsFilesAreRenewed(t *testing.T) {
 	install(t, ours, []string{pki.CAFile, pki.NodeCertFile, pki.NodeKeyFile}, theirs)
 	eventually(t, "it is not ready", func(context.Context) error { return expectStatus(s.http, n.url+"/readyz", http.StatusOK) })
 
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, n.url+"/metrics", nil))
-	request.Header.Set("Authorization", "Bearer "+n.api.Key)
-	response := must(s.http.Do(request)) //nolint:bodyclose // it is, below
-	defer response.Body.Close()
-	served := strings.Split(string(must(io.ReadAll(response.Body))), "\n")
 	for name, end := range map[string]int64{
 		"node": pki.Soonest(s.keys.NodeChain()).NotAfter.Unix(), "store-cert": theirs.NodeChain()[0].NotAfter.Unix(), "store-ca": theirs.NodeChain()[1].NotAfter.Unix(),
 	} {
-		if want := fmt.Sprintf("brightrelay_certificate_end_timestamp_seconds{certificate=%q} %g", name, float64(end)); !slices.Contains(served, want) {
-			t.Errorf("not served: %s", want)
+		if err := expectEnd(s.http, n.api, name, end); err != nil {
+			t.Error(err)
 		}
+	}
+}
+
+func expectEnd(client *http.Client, node *api.Client, certificate string, end int64) error {
+	request := must(http.NewRequestWithContext(context.Background(), http.MethodGet, node.URL+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+node.Key)
+	response := must(client.Do(request)) //nolint:bodyclose // it is, below
+	defer response.Body.Close()
+	served := strings.Split(string(must(io.ReadAll(response.Body))), "\n")
+	if want := fmt.Sprintf("brightrelay_certificate_end_timestamp_seconds{certificate=%q} %g", certificate, float64(end)); !slices.Contains(served, want) {
+		return fmt.Errorf("not served: %s", want)
+	}
+	return nil
+}
+
+func TestANodeShowsTheEndOfTheCertificateThatParentsGet(t *testing.T) {
+	t.Parallel()
+	s, recorder := newSite(t), httptest.NewTLSServer(http.NotFoundHandler())
+	defer recorder.Close()
+	n := s.start("first", "--link-url", recorder.URL)
+	eventually(t, "there is no gauge", func(context.Context) error {
+		return expectEnd(s.http, n.api, "link-url", recorder.Certificate().NotAfter.Unix())
+	})
+}
+
+func TestAKeyIsRevokedWhileAnotherFileCannotBeUsed(t *testing.T) {
+	t.Parallel()
+	s, next := newSite(t), newSite(t).keys
+	n := s.start("first")
+	must(0, errors.Join(os.WriteFile(s.keys.Path(pki.ReadOnlyKeyFile), []byte("a note"), 0o600), os.WriteFile(s.keys.Path(pki.RecordingsKeyFile), []byte("a note"), 0o600)))
+	install(t, s.keys, []string{pki.APIKeyFile}, next)
+	eventually(t, "the deleted key still works", func(ctx context.Context) error {
+		if _, err := n.api.Relays(ctx); api.CodeOf(err) != api.CodeUnauthorized {
+			return fmt.Errorf("got %v", err) //nolint:errorlint // it may be nil
+		}
+		return nil
+	})
+	if _, err := (&api.Client{URL: n.url, Key: s.keys.ReadOnlyKeys[0]}).Relays(t.Context()); err != nil {
+		t.Errorf("the key of the file that cannot be used: %v", err)
 	}
 }

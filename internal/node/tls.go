@@ -14,7 +14,7 @@ import (
 
 // followChain keeps a certificate renewed, and its end in view.
 func (n *node) followChain(name, certFile, keyFile string) (*fresh.Files[tls.Certificate], error) {
-	chain, err := fresh.Load(func(*tls.Certificate) (tls.Certificate, error) { return pki.LoadChain(certFile, keyFile) }, certFile, keyFile)
+	chain, err := pki.RenewableChain(certFile, keyFile)
 	if err == nil {
 		n.follow(chain.Follow)
 		n.chains.add(name, func() []*x509.Certificate { return pki.Parsed(chain.Get()) })

@@ -9,14 +9,38 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
 )
 
 // pemBegins finds the start of a block, also after a byte order mark, which joining an editor's files leaves there.
 var pemBegins = regexp.MustCompile(`(?m)^[\x{FEFF} \t]*(-----BEGIN )`)
 
-// LoadChain refuses a file with a certificate that cannot be read, where crypto/tls would serve the others.
+// ReadCertificates refuses a PEM file with a certificate that cannot be read, where crypto/tls and crypto/x509 would use the others.
+func ReadCertificates(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	data = pemBegins.ReplaceAll(data, []byte("$1"))
+	unread := len(pemBegins.FindAll(data, -1))
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		unread--
+	}
+	if bytes.HasPrefix(rest, []byte("-")) || bytes.Contains(rest, []byte("\n-")) {
+		return nil, fmt.Errorf("%s is cut short: its last certificate has no end", path)
+	}
+	if unread > 0 {
+		return nil, fmt.Errorf("%s has a certificate that cannot be read", path)
+	}
+	return data, nil
+}
+
+// LoadChain reads a certificate, any that vouch for it, and its key.
 func LoadChain(certFile, keyFile string) (tls.Certificate, error) {
-	chain, err := os.ReadFile(certFile)
+	chain, err := ReadCertificates(certFile)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -24,24 +48,26 @@ func LoadChain(certFile, keyFile string) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	chain = pemBegins.ReplaceAll(chain, []byte("$1"))
-	unread := len(pemBegins.FindAll(chain, -1))
-	block, rest := pem.Decode(chain)
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		unread--
-	}
-	if bytes.HasPrefix(rest, []byte("-")) || bytes.Contains(rest, []byte("\n-")) {
-		return tls.Certificate{}, fmt.Errorf("%s is cut short: its last certificate has no end", certFile)
-	}
-	if unread > 0 {
-		return tls.Certificate{}, fmt.Errorf("%s has a certificate that cannot be read", certFile)
-	}
 	return tls.X509KeyPair(chain, key)
+}
+
+// RenewableChain is LoadChain for a process that follows the files. A valid certificate gives way only to another.
+func RenewableChain(certFile, keyFile string) (*fresh.Files[tls.Certificate], error) {
+	isValid := func(c *x509.Certificate) bool {
+		return !time.Now().Before(c.NotBefore) && !time.Now().After(c.NotAfter)
+	}
+	return fresh.Load(func(old *tls.Certificate) (tls.Certificate, error) {
+		chain, err := LoadChain(certFile, keyFile)
+		if err == nil && old != nil && isValid(old.Leaf) && !isValid(chain.Leaf) {
+			err = fmt.Errorf("%s is valid only from %v until %v", certFile, chain.Leaf.NotBefore, chain.Leaf.NotAfter)
+		}
+		return chain, err
+	}, certFile, keyFile)
 }
 
 // ReadAuthority reads a PEM file of certificates to trust.
 func ReadAuthority(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadCertificates(path)
 	if err != nil {
 		return nil, err
 	}

@@ -54,21 +54,20 @@ type Keys struct {
 // Access is the keys of the HTTP API.
 type Access struct{ APIKeys, ReadOnlyKeys, RecordingsKeys []string }
 
-// ReadAccess reads those of a directory.
-func ReadAccess(dir string) (a Access, err error) {
-	if a.APIKeys, err = ReadSecrets(filepath.Join(dir, APIKeyFile)); err != nil {
-		return a, err
+// ReadAccess reads one of the three files of Access. Each stands alone, so that a slip in one keeps no key of another alive.
+func ReadAccess(dir, file string) ([]string, error) {
+	read := readOptionalSecrets
+	if file == APIKeyFile {
+		read = ReadSecrets
 	}
-	if a.ReadOnlyKeys, err = readOptionalSecrets(filepath.Join(dir, ReadOnlyKeyFile)); err != nil {
-		return a, err
+	keys, err := read(filepath.Join(dir, file))
+	if other, ok := map[string]string{APIKeyFile: ReadOnlyKeyFile, ReadOnlyKeyFile: APIKeyFile}[file]; ok {
+		others, _ := ReadSecrets(filepath.Join(dir, other)) // its own reading reports that
+		if slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(others, key) }) {
+			return nil, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
+		}
 	}
-	if slices.ContainsFunc(a.ReadOnlyKeys, func(key string) bool { return slices.Contains(a.APIKeys, key) }) {
-		return a, fmt.Errorf("a key in %s is also in %s, so it could do everything", ReadOnlyKeyFile, APIKeyFile)
-	}
-	if a.RecordingsKeys, err = readOptionalSecrets(filepath.Join(dir, RecordingsKeyFile)); err != nil {
-		return a, err
-	}
-	return a, nil
+	return keys, err
 }
 
 // Load reads a directory that Generate made.
@@ -83,7 +82,13 @@ func Load(dir string) (*Keys, error) {
 func load(dir string) (*Keys, error) {
 	k := &Keys{Dir: dir}
 	var err error
-	if k.Access, err = ReadAccess(dir); err != nil {
+	if k.APIKeys, err = ReadAccess(dir, APIKeyFile); err != nil {
+		return nil, err
+	}
+	if k.ReadOnlyKeys, err = ReadAccess(dir, ReadOnlyKeyFile); err != nil {
+		return nil, err
+	}
+	if k.RecordingsKeys, err = ReadAccess(dir, RecordingsKeyFile); err != nil {
 		return nil, err
 	}
 	if k.WebhookKeys, err = readOptionalSecrets(k.Path(WebhookKeyFile)); err != nil {
