@@ -37,8 +37,8 @@ Each fix has a test that failed without it.
 ## The arguments for the assumptions
 
 The model found no input in which [the twins](assumptions.md) differ, and each test that the page names exists. The five promises read as at 0.6.
-Three assumptions about files and clocks stood under "Durability also needs", so that promise seemed to rest on them. They now have their own heading, with four lines about bills.
-One of those four is a choice, and no impossibility. Splitting every bill at a restart of all nodes would close it.
+Three assumptions about files and clocks stood under "Durability also needs", so that promise seems to rest on them, which it does not.
+Of the four about bills, the one about snapshots is a choice, and no impossibility. Splitting every bill at a restart of all nodes would close it.
 
 ## The edited tests
 
