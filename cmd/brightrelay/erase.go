@@ -37,6 +37,8 @@ func (c *eraseRecordings) Run() error {
 	if err != nil {
 		return err
 	}
+	location := cmp.Or(c.Archive, cluster.Archive)
+	misspelt := location != "" && c.lacksRecordings(location)
 	e, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (apiclient.Erasure, error) {
 		return api.Erase(ctx, apiclient.ErasureRequest{Room: &c.Room, Lesson: c.Lesson, Member: c.Member})
 	})
@@ -45,7 +47,7 @@ func (c *eraseRecordings) Run() error {
 	}
 	ctx := untilSignal()
 	var unlisted, listed error
-	if location := cmp.Or(c.Archive, cluster.Archive); location != "" {
+	if location != "" {
 		unlisted, listed = c.apply(ctx, location, jobOf(e))
 	}
 	if e, err = c.await(ctx, e.ID); err != nil {
@@ -55,7 +57,34 @@ func (c *eraseRecordings) Run() error {
 	}
 	return show(&c.Admin, e, func(w io.Writer, e apiclient.Erasure) {
 		fmt.Fprintf(w, "The erasure %s of the room %s is done: every disk and archive of the cluster has confirmed it.\n", e.ID, e.Room)
+		if misspelt {
+			fmt.Fprintf(w, "%s had no such recording. If you expected one, check the IDs.\n", location)
+		}
 	})
+}
+
+// lacksRecordings is false if the archive does not say so at once, since that must not hold up the erasure.
+func (c *eraseRecordings) lacksRecordings(location string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	lacks, err := archive.InTurn(ctx, make(archive.Turns, 1), func() (bool, error) {
+		a, err := archive.Open(location)
+		if err != nil {
+			return false, err
+		}
+		lessons, err := recording.LatestLessons(ctx, a, c.Room)
+		for l := range lessons {
+			has := c.Lesson == nil || *c.Lesson == l.ID.String()
+			if has && c.Member != nil {
+				has, err = l.HasFilesOf(ctx, a, *c.Member)
+			}
+			if has || err != nil {
+				return false, err
+			}
+		}
+		return true, err
+	})
+	return lacks && err == nil
 }
 
 func jobOf(e apiclient.Erasure) room.Job {
