@@ -156,7 +156,7 @@ func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 		erasures = append(erasures, store.Erasure{Room: fmt.Sprint("r", i), At: time.Now().Add(-time.Hour)})
 	}
 	patiently(t, func() (int, error) {
-		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreHolders(t.Context(), holders, counter), s.ListArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
+		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreCounter(t.Context(), counter, 0), s.RestoreHolders(t.Context(), holders), s.ListArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
 	})
 	file := filepath.Join(t.TempDir(), "rooms.json")
 	must(t, (&backupCommand{Admin: serveAPI(t, s), File: outputFile(file)}).Run())
@@ -190,5 +190,21 @@ func TestTheErasuresInABackupOfVersion06AreRestored(t *testing.T) {
 	must(t, (&restoreCommand{Admin: rebuilt, File: "../../internal/egress/report/testdata/0.6-erased/backup.json", EarlierNodesStopped: true}).Run())
 	if got := backupBy(t, backupCommand{Admin: rebuilt}); len(got.Rooms) != 2 || len(got.Erasures) != 9 || got.Erasures[0].Room != "gone" || len(got.Holders) != 1 {
 		t.Errorf("it has %d rooms, the erasures %v and the holders %v", len(got.Rooms), got.Erasures, got.Holders)
+	}
+}
+
+func TestEraseSaysSoIfAnIDHadNoRecording(t *testing.T) {
+	location := t.TempDir()
+	c := newErasable(t, location)
+	c.use(location)
+	for _, each := range []struct {
+		room, member string
+		told         bool
+	}{{"b", "ann", true}, {"a", "anne", true}, {"a", "ann", false}} {
+		output := captureOutput(t)
+		must(t, (&eraseRecordings{Admin: c.flags, Room: each.room, Member: &each.member}).Run())
+		if said, _ := os.ReadFile(output); strings.Contains(string(said), "no such recording") != each.told {
+			t.Errorf("for %+v it says %q", each, said)
+		}
 	}
 }

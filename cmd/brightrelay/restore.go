@@ -112,7 +112,7 @@ func (p *pager) pass(page api.BackupPage) bool {
 	p.done += len(page.Rooms)
 	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
 	p.rest.Erasures, p.rest.Archives, p.rest.Names = p.rest.Erasures[len(page.Erasures):], nil, nil
-	p.rest.Jobs, p.rest.Holders, p.rest.Counter = p.rest.Jobs[len(page.Jobs):], nil, room.JobCounter{}
+	p.rest.Jobs, p.rest.Holders = p.rest.Jobs[len(page.Jobs):], nil
 	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures)+len(p.rest.Jobs) > 0
 }
 

@@ -86,8 +86,10 @@ func (b *backupReading) fill(ctx context.Context, bytes int64) error {
 		case strings.HasPrefix(b.Next, inBacklog):
 			add = b.addBacklog
 		}
-		if err := add(ctx, step); err != nil || b.Next == "" || b.space.Load() <= 0 {
+		if err := add(ctx, step); err != nil {
 			return err
+		} else if b.Next == "" || b.space.Load() <= 0 {
+			return b.addCounter(ctx)
 		}
 	}
 }

@@ -122,13 +122,8 @@ func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
 	return err
 }
 
-// RestoreHolders stores a backup's, and its counter. One that has registered since goes back to the cursor that it had then.
-func (s *Store) RestoreHolders(ctx context.Context, holders []room.Holder, counter room.JobCounter) error {
-	if counter != (room.JobCounter{}) {
-		if _, err := s.RaiseCounter(ctx, counter); err != nil {
-			return err
-		}
-	}
+// RestoreHolders stores a backup's. One that has registered since goes back to the cursor that it had then.
+func (s *Store) RestoreHolders(ctx context.Context, holders []room.Holder) error {
 	var writes errgroup.Group
 	writes.SetLimit(RoomsAtOnce)
 	for _, h := range holders {

@@ -88,6 +88,18 @@ func (s *Store) RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobC
 	})
 }
 
+// RestoreCounter takes another store's. Its Since replaces this one's, which knew nothing of that store's files.
+// If it has none, an older program wrote them until now.
+func (s *Store) RestoreCounter(ctx context.Context, saved room.JobCounter, now room.Millis) error {
+	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
+		if c.Last, c.Dropped = max(c.Last, saved.Last), max(c.Dropped, saved.Dropped); s.Version() >= room.Erasing.Since {
+			c.Since = cmp.Or(saved.Since, now)
+		}
+		return nil
+	})
+	return err
+}
+
 // JobsAfter returns the next jobs after a number, as Work that has no holder.
 func (s *Store) JobsAfter(ctx context.Context, cursor room.JobNumber) (room.Work, error) {
 	found, revision, err := readKeys(ctx, []string{layout.LastJob}, s.transact)
@@ -179,7 +191,7 @@ func (s *Store) RestoreJobs(ctx context.Context, jobs room.Jobs) error {
 	return s.rewind(ctx, first.Number-1, func(room.Holder) bool { return true })
 }
 
-// addJobs ends a backup. Its last page has the holders and the counter.
+// addJobs ends a backup. Its last page has the holders.
 func (b *backupReading) addJobs(ctx context.Context, limit int) error {
 	found, err := b.pageAfter(ctx, layout.Jobs, strings.TrimPrefix(b.Next, inJobs), limit, b.revision)
 	if err != nil {
@@ -194,10 +206,15 @@ func (b *backupReading) addJobs(ctx context.Context, limit int) error {
 		return err
 	}
 	b.Holders, unreadable = decodeAll(found.Kvs, decodeJSON[room.Holder], b.note)
+	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
+	return nil
+}
+
+// addCounter is for every page, since a restore takes one without it for an earlier release's.
+func (b *backupReading) addCounter(ctx context.Context) error {
 	counter, err := b.read(ctx, &pb.RangeRequest{Key: []byte(layout.LastJob), Revision: b.revision})
 	for _, kv := range counter.GetKvs() {
 		b.Counter = decodeOrZero[room.JobCounter](kv, b.note)
 	}
-	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
 	return err
 }

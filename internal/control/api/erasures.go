@@ -74,7 +74,7 @@ func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
 	if err == nil && counter.Since == 0 {
 		return errStarting
 	} else if err == nil && lesson < counter.Since {
-		return invalid("lesson", "began before this cluster had version %d, so its files may not name it: erase the room, or a member of the room", room.Erasing.Since)
+		return invalid("lesson", "began before this cluster, or the one whose backup it has, had version %d, so its files may not name it: erase the room, or a member of the room", room.Erasing.Since)
 	}
 	return err
 }
@@ -179,7 +179,9 @@ func (s *server) confirmWork(r *http.Request) (any, error) {
 
 // restoreErasures stores those of another store's backup. Holders come first, so that no job passes for done without them.
 func (s *server) restoreErasures(ctx context.Context, page BackupPage) error {
-	if err := s.Store.RestoreHolders(ctx, page.Holders, page.Counter); err != nil {
+	if err := s.Store.RestoreCounter(ctx, page.Counter, room.MillisOf(s.Clock.Now())); err != nil {
+		return err
+	} else if err := s.Store.RestoreHolders(ctx, page.Holders); err != nil {
 		return err
 	}
 	return errors.Join(s.Store.RestoreJobs(ctx, page.Jobs), s.Store.RestoreErasures(ctx, page.Erasures))

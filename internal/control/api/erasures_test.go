@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -69,5 +70,22 @@ func TestNoErasureIsMadeWhileAnOlderProgramMayRun(t *testing.T) {
 func TestARecorderThatHeedsNoErasureGetsNoLesson(t *testing.T) {
 	if _, err := newNewestRig(t).ClaimLessons(t.Context(), strings.Repeat("A", 26), 1); CodeOf(err) != CodeVersion {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A cluster may be set up long before it takes over from one that an earlier release still runs.
+func TestARestoredLessonWhoseFilesDoNotNameItIsNotErasedInVain(t *testing.T) {
+	r, ctx := newNewestRig(t), t.Context()
+	lesson := room.LessonID{Room: "maths", Started: room.MillisOf(time.Now())}
+	time.Sleep(2 * time.Millisecond)
+	for _, c := range []struct {
+		since room.Millis // the backup's
+		want  int
+	}{{0, http.StatusBadRequest}, {lesson.Started, http.StatusCreated}, {lesson.Started + 1, http.StatusBadRequest}} {
+		page := BackupPage{Rooms: []room.Room{}, NoWait: true, Origin: &room.Origin{Store: "another"}, Counter: room.JobCounter{Since: c.since}}
+		wantCode(t, "restore", errOf(r.Restore(ctx, page)), CodePending) // for the earlier relays
+		if status, answer := r.raw("POST /v1/erasures", `{"lesson":"`+lesson.String()+`"}`); status != c.want {
+			t.Errorf("after a backup from %d: %d %s", c.since, status, answer)
+		}
 	}
 }
