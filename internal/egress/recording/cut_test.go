@@ -195,7 +195,7 @@ func readLatest(t testing.TB, a archive.Archive) Recording {
 func TestTheLatestLessonIsReadWithoutTheOthers(t *testing.T) {
 	a := watched{&memory{files: map[string][]byte{}}, make(chan string, 100)}
 	last := fillRoom(t, a, 20, 3000)
-	if r := readLatest(t, a); r.LengthMS != 3000 || len(a.names) != 1 || <-a.names != last.folder {
+	if r := readLatest(t, a); r.LengthMS != 3000 || len(a.names) != 2 || <-a.names != archive.RecordingNotes.Of(roomID) || <-a.names != last.folder {
 		t.Errorf("it read %d ms, and listed %d more folders", r.LengthMS, len(a.names))
 	}
 }

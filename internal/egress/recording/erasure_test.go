@@ -310,3 +310,26 @@ func TestRemovalsInABucketLeaveNoVersionOrFail(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsCopiedBackFromABackupOfTheArchiveStaysErased(t *testing.T) {
+	for job, tracks := range map[room.Job]int{{Member: "ben.ray"}: 2, {}: 0} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.classmate.Store(true)
+			w.start(t.TempDir(), sound)
+			w.lesson(10 * time.Second)
+			time.Sleep(time.Minute)
+			backup := map[string][]byte{}
+			for _, f := range must(w.archive.Files(t.Context(), archive.Rooms)) {
+				backup[f.Name] = must(w.archive.Read(t.Context(), f.Name))
+			}
+			w.wantWaiting(w.erase(job), time.Second)
+			want := string(must(json.Marshal(w.recordings())))
+			for name, data := range backup {
+				check(t, archive.Ensure(t.Context(), w.archive, name, data))
+			}
+			if got := string(must(json.Marshal(w.recordings()))); got != want || strings.Count(got, `"source"`) != tracks {
+				t.Errorf("it shows %s, want %s", got, want)
+			}
+		})
+	}
+}

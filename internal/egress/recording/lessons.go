@@ -77,8 +77,8 @@ func (l Lesson) goesOnFrom(ctx context.Context, a archive.Archive, before []fold
 	if earlier.take != 0 && l.hasTake() || later.began-earlier.began >= longestLessonMS {
 		return false
 	}
-	one, err := readSession(ctx, a, earlier.name)
-	next, failed := readSession(ctx, a, later.name)
+	one, err := readSession(ctx, a, earlier.name, nil)
+	next, failed := readSession(ctx, a, later.name, nil)
 	if err != nil || failed != nil || len(one.states) == 0 || next.From-one.Until >= apartMS {
 		return false
 	}

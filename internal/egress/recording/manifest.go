@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -156,9 +157,18 @@ func dropLatecomers(sessions []*stored, next int64) {
 
 // readStretches returns those of some folders, the oldest first.
 func readStretches(ctx context.Context, a archive.Archive, folders []folder) (stretches []*stretch, err error) {
+	// An erasure may be pending, and a backup of the archive may have brought files back.
+	erased, err := archive.RecordingNotes.Read(ctx, a, folders[0].room)
+	if err != nil && !errors.Is(err, fs.ErrPermission) { // a key may be for the rooms alone
+		return nil, err
+	}
 	takes := map[takeID]*stretch{}
 	for _, f := range folders {
-		s, err := readSession(ctx, a, f.name)
+		jobs := f.voiding(erased)
+		if jobs.Whole() {
+			continue
+		}
+		s, err := readSession(ctx, a, f.name, jobs)
 		if err != nil {
 			return nil, err
 		} else if s.Until == 0 {
@@ -195,8 +205,8 @@ func readStretches(ctx context.Context, a archive.Archive, folders []folder) (st
 // notesName has a second number once a member has been erased from them.
 var notesName = regexp.MustCompile(`^(\d+)(\.\d+)?\.json$`)
 
-// readSession passes over files that no recorder made.
-func readSession(ctx context.Context, a archive.Archive, folder string) (*stored, error) {
+// readSession passes over files that no recorder made, and the members whom some jobs take.
+func readSession(ctx context.Context, a archive.Archive, folder string, erased room.Jobs) (*stored, error) {
 	files, err := a.Files(ctx, folder)
 	if err != nil {
 		return nil, err
@@ -206,7 +216,7 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readers)
 	for i, file := range files {
-		if id, segment, ok := parseSegment(folder, file.Name); ok {
+		if id, segment, ok := parseSegment(folder, file.Name); ok && !erased.Take(id.member) {
 			s.segments[id] = append(s.segments[id], segment)
 			s.extend(segment.Span)
 		} else if name := notesName.FindStringSubmatch(strings.TrimPrefix(file.Name, folder)); name != nil && !noted[name[1]] {
@@ -225,6 +235,7 @@ func readSession(ctx context.Context, a archive.Archive, folder string) (*stored
 		s.corrections = append(s.corrections, each.Corrections...)
 		s.lostScreens = append(s.lostScreens, each.LostScreens...)
 		for _, state := range each.States {
+			state.People = slices.DeleteFunc(state.People, func(p person) bool { return erased.Take(p.Member) })
 			s.states = append(s.states, state)
 			s.extend(Span{state.At, state.At})
 		}
