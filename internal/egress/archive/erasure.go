@@ -29,7 +29,7 @@ const sessionNote = "session-"
 // Notes are one room's.
 type Notes struct {
 	Jobs room.Jobs
-	// Sessions names the folders of recordings that were in progress when the archive alone was erased.
+	// Sessions names the folders of recordings, or the lessons of reports, that were in progress when the archive alone was erased.
 	Sessions []string
 	// Dated and DatedThen are from earlier releases, and void only their files: see datedNotes.
 	Dated, DatedThen time.Time

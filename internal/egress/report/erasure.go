@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,10 +24,32 @@ type Erased struct {
 	Jobs room.Jobs `json:"jobs,omitempty"`
 	// Until is the last dated erasure of an earlier release.
 	Until time.Time `json:"erased,omitzero"`
+	// Cleared says how far the archive alone was erased, for each lesson that relays may then have held: see Clear.
+	Cleared map[room.Millis]time.Time `json:"cleared,omitempty"`
+}
+
+// until returns the time up to which a file's entries are erased, or zero.
+func (e Erased) until(file room.Stamp) time.Time {
+	if isUnstamped(file) {
+		return e.Until
+	}
+	return e.Cleared[file.Lesson]
+}
+
+func (e *Erased) clear(lesson room.Millis, until time.Time) {
+	if e.Cleared == nil {
+		e.Cleared = map[room.Millis]time.Time{}
+	}
+	if until.After(e.Cleared[lesson]) {
+		e.Cleared[lesson] = until
+	}
 }
 
 func (e Erased) and(other Erased) Erased {
-	all := Erased{slices.Clone(e.Jobs), e.Until}
+	all := Erased{slices.Clone(e.Jobs), e.Until, maps.Clone(e.Cleared)}
+	for lesson, until := range other.Cleared {
+		all.clear(lesson, until)
+	}
 	for _, j := range other.Jobs {
 		if !slices.ContainsFunc(e.Jobs, func(known room.Job) bool { return known.Number == j.Number }) {
 			all.Jobs = append(all.Jobs, j)
@@ -39,20 +63,27 @@ func (e Erased) and(other Erased) Erased {
 
 func notedIn(ctx context.Context, a archive.Archive, id string) (Erased, error) {
 	notes, err := archive.ReportNotes.Read(ctx, a, id)
-	return Erased{notes.Jobs, notes.Dated}, err
+	e := Erased{Jobs: notes.Jobs, Until: notes.Dated}
+	for _, note := range notes.Sessions {
+		var lesson, until room.Millis
+		if _, err := fmt.Sscanf(note, clearedNote, &lesson, &until); err == nil {
+			e.clear(lesson, until.Time())
+		}
+	}
+	return e, err
 }
 
 // takesAll reports whether a file's name shows that nothing is left of it.
 func (e Erased) takesAll(name string) bool {
 	covers, _, _ := parseName(name)
 	stamp := stampOf(name)
-	return e.Jobs.Voiding(stamp).Whole() || !e.Until.IsZero() && isUnstamped(stamp) && !covers.Until.After(e.Until)
+	return e.Jobs.Voiding(stamp).Whole() || !e.until(stamp).IsZero() && !covers.Until.After(e.until(stamp))
 }
 
 // touches reports whether a file may have to change.
 func (e Erased) touches(name string) bool {
 	stamp := stampOf(name)
-	return len(e.Jobs.Voiding(stamp)) > 0 || !e.Until.IsZero() && isUnstamped(stamp)
+	return len(e.Jobs.Voiding(stamp)) > 0 || !e.until(stamp).IsZero()
 }
 
 // after returns what is left of a part: nil, a copy, or the part itself if that is all of it.
@@ -61,8 +92,8 @@ func (p *part) after(e Erased) *part {
 	if jobs.Whole() {
 		return nil
 	}
-	if !e.Until.IsZero() && isUnstamped(p.stamp()) {
-		p = p.afterDated(e.Until)
+	if until := e.until(p.stamp()); !until.IsZero() {
+		p = p.afterDated(until)
 	}
 	if p == nil || len(jobs) == 0 {
 		return p
@@ -93,7 +124,7 @@ func (f file) after(e Erased) file {
 	}
 	p, err := decode(f.data)
 	if err != nil { // nobody can say whom it names
-		if covers, _, _ := parseName(f.name); len(e.Jobs.Voiding(stampOf(f.name))) == 0 && covers.From.After(e.Until) {
+		if covers, _, _ := parseName(f.name); len(e.Jobs.Voiding(stampOf(f.name))) == 0 && covers.From.After(e.until(stampOf(f.name))) {
 			return f
 		}
 		return file{}
@@ -149,12 +180,35 @@ func Apply(ctx context.Context, a archive.Archive, j room.Job) error {
 	return archive.ReportNotes.Apply(ctx, a, j, func() error { return purge(ctx, a, j.Room, Erased{Jobs: room.Jobs{j}}) })
 }
 
-// Clear removes all that an archive now has of a room's reports, and counts the files. It binds no relay.
+// clearedNote has a lesson, and a time in it.
+const clearedNote = "%d-%d"
+
+// Clear removes all that an archive now has of a room's reports, and counts the files.
+// It notes by name the lessons that may have more in a relay's memory, so no wrong clock can void a later one.
 func Clear(ctx context.Context, a archive.Archive, id string) (files int, err error) {
-	folders, err := days(archive.WithHidden(ctx), a)
-	for _, day := range folders {
-		count, failed := a.Remove(ctx, folderIn(day, id))
-		files, err = files+count, errors.Join(err, failed)
+	remove := func() error {
+		folders, err := days(archive.WithHidden(ctx), a)
+		for _, day := range folders {
+			count, failed := a.Remove(ctx, folderIn(day, id))
+			files, err = files+count, errors.Join(err, failed)
+		}
+		return err
+	}
+	names, _, err := list(ctx, a, id)
+	now, latest, unfinished := room.MillisOf(time.Now()), room.Millis(0), map[room.Millis]bool{}
+	for _, name := range names {
+		lesson := stampOf(name).Lesson
+		if latest = max(latest, lesson); isBegun(name) {
+			unfinished[lesson] = true
+		}
+	}
+	if len(names) == 0 { // some may be hidden
+		err = errors.Join(err, remove())
+		return files, err
+	}
+	unfinished[latest] = true // its next part may have no note yet
+	for lesson := range unfinished {
+		err = errors.Join(err, archive.ReportNotes.ApplySession(ctx, a, id, fmt.Sprintf(clearedNote, lesson, now), remove))
 	}
 	return files, err
 }

@@ -402,3 +402,26 @@ func TestAnEarlierReleasesErasureIsRefusedRatherThanIgnored(t *testing.T) {
 		t.Error("it passes for done")
 	}
 }
+
+func TestErasingTheArchiveAloneTakesWhatRelaysHoldOfItsLessonsAndNothingLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := directory(t)
+		a, b, c := startRelays(t, shared, nil)
+		over, running := a.hold(time.Minute, "ann.lee"), a.hold(10*time.Second, "ben.ray")
+		must(Clear(t.Context(), shared, "maths"))
+		for range 5 {
+			time.Sleep(quality.SampleEvery)
+			a.Add(quality.Entry{Room: "maths", Lesson: int64(running.Started), Person: quality.Person{ID: "tutor"}, Sample: &quality.Sample{DurationMS: 2000}})
+		}
+		later := a.hold(time.Minute, "cy.poe")
+		for range 2 {
+			if got := fmt.Sprintf("%s,%s,%s", c.secondsIn(over), c.secondsIn(running), c.secondsIn(later)); got != ",[tutor 10],[cy.poe 60][tutor 60]" {
+				t.Errorf("the lessons have %q", got)
+			}
+			time.Sleep(20 * time.Minute)
+		}
+		if all := stored(a, b, c); strings.Contains(all, "ann.lee") || strings.Contains(all, "ben.ray") {
+			t.Error("a file names a student who was erased")
+		}
+	})
+}
