@@ -77,9 +77,11 @@ type lockedFolder struct {
 	lock  *fileutil.LockedFile
 	label Label
 	files []File
-	// holder is empty unless the cluster may list the folder.
-	holder string
+	// holder is empty unless the cluster may list the folder. host is the machine on which it had that ID.
+	holder, host string
 }
+
+var hostname, _ = os.Hostname() // or else all machines are alike
 
 func lockFolder(dir string) (*lockedFolder, error) {
 	if err := durable.MkdirPrivate(dir); err != nil {
@@ -94,8 +96,9 @@ func lockFolder(dir string) (*lockedFolder, error) {
 	if err == nil && json.Unmarshal(text, &f.label) != nil {
 		f.label.Place = "an archive that its damaged label does not name"
 	}
-	if id, _ := f.Read(context.Background(), holderFile); room.ValidateID("holder", string(id)) == nil {
-		f.holder = string(id)
+	holding, _ := f.Read(context.Background(), holderFile)
+	if id, host, _ := strings.Cut(string(holding), " "); room.ValidateID("holder", id) == nil {
+		f.holder, f.host = id, host
 	}
 	if err = cmp.Or(unlessMissing(err), os.RemoveAll(filepath.Join(dir, Scratch))); err == nil {
 		f.files, err = f.Files(context.Background(), Rooms)
@@ -115,7 +118,8 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 		} else if err != nil {
 			return nil, err
 		}
-		if len(f.files) > 0 && !label.takes(f.label) {
+		// Machines from one image would confirm erasures for each other, so Adopt takes such a folder over. One with files may have filled its disk.
+		if isCopy := len(f.files) == 0 && f.holder != "" && f.host != hostname; isCopy || len(f.files) > 0 && !label.takes(f.label) {
 			_ = f.lock.Close() // it is empty
 			continue
 		}
@@ -142,10 +146,10 @@ func (s *Spools) Dir() string { return s.own.root }
 func (s *Spools) Label() Label { return s.label }
 
 func (s *Spools) keepHolder() error {
-	if s.own.holder == s.Holder {
+	if s.own.holder == s.Holder && s.own.host == hostname {
 		return nil
 	}
-	return durable.WritePrivate(filepath.Join(s.Dir(), holderFile), []byte(s.Holder))
+	return durable.WritePrivate(filepath.Join(s.Dir(), holderFile), []byte(s.Holder+" "+hostname))
 }
 
 // Unlisted says that the cluster no longer lists the spool.

@@ -131,3 +131,18 @@ func TestAMovedArchiveGetsTheSpoolOfItsFormerLocation(t *testing.T) {
 		t.Errorf("it took %q, and said %v", got, err)
 	}
 }
+
+// An autoscaler's image may be made from a machine on which a recorder ran.
+func TestASpoolThatIsCopiedToAnotherMachineIsAnotherHolder(t *testing.T) {
+	a, dir, label := must(Open(t.TempDir())), t.TempDir(), Label{"one", "/a", "1", ""}
+	original := must(OpenSpools(a, dir, label, 100, nil))
+	check(t, original.Close())
+	again := must(OpenSpools(a, dir, label, 100, nil))
+	check(t, errors.Join(again.Close(), os.WriteFile(filepath.Join(again.Dir(), holderFile), []byte(original.Holder+" another-machine"), 0o600)))
+	copied, absorbed := must(OpenSpools(a, dir, label, 100, nil)), ""
+	defer copied.Close()
+	copied.Absorb = func(holder string) bool { absorbed = holder; return true } // the disk may also have moved
+	if check(t, copied.Adopt()); again.Holder != original.Holder || copied.Holder == original.Holder || absorbed != original.Holder {
+		t.Errorf("the holders are %s, %s and %s, which took over %q", original.Holder, again.Holder, copied.Holder, absorbed)
+	}
+}
