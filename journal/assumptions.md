@@ -50,3 +50,17 @@ Each keeps its test that is expected to fail, which shows that the assumption is
 ## The operator's word
 
 [Ending a wait](ending-a-wait.md) has the argument. The model breaks with `FALSE_WORD`.
+
+## A place that the cluster does not know
+
+A model tester checked these arguments, and [narrowed the last](testers-of-erasures.md#the-assumptions).
+
+- **The twins.** A copy exists, or it does not. Version 0.5 left no record of its archives in any store or other archive, and a disk that was forgotten is one that the operator called wiped. No node gets a different byte.
+- **A clone.** A volume was unmounted and mounted again. Or it was cloned, and the clone mounted in its place. The device's number changes in both. Likewise a spool's disk has moved to another machine, or has been copied there.
+- **What tells them apart, and is used.** A copy of an archive's files has other inodes. An empty spool that turns up under another host name gets another ID, so machines from one image do not confirm for each other.
+- **The bound.** A disk that returns applies what it has missed, and no reader shows what the archive's notes void.
+
+## Reports that do not fit
+
+- **No design keeps more than the disks hold.** It can only choose between the oldest and the newest, and the newest are those that people ask about. They go only once no node has space.
+- **The bound.** `ReportsNotKept` fires, and a report names the days. `TestAReportNamesTheDaysThatAFullDiskHasRemoved` in `internal/egress/report`.
