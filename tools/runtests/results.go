@@ -35,6 +35,8 @@ var (
 	nodeSkip  = regexp.MustCompile(`(?m)^ *[﹣✔✖⚠] (.*) \([\d.]+ms\) # (.*)$`)
 	// nodeFailure heads an entry under "failing tests". A test that fails only for its subtests has none.
 	nodeFailure = regexp.MustCompile(`(?m)^✖ .*$`)
+	// strayFailure is one that came when its test had ended, and so is in no test's result.
+	strayFailure = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE|ℹ Error:)`)
 )
 
 // read returns a job's results, and the part of its output that a person needs. A job with no tests counts as one.
@@ -43,6 +45,7 @@ func read(output []byte, failed bool) (results, []byte) {
 	if r.passed+r.failed+len(r.skipped) == 0 {
 		r = readNode(string(text))
 	}
+	r.onlyMisses = r.onlyMisses && !strayFailure.Match(text)
 	if failed {
 		r.failed = max(1, r.failed)
 	} else if len(r.skipped) == 0 {

@@ -18,7 +18,11 @@ func TestLate(t *testing.T) { timed.Test(t); t.Run("part", func(t *testing.T) { 
 func TestLateAndWrong(t *testing.T) { timed.Test(t); t.Cleanup(t.Fail); t.Run("part", func(t *testing.T) { timed.Missed(t, "late") }) }
 func TestWrong(t *testing.T) { timed.Test(t); t.Fail() }
 func TestUnmarked(t *testing.T) { timed.Missed(t, "late") }
-func TestCrash(t *testing.T) { timed.Test(t); go panic("no"); select {} }`
+func TestCrash(t *testing.T) { timed.Test(t); go panic("no"); select {} }
+var after = func() {}
+func TestCrashLater(t *testing.T) { timed.Test(t); after = func() { panic("no") } }
+func TestRaceLater(t *testing.T) { timed.Test(t); after = func() { println("WARNING: DATA RACE") } }
+func TestMain(m *testing.M) { m.Run(); after() }`
 
 const nodeHead = `import { test } from "node:test";
 import { inTime } from %q;
@@ -54,9 +58,12 @@ func TestOnlyMissedChecksOfTimeOnANoisyHostHaveNoVerdict(t *testing.T) {
 		{inGo("Late|Wrong"), false},
 		{inGo("Unmarked"), false},
 		{inGo("Late|Crash"), false},
+		{inGo("Late|CrashLater"), false},
+		{inGo("Late|RaceLater"), false},
 		{inNode("late", `test("a", (t) => t.test("b", late)); test("c", { todo: "known bug journal/bugs/c.md" }, wrong);`), true},
 		{inNode("then-wrong", `test("a", (t) => late(t).then(wrong));`), false},
 		{inNode("beside-wrong", `test("a", late); test("b", wrong);`), false},
+		{inNode("wrong-later", `test("a", (t) => late(t).then(() => void setTimeout(wrong, 50)));`), false},
 		{inNode("crash", `test("a", late); test("b", () => new Promise(() => setTimeout(() => process.exit(2), 50)));`), false},
 	} {
 		for _, host := range []struct {
