@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
+	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
@@ -75,6 +77,27 @@ func wantPromisesKept(t testing.TB, result *Result) {
 	if len(result.Part.Crashes) > 0 {
 		t.Error(result.Part.Crashes)
 	}
+	wantCleanResumes(t, result)
+}
+
+// wantCleanResumes asserts the part of the promise to resume that no stall excuses: a keyframe comes first, and nothing stale.
+func wantCleanResumes(t testing.TB, result *Result) {
+	t.Helper()
+	if resume := result.Report.Promises.Resume; resume.Violations > lateResumes(result, math.MaxInt64) {
+		t.Errorf("of %d violations, not all are late resumes: %q", resume.Violations, resume.Examples)
+	}
+}
+
+// lateResumes counts those that took over the promised time, and less than longest.
+func lateResumes(result *Result, longest time.Duration) (late uint64) {
+	for _, group := range result.Part.Score.Rooms {
+		for _, took := range group.Resumes {
+			if took > standin.ResumeLimit && took < longest {
+				late++
+			}
+		}
+	}
+	return late
 }
 
 func wantPlayedInTime(t testing.TB, result *Result) {
@@ -88,7 +111,11 @@ func wantPlayedInTime(t testing.TB, result *Result) {
 		t.SkipNow()
 	}
 	for _, violation := range r.Promises.Resume.Examples {
-		timed.Missed(t, "%s", violation)
+		if strings.Contains(violation, "never resumed") && r.Harness.LagP99MS <= stalledMS {
+			t.Error(violation)
+		} else {
+			timed.Missed(t, "%s", violation)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/lab/standin"
 	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
@@ -15,14 +14,7 @@ const coldBug = "cold-resume-is-late"
 // One that never came, or began wrongly, leaves them all to fail the test.
 func expectLateColdResumes(t *testing.T, result *Result) {
 	const longest = 8 * time.Second // under the wait of someone who never resumes
-	var late uint64
-	for _, group := range result.Part.Score.Rooms {
-		for _, took := range group.Resumes {
-			if took > standin.ResumeLimit && took < longest {
-				late++
-			}
-		}
-	}
+	late := lateResumes(result, longest)
 	if resume := &result.Report.Promises.Resume; late > 0 && late == resume.Violations {
 		t.Run("in time", func(t *testing.T) {
 			knownbug.Expect(t, coldBug, func(t testing.TB) { t.Error(resume.Examples) })
@@ -41,6 +33,7 @@ duration: 7s
 rooms: [{name: pairs, count: 9, people: [{count: 2, link: mobile15}]}]
 events: [{at: 200ms, kill: busiest}]
 `), Options{Cold: true})
+	wantCleanResumes(t, result)
 	if median := result.Report.Total.ResumeP50MS; median > 5000 {
 		timed.Missed(t, "the median resume took %v ms, which is over the open bug's ceiling", median)
 	}
