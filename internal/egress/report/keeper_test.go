@@ -22,6 +22,7 @@ func inEachSetup(t *testing.T, test func(t *testing.T, a, b, c *relay)) {
 		diskless string
 	}{"an archive": {true, "abc"}, "both": {true, ""}, "disks": {false, ""}, "one disk": {false, "ab"}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				var shared archive.Archive
 				if setup.archived {
