@@ -14,7 +14,7 @@ The manual had said to read the room to learn the outcome. No later acknowledged
 **Fix:** `GET /rooms/{room}?settle=true` stores the room unchanged, which voids any earlier write, and so does its 404. Both API clients remember a room whose change failed, and settle it before they next read it, list the rooms or make a token for it.
 The Go client first waits for that try's deadline, as the Node.js one has already. `rooms show --settle` does it from a shell.
 
-**Test:** `TestAFailedChangeDoesNotLandAfterAReadThatLacksIt` in `internal/store`, `TestARoomIsSettledBeforeItIsReadAfterAFailedChange` in `internal/client/apiclient`, and its twin in `web/test/server.test.js`. They hold the write in front of the store, and pause no member.
+**Test:** `TestAFailedChangeDoesNotLandAfterAReadThatLacksIt` in `internal/store`, `TestARoomIsSettledBeforeItIsReadAfterAFailedChange` in `internal/client/apiclient`, and its twin in `web/test/caller.test.js`. They hold the write in front of the store, and pause no member.
 
 **Cost:** one write after a failure. A plain read by another client can still come before the change lands. That history is linearizable.
 
