@@ -7,6 +7,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -129,5 +131,23 @@ func (j job) run(cores []int) (output []byte, _ error) {
 	defer cancel()
 	command := exec.CommandContext(ctx, j.command[0], j.command[1:]...)
 	command.Dir, command.WaitDelay = j.dir, 10*time.Second // for children that keep its output open
+	group, end, err := newGroup()
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
 	return command.CombinedOutput()
+}
+
+// newGroup makes a process group that is killed at end, or when this process ends. A job's tests are its grandchildren,
+// which a signal to the job would miss.
+func newGroup() (id int, end func(), _ error) {
+	leader := exec.Command("sh", "-c", "read _; kill -KILL 0")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	held, err := leader.StdinPipe()
+	if err := errors.Join(err, leader.Start()); err != nil {
+		return 0, nil, err
+	}
+	return leader.Process.Pid, func() { _, _ = held.Close(), leader.Wait() }, nil
 }

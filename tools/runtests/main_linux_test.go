@@ -2,12 +2,16 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -37,6 +41,30 @@ func TestAFailureIsPrintedWholeAndStopsNoOtherJob(t *testing.T) {
 		if strings.Contains(out.String(), text) != want {
 			t.Errorf("%q should be printed: %v. Got:\n%s", text, want, &out)
 		}
+	}
+}
+
+// The job's child holds a pipe, which ends with it.
+func TestAJobsChildrenEndWithAKilledRunner(t *testing.T) {
+	if path := os.Getenv("PIPE"); path != "" {
+		cores, _ := allowedCores()
+		_, _ = newJob("slow", ".", "sh", "-c", `(echo running; sleep 20; echo outlived it) >"$PIPE" & wait`).run(cores)
+		return
+	}
+	path := filepath.Join(t.TempDir(), "pipe")
+	runner := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	runner.Env = append(os.Environ(), "PIPE="+path)
+	if err := errors.Join(syscall.Mkfifo(path, 0o600), runner.Start()); err != nil {
+		t.Fatal(err)
+	}
+	pipe, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	_, _ = runner.Process.Kill(), runner.Wait()
+	if said, _ := io.ReadAll(pipe); strings.Contains(string(said), "outlived") {
+		t.Error("a job's child outlived the runner")
 	}
 }
 

@@ -1,6 +1,7 @@
 // Network namespaces and the programs in them. Nothing that runs here can reach anything outside.
 
 import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -37,7 +38,12 @@ export class Stage {
   namespace(name) {
     const namespace = `viewer${process.pid}${name}`;
     ip(`netns add ${namespace}`);
-    this.atEnd(() => ip(`netns del ${namespace}`));
+    // Its input also ends if this process is killed.
+    const script = `read _; ip netns pids ${namespace} | xargs -r kill -KILL; ip netns del ${namespace}`;
+    const sweeper = spawn("sh", ["-c", script], { stdio: ["pipe", "ignore", this.#log], detached: true });
+    const swept = once(sweeper, "exit");
+    sweeper.unref();
+    this.atEnd(() => (sweeper.ref(), sweeper.stdin?.end(), swept));
     ip(`-n ${namespace} link set lo up`);
     return namespace;
   }

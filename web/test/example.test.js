@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { API } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors } from "./lib/fixtures.js";
-import { build, PATIENCE_MS, run, scratch, sleep, until, WEB } from "./lib/support.js";
+import { build, PATIENCE_MS, run, scratch, sleep, tether, until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @typedef {[number, number]} Bracket readings of the clock before and after something happened */
@@ -22,7 +22,7 @@ const [SUBJECT, TUTOR, STUDENT] = ["<i>Maths</i> %s", "<b>Zoë</b> & \"co\"", "<
 /** @param {import("node:test").TestContext} t */
 async function startExample(t, data = mkdtempSync(join(scratch, "example")), port = "0") {
   const binary = await build("../cmd/brightrelay");
-  const child = spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), `--port=${port}`, `--data=${data}`, `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] });
+  const child = tether(spawn(process.execPath, [join(WEB, "../examples/tutoring/start.mjs"), `--port=${port}`, `--data=${data}`, `--brightrelay=${binary}`], { stdio: ["ignore", "pipe", "inherit"] }));
   const exited = once(child, "exit");
   t.after(() => (child.kill(), exited));
   let output = "";

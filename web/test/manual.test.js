@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { scratch, WEB } from "./lib/support.js";
+import { scratch, tether, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 test("the backend and the page of the first lesson hold one, until the student is removed", async (t) => {
@@ -21,7 +21,7 @@ test("the backend and the page of the first lesson hold one, until the student i
   await mkdir(join(scratch, "node_modules/@brightbay"), { recursive: true });
   await symlink(join(WEB, ".."), join(scratch, "node_modules/@brightbay/brightrelay"));
   const env = { BRIGHTRELAY_URL: cluster.info.api, BRIGHTRELAY_API_KEY: cluster.info.api_key, PORT: "0" };
-  const backend = spawn(process.execPath, ["server.mjs"], { cwd: scratch, env, stdio: ["ignore", "pipe", "inherit"] });
+  const backend = tether(spawn(process.execPath, ["server.mjs"], { cwd: scratch, env, stdio: ["ignore", "pipe", "inherit"] }));
   t.after(() => backend.kill());
   const [link] = await Promise.race([once(createInterface(backend.stdout), "line"), once(backend, "exit")]);
   assert.match(String(link), /as=tutor$/);

@@ -14,7 +14,7 @@ import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
-import { build, ENOUGH_CORES, run, scratch, sleep, until } from "./lib/support.js";
+import { build, ENOUGH_CORES, run, scratch, sleep, tether, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 import { inTime, timed } from "./lib/timed.js";
 
@@ -168,7 +168,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const relayDied = Date.now();
   await sleep(PHASE_MS / 2);
   // It has a spool of its own, as on another machine.
-  const second = spawn(await build("../cmd/brightrelay"), ["record", "--url", nodes.map(({ url }) => url).join(), "--api-key", api_key, "--spool", join(folder, "spool")], { stdio: "ignore" });
+  const second = tether(spawn(await build("../cmd/brightrelay"), ["record", "--url", nodes.map(({ url }) => url).join(), "--api-key", api_key, "--spool", join(folder, "spool")], { stdio: "ignore" }));
   t.after(() => void second.kill());
   await sleep(PHASE_MS / 2 + 1600); // the worst moment is just before a flush
   process.kill(cluster.info.recorder_pid, "SIGSTOP"); // its sockets stay open, as when a machine is lost, and `dev` starts no other

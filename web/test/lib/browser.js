@@ -1,7 +1,14 @@
 import { existsSync, writeFileSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import puppeteer from "puppeteer-core";
-import { scratch } from "./support.js";
+import { scratch, tether } from "./support.js";
+
+/** @param {import("puppeteer-core").LaunchOptions} options */
+async function launch(options) {
+  const browser = await puppeteer.launch(options);
+  tether(/** @type {import("node:child_process").ChildProcess} */ (browser.process()));
+  return browser;
+}
 
 /**
  * @param {string} variable
@@ -43,7 +50,7 @@ function busyVideo(width) {
  *   without busyWidth there are three cameras with a still pattern, which is cheap to encode
  */
 export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
-  return puppeteer.launch({
+  return launch({
     executablePath: locate("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]),
     defaultViewport: { width: 390, height: 640 }, // a phone, and cheap to draw
     // Hidden tabs slow their timers, as they do for a student.
@@ -65,7 +72,7 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
 
 /** @param {Record<string, unknown>} [preferences] */
 export function firefox(preferences) {
-  return puppeteer.launch({
+  return launch({
     browser: "firefox",
     executablePath: locate("FIREFOX", ["firefox-esr", "firefox"]),
     extraPrefsFirefox: {

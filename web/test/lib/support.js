@@ -17,12 +17,19 @@ export const PATIENCE_MS = 60_000;
 export const ENOUGH_CORES = 4;
 
 export const scratch = mkdtempSync(join(tmpdir(), "brightrelay-web-"));
-/** @type {import("node:child_process").ChildProcess[]} */
-const children = [];
-process.on("exit", () => {
-  for (const child of children) child.kill(); // any that a crash left running
-  rmSync(scratch, { recursive: true, force: true });
-});
+process.on("exit", () => rmSync(scratch, { recursive: true, force: true }));
+
+/**
+ * Has a child end with this process, however that ends, even if a test has paused the child.
+ * @template {import("node:child_process").ChildProcess} Child
+ * @param {Child} child
+ */
+export function tether(child) {
+  const watcher = spawn("sh", ["-c", `read _; kill ${child.pid}; kill -CONT ${child.pid}`], { stdio: ["pipe", "ignore", "ignore"], detached: true });
+  watcher.unref();
+  child.on("exit", () => watcher.kill());
+  return child;
+}
 
 /** @type {Map<string, Promise<string>>} */
 const built = new Map();
@@ -46,8 +53,7 @@ export async function build(directory) {
  * @param {string[]} args
  */
 export async function start(directory, ...args) {
-  const child = spawn(await build(directory), args, { cwd: scratch });
-  children.push(child);
+  const child = tether(spawn(await build(directory), args, { cwd: scratch }));
   let log = "";
   child.stderr.on("data", (data) => (log += data));
   const exited = once(child, "exit");
