@@ -65,6 +65,7 @@ async function join({ urls, token, tutor }) {
     tracks: () => tracks,
     lines: () => lesson.people[0].video.videoHeight,
     decoded: async () => [...((await lesson.getStats())?.values() ?? [])].some(({ framesDecoded }) => framesDecoded > 0),
+    frames: async () => [...((await lesson.getStats())?.values() ?? [])].reduce((sum, { framesDecoded = 0 }) => sum + framesDecoded, 0),
     /** Starts to watch. */
     mark: () => void (seen.clear(), (stream = lesson.people[0].video.srcObject)),
     seen: () => [...seen],
@@ -159,10 +160,11 @@ test("elements in Chromium", async (t) => {
     await drain();
     await sleep(300);
     assert.equal(await call(student, "look"), "blue", "it stays while the new relay has no frame");
+    const earlier = await call(student, "frames"); // a kept connection has counted the camera's, and a new encoder may drop a frame
     await until("one frame", async () => {
       await call(tutor, "draw");
       await sleep(1000);
-      return call(student, "decoded");
+      return (await call(student, "frames")) > earlier;
     });
     await becomes(student, "renewed", "blue", 10_000);
     assert.ok(!(await call(student, "seen")).includes("black"));
