@@ -74,6 +74,7 @@ test("effects", async (t) => {
         'lesson.setEffect("camera", slowBlur).then(() => lesson.setCamera(true))',
         "lesson.setCamera(false).then(() => lesson.setCamera(true))",
         'lesson.setCamera((await navigator.mediaDevices.enumerateDevices()).findLast(({ kind }) => kind === "videoinput").deviceId)',
+        'lesson.setEffect("camera", (...args) => ({ then: (resolve) => resolve(blur(...args)) }))', // as a library's promise
         'lesson.setEffect("camera", blur)',
       ];
       for (const step of steps) {

@@ -85,8 +85,8 @@ export class EffectStage {
   async #apply(effect, input, signal) {
     // A clone ends whatever is piped from it, and leaves the device open for the next effect.
     const made = effect(stoppedAt(signal, input.clone()), signal);
-    const waits = made instanceof Promise; // otherwise the others see no moment of a mute
-    const track = waits ? await made : made;
+    const waits = "then" in Object(made); // any kind of promise. Without one, the others see no moment of a mute.
+    const track = waits ? await made : /** @type {MediaStreamTrack} */ (made);
     if (track?.kind !== input.kind || track.readyState !== "live") throw new TypeError(`it must return a new, live track of ${input.kind}`);
     stoppedAt(signal, track);
     if (signal.aborted) return;
