@@ -75,7 +75,7 @@ test("the operator's page explains a deleted room's outage, from before its rela
 /**
  * Runs in a page. It joins with a camera and a microphone, and shows the others' `tracks.camera.element`.
  * @param {{urls: string[], token: string}} member
- * @param {"denied" | "reloaded" | "silent" | "blocked" | "unplaced"} trouble
+ * @param {"denied" | "reloaded" | "silent" | "silent as in Firefox" | "blocked" | "unplaced"} trouble
  */
 async function joinWith({ urls, token }, trouble) {
   /** @type {import("../sdk/index.js").Lesson} */
@@ -85,8 +85,12 @@ async function joinWith({ urls, token }, trouble) {
   await lesson.setCamera(true);
   if (trouble === "reloaded") navigator.permissions.query = async () => /** @type {PermissionStatus} */ ({ state: "denied" });
   if (trouble === "denied") navigator.mediaDevices.getUserMedia = refuse;
+  if (trouble === "silent as in Firefox") { // which runs no AudioContext on a machine with no sound card
+    const getStats = lesson.getStats.bind(lesson);
+    lesson.getStats = async () => /** @type {any} */ (new Map([...((await getStats()) ?? [])].map(([id, stats]) => [id, { ...stats, totalAudioEnergy: undefined }])));
+  }
   if (trouble === "blocked") HTMLAudioElement.prototype.play = refuse;
-  if (trouble !== "reloaded") await lesson.setMicrophone(trouble !== "silent" || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
+  if (trouble !== "reloaded") await lesson.setMicrophone(!trouble.startsWith("silent") || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
   await lesson.join({ url: urls, token });
 }
 
@@ -94,8 +98,9 @@ test("a report names a device's fault, counts the freezes of any element, and sa
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const troubles = /** @type {const} */ ([
     ["denied", /not allow the microphone/], ["silent", /pure silence/], ["blocked", /waited for a click/], ["unplaced", /not measured/], ["reloaded", /not allow the microphone/],
+    ["silent as in Firefox", /pure silence/],
   ]);
-  for (const group of [troubles.slice(0, 2), troubles.slice(2, 4), [troubles[4], troubles[0]]]) {
+  for (const group of [troubles.slice(0, 2), troubles.slice(2, 4), troubles.slice(4)]) {
     const { id, members } = await cluster.room(...group.map(() => ({ link: { name: "clean" } })));
     const tabs = await Promise.all(members.map(async ({ urls, token }, i) => {
       const tab = await Tab.open(browser, cluster.info.api);

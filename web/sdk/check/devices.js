@@ -54,7 +54,7 @@ function showsLight(video) {
  * Even a quiet room is not all zeros, as a microphone is that its own switch or the system has muted.
  * @param {MediaStreamTrack} track
  */
-async function givesSound(track) {
+export async function givesSound(track) {
   const context = new AudioContext();
   try {
     const analyser = new AnalyserNode(context, { fftSize: 8192 });

@@ -1,3 +1,5 @@
+import { givesSound } from "../check/devices.js";
+
 /** @import { LessonError } from "../errors.js" */
 /** @import { TrackSource } from "../protocol.js" */
 /** @import { Devices } from "./publisher.js" */
@@ -12,7 +14,7 @@ export class DeviceFaults {
   #failures = new Map();
   /** @type {Devices | undefined} */
   #devices;
-  /** @type {{track: MediaStreamTrack | null, since: number, heard?: boolean, energy?: number}} */
+  /** @type {{track: MediaStreamTrack | null, since: number, heard?: boolean, listening?: boolean}} */
   #microphone = { track: null, since: 0 };
 
   /** @param {Pick<LessonError, "code">} error of a call, or of a device that was on. A switch that failed may have left the old one on. */
@@ -28,15 +30,19 @@ export class DeviceFaults {
   }
 
   /**
-   * Looks for the first sound of a microphone. Firefox does not state its energy.
+   * Looks for the first sound of a microphone. Firefox does not state its energy, so there the samples are read.
    * @param {() => Promise<RTCStatsReport | undefined>} getStats
    */
   async listen(getStats) {
     const microphone = this.#microphone;
-    if (!microphone.track?.enabled || microphone.heard) return;
-    const source = [...((await getStats())?.values() ?? [])].find(({ type, kind }) => type === "media-source" && kind === "audio");
-    microphone.energy = source?.totalAudioEnergy;
-    microphone.heard = Boolean(microphone.energy);
+    if (!microphone.track?.enabled || microphone.heard || microphone.listening) return;
+    microphone.listening = true;
+    try {
+      const source = [...((await getStats())?.values() ?? [])].find(({ type, kind }) => type === "media-source" && kind === "audio");
+      microphone.heard = source && (source.totalAudioEnergy === undefined ? await givesSound(microphone.track) : source.totalAudioEnergy > 0);
+    } finally {
+      microphone.listening = false;
+    }
   }
 
   /** @param {Devices} devices */
@@ -48,8 +54,8 @@ export class DeviceFaults {
 
   /** @param {readonly TrackSource[]} allowed */
   list(allowed) {
-    const { track, energy, since } = this.#microphone;
-    const silent = track?.muted || (energy === 0 && performance.now() - since > SILENT_AFTER_MS);
+    const { track, heard, since } = this.#microphone;
+    const silent = track?.muted || (heard === false && performance.now() - since > SILENT_AFTER_MS);
     return KINDS.flatMap((kind) => {
       const problem = kind === "microphone" && silent ? "silent" : this.#failures.get(kind);
       return problem && allowed.includes(kind) ? `${kind}_${problem}` : [];
