@@ -3,6 +3,7 @@ package bills
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,32 +83,42 @@ func (k *Keeper) BillLate(ctx context.Context) {
 	})
 }
 
-// offer bills some entries, and calls done for each that the store has judged.
+// offer bills some entries, and calls done for each that the store has judged. Those of one room go in turn, since their writes would conflict.
 func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, undecided []room.Span)) {
+	byRoom := map[string][]int{}
+	for i, e := range entries {
+		byRoom[e.Room] = append(byRoom[e.Room], i)
+	}
 	var calls errgroup.Group
 	calls.SetLimit(offersAtOnce)
-	for i, e := range entries {
+	for _, places := range byRoom {
 		calls.Go(func() error {
-			var undecided []room.Span
-			_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
-				if !e.IsOf(*r) {
-					return store.ErrNotFound
+			for _, i := range places {
+				if undecided, judged := k.bill(ctx, entries[i]); judged {
+					done(i, undecided)
 				}
-				undecided = r.AddLate(e)
-				return nil
-			})
-			switch {
-			case err == nil:
-				done(i, undecided)
-			case errors.Is(err, store.ErrNotFound):
-				done(i, nil)
-			case errors.Is(err, store.ErrUnreadable): // that record is repaired or deleted in time
-				done(i, e.Spans)
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait()
+}
+
+func (k *Keeper) bill(ctx context.Context, e room.Entry) (undecided []room.Span, judged bool) {
+	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
+		if !e.IsOf(*r) {
+			return store.ErrNotFound
+		}
+		undecided = r.AddLate(e)
+		return nil
+	})
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, true
+	case errors.Is(err, store.ErrUnreadable): // that record is repaired or deleted in time
+		return e.Spans, true
+	}
+	return undecided, err == nil
 }
 
 // sweep bills what remains in the books that nobody keeps, and deletes each once it is empty.
@@ -118,7 +129,8 @@ func (k *Keeper) sweep(ctx context.Context) {
 		return
 	}
 	k.swept, _ = k.config.Store.Books(ctx) // the next round is as good
-	for name, revision := range k.swept {
+	for _, name := range slices.Sorted(maps.Keys(k.swept)) { // in order, so that a seed's run repeats
+		revision := k.swept[name]
 		if before[name] != revision {
 			continue
 		}
