@@ -46,7 +46,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 	}
 	writes = append(writes, batchOps(after.Outbox.Restored)...)
 	a.NewPages, a.Mended, after.Outbox.Restored = nil, nil, room.Batch{}
-	return append(writes, batchOps(after.Spill(before.Metadata, s.delivered))...)
+	return append(writes, batchOps(after.Spill(before, s.delivered))...)
 }
 
 // trackDeletion ends the lesson of a record that is about to go, and keeps its events.

@@ -26,7 +26,7 @@ func (s *Store) trackTake(before, after *room.Room) []*pb.RequestOp {
 	if ended.Started == 0 {
 		return nil
 	}
-	ended.Metadata = before.Metadata
+	ended.Metadata = before.PastMetadata.At(ended.Ended, before.Metadata)
 	value, _ := json.Marshal(ended) // it has only plain fields
 	return []*pb.RequestOp{putOp(takeKey(after.ID, ended.Started), value)}
 }
@@ -65,7 +65,7 @@ func (s *Store) recallTake(ctx context.Context, id string, started room.Millis) 
 	}
 	for _, l := range lessons {
 		if l.ID.Started <= started {
-			take.Lesson, take.Metadata = l.ID.Started, r.Metadata
+			take.Lesson, take.Metadata = l.ID.Started, r.PastMetadata.At(max(l.Until, started), r.Metadata)
 		}
 	}
 	return take, nil

@@ -187,7 +187,7 @@ func (d *Dispatcher) remaining(stored store.StoredBatch) (b *batch, events []web
 		case d.outdone(b.outbox, e):
 			b.skip(e.Number)
 		default:
-			events = append(events, render(stored.Room, b.outbox, stored.Metadata, e))
+			events = append(events, render(stored.Room, b.outbox, stored.PastMetadata.Of(e, stored.Metadata), e))
 		}
 	}
 	return b, events

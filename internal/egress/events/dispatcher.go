@@ -107,7 +107,7 @@ func (d *Dispatcher) Offer(r room.Room) {
 	o.missed = false
 	for _, e := range r.Outbox.Events {
 		if e.Number > o.offered {
-			if d.sender.Offer(render(r.ID, name, r.Metadata, e)) != nil {
+			if d.sender.Offer(render(r.ID, name, r.PastMetadata.Of(e, r.Metadata), e)) != nil {
 				return
 			}
 			o.offered, o.waiting = e.Number, append(o.waiting, e.Number)

@@ -246,3 +246,26 @@ func TestARecordingsEventHasItsLessonAndMetadataAlsoWhenItIsRepeated(t *testing.
 		}
 	}
 }
+
+func TestALessonsLastEventsKeepItsBookingWhenTheNextIsSetFirst(t *testing.T) {
+	var now atomic.Int64
+	now.Store(1_900_000_000_000)
+	ctx, s := t.Context(), openStore(t, store.Config{
+		Now: func() time.Time { return time.UnixMilli(now.Add(1000)) }, Delivered: func(string, uint64) bool { return false },
+	}, compat.Newest)
+	must(s.Upsert(ctx, "maths", func(r *room.Room) error { r.Metadata, r.Record = `{"booking":1}`, true; return create(r) }))
+	take := must(s.Update(ctx, "maths", join("ann/1"))).Take.Started
+	must(s.Update(ctx, "maths", func(r *room.Room) error { r.EndLesson(); return nil }))
+	must(s.Update(ctx, "maths", func(r *room.Room) error { r.Metadata = `{"booking":2}`; return nil }))
+	must(s.Update(ctx, "maths", func(r *room.Room) error { r.Release(); return nil }))
+	must(0, s.AnnounceTake(ctx, take, room.Batch{Room: "maths", Outbox: "maths/recordings", Events: []room.Event{{Number: 1, Type: room.RecordingReady}}}))
+	var got []string
+	for _, b := range must(s.Backlog(ctx, "", pageSize)).Batches {
+		for _, e := range b.Events {
+			got = append(got, b.PastMetadata.Of(e, b.Metadata))
+		}
+	}
+	if !slices.Equal(got, slices.Repeat([]string{`{"booking":1}`}, 6)) {
+		t.Errorf("they have %q", got)
+	}
+}

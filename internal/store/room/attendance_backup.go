@@ -27,10 +27,16 @@ func (r Room) ForBackup(known Known) Room {
 	r.Consult(known)
 	a, heard := &r.Attendance, r.withBooks(Hearing{}, never)
 	for i, s := range a.Stays {
-		if !s.Final {
-			a.Stays[i], _ = extend(s, heard, min(nextStay(s, a.Stays), orNever(s.Barred)), s.Until)
-			a.Stays[i].Unseen = s.Unseen
+		if s.Final {
+			continue
 		}
+		extended, resumed := extend(s, heard, min(nextStay(s, a.Stays), orNever(s.Barred)), never)
+		if resumed == never {
+			extended.Unseen = s.Unseen
+		} else { // they left and came back while there was no store, so the rest is late
+			extended.Opened = 0
+		}
+		a.Stays[i] = extended
 	}
 	for _, e := range known.Entries {
 		r.AddLate(e)
@@ -144,5 +150,5 @@ func (r Room) LastEvents() Batch {
 	if r.Outbox.Lesson != 0 { // otherwise a second end would have another ID
 		r.settleAll()
 	}
-	return Batch{r.ID, cmp.Or(r.Outbox.SavedAs, r.OutboxName()), r.Outbox.Events, r.Metadata}
+	return r.batch(cmp.Or(r.Outbox.SavedAs, r.OutboxName()), r.Outbox.Events)
 }

@@ -241,7 +241,7 @@ func TestTheBillOfAStrandedLessonDoesNotWaitForItsDeadOwner(t *testing.T) {
 	c.join("ann/1")
 	for _, last := range []EventType{MemberJoined, ReportReady} {
 		c.write(func(r *Room) { r.NoteStranded(c.now) })
-		if events := c.room.Spill("", nil).Events; len(events) == 0 || events[len(events)-1].Type != last {
+		if events := c.room.Spill(&c.room, nil).Events; len(events) == 0 || events[len(events)-1].Type != last {
 			t.Errorf("the backlog gets %+v", events)
 		}
 		c.now = c.now.Add(strandedFor)

@@ -20,7 +20,7 @@ func (r *Room) Reopen(now time.Time) {
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
 	r.Region, r.Rules, r.Refused = "", Rules{}, time.Time{}
 	r.Booked, r.Attended, r.Devices = time.Time{}, time.Time{}, nil
-	r.Restoring, r.Metadata, r.Ended = Restoring{}, "", 0
+	r.Restoring, r.Metadata, r.PastMetadata, r.Ended = Restoring{}, "", nil, 0
 }
 
 // Restore fills a new or closed room from a backup, as Reopen does. The backup's relays are not taken over.

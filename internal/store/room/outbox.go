@@ -93,13 +93,18 @@ type Batch struct {
 	Room   string  `json:"room"`
 	Outbox string  `json:"outbox"`
 	Events []Event `json:"events"`
-	// Metadata is the room's as it was for those events.
-	Metadata string `json:"metadata,omitempty"`
+	// These are the room's as they were for those events.
+	Metadata     string       `json:"metadata,omitempty"`
+	PastMetadata PastMetadata `json:"past_metadata,omitempty"`
+}
+
+func (r Room) batch(outbox string, events []Event) Batch {
+	return Batch{r.ID, outbox, events, r.Metadata, r.PastMetadata.bearingOn(events)}
 }
 
 // Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no live owner.
 // It does so too if the room's metadata is no longer what it was for them, since a repeat must have the same body.
-func (r *Room) Spill(metadata string, delivered func(outbox string, number uint64) bool) (b Batch) {
+func (r *Room) Spill(before *Room, delivered func(outbox string, number uint64) bool) (b Batch) {
 	o, ownerless := &r.Outbox, r.Owner == "" || r.Outbox.stranded
 	if o.stranded = false; len(o.Events) == 0 {
 		return b
@@ -109,8 +114,10 @@ func (r *Room) Spill(metadata string, delivered func(outbox string, number uint6
 		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
 	}
 	hasLongBill := slices.ContainsFunc(o.Events, func(e Event) bool { return len(e.Stays) > maxOutbox })
-	if ownerless || len(o.Events) > maxOutbox || hasLongBill || metadata != r.Metadata {
-		b, o.Events = Batch{r.ID, name, o.Events, metadata}, nil
+	relabelled := before.Metadata != r.Metadata || !slices.Equal(before.PastMetadata, r.PastMetadata)
+	if ownerless || len(o.Events) > maxOutbox || hasLongBill || relabelled {
+		b, o.Events = before.batch(name, o.Events), nil
+		b.Room = r.ID // it had none before it was made
 	}
 	return b
 }

@@ -68,7 +68,7 @@ func (r Room) BillBytes() int {
 
 // Bytes is about the most that a batch takes in the store, with its compressed spare.
 func (b Batch) Bytes() (size int) {
-	size = 2 * len(b.Metadata)
+	size = 2 * (len(b.Metadata) + b.PastMetadata.bytes())
 	for _, e := range b.Events {
 		size += eventBytes + len(b.Room) + len(b.Outbox) + len(e.Member) + len(e.Location) + bytesOf(e.Stays)
 	}

@@ -33,7 +33,7 @@ func (r Room) BillsAgain(stays []Stay, since Millis) (bills []Batch) {
 		}
 		for _, e := range events {
 			if e.Number = againNumbers + uint64(e.At) + uint64(len(bills)); e.At >= since {
-				bills = append(bills, Batch{r.ID, r.OutboxName(), []Event{e}, r.Metadata})
+				bills = append(bills, r.batch(r.OutboxName(), []Event{e}))
 			}
 		}
 	}

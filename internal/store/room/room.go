@@ -73,7 +73,8 @@ type Room struct {
 	Region string `json:"region,omitempty"`
 	Rules
 	// Metadata is the application's own JSON, compacted. It goes into events.
-	Metadata string `json:"metadata,omitempty"`
+	Metadata     string       `json:"metadata,omitempty"`
+	PastMetadata PastMetadata `json:"past_metadata,omitempty"`
 	// Ended is the room's revision before the last call that ended its lesson: see EndLesson.
 	Ended int64 `json:"ended,omitempty"`
 

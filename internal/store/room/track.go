@@ -65,6 +65,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 		}
 	}
 	r.trackOwners(before)
+	r.trackMetadata(before, now)
 	r.moveFinished()
 	a.evidence = nil
 }

@@ -91,5 +91,10 @@ func (b Batch) Validate() error {
 	if len(b.Events) == 0 || b.Outbox == "" {
 		return &FieldError{"events", "must not be empty, and nor must outbox"}
 	}
+	for _, past := range b.PastMetadata {
+		if err := validateMetadata(past.Text); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(ValidateID("room", b.Room), validateMetadata(b.Metadata))
 }
