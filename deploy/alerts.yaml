@@ -172,6 +172,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} gave up on events. Its log has each in full."
+      - alert: AttendanceNotSaved
+        expr: brightrelay_book_unwritten_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its book of attendance to the {{ $labels.to }}, so a crash could shorten bills. Its log says why."
       - alert: ReportsNotKept
         expr: increase(brightrelay_report_writes_failed_total[30m]) > 2 or increase(brightrelay_report_parts_dropped_total[1h]) > 0
         labels: {severity: warning}

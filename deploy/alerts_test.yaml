@@ -130,6 +130,20 @@ tests:
             exp_annotations:
               summary: a hears no other relay. If they run, open the peer port between the nodes, and forget none of them.
 
+  - name: one relay's disk stops taking its book, and another's store misses a write
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_book_unwritten_seconds{instance="a", to="disk"}', values: 0 30 90 150}
+      - {series: 'brightrelay_book_unwritten_seconds{instance="b", to="store"}', values: 0 0 12 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: AttendanceNotSaved, exp_alerts: []}
+      - eval_time: 2m
+        alertname: AttendanceNotSaved
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, to: disk}
+            exp_annotations:
+              summary: a cannot write its book of attendance to the disk, so a crash could shorten bills. Its log says why.
+
   - name: one relay's receiver of webhooks stays down, and another's fails once
     interval: 1m
     input_series:

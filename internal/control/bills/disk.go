@@ -3,6 +3,7 @@ package bills
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,35 +22,58 @@ const (
 func (k *Keeper) save() {
 	b := k.book(func(*entry) bool { return true })
 	if k.config.Dir == "" || len(b) == 0 && !k.onDisk {
+		k.toDisk.end()
 		return
 	}
+	k.toDisk.begin()
 	if err := durable.WritePrivate(filepath.Join(k.config.Dir, bookFile), b.Encode()); err != nil {
-		k.warning.Do(func() { k.config.Log.Warn("the book of attendance is not on disk", "error", err) })
+		k.diskWarning.Do(func() { k.config.Log.Warn("the book of attendance is not on disk", "error", err) })
 		return
 	}
 	k.onDisk = len(b) > 0
+	k.toDisk.end()
 	for _, name := range []string{unbilledFile, pulseFile} {
 		_ = os.Remove(filepath.Join(k.config.Dir, name)) // reading it again would bill nothing twice
 	}
 }
 
 // recall returns what the process before has saved.
-func (k *Keeper) recall() (b room.Book) {
+func (k *Keeper) recall() room.Book {
 	if k.config.Dir == "" {
 		return nil
 	}
-	for name, decode := range map[string]func([]byte) (room.Book, error){bookFile: room.DecodeBook, unbilledFile: decodeUnbilled} {
-		data, err := os.ReadFile(filepath.Join(k.config.Dir, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		saved, damage := decode(data)
-		if err := errors.Join(err, damage); err != nil {
-			k.config.Log.Error("the book of attendance on disk cannot be read, so bills go by the store's copy", "file", name, "error", err)
-		}
-		b, k.onDisk = append(b, saved...), true
+	b, err := Saved(k.config.Dir)
+	if err != nil {
+		k.config.Log.Error("the book of attendance on disk cannot be read, so bills go by the store's copy", "error", err)
 	}
+	k.onDisk = len(b) > 0 || err != nil
 	return b
+}
+
+// Saved returns the book in a data directory, if it has one. With an error, it returns what it could read.
+func Saved(dir string) (b room.Book, failed error) {
+	for name, decode := range map[string]func([]byte) (room.Book, error){bookFile: room.DecodeBook, unbilledFile: decodeUnbilled} {
+		saved, err := read(filepath.Join(dir, name), decode)
+		if !errors.Is(err, fs.ErrNotExist) {
+			b, failed = append(b, saved...), errors.Join(failed, err)
+		}
+	}
+	return b, failed
+}
+
+// ReadBook returns the book in a file that was taken from a data directory.
+func ReadBook(path string) (room.Book, error) { return read(path, room.DecodeBook) }
+
+func read(path string, decode func([]byte) (room.Book, error)) (room.Book, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or is no book of attendance: %w", path, err)
+	}
+	return b, nil
 }
 
 func decodeUnbilled(data []byte) (b room.Book, _ error) {

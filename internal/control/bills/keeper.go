@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -57,16 +58,36 @@ type Config struct {
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	config  Config
-	warning rate.Sometimes
-	onDisk  bool             // for save alone
-	stored  storedAt         // for store alone
-	swept   map[string]int64 // for sweep alone: the books' revisions at its last round
+	config Config
+	onDisk bool             // for save alone
+	stored storedAt         // for store alone
+	swept  map[string]int64 // for sweep alone: the books' revisions at its last round
+
+	toDisk, toStore           lag
+	diskWarning, storeWarning rate.Sometimes
 
 	// mu is never held while a function of the Config runs.
 	mu      sync.Mutex
 	entries map[string][]*entry // by room
 	noted   room.Millis         // when the last note began
+}
+
+// lag times a copy of the book from the first try that has not ended well. So it shows one that hangs too.
+type lag struct{ since atomic.Pointer[time.Time] }
+
+func (l *lag) begin() { l.since.CompareAndSwap(nil, new(time.Now())) }
+func (l *lag) end()   { l.since.Store(nil) }
+
+func (l *lag) length() time.Duration {
+	if since := l.since.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// Unwritten returns for how long the disk, and a store that has a quorum, have not taken the book.
+func (k *Keeper) Unwritten() (disk, store time.Duration) {
+	return k.toDisk.length(), k.toStore.length()
 }
 
 // storedAt is what is known of the book in the store.
@@ -93,7 +114,8 @@ type entry struct {
 // New returns a Keeper with the book that the process before has left on disk.
 func New(config Config) *Keeper {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	k := &Keeper{config: config, warning: rate.Sometimes{Interval: time.Minute}, entries: map[string][]*entry{}}
+	k := &Keeper{config: config, entries: map[string][]*entry{}}
+	k.diskWarning.Interval, k.storeWarning.Interval = time.Minute, time.Minute
 	for _, saved := range k.recall() {
 		e := k.add(saved)
 		e.recalled, e.urgent = true, len(e.Owned) > 0
@@ -110,10 +132,16 @@ func (k *Keeper) Start(ctx context.Context) {
 // Run keeps the book until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	noted := make(chan struct{}, 1)
+	// Neither a slow store nor a slow disk may hold up the other.
+	toSave, toStore := make(chan struct{}, 1), make(chan struct{}, 1)
+	tasks.Go(func() {
+		for range toSave {
+			k.save()
+		}
+	})
 	tasks.Go(func() {
 		var last time.Time
-		for range noted { // a slow store must not hold up the disk
+		for range toStore {
 			if time.Since(last) >= min(time.Duration(k.config.Relays())*storeEach, storeLatest)-NoteEvery/2 {
 				last = time.Now()
 				k.store(ctx)
@@ -131,13 +159,15 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		k.note()
-		select {
-		case noted <- struct{}{}:
-		default:
+		for _, noted := range []chan struct{}{toSave, toStore} {
+			select {
+			case noted <- struct{}{}:
+			default:
+			}
 		}
-		k.save()
 	}
-	close(noted)
+	close(toSave)
+	close(toStore)
 	tasks.Wait()
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
@@ -254,15 +284,19 @@ func (k *Keeper) book(test func(*entry) bool) (b room.Book) {
 func (k *Keeper) store(ctx context.Context) {
 	b := k.book(func(e *entry) bool { return len(e.Owned) > 0 })
 	if len(b) == 0 && !k.stored.mayExist || !k.config.HasStore() {
+		k.toStore.end()
 		return
 	}
+	k.toStore.begin()
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
 	for written := false; !written; { // a write whose answer was lost, or the sweep, has changed the revision
 		var err error
 		k.stored.revision, written, err = k.config.Store.WriteBook(ctx, k.config.Relay+"/"+k.config.Process, k.stored.revision, b)
 		if k.stored.mayExist = len(b) > 0 || !written; err != nil {
+			k.storeWarning.Do(func() { k.config.Log.Warn("the book of attendance is not in the store", "error", err) })
 			return // the next is as good
 		}
 	}
+	k.toStore.end()
 }

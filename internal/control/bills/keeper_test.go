@@ -1,11 +1,15 @@
 package bills
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -122,4 +126,47 @@ func TestAStopThatSplitsALessonIsNotBilledLate(t *testing.T) {
 	if billed, err := w.billed(); err != nil || len(billed) != 2 || billed[0].Lesson == billed[1].Lesson {
 		t.Errorf("it bills %+v, %v", billed, err)
 	}
+}
+
+// fickleStore takes books until it is told to refuse them.
+type fickleStore struct {
+	Store
+	refusal atomic.Pointer[error]
+}
+
+func (s *fickleStore) WriteBook(context.Context, string, int64, room.Book) (int64, bool, error) {
+	if err := s.refusal.Load(); err != nil {
+		return 0, false, *err
+	}
+	return 1, true, nil
+}
+
+func TestABookThatCannotBeWrittenShowsForHowLong(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		k, s := fullRelay(dir), &fickleStore{}
+		all := k.config.Rooms()
+		k.config.Store, k.config.Rooms = s, func() []room.Room { return all[:1] }
+		k.config.Relays, k.config.Sweeps = func() int { return 3 }, func(context.Context) bool { return false }
+		go k.Run(t.Context())
+		expect := func(diskFails, storeFails bool) {
+			t.Helper()
+			time.Sleep(time.Minute + time.Second)
+			if disk, store := k.Unwritten(); disk > time.Minute-2*NoteEvery != diskFails || store > time.Minute-2*NoteEvery != storeFails {
+				t.Errorf("it is not on disk for %v, and not in the store for %v", disk, store)
+			}
+		}
+		expect(false, false)
+		if err := errors.Join(os.RemoveAll(dir), os.WriteFile(dir, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		expect(true, false)
+		s.refusal.Store(new(errors.New("no space")))
+		expect(true, true)
+		if err := errors.Join(os.Remove(dir), os.Mkdir(dir, 0o700)); err != nil {
+			t.Fatal(err)
+		}
+		s.refusal.Store(nil)
+		expect(false, false)
+	})
 }

@@ -24,12 +24,16 @@ type Standing struct {
 	// ZoneWithTheStore, unless empty, holds most of the store's members.
 	ZoneWithTheStore string
 	RelaysNeeded     int
+	// These say for how long the book of attendance has not been written.
+	BookNotOnDisk, BookNotInStore time.Duration
 }
 
 // Standing works also before the node has joined.
 func (c *Cluster) Standing() Standing {
+	notOnDisk, notInStore := c.bills.Unwritten()
 	return ask(c, func(p *plan.Planner, now time.Duration) Standing {
 		return Standing{
+			BookNotOnDisk: notOnDisk, BookNotInStore: notInStore,
 			Exposure: p.Exposure(), Joined: c.hasJoined(), HearsNoPeer: len(p.Relays()) > 1 && len(p.LivePeers(now)) == 0,
 			Lossy: p.Lossy(now), ZoneWithTheStore: p.ZoneWithTheStore(), RelaysNeeded: p.RelaysNeeded(),
 		}
