@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/bills"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -22,9 +23,13 @@ type backupCommand struct {
 	Admin    admin      `embed:""`
 	File     outputFile `arg:"" help:"The file to write. An earlier one is replaced only by a complete backup."`
 	FromDisk string     `type:"path" placeholder:"DIR" help:"Read a stopped node's --data-dir, for when the store's quorum is lost for good."`
+	Book     []string   `type:"path" sep:"none" placeholder:"FILE" help:"With --from-disk: the file 'book' from another relay's --data-dir, so that its lessons are billed to their end. Repeat it for each."`
 }
 
 func (c *backupCommand) Run() error {
+	if len(c.Book) > 0 && c.FromDisk == "" {
+		return errors.New("--book needs --from-disk: a running relay stores its own book")
+	}
 	taken := time.Now().UTC()
 	found, err := c.read()
 	if err != nil {
@@ -83,7 +88,18 @@ func (c *backupCommand) readPage(next string) (page api.RawBackupPage, _ error) 
 			return client.RawBackup(ctx, next)
 		})
 	}
-	found, err := store.Salvage(context.Background(), c.FromDisk)
+	heard, err := bills.Saved(c.FromDisk)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "visits may end where the store stopped: %v\n", err)
+	}
+	for _, path := range c.Book {
+		b, err := bills.ReadBook(path)
+		if err != nil {
+			return page, err
+		}
+		heard = append(heard, b...)
+	}
+	found, err := store.Salvage(context.Background(), c.FromDisk, heard...)
 	if err != nil {
 		return page, err
 	}

@@ -245,3 +245,29 @@ func TestTheDiskAndTheBackupOfTheFirstReleaseWithBillsOpenWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestARebuildBillsWhatTheBooksOnDiskHave(t *testing.T) {
+	captureOutput(t)
+	c := storetest.NewCluster(t, 1)
+	r := patiently(t, func() (room.Room, error) {
+		return c.Stores[0].Upsert(t.Context(), "maths", func(r *room.Room) error {
+			r.Members, r.Owner = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "1"}}, "n0"
+			r.AddClients([]string{"ann/1"})
+			return nil
+		})
+	})
+	c.Stop(0)
+	from, other := r.Attendance.Started, filepath.Join(t.TempDir(), "book")
+	for path, until := range map[string]room.Millis{filepath.Join(c.Dir(0), "book"): from + 60_000, other: from + 90_000} {
+		heard := room.Hearing{Spans: []room.Span{{Member: "ann", From: from, Until: until}}}
+		must(t, os.WriteFile(path, room.Book{{Room: r.ID, Identity: r.Identity, Created: r.Created, Hearing: heard}}.Encode(), 0o600))
+	}
+	for want, books := range map[room.Millis][]string{60_000: nil, 90_000: {other}} {
+		if stays := backupBy(t, backupCommand{FromDisk: c.Dir(0), Book: books}).Rooms[0].Attendance.Stays; len(stays) != 1 || stays[0].Until != from+want {
+			t.Errorf("with %q it has %+v", books, stays)
+		}
+	}
+	if err := (&backupCommand{FromDisk: c.Dir(0), Book: []string{other + ".missing"}, File: outputFile(other + ".json")}).Run(); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a missing book gives %v", err)
+	}
+}

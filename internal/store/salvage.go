@@ -15,7 +15,8 @@ import (
 
 // Salvage returns the backup of one stopped member's disk, for when the quorum is lost for good.
 // It may lack the last acknowledged changes. A room with a record under Unreadable may be missing or out of date.
-func Salvage(ctx context.Context, dir string) (Backup, error) {
+// Heard has the entries of books on disk, which go on after the store has stopped.
+func Salvage(ctx context.Context, dir string, heard ...room.Entry) (Backup, error) {
 	var b backupReading
 	ignore := func(error) {} // badKeys has them
 	badKeys, err := member.Salvage(ctx, memberDir(dir), func(disk etcdserver.RaftKV) error {
@@ -34,6 +35,9 @@ func Salvage(ctx context.Context, dir string) (Backup, error) {
 		books, err := b.shelf(ctx, layout.Books, 0)
 		if firstIn(found.Responses[1]) == nil && len(books.entries) == 0 { // an earlier release's, which may have no pulse either
 			books.pulse = max(books.pulse, lastRan(latest))
+		}
+		for _, e := range heard {
+			books.entries[e.Room] = append(books.entries[e.Room], e)
 		}
 		b.books = func() (shelf, error) { return books, err }
 		b.Origin = originOf(source{label: labelIn(found)}.identity().name, found.Header.Revision, registry, waits)

@@ -129,3 +129,35 @@ func TestASpanThatBridgesAStopBeginsNoVisitJustBeforeAJoin(t *testing.T) {
 		t.Errorf("it has %+v", stays)
 	}
 }
+
+func TestABackupHasTheVisitsThatBeganWithoutTheStore(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named = true
+	c.join("ann/1")
+	c.storeless = true
+	for range 2 {
+		c.pass(30)
+		c.quiet("ann", 20)
+	}
+	c.pass(30)
+	c.room.Outbox.Events = c.backup().LastEvents().Events
+	if !strings.HasSuffix(c.events(), "ended 130 [ann 0-30] [ann 50-80] [ann 100-130~]") || strings.Count(c.events(), "ended") != 1 {
+		t.Error(c.events())
+	}
+}
+
+func TestALessonRemembersItsOwnersAfterTheirClientsHaveLeftThem(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	for _, next := range []string{"r2", "r3"} {
+		c.write(func(r *Room) { r.Promote(next, r.Epoch+1) })
+		c.write(func(r *Room) { r.Former = nil })
+	}
+	if got := c.room.Bookkeepers(); !reflect.DeepEqual(got, []string{"r1", "r2", "r3"}) {
+		t.Errorf("it would read the books of %q", got)
+	}
+	c.leave("ann/1")
+	if c.pass(20); len(c.room.Bookkeepers()) != 1 {
+		t.Errorf("after the lesson it has %q", c.room.Bookkeepers())
+	}
+}
