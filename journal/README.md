@@ -229,6 +229,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
+- [A model tested the books and the lessons' API](testers-of-books.md)
 - [Testing the fixes to failover](testers-of-fixes-failover.md)
 - [Testing the fixes for late resends](testers-of-fixes-late-resends.md)
 - [A model tester on the clients and connectors, at 2ed203ca](testers-of-2ed203ca-clients.md)

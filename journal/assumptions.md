@@ -64,3 +64,13 @@ A model tester checked these arguments, and [narrowed the last](testers-of-erasu
 
 - **No design keeps more than the disks hold.** It can only choose between the oldest and the newest, and the newest are those that people ask about. They go only once no node has space.
 - **The bound.** `ReportsNotKept` fires, and a report names the days. `TestAReportNamesTheDaysThatAFullDiskHasRemoved` in `internal/egress/report`.
+
+## Bills, once every copy is gone
+
+A model that did not build the books checked these four arguments. [Its runs](testers-of-books.md) showed the first two bounds on real processes.
+
+- **A backup from mid-lesson.** A cluster that died at the backup and one that finished the lesson leave the same file, and the first needs its bill. The repeat has the same ID, is marked, and is never too long. [More](bugs/restore-shortens-bill.md).
+- **No store and no disk.** A lesson that ran on and one that ended with the quorum leave the same bytes. Signed receipts in the clients would not help those who have left. One standby's disk is enough. [More](bugs/stop-ends-a-visit-as-exact.md).
+- **An event with no sound copy.** A batch that held one bill then looks like one that held another. Bills are made again from the visits while the room exists. [More](bugs/damaged-backlog-batch.md).
+- **A snapshot, and a client that missed its lesson's end.** It looks like a client after a plain restart. Unlike the other three, this one can be closed, but only by splitting the lesson, its recording and its bill at every restart of all nodes. No design gives both.
+  The case needs a snapshot, the lesson's end, a stop, the return and a start, all within 15 s. [More](bugs/snapshot-reuses-bill-id.md).

@@ -52,7 +52,7 @@ Four nodes ran Go clients for two minutes on four shared cores. A model's checke
 | 1 | A cut, two drains, an outage, two pauses | 291 | One held waiting time |
 | 2 | Cuts, outages, three pauses of all nodes, a kill of all | About 290 | Three lessons got a further bill for the stop |
 | 2 again | The same | 261 | One further visit of 1 ms |
-| 2 a third time | The same, with other tests on its cores, so that it stalled for its first 15 s | 245 | No absence was billed, and no presence missed. Visits of those seconds came in five extra pieces, one of them in a further bill. The cause was not traced. |
+| 2 a third time | The same, with other tests on its cores, so that it stalled for its first 15 s | 245 | No absence was billed, and no presence missed. Visits of those seconds came in five extra pieces, one of them in a further bill. [A tester traced the like](testers-of-books.md#extra-pieces). |
 | An upgrade from 0.6 | A roll back, and the raise | 301 | None, if `lesson` is left out when answers from before and after the raise are compared |
 
 ## What failed
@@ -91,4 +91,4 @@ Pages of 0.6 do not say how far they reach. So a room reads them all until it ha
 
 `POST /end` stores the room's revision. A client that has had that revision or an earlier one gets `closed`, so one that was offline cannot start the next lesson by reconnecting. A time would have needed agreed clocks, and new incarnations would have voided the tokens.
 
-Metadata in each stored event would put 32 copies of 4 KiB into a record. So events take it from their record or their batch, and a change of it moves the waiting events to the backlog with the old value.
+Metadata in each stored event would put 32 copies of 4 KiB into a record. So events take it from their record or their batch, and a change of it moves the waiting events to the backlog with the old value. [An event that is made after its time](bugs/bill-names-the-next-booking.md) takes the value of that time.

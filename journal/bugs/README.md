@@ -475,6 +475,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A lesson that died with the quorum was billed through the outage if a node ran on](standby-bills-lost-quorum.md)
 - [A standby that restarted in a store outage split a running visit](standby-splits-a-visit.md)
 - [One visit of 8 s was never billed](visit-after-a-failed-join-unbilled.md)
+- [A bill carried the next booking's metadata](bill-names-the-next-booking.md)
+- [A rebuild lost the time that the surviving disk's book had](rebuild-ignores-the-books.md)
 
 ## Lesson reports
 

@@ -2,6 +2,8 @@
 
 **State:** Fixed, unless the damage hits both of a batch's copies, or an earlier release stored it. A store with one copy on one disk cannot outlast every fault of that disk.
 
+What remains is [an assumption](../assumptions.md#bills-once-every-copy-is-gone).
+
 **Found by:** a model tester.
 
 **How it showed:** a batch that did not match its checksum was never delivered, and `WebhooksLost` did not fire.

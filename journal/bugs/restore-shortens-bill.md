@@ -1,6 +1,6 @@
 # A restore repeats a bill with shorter visits
 
-**State:** open. No fix is possible.
+**State:** no fix is possible, so it is [an assumption](../assumptions.md#bills-once-every-copy-is-gone).
 
 **Found by:** a model-run outside test of the operator's tools.
 

@@ -3,6 +3,8 @@
 **State:** fixed, however quick the restart. A node that is younger than a lesson, and has heard nothing of it, now ends it at the first join, with no need of a stop. a952c4fe has it.
 Open if the first to join is a client that missed its lesson's end. It looks like one that returns after a plain restart, through which a lesson must keep its one bill.
 
+What remains is [an assumption](../assumptions.md#bills-once-every-copy-is-gone).
+
 **Found by:** a model tester.
 
 **How it showed:** the store was put back to a snapshot, and the next lesson's `lesson.ended` had an ID that the receiver had seen, so it passed for a repeat.

@@ -2,6 +2,8 @@
 
 **State:** Fixed. No release has it. Open if neither the owner nor a standby has a `data-dir`, where no fix is possible: with no store and no disk, a lesson that ran on and one that ended with the quorum leave the same bytes behind.
 
+What remains is [an assumption](../assumptions.md#bills-once-every-copy-is-gone).
+
 **Found by:** a model tester of fixes.
 
 **How it showed:** the store lost its quorum just after a join. The lesson ran on for 30 s, and then every node was killed and started. The visit was billed as 0 s, with no mark. With the quorum lost 10 s later, 40 s were billed as an estimate of 12.
