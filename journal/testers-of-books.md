@@ -8,6 +8,7 @@ A model that had not built them ran 2a7b4f5e as separate processes, on four core
 | --- | --- | --- | --- |
 | Two rounds of 130 s, on three and four nodes | Pauses, cuts, drains, outages of the store, pauses of all nodes | 277 clients, 291 visits, 95 bills | No second was billed twice or unheard, and none was lost. 7 of 27 bills had the wrong metadata. Two visits came in pieces. |
 | An upgrade from 0.6, with a roll back and no raise | Two kills, a pause, a cut | 118 visits, 33 bills | None |
+| A whole upgrade, to the build with the fixes | A roll back, the raise, three kills, two cuts | 92 visits, 28 bills | None. A `lesson.started` from before the raise has no `lesson`. |
 | Twelve lessons in one room, in Chromium | Six kills, two pauses, two reloads | Ended by `lesson.end()`, by `/end` and by leaving | None. Each end was within 0.5 s. |
 | A restore from mid-lesson, twice | All stores lost | 3 bills | None. The repeat had its ID, and was shorter and marked. |
 | An outage of 30 s, then a kill of all | Only one standby kept its book | 35 s | None: 4 s, and a further bill of 31 s |
@@ -18,6 +19,7 @@ A model that had not built them ran 2a7b4f5e as separate processes, on four core
 
 - [A bill carried the next booking's metadata](bugs/bill-names-the-next-booking.md).
 - [A rebuild lost the time that the surviving disk's book had](bugs/rebuild-ignores-the-books.md).
+- [After a return to a snapshot, a dead relay's book billed time again](bugs/old-book-after-a-snapshot.md). It is open.
 - A book that could not be written had no alert. By reading, a disk that hung also stopped the store's copy.
 - The manual said that adjoining periods add up. Their visits do, but `seconds` is rounded in each.
 
@@ -30,10 +32,10 @@ That fits a standby's book: it is believed unless its span continues a visit who
 
 None was found weaker. The checks of unheard time now cover estimated visits too. The deleted tests were of pulses, stops, estimates and release 0.5, or have moved. The audit's judge counts each visit of a further bill once, but does not ask that a first bill came.
 
-Eight faults were planted in the builder's code. Seven failed a test. Forgetting a lesson's earlier owners failed none in `internal/store/room` or `internal/control/bills`, and now has one.
+Eight faults were planted in `internal/store/room` and `internal/control/bills`. Seven failed a test in those two packages, one of them only a new test. Forgetting a lesson's earlier owners failed none, and now has one.
 
 ## Leads with no time
 
-- A relay that was dead with its book returns after the store has gone back to a snapshot. By reading, it bills again time that the earlier store had billed. The same may follow if a deleted room is restored while it still waits for that relay.
+- By reading, a dead relay's book may also bill time again if a deleted room is restored while it still waits for that relay.
 - After a restore from an ordinary backup, relays drop their books.
 - Wrong clocks, an external etcd, recorded lessons, and more than four nodes.

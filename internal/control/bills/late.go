@@ -128,7 +128,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 	if k.swept = nil; !k.config.Sweeps(ctx) {
 		return
 	}
-	k.swept, _ = k.config.Store.Books(ctx) // the next round is as good
+	k.swept, _ = k.config.Store.Books(ctx)                   // the next round is as good
 	for _, name := range slices.Sorted(maps.Keys(k.swept)) { // in order, so that a seed's run repeats
 		revision := k.swept[name]
 		if before[name] != revision {
