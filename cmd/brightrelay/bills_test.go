@@ -216,7 +216,11 @@ func TestTheDiskAndTheBackupOfRelease06OpenWhole(t *testing.T) {
 				}
 			}
 		}
-		if bills["art"] != 6 || bills["drama"] < 60 || bills["drama"] > 65 {
+		least, most := 60, 65
+		if name == "rebuilt" { // the node ran on without its store, and its disk has Ann until 73.7 s
+			least, most = 74, 74
+		}
+		if bills["art"] != 6 || bills["drama"] < least || bills["drama"] > most {
 			t.Errorf("%s: Ann is billed %v", name, bills)
 		}
 	}
