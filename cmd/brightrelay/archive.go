@@ -65,6 +65,10 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 			})
 			return err
 		},
+		Hold: func(h room.Holder) error {
+			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (room.Work, error) { return api.Work(ctx, h) })
+			return err
+		},
 		Switched: func(kind room.HolderKind) {
 			fmt.Fprintf(os.Stderr, "The %s now go to %s. Until %s, they wait on local disks.\n", kind, to, map[room.HolderKind]string{
 				room.ReportsArchive: "each node has that as its `archive`", room.RecordingsArchive: "the nodes have that, or each recorder as its --archive",

@@ -72,6 +72,8 @@ type copier struct {
 	from, to lister
 	progress func(Copied)
 	erased   func(context.Context, Archive, string) (bool, error)
+	// withJobs is false for a former archive. Its jobs may be another cluster's, whose numbers would void this one's recordings.
+	withJobs bool
 	workers  *errgroup.Group
 
 	mu       sync.Mutex
@@ -123,7 +125,7 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 	}
 	files, folders, unlisted := c.from.level(ctx, folder)
 	sizes := map[string]int64{}
-	if files = slices.DeleteFunc(files, func(f File) bool { return isLocal(f.Name) }); len(files) > 0 {
+	if files = slices.DeleteFunc(files, func(f File) bool { return isLocal(f.Name) || !c.withJobs && isJobNote(f.Name) }); len(files) > 0 {
 		there, _, err := c.to.level(ctx, folder)
 		if err != nil {
 			return err

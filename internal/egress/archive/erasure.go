@@ -26,6 +26,11 @@ func (n NoteFolder) Of(id string) string { return string(n) + Escape(id) + "/" }
 
 const sessionNote = "session-"
 
+func isJobNote(name string) bool {
+	folder := NoteFolder(path.Dir(path.Dir(name)) + "/")
+	return (folder == RecordingNotes || folder == ReportNotes) && strings.HasPrefix(path.Base(name), "job-")
+}
+
 // Notes are one room's.
 type Notes struct {
 	Jobs room.Jobs

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,6 +13,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/renameio/v2"
+
+	"github.com/brightbay/brightrelay/internal/platform/durable"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -146,9 +150,30 @@ func Locate(ctx context.Context, a Archive) (Place, error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = a.notMounted()
 		}
-		return Place{a, idOf(fmt.Appendln(nil, inode, born)), FullLocation(a.root)}, err
+		top, _, failed := birthOf(a.root) // a copy by hard links has the very same marker
+		return Place{a, idOf(fmt.Appendln(nil, inode, born, top)), FullLocation(a.root)}, cmp.Or(err, failed)
 	case *bucket:
 		return Place{a, idOf(fmt.Appendln(nil, a.client.EndpointURL().Host, a.name, a.prefix)), a.location}, nil
 	}
 	return Place{Archive: a, ID: idOf(nil)}, nil
+}
+
+var errSamePlace = errors.New("those are one and the same place")
+
+// partFrom makes a block-level clone a place of its own, by writing its marker anew. Only a write tells it from a second mount of its original.
+func (d *directory) partFrom(ctx context.Context, original Archive) error {
+	probe := partial + rand.Text()
+	if err := d.Create(ctx, probe, nil); err != nil {
+		return err
+	}
+	_, unseen := original.Read(ctx, probe)
+	text, err := d.Read(ctx, marker)
+	if err := errors.Join(err, d.removeFile(probe)); err != nil || !errors.Is(unseen, fs.ErrNotExist) {
+		return cmp.Or(err, unseen, errSamePlace)
+	}
+	path := filepath.Join(d.root, marker)
+	if err := renameio.WriteFile(path, text, 0o444, renameio.WithTempDir(d.root), renameio.IgnoreUmask()); err != nil {
+		return err
+	}
+	return errors.Join(d.handOver(path), durable.SyncDirs(d.root))
 }

@@ -18,9 +18,6 @@ const noticeWithin = 3 * time.Second
 // Unannounced holds a mark for each take whose event has yet to be stored.
 const Unannounced = "unannounced/"
 
-// contents are an archive's folders, with the notes of erasures first.
-var contents = []string{"erased/", "reports/", Rooms}
-
 // Move changes which archive is the cluster's. It removes and replaces nothing, and may be repeated after any failure.
 type Move struct {
 	// Names are the cluster's, as they are.
@@ -29,6 +26,8 @@ type Move struct {
 	Only room.HolderKind
 	// Rename is store.Store.MoveArchive.
 	Rename func(replaces string, next room.ArchiveName) error
+	// Hold lists a holder, as Registry.Work does.
+	Hold func(room.Holder) error
 	// Switched is told of each kind that TO has just become the archive of.
 	Switched func(room.HolderKind)
 	Progress func(Copied)
@@ -40,11 +39,24 @@ func (m Move) names() []room.ArchiveName {
 	return slices.DeleteFunc(slices.Clone(m.Names), func(n room.ArchiveName) bool { return m.Only != "" && n.Kind != m.Only })
 }
 
+// contents are the folders to copy, with the notes of erasures first. No erasure would reach one kind's files in the other's archive.
+func (m Move) contents() []string {
+	switch m.Only {
+	case room.ReportsArchive:
+		return []string{"reports/"}
+	case room.RecordingsArchive:
+		return []string{string(RecordingNotes), Rooms}
+	}
+	return []string{string(RecordingNotes), "reports/", Rooms}
+}
+
+var errWhichKind = errors.New("reports and recordings have different archives: say which you mean, with --only")
+
 // New names an archive, and copies nothing.
 func (m Move) New(ctx context.Context, to string) error {
 	names := m.names()
 	if len(names) == 2 && names[0].ID != names[1].ID && names[0].Location != names[1].Location {
-		return errors.New("reports and recordings have different archives: say which to replace, with --only")
+		return errWhichKind
 	}
 	a, err := Open(to)
 	if err != nil {
@@ -87,6 +99,30 @@ func openSide(ctx context.Context, location string) (s side, err error) {
 	return s, err
 }
 
+func (s side) has(name room.ArchiveName) bool { return slices.Contains(s.ids, name.ID) }
+
+// placesOf marks the target, and makes sure that it is another place.
+func placesOf(ctx context.Context, from, to side) (source, target Place, err error) {
+	source, _ = Locate(ctx, from.lister) // a directory of version 0.5 has no marker, and is no holder
+	if _, err = mark(ctx, to.lister); err == nil {
+		target, err = Locate(ctx, to.lister)
+	}
+	if err != nil || target.ID != source.ID {
+		return source, target, err
+	}
+	if d, isDirectory := to.lister.(*directory); !isDirectory {
+		err = errSamePlace
+	} else if err = d.partFrom(ctx, from.lister); err == nil {
+		target, err = Locate(ctx, d)
+	}
+	return source, target, err
+}
+
+func withPlace(copied []string, place Place) []string {
+	copied = append(slices.DeleteFunc(slices.Clone(copied), func(id string) bool { return id == place.ID }), place.ID)
+	return copied[max(0, len(copied)-room.MaxCopied):]
+}
+
 // Copy copies what TO lacks. Where FROM is the cluster's archive, it then names TO, and copies again what came meanwhile.
 // If TO is that already, it only copies.
 func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied, error) {
@@ -95,24 +131,24 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied
 	if err := cmp.Or(err, failed); err != nil {
 		return Copied{}, err
 	}
-	names := slices.DeleteFunc(m.names(), func(n room.ArchiveName) bool { return !slices.Contains(slices.Concat(from.ids, to.ids), n.ID) })
+	names := slices.DeleteFunc(m.names(), func(n room.ArchiveName) bool { return !from.has(n) && !to.has(n) })
 	if len(names) == 0 {
 		return Copied{}, errors.New("neither is the cluster's archive: see `brightrelay archive show`, and mount it; if it is lost or this is a trial, give --new")
+	} else if len(names) < len(m.names()) {
+		return Copied{}, errWhichKind
 	}
-	source, _ := Locate(ctx, from.lister) // a directory of version 0.5 has no marker, and is no holder
-	if _, err := mark(ctx, to.lister); err != nil {
-		return Copied{}, err
-	}
-	target, err := Locate(ctx, to.lister)
+	source, target, err := placesOf(ctx, from, to)
 	if err != nil {
 		return Copied{}, err
-	} else if target.ID == source.ID {
-		return Copied{}, errors.New("those are one and the same place")
 	}
-	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, erased: m.Erased}
-	if slices.ContainsFunc(names, func(n room.ArchiveName) bool { return slices.Contains(from.ids, n.ID) }) {
-		if err := c.pass(ctx, contents...); err != nil {
-			return c.copied, fmt.Errorf("the cluster still has its archive: %w", err)
+	switches := slices.ContainsFunc(names, from.has)
+	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, erased: m.Erased, withJobs: switches}
+	if switches {
+		if err := m.hold(ctx, from, target, names); err != nil {
+			return c.copied, err
+		}
+		if err := c.pass(ctx, m.contents()...); err != nil {
+			return c.copied, fmt.Errorf("the cluster still has its archive, and erasures wait for the copy until it is moved to or forgotten: %w", err)
 		}
 		if err := m.switchTo(ctx, from, target, names); err != nil {
 			return c.copied, err
@@ -120,21 +156,66 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied
 		wait.Sleep(ctx, noticeWithin)
 	}
 	// With the former IDs, spools follow. The marks come last, so that no take is announced before it is whole.
-	if _, err = mark(ctx, to.lister, from.ids...); err == nil {
-		err = c.pass(ctx, slices.Concat(contents, []string{Unannounced})...)
+	if err = m.part(ctx, from); err == nil {
+		_, err = mark(ctx, to.lister, from.ids...)
+	}
+	if folders := m.contents(); err == nil {
+		if m.Only != room.ReportsArchive {
+			folders = append(folders, Unannounced)
+		}
+		err = c.pass(ctx, folders...)
 	}
 	if err == nil && c.copied.Found+len(from.ids) == 0 {
 		return c.copied, fmt.Errorf("%s has no files: mount it", fromLocation)
 	}
 	for _, name := range names {
 		if err == nil && len(from.ids) > 0 {
-			name.Copied = append(slices.DeleteFunc(name.Copied, func(id string) bool { return id == source.ID }), source.ID)
-			name.Copied = name.Copied[max(0, len(name.Copied)-room.MaxCopied):]
-			name.Moving = false
+			name.Copied, name.Moving = withPlace(name.Copied, source), false
 		}
 		failed = cmp.Or(failed, m.Rename(name.ID, name)) // after a failure too, for the erasures
 	}
 	return c.copied, errors.Join(err, failed)
+}
+
+// hold lists the target before it gets a file, so that no erasure is done while the copy has what it took.
+// Until the switch it counts as copied, or else reports would name it as missing. It updates the names.
+func (m Move) hold(ctx context.Context, from side, target Place, names []room.ArchiveName) error {
+	for i, name := range names {
+		if !from.has(name) {
+			continue
+		}
+		notes := map[room.HolderKind]NoteFolder{room.ReportsArchive: ReportNotes, room.RecordingsArchive: RecordingNotes}[name.Kind]
+		cursor, err := notes.cursor(ctx, from.lister)
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(name.Copied, target.ID) {
+			names[i].Copied = withPlace(name.Copied, target)
+			if err := m.Rename(name.ID, names[i]); err != nil {
+				return err
+			}
+		}
+		if err := m.Hold(room.Holder{ID: name.Kind.HolderID(target.ID), Kind: name.Kind, Place: PlaceOf(target.Location), Cursor: cursor}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// part gives a kind that stays in FROM a new ID, since TO gets the former ones and would pass for its archive.
+func (m Move) part(ctx context.Context, from side) error {
+	for _, name := range m.Names {
+		if m.Only == "" || name.Kind == m.Only || !from.has(name) {
+			continue
+		}
+		next := name
+		next.ID = newID()
+		if _, err := mark(ctx, from.lister, next.ID); err != nil {
+			return err
+		}
+		return m.Rename(name.ID, next)
+	}
+	return nil
 }
 
 // switchTo gives the target an ID that no other place has, so that every process leaves the former one. It updates the names.
@@ -144,8 +225,8 @@ func (m Move) switchTo(ctx context.Context, from side, target Place, names []roo
 		return err
 	}
 	for i, name := range names {
-		if slices.Contains(from.ids, name.ID) {
-			copied := slices.DeleteFunc(name.Copied, func(place string) bool { return place == target.ID })
+		if from.has(name) {
+			copied := slices.DeleteFunc(slices.Clone(name.Copied), func(place string) bool { return place == target.ID })
 			names[i] = room.ArchiveName{Kind: name.Kind, ID: id, Location: PlaceOf(target.Location), Moving: true, Copied: copied}
 			if err := m.Rename(name.ID, names[i]); err != nil {
 				return err

@@ -55,7 +55,7 @@ func (n *namer) checkAll() {
 }
 
 func (n *namer) move() Move {
-	return Move{Names: []room.ArchiveName{n.name}, Switched: func(room.HolderKind) {}, Progress: func(Copied) {}, Rename: func(replaces string, next room.ArchiveName) error {
+	return Move{Names: []room.ArchiveName{n.name}, Switched: func(room.HolderKind) {}, Progress: func(Copied) {}, Hold: func(room.Holder) error { return nil }, Rename: func(replaces string, next room.ArchiveName) error {
 		if n.onRename != nil {
 			if err := n.onRename(next); err != nil {
 				return err
@@ -92,7 +92,9 @@ func moves(t *testing.T, from, to string) {
 	wantRefused(t, "the target, before the move", early)
 	first := n.name.ID
 
-	n.onRename = func(room.ArchiveName) error { return errors.New("the store is down") }
+	n.onRename = func(next room.ArchiveName) error {
+		return map[bool]error{true: errors.New("the store is down")}[next.ID != first]
+	}
 	if _, err := n.move().Copy(ctx, from, to); err == nil || n.name.ID != first {
 		t.Fatalf("with no store it gave %v and %+v", err, n.name)
 	}
@@ -101,12 +103,15 @@ func moves(t *testing.T, from, to string) {
 
 	stopped, stop := context.WithCancel(ctx)
 	files = append(files, "rooms/late/1")
-	n.onRename = func(room.ArchiveName) error {
+	n.onRename = func(next room.ArchiveName) error {
+		if !next.Moving {
+			return nil
+		}
 		defer stop()
 		n.onRename = nil
 		return running.Create(ctx, "rooms/late/1", []byte("rooms/late/1"))
 	}
-	if _, err := n.move().Copy(stopped, from, to); err == nil || !n.name.Moving || n.name.Copied != nil {
+	if _, err := n.move().Copy(stopped, from, to); err == nil || !n.name.Moving || len(n.name.Copied) > 0 {
 		t.Fatalf("stopped after the switch, it gave %v and %+v", err, n.name)
 	}
 	wantRefused(t, "the former archive", running)

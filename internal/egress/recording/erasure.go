@@ -32,8 +32,12 @@ func (f folder) voiding(notes archive.Notes) room.Jobs {
 	return jobs
 }
 
-// Erased reports whether an archive's notes take all of a session's folder, or of one inside that.
+// Erased reports whether an archive's notes take all of a session's folder, of one inside that, or of a link's video.
 func Erased(ctx context.Context, a archive.Archive, name string) (bool, error) {
+	if stamp, isVideo := videoStamp(name); isVideo {
+		notes, err := archive.RecordingNotes.Read(ctx, a, stamp.Room)
+		return len(notes.Jobs.Voiding(stamp)) > 0, err
+	}
 	f, ok := folderOf(name)
 	if !ok {
 		return false, nil

@@ -68,8 +68,13 @@ func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 		speak(t, former, "ann", 0, 0, 0, 1000)
 		speak(t, former, "ben", 0, 0, 1000, 2000)
 		speak(t, former, "cy", 60_000, 60_000, 60_000, 61_000)
+		for _, started := range []int64{0, 60_000} {
+			check(t, former.Create(ctx, videosOf(room.LessonID{Room: roomID, Started: room.MillisOf(at(started))})+"0-a/piece", nil))
+		}
+		check(t, former.Create(ctx, videosOf(room.LessonID{Room: "other", Started: 1})+"0-a/piece", nil))
 		check(t, os.WriteFile(filepath.Join(from, ".brightrelay-archive-1"), nil, 0o600))
 		move := archive.Move{Names: []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1"}}, Erased: Erased, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {}}
+		move.Hold = func(room.Holder) error { return nil }
 		move.Rename = func(_ string, next room.ArchiveName) error { move.Names[0] = next; return nil }
 		must(move.Copy(ctx, from, to))
 		check(t, Apply(ctx, present, room.Job{Number: 1, Room: roomID, Member: "ann"}))
@@ -77,6 +82,9 @@ func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 		must(move.Copy(ctx, from, to))
 		if sound := must(filepath.Glob(to + "/rooms/*/recordings/*/*/*/*.webm")); len(sound) != 1 || !strings.Contains(sound[0], "/ben/") {
 			t.Errorf("it has %q", sound)
+		}
+		if videos := must(filepath.Glob(to + "/rooms/*/videos/*/*/*")); len(videos) != 1 || !strings.Contains(videos[0], "/other/") {
+			t.Errorf("it has %q", videos)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -65,6 +66,14 @@ func findVideo(ctx context.Context, a archive.Archive, id room.LessonID, member 
 		err = fmt.Errorf("%w of the lesson %s", ErrNoRecording, id)
 	}
 	return v, err
+}
+
+// videoStamp takes the name of a video's folder.
+func videoStamp(name string) (stamp room.Stamp, ok bool) {
+	stamp.Room = archive.RoomOf(name)
+	within, ok := strings.CutPrefix(name, videosFolder(stamp.Room))
+	_, err := fmt.Sscanf(within, "%d/%d-", &stamp.Lesson, &stamp.Erasure)
+	return stamp, ok && err == nil
 }
 
 // removeVideos removes those that a job may have a share in.
