@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const linkKey, otherLinkKey = "the key of recordings", "another"
@@ -64,6 +65,20 @@ func TestALinkDiesAtItsTimeWithItsKeyAndAtAnErasureOfItsLesson(t *testing.T) {
 	later := made(linkKey, "b:1", 0)
 	for token, unfinished := range map[string]bool{kept: false, later: true} { // no archive has applied the erasure
 		if grant, err := r.CheckLink(ctx, apiclient.LinkCheck{Token: token}); err != nil || grant.Member != "ben" || grant.Unfinished != unfinished {
+			t.Errorf("got %+v, %v", grant, err)
+		}
+	}
+}
+
+func TestALinkIsUnfinishedWhileItsLessonRuns(t *testing.T) {
+	r, ctx := newNewestRig(t), t.Context()
+	r.runningLesson("a")
+	stored, err := r.stores.Stores[0].Get(ctx, "a")
+	must(t, err)
+	for started, unfinished := range map[room.Millis]bool{stored.Attendance.Started: true, stored.Attendance.Started - 1: false} {
+		token, err := r.link(linkKey, room.LessonID{Room: "a", Started: started}.String(), apiclient.LinkRequest{})
+		must(t, err)
+		if grant, err := r.CheckLink(ctx, apiclient.LinkCheck{Token: token}); err != nil || grant.Unfinished != unfinished {
 			t.Errorf("got %+v, %v", grant, err)
 		}
 	}

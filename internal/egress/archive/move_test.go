@@ -157,6 +157,15 @@ func TestABucketIsMovedWholeAndOutlastsItsMarkers(t *testing.T) {
 	}
 }
 
+func TestAWriteThatAMoveOvertakesFails(t *testing.T) {
+	n := &namer{t: t}
+	running := n.bind(t.TempDir())
+	_, err := through(t.Context(), running, func(Archive) (any, error) { return nil, n.move().New(t.Context(), t.TempDir()) })
+	if !errors.Is(err, ErrNotOurs) {
+		t.Error("it gave", err)
+	}
+}
+
 func TestAVolumeThatGoesOrIsSwappedTakesNoFile(t *testing.T) {
 	point, volume, ctx, n := t.TempDir(), filepath.Join(t.TempDir(), "volume"), t.Context(), &namer{t: t}
 	running, reader := n.bind(point), must(Open(point))

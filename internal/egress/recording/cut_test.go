@@ -127,6 +127,20 @@ func TestAMembersCutGoesByEachRoleAtItsTimeAndOutlastsAFault(t *testing.T) {
 	}
 }
 
+func TestAMembersExportNeitherShowsNorPlaysAClassmateBeforeTheyTeach(t *testing.T) {
+	a := newArchive(t)
+	e, ben := exporter(t, a), as(room.Student, sending("ben"))
+	s := newScript(t, a, 0, as(room.Student, ann), ben)
+	s.send("ann", track.Microphone, track.Opus, 0, 20, false, encodeSound(t, "aevalsrc='0.5*sin(6000*t)*(lt(t,0.95)+gte(t,1.2))':d=2")[:100])
+	s.send("ann", track.Camera, track.VP8, 0, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 2)))
+	s.roster(1000, as(room.Tutor, ann), ben)
+	s.finish(1900)
+	file := filepath.Join(t.TempDir(), "ben.mp4")
+	check(t, e.Export(t.Context(), must(recordings(a)[0].For("ben")), file))
+	wantPicture(t, file, 800, 450, "blank", 0, "bright", 1000)
+	wantSound(t, file, "quiet", 0, "beep", 1200)
+}
+
 func TestCamerasThatComeInTurnShareCellsAndThoseAtOnceNeverDo(t *testing.T) {
 	for atOnce := 1; atOnce <= 40; atOnce++ {
 		for _, screens := range []int{0, 1} {
