@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -67,13 +68,21 @@ func (s *server) getLesson(r *http.Request) (any, error) {
 	if err := cmp.Or(err, s.Store.Require(r.Context(), room.Lessons)); err != nil {
 		return nil, err
 	}
-	stays, err := s.stays(r.Context(), id.Room, func([]room.Stay) store.Enough { return store.Since(id.Started) })
+	l, err := s.findLesson(r.Context(), id)
+	if err != nil {
+		return nil, err
+	}
+	return s.lessonOf(l), nil
+}
+
+func (s *server) findLesson(ctx context.Context, id room.LessonID) (room.Lesson, error) {
+	stays, err := s.stays(ctx, id.Room, func([]room.Stay) store.Enough { return store.Since(id.Started) })
 	for _, l := range room.LessonsOf(id.Room, stays) {
 		if l.ID == id {
-			return s.lessonOf(l), nil
+			return l, nil
 		}
 	}
-	return nil, cmp.Or(err, error(errNoLesson))
+	return room.Lesson{}, cmp.Or(err, error(errNoLesson))
 }
 
 func (s *server) lessonOf(l room.Lesson) apiclient.Lesson {

@@ -36,6 +36,9 @@ func (s *server) report(r *http.Request) (any, error) {
 		if err != nil || id.Room != r.PathValue("room") {
 			return nil, invalid("lesson", "must be the ID of one of this room's lessons, such as %s:1799550000000", r.PathValue("room"))
 		}
+		if period.From.IsZero() {
+			period = s.periodOfOlder(r.Context(), id)
+		}
 		read = func(ctx context.Context, _ string, period quality.Period) (quality.Report, error) {
 			return s.Reports.LessonReport(ctx, id, period)
 		}
@@ -54,6 +57,23 @@ func (s *server) report(r *http.Request) (any, error) {
 		err = &Error{Code: CodeNotFound, Message: message}
 	}
 	return report, err
+}
+
+// periodOfOlder returns that of a lesson that began before cluster version 4, whose parts may not name it. A report must not wait long for the store.
+func (s *server) periodOfOlder(ctx context.Context, id room.LessonID) quality.Period {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	counter, err := s.Store.RaiseCounter(ctx, room.JobCounter{})
+	if err != nil || counter.Since != 0 && id.Started >= counter.Since {
+		return quality.Period{}
+	}
+	lesson, err := s.findLesson(ctx, id)
+	if err != nil {
+		return quality.Period{}
+	} else if lesson.Running {
+		return quality.Around(id.Started.Time(), s.Clock.Now())
+	}
+	return quality.Around(id.Started.Time(), lesson.Until.Time())
 }
 
 func periodOf(r *http.Request) (period quality.Period, err error) {

@@ -62,3 +62,21 @@ func TestAnErasureThatIsMeantForLessThanTheRoomIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReportOfALessonFromBeforeVersion4GoesByItsWholePeriod(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	r.runningLesson("a")
+	stored, err := r.stores.Stores[0].Get(ctx, "a")
+	must(t, err)
+	id := room.LessonID{Room: "a", Started: stored.Attendance.Started}
+	for _, since := range []room.Millis{id.Started + 1, id.Started} {
+		counter, err := r.stores.Stores[0].RaiseCounter(ctx, room.JobCounter{Since: since})
+		must(t, err)
+		report, err := r.LessonReport(ctx, id)
+		must(t, err)
+		asked := quality.Period{From: report.From, Until: report.Until}
+		if older := id.Started < since; counter.Since != since || asked.From.IsZero() == older || older && !asked.Lesson().From.Equal(id.Started.Time()) {
+			t.Errorf("with %+v, %v was read for %v", counter, id, asked)
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Bound struct {
 	wake    chan struct{}
 	checked chan struct{} // is closed after the first Check
 	settle  func()
+	parting Turns
 
 	mu        sync.Mutex
 	name      room.ArchiveName
@@ -63,7 +64,7 @@ type found struct {
 // Bind returns one whose calls wait for the first Check.
 func Bind(binding Binding) *Bound {
 	b := &Bound{
-		Binding: binding, wake: make(chan struct{}, 1), checked: make(chan struct{}), doubted: true, locations: []string{binding.Location},
+		Binding: binding, wake: make(chan struct{}, 1), checked: make(chan struct{}), parting: make(Turns, 1), doubted: true, locations: []string{binding.Location},
 		found: found{Archive: binding.Archive, location: binding.Location}, failure: errors.New("the archive has yet to be identified"),
 	}
 	b.settle = sync.OnceFunc(func() { close(b.checked) })
@@ -216,9 +217,27 @@ func (b *Bound) look(ctx context.Context, present found, location string, name r
 	if err != nil {
 		return next, err
 	}
+	if d, isDirectory := next.Archive.(*directory); isDirectory && location != name.Location {
+		b.partFromOriginal(ctx, d, name.Location)
+	}
 	place, err := Locate(ctx, next.Archive)
 	next.place = place.ID
 	return next, err
+}
+
+// partFromOriginal keeps a clone from answering for an original that is still mounted. That may hang, and must not stop this one's use.
+func (b *Bound) partFromOriginal(ctx context.Context, d *directory, named string) {
+	ctx, cancel := context.WithTimeout(ctx, checkWithin/2)
+	defer cancel()
+	_, _ = InTurn(ctx, b.parting, func() (any, error) {
+		original := &directory{root: named}
+		theirs, away := Locate(ctx, original)
+		own, err := Locate(ctx, d)
+		if err = cmp.Or(away, err); err == nil && own.ID == theirs.ID && !IsDirectory(d, named) {
+			err = d.partFrom(ctx, original)
+		}
+		return nil, err
+	})
 }
 
 // Identity returns the ID that the cluster names, if that is known. Once its archive has been found, it adds all of that one's.

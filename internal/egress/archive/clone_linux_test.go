@@ -7,7 +7,17 @@ import (
 	"testing"
 )
 
-func TestAMoveMakesABlockLevelCloneAPlaceOfItsOwn(t *testing.T) {
+func TestABlockLevelCloneBecomesAPlaceOfItsOwn(t *testing.T) {
+	t.Run("in a move", func(t *testing.T) {
+		partClone(t, func(n *namer, original, clone string) {
+			must(n.move().Copy(t.Context(), original, clone))
+			wantRefused(t, "the original", n.bounds[0])
+		})
+	})
+	t.Run("at its first use", func(t *testing.T) { partClone(t, func(n *namer, _, clone string) { n.bind(clone) }) })
+}
+
+func partClone(t *testing.T, part func(n *namer, original, clone string)) {
 	dir, ctx, n := t.TempDir(), t.Context(), &namer{t: t}
 	original, clone := filepath.Join(dir, "original"), filepath.Join(dir, "clone")
 	run := func(script string) error { return exec.Command("sh", "-ec", "cd "+dir+"; "+script).Run() }
@@ -23,8 +33,7 @@ func TestAMoveMakesABlockLevelCloneAPlaceOfItsOwn(t *testing.T) {
 	if placeOf(clone) != before {
 		t.Fatal("that is no clone")
 	}
-	must(n.move().Copy(ctx, original, clone))
-	if wantRefused(t, "the original", running); placeOf(original) != before || placeOf(clone) == before || len(names(n.bind(clone), Rooms)) != 1 {
+	if part(n, original, clone); placeOf(original) != before || placeOf(clone) == before || len(names(n.bind(clone), Rooms)) != 1 {
 		t.Errorf("the places were %s, and are %s and %s", before, placeOf(original), placeOf(clone))
 	}
 	if now := must(os.ReadFile(filepath.Join(clone, marker))); string(now) != string(text) {
