@@ -79,7 +79,37 @@ func (r Recording) timeOf(member string) (spans []Span) {
 		}
 		spans = append(spans, span)
 	}
+	for i, span := range spans {
+		spans[i].Until = r.lastHeard(member, span)
+	}
 	return spans
+}
+
+// lingersMS is the longest that a member whose link has gone stays on the roster.
+const lingersMS = 35_000
+
+// lastHeard is when a visit really ended. A member who shuts their laptop stays on the roster, while the tutor may turn to the next child.
+func (r Recording) lastHeard(member string, visit Span) int64 {
+	last, lost := visit.From, false
+	for _, t := range r.Tracks {
+		if t.Member != member {
+			continue
+		}
+		for _, s := range t.Segments {
+			if s.overlaps(visit) {
+				last = max(last, s.Until)
+			}
+		}
+		for _, gap := range t.Gaps {
+			if gap.Cause == Loss && gap.From < visit.Until && gap.Until >= visit.Until {
+				last, lost = max(last, gap.From), true
+			}
+		}
+	}
+	if lost && last > visit.From && visit.Until-last <= lingersMS {
+		return last
+	}
+	return visit.Until
 }
 
 // spansWhere returns the times in which a recorder knew the roster, and had such a person on it.

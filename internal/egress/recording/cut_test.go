@@ -141,6 +141,27 @@ func TestAMembersExportNeitherShowsNorPlaysAClassmateBeforeTheyTeach(t *testing.
 	wantSound(t, file, "quiet", 0, "beep", 1200)
 }
 
+func TestAMembersCutEndsWhenTheirLaptopShuts(t *testing.T) {
+	for name, c := range map[string]struct {
+		sound, muted, left, want int64
+	}{
+		"it shuts":                 {4000, 16_000, 16_000, 4000},
+		"only the camera is lost":  {16_000, 16_000, 16_000, 16_000},
+		"they listen for a minute": {4000, 4000, 64_000, 64_000},
+	} {
+		a, tutor := newArchive(t), as(room.Tutor, sending("tutor"))
+		s := newScript(t, a, 0, as(room.Student, ann), tutor)
+		s.video("ann", 0, 4000, false)
+		s.sound("ann", 0, c.sound, false)
+		s.roster(c.muted, as(room.Student, sending("ann", track.Camera)), tutor)
+		s.roster(c.left, tutor)
+		s.finish(c.left + 5000)
+		if got := must(recordings(a)[0].For("ann")).LengthMS(); got > c.want || got < c.want-50 {
+			t.Errorf("%s: it lasts %d ms, want %d", name, got, c.want)
+		}
+	}
+}
+
 func TestCamerasThatComeInTurnShareCellsAndThoseAtOnceNeverDo(t *testing.T) {
 	for atOnce := 1; atOnce <= 40; atOnce++ {
 		for _, screens := range []int{0, 1} {
