@@ -206,10 +206,10 @@ export class Lesson extends Emitter {
     this.#devicesChanged();
     this.#faults.notePermission();
 
-    /** @param {number} excusedMs a slow device's own time, which has been added to the wait */
-    const expire = (excusedMs) => {
-      const { answeringMs } = relays;
-      if (answeringMs > excusedMs) timeout = setTimeout(expire, answeringMs - excusedMs, answeringMs);
+    /** @param {number} addedMs the excused time that has been added to the wait */
+    const expire = (addedMs) => {
+      const { excusedMs } = relays;
+      if (excusedMs > addedMs) timeout = setTimeout(expire, excusedMs - addedMs, excusedMs);
       else this.#end(relays.failure);
     };
     let timeout = setTimeout(expire, JOIN_TIMEOUT_MS, 0);

@@ -115,6 +115,20 @@ test("a client that is told `queued` makes no other dial, and asks for no ticket
   assert.deepEqual([world.sockets.length, world.socket("a").readyState, queries.length], [1, 1, 0]);
 });
 
+test("a join is not given up for its wait in line, until two minutes have passed", async (t) => {
+  for (const [seconds, refusals] of /** @type {const} */ ([[115, []], [125, ["unreachable"]]])) {
+    await t.test(`after ${seconds} s`, async (t) => {
+      const world = new World(t);
+      for (let second = 0; second < seconds; second++) {
+        await world.socket("a").say({ type: "queued" });
+        await world.tick(10);
+      }
+      await world.socket("a").say({ type: "error", error: { code: "unavailable", message: "" } });
+      assert.deepEqual(world.refusals, refusals);
+    });
+  }
+});
+
 test("a search for a lost room asks for tickets too, but not from the relay whose connection it names", async (t) => {
   const world = new World(t);
   await world.socket("a").say(ROUTE, { ...ROUTE, route: { ...ROUTE.route, revision: 2, standbys: [] } }, WELCOME, { type: "offer", id: 1, sdp: "a" });

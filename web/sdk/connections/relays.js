@@ -32,6 +32,8 @@ const READ_STANDBYS_EVERY_MS = 250;
 const IDLE_SILENCE_MS = 2000;
 /** Long enough to fall back to TURN on a lossy link. */
 export const JOIN_TIMEOUT_MS = 20_000;
+/** A relay says `queued` once a second. A join's wait in line is not held against it, up to two minutes in all. */
+const [QUEUED_EVERY_MS, LONGEST_IN_LINE_MS] = [1000, 100_000];
 
 /**
  * @typedef {object} RelayHooks
@@ -87,6 +89,8 @@ export class Relays {
   #age = new Age();
   #stalls = new Stalls();
   #dials = 0;
+  #inLineMs = 0;
+  #queuedAt = -Infinity;
   #flowing = false;
   /** Media has flowed in this stay. */
   #joined = false;
@@ -137,8 +141,13 @@ export class Relays {
     return this.#diagnosis.error(this.#lastFailure);
   }
 
+  /** The time that a join gets on top of JOIN_TIMEOUT_MS. One that gave up in line would only start again at its end. */
+  get excusedMs() {
+    return this.#answeringMs + Math.min(this.#inLineMs, LONGEST_IN_LINE_MS);
+  }
+
   /** How long this device's own work on offers has held up its connections. That says nothing of a relay or the way to it. */
-  get answeringMs() {
+  get #answeringMs() {
     return this.#answers.setupMs;
   }
 
@@ -232,7 +241,7 @@ export class Relays {
   #tick() {
     const now = performance.now();
     this.#age.advance();
-    this.#stalls.tick(now - this.answeringMs);
+    this.#stalls.tick(now - this.#answeringMs);
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner || connection.straying) connection.read();
@@ -255,7 +264,7 @@ export class Relays {
    * @param {InHand} [inHand]
    */
   #step(event, inHand = {}) {
-    const actions = this.#machine.step(this.#stalls.leftOutOf(performance.now() - this.answeringMs), event);
+    const actions = this.#machine.step(this.#stalls.leftOutOf(performance.now() - this.#answeringMs), event);
     // Closing the old connection blocks for about 15 ms, in which the first keyframe can be encoded.
     for (const action of actions) {
       if (action.kind !== "use" || actions.some((other) => other.kind === "keep" && other.relay === action.relay)) continue;
@@ -335,7 +344,7 @@ export class Relays {
     const { seen } = this.#machine;
     // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
     // An owner without its store gives no revision even to a page that has joined, and then only a sleep counts.
-    if ((!seen || seen.endsWith(".0")) && (this.#joined ? this.#age.sleptMs : this.#age.ms - this.answeringMs) > JOIN_TIMEOUT_MS) {
+    if ((!seen || seen.endsWith(".0")) && (this.#joined ? this.#age.sleptMs : this.#age.ms - this.excusedMs) > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
     const prepared = url === this.#preparation?.url ? this.#preparation.connection : undefined;
@@ -460,6 +469,10 @@ export class Relays {
    */
   #take(socket, message) {
     if (message.type === "token") this.#hooks.token((this.#token = message.token));
+    if (message.type === "queued") {
+      const now = performance.now();
+      [this.#inLineMs, this.#queuedAt] = [this.#inLineMs + Math.min(now - this.#queuedAt, QUEUED_EVERY_MS), now];
+    }
     if (message.type === "welcome") socket.relay = message.relay;
     const connection = this.#connections.get(socket.relay ?? "");
     if (!connection) return;
