@@ -74,9 +74,8 @@ A probe gives up after 1 s, so a store that answered joins in 1.3 s passed for o
 ## What is left
 
 - Nothing here has run on many machines, and the rig's store is an external etcd with assumed prices.
-- In a lasting overload, a takeover waits behind up to 0.9 s of joins. No failover was timed during one.
+- In a lasting overload, a takeover waits behind up to 0.9 s of joins. [A relay's death then stops the joins](bugs/death-in-a-rush-stops-joins.md).
 - A dial that waits for the processor waits before its WebSocket's handshake, where it cannot be told `queued`. It then still asks for tickets, and dials other nodes.
-- The SDK gives a join up after 20 s, also in line.
 - Behind full networks, clients of 0.6 are no longer put off, so they dial more there. `tools/rig/full-network` was not run again.
 
 ## Monitors

@@ -164,7 +164,8 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			}
 		case <-at(plan.when()):
 			// Answers may have slowed since the last copy left. In a rush, one more of every change would double the queue.
-			if usual := plan.sentAt.Add(s.lateAnswer()); ctx.Value(refusable{}) != nil && usual.After(time.Now()) {
+			// Other calls wait likewise if the store has answered since, for then it is slow and has not just lost its leader.
+			if usual := plan.sentAt.Add(s.lateAnswer()); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || s.answeredSince(plan.sentAt)) {
 				plan.due = usual
 				continue
 			}

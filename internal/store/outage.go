@@ -55,6 +55,10 @@ func (s *Store) endOutage() {
 	}
 }
 
+func (s *Store) answeredSince(t time.Time) bool {
+	return time.Duration(s.outage.answeredAt.Load()) > t.Sub(s.opened)
+}
+
 // noteTimeout begins an outage if a call has waited for a while, and no other has been answered either.
 func (s *Store) noteTimeout(waited time.Duration) {
 	silence := time.Since(s.opened) - time.Duration(s.outage.answeredAt.Load())

@@ -35,6 +35,7 @@ type options struct {
 	apart, verbose  bool
 	lasts, until    time.Duration
 	unit, stall     time.Duration
+	kill            time.Duration
 }
 
 func main() {
@@ -50,6 +51,7 @@ func main() {
 	flag.DurationVar(&o.until, "until", 28*time.Second, "when to stop waiting for them")
 	flag.DurationVar(&o.unit, "unit", 11700*time.Microsecond, "what a call costs the store; a written key costs half of it")
 	flag.DurationVar(&o.stall, "stall", 0, "how long the store stands still, 3 s into the rush")
+	flag.DurationVar(&o.kill, "kill", 0, "when to kill a relay, as a whole second of the rush")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	r, err := play(ctx, o)
@@ -137,6 +139,9 @@ func (r *result) watch(ctx context.Context, o options, cluster *harness.Cluster,
 	var inWhenSettled int
 	for at, end := sampleEvery, o.until; at <= end; at += sampleEvery {
 		time.Sleep(time.Until(began.Add(at)))
+		if at == o.kill {
+			cluster.Nodes[o.nodes/2].Kill()
+		}
 		sums, err := scrape(ctx, cluster)
 		if err != nil {
 			return err
@@ -161,10 +166,13 @@ func (r *result) watch(ctx context.Context, o options, cluster *harness.Cluster,
 	return nil
 }
 
-// scrape sums the relays' metrics.
+// scrape sums the metrics of the relays that run.
 func scrape(ctx context.Context, cluster *harness.Cluster) (map[string]float64, error) {
 	sums := map[string]float64{}
 	for _, n := range cluster.Nodes {
+		if !n.Running() {
+			continue
+		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/metrics", nil)
 		if err != nil {
 			return nil, err

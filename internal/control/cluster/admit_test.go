@@ -82,6 +82,18 @@ func TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile(t *testing.
 	}
 }
 
+func TestOnlyAClientThatHasBeenWelcomedPassesTheLine(t *testing.T) {
+	c := nodeBeside(t)
+	c.name = "self" // or it would own every room that has no owner
+	for seen, want := range map[protocol.Seen]line.Rank{
+		{}: line.First, {Epoch: 1, Revision: 1, First: true}: line.Riding, {Epoch: 1, Revision: 1}: line.Passing,
+	} {
+		if got := c.rank(&joiner{claims: token.Claims{Room: "maths"}, seen: seen}); got != want {
+			t.Errorf("one that has seen %+v has rank %d, and not %d", seen, got, want)
+		}
+	}
+}
+
 // nodeBeside returns a node that has just started, in a cluster with these relays.
 func nodeBeside(t *testing.T, others ...store.Relay) *Cluster {
 	keys, err := pki.Generate(t.TempDir())

@@ -196,3 +196,14 @@ func TestADialIsHeldForAsLongAsItIsToldSo(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatIsSlowHasFewerRoomsAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := window{size: 8}
+		leave := w.enter(w.size)
+		time.Sleep(slowCall + time.Millisecond)
+		if leave(true); w.size != 6 {
+			t.Errorf("the next call has %d rooms", w.size)
+		}
+	})
+}

@@ -24,6 +24,9 @@ func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int
 	p := l.p
 	full := p.health.affords(standbysPerRound)
 	slow := min(full*repairsPerRound/standbysPerRound, 1+(clusterRepairsPerRound-1)/max(len(p.ring.relays), 1))
+	if storeBusy { // beside takeovers, more would slow its answers until their callers gave up
+		slow = min(slow, 1)
+	}
 	leaving := p.Draining() || p.shortage.starved(l.now) || slices.ContainsFunc(standbys, func(s *standby) bool { return s.draining })
 	scarce := storeBusy || l.now-p.zones.silentAt[p.zones.lost] < repairsTake
 	canWait := scarce && !leaving && !onTrial && slices.ContainsFunc(standbys, (*standby).works)

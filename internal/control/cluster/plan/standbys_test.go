@@ -237,7 +237,7 @@ func TestStandbysChangeSlowlyWhileTheStoreIsBusy(t *testing.T) {
 	for name, c := range map[string]struct {
 		standbys []string
 		want     int
-	}{"uneven": {[]string{"n1", "n2"}, 0}, "too few": {[]string{"n1"}, repairsPerRound}, "no": {nil, standbysPerRound}} {
+	}{"uneven": {[]string{"n1", "n2"}, 0}, "too few": {[]string{"n1"}, 1}, "no": {nil, standbysPerRound}} {
 		f := newFixture(8)
 		for i := range 200 {
 			f.write(running(fmt.Sprint(i), 2, "n0", c.standbys...))

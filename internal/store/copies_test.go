@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
+)
+
+// copiesSent is for a takeover's write that takes 2.2 s, where answers have lately taken 0.8 s.
+func copiesSent(t *testing.T, answersOthers bool) int32 {
+	const usual = 800 * time.Millisecond
+	var copies atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{opened: time.Now(), endpoints: []*endpoint{{name: "a", conn: &grpc.ClientConn{}}}}
+		s.latency.Store(int64(usual))
+		if answersOthers {
+			time.AfterFunc(usual, func() { s.noteAnswer(0, usual) })
+		}
+		_, err := hedged(t.Context(), s, func(ctx context.Context, _ pb.KVClient) (none struct{}, _ error) {
+			copies.Add(1)
+			wait.Sleep(ctx, 2200*time.Millisecond)
+			return none, ctx.Err()
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	return copies.Load()
+}
+
+func TestASlowStoreThatAnswersOtherCallsGetsAWriteOnce(t *testing.T) {
+	if copies := copiesSent(t, true); copies != 1 {
+		t.Errorf("it got %d copies", copies)
+	}
+}
+
+func TestAStoreThatIsFarBehindGetsAWriteOnce(t *testing.T) {
+	copies := copiesSent(t, false)
+	knownbug.Expect(t, "death-in-a-rush-stops-joins", func(t testing.TB) {
+		if copies != 1 {
+			t.Errorf("it got %d copies", copies)
+		}
+	})
+}
