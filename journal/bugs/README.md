@@ -481,6 +481,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Lesson reports
 
+- [A dead microphone passes for a working one in a report](dead-microphone-passes-for-sound.md)
 - [Deleting one lesson's report erases all of the room's](erase-of-one-lesson-takes-all.md)
 - [An erased report comes back](erased-report-comes-back.md)
 - [A report leaves out a relay's death soon after an erasure](erasure-hides-a-later-move.md)

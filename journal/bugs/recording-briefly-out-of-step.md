@@ -99,7 +99,9 @@ The freeze now lasts until the picture is dark, is put in at every beep in turn,
 The export dropped a packet that was over 20 ms behind. When a capture time goes back, it now first moves up to 2 s of sound back into the break that the same wavering made. With no such break the sound runs up to 50 ms late, until a pause takes that up.
 Beyond that it still drops, since sound that overlaps for good cannot be both whole and in step. The recorder stores each move of a sound's clock, and the manifest lists what is left of them as gaps with the cause `device`.
 They are stored as corrections that move no frame, so earlier releases read the notes, and a member's erasure already takes them. `web/test/recording.test.js` excuses no flash for such a gap.
-`TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed` has six cases.
+`TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed` has seven cases.
+
+A model tester did not accept that as a limit. Whole packets cannot overlap, but decoded sound can be mixed, or played a few percent faster. Nor does the export say what it left out. So it stays a bug, and the case of 120 ms is expected to fail.
 
 ## The next recorder settles the guess
 

@@ -1,6 +1,6 @@
 # A camera whose pictures lag the sound is dated late
 
-**State:** fixed. A lag that Chromium's encoder does not state, or one before a frame's timestamp, cannot be seen.
+**State:** open for Chromium's lag between a frame's timestamp and its encoder. A lag before the first timestamp cannot be seen, and is [an assumption](../../docs/promises.md#assumptions).
 
 **Found by:** a model tester, who compared the tests with their earlier forms.
 
@@ -36,3 +36,9 @@ Firefox 153 flashed a canvas and beeped for 33 s on four cores, and its recordin
 So Firefox's reports do not date a camera early. The median gained 10 to 40 ms, though each later run also had a quicker encoder. What is left probably comes before the timestamp, since a canvas gives its frame at the next paint. That was not traced.
 
 The three tests of Chromium's early stamps and leaps now send `video-timing`, as it does. Their bounds are unchanged.
+
+## What a design could still close
+
+The whole lag before the encoder was first listed as a limit. A model tester checked that, and it holds only before the first timestamp.
+After it, a lag and an early stamp are the same on the wire, but not in the page: `setEffect` holds both tracks, and could time a frame's way between them and tell the relay.
+`TestCaptureTimesAreInStepThoughChromiumsPicturesLagBeforeTheEncoder` is expected to fail: a lag of 150 ms is dated 120 ms late.

@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed in the export and the recorder. A live program's `Frame.Captured` is late until the next sender report, for sound with no video and no capture times.
+**State:** fixed in the export and the recorder. It is open for a live program, whose `Frame.Captured` is late until the next sender report, for sound with no video and no capture times.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -39,3 +39,6 @@ The test of that showed an older fault: after a mute of 1.2 s, the least transit
 
 **Not built:** capture times from the Go client. It knows only when a program wrote a packet. One that stalls and then catches up would have its sound put on one instant, which arrivals date rightly today.
 A live program cannot wait seconds, and before the report a queue and a mute are the same packets at the same times.
+
+**That is no limit of every design,** as a model tester found. The report could correct such frames afterwards, as `EarlyBy` does a camera's. And the SDK's clock never stands still in a mute, so it could say so once, and each leap of its sound would be a queue.
+`TestLiveSoundWithNoVideoKeepsItsCaptureTimesInAStandingQueue` is expected to fail.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -102,6 +103,10 @@ func TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
 		s.wantDatedThrough(t, standingQueue)
 		s.wantDatedThrough(t, growingQueue)
 	}
+}
+
+func TestLiveSoundWithNoVideoKeepsItsCaptureTimesInAStandingQueue(t *testing.T) {
+	knownbug.Expect(t, "stalled-speech-not-exported", func(t testing.TB) { speaker{live: true}.wantDatedThrough(t, standingQueue) })
 }
 
 // The relay repeats the last report meanwhile, by which the timestamps have run on.

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -197,16 +198,32 @@ func TestSoundIsFilledFromCopiesAndResendsAndEachLossIsTold(t *testing.T) {
 // Pictures take 25 ms longer than sound, and both stand in a queue for a while.
 func TestCaptureTimesAreInStepWhateverThePublishersClockSays(t *testing.T) {
 	// After a hiccup Chromium may stamp a camera early for good, and its reports agree.
-	wantInStep(t, 25*ms, false, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
+	wantInStep(t, 25*ms, untimed, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
 }
 
 func TestCaptureTimesAreInStepThoughPicturesTakeFarLongerThanSound(t *testing.T) {
-	wantInStep(t, 150*ms, false, map[time.Duration]time.Duration{0: 10 * ms})
+	wantInStep(t, 150*ms, untimed, map[time.Duration]time.Duration{0: 10 * ms})
 }
 
 func TestCaptureTimesAreInStepIfASlowEncoderSaysHowLongItTakes(t *testing.T) {
-	wantInStep(t, 150*ms, true, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
+	wantInStep(t, 150*ms, inEncoder, map[time.Duration]time.Duration{0: 10 * ms, 150 * ms: 15 * ms})
 }
+
+// An effect that keeps each frame's timestamp is such a lag.
+func TestCaptureTimesAreInStepThoughChromiumsPicturesLagBeforeTheEncoder(t *testing.T) {
+	knownbug.Expect(t, "slow-camera-dated-late", func(t testing.TB) {
+		wantInStep(t, 150*ms, beforeEncoder, map[time.Duration]time.Duration{0: 10 * ms})
+	})
+}
+
+// timing is where video-timing says that pictures lose their time.
+type timing int
+
+const (
+	untimed timing = iota
+	inEncoder
+	beforeEncoder
+)
 
 // timedPicture is a header with a video-timing element, whose times count from the picture's timestamp.
 func timedPicture(h wire.RTP, began, packetized time.Duration) []byte {
@@ -244,8 +261,8 @@ func TestAnEncoderWhoseSpeedChangesDoesNotMoveItsCamera(t *testing.T) {
 	}
 }
 
-// wantInStep takes how much longer pictures take, whether they say so, and the bound for each time by which they are stamped early.
-func wantInStep(t testing.TB, slower time.Duration, timed bool, bounds map[time.Duration]time.Duration) {
+// wantInStep takes how much longer pictures take, what they say of that, and the bound for each time by which they are stamped early.
+func wantInStep(t testing.TB, slower time.Duration, said timing, bounds map[time.Duration]time.Duration) {
 	const path, drift = 30 * ms, 1.0002
 	const years = 127 * 365 * 24 * time.Hour
 	for early, within := range bounds {
@@ -272,9 +289,12 @@ func wantInStep(t testing.TB, slower time.Duration, timed bool, bounds map[time.
 			r.forward(append(wire.AppendRTPHeader(nil, h), opusFrame(n)...))
 			h = wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: stamp(taken[track.Camera]-early, 90_000), Marker: true}
 			header := wire.AppendRTPHeader(nil, h)
-			if timed && n%11 == 0 {
+			switch {
+			case said == inEncoder && n%11 == 0:
 				header = timedPicture(h, early, early+slower)
-			} else if early > 0 && n == 0 { // it is Chromium, though it states no time
+			case said == beforeEncoder && n%11 == 0:
+				header = timedPicture(h, early+slower-5*ms, early+slower)
+			case early > 0 && n == 0: // it is Chromium, though it states no time
 				header = timedPicture(h, 0, 0)
 			}
 			r.ReceiveRTP(r.now, append(header, keyStart...))

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed(t *testing.T) {
-	const count = 400
+	const count, farBack = 400, "far back, with no pause"
 	for name, c := range map[string]struct {
 		skipped map[int]int64 // milliseconds, by packet
 		gaps    string
@@ -22,6 +23,7 @@ func TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed(t *testing
 		"on, and partly back":  {map[int]int64{100: 300, 150: -100}, "device 2.1-2.3"},
 		"back, with no pause":  {map[int]int64{200: -37}, ""},
 		"back, and on at last": {map[int]int64{200: -37, 350: 26}, ""},
+		farBack:                {map[int]int64{200: -120}, ""},
 	} {
 		a := newArchive(t)
 		s := newScript(t, a, 0, sending("ann", track.Microphone))
@@ -49,11 +51,14 @@ func TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed(t *testing
 					continue
 				}
 				n := int(f.data[1])<<8 | int(f.data[2])
-				if exported++; n >= 150 && max(f.at-taken[n], taken[n]-f.at) > mostLateMS {
+				overlaps := name == farBack && n >= 200 && n < 206
+				if exported++; n >= 150 && !overlaps && max(f.at-taken[n], taken[n]-f.at) > mostLateMS {
 					t.Fatalf("packet %d of %d ms is at %d", n, taken[n], f.at)
 				}
 			}
-			if exported != count {
+			if name == farBack {
+				knownbug.Over(t, "recording-briefly-out-of-step", "the number of packets left out", count-exported, 0, 6)
+			} else if exported != count {
 				t.Errorf("%d packets of %d were exported", exported, count)
 			}
 		})
