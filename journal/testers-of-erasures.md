@@ -24,10 +24,13 @@ Go clients found nothing in these cases:
 - An upgrade from 0.6, with no recorder running at the erasure.
 - A rebuild of the store while an erasure waited, then `holders forget`, and the spool's return.
 - An archive that was replaced by its backup.
+- The expiry of a lesson that a member's erasure had split, aged by renaming its folders.
+
+Four runs under random kills and pauses made 70 erasures of members and lessons, through 36 faults. Two had no archive for reports. One erasure left a name.
 
 ## The finds
 
-Each is fixed, with a test that failed before.
+That one [is open](bugs/successor-names-an-erased-member.md): a recorder that takes over names an erased member who is still on the roster. These are fixed, each with a test that fails without its fix.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -58,10 +61,11 @@ For files that are copied back, a returning cursor file could have rewound the h
 
 `TestNothingComesBackAfterAnErasure` had become weaker, and has its branch again. The recorders' model is stricter: it now demands every frame from when the erasure was asked for.
 The diffs of the tests of the command, the notes, the store's list and the recorders' holdings were read too. Those that went were of dates, stamps and adoption, which went with them.
+Three lines of the erasures were spoiled in turn, and a test failed for each. The tester edited `TestTheLatestLessonIsReadWithoutTheOthers`, which now expects the listing of the notes too.
 
 ## Leads
 
-- Expiry was run only with nothing due. Object Lock and keys that may not read were not run.
+- Object Lock and keys that may not read were not run.
 - A spool with files, or one under the same host name, still shares its ID with its copy. A copy's first start also unlists a running original for up to 20 s.
 - A job that keeps failing holds every later one `pending`, and an archive of reports applies only the next 500.
 - A member's erasure ends classmates' links to lessons that the member was never in.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -332,4 +333,30 @@ func TestWhatIsCopiedBackFromABackupOfTheArchiveStaysErased(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARecorderThatTakesOverNamesNobodyWhoWasErasedAndIsGone(t *testing.T) {
+	var left []string
+	inWorld(t, func(t *testing.T, w *world) {
+		w.started = time.Now().UnixMilli()
+		w.classmate.Store(true)
+		first := w.start(t.TempDir(), sound)
+		w.record(true)
+		time.Sleep(10 * time.Second)
+		w.classmate.Store(false)
+		w.lingers.Store(true)
+		time.Sleep(time.Second)
+		w.wantWaiting(w.erase(room.Job{Member: "ben.ray"}), 3*time.Second)
+		first.kill()
+		w.start(t.TempDir(), sound)
+		time.Sleep(10 * time.Second)
+		w.record(false)
+		time.Sleep(time.Minute)
+		left = w.naming("ben.ray")
+	})
+	knownbug.Expect(t, "successor-names-an-erased-member", func(t testing.TB) {
+		if len(left) > 0 {
+			t.Errorf("%q name him", left)
+		}
+	})
 }

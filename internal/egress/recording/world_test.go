@@ -38,6 +38,8 @@ type world struct {
 	registry archivetest.Registry
 	// classmate has Ben send what Ann does. If he did at a session's start, he stays on its roster.
 	classmate atomic.Bool
+	// lingers keeps him on the roster of later sessions too.
+	lingers atomic.Bool
 	// noReads makes the recorders' keys good for all but reading a file.
 	noReads bool
 	// onEvent, unless nil, is called with mu held.
@@ -244,7 +246,7 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 	}
 	r.session.askForKeyframe = func(trackID) { asked = true }
 	people := []person{ann}
-	if w.classmate.Load() {
+	if w.classmate.Load() || w.lingers.Load() {
 		people = append(people, person{Member: "ben.ray", Name: "BEN.RAY", Sending: ann.Sending})
 	}
 	r.locked(func(now time.Time) {

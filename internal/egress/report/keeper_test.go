@@ -111,7 +111,11 @@ func TestARelayThatWasCutOffAddsNoOutage(t *testing.T) {
 func TestNothingComesBackAfterAnErasure(t *testing.T) {
 	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
 		a.teach(20 * time.Minute)
-		b.erase(t, room.Job{})
+		if c.config.Archive != nil && c.config.Disk == nil { // as the command does it without the cluster
+			must(Clear(t.Context(), c.config.Archive, "maths"))
+		} else {
+			b.erase(t, room.Job{})
+		}
 		for range 2 {
 			if report := c.latest(); len(report.Lessons)+len(report.Members) > 0 {
 				t.Errorf("%+v", report.Lessons)
