@@ -46,7 +46,7 @@ For files that are copied back, a returning cursor file could have rewound the h
 ## The assumptions
 
 [The arguments](assumptions.md#a-place-that-the-cluster-does-not-know) hold for a copy that was never used, an archive of 0.5, a forgotten holder, a clone in its original's place, and full disks.
-"A clone passes for its original" was too wide. Spools on two running machines can be told apart, as above. So can a clone of an archive whose original is still mounted, and [0.6 did that](bugs/cloned-archive-hides-its-original.md). The second was read in the code, and not run.
+"A clone passes for its original" was too wide. Spools on two running machines can be told apart, as above. So can a clone of an archive whose original is still mounted, and [0.6 did that](bugs/cloned-archive-hides-its-original.md). This tester only read that in the code, and e59e14d7 closes it again.
 
 ## The breaks with 0.6's manual
 
