@@ -19,6 +19,7 @@ const (
 	maxFileBytes = 64 << 20
 	maxLength    = 24 * time.Hour
 	maxKbps      = 1e9
+	leastStepMS  = 1e-6 // Times that are closer are the same time.Duration.
 	// A slower link would hold its queue for longer than a time.Duration counts.
 	leastMeanBps = 1000
 )
@@ -66,7 +67,7 @@ func parse(data []byte) (down, up *Trace, err error) {
 			return nil, nil, fmt.Errorf("line %d: %w", i+1, err)
 		case first && r.ms != 0:
 			return nil, nil, fmt.Errorf("line %d: the first time must be 0, not %.10g", i+1, r.ms)
-		case !first && r.ms <= last.ms:
+		case !first && r.ms < last.ms+leastStepMS:
 			return nil, nil, fmt.Errorf("line %d: the time %.10g is not after %.10g", i+1, r.ms, last.ms)
 		}
 		down.extend(r.ms, (r.ms-last.ms)*last.downKbps/8)

@@ -71,6 +71,7 @@ func TestABadFileIsNamedWithItsLine(t *testing.T) {
 		"0 100 100\n1e12 0 0":       `line 2: want a number`,
 		"5 100 100\n10 0 0":         "line 1: the first time must be 0",
 		"0 9 9\n20 9 9\n10 9 9":     "line 3: the time 10 is not after 20",
+		"0 9 9\n1e-320 0 0":         "is not after 0",
 		"0 100 0\n1000 100 100":     "each direction must carry",
 		"0\x00 \x001\x00 \x001\x00": "not UTF-8",
 	} {
