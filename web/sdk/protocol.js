@@ -21,11 +21,11 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {Description & {relay: string, connection: string}} StandbyOffer */
 /** @typedef {{code: string, message: string, final?: boolean, at?: string}} Failure */
 /** @typedef {{down?: number, up?: number}} RecentLoss */
-/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number}} OtherLink */
+/** @typedef {{recent?: RecentLoss, rtt_ms?: number, limit_bps?: number, turn?: boolean}} OtherLink */
 /**
  * @typedef {{level: "good" | "fair" | "poor" | "unknown", loss?: number, uplink_loss?: number, estimate_bps?: number,
  *   uplink_estimate_bps?: number, rtt_ms?: number, resends?: number, refusals?: number, limit_bps?: number, narrow_path?: boolean, unheard_ms?: number,
- *   screen_seq?: number, recent?: RecentLoss, others?: Record<string, OtherLink>}} LinkReport
+ *   screen_seq?: number, recent?: RecentLoss, turn?: boolean, others?: Record<string, OtherLink>}} LinkReport
  */
 /** @typedef {{type: "welcome", time?: string, relay: string, room: string, member: string, connection: string, ice_servers?: RTCIceServer[]}} Welcome */
 /** @typedef {Description & {type: "offer", id: number, standbys?: StandbyOffer[]}} Offer */

@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Paths } from "../sdk/connections/paths.js";
 import { StaleSound } from "../sdk/worker/stale.js";
+import { transformFrames } from "../sdk/worker/transforms.js";
 
 /**
  * Plays 20 s of sound, and returns when the withheld frames were said. The timestamps wrap after 2 s.
@@ -45,4 +47,30 @@ test("a delay that lasts is let through", () => {
 test("a speaker's clock that pauses or starts afresh costs a fifth of a second at most", () => {
   assert.deepEqual(withheld((ms) => (ms >= 5000 && ms < 6000 ? NaN : 0), (ms) => (ms < 6000 ? ms : ms - 1000)), said(6000, 6200));
   for (const step of [-1e6, 1e6, 1000]) assert.deepEqual(withheld(() => 0, (ms) => (ms < 6000 ? ms : ms + step)), []);
+});
+
+test("sound that comes through TURN at either end is never withheld", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  /** How many of a second's frames pass, if a stall holds the last half until 1.5 s. @param {object} report */
+  async function passed(report) {
+    const [paths, sound] = [new Paths(), /** @type {any} */ ({})];
+    paths.update({ level: "good", ...report });
+    const [input, output] = [new TransformStream(), new TransformStream({}, {}, { highWaterMark: Infinity })];
+    transformFrames({ transformer: { readable: input.readable, writable: output.writable, options: { sound, playsRED: true } } });
+    sound.onmessage({ data: paths.tunnelledFrom("ann") });
+    const [writer, reader] = [input.writable.getWriter(), output.readable.getReader()];
+    for (const ms of said(0, 1000)) {
+      now = ms < 500 ? ms : 1500;
+      await writer.write({ getMetadata: () => ({ rtpTimestamp: 48 * ms }) });
+      await new Promise(setImmediate);
+    }
+    await writer.close();
+    let frames = 0;
+    while (!(await reader.read()).done) frames++;
+    return frames;
+  }
+  assert.equal(await passed({ others: { ann: {}, bob: { turn: true } } }), 25);
+  assert.equal(await passed({ others: { ann: { turn: true } } }), 50);
+  assert.equal(await passed({ turn: true, others: { ann: {} } }), 50);
 });

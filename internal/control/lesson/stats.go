@@ -108,7 +108,7 @@ func (l *Lesson) sendQuality(s *Session) {
 		report.ScreenSeq, s.mayLoseScreen = new(uint16(stats.ScreenEnd-1)), true
 	}
 	if s.features.Adaptive {
-		report.Recent, report.Others = s.recent, l.otherLinks(s)
+		report.Recent, report.TURN, report.Others = s.recent, s.tunnelled(), l.otherLinks(s)
 	}
 	l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report})
 }
@@ -117,7 +117,7 @@ func (l *Lesson) sendQuality(s *Session) {
 func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
-		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds()}
+		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds(), TURN: other.tunnelled()}
 		if other.sampled.Short {
 			link.LimitBps = other.sampled.EstimateBps
 		}

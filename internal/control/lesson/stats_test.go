@@ -38,3 +38,19 @@ func TestLossThatNoReportCoversIsUnknownAndNeverGood(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientIsToldWhoseLinkIsThroughTURN(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	c.session.features.Adaptive = true
+	own, other := c.session.media.(*fakePeer), p.a.put("zoe", mirrored).media.(*fakePeer)
+	own.stats.Down.All = 1
+	for _, want := range [][2]bool{{true, false}, {false, true}} {
+		own.contact.Tunnelled, other.contact.Tunnelled = want[0], want[1]
+		p.a.wait(upkeepEvery)
+		told := p.a.sent(c, protocol.TypeQuality)
+		if last := told[len(told)-1].Quality; [2]bool{last.TURN, last.Others["zoe"].TURN} != want {
+			t.Errorf("want %v, got %+v", want, last)
+		}
+	}
+}

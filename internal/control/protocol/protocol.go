@@ -216,6 +216,7 @@ type Quality struct {
 	ScreenSeq *uint16 `json:"screen_seq,omitempty"`
 	// The rest is only for an adaptive client.
 	Recent RecentLoss           `json:"recent,omitzero"`
+	TURN   bool                 `json:"turn,omitempty"`
 	Others map[string]OtherLink `json:"others,omitempty"` // by member
 }
 
@@ -229,6 +230,7 @@ type RecentLoss struct {
 type OtherLink struct {
 	Recent    RecentLoss `json:"recent,omitzero"`
 	RTTMillis int64      `json:"rtt_ms,omitempty"`
+	TURN      bool       `json:"turn,omitempty"`
 	// LimitBps is what their link carries to them, while that is too little for what they view.
 	LimitBps int `json:"limit_bps,omitempty"`
 	// SmallOffset repeats the roster's.

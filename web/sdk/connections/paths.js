@@ -51,11 +51,14 @@ export class Paths {
    */
   #members = new Map();
   #short = false;
+  /** The members whose sound comes through TURN, at either end. @type {string[]} */
+  #tunnelled = [];
   /** What our own uplink carries. */
   uplinkBps = Infinity;
 
   /** @param {LinkReport} report */
-  update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms }) {
+  update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms, turn }) {
+    this.#tunnelled = Object.keys(others).filter((member) => turn || others[member].turn);
     for (const member of Object.keys(others)) {
       if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path(), voice: new Path() });
     }
@@ -96,8 +99,13 @@ export class Paths {
     return this.#members.get(member)?.from.loss ?? 0;
   }
 
+  /** @param {string} member */
+  tunnelledFrom(member) {
+    return this.#tunnelled.includes(member);
+  }
+
   /**
-   * The same for their voice. Its copies cross both links without a resend, so two lossy links need no longer a wait than one.
+   * The same as `lossFrom`, for their voice. Its copies cross both links without a resend, so two lossy links need no longer a wait than one.
    * @param {string} member
    */
   voiceLossFrom(member) {

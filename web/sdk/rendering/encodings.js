@@ -2,13 +2,14 @@ import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
 import { follows, LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "./frame-order.js";
+import { keepStaleSound } from "./redundancy.js";
 import { latestSource, trackOf } from "./reuse.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
 /** @import { Size, TrackSource } from "../protocol.js" */
 /** @import { Frame, Stamps } from "./frame-order.js" */
 /** @import { Lease } from "./withdrawn.js" */
-/** @typedef {{loss: number, voiceLoss?: number, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
+/** @typedef {{loss: number, voiceLoss?: number, tunnelled?: boolean, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 /** @typedef {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, frame?: Frame, stamps?: Stamps}} Encoding with its latest frame, and the latest that said when it was captured */
 
 /** An encoding has stopped once the other has had a frame so much more recently. */
@@ -99,6 +100,7 @@ export class Encodings {
     const holdsSmall = size === "large" && (this.covered || this.#playing === this.#encodings[LARGE]);
     this.#cover?.configure({ offset, exact: stamped !== undefined, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
     receivers.forEach((receiver, rank) => buffer(receiver, rank === SMALL && this.covered ? null : bufferMs));
+    for (const receiver of receivers) keepStaleSound(receiver, Boolean(link.tunnelled));
   }
 
   close() {

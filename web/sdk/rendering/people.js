@@ -78,7 +78,7 @@ export class People {
     const now = performance.now();
     const link = (/** @type {string} */ id) => ({
       loss: paths.lossFrom(id), voiceLoss: paths.voiceLossFrom(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
-      smallOffset: owner.roster?.find(({ member }) => member === id)?.small_offset,
+      tunnelled: paths.tunnelledFrom(id), smallOffset: owner.roster?.find(({ member }) => member === id)?.small_offset,
     });
     /** @type {(id: string, seat: Seat, entry: RosterEntry) => void} */
     const show = (id, seat, entry) => {

@@ -3,8 +3,8 @@
 import { PLAYS_RED } from "../abilities.js";
 import { worker } from "../worker.js";
 
-/** @type {WeakMap<RTCRtpReceiver, {port: MessagePort, bufferMs: number}>} */
-const decoders = new WeakMap();
+/** @type {WeakMap<RTCRtpReceiver, {port: MessagePort, bufferMs: number, keepsStale: boolean}>} */
+const filters = new WeakMap();
 
 /**
  * It must come before the answer.
@@ -14,7 +14,7 @@ export function filterSound(receiver) {
   if (!worker || receiver.track.kind !== "audio" || receiver.transform) return;
   const { port1, port2 } = new MessageChannel();
   receiver.transform = new RTCRtpScriptTransform(worker, { sound: port2, playsRED: PLAYS_RED }, [port2]);
-  if (!PLAYS_RED) decoders.set(receiver, { port: port1, bufferMs: 0 });
+  filters.set(receiver, { port: port1, bufferMs: 0, keepsStale: false });
 }
 
 /**
@@ -23,6 +23,16 @@ export function filterSound(receiver) {
  * @param {number} bufferMs
  */
 export function waitForCopies(receiver, bufferMs) {
-  const decoder = decoders.get(receiver);
-  if (decoder && decoder.bufferMs !== bufferMs) decoder.port.postMessage((decoder.bufferMs = bufferMs));
+  const filter = filters.get(receiver);
+  if (filter && !PLAYS_RED && filter.bufferMs !== bufferMs) filter.port.postMessage((filter.bufferMs = bufferMs));
+}
+
+/**
+ * On TCP each loss is a stall, so late sound is the rule. Withholding it would cost a fifth of the words, and the picture stalls anyway.
+ * @param {RTCRtpReceiver} receiver
+ * @param {boolean} keeps
+ */
+export function keepStaleSound(receiver, keeps) {
+  const filter = filters.get(receiver);
+  if (filter && filter.keepsStale !== keeps) filter.port.postMessage((filter.keepsStale = keeps));
 }

@@ -74,28 +74,29 @@ function soundSender(port) {
 }
 
 /**
- * @param {{sound: MessagePort, playsRED: boolean}} options
+ * @param {{sound: MessagePort, playsRED: boolean}} options the port tells how long the browser buffers the sound, and whether to keep what is stale
  * @returns {Step}
  */
 function soundReceiver({ sound, playsRED }) {
-  const decode = playsRED ? undefined : redDecoder(sound);
+  const decoder = new REDDecoder({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
+  const decode = playsRED ? undefined : decodingBy(decoder);
+  let keepsStale = false;
+  sound.onmessage = ({ data }) => (typeof data === "boolean" ? (keepsStale = data) : (decoder.bufferMs = data));
   /** A freed m-line serves another speaker. @type {{ssrc?: number, stale: StaleSound}} */
   let source = { stale: new StaleSound() };
   return (frame, pass) => {
     const { synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = frame.getMetadata();
     if (ssrc !== source.ssrc) source = { ssrc, stale: new StaleSound() };
-    return source.stale.withholds(rtpTimestamp, performance.now()) ? "withheld" : decode?.(frame, pass);
+    return source.stale.withholds(rtpTimestamp, performance.now()) && !keepsStale ? "withheld" : decode?.(frame, pass);
   };
 }
 
 /**
  * For a browser that takes every frame for Opus, whatever its payload type.
- * @param {MessagePort} port tells how long the browser buffers the sound
+ * @param {REDDecoder} decoder
  * @returns {Step}
  */
-function redDecoder(port) {
-  const decoder = new REDDecoder({ now: () => performance.now(), wait: (then, ms) => void setTimeout(then, ms) });
-  port.onmessage = ({ data }) => (decoder.bufferMs = data);
+function decodingBy(decoder) {
   return (frame, pass) => {
     const { payloadType, rtpTimestamp = frame.timestamp } = frame.getMetadata();
     if (payloadType !== RED_PAYLOAD_TYPE) return;
