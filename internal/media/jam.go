@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
@@ -45,8 +46,9 @@ func (s *stream) uplinkCeiling(now time.Duration) allocate.Rung {
 	return allocate.Top
 }
 
-// jams reports a large camera whose resends would only keep its uplink full.
+// jams reports a large camera whose resends would only keep its uplink full. One with no small encoding has nothing else to show.
 func (s *stream) jams(now time.Duration) bool {
 	u := s.up
-	return s.isLargeCamera() && (u.estimator.Overloaded() || now < u.jam.until && !u.needs.Has(s.id, s.rank()))
+	jammed := u.estimator.Overloaded() || now < u.jam.until && !u.needs.Has(s.id, s.rank())
+	return jammed && s.isLargeCamera() && slices.ContainsFunc(u.videos, func(other *stream) bool { return other.small && other.id == s.id })
 }

@@ -59,6 +59,31 @@ rooms:
 	}
 }
 
+// The link has room, so sending less would only cost the picture, and for long after the fade.
+func TestARadiosFadeIsNoOverload(t *testing.T) {
+	t.Parallel()
+	play(t, browsers+`
+seed: 25
+duration: 20s
+warmup: 10s
+links: {radio: {delay: 20ms}}
+rooms: [{name: pairs, count: 12, people: [{link: radio}, {link: clean, camera: false}]}]
+events: [{at: 2s, set_link: radio, to: {loss: 0.5, burst: 40ms}, for: 4s}]
+expect: {pairs.shown_low: {max: 0.1}, pairs.video_kbps: {min: 1000}}`, nil)
+}
+
+func TestACameraWithNoSmallEncodingIsRepairedThroughHeavyLoss(t *testing.T) {
+	t.Parallel()
+	play(t, `
+seed: 26
+duration: 30s
+warmup: 10s
+media: {adapts: true}
+links: {radio: {loss: 0.35, burst: 40ms, delay: 35ms, jitter: 10ms}}
+rooms: [{name: pairs, count: 16, people: [{link: radio}, {link: clean, camera: false}]}]
+expect: {pairs.late_frames: {max: 0.25}}`, nil)
+}
+
 func TestAJammedUplinkSendsOnlyItsSmallCameraAndThenBothAgain(t *testing.T) {
 	t.Parallel()
 	play(t, browsers+`

@@ -17,6 +17,9 @@ const (
 	leastCalm, calmMemory = 50, 0.95
 	// A queue that was full from the start passes for the link's own delay. But it leaves unrepairedShare missing, which a radio does not.
 	unrepairedShare = 0.01
+	// A radio that fades also loses packets with no queue, fadeShare as often at least. Sending less mends nothing then.
+	// That there is no queue is known for fadeSpans after the link last worked, if one packet in fadeCalm has none.
+	fadeShare, fadeSpans, fadeCalm = 0.7, 30, 3
 	// Each span of overload leaves overloadCut of what arrived.
 	overloadCut = 0.7
 	// The cap rises by overloadEven a second, and by a share of itself that reaches overloadGrowth after overfillRamp.
@@ -39,6 +42,7 @@ type overload struct {
 	spans   [lossSpans]lossSpan // the newest first
 	upkeeps int
 	chance  meter.Average
+	known   int // for how many more spans the link's delay with no queue is
 	present bool
 	cap     unit.Rate // zero while there is none
 	cutAt   time.Duration
@@ -50,6 +54,8 @@ type lossSpan struct {
 	calmLost, calm   int32 // of those, with no queue
 	dropped, givenUp int32
 }
+
+func (s lossSpan) loses(share float64) bool { return float64(s.lost) > share*float64(s.all) }
 
 func (o *overload) proof() proof {
 	if o.cap > 0 {
@@ -83,7 +89,11 @@ func (o *overload) endSpan() {
 		o.chance.Fade(calmMemory)
 		o.chance.Add(float64(s.calmLost)/float64(s.calm), float64(s.calm))
 	}
-	o.present = o.overflows() || o.defeatsRepair()
+	sum := o.sum()
+	if o.known--; sum.calm >= leastCalm && !sum.loses(meter.WorstChance) {
+		o.known = fadeSpans
+	}
+	o.present = (o.overflows() || o.defeatsRepair()) && !o.fades(sum)
 	copy(o.spans[1:], o.spans[:])
 	o.spans[0] = lossSpan{}
 }
@@ -107,12 +117,24 @@ func (o *overload) overflows() bool {
 func (o *overload) defeatsRepair() bool {
 	var all, givenUp int32
 	for _, s := range o.spans {
-		if float64(s.lost) <= o.proof().heavy*float64(s.all) {
+		if !s.loses(o.proof().heavy) {
 			return false
 		}
 		all, givenUp = all+s.all, givenUp+s.givenUp
 	}
 	return float64(givenUp) > unrepairedShare*float64(all)
+}
+
+func (o *overload) sum() (sum lossSpan) {
+	for _, s := range o.spans {
+		sum.lost, sum.all, sum.calmLost, sum.calm = sum.lost+s.lost, sum.all+s.all, sum.calmLost+s.calmLost, sum.calm+s.calm
+	}
+	return sum
+}
+
+// fades reports a radio's loss, on a link that was seen to work with the delay that it still has.
+func (o *overload) fades(s lossSpan) bool {
+	return o.cap == 0 && o.known > 0 && fadeCalm*s.calm > s.all && float64(s.calmLost)/float64(s.calm) > fadeShare*float64(s.lost)/float64(s.all)
 }
 
 // overflowsByItself reports drops that the rules for a queue and a fall answer, with no cap to outlast them:
@@ -126,6 +148,9 @@ func (u *Uplink) WatchOverload(now time.Duration) {
 	o := &u.overload
 	if u.overflowsByItself(now) {
 		o.spans = [lossSpans]lossSpan{}
+	}
+	if u.policer.rate != 0 || o.spans[0].loses(policedLoss) && o.spans[1].loses(policedLoss) && arrivesEvenly(&u.received) {
+		o.known = 0 // A policer drops with no queue too.
 	}
 	if o.upkeeps++; o.upkeeps%spanUpkeeps == 0 {
 		if o.endSpan(); o.present {

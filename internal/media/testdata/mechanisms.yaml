@@ -1332,3 +1332,9 @@
   with: "if false && u.overflowsByItself(now)"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
+- name: up-fade-is-no-overload
+  file: bwe/overload.go
+  text: "!o.fades(sum)"
+  with: "(true || !o.fades(sum))"
+  package: internal/lab/edgecases
+  test: TestARadiosFadeIsNoOverload
