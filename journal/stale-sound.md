@@ -63,6 +63,8 @@ A rig that replayed arrivals to dozens of receivers in one Chromium failed: on a
 Cells `a`, `b`, `c`, `e`, `f`, `g`, `h` and `swing15` were within the noise of single runs, before and after. `b` had 40.4 dB for 40.5 over three seeds, and concealed 0.4% in both. `d` was not run.
 Firefox on `afirefox` concealed 0.2%, and was not tried on a trace. A recorder does not use the worker, so it keeps all the sound.
 
+It lost a fifth of the words on lossy TURN, which nobody had run, and is now [left out there](links-tested.md#finds).
+
 ## In `sim`
 
 The stand-in now has an outline of that buffer and of the worker, for `shown_late` and `withheld_audio`. No other figure goes by it. Shown late %, as `sim`; Chromium:

@@ -20,6 +20,18 @@ rooms: [{name: pairs, count: 32, people: [{link: policed}, {link: clean, camera:
 	knownbug.Over(t, "policed-uplink", "the share of late frames", late, 0.02, 0.06)
 }
 
+func TestARadioThatNeverWorksWellIsNoOverload(t *testing.T) {
+	t.Parallel()
+	small := simulate(t, browsers+`
+seed: 27
+duration: 30s
+warmup: 12s
+links: {radio: {loss: 0.35, burst: 40ms, delay: 35ms, jitter: 10ms}}
+rooms: [{name: pairs, count: 16, people: [{link: radio}, {link: clean, camera: false}]}]
+`, sim.Options{}).Report.Total.ShownLow
+	knownbug.Over(t, "heavy-loss-taken-for-overload", "the share of small frames", *small, 0.2, 0.6)
+}
+
 type bugCase struct {
 	ceiling float64
 	file    string
