@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Steering and repairing the publisher's link](uplink.md)
 - [An uplink that answers loss, and its ladder](full-uplinks.md)
 - [Stale sound](stale-sound.md)
+- [A model tested traces, the uplink's cap and stale sound](links-tested.md)
 - [Downloads under Cubic and BBR](downloads.md)
 - [The first keyframe on an empty bucket](first-keyframe.md)
 - [Why chains break, and what a break costs](broken-chains.md)

@@ -351,6 +351,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A session that left a stalled TURN connection exceeded its budget](budget-after-leaving-turn.md)
 - [A crowd overloads a full link that has a short buffer](crowd-overloads-a-short-buffer.md)
 - [Each fall in a lossless link's rate stops the picture](fall-stops-the-picture.md)
+- [A radio's heavy loss is taken for a full uplink](heavy-loss-taken-for-overload.md)
 - [A packet that came by a bond was resent late](late-resend-from-a-bond.md)
 - [The control channel sends more into an outage than it first did](more-control-traffic-in-an-outage.md)
 - [NACKs that came during a pause were not counted](nacks-uncounted-in-a-pause.md)
