@@ -285,6 +285,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Many lessons do not move near their lossy member](lessons-stay-far.md)
 - [A room's next lesson stayed in the region of the last](next-lesson-keeps-the-old-region.md)
 - [At the whole peak, resumes are late and joins are slow](peak-has-not-passed.md)
+- [A relay's death in a rush stops the joins](death-in-a-rush-stops-joins.md)
 - [A waiting crowd keeps the store down](rush-keeps-the-store-down.md)
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 - [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
