@@ -522,6 +522,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [`sudo erase` stopped every spool](erase-as-root-stops-spools.md)
 - [`erase` left a member's whole recording in a bucket](erase-leaves-files.md)
 - [Files that were on their way survived an erasure](erase-leaves-last-seconds.md)
+- [A recorder that takes over names a member who was just erased](successor-names-an-erased-member.md)
 - [An erasure cost a running recording up to a minute of later video](erase-spoils-what-follows.md)
 - [Expiry left the end of a lesson, and went by one clock](expire-cuts-a-recording.md)
 - [A bucket that had lost its marker was refused its spool](expired-marker-strands-spool.md)
