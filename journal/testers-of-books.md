@@ -9,11 +9,15 @@ A model that had not built them ran 2a7b4f5e as separate processes, on four core
 | Two rounds of 130 s, on three and four nodes | Pauses, cuts, drains, outages of the store, pauses of all nodes | 277 clients, 291 visits, 95 bills | No second was billed twice or unheard, and none was lost. 7 of 27 bills had the wrong metadata. Two visits came in pieces. |
 | An upgrade from 0.6, with a roll back and no raise | Two kills, a pause, a cut | 118 visits, 33 bills | None |
 | A whole upgrade, to the build with the fixes | A roll back, the raise, three kills, two cuts | 92 visits, 28 bills | None. A `lesson.started` from before the raise has no `lesson`. |
+| Two rounds of the build with the fixes, with no stall | 17 faults, among them a kill of all nodes | 310 clients, 315 visits, 102 bills | None, and no extra piece. All 29 bills that were checked for it had their booking. |
 | Twelve lessons in one room, in Chromium | Six kills, two pauses, two reloads | Ended by `lesson.end()`, by `/end` and by leaving | None. Each end was within 0.5 s. |
 | A restore from mid-lesson, twice | All stores lost | 3 bills | None. The repeat had its ID, and was shorter and marked. |
 | An outage of 30 s, then a kill of all | Only one standby kept its book | 35 s | None: 4 s, and a further bill of 31 s |
 | A student waits and reloads beside a cut-off standby | Three kinds of cut | 3 | None |
 | The manual's calls, with bad input | | About 35 | None |
+
+Earlier bugs stayed fixed. A backup of 6.2 million visits took 57 s, and its restores about 480 s on swamped cores. Four rooms of about 20,000 visits were restored whole.
+Restarts kept the cluster's version, and refusing receivers held up no bill. A backlog of 12,322 batches was counted exactly. A case with 128,000 refused events gave no verdict beside other load, since only 84,630 were stored in its time.
 
 ## Finds
 
@@ -30,7 +34,7 @@ That fits a standby's book: it is believed unless its span continues a visit who
 
 ## The edited tests
 
-None was found weaker. The checks of unheard time now cover estimated visits too. The deleted tests were of pulses, stops, estimates and release 0.5, or have moved. The audit's judge counts each visit of a further bill once, but does not ask that a first bill came.
+None was found weaker. The test of 0.6's disk now expects 74 s from a rebuild, which is what that disk heard. The checks of unheard time now cover estimated visits too. The deleted tests were of pulses, stops, estimates and release 0.5, or have moved. The audit's judge counts each visit of a further bill once, but does not ask that a first bill came.
 
 Eight faults were planted in `internal/store/room` and `internal/control/bills`. Seven failed a test in those two packages, one of them only a new test. Forgetting a lesson's earlier owners failed none, and now has one.
 
