@@ -224,6 +224,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester of the core, at 7312fad7](testers-of-7312fad7-record.md)
 - [Testing the tests that allow for stolen time](testers-of-fixes-stolen-time.md)
 - [One place excuses a noisy host](one-excuse.md)
+- [A model tested the promises, and what a noisy host excuses](testers-of-promises-and-excuses.md)
 - [A model tests the fixes to erasures, volumes and spools](testers-of-fixes-volumes-and-spools.md)
 - [Testing the fixes for first packets and raft's streams](testers-of-fixes-first-packets-and-streams.md)
 - [A short test of the fixes to joins and TURN](testers-of-fixes-joins.md)

@@ -67,7 +67,7 @@ Each ran once, on four cores of a shared virtual machine. "Stolen" is the worst 
 | The estimate is always 20 Mbit/s | The school's downlink | |
 | No node gets ready | The bench's set-up, by an unmarked failure | |
 
-No build was spoiled for these: the full disks' pending write and early refusals, the bench's late batch and its two checks beside a lagging generator, too few early elections, and a cover's size after a move.
+No build was spoiled for these at first: the full disks' pending write and early refusals, the bench's late batch and its two checks beside a lagging generator, too few early elections, and a cover's size after a move. [A tester did that later](testers-of-promises-and-excuses.md).
 Two spoils tripped nothing at first. A needless takeover was dropped by the check before its write. An estimate of eight times the true one, with the true pace, still kept the school's link in bounds.
 
 The sound product passed the timed Go jobs of the bench, the school, the nodes and the full disks once, without the race detector, with up to 34 to 68% stolen. It passed each browser test that changed.
