@@ -49,7 +49,7 @@ A tab that opened during a lock, and joined after the unlock, was heard in 4 tri
 | Store when each source was unlocked | Chosen. The SDK switches off what the page had switched on before that. |
 
 The page dates its own calls by the `time` in `welcome`, since its clock may be an hour out. `lesson.now` gives that clock to the closing notice too.
-The unlock has whole seconds, so a page that opens in the last second of a lock counts as having opened after it.
+The unlock first had whole seconds, and a tester was heard after a lock that began and ended within one. It has milliseconds now. The `welcome` is late by its way, so a doubt switches the device off.
 
 ## Child processes
 

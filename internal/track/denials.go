@@ -41,3 +41,26 @@ func (d Denials) RaisedTo(other Denials, of SourceSet) Denials {
 	}
 	return d
 }
+
+// Unlocks has, in the order of Sources, when a member last regained the permission for each, in Unix milliseconds.
+type Unlocks [3]int64
+
+// With dates some sources anew. No date goes back.
+func (u Unlocks) With(regained SourceSet, at time.Time) Unlocks {
+	for i, source := range Sources {
+		if regained.Has(source) {
+			u[i] = max(u[i], at.UnixMilli())
+		}
+	}
+	return u
+}
+
+// After returns the sources that were regained after a time.
+func (u Unlocks) After(at time.Time) (set SourceSet) {
+	for i, source := range Sources {
+		if u[i] > at.UnixMilli() {
+			set |= SetOf(source)
+		}
+	}
+	return set
+}

@@ -365,7 +365,7 @@ export class Lesson extends Emitter {
     for (const [i, kind] of SOURCES.entries()) {
       // The counts show a denial that has come and gone. The first are from before this stay, so there its date decides.
       const device = this.#allDevices[i];
-      const missed = heeded ? denials[i] > heeded[i] : 1000 * this.#people.unlocked[i] > Number(this.#clock.timeAt(this.#askedAt.get(device) ?? Infinity));
+      const missed = heeded ? denials[i] > heeded[i] : this.#people.unlocked[i] > Number(this.#clock.timeAt(this.#askedAt.get(device) ?? Infinity));
       if ((this.#mayPublish.includes(kind) && !missed) || !before.includes(kind)) continue;
       const wasOn = device.track;
       device.forbid();

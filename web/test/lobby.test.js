@@ -29,7 +29,6 @@ test("a page with a wrong clock", async (t) => {
       await allow(["camera"]);
       const tab = await Tab.lobby(browser, cluster.info.api, student, [clock]);
       await until("the devices", () => tab.page.$$eval("#microphone small, #camera small", (all) => all.every(({ hidden }) => hidden)));
-      await sleep(1100); // an unlock is dated in whole seconds
       await allow(["camera", "microphone"]);
       await tab.click("#join");
       await tab.shows(/Unmute\s+Stop video/);
@@ -38,6 +37,19 @@ test("a page with a wrong clock", async (t) => {
       await closeWithoutErrors([tab]);
     });
   }
+
+  await t.test("keeps it off after a lock that began and ended in the second in which it was switched on", async () => {
+    const { id, members: [{ urls, token }] } = await cluster.room({});
+    const tab = await Tab.open(browser, cluster.info.api);
+    await tab.page.evaluate('import("/sdk/index.js").then(({ Lesson }) => void (window.lesson = new Lesson()))');
+    await sleep(1010 - (Date.now() % 1000));
+    await tab.page.evaluate("void lesson.setMicrophone(true)");
+    for (const sources of [[], ["microphone"]]) await cluster.api("PATCH", `rooms/${id}/members/m0`, { may_publish: sources });
+    await tab.page.waitForFunction("lesson.devices.microphone");
+    await tab.page.evaluate(`lesson.join(${JSON.stringify({ url: urls, token })})`);
+    await tab.page.waitForFunction("lesson.me.id && !lesson.devices.microphone");
+    await closeWithoutErrors([tab]);
+  });
 
   await t.test("says that the lesson ends when the relay's clock does", async () => {
     for (const [clock, minutes] of /** @type {const} */ ([[hourSlow, 3], [hourFast, 45]])) {

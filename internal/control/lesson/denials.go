@@ -24,9 +24,9 @@ func (l *Lesson) heedOf(s *Session) *heed {
 	}
 	h := &heed{client: s.client, guessed: !s.features.Denials}
 	if h.guessed { // it cannot say which denials came before its stay, and may have missed the others
-		// These have whole seconds. Doubt blocks a source that was lost, but not one that was given back just before a join.
+		// Denials have whole seconds. Doubt blocks a source that was lost, but not one that was given back just before a join.
 		began, member := l.config.TimeOfDay().Add(-l.since(s.began)), l.memberOf(s)
-		inStay := member.Denials.Above(track.DenialsAt(began.Add(-time.Second))) | member.Unlocked.Above(track.DenialsAt(began.Add(time.Second)))
+		inStay := member.Denials.Above(track.DenialsAt(began.Add(-time.Second))) | member.Unlocked.After(began.Add(time.Second))
 		h.counts = h.counts.RaisedTo(member.Denials, track.AllSources&^inStay)
 	}
 	l.heeded[s.member()] = h

@@ -139,7 +139,7 @@ func TestAMuteFromBeforeAStayBindsIfItEndedInThatStay(t *testing.T) {
 	for ago, want := range map[time.Duration]track.SourceSet{10 * time.Second: track.SetOf(track.Microphone), 61 * time.Second: 0} {
 		c := newClass(t, room.Rules{}, "bob")
 		c.muteBriefly(time.Hour)
-		c.change("ann", func(m *room.Member) { m.Unlocked[0] = track.DenialsAt(c.a.config.TimeOfDay().Add(-ago))[0] })
+		c.change("ann", func(m *room.Member) { m.Unlocked[0] = c.a.config.TimeOfDay().Add(-ago).UnixMilli() })
 		c.enter("ann") // her stay is a minute old
 		if c.pass(time.Second); peerOf(c.a, "ann").access.Denied != want {
 			t.Errorf("%v after its end, %v is blocked", ago, peerOf(c.a, "ann").access.Denied.List())

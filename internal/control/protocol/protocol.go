@@ -171,7 +171,7 @@ type Person struct {
 	// Denials counts how often each source has been denied to them, or allowed again.
 	Denials track.Denials `json:"denials,omitzero"`
 	// Unlocked, in the viewer's own entry, is when each source was last allowed again.
-	Unlocked track.Denials `json:"unlocked,omitzero"`
+	Unlocked track.Unlocks `json:"unlocked,omitzero"`
 	// LeftOn, in the viewer's own entry, is what it has said is on, and the relay blocks for a count that it has not repeated.
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
 	// Waiting says that they have yet to be let in.

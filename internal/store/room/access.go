@@ -43,7 +43,7 @@ func (r *Room) CountDenials(before Room, now time.Time) {
 		if was, existed := before.Admit(m.ID, m.Incarnation); existed {
 			counted := was.Denials.Plus(was.MayPublish() ^ m.MayPublish())
 			r.Members[i].Denials = counted.RaisedTo(track.DenialsAt(now), was.MayPublish()&^m.MayPublish())
-			r.Members[i].Unlocked = was.Unlocked.RaisedTo(track.DenialsAt(now), m.MayPublish()&^was.MayPublish())
+			r.Members[i].Unlocked = was.Unlocked.With(m.MayPublish()&^was.MayPublish(), now)
 		}
 	}
 }

@@ -50,8 +50,8 @@ type Member struct {
 	Denied track.SourceSet `json:"denied,omitempty"`
 	// Denials counts how often they have lost or regained each source.
 	Denials track.Denials `json:"denials,omitzero"`
-	// Unlocked is when they last regained each, in Unix seconds. A device that a page had switched on before that stays off.
-	Unlocked track.Denials `json:"unlocked,omitzero"`
+	// Unlocked is when they last regained each. A device that a page had switched on before that stays off.
+	Unlocked track.Unlocks `json:"unlocked,omitzero"`
 	// Waiting lets them join, but neither send nor receive.
 	Waiting bool `json:"waiting,omitempty"`
 }

@@ -28,7 +28,7 @@ export class People {
   lesson = {};
   /** @type {number[] | undefined} how often each of our own sources has been denied, once a roster has said */
   denials;
-  /** @type {number[]} when each was last allowed again, in the relay's seconds */
+  /** @type {number[]} when each was last allowed again, by the relay's clock */
   unlocked = [];
   /** @type {Map<string, Seat>} everyone else, by member id */
   #others = new Map();
