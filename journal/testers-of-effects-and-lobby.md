@@ -16,6 +16,8 @@ It used the SDK of adf54f82 on real clusters, in Chromium and Firefox, on four c
 2. An effect that returned another frame's promise switched the camera off. Any promise does now.
 3. Firefox states no energy, so its silent microphone got "Nothing went wrong". The SDK reads the samples there now. [A dead device can still pass](bugs/dead-microphone-passes-for-sound.md).
 
+Twelve earlier scripts about devices, reports and clocks ran too, beside each other. Ten were right. One showed too few frames, and one [a frozen blur](bugs/own-blur-frozen-on-a-busy-page.md). Both were right when run alone.
+
 ## Three limits that were none
 
 Each had left the bugs, and a design could close each: [sound that an export leaves out](bugs/recording-briefly-out-of-step.md#dropped-sound-and-breaks-that-no-gap-listed), [a lag before Chromium's encoder](bugs/slow-camera-dated-late.md#what-a-design-could-still-close), and [a live program's `Captured`](bugs/stalled-speech-not-exported.md).

@@ -390,6 +390,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Devices, muting and audio
 
+- [A page's own blur can come back frozen on a machine with no idle CPU](own-blur-frozen-on-a-busy-page.md)
 - [After a lock, a filtered microphone shows as on and is silent](filtered-microphone-silent-after-lock.md)
 - [Sound stayed paused after its element was moved](audio-stays-paused.md)
 - [A wrong argument switched a device on, or looped the join](bad-source-switches-on.md)
