@@ -240,4 +240,5 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester of the core, at 2ed203ca](testers-of-2ed203ca-core.md)
 - [A model tester on the operator's tools, at 2ed203ca](testers-of-2ed203ca-operator.md)
 - [A model tested effects, devices, the lobby and `sendBack`](testers-of-effects-and-lobby.md)
+- [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)

@@ -503,6 +503,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A second crash cuts a report short](second-crash-cuts-a-report.md)
 - [Old Chromium hid its loss, and its link was called good](old-chromium-hides-its-loss.md)
 - [After a change of `archive`, earlier lessons' reports say that nobody was there](former-archives-reports-vanish.md)
+- [One lesson's report lists every lesson that its room has kept](report-lists-every-kept-lesson.md)
 
 ## Messages and recordings
 
