@@ -231,6 +231,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [A test of the fixes for starved relays and full networks](testers-of-fixes-starved-relays.md)
 - [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
+- [A model tested the node's reloading, input, mutes and queues](testers-of-73fedd69-node.md)
 - [A model tested erasures as jobs](testers-of-erasures.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
 - [A model tested the books and the lessons' API](testers-of-books.md)

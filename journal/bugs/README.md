@@ -26,6 +26,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A removed member with stalled WebSockets saw "Reconnecting"](removed-member-sees-reconnecting.md)
 - [A resend can leave after its age limit](resends-leave-late.md)
 - [A queue in another traffic class stopped all repair](another-class-stops-repair.md)
+- [One viewer's throttled class stops repair for a shard](throttled-viewer-stops-repair.md)
 
 ## Late and repeated API calls
 
