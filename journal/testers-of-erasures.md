@@ -30,7 +30,7 @@ Four runs under random kills and pauses made 70 erasures of members and lessons,
 
 ## The finds
 
-That one [is open](bugs/successor-names-an-erased-member.md): a recorder that takes over names an erased member who is still on the roster. These are fixed, each with a test that fails without its fix.
+That one [was fixed later](bugs/successor-names-an-erased-member.md): a recorder that took over named an erased member who was still on the roster. These are fixed too, each with a test that fails without its fix.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -89,3 +89,11 @@ func TestARestoredLessonWhoseFilesDoNotNameItIsNotErasedInVain(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimCarriesTheErasuresOfItsLesson(t *testing.T) {
+	claims, err := newRig(t).ClaimLessons(t.Context(), "", 1)
+	must(t, err)
+	if got := claims.Lessons[0].Erased; len(got) != 1 || got[0] != (room.Job{Number: 1, Room: "a", Lesson: 7, Member: "ben"}) {
+		t.Errorf("it carries %+v", got)
+	}
+}

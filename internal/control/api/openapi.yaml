@@ -275,7 +275,7 @@ paths:
                 properties:
                   lessons:
                     type: array
-                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
+                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}, erased: {type: array, items: {type: object}, description: The erasures that were made during the lesson.}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: "The relay's setting, with a directory's full path."}
                   archive_id: {type: string, description: The one that the cluster names for recordings.}

@@ -93,7 +93,7 @@ func (c *fakeCluster) Holdings() *recorders.Holdings { return &c.holdings }
 func (*fakeCluster) ProvenTime(time.Duration) time.Time { return time.Now() }
 
 func (c *fakeCluster) ClaimUnrecorded(string, int) ([]room.Room, []string) {
-	return []room.Room{{ID: "a", Rules: room.Rules{Record: true}}}, nil
+	return []room.Room{{ID: "a", Rules: room.Rules{Record: true}, Attendance: room.Attendance{Started: 7}}}, nil
 }
 
 // rig is a client of a real handler and store. It checks every answer, and every

@@ -13,9 +13,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -335,28 +335,62 @@ func TestWhatIsCopiedBackFromABackupOfTheArchiveStaysErased(t *testing.T) {
 	}
 }
 
+// takeOverAfter has Ben fall silent, a job made, and the recorder replaced while he is still on the roster.
+func (w *world) takeOverAfter(j room.Job) {
+	w.started = time.Now().UnixMilli()
+	w.classmate.Store(true)
+	first := w.start(w.t.TempDir(), sound)
+	w.record(true)
+	time.Sleep(10 * time.Second)
+	w.classmate.Store(false)
+	w.lingers.Store(true)
+	time.Sleep(time.Second)
+	j = w.erase(j)
+	w.locked(func() { w.erased = room.Jobs{j} })
+	w.wantWaiting(j, 3*time.Second)
+	first.kill()
+	w.start(w.t.TempDir(), sound)
+	time.Sleep(10 * time.Second)
+}
+
 func TestARecorderThatTakesOverNamesNobodyWhoWasErasedAndIsGone(t *testing.T) {
-	var left []string
+	for _, j := range []room.Job{{Member: "ben.ray"}, {}} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.takeOverAfter(j)
+			w.record(false)
+			time.Sleep(time.Minute)
+			if left := w.naming("ben.ray"); len(left) > 0 {
+				t.Errorf("after %+v, %q name him", j, left)
+			}
+		})
+	}
+}
+
+func TestARecorderThatTakesOverRecordsAnErasedMemberFromTheirFirstFrame(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		w.started = time.Now().UnixMilli()
+		w.takeOverAfter(room.Job{Member: "ben.ray"})
+		back := time.Now().UnixMilli()
 		w.classmate.Store(true)
-		first := w.start(t.TempDir(), sound)
-		w.record(true)
-		time.Sleep(10 * time.Second)
-		w.classmate.Store(false)
-		w.lingers.Store(true)
-		time.Sleep(time.Second)
-		w.wantWaiting(w.erase(room.Job{Member: "ben.ray"}), 3*time.Second)
-		first.kill()
-		w.start(t.TempDir(), sound)
 		time.Sleep(10 * time.Second)
 		w.record(false)
 		time.Sleep(time.Minute)
-		left = w.naming("ben.ray")
-	})
-	knownbug.Expect(t, "successor-names-an-erased-member", func(t testing.TB) {
-		if len(left) > 0 {
-			t.Errorf("%q name him", left)
+		r := w.recordings()[0]
+		i := slices.IndexFunc(r.Tracks, func(t Track) bool { return t.Name == "BEN.RAY" && t.Source == track.Microphone })
+		if i < 0 || len(r.Tracks[i].Segments) == 0 {
+			t.Fatalf("it has %+v", r.Tracks)
+		} else if from := r.Start.UnixMilli() + r.Tracks[i].Segments[0].From - back; from < 0 || from > 400 {
+			t.Errorf("his sound begins %d ms after he is back", from)
 		}
 	})
+}
+
+func TestAWithheldMemberWhoLeftTheRosterIsNotRecorded(t *testing.T) {
+	now := time.Now()
+	s := newSession(folder{}, now)
+	s.erased = room.Jobs{{Member: ann.Member}}
+	s.note(now, func(s *state) { s.People = []person{ann} })
+	s.note(now, func(s *state) { s.People = nil })
+	if s.add(&client.Frame{Member: ann.Member, Stream: client.Stream{Track: track.Microphone}, Codec: track.Opus, Data: silences[0], Captured: now}); s.notTold != 1 {
+		t.Error("her frame was kept")
+	}
 }

@@ -43,6 +43,7 @@ type Config struct {
 
 	// A Service gives these.
 	folder folder
+	erased room.Jobs
 	renew  func(folder) (folder, room.Jobs)
 	// ended is called once for each folder, when all of its files are stored.
 	ended func(folder)
@@ -115,7 +116,7 @@ func newRecorder(config Config) *recorder {
 		config.renew = func(f folder) (folder, room.Jobs) { return f, nil }
 	}
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now, filling: &sync.WaitGroup{}}
-	r.session.store = r.store
+	r.session.store, r.session.erased = r.store, config.erased
 	return r
 }
 

@@ -33,6 +33,15 @@ func (s *session) moveTo(now time.Time, next folder, jobs room.Jobs) {
 	}
 }
 
+// meet withholds, as moveTo does, those who were erased before the session began. It cannot tell who has been heard since.
+func (s *session) meet(now time.Time, roster []person) {
+	for _, p := range roster {
+		if !s.met[p.Member] && s.erased.Take(p.Member) {
+			s.met[p.Member], s.withheld[p.Member] = true, s.millis(now)
+		}
+	}
+}
+
 func (s *session) shown(roster []person) []person {
 	return slices.DeleteFunc(slices.Clone(roster), func(p person) bool { return s.withheld[p.Member] != 0 })
 }
@@ -50,7 +59,9 @@ func (s *session) hear(member string, at int64) bool {
 	if since != 0 {
 		delete(s.withheld, member)
 		s.note(s.ranAt, func(*state) {})
-		s.told[member] = since
+		if _, told := s.told[member]; told { // or else they have left the roster meanwhile
+			s.told[member] = since
+		}
 	}
 	return true
 }

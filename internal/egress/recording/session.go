@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -55,6 +56,8 @@ type session struct {
 	roster   []person         // state has those who are not withheld
 	withheld map[string]int64 // since when, by member: see moveTo
 	dormant  bool             // nobody has been heard since all was erased, so nothing is stored
+	erased   room.Jobs        // before the session began: see meet
+	met      map[string]bool  // those whom they have had withheld
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
@@ -85,7 +88,7 @@ type cutter struct {
 }
 
 func newSession(f folder, began time.Time) session {
-	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}, withheld: map[string]int64{}}
+	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}, withheld: map[string]int64{}, met: map[string]bool{}}
 }
 
 // millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
@@ -96,6 +99,7 @@ func (s *session) note(now time.Time, change func(*state)) {
 	next := s.state
 	next.People = s.roster
 	change(&next)
+	s.meet(now, next.People)
 	if s.roster, next.People = next.People, s.shown(next.People); reflect.DeepEqual(next, s.state) {
 		return
 	}

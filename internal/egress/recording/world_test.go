@@ -53,7 +53,8 @@ type world struct {
 	behind    time.Duration    // the cluster's clock, of the recorders'
 	noTakes   bool             // as before cluster version 3
 	running   int64
-	started   int64 // unless zero, all takes are of this one lesson
+	started   int64     // unless zero, all takes are of this one lesson
+	erased    room.Jobs // what claims carry
 	ended     map[int64]int64
 	captured  map[int64][]int64 // by take, the frames that a recorder has had time to store
 	events    map[apiclient.RecordingReady]bool
@@ -116,7 +117,7 @@ func (w *world) answer(r *http.Request) any {
 		}
 		lesson := recorders.Lesson{Room: "maths", Take: take, LacksRecorder: w.sessions.Load() == 0}
 		if w.running != 0 && r.URL.Host == "b" && w.claims.Claim(r.URL.Query().Get("recorder"), asked.Limit, []recorders.Lesson{lesson}) != nil {
-			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10)}}
+			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10), Erased: w.erased}}
 		}
 		return claims
 	case "GET /v1/takes/kept", "GET /v1/takes/gone": // of version 0.6

@@ -61,6 +61,12 @@ func (k *Keeper) learn(ctx context.Context, upTo room.JobNumber) error {
 // Counter is the number up to which this relay knows every job.
 func (k *Keeper) Counter() room.JobNumber { return room.JobNumber(k.counter.Load()) }
 
+// JobsDuring returns the erasures of a running lesson's recordings that were asked for since it began.
+func (k *Keeper) JobsDuring(id string, lesson room.Millis) room.Jobs {
+	jobs := k.erased(id).Jobs.Voiding(room.Stamp{Room: id, Lesson: lesson})
+	return slices.DeleteFunc(jobs, func(j room.Job) bool { return j.Reports || j.Asked < lesson })
+}
+
 func (k *Keeper) know(jobs room.Jobs, counter, dropped room.JobNumber) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

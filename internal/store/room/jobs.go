@@ -26,7 +26,7 @@ type Job struct {
 	Lesson  Millis `json:"lesson,omitempty"`
 	Member  string `json:"member,omitempty"`
 	Reports bool   `json:"reports,omitempty"`
-	// Asked is only shown.
+	// Asked decides of no file. It is shown, and tells a recorder whom to withhold.
 	Asked Millis `json:"asked,omitempty"`
 	// Spread says that the running relays have learned of it. They are no holders for what they have only in memory.
 	Spread bool `json:"spread,omitempty"`
