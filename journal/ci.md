@@ -141,3 +141,10 @@ I expected that fewer busy cores would get the others a better share of the host
 
 A run with that rule, beside three testers, had finished 25 jobs in 26 minutes when I stopped it. With about 60% stolen, the school's link, `recording.test.js`, `failover.test.js` and the set-up of two of the bench's faults failed.
 Each of those now has no verdict at such a share. The rules for a resume with over half stolen and for the bench's set-up came last.
+
+## Three failures after the fault tests moved to standby connections
+
+- **A paused relay closed a socket with no error.** The test's members now answer offers, so one can be unanswered at the pause. The relay wakes, finds that answer overdue, and closes the socket as stalled, as the protocol allows.
+  With answers delayed by a second, the test failed 3 of 3. It now dials again after such a close, and requires a refusal, and passed 3 of 3.
+- **The API client's tests threw from inside `fetch`.** A socket of one test closed while the next had mocked `clearTimeout`, so its real timer lived on. The first guess was the client's new `Connection: close`, but 6,000 calls under forced collections threw nothing. The mocked tests now have their own file.
+- **`TestANodeThatLosesItsPeerPortTakesNoRoomFromSoundRelays` saw one move for a complaint.** Four other clusters were starting on the same cores in that second. It passed each of over twenty runs afterwards, so the cause is not known.

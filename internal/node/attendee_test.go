@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -82,4 +84,24 @@ func (a *attendee) attach(ctx context.Context, standby *harness.Node) (*socket, 
 		return nil, m.Error
 	}
 	return s, nil
+}
+
+// expectTurnedAway waits for a relay's error. One that wakes with an offer unanswered may first close the socket as stalled, and a client then dials again.
+func (a *attendee) expectTurnedAway(s *socket, relay *harness.Node) {
+	a.t.Helper()
+	ctx, cancel := context.WithTimeout(a.t.Context(), patience)
+	defer cancel()
+	for {
+		switch m, err := s.read(ctx); {
+		case errors.Is(err, net.ErrClosed):
+			if m = a.dial(relay).next(protocol.TypeWelcome); m.Error == nil {
+				a.t.Fatalf("%s welcomed them again", relay.Name)
+			}
+			return
+		case err != nil:
+			a.t.Fatal("no error message: ", err)
+		case m.Type == protocol.TypeError:
+			return
+		}
+	}
 }

@@ -1,6 +1,6 @@
 # A recorder that takes over names a member who was just erased
 
-**State.** Fixed, and never released.
+**State.** The case that was seen is fixed. The two under Limits are open.
 
 **Found by.** A model tester, at 111370a9, on real processes: [its report](../testers-of-erasures.md).
 
