@@ -145,6 +145,7 @@ Each of those now has no verdict at such a share. The rules for a resume with ov
 ## Three failures after the fault tests moved to standby connections
 
 - **A paused relay closed a socket with no error.** The test's members now answer offers, so one can be unanswered at the pause. The relay wakes, finds that answer overdue, and closes the socket as stalled, as the protocol allows.
-  With answers delayed by a second, the test failed 3 of 3. It now dials again after such a close, and requires a refusal, and passed 3 of 3.
+  With answers delayed by a second, the test failed 3 of 3. The first cure dialled again after such a close and took any refusal. A second model found that weaker, since the store refuses a new join whatever the relay still holds.
+  So the test now runs twice: once with every offer answered and its first assertion, and once at its first timing, where a close must be followed by `removed`.
 - **The API client's tests threw from inside `fetch`.** A socket of one test closed while the next had mocked `clearTimeout`, so its real timer lived on. The first guess was the client's new `Connection: close`, but 6,000 calls under forced collections threw nothing. The mocked tests now have their own file.
 - **`TestANodeThatLosesItsPeerPortTakesNoRoomFromSoundRelays` saw one move for a complaint.** Four other clusters were starting on the same cores in that second. It passed each of over twenty runs afterwards, so the cause is not known.

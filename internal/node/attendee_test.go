@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +25,8 @@ type attendee struct {
 	ice  transport.Credentials
 	// untried leaves the standbys' offers unanswered. A drain waits longer for a client that is trying to connect there.
 	untried     bool
-	connections sync.Map // their ids, by relay
+	connections sync.Map                  // their ids, by relay
+	answered    atomic.Pointer[time.Time] // the last offer
 }
 
 func newAttendee(t *testing.T, join protocol.Join) *attendee {
@@ -45,6 +47,7 @@ func (a *attendee) dial(relay *harness.Node) *socket {
 		for m := (protocol.Message{}); wsjson.Read(a.t.Context(), s.conn, &m) == nil; m = (protocol.Message{}) {
 			if m.Type == protocol.TypeOffer {
 				s.send(a.answer(m))
+				a.answered.Store(new(time.Now()))
 			}
 			s.inbox <- m
 		}
@@ -94,9 +97,7 @@ func (a *attendee) expectTurnedAway(s *socket, relay *harness.Node) {
 	for {
 		switch m, err := s.read(ctx); {
 		case errors.Is(err, net.ErrClosed):
-			if m = a.dial(relay).next(protocol.TypeWelcome); m.Error == nil {
-				a.t.Fatalf("%s welcomed them again", relay.Name)
-			}
+			a.expectRemovedAt(relay)
 			return
 		case err != nil:
 			a.t.Fatal("no error message: ", err)
@@ -104,4 +105,29 @@ func (a *attendee) expectTurnedAway(s *socket, relay *harness.Node) {
 			return
 		}
 	}
+}
+
+func (a *attendee) expectRemovedAt(relay *harness.Node) {
+	a.t.Helper()
+	eventually(a.t, "refuse them as removed", func(context.Context) error {
+		switch refusal := a.dial(relay).next(protocol.TypeWelcome).Error; {
+		case refusal == nil:
+			a.t.Fatalf("%s welcomed them again", relay.Name)
+		case refusal.Code != protocol.CodeRemoved:
+			return refusal
+		}
+		return nil
+	})
+}
+
+// awaitQuiet returns once the offers have ceased, and the relay has read the last answer.
+func (a *attendee) awaitQuiet(s *socket) {
+	a.t.Helper()
+	eventually(a.t, "stop offering", func(context.Context) error {
+		if at := a.answered.Load(); at == nil || time.Since(*at) < time.Second {
+			return errors.New("an offer may still come")
+		}
+		return nil
+	})
+	s.expectAlive()
 }

@@ -1,6 +1,6 @@
 # After a return to a snapshot, a dead relay's book billed time again
 
-**State:** open. The argument that no design closes it has had no second reader.
+**State:** open. A second model found that a design could close it.
 
 **Found by:** a model tester, on real processes.
 
@@ -14,3 +14,5 @@
 
 **What failed:** on paper, reading standbys' books before the first bill. That puts the time under the old ID, but only if the standby is back by then.
 Also on paper, dropping a book that has seen a later revision than the store. It loses every lesson that was running at the stop, and a quiet room has no later revision.
+
+**Untried:** the twin needs the other relays to have lost their disks, and here they had only dropped what was billed. Record each bill's spans outside the store before it is sent, such as in the archive, and subtract those from a late span.
