@@ -28,7 +28,7 @@ type (
 	Member = apiclient.Member
 	// Permissions has MayPublish, a list of sources, and Waiting, a pointer. Nil keeps the value.
 	Permissions = apiclient.Permissions
-	// Role is Tutor, Student or Observer.
+	// Role is Tutor, Student, Observer or Assistant.
 	Role = room.Role
 	// Budget has the limits on repair that are in force: Ratio, BurstBytes and MaxAgeMS.
 	Budget = apiclient.Budget
@@ -50,9 +50,10 @@ type (
 
 // The roles.
 const (
-	Tutor    = room.Tutor
-	Student  = room.Student
-	Observer = room.Observer
+	Tutor     = room.Tutor
+	Student   = room.Student
+	Observer  = room.Observer
+	Assistant = room.Assistant
 )
 
 const (

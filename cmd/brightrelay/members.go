@@ -33,7 +33,7 @@ type memberArgs struct {
 type membersAdd struct {
 	memberArgs
 	Name       *string     `help:"The name that others see."`
-	Role       *room.Role  `enum:"tutor,student,observer" help:"One of tutor, student and observer. A new member is a student. A change to a tutor needs it."`
+	Role       *room.Role  `enum:"tutor,student,observer,assistant" help:"One of tutor, student, observer and assistant. A new member is a student. A change to a tutor needs it."`
 	MayPublish *sourceList `placeholder:"SOURCES" help:"Some of microphone,camera,screen, or none. A new member may publish all three."`
 	Waiting    *bool       `negatable:"" help:"Keep them in the waiting room."`
 }

@@ -39,8 +39,7 @@ export function setUpChat(lesson) {
     if (!panel.hidden) unread = 0;
     opener.ariaExpanded = String(opener.classList.toggle("is-on", !panel.hidden));
     setText(find(".count", HTMLElement, opener), unread > 99 ? "99+" : String(unread || ""));
-    form.hidden = role === "observer";
-    input.placeholder = apart ? "Wait for your tutor" : "Write to everyone";
+    input.placeholder = apart ? "Wait for your tutor" : role === "observer" ? "Write to the tutors" : "Write to everyone";
     send.ariaDisabled = apart ? "true" : null; // a disabled control would lose the focus
   }
 

@@ -106,6 +106,7 @@ class Row {
     setText(this.#move, waiting ? "Let in" : "Send to wait");
     this.#lower.hidden = !moderates || !this.#hands.raised.has(this.#person.id);
     this.#allowed.hidden = !moderates || role === "observer";
+    this.#boxes.forEach((box, i) => (box.disabled = role === "assistant" && SOURCES[i] !== "microphone"));
     if (this.#calls === 0) this.#boxes.forEach((box, i) => (box.checked = mayPublish.includes(SOURCES[i])));
   }
 }

@@ -46,7 +46,7 @@ function standingOf({ role, waiting, may_publish: allowed = [...SOURCES], connec
   const last = samples?.at(-1);
   // A connection outlasts its client by many seconds.
   const presence = !connected ? "not connected" : last && last.silent_ms > 0.9 * last.duration_ms ? "not heard" : "connected";
-  const limited = role !== "observer" && allowed.length < SOURCES.length;
+  const limited = role !== "observer" && allowed.length < (role === "assistant" ? 1 : SOURCES.length);
   return [role, presence, waiting && "not let in yet", limited && `may publish ${allowed.join(" and ") || "nothing"}`].filter(Boolean).join(", ");
 }
 

@@ -69,10 +69,10 @@ export class Tile {
     }
     const part = (/** @type {string} */ selector) => find(selector, HTMLElement, this.root);
     part(".name").textContent = self && name ? `${name} (you)` : shown;
-    part(".badge").textContent = role === "tutor" ? "Tutor" : "";
+    part(".badge").textContent = role === "tutor" ? "Tutor" : role === "assistant" ? "Assistant" : "";
     part(".initial").textContent = [...shown][0].toUpperCase();
     part(".cover").hidden = sending && !paused;
-    const off = this.#choices?.camera.on ? "Starting camera…" : "Camera off";
+    const off = role === "assistant" ? "A program that hears the lesson" : this.#choices?.camera.on ? "Starting camera…" : "Camera off";
     part(".reason").textContent = sending ? "Video paused: your connection is slow" : off;
   }
 }

@@ -12,7 +12,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
-/** @typedef {"tutor" | "student" | "observer"} Role */
+/** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
 /** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */

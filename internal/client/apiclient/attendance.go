@@ -15,7 +15,7 @@ type Attendance struct {
 	Members []MemberAttendance `json:"members"`
 }
 
-// MemberAttendance is one member's stays, and their sum to the nearest second.
+// MemberAttendance is one member's stays, and their sum to the nearest second. An assistant's are not billed, and add nothing.
 type MemberAttendance struct {
 	ID string `json:"id"`
 	// Role is that of their last stay. It is empty for those from before cluster version 4.
@@ -85,7 +85,9 @@ func AttendanceOf(roomID string, stays []room.Stay) Attendance {
 		if s.Lesson != 0 {
 			m.Role = s.Role
 		}
-		sums[i] += stay.Until.Sub(stay.From)
+		if s.Role != room.Assistant {
+			sums[i] += stay.Until.Sub(stay.From)
+		}
 		m.Stays, m.Seconds = append(m.Stays, stay), int(sums[i].Round(time.Second).Seconds())
 	}
 	return all

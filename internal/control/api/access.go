@@ -80,11 +80,12 @@ func applyPermissions(p Permissions, m *room.Member) error {
 			return &room.FieldError{Field: fmt.Sprintf("may_publish[%d]", i), Problem: `must be "microphone", "camera" or "screen"`}
 		}
 	}
-	switch {
-	case m.Role.Watches() && len(p.MayPublish) > 0:
-		return &room.FieldError{Field: "may_publish", Problem: "must be empty or left out, since an observer publishes nothing"}
-	case !m.Role.Watches() && p.MayPublish != nil:
-		m.Denied = track.AllSources &^ track.SetOf(p.MayPublish...)
+	// What the role rules out is not stored as denied, so it comes back with another role.
+	switch possible, allowed := m.Role.Sources(), track.SetOf(p.MayPublish...); {
+	case allowed&^possible != 0:
+		return &room.FieldError{Field: "may_publish", Problem: "has more than the role allows: an observer publishes nothing, and an assistant only a microphone"}
+	case p.MayPublish != nil:
+		m.Denied = m.Denied&^possible | possible&^allowed
 	}
 	return nil
 }

@@ -3,12 +3,14 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -103,6 +105,36 @@ func TestFourObserversFitBesideEightSeats(t *testing.T) {
 	}
 	members[0].Role, members[11].Role = room.Student, room.Observer
 	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})))
+}
+
+func TestTwoAssistantsFitBesideAFullRoomAndOnlySpeak(t *testing.T) {
+	r, ctx := newRigWithRoom(t), t.Context()
+	roles := slices.Concat(slices.Repeat([]room.Role{room.Assistant}, 2), slices.Repeat([]room.Role{room.Observer}, 4), slices.Repeat([]room.Role{room.Student}, 8))
+	var members []Member
+	for i, role := range roles {
+		members = append(members, Member{ID: fmt.Sprint("m", i), Role: role})
+	}
+	wantCode(t, "before the raise", errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})), CodeVersion)
+	r.raiseToNewest()
+	must(t, errOf(r.PutRoom(ctx, "a", RoomChange{Members: members})))
+	wantCode(t, "a third", errOf(r.PutMember(ctx, "a", Member{ID: "x", Role: room.Assistant})), CodeRoomFull)
+
+	const assistant = " /v1/rooms/a/members/m0"
+	r.expect("PUT"+assistant, `{"name":"Aide"}`, http.StatusOK, `"role":"assistant","may_publish":["microphone"]`)
+	r.expect("PATCH"+assistant, `{"may_publish":["microphone","camera"]}`, http.StatusBadRequest, `"field":"may_publish"`)
+	r.expect("PATCH"+assistant, `{"may_publish":[]}`, http.StatusOK, `"may_publish":[]`)
+	must(t, r.RemoveMember(ctx, "a", "m13"))
+	r.expect("PUT"+assistant, `{"role":"student"}`, http.StatusOK, `"may_publish":["camera","screen"`)
+}
+
+func TestAnAssistantsStaysAddNoSeconds(t *testing.T) {
+	got := apiclient.AttendanceOf("a", []room.Stay{
+		{Member: "ann", Role: room.Student, From: 1000, Until: 61_000, Lesson: 1000},
+		{Member: "aide", Role: room.Assistant, From: 1000, Until: 61_000, Lesson: 1000},
+	}).Members
+	if got[0].Seconds != 60 || got[1].Seconds != 0 || got[1].Role != room.Assistant || len(got[1].Stays) != 1 {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {

@@ -543,9 +543,9 @@ components:
         moving: {type: boolean, description: A move has yet to finish its copy. No recording is announced meanwhile.}
         copied: {type: array, maxItems: 64, items: {type: string}, description: The places whose files a move has brought here.}
     ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
-    Role: {type: string, enum: [tutor, student, observer], description: "An observer publishes nothing, and takes none of the eight seats. If absent, a new member is a student, and any other keeps their role. A write to a tutor needs it, unless it has only permissions."}
+    Role: {type: string, enum: [tutor, student, observer, assistant], description: "An observer publishes nothing, and an assistant only a microphone. Neither takes one of the eight seats. An assistant needs cluster version 4. If absent, a new member is a student, and any other keeps their role. A write to a tutor needs it, unless it has only permissions."}
     MayPublish:
-      description: All that a member may send. A new member may send all three, and an observer nothing.
+      description: All that a member may send. A new member may send all three, an assistant only a microphone, and an observer nothing.
       type: array
       items: {type: string, enum: [microphone, camera, screen]}
     Waiting: {type: boolean, description: "While true, the member can join, but sends and receives nothing. Tutors see that they wait."}
@@ -580,9 +580,9 @@ components:
       additionalProperties: false
       properties:
         members:
-          description: If given, the whole list, of up to eight and four observers. Members who are not in it are removed.
+          description: If given, the whole list, of up to eight tutors and students, four observers and two assistants. Members who are not in it are removed.
           type: array
-          maxItems: 12
+          maxItems: 14
           items: {$ref: "#/components/schemas/Member"}
         budget: {$ref: "#/components/schemas/BudgetChange"}
         region: {type: string, maxLength: 64, description: "Where the room runs from its next start, while that region has space. An empty one leaves it open. If absent, it stays as it is."}
@@ -682,7 +682,7 @@ components:
             properties:
               id: {$ref: "#/components/schemas/ID"}
               role: {$ref: "#/components/schemas/Role"}
-              seconds: {type: integer, description: The sum of the stays.}
+              seconds: {type: integer, description: The sum of the stays. Those of an assistant add nothing.}
               stays: {type: array, items: {$ref: "#/components/schemas/Stay"}, description: The oldest first.}
     Lesson:
       type: object

@@ -27,7 +27,7 @@ func applyRoomChange(c roomBody, record *room.Room) error {
 	if err := c.applyRules(&record.Rules); err != nil || c.Members == nil {
 		return err
 	}
-	if len(c.Members) > room.MaxMembers+room.MaxObservers {
+	if len(c.Members) > room.MaxMembers+room.MaxObservers+room.MaxAssistants {
 		return room.ErrFull
 	}
 	indexOf := func(id string) int {

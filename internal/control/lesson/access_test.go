@@ -96,6 +96,17 @@ func TestAMuteBindsOnBothRelaysWhateverTheClientSays(t *testing.T) {
 	}
 }
 
+func TestAnAssistantIsShownAndOnlyItsVoiceIsOffered(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "mum")
+	c.change("mum", func(m *room.Member) { m.Role = room.Assistant })
+	if access := peerOf(c.a, "mum").access; access.Denied != track.AllSources&^track.SetOf(track.Microphone) || !access.Watcher {
+		t.Errorf("it has %+v", access)
+	}
+	if offered := c.a.publishersFor(c.a.sessionOf("ann")); !slices.Contains(offered, "mum") || c.roster("ann").People[1].Role != "assistant" {
+		t.Errorf("Ann is offered %v, and shown %+v", offered, c.roster("ann").People)
+	}
+}
+
 func TestOneWhoWaitsIsShownOnlyToTutorsAndGetsNothing(t *testing.T) {
 	c := newClass(t, room.Rules{Record: true}, "ann", "bob", "tom", "mum", room.RecorderID)
 	c.change("ann", func(m *room.Member) { m.Waiting = true })

@@ -129,7 +129,7 @@ func (l *Lesson) isGone(member string, heard time.Time) bool {
 type messageRules struct{ *Lesson }
 
 func (r messageRules) Refusal(id string) message.Code {
-	if member, exists := r.record.Member(id); !exists || !member.TakesPart() {
+	if member, exists := r.record.Member(id); !exists || member.Waiting || member.Role == room.Recorder {
 		return message.CodeForbidden
 	}
 	return ""
@@ -138,7 +138,7 @@ func (r messageRules) Refusal(id string) message.Code {
 func (r messageRules) MayReach(from, to string) bool {
 	sender, _ := r.record.Member(from)
 	recipient, _ := r.record.Member(to)
-	return r.record.MayReach(sender, recipient, r.expectsTutor() || r.tutorPresent())
+	return sender.Role.WritesTo(recipient.Role) && r.record.MayReach(sender, recipient, r.expectsTutor() || r.tutorPresent())
 }
 
 // undecided reports whether MayReach counts on a tutor who is only expected.
@@ -150,7 +150,9 @@ func (r messageRules) undecided(from, to string) bool {
 
 // suspended reports whether only a tutor's absence keeps two members apart.
 func (r messageRules) suspended(from, to string) bool {
-	return !r.MayReach(from, to) && r.record.HasLetIn(from) && r.record.HasLetIn(to)
+	sender, _ := r.record.Member(from)
+	recipient, _ := r.record.Member(to)
+	return !r.MayReach(from, to) && sender.Role.WritesTo(recipient.Role) && r.record.HasLetIn(from) && r.record.HasLetIn(to)
 }
 
 func (l *Lesson) downlink(s *Session) message.Downlink {

@@ -57,7 +57,7 @@ func (l *Lesson) keptAV1(allowed negotiate.Formats) map[string]track.Needs {
 			if onOwner || slices.ContainsFunc(l.sessions, func(s *Session) bool { return l.needsVP8(s, video) }) {
 				d.neededAt[video] = l.now
 			}
-			if _, needed := d.neededAt[video]; !needed && member.TakesPart() {
+			if _, needed := d.neededAt[video]; !needed && member.TakesPart() && member.Role.Sources().Has(source) {
 				kept[member.ID] = kept[member.ID].With(source, 0)
 			}
 		}

@@ -55,7 +55,7 @@ type Error struct {
 
 func (e *Error) Error() string {
 	return string(e.Code) + ": " + map[Code]string{
-		CodeForbidden:   "an observer, or a member who waits, sends no messages",
+		CodeForbidden:   "a member who waits sends no messages",
 		CodeUndelivered: fmt.Sprintf("the message may not have reached %q", e.Members),
 		CodeInvalid:     "a message has at most 12 recipients and a topic of at most 128 bytes, and its text is valid UTF-8",
 		CodeTooLarge:    "a message has at most 32 KiB",

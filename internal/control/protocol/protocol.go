@@ -162,7 +162,7 @@ type SSRCs struct {
 type Person struct {
 	Member string `json:"member"`
 	Name   string `json:"name"`
-	Role   string `json:"role"` // "tutor", "student" or "observer"
+	Role   string `json:"role"` // "tutor", "student", "observer" or "assistant"
 	// State is that of the microphone, and of the one video that a plain client receives.
 	State  State         `json:"state"`
 	Tracks TrackStatuses `json:"tracks"`

@@ -117,7 +117,7 @@ func assemble(files map[string][]byte, period quality.Period, wanted selection, 
 		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events
 	}
 	members = slices.DeleteFunc(members, func(m quality.Member) bool { return len(m.Samples)+len(m.Events) == 0 })
-	// Tutors come first, then students, then observers.
+	// Tutors come first, then students, then observers and assistants.
 	slices.SortFunc(members, func(a, b quality.Member) int { return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(a.ID, b.ID)) })
 	quality.Diagnose(members, maxAgeMS)
 	for i, m := range members {

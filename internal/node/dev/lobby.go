@@ -112,13 +112,14 @@ func (l *lobby) freeSeats(ctx context.Context, client *api.Client) (present []ap
 	if err != nil {
 		return nil, err
 	}
-	for _, person := range stats.People {
+	seated := slices.DeleteFunc(stats.People, func(p api.PersonStats) bool { return p.Role.Watches() })
+	for _, person := range seated {
 		held, ours := l.seats[person.ID]
 		hasLeft := len(person.Samples) > 0 || time.Since(held.taken) > connectWithin
 		switch {
 		case person.Connected || !ours || !hasLeft:
 			present = append(present, person.Member)
-		case len(stats.People) == room.MaxMembers:
+		case len(seated) == room.MaxMembers:
 			if err := client.RemoveMember(ctx, roomID, person.ID); stored(err) != nil {
 				return nil, err
 			}

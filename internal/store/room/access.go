@@ -26,16 +26,25 @@ func (r Rules) OpensAfter(now time.Time) bool { return now.Before(r.Opens) }
 // ClosedBy reports whether the lesson's time is over.
 func (r Rules) ClosedBy(now time.Time) bool { return !r.Closes.IsZero() && !now.Before(r.Closes) }
 
-// Watches reports whether the role only receives. It then takes no seat, and nobody adapts to its link.
-func (r Role) Watches() bool { return r == Observer || r == Recorder }
+// Watches reports whether the role is outside the class. It then takes no seat, holds no lesson open, and nobody adapts to its link.
+func (r Role) Watches() bool { return r == Observer || r == Assistant || r == Recorder }
 
-// MayPublish is what the member may send once they do not wait.
-func (m Member) MayPublish() track.SourceSet {
-	if m.Role.Watches() {
+// Sources is all that a member with the role can be allowed to publish.
+func (r Role) Sources() track.SourceSet {
+	switch {
+	case r == Assistant:
+		return track.SetOf(track.Microphone)
+	case r.Watches():
 		return 0
 	}
-	return track.AllSources &^ m.Denied
+	return track.AllSources
 }
+
+// WritesTo reports whether the role's messages may go to another's.
+func (r Role) WritesTo(to Role) bool { return r != Observer || to == Tutor }
+
+// MayPublish is what the member may send once they do not wait.
+func (m Member) MayPublish() track.SourceSet { return m.Role.Sources() &^ m.Denied }
 
 // CountDenials must follow a change of the members.
 func (r *Room) CountDenials(before Room, now time.Time) {
@@ -48,8 +57,8 @@ func (r *Room) CountDenials(before Room, now time.Time) {
 	}
 }
 
-// TakesPart reports whether the member is one of the class, and has been let in.
-func (m Member) TakesPart() bool { return !m.Role.Watches() && !m.Waiting }
+// TakesPart reports whether the member has a role that publishes, and has been let in.
+func (m Member) TakesPart() bool { return m.Role.Sources() != 0 && !m.Waiting }
 
 // Moderates reports whether the member is a tutor who may act as one.
 func (m Member) Moderates() bool { return m.Role == Tutor && !m.Waiting }
@@ -60,9 +69,9 @@ func (r Rules) MayReach(from, to Member, tutorPresent bool) bool {
 	return !from.Waiting && !to.Waiting && !unsupervised
 }
 
-// Headcount counts the members who have a seat, and the participants who only watch, the recorder included.
+// Headcount counts the members who have a seat, and the other participants, the recorder included.
 func (r Room) Headcount() (seated, watchers int) {
-	watchers = r.observers()
+	watchers = r.count(Observer) + r.count(Assistant)
 	seated = len(r.Members) - watchers
 	if r.Record {
 		watchers++
@@ -70,18 +79,18 @@ func (r Room) Headcount() (seated, watchers int) {
 	return seated, watchers
 }
 
-func (r Room) observers() (n int) {
+func (r Room) count(role Role) (n int) {
 	for _, m := range r.Members {
-		if m.Role == Observer {
+		if m.Role == role {
 			n++
 		}
 	}
 	return n
 }
 
-// CheckSize returns ErrFull if the room has too many members of either kind.
+// CheckSize returns ErrFull if the room has too many members of any kind.
 func (r Room) CheckSize() error {
-	if observers := r.observers(); observers > MaxObservers || len(r.Members)-observers > MaxMembers {
+	if seated, _ := r.Headcount(); seated > MaxMembers || r.count(Observer) > MaxObservers || r.count(Assistant) > MaxAssistants {
 		return ErrFull
 	}
 	return nil

@@ -13,8 +13,15 @@ func watchedClass() *class {
 	return c
 }
 
-func TestAnObserverNeitherStartsNorProlongsALesson(t *testing.T) {
+func TestAnObserverOrAssistantNeitherStartsNorProlongsALesson(t *testing.T) {
+	for _, role := range []Role{Observer, Assistant} {
+		t.Run(string(role), func(t *testing.T) { watchTwoLessons(t, role) })
+	}
+}
+
+func watchTwoLessons(t *testing.T, role Role) {
 	c := watchedClass()
+	c.room.Members[1].Role = role
 	c.join("bob/1")
 	for lesson := range 2 {
 		c.pass(60)
@@ -31,7 +38,7 @@ func TestAnObserverNeitherStartsNorProlongsALesson(t *testing.T) {
 		t.Errorf("%d writes after\n%s", c.writes-writes, got)
 	}
 	for i, e := range c.room.Outbox.Events {
-		if lesson := c.room.Outbox.Events[i/7*7].At; e.Lesson != lesson || slices.ContainsFunc(e.Stays, func(s Stay) bool { return s.Lesson != lesson || s.Role == "" }) {
+		if lesson := c.room.Outbox.Events[i/7*7].At; e.Lesson != lesson || slices.ContainsFunc(e.Stays, func(s Stay) bool { return s.Lesson != lesson || s.Role != c.room.roleOf(s.Member) }) {
 			t.Errorf("lesson %d has %+v", lesson, e)
 		}
 	}

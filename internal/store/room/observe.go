@@ -173,7 +173,7 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	}
 	role := cmp.Or(span.Role, r.roleOf(span.Member))
 	if role.Watches() {
-		return r.observersStay(span, part, p, at)
+		return r.watchersStay(span, part, role, p, at)
 	}
 	whole, takenIn := part.From == span.From, max(a.Observed, a.Paged)
 	if whole && earlier.Open() { // a write that had seen the span would have closed that
@@ -195,11 +195,11 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (whole || !span.Ended) && r.counts(span.Member, at)
 }
 
-// observersStay is stayFrom for an observer who is there during a lesson. Their stay begins no earlier than that.
-func (r *Room) observersStay(span, part Span, p Presence, at time.Time) (Stay, bool) {
+// watchersStay is stayFrom for an observer or an assistant who is there during a lesson. Their stay begins no earlier than that.
+func (r *Room) watchersStay(span, part Span, role Role, p Presence, at time.Time) (Stay, bool) {
 	a, from := r.Attendance, max(part.From, r.Attendance.Started)
 	isThere := part.Until == span.Until && !span.Ended && part.Until > from && hasClient(p.Clients, span.Member) && r.counts(span.Member, at)
-	return Stay{Member: span.Member, Role: Observer, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && !a.isFull()
+	return Stay{Member: span.Member, Role: role, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && !a.isFull()
 }
 
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.

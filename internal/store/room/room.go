@@ -19,10 +19,12 @@ const (
 	MaxMembers = 8
 	// MaxObservers may watch it.
 	MaxObservers = 4
+	// MaxAssistants may listen and speak.
+	MaxAssistants = 2
 )
 
 // ErrFull refuses a member beyond those.
-var ErrFull = fmt.Errorf("a room has at most %d members, and %d observers beside them", MaxMembers, MaxObservers)
+var ErrFull = fmt.Errorf("a room has at most %d tutors and students, %d observers and %d assistants", MaxMembers, MaxObservers, MaxAssistants)
 
 // ErrNoMember says that a room has no member with that ID.
 var ErrNoMember = errors.New("no such member")
@@ -32,10 +34,11 @@ type Role string
 
 // The roles.
 const (
-	Tutor    Role = "tutor"
-	Student  Role = "student"
-	Observer Role = "observer"
-	Recorder Role = "recorder" // of RecorderID alone
+	Tutor     Role = "tutor"
+	Student   Role = "student"
+	Observer  Role = "observer"
+	Assistant Role = "assistant"
+	Recorder  Role = "recorder" // of RecorderID alone
 )
 
 // Member is someone who may join a room.

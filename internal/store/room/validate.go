@@ -44,8 +44,8 @@ func (m Member) Validate() error {
 		return &FieldError{"name", "must be UTF-8 text without control characters"}
 	case utf8.RuneCountInString(m.Name) > MaxNameLength:
 		return &FieldError{"name", fmt.Sprintf("must be at most %d characters", MaxNameLength)}
-	case m.Role != Tutor && m.Role != Student && m.Role != Observer:
-		return &FieldError{"role", `must be "tutor", "student" or "observer"`}
+	case m.Role != Tutor && m.Role != Student && m.Role != Observer && m.Role != Assistant:
+		return &FieldError{"role", `must be "tutor", "student", "observer" or "assistant"`}
 	}
 	return nil
 }

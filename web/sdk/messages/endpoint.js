@@ -26,7 +26,7 @@ const AGE_STEP_MS = 20;
 
 /** @type {Record<string, string>} */
 const REASONS = {
-  forbidden: "an observer, or a member who waits, sends no messages",
+  forbidden: "a member who waits sends no messages",
   too_large: "a message has at most 32 KiB",
   backlog: "8,192 messages or 2 MiB are not yet confirmed",
   timeout: "the message was not confirmed within 30 s",
