@@ -22,7 +22,7 @@ func (p *Part) Save(path string) error {
 
 // Merge judges a scenario from the saved parts of all the machines that played it.
 func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
-	all := &Part{Version: partVersion, Scenario: s.Name, Seed: s.Seed, Parts: 1}
+	all := &Part{Version: partVersion, Scenario: s.Name, Seed: s.Seed, Parts: 1, Refusals: map[string]int{}}
 	seen := map[int]bool{}
 	for _, path := range paths {
 		part, err := loadPart(path)
@@ -66,6 +66,10 @@ func (p *Part) add(other *Part) {
 	p.Moves, p.LastMove = p.Moves+other.Moves, max(p.LastMove, other.LastMove)
 	p.Split += other.Split
 	p.Acks = append(p.Acks, other.Acks...)
+	for refusal, people := range other.Refusals {
+		p.Refusals[refusal] += people
+	}
+	p.RefusedIn = append(p.RefusedIn, other.RefusedIn...)
 	p.Lag.keepWorse(other.Lag)
 	p.RoundTrips.merge(other.RoundTrips)
 	p.Transit = max(p.Transit, other.Transit)

@@ -15,7 +15,7 @@ import (
 )
 
 // partVersion changes with any change to what a Part's fields mean.
-const partVersion = 4
+const partVersion = 5
 
 // Result is a judged run.
 type Result struct {
@@ -40,9 +40,11 @@ type Part struct {
 	LastMove    time.Duration // in the measured time
 	Split       int           // lessons of which some people were turned away, and others got in
 	Acks        []time.Duration
-	Lag         histogram     // of the worst thread
-	RoundTrips  histogram     // over the real network, if there is one
-	Transit     time.Duration // that the age check allowed
+	Refusals    map[string]int  // people, by what they were told
+	RefusedIn   []time.Duration // how long those refusals took
+	Lag         histogram       // of the worst thread
+	RoundTrips  histogram       // over the real network, if there is one
+	Transit     time.Duration   // that the age check allowed
 	Appealed    Appealed
 	SocketDrops uint64
 
@@ -52,7 +54,7 @@ type Part struct {
 func (r *run) result(start time.Duration, cost Cost) *Result {
 	part := &Part{
 		Version: partVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed, Parts: 1,
-		Cost: cost, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
+		Cost: cost, Refusals: map[string]int{}, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
 	}
 	if attach := r.options.Attach; attach != nil {
 		part.Part, part.Parts = attach.Part, max(1, attach.Parts)
@@ -67,8 +69,6 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 		}
 	}
 	var mu sync.Mutex
-	refusals := map[string]int{}
-	var waits []time.Duration
 	r.eachWorker(func(w *worker) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -86,20 +86,14 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 			}
 			for _, p := range l.people {
 				if p.refusal != nil && !p.removal.asked {
-					refusals[p.refusal.Error()]++
+					part.Refusals[p.refusal.Error()]++
 				}
 				if p.turnedAway() {
-					waits = append(waits, p.refusedAfter.Round(time.Millisecond))
+					part.RefusedIn = append(part.RefusedIn, p.refusedAfter.Round(time.Millisecond))
 				}
 			}
 		}
 	})
-	for _, refusal := range slices.Sorted(maps.Keys(refusals)) {
-		part.Notes = append(part.Notes, fmt.Sprintf("%d people were turned away with %q.", refusals[refusal], refusal))
-	}
-	if slices.Sort(waits); len(waits) > 0 {
-		part.Notes = append(part.Notes, fmt.Sprintf("A refusal took %v (median) and %v (longest).", waits[len(waits)/2], waits[len(waits)-1]))
-	}
 	part.Shared, part.Competition = part.Score.SharedLinks(r.network, start), r.network.Competition()
 	return &Result{Report: part.judge(r.scenario), Timeline: r.timeline, Part: part}
 }
@@ -123,6 +117,12 @@ func (p *Part) figures(s *scenario.Scenario) *report.Report {
 	}
 	r.Harness = report.Harness{LagP99MS: float64(p.Lag.percentile(99)), SocketDrops: p.SocketDrops}
 	r.Notes = slices.Concat(p.Crashes, p.Troubles, p.Notes)
+	for _, refusal := range slices.Sorted(maps.Keys(p.Refusals)) {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d people were turned away with %q.", p.Refusals[refusal], refusal))
+	}
+	if waits := slices.Sorted(slices.Values(p.RefusedIn)); len(waits) > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("A refusal took %v (median) and %v (longest).", waits[len(waits)/2], waits[len(waits)-1]))
+	}
 	if p.Split > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d lessons were refused only in part, which fails the run.", p.Split))
 	}
