@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ownerWorks } from "../sdk/connections/failover/connections.js";
+import { ownerWorks } from "../sdk/connections/failover/lookups.js";
 import { splitRED } from "../sdk/worker/red.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";

@@ -1,12 +1,13 @@
 // Decides which sockets and media connections a client keeps, and which connection it uses.
 // It is pure: events and the time go in, and actions come out.
 //
-// internal/client/failover is the same machine in Go, file for file. It explains each event and action, and both run the scripts in its testdata.
+// internal/client/failover is the same machine in Go, function for function. It explains each event and action, and both run the scripts in its testdata.
 
-import { connectionWith, expireConnections, historyOf, offered, onConnection, ownerWorks, setupTime, STANDBY_SETUP_MS } from "./failover/connections.js";
+import { expireConnections, offered, onConnection, setupTime } from "./failover/connections.js";
 import { expireKept, mayUse } from "./failover/kept.js";
-import { nodeAt } from "./failover/search.js";
-import { arrangeSockets, expireSockets, onSocket, QUICK_TRY_MS, socketWith } from "./failover/sockets.js";
+import { connectionWith, historyOf, nodeAt, ownerWorks, socketWith } from "./failover/lookups.js";
+import { STANDBY_SETUP_MS } from "./failover/pauses.js";
+import { arrangeSockets, expireSockets, onSocket, QUICK_TRY_MS } from "./failover/sockets.js";
 import { NO_ROUTE, State } from "./failover/state.js";
 
 /** @import { Action, Event } from "./failover/state.js" */

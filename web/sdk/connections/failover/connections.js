@@ -1,45 +1,17 @@
+import { closeConnection, hangUp, hangUpWelcomed } from "./closing.js";
 import { announced, strayed } from "./kept.js";
-import { follow, placeOf, tookOver } from "./routes.js";
-import { backOff, doubled, pause } from "./search.js";
-import { hangUp, hangUpWelcomed, socketAt, socketWith } from "./sockets.js";
-import { without } from "./state.js";
+import { connectionWith, has, hasClosed, historyOf, placeOf, socketAt, socketWith } from "./lookups.js";
+import { backOff, doubled, pause, STANDBY_SETUP_MS } from "./pauses.js";
+import { follow, tookOver } from "./routes.js";
 
 /** @import { Connection, ConnectionEvent, Reason, State } from "./state.js" */
 
-/** Longer than the gaps that are ordinary on a mobile link. */
-const NOTICEABLE_SILENCE_MS = 600;
 /** More than any takeover explains: the client's address has probably changed. */
 const HOPELESS_SILENCE_MS = 4000;
 /** Past this, the offer or the answer is probably deep in TCP's back-off, and a new socket is quicker. */
 const OWNER_SETUP_MS = 2000;
-/** Nobody waits for a standby's connection, so it gets longer. */
-export const STANDBY_SETUP_MS = 5000;
 /** Both double with each failure in a row, in case the relay is only busy. */
 const LONGEST_SETUP_MS = 16_000;
-
-/**
- * @param {State} m
- * @param {string} relay
- */
-export function historyOf(m, relay) {
-  const history = m.histories.get(relay) ?? { failures: 0, closed: "", reopenAt: 0, expected: false, abandoned: false };
-  m.histories.set(relay, history);
-  return history;
-}
-
-/**
- * @param {State} m
- * @param {string} relay
- */
-export function connectionWith(m, relay) {
-  return m.connections.find((connection) => connection.relay === relay);
-}
-
-/** @param {State} m */
-export function ownerWorks(m) {
-  const connection = connectionWith(m, m.owner.id);
-  return Boolean(connection?.used && connection.up && connection.silence < NOTICEABLE_SILENCE_MS);
-}
 
 /**
  * @param {State} m
@@ -96,25 +68,6 @@ export function offered(m, relay, id) {
  * @param {string} relay
  * @param {string} id
  */
-export function has(m, relay, id) {
-  return connectionWith(m, relay)?.id === id;
-}
-
-/**
- * Whether a relay speaks of a connection whose end it has not yet noticed.
- * @param {State} m
- * @param {string} relay
- * @param {string} id
- */
-export function hasClosed(m, relay, id) {
-  return historyOf(m, relay).closed === id;
-}
-
-/**
- * @param {State} m
- * @param {string} relay
- * @param {string} id
- */
 export function openConnection(m, relay, id) {
   const old = connectionWith(m, relay);
   if (old) closeConnection(m, old);
@@ -148,16 +101,6 @@ export function expireConnections(m) {
 }
 
 /**
- * Gives a standby time to offer a connection by itself.
- * @param {State} m
- * @param {string} relay
- */
-export function expectOffer(m, relay) {
-  const history = historyOf(m, relay);
-  Object.assign(history, { reopenAt: m.now + (history.abandoned ? 0 : STANDBY_SETUP_MS), expected: true });
-}
-
-/**
  * Closes a connection that the client would have liked to keep.
  * @param {State} m
  * @param {Connection} connection
@@ -174,27 +117,4 @@ export function giveUp(m, connection, reason) {
     m.assumed = false;
     follow(m, m.told);
   }
-}
-
-/**
- * Closes a connection, and the socket that belongs to it.
- * @param {State} m
- * @param {Connection} connection
- * @param {Reason} [reason]
- */
-export function closeConnection(m, connection, reason) {
-  m.connections = without(m.connections, connection);
-  historyOf(m, connection.relay).closed = connection.id;
-  m.do({ kind: "close", relay: connection.relay, reason });
-  release(m, connection);
-}
-
-/**
- * @param {State} m
- * @param {Connection} connection one that is closed or kept
- */
-export function release(m, connection) {
-  const socket = socketWith(m, connection.relay);
-  if (socket) hangUp(m, socket);
-  if (connection.used) m.ownerlessSince = m.now;
 }

@@ -1,28 +1,13 @@
-import { closeConnection, historyOf, release } from "./connections.js";
-import { assume, names } from "./routes.js";
-import { socketWith } from "./sockets.js";
+import { closeConnection, KEEP_FOR_MS } from "./closing.js";
+import { historyOf, names, socketWith } from "./lookups.js";
+import { assume } from "./routes.js";
 
 /** @import { Connection, State } from "./state.js" */
 
-/** Outlasts the time for which a relay keeps its end of a connection. */
-const KEEP_FOR_MS = 15_000;
 /** A kept connection may bring packets in so many moments, so far apart or more. */
 const [MOST_STRAYS, STRAY_MOMENT_MS] = [5, 50];
 /** The modulus of an announced epoch. */
 export const EPOCH_CYCLE = 10_000;
-
-/**
- * Keeps a connection if it could serve again, and else closes it.
- * @param {State} m
- * @param {Connection} connection
- */
-export function retire(m, connection) {
-  if (connection.kept) return;
-  if (!m.keeps || !connection.up) return closeConnection(m, connection);
-  m.do({ kind: "keep", relay: connection.relay });
-  release(m, connection);
-  Object.assign(connection, { used: false, kept: true, keptUntil: m.now + KEEP_FOR_MS, announced: 0, silence: 0, strays: 0 });
-}
 
 /**
  * Closes a kept connection whose relay goes on sending, as one does that has not heard of the move.

@@ -1,7 +1,6 @@
-import { expectOffer } from "./connections.js";
-import { retire } from "./kept.js";
-import { nodeAt } from "./search.js";
-import { socketWith } from "./sockets.js";
+import { retire } from "./closing.js";
+import { names, nodeAt, placeOf, socketWith } from "./lookups.js";
+import { expectOffer } from "./pauses.js";
 import { noTries, without } from "./state.js";
 
 /** @import { Relay } from "../../protocol.js" */
@@ -73,34 +72,9 @@ export function follow(m, route) {
 }
 
 /**
- * @param {State} m
- * @param {string} relay
- */
-export function names(m, relay) {
-  return relay === m.owner.id || placeOf(m.route.standbys, relay) >= 0;
-}
-
-/**
- * The relay that the route has at a URL, or "".
- * @param {State} m
- * @param {string} url
- */
-export function relayAt(m, url) {
-  return [m.owner, ...m.route.standbys].find((relay) => relay.url === url)?.id ?? "";
-}
-
-/**
  * @param {Route} route
  * @param {Route} old
  */
 function isAfter(route, old) {
   return route.epoch === old.epoch ? route.revision > old.revision : route.epoch > old.epoch;
-}
-
-/**
- * @param {Relay[]} relays
- * @param {string} id
- */
-export function placeOf(relays, id) {
-  return relays.findIndex((relay) => relay.id === id);
 }

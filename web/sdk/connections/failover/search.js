@@ -1,48 +1,16 @@
-import { connectionWith, ownerWorks } from "./connections.js";
-import { relayAt } from "./routes.js";
-import { hangUp, socketAt, socketWith, WELCOME_WITHIN_MS } from "./sockets.js";
+import { hangUp } from "./closing.js";
+import { connectionWith, nodeAt, ownerWorks, relayAt, socketAt, socketWith } from "./lookups.js";
+import { pause } from "./pauses.js";
 import { without } from "./state.js";
 
 /** @import { Node, Socket, State } from "./state.js" */
 
-/** The pause between dials to one node doubles between these, with each failure in a row. */
-const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
 /** Half of what TCP would wait for a lost SYN. */
 export const SEARCH_EVERY_MS = 500;
 /** How long a relay that has a socket gets to announce a takeover. */
 const TAKEOVER_WITHIN_MS = 1000;
 /** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
 export const ENOUGH_TRIES = 3;
-
-/**
- * @param {State} m
- * @param {string} url
- */
-export function nodeAt(m, url) {
-  let node = m.nodes.find((node) => node.url === url);
-  if (!node) m.nodes.push((node = { url, failures: 0, due: 0 }));
-  return node;
-}
-
-/**
- * It has jitter, so that a dead relay's thousands of clients do not come back in step.
- * @param {State} m
- * @param {number} failures
- */
-export function pause(m, failures) {
-  return doubled(FIRST_PAUSE_MS, failures, LONGEST_PAUSE_MS) * (0.75 + m.random() / 2);
-}
-
-/**
- * Counts the pause from the dial, so that a socket which lasted is dialled again at once.
- * @param {State} m
- * @param {Socket} socket
- */
-export function backOff(m, socket) {
-  const node = nodeAt(m, socket.url);
-  if (socket.relay && m.now - socket.dialledAt >= WELCOME_WITHIN_MS) node.failures = 0; // its end is news
-  else node.due = socket.dialledAt + pause(m, node.failures++);
-}
 
 /**
  * Does nothing if the node has a socket, or failed a moment ago.
@@ -128,13 +96,4 @@ export function shutOut(m) {
 /** @param {State} m */
 export function unreached(m) {
   return m.tries.fair >= ENOUGH_TRIES && !ownerWorks(m);
-}
-
-/**
- * @param {number} first
- * @param {number} failures
- * @param {number} most
- */
-export function doubled(first, failures, most) {
-  return Math.min(first * 2 ** failures, most);
 }

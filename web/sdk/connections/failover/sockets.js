@@ -1,12 +1,13 @@
-import { connectionWith, expectOffer, giveUp, has, hasClosed, openConnection, ownerWorks } from "./connections.js";
-import { relayAt, routed } from "./routes.js";
-import { backOff, dial, ENOUGH_TRIES, isLost, nodeAt, noteAnswer, noteFailedTry, search, SEARCH_EVERY_MS, shutOut, unreached } from "./search.js";
-import { noTries, without } from "./state.js";
+import { hangUp, hangUpWelcomed } from "./closing.js";
+import { giveUp, openConnection } from "./connections.js";
+import { connectionWith, has, hasClosed, nodeAt, ownerWorks, relayAt, socketAt, socketWith } from "./lookups.js";
+import { backOff, expectOffer, WELCOME_WITHIN_MS } from "./pauses.js";
+import { routed } from "./routes.js";
+import { dial, ENOUGH_TRIES, isLost, noteAnswer, noteFailedTry, search, SEARCH_EVERY_MS, shutOut, unreached } from "./search.js";
+import { noTries } from "./state.js";
 
 /** @import { Reason, Socket, SocketEvent, State } from "./state.js" */
 
-/** Spans an election in the store, or two lost TCP segments. */
-export const WELCOME_WITHIN_MS = 5000;
 /** For the owner, whom the client is waiting for: a new dial beats TCP's back-off. */
 export const QUICK_TRY_MS = 2000;
 /** Spans two of a node's `queued` messages. */
@@ -15,23 +16,6 @@ const QUEUED_HOLDS_MS = 2000;
 const OWNER_SPEAKS_WITHIN_MS = 5000;
 /** Spans two of the routes that keep a standby's socket open. */
 const STANDBY_SPEAKS_WITHIN_MS = 60_000;
-
-/**
- * @param {State} m
- * @param {string} url
- */
-export function socketAt(m, url) {
-  return m.sockets.find((socket) => socket.url === url);
-}
-
-/**
- * The socket that a relay has welcomed.
- * @param {State} m
- * @param {string} relay
- */
-export function socketWith(m, relay) {
-  return m.sockets.find((socket) => socket.relay === relay && relay !== "");
-}
 
 /**
  * @param {State} m
@@ -162,11 +146,6 @@ function awaitsRoute(m, socket) {
   return m.assumed || socket.epoch < m.route.epoch;
 }
 
-/** @param {State} m */
-export function hangUpWelcomed(m) {
-  for (const socket of m.sockets) if (socket.relay) hangUp(m, socket);
-}
-
 /**
  * Closes a socket that the client would have liked to keep.
  * @param {State} m
@@ -177,17 +156,6 @@ function lose(m, socket, reason) {
   backOff(m, socket);
   hangUp(m, socket, reason);
   if (socket.url === m.owner.url && !socket.answered) noteFailedTry(m);
-}
-
-/**
- * @param {State} m
- * @param {Socket} socket
- * @param {Reason} [reason]
- */
-export function hangUp(m, socket, reason) {
-  m.sockets = without(m.sockets, socket);
-  m.do({ kind: "hangup", url: socket.url, reason });
-  if (socket.relay && socket.relay === m.owner.id) m.ownerlessSince = m.now;
 }
 
 /**
