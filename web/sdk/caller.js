@@ -1,6 +1,7 @@
 // How the HTTP API is called, from a server and from a tutor's page. internal/client/apiclient is its twin in Go.
 
 import { Age } from "./connections/age.js";
+import { randomWords } from "./portable.js";
 
 /**
  * @typedef {"invalid" | "unauthorized" | "forbidden" | "not_found" | "method_not_allowed" | "room_full" | "stale" | "relay_alive" | "relay_awaited" | "cluster_version" | "too_large" | "internal"
@@ -107,7 +108,7 @@ class Tries {
   }
 }
 
-const newName = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+const newName = () => randomWords(4).join("-");
 
 /** Repeats a call at the next node while it is pending, unavailable or unanswered, and settles only once no node can still accept a try of it. */
 export class Caller {

@@ -1,9 +1,12 @@
+import { reportUncaught } from "./portable.js";
+
 /**
  * Typed events. A listener that throws is reported, and disturbs nothing else.
  * @template Events
  */
 export class Emitter {
-  #target = new EventTarget();
+  /** @type {Set<{name: string, listener: (detail: any) => void}>} */
+  #listeners = new Set();
 
   /**
    * @template {keyof Events & string} Name
@@ -12,10 +15,9 @@ export class Emitter {
    * @returns {() => void} removes the listener
    */
   on(name, listener) {
-    /** @param {Event} event */
-    const unwrap = (event) => listener(/** @type {CustomEvent} */ (event).detail);
-    this.#target.addEventListener(name, unwrap);
-    return () => this.#target.removeEventListener(name, unwrap);
+    const entry = { name, listener };
+    this.#listeners.add(entry);
+    return () => void this.#listeners.delete(entry);
   }
 
   /**
@@ -25,6 +27,12 @@ export class Emitter {
    * @param {Events[Name]} detail
    */
   emit(name, detail) {
-    this.#target.dispatchEvent(new CustomEvent(name, { detail }));
+    for (const entry of [...this.#listeners]) {
+      try {
+        if (entry.name === name && this.#listeners.has(entry)) entry.listener(detail);
+      } catch (error) {
+        reportUncaught(error);
+      }
+    }
   }
 }

@@ -2,7 +2,7 @@
 
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { REJOIN_GRACE_MS } from "../sdk/rendering/people.js";
+import { REJOIN_GRACE_MS } from "../sdk/people/people.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor, failOver } from "./lib/fixtures.js";
 import { withoutChannel } from "./lib/sockets.js";

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { baseURL } from "../sdk/protocol.js";
-import { Voice } from "../sdk/rendering/voice.js";
+import { Voice } from "../sdk/people/voice.js";
 
 test("a node's URL has one spelling", () => {
   assert.equal(baseURL("HTTPS://Relay.example:443/"), "wss://relay.example");

@@ -1,5 +1,4 @@
 import { PageTimes } from "../rendering/buffer.js";
-import { timeArrivals } from "../rendering/cover.js";
 import { Bond } from "./bond.js";
 import { usableServers } from "./servers.js";
 import { CONTROL, ControlChannel } from "./channel.js";
@@ -7,6 +6,7 @@ import { EarlyFrames } from "./early-frames.js";
 import { APPLIED, Envelopes, LINES } from "./envelopes.js";
 import { EPOCH_CYCLE } from "./failover/kept.js";
 import { nextOffer, versionOf } from "./lines.js";
+import { platform } from "../platform.js";
 import { Publisher } from "../devices/publisher.js";
 import { filterSound } from "../rendering/redundancy.js";
 import { answer } from "./reports.js";
@@ -111,7 +111,7 @@ export class Connection {
     this.id = id;
     this.#report = (...event) => void (this.#closed || report(...event));
     this.bond = viaTurn ? Bond.offered(iceServers) : undefined;
-    this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? usableServers(iceServers), iceTransportPolicy: "relay" }) });
+    this.#peer = platform.connect({ bundlePolicy: "max-bundle", ...(viaTurn && { iceServers: this.bond?.iceServers ?? usableServers(iceServers), iceTransportPolicy: "relay" }) });
     // No other state is any use: on a lossy link Firefox calls it disconnected while media flows.
     this.#peer.addEventListener("connectionstatechange", () => {
       if (this.#peer.connectionState === "connected") {
@@ -231,7 +231,9 @@ export class Connection {
     }
     this.#output = output;
     if (this.kept) this.#playAgain();
-    if (this.#negotiated && !this.#closed) this.#publisher.send(output).catch((error) => this.#report("failed", error));
+    if (!this.#negotiated || this.#closed) return;
+    if (this.#peer.wantCopies?.(output.sound.distancesMs.length > 0)) this.#inTurn(() => this.#negotiate(this.#offer));
+    this.#publisher.send(output).catch((error) => this.#report("failed", error));
   }
 
   /** Stops publishing and playing until the next `publish`, and forgets what the relay has said. */
@@ -380,7 +382,7 @@ export class Connection {
     await this.#setOffer(offer);
     if (!this.#channel && offer.sdp?.includes("\nm=application ")) this.#openChannel();
     // Chromium ignores a transform that a receiver does not get at once, and an idle m-line fires no `track` event.
-    for (const receiver of this.#peer.getReceivers()) (receiver.track.kind === "video" ? timeArrivals : filterSound)(receiver);
+    for (const receiver of this.#peer.getReceivers()) (receiver.track.kind === "video" ? platform.page?.timeArrivals : filterSound)?.(receiver);
     this.#publisher.accept(offer.publish ?? [], (mid) => this.#transceiver(mid));
     await answer(this.#peer, offer.sdp ?? "");
     // An earlier answer may have been lost with the owner that was to pass it on.

@@ -1,5 +1,8 @@
 // The values of the control channel's first lane. internal/control/protocol/envelope.go is this file's twin, and explains the fields.
 
+import { platform } from "../platform.js";
+import { reportUncaught, toText } from "../portable.js";
+
 export const [OPEN, MESSAGE, CLOSE, PING, LINES, APPLIED] = [1, 2, 3, 4, 5, 6];
 const [HEADER, DEFLATED] = [9, 0x80];
 /** A browser compresses only asynchronously, so a body that fits a datagram leaves as it is. */
@@ -33,7 +36,7 @@ export class Envelopes {
       return value;
     };
     const bytes = new TextEncoder().encode(body);
-    this.#out(bytes.length < DEFLATE_FROM ? pack(kind, bytes) : through(new CompressionStream("deflate-raw"), bytes).then((less) => pack(kind | DEFLATED, less)));
+    this.#out(bytes.length < DEFLATE_FROM || platform.native ? pack(kind, bytes) : through(new CompressionStream("deflate-raw"), bytes).then((less) => pack(kind | DEFLATED, less)));
   }
 
   /** @param {Uint8Array} value */
@@ -41,9 +44,10 @@ export class Envelopes {
     if (value.length < HEADER) return;
     const view = new DataView(value.buffer, value.byteOffset);
     const unpack = (/** @type {Uint8Array} */ bytes) =>
-      ({ kind: value[0] & ~DEFLATED, socket: view.getUint32(1), number: view.getUint32(5), body: new TextDecoder().decode(bytes) });
+      ({ kind: value[0] & ~DEFLATED, socket: view.getUint32(1), number: view.getUint32(5), body: toText(bytes) });
     const bytes = value.slice(HEADER);
-    this.#in(value[0] & DEFLATED ? through(new DecompressionStream("deflate-raw"), bytes).then(unpack) : unpack(bytes));
+    if (!(value[0] & DEFLATED)) return this.#in(unpack(bytes));
+    this.#in(platform.native ? unpack(platform.native.inflate(bytes)) : through(new DecompressionStream("deflate-raw"), bytes).then(unpack));
   }
 }
 
@@ -57,7 +61,7 @@ function inOrder(take) {
   return (/** @type {T | Promise<T>} */ item) => {
     if (!pending && !(item instanceof Promise)) return take(item);
     pending++;
-    last = last.then(() => item).then(take).catch((error) => reportError(error)).finally(() => pending--);
+    last = last.then(() => item).then(take).catch(reportUncaught).finally(() => pending--);
   };
 }
 

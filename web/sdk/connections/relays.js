@@ -10,6 +10,7 @@ import { Failover } from "./failover.js";
 import { Messages } from "../messages/messages.js";
 import { Network } from "./network.js";
 import { Paths } from "./paths.js";
+import { platform } from "../platform.js";
 import { baseURL, SOURCES } from "../protocol.js";
 import { NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
 import { newClientID, queryOf } from "./query.js";
@@ -153,7 +154,7 @@ export class Relays {
 
   start() {
     // Any browser with either has the statistics that show an announced epoch. Firefox needs the worker to rest its microphone.
-    this.#keeps = PROCESSES_TRACKS || Boolean(worker);
+    this.#keeps = !platform.native && (PROCESSES_TRACKS || Boolean(worker));
     if (this.#keeps) this.#machine.keepConnections();
     this.#step({ kind: "tick" });
     this.#network.listen();
@@ -211,7 +212,7 @@ export class Relays {
     if (!epoch && !open.some(({ relay }) => relay && relay !== owner?.id)) untold.push(...standbys.map(({ url }) => url));
     for (const url of untold) {
       // A browser whose user has turned beacons off has no such method.
-      navigator.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
+      globalThis.navigator?.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
     }
     for (const socket of this.#sockets.values()) {
       if (!epoch) socket.send({ type: "leave" });

@@ -54,7 +54,7 @@ export class Socket {
    */
   constructor(url, credentials, hooks) {
     this.url = url;
-    const query = new URLSearchParams(credentials.query);
+    const { query } = credentials;
     this.id = Number(query.get("socket"));
     /** The connection that its dial names. */
     this.connection = query.get("connection");
@@ -158,7 +158,7 @@ export class Socket {
 
   /** @param {string} welcomed if that is not the connection which the dial named, the socket needs the new one's channel */
   #settleConnection(welcomed) {
-    const named = new URLSearchParams(this.#credentials.query).get("prepared") ?? this.connection;
+    const named = this.#credentials.query.get("prepared") ?? this.connection;
     if (welcomed === named && this.#toChannel) this.ticket?.settle();
     if (welcomed !== named && named) this.#toChannel = this.#carriers.channel = undefined;
   }

@@ -1,6 +1,8 @@
 // Ways to try UDP and TCP beside a lesson, without disturbing its connections. docs/protocol.md defines both.
 
 import { Question } from "../check/question.js";
+import { platform } from "../platform.js";
+import { abortAfter } from "../portable.js";
 import { usableServers } from "./servers.js";
 
 const PATH_TEST = { ufrag: "pathtest", password: "pathtestpathtestpathtest" };
@@ -18,7 +20,7 @@ export class PathTest {
    * @param {RTCConfiguration} [configuration] to test the way through TURN instead
    */
   constructor(candidates, configuration) {
-    const peer = (this.#peer = new RTCPeerConnection(configuration));
+    const peer = (this.#peer = platform.connect(configuration));
     let answered = false;
     peer.addEventListener("iceconnectionstatechange", () => (answered ||= ["connected", "completed"].includes(peer.iceConnectionState)));
     // The relay refuses the handshake. One that gets no reply takes over 10 s to fail, and no test is kept that long.
@@ -104,7 +106,7 @@ export async function tcpIsSteady(socket) {
  */
 export async function tcpCarries(url, direction, bps, rttMs) {
   const ROUND_TRIPS = 6; // of the handshakes and of slow start
-  const signal = AbortSignal.timeout(Math.round((8000 * SPEED_TEST_BYTES) / bps + ROUND_TRIPS * rttMs));
+  const signal = abortAfter(Math.round((8000 * SPEED_TEST_BYTES) / bps + ROUND_TRIPS * rttMs));
   const upload = direction === "up" && { method: "POST", body: new Uint8Array(SPEED_TEST_BYTES).map(() => 256 * Math.random()) };
   try {
     const response = await fetch(`${url.replace("ws", "http")}/speedtest`, { cache: "no-store", credentials: "omit", signal, ...upload });

@@ -1,3 +1,5 @@
+import { platform } from "../platform.js";
+
 /** Chromium on Linux fires `devicechange` for some devices only when it is asked for the list. */
 const LOOK_EVERY_MS = 500;
 /** After this long the person has seen that the device is off, and may rely on that. */
@@ -13,7 +15,7 @@ const WAITS_MS = 60_000;
 export async function comesBack(kind, lost, wanted) {
   const [until, listed] = [Date.now() + WAITS_MS, kind === "camera" ? "videoinput" : "audioinput"];
   for (let gone = false; lost.deviceId && wanted() && Date.now() < until; await new Promise((later) => setTimeout(later, LOOK_EVERY_MS))) {
-    const all = await navigator.mediaDevices.enumerateDevices().catch(() => []);
+    const all = (await platform.mediaDevices()?.enumerateDevices().catch(() => [])) ?? [];
     const usable = all.filter((device) => device.kind === listed && device.deviceId); // ids are hidden once the permission is gone
     const same = usable.some(({ deviceId, groupId }) => deviceId === lost.deviceId && (deviceId !== "default" || groupId === lost.groupId));
     gone ||= !same;

@@ -1,12 +1,14 @@
 import { comesBack } from "./comeback.js";
 import { LessonError } from "../errors.js";
 import { Mask } from "./mask.js";
+import { platform } from "../platform.js";
 
 /**
  * Where audio or video comes from: `true` for the device last chosen, or else the
  * default; a track of your own, which the SDK never stops; `false` or `null` for off; or a device id,
  * which chooses the device and leaves it on or off.
- * @typedef {boolean | null | string | MediaStreamTrack} Source
+ * @template [MediaTrack=MediaStreamTrack]
+ * @typedef {boolean | null | string | MediaTrack} Source
  */
 /** @typedef {{id: string, own?: MediaStreamTrack}} Choice a device, or "" for the default, and the page's track in its place */
 
@@ -233,7 +235,7 @@ export class Device {
     // Chromium ignores an id that is merely preferred.
     if (!exact && id && error.code.endsWith("_missing")) return this.#open("");
     // On a phone or a tablet, it may be our own that keeps the other busy.
-    if (error.code !== "camera_busy" || !this.#opened || !this.#working || !navigator.maxTouchPoints) throw error;
+    if (error.code !== "camera_busy" || !this.#opened || !this.#working || !(platform.native || navigator.maxTouchPoints)) throw error;
     this.#working.sourceLost = true;
     this.#stop();
     return this.#open(id);
@@ -251,7 +253,7 @@ export class Device {
 
   /** @param {string} id */
   async #open(id) {
-    const devices = navigator.mediaDevices;
+    const devices = platform.mediaDevices();
     if (!devices || (this.#kind === "screen" && !devices.getDisplayMedia)) {
       throw new LessonError(`${this.#kind}_unsupported`, `no ${this.#kind} here: it needs https and a browser that has one`);
     }

@@ -1,9 +1,9 @@
-import { Blank } from "./blank.js";
 import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { ScreenProgress } from "./screen-progress.js";
 import { SoundSender } from "./sound-sender.js";
-import { PLAYS_RED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
+import { playsRED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
+import { platform } from "../platform.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
@@ -24,8 +24,8 @@ import { PLAYS_RED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abiliti
  * @property {string} [applied] what it was last set to
  */
 
-/** Our publishing m-lines, in order. */
-export const LAYOUT = "microphone,camera,screen,camera";
+/** Our publishing m-lines, in order. A sender that cannot be scaled has no small encoding. */
+export const layout = () => `microphone,camera,screen${platform.native?.setsParameters === false ? "" : ",camera"}`;
 
 const AV1 = "video/AV1";
 
@@ -80,7 +80,7 @@ export class Publisher {
   #cameraLines = new Lines();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
-  /** @type {Blank | undefined} */
+  /** @type {{track: MediaStreamTrack, stop: () => void} | undefined} */
   #blank;
   /** @type {SoundSender | undefined} */
   #sound;
@@ -177,12 +177,13 @@ export class Publisher {
   #videoTrack(line) {
     const fed = !USES_LIBWEBRTC_SESSIONS && line.track && this.#output;
     const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
-    const track = line.rank > 0 ? (this.#cloneOf(device && needsOneTrack(device) ? null : device) ?? device) : device;
-    return track ?? (fed ? (this.#blank ??= new Blank()).track : null);
+    const track = line.rank > 0 ? (this.#cloneOf(device && (platform.native || needsOneTrack(device)) ? null : device) ?? device) : device;
+    return track ?? ((fed && (this.#blank ??= platform.page?.blank())?.track) || null);
   }
 
   /** @param {Line} line */
   async #set(line) {
+    if (platform.native?.setsParameters === false) return;
     const sound = this.#output?.sound ?? SOUNDS.plain;
     const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
     const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec?.mimeType === AV1 && this.#cameraLines.kept));
@@ -193,9 +194,10 @@ export class Publisher {
     encoding.active = wanted.active;
     if (line.source !== "microphone") {
       Object.assign(encoding, wanted);
-      parameters.degradationPreference = keepsLines ? "maintain-resolution" : undefined;
+      // React Native takes no `undefined` here.
+      parameters.degradationPreference = keepsLines ? "maintain-resolution" : platform.native && (line.source === "camera" ? "balanced" : "maintain-resolution");
     } else if (line.codec?.payloadType === RED_PAYLOAD_TYPE) {
-      encoding.maxBitrate = sound.opusBps + (PLAYS_RED ? RED_OVERHEAD_BPS : 0);
+      encoding.maxBitrate = sound.opusBps + (playsRED() ? RED_OVERHEAD_BPS : 0);
       this.#sound?.addCopies(sound.distancesMs);
     } else {
       encoding.maxBitrate = SOUNDS.plain.opusBps;

@@ -2,6 +2,7 @@
 // and take a clock that has stood still for a delay of the network. See journal/muted-streams.md.
 
 import { USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
+import { platform } from "../platform.js";
 import { worker } from "../worker.js";
 
 /** What one connection's sender of sound is given: one transform for life, and silence while it is not to be heard. */
@@ -38,6 +39,7 @@ export class SoundSender {
    * @param {boolean} resting
    */
   trackFor(microphone, resting) {
+    if (platform.native) return resting ? null : microphone; // it has no clones, and libwebrtc counts a pause by itself
     this.#microphone = microphone ?? this.#microphone;
     if (!this.#microphone) return null;
     const sends = Boolean(microphone) && !resting;

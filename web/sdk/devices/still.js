@@ -3,6 +3,7 @@
 // Firefox repeats a still track by itself, as Chromium does a screen that it captures.
 
 import { PROCESSES_TRACKS } from "../abilities.js";
+import { platform } from "../platform.js";
 
 /** @import { Devices } from "./publisher.js" */
 
@@ -17,7 +18,7 @@ export const ENDING = "brightrelay-ending";
 
 /** @param {MediaStreamTrack} track */
 export function announceEnd(track) {
-  track.dispatchEvent(new Event(ENDING));
+  if (!platform.native) track.dispatchEvent(new Event(ENDING));
 }
 
 /**

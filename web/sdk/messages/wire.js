@@ -1,9 +1,10 @@
 // The values that carry lessons' messages, as docs/protocol.md defines them. internal/control/message/wire.go is this file's twin.
 
+import { toText } from "../portable.js";
+
 export const [POST, RECEIPT, DELIVERY, OUTCOME, REPOST, AUDIENCE, RESUME, AGES] = [1, 2, 3, 4, 5, 6, 7, 8];
 
 const encoder = new TextEncoder();
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true }); // or a leading U+FEFF would be lost
 
 /** @param {string} text */
 export const toBytes = (text) => encoder.encode(text);
@@ -72,7 +73,7 @@ export class Reader {
   }
 
   text() {
-    return decoder.decode(this.bytes());
+    return toText(this.bytes());
   }
 
   list() {

@@ -21,8 +21,8 @@ const BUFFERED_FRAMES = 4;
 /** @type {WeakMap<RTCRtpReceiver, number>} */
 const numbers = new WeakMap();
 let lastNumber = 0;
-/** Chromium does not end a receiver's frames when its connection closes, so the worker is told when to forget it. */
-const gone = new FinalizationRegistry((number) => worker?.postMessage(number));
+/** Chromium does not end a receiver's frames when its connection closes, so the worker is told when to forget it. @type {FinalizationRegistry<number> | undefined} */
+let gone;
 
 /**
  * Has the worker note when each of a video's frames is whole, which Chromium's decoded frames do not say. It must come before the answer.
@@ -31,7 +31,7 @@ const gone = new FinalizationRegistry((number) => worker?.postMessage(number));
 export function timeArrivals(receiver) {
   if (!worker || !Cover.usable || receiver.transform) return;
   numbers.set(receiver, ++lastNumber);
-  gone.register(receiver, lastNumber);
+  (gone ??= new FinalizationRegistry((number) => worker?.postMessage(number))).register(receiver, lastNumber);
   receiver.transform = new RTCRtpScriptTransform(worker, lastNumber);
 }
 

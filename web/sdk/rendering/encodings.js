@@ -9,7 +9,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 /** @import { Size, TrackSource } from "../protocol.js" */
 /** @import { Frame, Stamps } from "./frame-order.js" */
 /** @import { Lease } from "./withdrawn.js" */
-/** @typedef {{loss: number, voiceLoss?: number, tunnelled?: boolean, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
+/** @import { Link } from "../people/seat.js" */
 /** @typedef {{receiver: RTCRtpReceiver, track: MediaStreamTrack, lease?: Lease, frame?: Frame, stamps?: Stamps}} Encoding with its latest frame, and the latest that said when it was captured */
 
 /** An encoding has stopped once the other has had a frame so much more recently. */

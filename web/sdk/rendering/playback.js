@@ -1,7 +1,7 @@
 // Counts the freezes and the concealed sound that this page has played, for the lesson's report.
 // The browser's own `freezeCount` is no use: it also counts a stalled encoding that the other one covers, and each mute.
 
-/** @import { Person } from "./seat.js" */
+/** @import { Person } from "./element-seat.js" */
 /** @typedef {{freezes: number, frozen_ms: number, concealed_ms: number}} PlaybackCounts */
 /** @typedef {{person: Person, getsCamera: boolean, videos: {element: HTMLVideoElement, showsCamera: boolean}[], fault?: string}} Played */
 

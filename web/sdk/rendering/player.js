@@ -25,6 +25,7 @@ export class Player {
   /** @type {Lease | undefined} under which that came */
   lease;
   #onBlocked;
+  #onPause = () => this.play();
   #blocked = false;
   /** @type {{receiver: RTCRtpReceiver, frame?: number} | undefined} */
   #awaited;
@@ -40,14 +41,21 @@ export class Player {
   /**
    * @param {Kind} kind
    * @param {() => void} [onBlocked] the browser wants a click before it plays
+   * @param {HTMLElementTagNameMap[Kind]} [element]
    */
-  constructor(kind, onBlocked) {
+  constructor(kind, onBlocked, element = document.createElement(kind)) {
     this.#onBlocked = onBlocked;
-    this.element = document.createElement(kind);
+    this.element = element;
     if (kind === "video") Object.assign(this.element, { muted: true, playsInline: true });
     else this.#output = new Output(this.element, () => this.#attach(this.track));
     // A browser pauses an element that is taken out of the page, as frameworks do.
-    this.element.addEventListener("pause", () => this.play());
+    this.element.addEventListener("pause", this.#onPause);
+  }
+
+  /** Empties the element, and leaves it to the page. */
+  close() {
+    this.set(null);
+    this.element.removeEventListener("pause", this.#onPause);
   }
 
   /**

@@ -1,6 +1,6 @@
 // Received sound passes the worker, which withholds what is stale. In a browser that cannot play redundant audio, it also turns that into Opus.
 
-import { PLAYS_RED } from "../abilities.js";
+import { playsRED } from "../abilities.js";
 import { worker } from "../worker.js";
 
 /** @type {WeakMap<RTCRtpReceiver, {port: MessagePort, bufferMs: number, keepsStale: boolean}>} */
@@ -13,7 +13,7 @@ const filters = new WeakMap();
 export function filterSound(receiver) {
   if (!worker || receiver.track.kind !== "audio" || receiver.transform) return;
   const { port1, port2 } = new MessageChannel();
-  receiver.transform = new RTCRtpScriptTransform(worker, { sound: port2, playsRED: PLAYS_RED }, [port2]);
+  receiver.transform = new RTCRtpScriptTransform(worker, { sound: port2, playsRED: playsRED() }, [port2]);
   filters.set(receiver, { port: port1, bufferMs: 0, keepsStale: false });
 }
 
@@ -24,7 +24,7 @@ export function filterSound(receiver) {
  */
 export function waitForCopies(receiver, bufferMs) {
   const filter = filters.get(receiver);
-  if (filter && !PLAYS_RED && filter.bufferMs !== bufferMs) filter.port.postMessage((filter.bufferMs = bufferMs));
+  if (filter && filter.bufferMs !== bufferMs && !playsRED()) filter.port.postMessage((filter.bufferMs = bufferMs));
 }
 
 /**

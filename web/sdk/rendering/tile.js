@@ -23,6 +23,8 @@ export class Tile {
   #hiddenAt = Infinity;
   #awayAt = Infinity;
   #observers;
+  /** @type {{size: Size | undefined, until: number} | undefined} */
+  #vacated;
 
   /**
    * @param {HTMLVideoElement} element
@@ -52,6 +54,7 @@ export class Tile {
    */
   size() {
     const [element, now] = [this.#element, performance.now()];
+    if (this.#vacated) return now < this.#vacated.until ? this.#vacated.size : "off";
     if (!(this.#placed ||= element.isConnected)) return undefined;
     if (this.#style !== this.#learnt.style) this.#restyled();
     if (element.ownerDocument !== document || document.pictureInPictureElement === element) return "large";
@@ -67,6 +70,13 @@ export class Tile {
   emptied() {
     this.#hadPicture = false;
     this.#hiddenAt = Infinity;
+  }
+
+  /** Its element plays the video no more. Another may be about to, as when a framework moves a tile. */
+  vacate() {
+    this.#vacated = { size: this.size(), until: performance.now() + GRACE_MS };
+    this.close();
+    return this;
   }
 
   close() {

@@ -1,13 +1,13 @@
-import { latestSource } from "./reuse.js";
-import { Seat } from "./seat.js";
+import { latestSource } from "../rendering/reuse.js";
 
 /** @import { Connection, Receivers } from "../connections/connection.js" */
 /** @import { Paths } from "../connections/paths.js" */
 /** @import { RosterEntry, RosterLesson } from "../protocol.js" */
 /** @import { Devices } from "../devices/publisher.js" */
-/** @import { Person } from "./seat.js" */
+/** @import { AnyPerson, Seat } from "./seat.js" */
 
 /**
+ * @template Person
  * @typedef {object} PeopleEvents
  * @property {Person} joined someone else came, or was there already
  * @property {Person} left
@@ -15,14 +15,17 @@ import { Seat } from "./seat.js";
  * @property {{person: Person, track: MediaStreamTrack}} track a person's `audio` or `video` has a new track
  * @property {Person} soundblocked the browser plays no sound until a click calls `playSound`
  */
-/** @typedef {<Name extends keyof PeopleEvents>(name: Name, detail: PeopleEvents[Name]) => void} Emit */
+/** @typedef {<Name extends keyof PeopleEvents<AnyPerson>>(name: Name, detail: PeopleEvents<AnyPerson>[Name]) => void} Emit */
 
 /** After a cold failover, the others need a moment to find the new relay. */
 export const REJOIN_GRACE_MS = 5000;
 /** And those who have found it need this long to tell it what they send. */
 const RETELL_MS = 1000;
 
-/** Turns the owner's roster and receivers into Persons, and hides that the owner changes. */
+/**
+ * Turns the owner's roster and receivers into Persons, and hides that the owner changes. It is where the core ends: a seat plays them.
+ * @template {Seat} S
+ */
 export class People {
   /** @type {RosterLesson} by the same roster as the people */
   lesson = {};
@@ -30,7 +33,7 @@ export class People {
   denials;
   /** @type {number[]} when each was last allowed again, by the relay's clock */
   unlocked = [];
-  /** @type {Map<string, Seat>} everyone else, by member id */
+  /** @type {Map<string, S>} everyone else, by member id */
   #others = new Map();
   #me;
   /** @type {Connection | undefined} */
@@ -41,28 +44,31 @@ export class People {
   /** Of the roster that people are shown by. */
   #rosterAt = 0;
   #emit;
-  #refresh;
+  #newSeat;
 
   /**
+   * @param {new (self: boolean, emit: Emit, refresh: () => void) => S} Seat
    * @param {Emit} emit
    * @param {() => void} refresh asks for an `update`, as the page wants something else played
    */
-  constructor(emit, refresh) {
+  constructor(Seat, emit, refresh) {
     this.#emit = emit;
-    this.#refresh = refresh;
+    this.#newSeat = () => new Seat(false, emit, refresh);
     this.#me = new Seat(true, emit, refresh);
   }
 
+  /** @returns {S["person"]} */
   get me() {
     return this.#me.person;
   }
 
+  /** @returns {S["person"][]} */
   get others() {
     return [...this.#others.values()].map(({ person }) => person);
   }
 
-  get played() {
-    return [...this.#others.values()].map(({ played }) => played);
+  get seats() {
+    return [...this.#others.values()];
   }
 
   get views() {
@@ -80,7 +86,7 @@ export class People {
       loss: paths.lossFrom(id), voiceLoss: paths.voiceLossFrom(id), pageMs: owner.pageTimes.of(owner.receivers.get(id)?.screen?.[0]),
       tunnelled: paths.tunnelledFrom(id), smallOffset: owner.roster?.find(({ member }) => member === id)?.small_offset,
     });
-    /** @type {(id: string, seat: Seat, entry: RosterEntry) => void} */
+    /** @type {(id: string, seat: S, entry: RosterEntry) => void} */
     const show = (id, seat, entry) => {
       const [known, receivers] = [this.#others.has(id), owner.receivers.get(id)];
       seat.listen(receivers, now);
@@ -115,7 +121,7 @@ export class People {
       const id = entry.member;
       this.#awaited.delete(id);
       if (id === myID) continue;
-      const seat = this.#others.get(id) ?? new Seat(false, this.#emit, this.#refresh);
+      const seat = this.#others.get(id) ?? this.#newSeat();
       // A share may have begun just before the move, and a still screen would not fill its element again.
       const doubted = seat.person.screen && !entry.state?.screen && now < this.#movedAt + RETELL_MS;
       show(id, seat, ((outdated || doubted) && seat.entry) || entry);
@@ -125,10 +131,6 @@ export class People {
   /** @param {Devices} devices */
   updateMe(devices) {
     this.#me.preview(devices);
-  }
-
-  play() {
-    for (const seat of this.#others.values()) seat.play();
   }
 
   clear() {

@@ -1,4 +1,4 @@
-import { latestSource } from "./reuse.js";
+import { latestSource } from "../rendering/reuse.js";
 
 /** About -35 dBov, which is above a quiet room. */
 const SPEAKING_LEVEL = 0.02;

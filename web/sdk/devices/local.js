@@ -1,0 +1,124 @@
+import { Device } from "./devices.js";
+import { EffectStage } from "./effect.js";
+import { LessonError } from "../errors.js";
+import { DeviceFaults } from "./faults.js";
+import { SOURCES } from "../protocol.js";
+import { bySource } from "../sources.js";
+
+/** @import { RelayClock } from "../connections/clock.js" */
+/** @import { Source } from "./devices.js" */
+/** @import { Effect } from "./effect.js" */
+/** @import { TrackSource } from "../protocol.js" */
+
+/** Our own sources: each one's device, its effect, and whether the room allows it. */
+export class LocalDevices {
+  faults = new DeviceFaults();
+  #devices = bySource((kind) => new Device(kind, (lost) => this.#changed(lost)));
+  #effects = bySource((kind) => new EffectStage(kind, () => this.#changed(), (error) => this.#devices[kind].fail(error)));
+  /** @type {Map<TrackSource, number>} when the application last switched each on, by the relay's clock */
+  #askedAt = new Map();
+  /** @type {readonly TrackSource[]} as the devices last followed it */
+  #mayPublish = SOURCES;
+  /** @type {number[] | undefined} likewise */
+  #denials;
+  #wasIn = false;
+  #clock;
+  #onChange;
+  #onError;
+
+  /**
+   * @param {RelayClock} clock
+   * @param {() => void} onChange `tracks` may differ
+   * @param {(error: LessonError) => void} onError a device that was in use stopped, or is no longer allowed
+   */
+  constructor(clock, onChange, onError) {
+    this.#clock = clock;
+    this.#onChange = onChange;
+    this.#onError = onError;
+  }
+
+  /** What is sent, after any effect. */
+  get tracks() {
+    return bySource((kind) => this.#effects[kind].track);
+  }
+
+  /**
+   * @param {TrackSource} kind
+   * @param {Source} source
+   * @param {readonly TrackSource[]} allowed
+   */
+  async set(kind, source, allowed) {
+    if (source && typeof source !== "string" && !allowed.includes(kind)) throw forbidden(kind);
+    if (source && (typeof source !== "string" || !this.#askedAt.has(kind))) this.#askedAt.set(kind, this.#clock.mark());
+    await this.#effects[kind].after(() => this.#devices[kind].set(source)).catch((error) => {
+      this.faults.note(error);
+      throw error;
+    });
+  }
+
+  /**
+   * @param {TrackSource} kind
+   * @param {Effect | null} effect
+   */
+  async setEffect(kind, effect) {
+    if (!SOURCES.includes(kind)) throw new TypeError(`a source is one of ${SOURCES.join(", ")}, not ${kind}`);
+    await this.#effects[kind].after(() => {
+      this.#effects[kind].set(effect);
+      this.#changed();
+    });
+  }
+
+  joining() {
+    for (const kind of SOURCES) this.#devices[kind].joining();
+    this.faults.notePermission();
+  }
+
+  noticeEnd() {
+    for (const each of [...Object.values(this.#devices), ...Object.values(this.#effects)]) each.noticeEnd();
+  }
+
+  /**
+   * A device that is no longer allowed is switched off, so that only its owner can switch it on again.
+   * @param {{me: {waiting: boolean, mayPublish: readonly TrackSource[]}, denials?: number[], unlocked: number[]}} roster its word on us
+   * @returns {number[] | undefined} the denials to confirm, if there are new ones
+   */
+  followPermissions({ me, denials: counts, unlocked }) {
+    if (!counts) return undefined;
+    if (me.waiting && this.#wasIn) this.#devices.screen.set(false); // it would return by itself, large for the whole class
+    this.#wasIn = !me.waiting;
+    const [before, heeded] = [this.#mayPublish, this.#denials];
+    const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
+    [this.#mayPublish, this.#denials] = [me.mayPublish, denials];
+    for (const [i, kind] of SOURCES.entries()) {
+      // The counts show a denial that has come and gone. The first are from before this stay, so there its date decides.
+      const missed = heeded ? denials[i] > heeded[i] : unlocked[i] > Number(this.#clock.timeAt(this.#askedAt.get(kind) ?? Infinity));
+      if ((this.#mayPublish.includes(kind) && !missed) || !before.includes(kind)) continue;
+      const wasOn = this.#devices[kind].track;
+      this.#devices[kind].forbid();
+      if (wasOn) this.#onError(forbidden(kind));
+    }
+    return denials.some((count, i) => count > (heeded?.[i] ?? 0)) ? denials : undefined;
+  }
+
+  /** Releases the devices for good, and tells nobody. */
+  close() {
+    for (const kind of SOURCES) this.#devices[kind].close();
+    for (const kind of SOURCES) this.#effects[kind].follow(null);
+    this.faults.follow(this.tracks);
+  }
+
+  /** @param {LessonError} [lost] */
+  #changed(lost) {
+    for (const kind of SOURCES) this.#effects[kind].follow(this.#devices[kind].track);
+    this.#onChange();
+    this.faults.follow(this.tracks);
+    if (!lost) return;
+    this.faults.note(lost);
+    this.#onError(lost);
+  }
+}
+
+/** @param {TrackSource} kind */
+function forbidden(kind) {
+  return new LessonError(`${kind}_forbidden`, `this member may not publish a ${kind}`);
+}

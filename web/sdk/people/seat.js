@@ -1,0 +1,201 @@
+import { bySource } from "../sources.js";
+import { SIZES, SOURCES } from "../protocol.js";
+import { Voice } from "./voice.js";
+
+/** @import { Receivers } from "../connections/connection.js" */
+/** @import { Emit } from "./people.js" */
+/** @import { Role, RosterEntry, Size, TrackSource, View } from "../protocol.js" */
+/** @import { Devices } from "../devices/publisher.js" */
+/** @typedef {{loss: number, voiceLoss?: number, tunnelled?: boolean, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
+
+/**
+ * What a Person has on every platform. The object and its tracks stay the same until they leave.
+ * @typedef {object} PersonFields
+ * @property {string} id the member id
+ * @property {string} name text, never markup
+ * @property {Role} role
+ * @property {readonly TrackSource[]} mayPublish
+ * @property {boolean} waiting they have yet to be let in. Only a tutor is shown others who wait.
+ * @property {boolean} self
+ * @property {boolean} audioMuted
+ * @property {boolean} videoMuted they send neither camera nor screen
+ * @property {boolean} screen the video is a shared screen
+ * @property {boolean} videoPaused the relay holds their video back, because your link is too slow
+ * @property {boolean} speaking always false for yourself
+ */
+/**
+ * What a Track has on every platform.
+ * @typedef {object} TrackFields
+ * @property {TrackSource} source
+ * @property {boolean} sending
+ * @property {boolean} paused the relay holds it back, because your link is too slow
+ * @property {(size: Size | "auto") => void} view says how large you show it
+ */
+/** @typedef {PersonFields & {tracks: Record<TrackSource, TrackFields>}} AnyPerson */
+
+/**
+ * A Person as the roster describes them. A subclass adds what plays them: elements in a page, and streams in an app.
+ * @template {AnyPerson} [Person=AnyPerson]
+ */
+export class Seat {
+  /** @type {RosterEntry | undefined} the latest that described them */
+  entry;
+  /** @protected @type {Map<TrackSource, TrackSource>} the id of the track that carries each source */
+  ids = new Map();
+  /** @protected The id may have passed to someone else while we had no socket. */
+  renamed = false;
+  /** @type {Map<TrackSource, Size | "auto">} what the application has asked for */
+  #asked = new Map();
+  #voice = new Voice();
+
+  /**
+   * @param {boolean} self
+   * @param {Emit} emit
+   * @param {() => void} refresh the application wants something else played
+   */
+  constructor(self, emit, refresh) {
+    /** @protected */
+    this.emit = emit;
+    /** @protected */
+    this.refresh = refresh;
+    this.person = /** @type {Person} */ (/** @type {AnyPerson} */ ({
+      id: "", name: "", role: "student", mayPublish: [...SOURCES], waiting: false, self,
+      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false,
+      tracks: bySource((source) => this.#track(source)),
+    }));
+  }
+
+  /**
+   * What the relay must be told, which leaves out what is large and no more.
+   * @returns {View[]}
+   */
+  get views() {
+    return [...this.ids].flatMap(([source, track]) => {
+      const view = { member: this.person.id, track, size: this.size(source) };
+      if (view.size !== "large") return [view];
+      return this.wantsCover(source) ? [{ ...view, cover: true }] : [];
+    });
+  }
+
+  /**
+   * Takes what the room's record says of the person.
+   * @param {RosterEntry} entry
+   * @returns {boolean} whether anything changed
+   */
+  identify({ member: id, name = "", role, denied = [], waiting = false }) {
+    const [before, allowed] = [this.person.mayPublish, SOURCES.filter((source) => !denied.includes(source))];
+    return assign(/** @type {AnyPerson} */ (this.person), { id, name, role, waiting, mayPublish: String(allowed) === String(before) ? before : allowed });
+  }
+
+  /**
+   * @param {RosterEntry} entry
+   * @param {number} rosterAt when that was last known to be up to date
+   * @param {Set<TrackSource>} [paused] ids
+   * @returns {boolean} whether anything changed
+   */
+  describe(entry, rosterAt, paused) {
+    const { name = "", state: { audio_muted = false, video_muted = false, screen = false } = {} } = entry;
+    this.renamed = Boolean(this.entry) && name !== this.person.name;
+    this.entry = entry;
+    const audioMuted = audio_muted && !this.#voice.heardSince(rosterAt);
+    const listed = (entry.tracks ?? []).map((track) => (track.source === "microphone" ? { ...track, sending: !audioMuted } : track));
+    this.ids = new Map(listed.map((track) => [track.source, track.id]));
+    const changes = SOURCES.map((source) => {
+      const track = listed.find((track) => track.source === source);
+      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
+    });
+    const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
+    const speaking = !audioMuted && this.size("microphone") !== "off" && this.#voice.speaking;
+    changes.push(this.identify(entry));
+    return assign(/** @type {AnyPerson} */ (this.person), { audioMuted, videoMuted: video_muted, screen, videoPaused, speaking }) || changes.includes(true);
+  }
+
+  /**
+   * @param {Receivers | undefined} receivers
+   * @param {number} now
+   */
+  listen(receivers, now) {
+    this.#voice.listen(receivers?.microphone?.[0], now);
+  }
+
+  /**
+   * Plays what the owner sends of them.
+   * @param {Receivers | undefined} receivers
+   * @param {Link} _link
+   */
+  receive(receivers, _link) {
+    for (const { track } of receivers?.microphone ?? []) track.enabled = !this.person.audioMuted; // whoever is shown as muted is not heard
+  }
+
+  /**
+   * Shows our own devices.
+   * @param {Devices} devices
+   */
+  preview(devices) {
+    const changes = SOURCES.map((source) => assign(this.person.tracks[source], { sending: Boolean(devices[source]) }));
+    Object.assign(this.person, { audioMuted: !devices.microphone, videoMuted: !devices.screen && !devices.camera, screen: Boolean(devices.screen) });
+    if (changes.includes(true)) this.emit("changed", this.person);
+  }
+
+  /** They have left. */
+  clear() {}
+
+  /**
+   * @protected
+   * @param {TrackSource} source
+   * @returns {Size}
+   */
+  size(source) {
+    const asked = this.#asked.get(source) ?? "auto";
+    if (asked !== "auto") return asked;
+    return source === "microphone" ? "large" : this.autoSize(source);
+  }
+
+  /**
+   * @protected
+   * @param {TrackSource} source a video
+   * @returns {Size}
+   */
+  autoSize(source) {
+    return source === "camera" && this.person.screen ? "off" : "large";
+  }
+
+  /**
+   * Whether to ask for a large video's small encoding too.
+   * @protected
+   * @param {TrackSource} _source
+   */
+  wantsCover(_source) {
+    return false;
+  }
+
+  /**
+   * @param {TrackSource} source
+   * @returns {TrackFields}
+   */
+  #track(source) {
+    return {
+      source,
+      sending: false,
+      paused: false,
+      view: (size) => {
+        if (size !== "auto" && !SIZES.includes(size)) throw new TypeError(`a size is off, small, large or auto, not ${size}`);
+        if (size === this.#asked.get(source)) return;
+        this.#asked.set(source, size);
+        this.refresh();
+      },
+    };
+  }
+}
+
+/**
+ * @template {object} Target
+ * @param {Target} target
+ * @param {Partial<Target>} fields
+ * @returns {boolean} whether any was different
+ */
+export function assign(target, fields) {
+  const differs = Object.entries(fields).some(([key, value]) => Reflect.get(target, key) !== value);
+  Object.assign(target, fields);
+  return differs;
+}

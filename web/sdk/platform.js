@@ -1,0 +1,36 @@
+// What the core takes from the place where it runs: a page, React Native or Node.js. A program is in only one of them.
+
+/**
+ * @typedef {object} Platform
+ * @property {{RTCRtpSender?: typeof RTCRtpSender, RTCRtpReceiver?: typeof RTCRtpReceiver}} webrtc whose codecs count
+ * @property {(configuration?: RTCConfiguration) => RTCPeerConnection & {wantCopies?: (wanted: boolean) => boolean}} connect
+ * @property {() => MediaDevices | undefined} mediaDevices
+ * @property {PageParts} [page] only a page has these
+ * @property {NativeTraits} [native] only libwebrtc with no browser around it has these
+ */
+/**
+ * @typedef {object} PageParts
+ * @property {() => boolean} isComputer
+ * @property {() => {track: MediaStreamTrack, stop: () => void}} blank
+ * @property {(receiver: RTCRtpReceiver) => void} timeArrivals
+ */
+/**
+ * @typedef {object} NativeTraits
+ * @property {boolean} aesCM it may lack AES-GCM
+ * @property {boolean} setsParameters a sender's size and rate can be changed
+ * @property {(bytes: Uint8Array) => Uint8Array} inflate
+ */
+
+/** @type {Platform} */
+const STANDARD = {
+  webrtc: globalThis,
+  connect: (configuration) => new RTCPeerConnection(configuration),
+  mediaDevices: () => navigator.mediaDevices,
+};
+
+export let platform = STANDARD;
+
+/** @param {Partial<Platform>} differences */
+export function runOn(differences) {
+  platform = { ...STANDARD, ...differences };
+}
