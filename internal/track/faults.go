@@ -11,8 +11,11 @@ type Faults uint16
 // faultNames has one for each bit.
 var faultNames = []string{
 	"microphone_denied", "microphone_missing", "microphone_failed", "microphone_silent",
-	"camera_denied", "camera_missing", "camera_failed", "sound_blocked", "sound_failed",
+	"camera_denied", "camera_missing", "camera_failed", "sound_blocked", "sound_failed", "microphone_unproven",
 }
+
+// MicrophoneUnproven is no sure fault: it has lately given nothing that a dead one could not.
+const MicrophoneUnproven Faults = 1 << 9
 
 // Names lists them.
 func (f Faults) Names() []string {

@@ -75,7 +75,7 @@ test("the operator's page explains a deleted room's outage, from before its rela
 /**
  * Runs in a page. It joins with a camera and a microphone, and shows the others' `tracks.camera.element`.
  * @param {{urls: string[], token: string}} member
- * @param {"denied" | "reloaded" | "silent" | "silent as in Firefox" | "blocked" | "unplaced"} trouble
+ * @param {"denied" | "reloaded" | "silent" | "silent as in Firefox" | "faint" | "dead after a change" | "blocked" | "unplaced"} trouble
  */
 async function joinWith({ urls, token }, trouble) {
   /** @type {import("../sdk/index.js").Lesson} */
@@ -92,13 +92,21 @@ async function joinWith({ urls, token }, trouble) {
   if (trouble === "blocked") HTMLAudioElement.prototype.play = refuse;
   if (trouble !== "reloaded") await lesson.setMicrophone(!trouble.startsWith("silent") || new AudioContext().createMediaStreamDestination().stream.getTracks()[0]).catch(() => {});
   await lesson.join({ url: urls, token });
+  if (trouble !== "faint" && trouble !== "dead after a change") return;
+  const context = new AudioContext();
+  const [tone, sink] = [context.createOscillator(), context.createMediaStreamDestination()];
+  tone.connect(new GainNode(context, { gain: trouble === "faint" ? 0.003 : 0 })).connect(sink); // as an echo canceller adds to a dead one
+  tone.start();
+  const sent = async () => [...((await lesson.getStats())?.values() ?? [])].some(({ type, totalAudioEnergy }) => type === "media-source" && totalAudioEnergy > 0);
+  while (!(await sent())) await new Promise((later) => setTimeout(later, 100));
+  await lesson.setMicrophone(sink.stream.getTracks()[0]);
 }
 
 test("a report names a device's fault, counts the freezes of any element, and says what was not measured", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
   const troubles = /** @type {const} */ ([
     ["denied", /not allow the microphone/], ["silent", /pure silence/], ["blocked", /waited for a click/], ["unplaced", /not measured/], ["reloaded", /not allow the microphone/],
-    ["silent as in Firefox", /pure silence/],
+    ["silent as in Firefox", /pure silence/], ["faint", /Nothing showed that their microphone worked/], ["dead after a change", /pure silence/],
   ]);
   for (const group of [troubles.slice(0, 2), troubles.slice(2, 4), troubles.slice(4)]) {
     const { id, members } = await cluster.room(...group.map(() => ({ link: { name: "clean" } })));

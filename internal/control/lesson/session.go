@@ -101,10 +101,10 @@ type Session struct {
 
 	sampled   media.PeerStats
 	sampledAt time.Time
-	// unreported counts the samples in a row in which it was sent media, and reported on none.
-	unreported int
-	playback   quality.Playback // since then
-	recent     protocol.RecentLoss
+	// lossUnknown says that in that sample it was sent media, and reported on none.
+	lossUnknown bool
+	playback    quality.Playback // since then
+	recent      protocol.RecentLoss
 	// mayLoseScreen allows one screen_lost for each quality message.
 	mayLoseScreen bool
 }

@@ -52,9 +52,7 @@ func (l *Lesson) sample(s *Session) {
 	now, last := l.now, s.sampled
 	bps := func(bytes uint64) int { return int(float64(bytes*8) / now.Sub(s.sampledAt).Seconds()) }
 	s.recent = protocol.RecentLoss{Down: stats.Down.LossSince(last.Down), Up: stats.Up.LossSince(last.Up)}
-	if s.unreported++; stats.Down != last.Down || stats.MediaBytes == last.MediaBytes {
-		s.unreported = 0
-	}
+	s.lossUnknown = stats.Down == last.Down && stats.MediaBytes != last.MediaBytes
 	member := s.member()
 	if l.histories[member] == nil {
 		l.histories[member] = &quality.History{}
@@ -63,7 +61,7 @@ func (l *Lesson) sample(s *Session) {
 		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
-		Loss: s.recent.Down, UplinkLoss: s.recent.Up, LossUnknown: s.lossUnknown(),
+		Loss: s.recent.Down, UplinkLoss: s.recent.Up, LossUnknown: s.lossUnknown,
 		RTTMS:            int(stats.RTT.Milliseconds()),
 		QueueDelayMS:     int(stats.QueueDelay.Milliseconds()),
 		PacerDelayMS:     int(stats.PacerDelay.Milliseconds()),
@@ -107,7 +105,7 @@ func (l *Lesson) sendQuality(s *Session) {
 	if s.state.Screen && stats.ScreenEnd != 0 {
 		report.ScreenSeq, s.mayLoseScreen = new(uint16(stats.ScreenEnd-1)), true
 	}
-	if s.features.Adaptive {
+	if s.features.Adaptive || s.features.Copies {
 		report.Recent, report.TURN, report.Others = s.recent, s.tunnelled(), l.otherLinks(s)
 	}
 	l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report})
@@ -129,9 +127,6 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	return links
 }
 
-// lossUnknown allows one sample for a first report's way back.
-func (s *Session) lossUnknown() bool { return s.unreported > 1 }
-
 func (s *Session) level() string {
 	stats := s.sampled
 	switch loss := max(stats.Loss, stats.UplinkLoss); {
@@ -139,7 +134,7 @@ func (s *Session) level() string {
 		return "poor"
 	case loss >= fairLoss:
 		return "fair"
-	case s.lossUnknown():
+	case s.lossUnknown:
 		return "unknown"
 	}
 	return "good"

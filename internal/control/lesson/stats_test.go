@@ -27,8 +27,8 @@ func TestLossThatNoReportCoversIsUnknownAndNeverGood(t *testing.T) {
 		sent, confirmed uint64
 		level           string
 	}{
-		{"a report is on its way", 1000, 0, "good"}, {"none has come", 1000, 0, "unknown"}, {"still none", 1000, 0, "unknown"},
-		{"one has come", 1000, 1, "good"}, {"nothing is sent", 0, 0, "good"}, {"sending begins again", 1000, 0, "good"},
+		{"a report may be on its way", 1000, 0, "unknown"}, {"none has come", 1000, 0, "unknown"}, {"still none", 1000, 0, "unknown"},
+		{"one has come", 1000, 1, "good"}, {"nothing is sent", 0, 0, "good"}, {"sending begins again", 1000, 0, "unknown"},
 	} {
 		stats.MediaBytes, stats.Down.All = stats.MediaBytes+step.sent, stats.Down.All+int(step.confirmed)
 		p.a.wait(upkeepEvery)

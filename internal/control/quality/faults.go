@@ -1,6 +1,10 @@
 package quality
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/brightbay/brightrelay/internal/track"
+)
 
 var faultTexts = map[string]string{
 	"microphone_denied":  "Their browser or system did not allow the microphone, so nobody heard them.",
@@ -14,9 +18,9 @@ var faultTexts = map[string]string{
 	"sound_failed":       "Their device had no working output, so they heard nobody.",
 }
 
-// deviceFindings has one for each fault. Its cause is "microphone", "camera" or "sound".
+// deviceFindings has one for each sure fault. Its cause is "microphone", "camera" or "sound".
 func (s Sample) deviceFindings() (found []Incident) {
-	for _, name := range s.Faults.Names() {
+	for _, name := range (s.Faults &^ track.MicrophoneUnproven).Names() {
 		cause, _, _ := strings.Cut(name, "_")
 		found = append(found, Incident{Cause: cause, Text: faultTexts[name]})
 	}

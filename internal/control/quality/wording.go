@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // moveCauses says why a room left its relay.
@@ -79,9 +81,22 @@ func (m *Member) summary() string {
 	return text + m.verdict()
 }
 
-// secondsOfUnknownLoss leaves out silences, which are incidents.
+// seconds sums the samples that count.
+func (m *Member) seconds(counts func(Sample) bool) int {
+	return total(slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !counts(s) })).Seconds
+}
+
+// secondsOfUnknownLoss leaves out silences, which are incidents, and a lone sample whose report the next one has.
 func (m *Member) secondsOfUnknownLoss() int {
-	return total(slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !s.LossUnknown || isSilent(s) })).Seconds
+	var unknown []Sample
+	for i, s := range m.Samples {
+		lone := s.duration() < SampleEvery*3/2 && (i == 0 || !m.Samples[i-1].LossUnknown)
+		reportedNext := i+1 < len(m.Samples) && !m.Samples[i+1].LossUnknown && m.Samples[i+1].MediaBps > 0
+		if s.LossUnknown && !isSilent(s) && (!lone || !reportedNext) {
+			unknown = append(unknown, s)
+		}
+	}
+	return total(unknown).Seconds
 }
 
 func (m *Member) verdict() (text string) {
@@ -92,7 +107,7 @@ func (m *Member) verdict() (text string) {
 	} else if len(waits) > 0 {
 		text = fmt.Sprintf(" They spent %s of it in the waiting room.", length(1000*total(waits).Seconds))
 	}
-	unmeasured := total(slices.DeleteFunc(slices.Clone(m.Samples), func(s Sample) bool { return !s.Unmeasured || s.Waiting })).Seconds
+	unmeasured := m.seconds(func(s Sample) bool { return s.Unmeasured && !s.Waiting })
 	if unmeasured > 0 {
 		text += fmt.Sprintf(" Their playback was not measured for %s.", length(1000*unmeasured))
 	}
@@ -100,11 +115,15 @@ func (m *Member) verdict() (text string) {
 	if unknown > 0 {
 		text += fmt.Sprintf(" Their client did not report its loss for %s.", length(1000*unknown))
 	}
+	unproven := m.seconds(func(s Sample) bool { return s.Faults&track.MicrophoneUnproven != 0 && !s.Waiting })
+	if unproven > 0 {
+		text += fmt.Sprintf(" Nothing showed that their microphone worked for %s: they were quiet, or it was dead.", length(1000*unproven))
+	}
 	if troubles := slices.DeleteFunc(slices.Clone(m.Incidents), func(i Incident) bool { return i.chosen }); len(troubles) > 0 {
 		return text + " The main trouble: " + worst(troubles).Text
 	} else if keptOut {
 		return text
-	} else if unmeasured+unknown > 0 {
+	} else if unmeasured+unknown+unproven > 0 {
 		return text + " What was measured shows no trouble."
 	}
 	return text + " Nothing went wrong."

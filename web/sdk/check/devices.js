@@ -24,7 +24,8 @@ export async function checkDevice(kind, source) {
     await holdsWithin(ANSWER_WITHIN_MS, () => device.track || failure);
     if (!device.track) return [failure || `${kind}_denied`];
     if (kind === "camera") return await checkPicture(device.track);
-    return (await givesSound(device.track)) ? [] : ["microphone_blank"];
+    // Even a quiet room is not all zeros, as a microphone is that its own switch or the system has muted.
+    return (await peakOf(device.track, 0)) === 0 ? ["microphone_blank"] : [];
   } finally {
     device.release();
   }
@@ -51,17 +52,22 @@ function showsLight(video) {
 }
 
 /**
- * Even a quiet room is not all zeros, as a microphone is that its own switch or the system has muted.
+ * The highest sample of a few seconds, or the first that is over `enough`. It is undefined if the browser does not let the page listen.
  * @param {MediaStreamTrack} track
+ * @param {number} enough
  */
-export async function givesSound(track) {
+export async function peakOf(track, enough) {
   const context = new AudioContext();
   try {
     const analyser = new AnalyserNode(context, { fftSize: 8192 });
     const samples = new Float32Array(analyser.fftSize);
     context.createMediaStreamSource(new MediaStream([track])).connect(analyser);
-    const heard = await holdsWithin(SIGNAL_WITHIN_MS, () => (analyser.getFloatTimeDomainData(samples), samples.some(Boolean)));
-    return heard || context.state !== "running"; // one that the browser has not let start shows nothing
+    let peak = 0;
+    await holdsWithin(SIGNAL_WITHIN_MS, () => {
+      analyser.getFloatTimeDomainData(samples);
+      return (peak = samples.reduce((most, sample) => Math.max(most, Math.abs(sample)), peak)) > enough;
+    });
+    return context.state === "running" ? peak : undefined;
   } finally {
     context.close();
   }
