@@ -1,6 +1,6 @@
 # A queue in another traffic class stopped all repair
 
-**State.** Fixed, except behind `netem`, which frees a packet from its socket before it leaves.
+**State.** Fixed. [A later fix](throttled-viewer-stops-repair.md) covers a class for one viewer.
 
 **Found by.** A model-run outside test of 0.6.
 

@@ -28,6 +28,7 @@ type Conn struct {
 	edge    *Edge        // or nil
 	timed   *timedWriter // or nil
 	sender  backlog.Sender
+	flows   backlog.Flows
 	sentAt  time.Duration // when a packet last went to a device
 }
 

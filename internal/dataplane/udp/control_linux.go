@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sendControl is the memory for one message's control messages. Each of the three fits a localControl.
+// sendControl is the memory for one message's control messages. It has up to three, since a probe is no run, and each fits a localControl.
 type sendControl [3]localControl
 
 // controls appends control messages to a message.
@@ -45,6 +45,13 @@ func (c controls) segment(size int) {
 func (c controls) stamp(stamp uint64) {
 	if stamp != 0 {
 		binary.NativeEndian.PutUint64(c.add(unix.SOL_SOCKET, unix.SCM_TXTIME, 8), stamp)
+	}
+}
+
+// probe has the kernel put a copy in the socket's error queue when the device's driver takes the message, if it is one.
+func (c controls) probe(is bool) {
+	if is {
+		binary.NativeEndian.PutUint32(c.add(unix.SOL_SOCKET, unix.SO_TIMESTAMPING, 4), unix.SOF_TIMESTAMPING_TX_SOFTWARE)
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp/backlog"
 )
@@ -99,6 +102,33 @@ func (c *Conn) keepLooking(next outgoing) {
 	}
 }
 
+// markProbes chooses the packets that show whether a long queue is in their destination's way.
+func (c *Conn) markProbes(o *Outbox) {
+	if c.flows.Idle() {
+		return
+	}
+	if c.readProbes(c.fd); c.fast != nil {
+		c.readProbes(c.fast.sender)
+	}
+	now := Now()
+	for i := range o.packets {
+		p := &o.packets[i]
+		p.probe = c.flows.Send(p.to, o.bytesOf(o.packets[i:i+1]), !p.isResend(), now)
+	}
+}
+
+func (c *Conn) readProbes(fd int) {
+	const mostHeaders = 256
+	var frame [mostHeaders + MaxDatagram]byte
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&frame)), uintptr(len(frame)), unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			return
+		}
+		c.flows.Left(c.edge.queues, frame[:n], Now())
+	}
+}
+
 // allowForQueue brings each resend's expiry forward by its wait in the device's queue.
 func (c *Conn) allowForQueue(o *Outbox, packets []outgoing) {
 	c.lookAtOwnPackets()
@@ -107,6 +137,9 @@ func (c *Conn) allowForQueue(o *Outbox, packets []outgoing) {
 		p := &packets[i]
 		if p.expires != 0 {
 			wait := c.edge.QueueWait(&c.sender, c.source(p.local), ahead)
+			if now := Now(); c.sender.SeesLongLine(now) {
+				wait = min(wait, c.edge.QueueWait(c.flows.Follow(c.source(p.local), p.to, now), c.source(p.local), ahead))
+			}
 			p.expires = max(1, p.expires-wait)
 			o.noteQueued(wait)
 		}

@@ -1,7 +1,9 @@
 package udp
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"os/exec"
 	"strings"
 	"testing"
@@ -125,6 +127,64 @@ filter add dev near parent 1: protocol ip u32 match ip sport %d 0xffff flowid 1:
 			})
 		}
 	}
+}
+
+// The device sends far faster than the slow class, whose wait its rate does not show.
+func TestAThrottledViewerHoldsBackOnlyItsOwnResends(t *testing.T) {
+	eachPath(t, func(c *call, filter *Filter) {
+		slow := c.listenFar(c.client)
+		shape := func(commands string, args ...any) {
+			tc := exec.CommandContext(c.Context(), "tc", "-batch", "-")
+			tc.Stdin = strings.NewReader(fmt.Sprintf(commands+"\n", args...))
+			if output, err := tc.CombinedOutput(); err != nil {
+				c.Skipf("the device takes no such class: %v: %s", err, output)
+			}
+		}
+		slowDown := func(viewer *Conn) {
+			protocol := map[bool]string{true: "ip u32 match ip", false: "ipv6 u32 match ip6"}[viewer.Addr().Addr().Is4()]
+			shape("filter add dev near parent 1: protocol %s dport %d 0xffff flowid 1:2", protocol, viewer.Addr().Port())
+		}
+		shape(`qdisc add dev near root handle 1: htb default 1
+class add dev near parent 1: classid 1:1 htb rate 1gbit
+class add dev near parent 1: classid 1:2 htb rate 16kbit`)
+		slowDown(slow)
+		openEdge(c.T, c.relayConn, filter)
+		add := func(to *Conn, count, size int, expires time.Duration) {
+			for range count {
+				c.out.AddFrom(binary.BigEndian.AppendUint64(make([]byte, size), rand.Uint64()), c.relayAddr.Addr(), to.Addr(), expires)
+			}
+			c.relayConn.Send(c.out)
+		}
+		passes := func(to *Conn) bool {
+			add(c.clientConn, 20, 1000, 0)
+			add(slow, 1, 10, 0)
+			before := c.out.Stats.Expired
+			add(to, 1, 10, Now()+400*time.Millisecond)
+			return c.out.Stats.Expired == before
+		}
+		for i := range 12 { // 6 s of them
+			add(slow, 1, 1000+i, 0)
+		}
+		c.eventually("the slow viewer's resend was held back", func() bool { return !passes(slow) })
+		inARow := 0
+		c.eventually("the other's resends passed, and went on", func() bool {
+			if inARow++; !passes(c.clientConn) {
+				inARow = 0
+			}
+			return inARow > 100
+		})
+		if passes(slow) {
+			c.Error("a resend was let into the slow class")
+		}
+		slowDown(c.clientConn)
+		for range 4 {
+			time.Sleep(20 * time.Millisecond)
+			add(c.clientConn, 1, 10, 0)
+		}
+		if passes(c.clientConn) {
+			c.Error("a resend followed a viewer into the slow class")
+		}
+	})
 }
 
 func TestNoResendLeavesLateWithoutTheFilter(t *testing.T) {

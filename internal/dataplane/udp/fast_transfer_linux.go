@@ -82,7 +82,9 @@ func (c *Conn) buildFrames(o *Outbox, packets []outgoing, gso bool) (count int) 
 		m.addr = unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Ifindex: int32(hop.Device)}
 		binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&m.addr.Protocol))[:], frame.Type(to.Addr()))
 		s.messages[count].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&m.addr)), Namelen: unix.SizeofSockaddrLinklayer, Iov: &m.vectors[0], Iovlen: 2}
-		s.controls[count].begin(&s.messages[count]).stamp(c.filter.Stamp(o.firstExpiry(packets[start:end])))
+		control := s.controls[count].begin(&s.messages[count])
+		control.stamp(c.filter.Stamp(o.firstExpiry(packets[start:end])))
+		control.probe(first.probe)
 		s.ends[count], start = end, end
 	}
 	return count

@@ -55,6 +55,7 @@ type outgoing struct {
 	route       *Route // or nil
 	start, size int
 	expires     time.Duration
+	probe       bool // the kernel is to hand it back as it leaves
 }
 
 // NewOutbox returns an empty Outbox.
@@ -98,7 +99,7 @@ func (o *Outbox) AddOn(route *Route, packet []byte, local netip.Addr, to netip.A
 	}
 	o.packets = o.packets[:len(o.packets)+1]
 	p := &o.packets[len(o.packets)-1]
-	p.to, p.local, p.route, p.start, p.size, p.expires = to, local, route, start, len(packet), expires
+	p.to, p.local, p.route, p.start, p.size, p.expires, p.probe = to, local, route, start, len(packet), expires, false
 }
 
 func (o *Outbox) reset() { o.data, o.packets = o.data[:0], o.packets[:0] }

@@ -35,6 +35,7 @@ func (c *Conn) Send(o *Outbox) {
 		return
 	}
 	c.keepLooking(o.packets[0])
+	c.markProbes(o)
 	start, gso := o.now(), !c.noGSO
 	giveUp, filtered := start+fullBufferWait, c.filter != nil && c.filter.InForce()
 	queueUnread := c.edge != nil
@@ -157,6 +158,7 @@ func (c *Conn) buildMessages(o *Outbox, packets []outgoing, gso bool) (count int
 			control.segment(first.size)
 		}
 		control.stamp(c.filter.Stamp(o.firstExpiry(packets[start:end])))
+		control.probe(first.probe)
 		control.source(first.local)
 		s.ends[count], start = end, end
 	}
@@ -185,7 +187,7 @@ func runLength(packets []outgoing, gso bool) int {
 	for ; gso && n < min(len(packets), maxSegments); n++ {
 		last, next := &packets[n-1], &packets[n]
 		adjoins := last.size == first.size && next.start == last.start+last.size
-		if !adjoins || next.size > first.size || next.to != first.to || next.local != first.local {
+		if !adjoins || first.probe || next.probe || next.size > first.size || next.to != first.to || next.local != first.local {
 			break
 		}
 	}

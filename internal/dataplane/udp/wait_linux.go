@@ -63,6 +63,9 @@ func (w *Waiter) Wait(until time.Duration, conn *Conn) {
 	} else {
 		waitFor(fds[:], until-Now())
 	}
+	if fds[1].Revents&unix.POLLERR != 0 && conn.edge != nil {
+		conn.readProbes(conn.fd) // or no wait would last
+	}
 	if fds[0].Revents != 0 {
 		var count [8]byte
 		_, _ = unix.Read(w.event, count[:])

@@ -64,6 +64,7 @@ type queue struct {
 	short, long span
 	peak        peak
 	lines       map[lineID]line
+	slowest     time.Duration // of its lines' own drain times
 }
 
 // peak is the longest recent wait.
@@ -204,7 +205,7 @@ func (q queue) after(last queue) queue {
 	for id, l := range q.lines {
 		l = l.after(last.lines[id], q.latest.at)
 		l.peak = l.peak.with(q.timeFor(l.held), q.latest.at)
-		q.lines[id] = l
+		q.lines[id], q.slowest = l, max(q.slowest, l.drainTime())
 	}
 	return q
 }
@@ -212,7 +213,7 @@ func (q queue) after(last queue) queue {
 // wait allows for what may have come since a reading of that age.
 func (q queue) wait(ahead int, age time.Duration) time.Duration {
 	refilled := time.Duration(float64(q.peak.wait) * min(1, float64(age)/float64(refillTime)))
-	return q.drainTime(ahead) + min(unreadGrowth*age+refilled, mostUnread)
+	return max(q.drainTime(ahead), q.slowest) + min(unreadGrowth*age+refilled, mostUnread)
 }
 
 func (q queue) drainTime(ahead int) time.Duration {

@@ -15,6 +15,8 @@ const (
 	proofLasts, longWait = 10 * time.Second, 10 * time.Millisecond
 	// lookEvery gathers the proof between resends, while a queue is long. It takes three looks.
 	lookEvery = 20 * time.Millisecond
+	// A line may be just about to send largestPacket.
+	largestPacket = 1500
 )
 
 // line is a part of a device's queue that has no parts: one class of traffic, or one of a card's queues.
@@ -25,18 +27,29 @@ type line struct {
 	since  time.Duration
 	served uint64
 	peak   peak
-	// opaque says that overtaking proves nothing: it is a device's only FIFO, or releases packets' senders early.
+	// perByte is its own pace while those bytes stand, in nanoseconds, and perByteBefore that of the bytes before them.
+	// A class may be far slower than its device.
+	sentThen               uint64
+	perByte, perByteBefore float64
+	// opaque says that a socket's memory proves no overtaking: it is a device's only FIFO, or releases packets' senders early.
 	opaque bool
 }
 
 type lineID struct{ device, parent, handle uint32 }
 
 func (l line) after(last line, now time.Duration) line {
-	l.since, l.served, l.peak = last.since, last.served, last.peak
+	l.since, l.served, l.peak, l.sentThen = last.since, last.served, last.peak, last.sentThen
 	if l.held == 0 || l.sent >= l.served || l.sent < last.sent {
-		l.since, l.served = now, l.sent+uint64(l.held)
+		l.since, l.served, l.sentThen, l.perByteBefore = now, l.sent+uint64(l.held), l.sent, last.perByte
+	} else if l.perByteBefore = last.perByteBefore; now-l.since > longWait {
+		l.perByte = float64(now-l.since) / float64(l.sent-l.sentThen+largestPacket)
 	}
 	return l
+}
+
+// drainTime is zero unless bytes have been seen to stand in it.
+func (l line) drainTime() time.Duration {
+	return time.Duration(min(float64(l.held)*max(l.perByte, l.perByteBefore)/rateShare, float64(never)))
 }
 
 // Sender learns which lines a socket's packets do not wait in, from those that they have overtaken. A nil one trusts every line.
@@ -49,6 +62,7 @@ type Sender struct {
 	sentAt, goneAt time.Duration
 	overtaken      map[lineID]time.Duration
 	lookAt, longAt time.Duration
+	probed         bool // it is a flow's, and knows when its packets reach the driver
 }
 
 // Unsent is how much of some sockets' memory is in packets that have not left the machine.
@@ -83,7 +97,18 @@ func (s *Sender) Look(now, sentAt time.Duration, unsent int) {
 func (s *Sender) IsDue(now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.longAt != 0 && now-s.longAt < proofLasts && now-s.lookAt >= lookEvery
+	return s.seesLongLine(now) && now-s.lookAt >= lookEvery
+}
+
+// SeesLongLine reports whether there has lately been one that some packets may pass.
+func (s *Sender) SeesLongLine(now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seesLongLine(now)
+}
+
+func (s *Sender) seesLongLine(now time.Duration) bool {
+	return s.longAt != 0 && now-s.longAt < proofLasts
 }
 
 // view returns a queue without the lines that the sender passes.
@@ -95,8 +120,9 @@ func (s *Sender) view(q queue) queue {
 	defer s.mu.Unlock()
 	now, passed, peaks := q.latest.at, 0, time.Duration(0)
 	canJudge, waits := s.goneAt != 0 && s.goneAt <= now, s.waitedAt != 0 && now-s.waitedAt < proofLasts
+	q.slowest = 0
 	for id, l := range q.lines {
-		if !l.opaque && canJudge && l.held > 0 && l.since < s.sentAt {
+		if (s.probed || !l.opaque) && canJudge && l.held > 0 && l.since < s.sentAt {
 			if s.overtaken == nil {
 				s.overtaken = map[lineID]time.Duration{}
 			}
@@ -105,9 +131,9 @@ func (s *Sender) view(q queue) queue {
 		if at, ok := s.overtaken[id]; ok && !waits && now-at < proofLasts {
 			passed += l.held
 		} else {
-			peaks += l.peak.wait
+			peaks, q.slowest = peaks+l.peak.wait, max(q.slowest, l.drainTime())
 		}
-		if !l.opaque && q.timeFor(l.held) > longWait {
+		if (len(q.lines) > 1 || !l.opaque) && max(q.timeFor(l.held), l.drainTime()) > longWait {
 			s.longAt = now
 		}
 	}
