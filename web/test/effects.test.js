@@ -101,10 +101,17 @@ test("effects", async (t) => {
 
   await t.test("a page's own blur comes back after a mute only if it still moves", async () => {
     const { viewer, sender, sees } = await pair(browser);
-    for (const [source, result] of [["lesson.devices.camera", "camera_missing"], ["lesson.devices.camera.clone()", undefined]]) {
+    const stall = "for (const end = performance.now() + 1200; performance.now() < end; );";
+    const mutes = {
+      plain: "await lesson.setCamera(false);",
+      "after a stall": `${stall} await lesson.setCamera(false);`,
+      "before a stall and a late frame": `await lesson.setCamera(false); ${stall} Object.assign(tracks.at(-1).canvas.getContext("2d"), { filter: "invert()" }).fillRect(0, 0, 90, 160);`,
+    };
+    const cases = [...Object.values(mutes).map((mute) => ["lesson.devices.camera", mute, "camera_missing"]), ["lesson.devices.camera.clone()", mutes["after a stall"], undefined]];
+    for (const [source, mute, result] of [...cases, ["lesson.devices.camera.clone()", mutes.plain, undefined]]) {
       await run(sender, `lesson.setCamera(true).then(() => lesson.setCamera(blur(${source})))`);
       for (let i = 0; i < 4; i++) await sees("processed");
-      assert.equal(await run(sender, "lesson.setCamera(false).then(() => lesson.setCamera(true))"), result);
+      assert.equal(await run(sender, `{ ${mute} await lesson.setCamera(true); }`), result, mute);
       await run(sender, "tracks.at(-1).stop()");
     }
     await closeWithoutErrors([viewer, sender]);

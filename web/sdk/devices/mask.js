@@ -1,8 +1,11 @@
+// All is counted in looks, since a page that is short of CPU sees nothing of the time between two.
 const LOOK_EVERY_MS = 200;
-/** A picture that is made from a camera changes within this time. */
-const MOVES_WITHIN_MS = 1000;
-/** What was made from a camera may change for so long after that has closed, as when it turns black. */
-const SETTLES_MS = 500;
+/** A picture that has moved is taken for a still after so many looks with no change. */
+const STILL_AFTER = 15;
+/** What was made from a camera may change so often after that has closed: to its last frames, and to black. */
+const LAST_CHANGES = 3;
+/** One that has outlasted the camera changes within so many looks. */
+const MOVES_WITHIN = 7;
 const THUMBNAIL = { width: 32, height: 18 };
 
 /**
@@ -13,9 +16,10 @@ const THUMBNAIL = { width: 32, height: 18 };
 export class Mask {
   /** The page has stopped the track, which is how it asks for the bare camera. */
   dropped = false;
-  #movedAt = -Infinity;
-  /** When the camera closed under a moving picture, until that has been seen to move without it. @type {number | undefined} */
-  #orphanedAt;
+  /** Looks since the picture changed, or since the camera closed. */
+  #unchanged = Infinity;
+  /** Changes since the camera closed under a moving picture, until they show that it moves without it. @type {number | undefined} */
+  #orphanChanges;
   #looking = new AbortController();
 
   /**
@@ -31,22 +35,23 @@ export class Mask {
       this.close();
       stop.call(track);
     };
-    if (overCamera && globalThis.document) watchPicture(track, this.#looking.signal, () => this.#moved());
+    if (overCamera && globalThis.document) watchPicture(track, this.#looking.signal, (changed) => this.#looked(changed));
   }
 
   /** It may have stopped with the camera. */
   get doubted() {
-    return this.#orphanedAt !== undefined;
+    return this.#orphanChanges !== undefined;
   }
 
   cameraClosed() {
-    if (performance.now() - this.#movedAt < MOVES_WITHIN_MS && !this.#looking.signal.aborted) this.#orphanedAt ??= performance.now();
-    else if (!this.doubted) this.close();
+    if (this.doubted) return;
+    if (this.#unchanged < STILL_AFTER && !this.#looking.signal.aborted) this.#orphanChanges = this.#unchanged = 0;
+    else this.close();
   }
 
   /** Resolves with whether its picture has outlasted the camera. */
   async moves() {
-    while (this.#orphanedAt !== undefined && performance.now() < this.#orphanedAt + SETTLES_MS + MOVES_WITHIN_MS) {
+    while (this.doubted && this.#unchanged < MOVES_WITHIN && !this.#looking.signal.aborted) {
       await new Promise((later) => setTimeout(later, LOOK_EVERY_MS / 4));
     }
     return !this.doubted;
@@ -56,10 +61,11 @@ export class Mask {
     this.#looking.abort();
   }
 
-  #moved() {
-    this.#movedAt = performance.now();
-    if (this.#orphanedAt === undefined || this.#movedAt < this.#orphanedAt + SETTLES_MS) return;
-    this.#orphanedAt = undefined;
+  /** @param {boolean} changed */
+  #looked(changed) {
+    this.#unchanged = changed ? 0 : this.#unchanged + 1;
+    if (!changed || this.#orphanChanges === undefined || ++this.#orphanChanges <= LAST_CHANGES) return;
+    this.#orphanChanges = undefined;
     this.close();
   }
 }
@@ -67,9 +73,9 @@ export class Mask {
 /**
  * @param {MediaStreamTrack} track
  * @param {AbortSignal} signal
- * @param {() => void} onChange
+ * @param {(changed: boolean) => void} onLook
  */
-function watchPicture(track, signal, onChange) {
+function watchPicture(track, signal, onLook) {
   const video = document.createElement("video");
   Object.assign(video, { muted: true, playsInline: true, srcObject: new MediaStream([track]) });
   const pen = /** @type {CanvasRenderingContext2D} */ (Object.assign(document.createElement("canvas"), THUMBNAIL).getContext("2d", { willReadFrequently: true }));
@@ -77,10 +83,10 @@ function watchPicture(track, signal, onChange) {
   let last;
   video.play().catch(() => {}); // it is then never seen to move, and never doubted
   const timer = setInterval(() => {
-    if (!video.videoWidth) return;
+    if (!video.videoWidth) return onLook(false);
     pen.drawImage(video, 0, 0, THUMBNAIL.width, THUMBNAIL.height);
     const { data } = pen.getImageData(0, 0, THUMBNAIL.width, THUMBNAIL.height);
-    if (last?.some((value, i) => value !== data[i])) onChange();
+    onLook(Boolean(last?.some((value, i) => value !== data[i])));
     last = data;
   }, LOOK_EVERY_MS);
   signal.addEventListener("abort", () => {
