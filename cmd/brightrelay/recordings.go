@@ -252,7 +252,7 @@ func (c *exportRecording) Run() error {
 		fmt.Printf("A track has lost up to %v. The room's manifest lists each gap: see `brightrelay recordings manifest --help`.\n", milliseconds(lost))
 	}
 	if blanks > 0 {
-		return errors.New("the videos named above are blank in that file")
+		return errors.New("what is named above is missing from that file")
 	}
 	return nil
 }

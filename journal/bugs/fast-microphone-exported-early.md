@@ -8,8 +8,6 @@
 
 **Cause:** the export took any overlap that added up to 200 ms within a minute for the end of a queue.
 
-**Fix:** an overlap must also be 3% of the sound that it is in. A smaller one loses a packet now and then, and stays in step.
+**Fix:** an overlap must exceed that by 3% of the sound that it is in. A smaller one stays in step, and [is mixed in](recording-briefly-out-of-step.md#dropped-sound-and-breaks-that-no-gap-listed).
 
 **Test:** `TestAFastMicrophonesSoundIsNotTakenForAQueues`.
-
-**Cost:** a queue that empties more slowly than that loses up to 3% of its packets in the export.

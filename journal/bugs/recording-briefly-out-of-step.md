@@ -101,7 +101,11 @@ Beyond that it still drops, since sound that overlaps for good cannot be both wh
 They are stored as corrections that move no frame, so earlier releases read the notes, and a member's erasure already takes them. `web/test/recording.test.js` excuses no flash for such a gap.
 `TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed` has seven cases.
 
-A model tester did not accept that as a limit. Whole packets cannot overlap, but decoded sound can be mixed, or played a few percent faster. Nor does the export say what it left out. So it stays a bug, and the case of 120 ms is expected to fail.
+A model tester did not accept that as a limit. Whole packets cannot overlap, but decoded sound can be mixed, or played a few percent faster. Nor does the export say what it left out.
+
+So the export now mixes. Sound that is too late for its stream goes on in another, from its own time, and ffmpeg adds them up (`internal/egress/recording/sound.go`). Only a second recorder's copy is left out. Past eight streams at once, which takes far more sound than time, `export` names the track and fails.
+The case of 120 ms lost 6 packets, and now none. Playing faster was not built: at 5% it changes the pitch, and is out of step for seconds. A decoder starts cold at each change of stream, where it used to skip a packet.
+`TestSoundThatOverlapsIsHeardWholeAndInStep` goes through ffmpeg. It first failed for another cause: a step of 160 ms and a drift of 2% added up to a queue's 200 ms, and all before it moved early. The drift is now allowed on top of those 200 ms.
 
 ## The next recorder settles the guess
 

@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -15,7 +14,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/durable"
 	"github.com/brightbay/brightrelay/internal/platform/tether"
@@ -35,7 +33,7 @@ type Exporter struct {
 	Nice bool
 	// Progress, unless nil, is told how many milliseconds are done.
 	Progress func(ms int64)
-	// Undecodable is told of a stretch of video that ffmpeg could not decode, and that is left blank.
+	// Undecodable is told of a stretch that is left out: video that ffmpeg could not decode, or sound that no time has room for.
 	Undecodable func(error)
 }
 
@@ -84,11 +82,13 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	args := strings.Fields(fmt.Sprintf("-max_error_rate 1 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i pipe:0", canvasSize.X, canvasSize.Y, framesPerSecond))
 	sounds := ""
 	for i, lane := range soundLanes(r.Tracks) {
-		name := fmt.Sprintf("sound%d.webm", i)
-		if err := e.saveSound(ctx, lane, r, filepath.Join(dir, name)); err != nil {
+		paths, err := e.saveSound(ctx, lane, r, filepath.Join(dir, fmt.Sprint("sound", i)))
+		if err != nil {
 			return err
 		}
-		args, sounds = append(args, "-i", name), sounds+fmt.Sprintf("[%d:a]", i+1)
+		for _, path := range paths {
+			args, sounds = append(args, "-i", filepath.Base(path)), sounds+fmt.Sprintf("[%d:a]", strings.Count(sounds, "[")+1)
+		}
 	}
 	if sounds != "" {
 		args = append(args, "-filter_complex", fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:attack=1[sound]", sounds, strings.Count(sounds, "[")), "-map", "[sound]")
@@ -191,88 +191,6 @@ func (e *Exporter) eachSegment(ctx context.Context, segments []Segment, take fun
 		}
 	}
 	return nil
-}
-
-// silences are Opus packets of 20 ms and of 2.5 ms.
-var silences = [][]byte{{0xf8, 0xff, 0xfe}, {0xe0, 0xff, 0xfe}}
-
-const (
-	// slackMS is how far sound may run from its capture times, which waver, before a packet is added or left out.
-	slackMS = 20
-	// mostLateMS is how late it may run after a capture time has gone back, until a pause takes that up.
-	mostLateMS = 50
-	// lookAheadMS is how late an Opus encoder's output is.
-	lookAheadMS = 6
-)
-
-// soundLanes puts microphones that are never on together in one lane, so that the mixer's work does not grow with all who came.
-func soundLanes(tracks []Track) (lanes [][]Track) {
-	tracks = slices.DeleteFunc(slices.Clone(tracks), func(t Track) bool { return t.Source.Video() || len(t.Segments) == 0 })
-	slices.SortStableFunc(tracks, func(a, b Track) int { return cmp.Compare(a.Segments[0].From, b.Segments[0].From) })
-	for _, t := range tracks {
-		i := slices.IndexFunc(lanes, func(lane []Track) bool {
-			last := lane[len(lane)-1].Segments
-			return last[len(last)-1].Until+longestQueueMS < t.Segments[0].From
-		})
-		if i < 0 {
-			i, lanes = len(lanes), append(lanes, nil)
-		}
-		lanes[i] = append(lanes[i], t)
-	}
-	return lanes
-}
-
-// saveSound writes a lane as one unbroken stream, since a mixer goes by its count of samples and not by its times.
-func (e *Exporter) saveSound(ctx context.Context, lane []Track, r Cut, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	w := bufio.NewWriter(file)
-	var samples int64
-	var out []frame
-	add := func(packet []byte) {
-		out = append(out, frame{samples / 48, true, packet})
-		samples += codec.OpusSamples(packet)
-	}
-	fill := func(until int64) {
-		for _, silence := range silences {
-			for samples+codec.OpusSamples(silence) <= until*48 {
-				add(silence)
-			}
-		}
-	}
-	flush := func() error {
-		defer func() { out = out[:0] }()
-		return writeFrames(w, out)
-	}
-	err = opusHeader.write(w, r.LengthMS())
-	for _, t := range lane {
-		var playing bool // the packet before was not left out
-		packets := unstacker{place: func(p soundPacket) {
-			at, kept := r.fromRecording(p.at)
-			if !kept || covers(t.hidden, p.at) {
-				return
-			}
-			at -= lookAheadMS
-			behind := at - samples/48
-			if behind > slackMS || p.afterBreak {
-				fill(at)
-			}
-			playing = behind >= -slackMS || playing && !p.afterBreak && behind >= -mostLateMS
-			if playing && codec.OpusSamples(p.data) > 0 {
-				add(p.data)
-			}
-		}}
-		err = cmp.Or(err, e.eachSegment(ctx, t.Segments, func(s Segment, _ []byte, frames []frame) error {
-			packets.add(frames, s.Follows)
-			return flush()
-		}))
-		packets.flush()
-	}
-	fill(r.LengthMS())
-	return cmp.Or(err, flush(), w.Flush(), file.Close())
 }
 
 // errFFmpegEnded is a failure to write to ffmpeg, whose own error says more.

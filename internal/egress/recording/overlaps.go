@@ -19,6 +19,7 @@ const (
 type soundPacket struct {
 	frame
 	afterBreak bool
+	repeats    bool // it is a second recorder's copy of a time that the first has
 }
 
 // unstacker spreads out sound whose times overlap. What stood in a queue for seconds may be dated late,
@@ -26,6 +27,8 @@ type soundPacket struct {
 type unstacker struct {
 	place   func(soundPacket)
 	pending []soundPacket
+	latest  int64 // of the times that packets came with
+	repeats bool  // the last packet
 }
 
 func (u *unstacker) add(frames []frame, follows bool) {
@@ -33,7 +36,9 @@ func (u *unstacker) add(frames []frame, follows bool) {
 		if last := len(u.pending) - 1; last >= 0 && f.at < u.pending[last].at { // a second recorder's copy
 			u.flush()
 		}
-		u.pending = append(u.pending, soundPacket{f, i == 0 && !follows})
+		afterBreak := i == 0 && !follows
+		u.repeats = f.at < u.latest || f.at == u.latest && (afterBreak || u.repeats)
+		u.latest, u.pending = max(u.latest, f.at), append(u.pending, soundPacket{f, afterBreak, u.repeats})
 	}
 	for end := len(u.pending) - 1; end > 0; {
 		end = spreadBefore(u.pending[:end], u.pending[end].at)
@@ -62,7 +67,7 @@ func spreadBefore(packets []soundPacket, until int64) (fits int) {
 			break
 		}
 		start := samples / 48
-		stacked = stacked || packets[fits].at-start >= max(leastOverlapMS, int64(mostDrift*float64(until-start)))
+		stacked = stacked || packets[fits].at-start >= leastOverlapMS+int64(mostDrift*float64(until-start))
 		overlaps, starts = overlaps || packets[fits].at-start > slackMS, append(starts, start)
 	}
 	if slices.Reverse(starts); stacked || overlaps && fits >= 0 && until-samples/48 < waverMS {

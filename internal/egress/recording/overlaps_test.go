@@ -5,8 +5,48 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/track"
 )
+
+// exportedSound has the packets of the first track, from all of its layers.
+func exportedSound(t *testing.T, a archive.Archive) (all []frame) {
+	r := recordings(a)[0]
+	e := Exporter{Archive: a, Undecodable: func(err error) { t.Error(err) }}
+	for _, path := range must(e.saveSound(t.Context(), r.Tracks[:1], r.Whole(), filepath.Join(t.TempDir(), "sound"))) {
+		_, frames, err := readFile(must(os.ReadFile(path)))
+		check(t, err)
+		all = append(all, frames...)
+	}
+	return all
+}
+
+// A microphone 2% fast, whose time also goes back by 160 ms at its second beep. ffmpeg mixes it.
+func TestSoundThatOverlapsIsHeardWholeAndInStep(t *testing.T) {
+	a := newArchive(t)
+	e, s := exporter(t, a), newScript(t, a, 0, sending("ann", track.Microphone))
+	said := encodeSound(t, "aevalsrc='0.5*sin(6000*t)*(between(t,4.48,4.7)+between(t,5.06,5.12))':d=6")
+	var last int64
+	for n := range int64(300) {
+		last = max(last, 100+n*196/10-min(n/250, 1)*160)
+		s.send("ann", track.Microphone, track.Opus, last, 0, n > 0, said[n:n+1])
+	}
+	s.finish(6000)
+	file := filepath.Join(t.TempDir(), "lesson.webm")
+	check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
+	wantSound(t, file, "quiet", 0, "beep", 4500, "quiet", 4720, "beep", 5000, "quiet", 5060)
+}
+
+func TestSoundThatNoTimeHasRoomForIsRefused(t *testing.T) {
+	ls := layers{path: filepath.Join(t.TempDir(), "sound")}
+	ls.current = ls.free(0)
+	placed := 0
+	for ; placed < 100 && ls.place(soundPacket{frame: frame{data: silences[0]}}, 0); placed++ {
+	}
+	if paths := must(ls.close()); placed != 3*mostLayers || len(paths) != mostLayers {
+		t.Errorf("%d packets of one instant were placed, in %d files", placed, len(paths))
+	}
+}
 
 func TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid(t *testing.T) {
 	said := make([]frame, 600)
@@ -20,10 +60,7 @@ func TestSoundThatAQueueMadeLateIsAllExportedWhereItWasSaid(t *testing.T) {
 	s.send("ann", track.Microphone, track.Opus, 10900, 1, true, said[350:550]) // the queue empties
 	s.send("ann", track.Microphone, track.Opus, 11100, 20, true, said[550:])
 	s.finish(12_200)
-	r, path := recordings(a)[0], filepath.Join(t.TempDir(), "sound")
-	check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[:1], r.Whole(), path))
-	_, frames, err := readFile(must(os.ReadFile(path)))
-	check(t, err)
+	frames := exportedSound(t, a)
 	count := 0
 	for _, f := range frames {
 		if len(f.data) != len(said[0].data) { // silence

@@ -1,13 +1,10 @@
 package recording
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -38,27 +35,22 @@ func TestSoundWhoseCaptureTimesMoveIsAllExportedAndItsStallsAreListed(t *testing
 			s.steps = append(s.steps, step{last, func() { s.add(&f) }})
 		}
 		s.finish(taken[count-1] + 100)
-		r, path := recordings(a)[0], filepath.Join(t.TempDir(), "sound")
+		r := recordings(a)[0]
 		t.Run(name, func(t *testing.T) {
 			sound := r.Tracks[0]
 			wantGaps(t, Track{Gaps: sound.Gaps[1:]}, c.gaps) // the first is before the first word
-			check(t, (&Exporter{Archive: a}).saveSound(t.Context(), r.Tracks[:1], r.Whole(), path))
-			_, frames, err := readFile(must(os.ReadFile(path)))
-			check(t, err)
 			exported := 0
-			for _, f := range frames {
+			for _, f := range exportedSound(t, a) {
 				if len(f.data) != 4 { // silence
 					continue
 				}
 				n := int(f.data[1])<<8 | int(f.data[2])
-				overlaps := name == farBack && n >= 200 && n < 206
+				overlaps := name == farBack && n >= 200 && n < 206 // Captured stands still for them
 				if exported++; n >= 150 && !overlaps && max(f.at-taken[n], taken[n]-f.at) > mostLateMS {
 					t.Fatalf("packet %d of %d ms is at %d", n, taken[n], f.at)
 				}
 			}
-			if name == farBack {
-				knownbug.Over(t, "recording-briefly-out-of-step", "the number of packets left out", count-exported, 0, 6)
-			} else if exported != count {
+			if exported != count {
 				t.Errorf("%d packets of %d were exported", exported, count)
 			}
 		})
