@@ -28,7 +28,6 @@ const (
 	answerWithin = time.Minute
 	// maxHeaderBytes has room for a token and a browser's cookies.
 	maxHeaderBytes = 32 << 10
-	readyWithin    = time.Second
 )
 
 func (n *node) serveHTTP(sockets *sockets) {
@@ -127,9 +126,7 @@ func (n *node) health(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) readiness(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), max(readyWithin, 2*n.cluster.ReadWithin())) // it reads twice
-	defer cancel()
-	if err := n.cluster.Ready(ctx); err != nil {
+	if err := n.cluster.Ready(r.Context()); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

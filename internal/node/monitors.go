@@ -60,6 +60,13 @@ func (ms *monitors) add(address netip.Addr) {
 	}
 }
 
+// addOwn knows a connection from this machine before its first call, which an operator may make only once there is trouble.
+func (ms *monitors) addOwn(conn net.Conn) {
+	if from := addressOf(conn.RemoteAddr().String()); from == addressOf(conn.LocalAddr().String()) {
+		ms.add(from)
+	}
+}
+
 func (ms *monitors) passes(from net.Addr) bool {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
@@ -73,7 +80,7 @@ type watchers struct{ scrapers, probes monitors }
 // skip returns a pacer's wait, which a monitor's connection passes.
 func (w *watchers) skip(wait func(context.Context) error) func(context.Context, net.Conn) error {
 	return func(ctx context.Context, conn net.Conn) error {
-		if w.scrapers.passes(conn.RemoteAddr()) || w.probes.passes(conn.RemoteAddr()) {
+		if w.scrapers.addOwn(conn); w.scrapers.passes(conn.RemoteAddr()) || w.probes.passes(conn.RemoteAddr()) {
 			return nil
 		}
 		return wait(ctx)

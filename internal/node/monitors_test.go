@@ -22,6 +22,8 @@ func (c connFrom) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.address))
 }
 
+func (connFrom) LocalAddr() net.Addr { return connFrom{address: "198.51.100.9:7440"}.RemoteAddr() }
+
 func TestAMonitorPassesACrowdWithinItsAllowance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w watchers
@@ -48,6 +50,7 @@ func TestAMonitorPassesACrowdWithinItsAllowance(t *testing.T) {
 		expect("192.0.2.0", monitorBurst)
 		expect(fmt.Sprint("192.0.2.", mostMonitors), 0)
 		expect("198.51.100.1", monitorBurst)
+		expect("198.51.100.9", monitorBurst) // its own machine, which has never asked
 		time.Sleep(time.Second)
 		expect("198.51.100.1", monitorWaitsPerSecond)
 		time.Sleep(monitorKept)

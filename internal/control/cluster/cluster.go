@@ -26,6 +26,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/egress/report"
+	"github.com/brightbay/brightrelay/internal/platform/latest"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
@@ -76,6 +77,7 @@ type Cluster struct {
 	outlet     *outlet
 	peerHTTP   *http.Client
 	line       *line.Line[*joiner]
+	readiness  *latest.Reading[readiness]
 	applying   roomLocks
 	departures departures
 	controls   controls
@@ -130,6 +132,7 @@ func New(config Config) *Cluster {
 	}
 	c.wakeTakeovers, c.planner = mailbox.Ring(c.takeoverDue), plan.New(c.now(), config.Self)
 	c.line = line.New(c.admitParties)
+	c.readiness = latest.New(plannerWithin, c.readReadiness)
 	c.bills = c.newKeeper()
 	c.planner.SetEntrances(plan.Entrances{ClusterURL: config.ClusterURL, StoreMembers: config.StoreMembers})
 	c.planner.SetTokenKeys(config.Keys.Tokens.IDs())

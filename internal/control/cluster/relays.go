@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -16,23 +15,6 @@ import (
 
 // catchUpWithin is no longer than a list of relays waits for a dead member of the store.
 const catchUpWithin = 500 * time.Millisecond
-
-// Ready returns nil if this node takes joins, and otherwise says why not.
-func (c *Cluster) Ready(ctx context.Context) error {
-	if !c.hasJoined() {
-		return cmp.Or(c.config.Store.Ready(ctx), errStarting)
-	}
-	c.mu.Lock()
-	draining, unfit := c.planner.Draining(), c.planner.Unfit()
-	c.mu.Unlock()
-	if unfit != "" {
-		return errors.New("this relay takes no lessons: " + unfit)
-	}
-	if draining {
-		return errors.New("this relay is draining")
-	}
-	return c.config.Store.Ready(ctx)
-}
 
 // Load describes this relay.
 func (c *Cluster) Load() api.Relay {

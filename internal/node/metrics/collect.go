@@ -3,6 +3,7 @@ package metrics
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/latest"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 )
@@ -36,18 +38,44 @@ type Sources struct {
 	TURN func() turn.Stats
 }
 
-type collector struct{ Sources }
+// locksWithin leaves a scrape half of a second for its handshake and its answer.
+const locksWithin = 500 * time.Millisecond
+
+type collector struct {
+	Sources
+	// locked has the figures behind the locks that joins take too.
+	locked *latest.Reading[[]prometheus.Metric]
+}
+
+func newCollector(sources Sources) collector {
+	return collector{sources, latest.New(locksWithin, sources.readLocked)}
+}
 
 // Describe sends nothing, which tells the registry that the metrics are made as they are read.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(ch chan<- prometheus.Metric) {
-	out := sink(ch)
+	out := sink(func(m prometheus.Metric) { ch <- m })
 	out.engine(c.Engine.Stats())
 	out.shards(c.Engine.Status())
 	out.flag("overloaded", "Whether this relay pauses videos for lack of CPU or bandwidth, rations packets on a full network, or is starved of CPU.", c.Engine.Load().Overloaded)
 	out.flag("deadline_filter", "Whether the kernel drops each packet that would leave late.", c.Engine.Filtered())
 	out.store(c.Store())
+	for name, port := range c.Ports {
+		out.port(name, port.Stats())
+	}
+	if c.TURN != nil {
+		out.turn(c.TURN())
+	}
+	locked, age := c.locked.Get()
+	for _, m := range locked {
+		out(m)
+	}
+	out.gauge("metrics_age_seconds", "The age of this scrape's figures of rooms, joins and the cluster. It is zero unless the node is overloaded.", age.Seconds())
+}
+
+func (c Sources) readLocked() (all []prometheus.Metric) {
+	out := sink(func(m prometheus.Metric) { all = append(all, m) })
 	out.load(c.Load())
 	out.standing(c.Standing())
 	out.gauge("dials_waiting", "Dials that wait in line for the store.", float64(c.Waiting()))
@@ -64,20 +92,15 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	for event, n := range c.Signal() {
 		out.counter("signal_events_total", "Joins, refusals and other events in signalling.", n, "event", event)
 	}
-	for name, port := range c.Ports {
-		out.port(name, port.Stats())
-	}
-	if c.TURN != nil {
-		out.turn(c.TURN())
-	}
+	return all
 }
 
-type sink chan<- prometheus.Metric
+type sink func(prometheus.Metric)
 
 // send takes no label, or the name and value of one.
 func (s sink) send(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	names, values := label[:len(label)/2], label[len(label)/2:]
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, names, nil), kind, value, values...)
+	s(prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, names, nil), kind, value, values...))
 }
 
 func (s sink) counter(name, help string, value uint64, label ...string) {
@@ -129,7 +152,7 @@ func (s sink) engine(stats shard.Stats) {
 		}
 	}
 	desc := prometheus.NewDesc(prefix+"shard_lateness_seconds", "How late the shards' ticks began.", nil, nil)
-	s <- prometheus.MustNewConstHistogram(desc, ticks, stats.Lateness.Sum.Seconds(), buckets)
+	s(prometheus.MustNewConstHistogram(desc, ticks, stats.Lateness.Sum.Seconds(), buckets))
 }
 
 func (s sink) shards(shards []shard.Status) {

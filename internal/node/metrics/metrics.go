@@ -91,6 +91,6 @@ func (m *Metrics) Register(c prometheus.Collector) { m.registry.MustRegister(c) 
 
 // Handler serves the metrics, with those that it reads from the sources. Call it once.
 func (m *Metrics) Handler(sources Sources) http.Handler {
-	m.registry.MustRegister(collector{sources})
+	m.registry.MustRegister(newCollector(sources))
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }
