@@ -1,6 +1,6 @@
 # After a return to a snapshot, a dead relay's book billed time again
 
-**State:** open. A second model found that a design could close it.
+**State:** fixed.
 
 **Found by:** a model tester, on real processes.
 
@@ -8,11 +8,9 @@
 
 **Cause:** the store no longer has the visit that covered the standby's span, so the span looks late. Its twin has the same bytes: the store went down at 5 s, the lesson ran until 20 s, and only that standby kept its disk. There the further bill is right.
 
-**Fix:** none. Before the start, delete the file `book` of each relay that was down while the others ran.
+**Fix:** relays' disks show [what history the store has lost](../rollbacks.md), and a lesson that ended in it is not billed late.
 
-**Test:** `TestABookFromBeforeAReturnToASnapshotBillsNothingTwice` in `internal/store/room` is expected to fail.
+**Test:** `TestAReturnToASnapshotBillsEachSecondOnce` in `internal/control/bills`, and the twin after it.
 
 **What failed:** on paper, reading standbys' books before the first bill. That puts the time under the old ID, but only if the standby is back by then.
 Also on paper, dropping a book that has seen a later revision than the store. It loses every lesson that was running at the stop, and a quiet room has no later revision.
-
-**Untried:** the twin needs the other relays to have lost their disks, and here they had only dropped what was billed. Record each bill's spans outside the store before it is sent, such as in the archive, and subtract those from a late span.

@@ -33,6 +33,9 @@ type Store interface {
 	WriteBook(ctx context.Context, name string, revision int64, b room.Book) (_ int64, written bool, _ error)
 	Books(ctx context.Context) (map[string]int64, error)
 	Book(ctx context.Context, name string) (room.Book, error)
+	WriteHeartbeat(ctx context.Context, h room.Heartbeat) error
+	Heartbeats(ctx context.Context) (room.Heartbeats, error)
+	Relays(ctx context.Context) ([]store.Relay, error)
 }
 
 // Config is what a Keeper needs.
@@ -63,13 +66,21 @@ type Keeper struct {
 	stored storedAt         // for store alone
 	swept  map[string]int64 // for sweep alone: the books' revisions at its last round
 
-	toDisk, toStore           lag
-	diskWarning, storeWarning rate.Sometimes
+	savedBeat room.Millis // for save alone
+	// owesBeat says that the store may have billed since the last heartbeat.
+	owesBeat atomic.Bool
+
+	toDisk, toStore                        lag
+	diskWarning, storeWarning, waitWarning rate.Sometimes
 
 	// mu is never held while a function of the Config runs.
 	mu      sync.Mutex
 	entries map[string][]*entry // by room
 	noted   room.Millis         // when the last note began
+	// beat is the last that the store took. Until compared, it is the disk's.
+	beat     room.Heartbeat
+	compared bool
+	lost     []room.Rollback // as known then
 }
 
 // lag times a copy of the book from the first try that has not ended well. So it shows one that hangs too.
@@ -115,7 +126,9 @@ type entry struct {
 func New(config Config) *Keeper {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	k := &Keeper{config: config, entries: map[string][]*entry{}}
-	k.diskWarning.Interval, k.storeWarning.Interval = time.Minute, time.Minute
+	k.diskWarning.Interval, k.storeWarning.Interval, k.waitWarning.Interval = time.Minute, time.Minute, time.Minute
+	k.recallHeartbeat()
+	k.owesBeat.Store(true)
 	for _, saved := range k.recall() {
 		e := k.add(saved)
 		e.recalled, e.urgent = true, len(e.Owned) > 0
@@ -137,6 +150,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	tasks.Go(func() {
 		for range toSave {
 			k.save()
+			k.saveHeartbeat()
 		}
 	})
 	tasks.Go(func() {
@@ -172,6 +186,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	k.store(last)
+	k.saveHeartbeat()
 }
 
 func (k *Keeper) add(saved room.Entry) *entry {
@@ -190,7 +205,9 @@ func (k *Keeper) note() {
 		k.take(r, heard, now)
 		for _, e := range k.entries[r.ID] {
 			if e.IsOf(r) {
-				followed[e], e.held = true, true
+				if followed[e], e.held = true, true; hasStore && !e.recalled {
+					e.Checked = now
+				}
 				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
 				e.count(e.review(r, now) && hasStore)
 			}
@@ -199,7 +216,9 @@ func (k *Keeper) note() {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.noted = began
+	if k.noted = began; len(k.entries) > 0 {
+		k.owesBeat.Store(true)
+	}
 	for id, entries := range k.entries {
 		for _, e := range entries {
 			if !followed[e] {
@@ -250,7 +269,8 @@ func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
 	present.Hearing = present.Hearing.Clone()
 	for _, e := range k.entries[r.ID] {
 		if e.IsOf(r) {
-			spans, _ := r.Unbilled(e.Entry) // a billed one must not join the next
+			spans, late := r.Unbilled(e.Entry) // a billed one must not join the next
+			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return e.recalled && slices.Contains(late, s) && k.doubts(s) })
 			present.Hearing.Merge(room.Hearing{Spans: spans, Watched: e.Watched})
 		}
 	}
@@ -282,6 +302,7 @@ func (k *Keeper) book(test func(*entry) bool) (b room.Book) {
 
 // store leaves out the rooms for which the relay has only stood by, since their owners' books have them.
 func (k *Keeper) store(ctx context.Context) {
+	defer k.beatIfOwed(ctx)
 	b := k.book(func(e *entry) bool { return len(e.Owned) > 0 })
 	if len(b) == 0 && !k.stored.mayExist || !k.config.HasStore() {
 		k.toStore.end()

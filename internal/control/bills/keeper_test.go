@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -140,6 +141,12 @@ func (s *fickleStore) WriteBook(context.Context, string, int64, room.Book) (int6
 	}
 	return 1, true, nil
 }
+
+func (*fickleStore) WriteHeartbeat(context.Context, room.Heartbeat) error { return nil }
+
+func (*fickleStore) Heartbeats(context.Context) (room.Heartbeats, error) { return nil, nil }
+
+func (*fickleStore) Relays(context.Context) ([]store.Relay, error) { return nil, nil }
 
 func TestABookThatCannotBeWrittenShowsForHowLong(t *testing.T) {
 	dir := t.TempDir()

@@ -85,6 +85,14 @@ func (k *Keeper) BillLate(ctx context.Context) {
 
 // offer bills some entries, and calls done for each that the store has judged. Those of one room go in turn, since their writes would conflict.
 func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, undecided []room.Span)) {
+	if len(entries) == 0 {
+		return
+	}
+	lost, err := k.rollbacks(ctx)
+	if err != nil {
+		return
+	}
+	defer k.owesBeat.Store(true)
 	byRoom := map[string][]int{}
 	for i, e := range entries {
 		byRoom[e.Room] = append(byRoom[e.Room], i)
@@ -94,7 +102,8 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	for _, places := range byRoom {
 		calls.Go(func() error {
 			for _, i := range places {
-				if undecided, judged := k.bill(ctx, entries[i]); judged {
+				if undecided, judged := k.bill(ctx, entries[i], lost); judged {
+					k.warnOfWait(lost, undecided)
 					done(i, undecided)
 				}
 			}
@@ -104,12 +113,12 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	_ = calls.Wait()
 }
 
-func (k *Keeper) bill(ctx context.Context, e room.Entry) (undecided []room.Span, judged bool) {
+func (k *Keeper) bill(ctx context.Context, e room.Entry, lost []room.Rollback) (undecided []room.Span, judged bool) {
 	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
 		if !e.IsOf(*r) {
 			return store.ErrNotFound
 		}
-		undecided = r.AddLate(e)
+		undecided = r.AddLate(e, lost...)
 		return nil
 	})
 	switch {
@@ -124,6 +133,7 @@ func (k *Keeper) bill(ctx context.Context, e room.Entry) (undecided []room.Span,
 // sweep bills what remains in the books that nobody keeps, and deletes each once it is empty.
 // It needs no verdict on their processes: a live one has lost nothing, since only what is stored leaves a book.
 func (k *Keeper) sweep(ctx context.Context) {
+	_, _ = k.rollbacks(ctx) // one may await this relay, which is idle
 	before := k.swept
 	if k.swept = nil; !k.config.Sweeps(ctx) {
 		return

@@ -30,6 +30,7 @@ type world struct {
 	pages       []room.Page
 	books       map[string]room.Book
 	revisions   map[string]int64
+	heartbeats  room.Heartbeats
 	storeBackAt time.Time
 
 	relays []*relay
@@ -48,6 +49,7 @@ type relay struct {
 	hearing        room.Hearing
 	served         map[string][]room.Millis // by this process
 	disk           room.Book
+	beatOnDisk     room.Heartbeat
 	saved, inStore room.Millis // when its book last got there
 	listened       room.Millis
 }
@@ -63,7 +65,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	start := time.Unix(1_900_000_000, 0)
 	w := &world{
 		T: t, random: rand.New(rand.NewPCG(seed, 2)), start: start, now: start, stored: room.New("maths", start),
-		books: map[string]room.Book{}, revisions: map[string]int64{}, heard: map[string][]room.Millis{}, owed: map[string][]room.Millis{},
+		heartbeats: room.Heartbeats{}, books: map[string]room.Book{}, revisions: map[string]int64{}, heard: map[string][]room.Millis{}, owed: map[string][]room.Millis{},
 	}
 	for _, id := range []string{"ann", "bob"} {
 		_ = w.stored.SetMember(id, "", room.Student)
@@ -141,6 +143,22 @@ func (r *relay) Books(context.Context) (map[string]int64, error) { return maps.C
 
 func (r *relay) Book(_ context.Context, name string) (room.Book, error) { return r.books[name], nil }
 
+func (r *relay) WriteHeartbeat(_ context.Context, h room.Heartbeat) error {
+	r.heartbeats[h.Relay] = h
+	return nil
+}
+
+func (r *relay) Heartbeats(context.Context) (room.Heartbeats, error) {
+	return maps.Clone(r.heartbeats), nil
+}
+
+func (r *relay) Relays(context.Context) (listed []store.Relay, _ error) {
+	for _, each := range r.relays {
+		listed = append(listed, store.Relay{Name: each.name})
+	}
+	return listed, nil
+}
+
 func (r *relay) boot() {
 	dir := ""
 	if len(r.disk) > 0 {
@@ -158,6 +176,7 @@ func (r *relay) boot() {
 			return slices.DeleteFunc([]room.Room{r.record}, func(held room.Room) bool { return !slices.Contains(held.Relays(), r.name) })
 		},
 	})
+	r.keeper.beat = r.beatOnDisk
 	r.keeper.Start(r.Context())
 }
 
@@ -166,7 +185,7 @@ func (r *relay) crash(keepsDisk bool, away time.Duration) {
 	safe := r.inStore
 	if keepsDisk {
 		safe = r.saved
-	} else if r.disk = nil; safe < room.MillisOf(r.started) { // what it had recalled is lost too
+	} else if r.disk, r.beatOnDisk = nil, (room.Heartbeat{}); safe < room.MillisOf(r.started) { // what it had recalled is lost too
 		clear(r.owed)
 	}
 	r.owe(safe)
@@ -239,6 +258,7 @@ func (r *relay) upkeep(step, storeEvery int) {
 	if step%4 == 0 {
 		r.keeper.note()
 		r.disk, r.saved = r.keeper.book(func(*entry) bool { return true }), r.ms()
+		r.beatOnDisk = r.keeper.beat
 	}
 	if !r.hasStore() {
 		return

@@ -22,6 +22,8 @@ type Entry struct {
 	Hearing
 	// Owned has the times in which the relay owned the room. At any other it may have missed that a member ceased to count.
 	Owned []Span `json:"owned,omitempty"`
+	// Checked is when the relay last held it against the room's record, and had the store.
+	Checked Millis `json:"checked,omitempty"`
 }
 
 // IsOf is false for another room that has had the same ID.

@@ -24,7 +24,7 @@ func (r Room) Unbilled(e Entry) (spans, late []Span) {
 
 // AddLate bills what an entry has and the room lacks. It returns the spans to offer again, since an unfinished stay may or may not come to cover them.
 // It bills nothing if a page is damaged, since that may have billed the same time.
-func (r *Room) AddLate(e Entry) (undecided []Span) {
+func (r *Room) AddLate(e Entry, lost ...Rollback) (undecided []Span) {
 	spans, late := r.Unbilled(e)
 	if len(late) == 0 {
 		return spans
@@ -37,6 +37,11 @@ func (r *Room) AddLate(e Entry) (undecided []Span) {
 	var added []Stay
 	for _, span := range spans {
 		parts, waits := r.lateParts(e, span, slices.Concat(stored, added))
+		if slices.ContainsFunc(lost, func(b Rollback) bool { return len(b.Awaited) > 0 && b.Concerns(span) }) {
+			parts, waits = nil, waits || len(parts) > 0
+		} else if slices.ContainsFunc(lost, func(b Rollback) bool { return b.billed(span, e, LessonsOf(r.ID, stored)) }) {
+			parts = nil
+		}
 		if waits {
 			undecided = append(undecided, span)
 		}

@@ -91,26 +91,3 @@ func TestAReadHasTheLessonBeforeOneThatIsNotStoredYet(t *testing.T) {
 		t.Errorf("it has %+v", stays)
 	}
 }
-
-func TestABookFromBeforeAReturnToASnapshotBillsNothingTwice(t *testing.T) {
-	c := newClass()
-	c.room.Attendance.Named = true
-	c.join("ann/1")
-	c.pass(5)
-	snapshot, book := c.room.Clone(), c.heard.Clone()
-	c.pass(25)
-	c.leave("ann/1")
-	c.pass(20)
-	billed := c.events()
-	c.room, c.book, c.heard = snapshot, book, Hearing{}
-	c.pass(1)
-	c.write(func(r *Room) { r.AddLate(Entry{Hearing: Hearing{Spans: []Span{c.span("ann", 0, 20)}}}) }) // a standby's, which died then
-	if !strings.HasSuffix(billed, "[ann 0-30]") || strings.Count(c.events(), "further") > 1 {
-		t.Fatal(billed, c.events())
-	}
-	knownbug.Expect(t, "old-book-after-a-snapshot", func(t testing.TB) {
-		if strings.Contains(c.events(), "further") {
-			t.Error(c.events())
-		}
-	})
-}

@@ -1,0 +1,63 @@
+package room
+
+import "slices"
+
+// checkedWithin spans a book's last note, and the stop of a cluster's nodes.
+const checkedWithin = 2 * accuracy
+
+// Rollback is history that the store had and has lost, as by a return to a snapshot. It sent the bills of the lessons that ended in it.
+// See journal/rollbacks.md.
+type Rollback struct {
+	From  Millis `json:"from"`
+	Until Millis `json:"until"`
+	// Noticed is after the return.
+	Noticed Millis `json:"noticed"`
+	// Awaited names the relays that have not started since. Their disks may show a later Until.
+	Awaited []string `json:"-"`
+}
+
+// Concerns reports whether the lost history may have billed a span.
+func (b Rollback) Concerns(s Span) bool { return s.Until > b.From && s.From < b.Noticed }
+
+// billed reports whether it did. It had no time to, if the span's lesson lasted to its end, or the book then still saw the span unbilled.
+func (b Rollback) billed(s Span, e Entry, lessons []Lesson) bool {
+	lasted := func(until Millis) bool { return until.add(LeaveAfter) >= b.Until }
+	return b.Concerns(s) && !lasted(s.Until) && e.Checked.add(checkedWithin) < b.Until &&
+		!slices.ContainsFunc(lessons, func(l Lesson) bool { return l.ID.Started <= s.Until && lasted(l.Until) })
+}
+
+// Heartbeat is what a relay keeps writing to the store while it bills. Its disk notes the last one, so a store that has an earlier one has gone back.
+type Heartbeat struct {
+	Relay string `json:"relay"`
+	At    Millis `json:"at"`
+	// Rollbacks are those that this relay has noticed.
+	Rollbacks []Rollback `json:"rollbacks,omitempty"`
+}
+
+// Heartbeats are the store's, by relay.
+type Heartbeats map[string]Heartbeat
+
+// Lost returns the history that a disk's last heartbeat shows the store to have lost, unless that is known.
+func (all Heartbeats) Lost(onDisk Heartbeat, now Millis) (_ Rollback, isNews bool) {
+	lost := Rollback{Until: onDisk.At, Noticed: max(now, onDisk.At)}
+	isNews = all[onDisk.Relay].At < onDisk.At
+	for _, h := range all {
+		if h.At <= lost.Until {
+			lost.From = max(lost.From, h.At)
+		}
+		for _, known := range h.Rollbacks {
+			if known.From < lost.Until {
+				lost.From, isNews = max(lost.From, known.From), isNews && known.Until < lost.Until
+			}
+		}
+	}
+	return lost, isNews
+}
+
+// Rollbacks lists all that were noticed.
+func (all Heartbeats) Rollbacks() (found []Rollback) {
+	for _, h := range all {
+		found = append(found, h.Rollbacks...)
+	}
+	return found
+}

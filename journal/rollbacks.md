@@ -1,0 +1,42 @@
+# Bills after the store has gone back
+
+## The problem
+
+A book keeps a span until a stored visit covers it. A store that returns to a snapshot has lost visits whose bills were sent. So a relay that was down meanwhile [billed them again](bugs/old-book-after-a-snapshot.md), under another ID.
+The same bytes must be billed if the store only went down, and that relay has the one disk that is left. So the book alone cannot decide.
+
+## The rule
+
+Lost history has sent the bill of every lesson that ended in it.
+
+| | |
+| --- | --- |
+| Noticing | While a relay has a book, it writes a heartbeat to the store, and notes on its disk the last that the store took. A store with an earlier one has lost the time between. |
+| Its end | Each relay's disk may show a later one. So late time from that period waits until every listed relay has started or is forgotten. The log names them. |
+| Late time | It is dropped if its lesson ended 15 s before the history did. It is billed if the lesson lasted to the end, or if its book then still saw it unbilled in the room's record. |
+
+A store that is rebuilt from a backup has no heartbeats, so the same rule covers it.
+
+## Options
+
+Only the last was built.
+
+| Design | Why not |
+| --- | --- |
+| Note each bill's spans in the archive, and subtract them. | It is exact, but the default cluster has no archive, and every bill would wait for one. |
+| Keep billed spans on the relays' disks. | A book may return after weeks: about 4 MB a day on a full relay, by computation, with members' IDs that outlast their room. A late bill would have to ask every relay. |
+| Compare revisions. | They grow past the old ones after the start, and etcd can bump them in a restore. |
+| Send late time under the lesson's first ID. | The receiver drops it also when it is new. A lesson that began after the snapshot has no known ID. |
+| Heartbeats | |
+
+My first rule went by the lesson's end alone. On paper that lost a whole lesson whose ending the store had been slow to write, so a book that was kept to the end is believed.
+
+## Costs and limits
+
+- One more small write with each book, and one read for each node in 30 s. A relay's key is never deleted.
+- Time from the lost history that only a dead relay had heard is not billed. The other disks cannot tell it from time that was.
+- If every disk that ran to the end is put back too, nothing shows the lost history. That is the twin, and [an assumption](../docs/promises.md#bills-recordings-and-reports).
+
+## Evidence
+
+`TestAReturnToASnapshotBillsEachSecondOnce` has 16 cases: the snapshot before or in the lesson, a dead owner or standby, who starts first, and a lesson that was billed or still ran. Without the rule, 7 billed 42 to 47 s for 30.
