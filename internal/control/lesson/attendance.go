@@ -20,6 +20,8 @@ type hearing struct {
 	since time.Time            // the start of this tenure
 	last  map[string]time.Time // each member's latest packet in it, even while they waited
 	found []room.Stay          // those that were open at its start, since a new lesson takes them out of the record
+
+	recorder recordersView
 }
 
 // hear notes a session's latest packet.

@@ -75,3 +75,24 @@ func TestARecorderGetsNothingOfTheLessonAfterItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRecordersRosterSaysWhoIsNotBeingHeard(t *testing.T) {
+	c := newClass(t, room.Rules{Record: true}, "ann", "bob")
+	c.pass(4 * time.Second)
+	expect := func(silence, wait time.Duration, wantMS int64) {
+		t.Helper()
+		peerOf(c.a, "ann").silence = silence
+		c.pass(wait)
+		if got := c.roster(room.RecorderID).People[0].UnheardMS; got != wantMS || c.roster("bob").People[0].UnheardMS != 0 {
+			t.Errorf("after %v of silence it shows %d ms, want %d", silence, got, wantMS)
+		}
+	}
+	peerOf(c.a, "ann").silence = time.Second
+	c.enter(room.RecorderID)
+	expect(time.Second, 0, 1000) // from before it came
+	expect(0, reviewUnheardEvery, 0)
+	c.pass(3 * time.Second)
+	expect(2500*time.Millisecond, time.Second, 0)
+	expect(3*time.Second, reviewUnheardEvery, 3000)
+	expect(0, reviewUnheardEvery, 0)
+}

@@ -41,6 +41,9 @@ func (l *Lesson) sendRosterTo(s *Session) {
 			roster.People[i].LeftOn = s.unheeded &^ track.SetOf(negotiate.SwitchedOff(s.state)...)
 		}
 	}
+	if s.member() == room.RecorderID {
+		l.markUnheard(s, roster.People)
+	}
 	l.send(s, roster)
 }
 

@@ -178,6 +178,8 @@ type Person struct {
 	Waiting bool `json:"waiting,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
+	// UnheardMS, for a recorder alone, is the time since their last packet, if that is over a few seconds or came before the recorder.
+	UnheardMS int64 `json:"unheard_ms,omitempty"`
 }
 
 // State is what a member says about their own tracks.
