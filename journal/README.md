@@ -165,12 +165,14 @@ Each entry records one design decision: the problem, every option that was tried
 - [The sender of webhooks](webhooks.md)
 - [Attendance and events](attendance.md)
 - [Books of heard time](books.md)
+- [Bills after the store has gone back](rollbacks.md)
 - [Lesson reports](reports.md)
 - [Recording](recording.md)
 - [A recording is one lesson](one-lesson-one-recording.md)
 - [One archive](one-archive.md)
 - [Links to videos](links.md)
 - [Erasures as jobs](erasures.md)
+- [The recorder learns who is being heard](unheard-members.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)
 - [Permissions, the waiting room, observers and hours](permissions.md)

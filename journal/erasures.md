@@ -27,7 +27,8 @@ Each disk and archive is a holder in the store, with one cursor. A job is done w
 | What does a note say of a member? | A hash. | Their ID in a file's name would outlast their erasure. |
 | What does `erase` do with no cluster? | It removes the files, and notes by name the sessions that were still being written. | With no note, a running recorder would not know that its keyframes are gone, and lose up to 60 s of video. A numbered note would void later lessons that wait in a spool, which is the old bug again. |
 | A lesson from before version 4? | It is refused. | Its files do not name it. Matching them by time would judge by a clock, and might succeed and leave some. |
-| Before the raise? | Erasures are refused. | Keeping dated ones for the upgrade would have kept all of their rules. Jobs before the raise would be worse: after a roll back, 0.6 writes files with no number, which they would void. |
+| Before the raise? | A room's job is stored and applied, and stays pending. It spares 0.6's files that began after it was asked for, and the raise has every holder apply it again. | At first they were refused, by which nobody gained. A job that waits for the raise would take every lesson until then. A node of 0.6 still fails its own, since turning those into jobs would be code for it alone. |
+| Entries that name no lesson? | A lesson's job has the time since the lesson before, and takes those within it. In a deleted room it takes them all. | Naming the lesson at the source: a relay that refuses a join may have no record, and one who comes early has no lesson yet. |
 
 These were reasoned, and only the chosen ones were built.
 

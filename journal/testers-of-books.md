@@ -23,7 +23,7 @@ Restarts kept the cluster's version, and refusing receivers held up no bill. A b
 
 - [A bill carried the next booking's metadata](bugs/bill-names-the-next-booking.md).
 - [A rebuild lost the time that the surviving disk's book had](bugs/rebuild-ignores-the-books.md).
-- [After a return to a snapshot, a dead relay's book billed time again](bugs/old-book-after-a-snapshot.md). It is open.
+- [After a return to a snapshot, a dead relay's book billed time again](bugs/old-book-after-a-snapshot.md). It was fixed later.
 - A book that could not be written had no alert. By reading, a disk that hung also stopped the store's copy.
 - The manual said that adjoining periods add up. Their visits do, but `seconds` is rounded in each.
 

@@ -90,7 +90,7 @@ func (c *eraseRecordings) lacksRecordings(location string) bool {
 func jobOf(e apiclient.Erasure) room.Job {
 	number, _ := strconv.ParseInt(e.ID, 10, 64)
 	lesson, _ := room.ParseLessonID("lesson", e.Lesson) // or else it has none
-	return room.Job{Number: room.JobNumber(number), Room: e.Room, Lesson: lesson.Started, Member: e.Member}
+	return room.Job{Number: room.JobNumber(number), Room: e.Room, Lesson: lesson.Started, Member: e.Member, From: room.Millis(e.FromMS), Until: room.Millis(e.UntilMS)}
 }
 
 // apply does a holder's work in an archive, since no recorder may be running. A failure there matters only if the job then waits for it.

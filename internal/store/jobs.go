@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -51,7 +52,10 @@ func (s *Store) changeCounter(ctx context.Context, change func(*room.JobCounter)
 
 // AddJob numbers a job and stores it. The number is at least its Asked, so that a store which has gone back gives none twice.
 func (s *Store) AddJob(ctx context.Context, j room.Job) (room.Job, error) {
-	if err := s.Require(ctx, room.Erasing); err != nil {
+	var early compat.Error
+	if err := s.Require(ctx, room.Erasing); errors.As(err, &early) && j.Lesson == 0 && j.Member == "" {
+		j.Until = j.Asked // programs that number no files may go on writing
+	} else if err != nil {
 		return j, err
 	}
 	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
@@ -148,10 +152,15 @@ func (s *Store) MarkSpread(ctx context.Context, j room.Job) error {
 	return err
 }
 
+// RepeatJobs has every holder apply them all again.
+func (s *Store) RepeatJobs(ctx context.Context) error {
+	return s.rewind(ctx, 0, func(room.Holder) bool { return true })
+}
+
 // DropJobs forgets those that every holder has passed, but for the last few.
 func (s *Store) DropJobs(ctx context.Context, keep int64) error {
 	holders, err := s.Holders(ctx)
-	if err != nil {
+	if err != nil || s.Version() < room.Erasing.Since {
 		return err
 	}
 	passed := room.MaxJobNumber

@@ -1,6 +1,6 @@
 # One lesson's report lists every lesson that its room has kept
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** [A model tester](../testers-of-one-archive.md), on real processes with SeaweedFS.
 
@@ -9,6 +9,9 @@
 **Cause.** A report's `lessons` has every period that is kept, and a part's name begins with its time, not its lesson. So each report lists the room's folder of every day.
 `report-days` bounds that: a room with four lessons a day has 120 to list.
 
-**Test.** `TestALessonsReportListsNoEarlierLesson` in `internal/egress/report` is expected to fail.
+**Test.** `TestALessonsReportListsNoEarlierLesson` in `internal/egress/report`.
 
-**What might fix it.** With `?lesson=`, list only the lesson's own days, and leave the other periods out of `lessons`. That changes the answer, and does nothing for lessons of one day. It was not tried.
+**Fix.** Names begin with times, so a lesson's report and its link list only from just before the lesson: `archive.ListingFrom`. `lessons` then starts there too.
+No clock can hide a file. A session's folder is never dated before its lesson, and a part that begins earlier gets a name that sorts last. A part that names no lesson is now written after 30 s, so few need that.
+
+**Not chosen.** A folder for each lesson would make old lessons as cheap, but a node of 0.6 could not read it during an upgrade.

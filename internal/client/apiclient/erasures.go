@@ -27,6 +27,9 @@ type Erasure struct {
 	// ReportsOnly says that EraseReport made it.
 	ReportsOnly bool      `json:"reports_only,omitempty"`
 	Asked       time.Time `json:"asked"`
+	// FromMS and UntilMS are as in room.Job.
+	FromMS  int64 `json:"from_ms,omitempty"`
+	UntilMS int64 `json:"until_ms,omitempty"`
 	// State is ErasurePending while it is WaitingFor anyone, and then ErasureDone.
 	State      string        `json:"state"`
 	WaitingFor []room.Holder `json:"waiting_for"`

@@ -49,8 +49,6 @@ type Claim struct {
 	Lesson int64 `json:"lesson,omitempty"`
 	// Created, in Unix milliseconds, tells the room from another that has had its ID.
 	Created int64 `json:"created,omitempty"`
-	// Erased has the jobs that were made during the lesson. Those whom they take may have gone, and still be on its roster.
-	Erased room.Jobs `json:"erased,omitempty"`
 }
 
 // MaxHeldTakes bounds one recorder's Holdings.

@@ -7,17 +7,23 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // relayMemory is shown as a holder's kind, for a running relay that has yet to learn of a job.
 const relayMemory room.HolderKind = "memory"
+
+// unraised is shown as a holder while programs may run that apply no job.
+var unraised = room.Holder{ID: "cluster-version", Kind: "upgrade", Place: fmt.Sprintf("run `brightrelay relays raise-version %d`", room.Erasing.Since)}
 
 // scopeField tells an empty or null field from one that is left out, since only that may widen an erasure.
 type scopeField struct {
@@ -50,7 +56,9 @@ func (s *server) startErasure(r *http.Request) (any, error) {
 		err = room.ValidateID("member", j.Member)
 	}
 	if err == nil && j.Lesson != 0 {
-		err = s.checkNamed(r.Context(), j.Lesson)
+		if err = s.checkNamed(r.Context(), j.Lesson); err == nil {
+			j.From, j.Until, err = s.timeOf(r.Context(), room.LessonID{Room: j.Room, Started: j.Lesson})
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -79,6 +87,28 @@ func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
 	return err
 }
 
+// timeOf runs from the end of the lesson before to that of a lesson's report. So it has those who came early, and those who were refused.
+// Once a room is deleted nothing parts its lessons' times, and an erasure must not leave any.
+func (s *server) timeOf(ctx context.Context, id room.LessonID) (from, until room.Millis, err error) {
+	stays, err := s.stays(ctx, id.Room, func([]room.Stay) store.Enough {
+		return store.Since(room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)))
+	})
+	lessons := room.LessonsOf(id.Room, stays)
+	i := slices.IndexFunc(lessons, func(l room.Lesson) bool { return l.ID == id })
+	switch until = room.MillisOf(s.Clock.Now()); {
+	case err != nil && asError(err).Code == CodeNotFound:
+		return 0, until, nil
+	case err != nil || i < 0:
+		return 0, 0, err
+	case !lessons[i].Running:
+		until = min(until, room.MillisOf(quality.Around(id.Started.Time(), lessons[i].Until.Time()).Until))
+	}
+	if from = room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)); i > 0 {
+		from = max(from, min(lessons[i-1].Until, id.Started))
+	}
+	return from, until, nil
+}
+
 func (s *server) addJob(r *http.Request, j room.Job) (room.Job, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
@@ -96,7 +126,15 @@ func (s *server) getErasure(r *http.Request) (any, error) {
 
 // stateOf also tells the relays of a job that is pending, so that none waits for its next round.
 func (s *server) stateOf(ctx context.Context, number room.JobNumber) (apiclient.Erasure, error) {
+	var early compat.Error
+	if err := s.Store.Require(ctx, room.Erasing); err != nil && !errors.As(err, &early) { // first, since the raise sets cursors back
+		return apiclient.Erasure{}, err
+	}
 	j, waiting, err := s.Store.Job(ctx, number)
+	if early != "" && err == nil {
+		_, err = s.Reports.Spread(ctx, j)
+		return erasureOf(j, apiclient.ErasurePending, append(waiting, unraised)), err
+	}
 	if err == nil && (!j.Spread || len(waiting) > 0) {
 		var behind []string
 		if behind, err = s.Reports.Spread(ctx, j); err == nil && !j.Spread && len(behind) == 0 {
@@ -118,7 +156,7 @@ func (s *server) stateOf(ctx context.Context, number room.JobNumber) (apiclient.
 func erasureOf(j room.Job, state string, waiting []room.Holder) apiclient.Erasure {
 	return apiclient.Erasure{
 		ID: fmt.Sprint(j.Number), Room: j.Room, Lesson: apiclient.LessonIDOf(j.Room, j.Lesson), Member: j.Member, ReportsOnly: j.Reports,
-		Asked: j.Asked.Time(), State: state, WaitingFor: append([]room.Holder{}, waiting...),
+		FromMS: int64(j.From), UntilMS: int64(j.Until), Asked: j.Asked.Time(), State: state, WaitingFor: append([]room.Holder{}, waiting...),
 	}
 }
 

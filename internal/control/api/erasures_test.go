@@ -57,13 +57,34 @@ func TestAnErasureSaysForWhomItWaits(t *testing.T) {
 	}
 }
 
-func TestNoErasureIsMadeWhileAnOlderProgramMayRun(t *testing.T) {
-	r, ctx, older := newRig(t), t.Context(), strings.Repeat("A", 26)
-	must(t, r.ReportHoldings(ctx, older, apiclient.Holdings{}))
-	for what, err := range map[string]error{"erasure": r.EraseReport(ctx, "maths"), "recorder of an earlier": r.RaiseVersion(ctx, room.Erasing.Since)} {
-		if CodeOf(err) != CodeVersion || !strings.Contains(err.Error(), what) {
-			t.Errorf("%s: got %v", what, err)
+func TestAnErasureIsPendingWhileAnOlderProgramMayRun(t *testing.T) {
+	r, ctx, spool := newRig(t), t.Context(), room.Holder{ID: "spool", Kind: room.RecorderSpool, Place: "/spool/0"}
+	wantCode(t, "a member's", errOf(r.Erase(ctx, apiclient.ErasureRequest{Room: new("maths"), Member: new("ann")})), CodeVersion)
+	e, err := r.Erase(ctx, apiclient.ErasureRequest{Room: new("maths")})
+	must(t, err)
+	expect := func(waitsFor string) {
+		t.Helper()
+		if e, err = r.Erasure(ctx, e.ID); err != nil || len(e.WaitingFor) != 1 || e.WaitingFor[0].ID != waitsFor {
+			t.Fatalf("%+v, %v", e, err)
 		}
+	}
+	work, err := r.Work(ctx, spool)
+	must(t, err)
+	j := work.Jobs[0]
+	if !j.Voids(room.Stamp{Room: "maths", Began: j.Asked}) || j.Voids(room.Stamp{Room: "maths", Began: j.Asked + 1}) {
+		t.Errorf("%+v does not part an older program's earlier files from its later ones", j)
+	}
+	must(t, r.Confirm(ctx, spool.ID, room.Progress{Revision: work.Revision, Cursor: j.Number}))
+	expect(unraised.ID)
+	r.raiseToNewest()
+	expect(spool.ID)
+}
+
+func TestTheVersionIsNotRaisedWhileAnOlderRecorderRuns(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	must(t, r.ReportHoldings(ctx, strings.Repeat("A", 26), apiclient.Holdings{}))
+	if err := r.RaiseVersion(ctx, room.Erasing.Since); CodeOf(err) != CodeVersion || !strings.Contains(err.Error(), "recorder of an earlier") {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -90,10 +111,20 @@ func TestARestoredLessonWhoseFilesDoNotNameItIsNotErasedInVain(t *testing.T) {
 	}
 }
 
-func TestAClaimCarriesTheErasuresOfItsLesson(t *testing.T) {
-	claims, err := newRig(t).ClaimLessons(t.Context(), "", 1)
-	must(t, err)
-	if got := claims.Lessons[0].Erased; len(got) != 1 || got[0] != (room.Job{Number: 1, Room: "a", Lesson: 7, Member: "ben"}) {
-		t.Errorf("it carries %+v", got)
+func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
+	r, ctx, now := newNewestRig(t), t.Context(), room.MillisOf(time.Now())
+	s := r.stores.Stores[0]
+	must(t, s.RestoreCounter(ctx, room.JobCounter{Since: 1}, now))
+	must(t, errOf(s.Upsert(ctx, "a", func(record *room.Room) error {
+		for _, ago := range []room.Millis{900_000, 600_000, 300_000} {
+			span := room.Span{Member: "ann", Role: room.Student, From: now - ago, Until: now - ago + 100_000}
+			record.AddLate(room.Entry{Hearing: room.Hearing{Spans: []room.Span{span}}})
+		}
+		return nil
+	})))
+	for id, want := range map[room.LessonID][2]room.Millis{{Room: "a", Started: now - 600_000}: {now - 800_000, now - 490_000}, {Room: "a", Started: now - 7}: {}} {
+		if e, err := r.Erase(ctx, apiclient.ErasureRequest{Lesson: new(id.String())}); err != nil || [2]room.Millis{room.Millis(e.FromMS), room.Millis(e.UntilMS)} != want {
+			t.Errorf("%v: %+v, %v", id, e, err)
+		}
 	}
 }

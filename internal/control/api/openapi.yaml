@@ -275,7 +275,7 @@ paths:
                 properties:
                   lessons:
                     type: array
-                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}, erased: {type: array, items: {type: object}, description: The erasures that were made during the lesson.}}}
+                    items: {type: object, properties: {room: {type: string}, created: {type: integer}, lesson: {type: integer}, take: {type: integer}, token: {type: string}, urls: {type: array, items: {type: string}}}}
                   relays: {type: array, items: {type: string}, description: The URL of each relay to ask.}
                   archive: {type: string, description: "The relay's setting, with a directory's full path."}
                   archive_id: {type: string, description: The one that the cluster names for recordings.}
@@ -878,6 +878,8 @@ components:
         lesson: {$ref: "#/components/schemas/LessonID"}
         member: {$ref: "#/components/schemas/ID"}
         reports_only: {type: boolean}
+        from_ms: {type: integer}
+        until_ms: {type: integer, description: "With from_ms, the Unix times by which it takes what names no lesson."}
         asked: {type: string, format: date-time}
         state: {type: string, enum: [pending, done]}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/Holder"}}
@@ -887,7 +889,7 @@ components:
       required: [id, kind, place, cursor]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [relay, recorder, reports, recordings, memory], description: "A relay's disk, a recorder's spool, an archive's reports or recordings, or a running relay that has yet to learn of the erasure."}
+        kind: {type: string, enum: [relay, recorder, reports, recordings, memory, upgrade], description: "An upgrade is the raise of the cluster's version. The others are a relay's disk, a recorder's spool, an archive's reports or recordings, or a running relay that has yet to learn of the erasure."}
         host: {type: string, description: "A relay's name, or a recorder's machine."}
         place: {type: string}
         cursor: {type: integer, description: It has applied every erasure up to this ID.}

@@ -53,7 +53,7 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 		}
 		claims.Lessons = append(claims.Lessons, apiclient.Claim{
 			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Lesson: int64(record.Attendance.Started),
-			Token: signed, URLs: s.Cluster.JoinURLs(record), Erased: s.Reports.JobsDuring(record.ID, record.Attendance.Started),
+			Token: signed, URLs: s.Cluster.JoinURLs(record),
 		})
 	}
 	return claims, nil

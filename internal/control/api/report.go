@@ -19,7 +19,6 @@ type Reports interface {
 	LessonReport(ctx context.Context, id room.LessonID, period quality.Period) (quality.Report, error)
 	Spread(ctx context.Context, j room.Job) (behind []string, err error)
 	Counter() room.JobNumber
-	JobsDuring(id string, lesson room.Millis) room.Jobs
 }
 
 // report asks the store only about a room of which nothing is kept.

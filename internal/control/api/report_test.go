@@ -17,10 +17,6 @@ func (fakeReports) Spread(context.Context, room.Job) ([]string, error) { return 
 
 func (fakeReports) Counter() room.JobNumber { return 1 }
 
-func (fakeReports) JobsDuring(id string, lesson room.Millis) room.Jobs {
-	return room.Jobs{{Number: 1, Room: id, Lesson: lesson, Member: "ben"}}
-}
-
 func (f fakeReports) LessonReport(ctx context.Context, id room.LessonID, period quality.Period) (quality.Report, error) {
 	return f.Report(ctx, id.Room, period)
 }

@@ -18,8 +18,12 @@ func (s *server) raiseVersion(r *http.Request) (any, error) {
 	}
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if body.Version >= room.Erasing.Since && s.Store.Version() < room.Erasing.Since && s.Cluster.Holdings().HearsOlder() {
-		return nil, compat.Error("a recorder of an earlier release is running, or was until a moment ago: upgrade it first")
+	if body.Version >= room.Erasing.Since && s.Store.Version() < room.Erasing.Since {
+		if s.Cluster.Holdings().HearsOlder() {
+			return nil, compat.Error("a recorder of an earlier release is running, or was until a moment ago: upgrade it first")
+		} else if err := s.Store.RepeatJobs(ctx); err != nil { // for what earlier programs have written since
+			return nil, err
+		}
 	}
 	if err = s.Store.RaiseWithListed(ctx, body.Version); err == nil && body.Version >= room.Erasing.Since {
 		_, err = s.Store.RaiseCounter(ctx, room.JobCounter{Since: room.MillisOf(s.Clock.Now())})

@@ -134,6 +134,9 @@ func (b *bucket) list(ctx context.Context, name string, options minio.ListObject
 		slices.SortStableFunc(objects, func(a, b minio.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
 		return slices.CompactFunc(objects, func(a, b minio.ObjectInfo) bool { return a.Key == b.Key }), cmp.Or(err, failed)
 	}
+	if first := firstListed(ctx); first != "" && !options.WithVersions {
+		options.StartAfter = options.Prefix + first
+	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, b.failure(name, object.Err)

@@ -128,9 +128,12 @@ func (d *directory) Files(ctx context.Context, folder string) (files []File, err
 	if _, err := d.path(folder); err != nil {
 		return nil, err
 	}
+	first := firstListed(ctx)
 	err = fs.WalkDir(os.DirFS(d.root), strings.TrimSuffix(folder, "/"), func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
-		if err == nil {
+		if err == nil && !entry.IsDir() && strings.TrimPrefix(name, folder) < first {
+			return nil
+		} else if err == nil {
 			info, err = entry.Info()
 		}
 		if err == nil && !entry.IsDir() && (listsHidden(ctx) || !strings.HasPrefix(entry.Name(), partial)) {
@@ -141,14 +144,15 @@ func (d *directory) Files(ctx context.Context, folder string) (files []File, err
 	return files, err
 }
 
-func (d *directory) Folders(_ context.Context, folder string) (folders []string, err error) {
+func (d *directory) Folders(ctx context.Context, folder string) (folders []string, err error) {
 	path, err := d.path(folder)
 	if err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(path)
+	first := firstListed(ctx)
 	for _, entry := range entries {
-		if entry.IsDir() || entry.Type() == fs.ModeSymlink {
+		if (entry.IsDir() || entry.Type() == fs.ModeSymlink) && entry.Name() >= first {
 			folders = append(folders, folder+entry.Name()+"/")
 		}
 	}

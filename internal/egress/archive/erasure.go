@@ -24,7 +24,7 @@ const (
 // Of is the folder of one room's notes.
 func (n NoteFolder) Of(id string) string { return string(n) + Escape(id) + "/" }
 
-const sessionNote = "session-"
+const sessionNote, periodMark = "session-", "~"
 
 func isJobNote(name string) bool {
 	folder := NoteFolder(path.Dir(path.Dir(name)) + "/")
@@ -45,6 +45,8 @@ func (n NoteFolder) Read(ctx context.Context, a Archive, id string) (notes Notes
 	files, err := a.Files(ctx, n.Of(id))
 	for _, file := range files {
 		j, name := room.Job{Room: id}, path.Base(file.Name)
+		name, period, _ := strings.Cut(name, periodMark)
+		_, _ = fmt.Sscanf(period, "%d-%d", &j.From, &j.Until) // or else it has none
 		if session, is := strings.CutPrefix(name, sessionNote); is {
 			notes.Sessions = append(notes.Sessions, session)
 		} else if fields, _ := fmt.Sscanf(name, "job-%d-%d%s", &j.Number, &j.Lesson, &j.Member); fields >= 2 {
@@ -57,7 +59,11 @@ func (n NoteFolder) Read(ctx context.Context, a Archive, id string) (notes Notes
 
 // Apply leaves the note of a job, and then erases.
 func (n NoteFolder) Apply(ctx context.Context, a Archive, j room.Job, erase func() error) error {
-	return withNote(ctx, a, fmt.Sprintf("%sjob-%d-%d%s", n.Of(j.Room), j.Number, j.Lesson, j.Aliased().Member), erase)
+	note := fmt.Sprintf("%sjob-%d-%d%s", n.Of(j.Room), j.Number, j.Lesson, j.Aliased().Member)
+	if j.Until != 0 {
+		note += fmt.Sprintf("%s%d-%d", periodMark, j.From, j.Until)
+	}
+	return withNote(ctx, a, note, erase)
 }
 
 // ApplySession is Apply for one session's folder, which has that name within its room.

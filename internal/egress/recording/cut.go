@@ -40,7 +40,7 @@ func (r Recording) HasRoles() bool {
 // For has only the time in which a member was there, and only them and the tutors. The given tutors count where no role was noted.
 func (r Recording) For(member string, tutors ...string) (Cut, error) {
 	cut := Cut{spans: r.timeOf(member)}
-	if cut.spans == nil {
+	if len(cut.spans) == 0 {
 		return cut, fmt.Errorf("the member %q %w in the lesson %s", member, ErrNotThere, r.Lesson)
 	}
 	for _, t := range r.Tracks {
@@ -82,7 +82,38 @@ func (r Recording) timeOf(member string) (spans []Span) {
 	for i, span := range spans {
 		spans[i].Until = r.lastHeard(member, span)
 	}
+	for _, away := range r.unheard(member) {
+		var rest []Span
+		for _, span := range spans {
+			if !span.overlaps(away) || away.Until-away.From < unheardMS && away.Until < span.Until {
+				rest = append(rest, span)
+			} else {
+				rest = append(rest, Span{span.From, away.From}, Span{away.Until, span.Until})
+			}
+		}
+		spans = slices.DeleteFunc(rest, func(s Span) bool { return s.Until <= s.From })
+	}
 	return spans
+}
+
+// unheardMS is how long a relay takes to say that it no longer hears a member. A shorter silence is an idle connection's.
+const unheardMS = 3000
+
+// unheard returns the times in which a member was on the roster, and their relay had no packet of theirs.
+func (r Recording) unheard(member string) (spans []Span) {
+	for _, s := range r.sessions {
+		for i, state := range s.states {
+			if p, _ := state.find(member); p.Unheard != 0 {
+				span := Span{max(p.Unheard, s.From), s.Until}
+				if i+1 < len(s.states) {
+					span.Until = s.states[i+1].At
+				}
+				span.shift(-r.Start.UnixMilli())
+				spans = append(spans, span)
+			}
+		}
+	}
+	return union(spans)
 }
 
 // lingersMS is the longest that a member whose link has gone stays on the roster.
@@ -108,6 +139,13 @@ func (r Recording) lastHeard(member string, visit Span) int64 {
 	}
 	if lost && last > visit.From && visit.Until-last <= lingersMS {
 		return last
+	}
+	// They may have gone just before the visit ends, too late for the relay to say so.
+	unsure := Span{max(last, visit.Until-unheardMS), visit.Until}
+	for _, other := range r.spansWhere(func(p person) bool { return p.Member != member && p.Role == room.Student }) {
+		if other.overlaps(unsure) && other.From > visit.From {
+			return min(visit.Until, max(unsure.From, other.From))
+		}
 	}
 	return visit.Until
 }

@@ -162,6 +162,39 @@ func TestAMembersCutEndsWhenTheirLaptopShuts(t *testing.T) {
 	}
 }
 
+// Ann has both devices off, and her laptop shuts at 4 s. Ben comes at 5 s.
+func TestAMembersCutHasNoneOfTheNextChildsTime(t *testing.T) {
+	tutor, ben := as(room.Tutor, sending("tutor", track.Microphone)), as(room.Student, sending("ben"))
+	quiet := as(room.Student, sending("ann"))
+	unheard := quiet
+	unheard.Unheard = at(4000).UnixMilli()
+	for name, c := range map[string]struct {
+		rosters map[int64][]person
+		want    []Span
+	}{
+		"she lingers":         {map[int64][]person{6800: {unheard, ben, tutor}, 25_000: {ben, tutor}}, []Span{{0, 4000}}},
+		"she comes back":      {map[int64][]person{6800: {unheard, ben, tutor}, 20_000: {unheard, tutor}, 22_000: {quiet, tutor}}, []Span{{0, 4000}, {22_000, 30_000}}},
+		"she is soon removed": {map[int64][]person{6000: {ben, tutor}}, []Span{{0, 5000}}},
+		"she was only idle":   {map[int64][]person{6800: {unheard, ben, tutor}, 6900: {quiet, ben, tutor}}, []Span{{0, 30_000}}},
+	} {
+		a := newArchive(t)
+		s := newScript(t, a, 0, quiet, tutor)
+		s.sound("tutor", 0, 30_000, false)
+		s.roster(5000, quiet, ben, tutor)
+		for ms, people := range c.rosters {
+			s.roster(ms, people...)
+		}
+		s.finish(30_000)
+		got := must(recordings(a)[0].For("ann")).spans
+		if last := &got[len(got)-1]; last.Until >= 30_000-unheardMS { // Ben's company may take the recording's end
+			last.Until = 30_000
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: it has %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestCamerasThatComeInTurnShareCellsAndThoseAtOnceNeverDo(t *testing.T) {
 	for atOnce := 1; atOnce <= 40; atOnce++ {
 		for _, screens := range []int{0, 1} {

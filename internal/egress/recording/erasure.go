@@ -20,7 +20,7 @@ import (
 )
 
 func (f folder) stamp() room.Stamp {
-	return room.Stamp{Room: f.room, Lesson: room.Millis(f.lesson), Erasure: f.erasure}
+	return room.Stamp{Room: f.room, Lesson: room.Millis(f.lesson), Erasure: f.erasure, Began: room.Millis(f.began)}
 }
 
 // voiding returns the jobs that void a folder. If the archive alone was erased while it was written, one stands for that.

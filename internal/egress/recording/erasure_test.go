@@ -346,7 +346,6 @@ func (w *world) takeOverAfter(j room.Job) {
 	w.lingers.Store(true)
 	time.Sleep(time.Second)
 	j = w.erase(j)
-	w.locked(func() { w.erased = room.Jobs{j} })
 	w.wantWaiting(j, 3*time.Second)
 	first.kill()
 	w.start(w.t.TempDir(), sound)
@@ -387,8 +386,10 @@ func TestARecorderThatTakesOverRecordsAnErasedMemberFromTheirFirstFrame(t *testi
 func TestAWithheldMemberWhoLeftTheRosterIsNotRecorded(t *testing.T) {
 	now := time.Now()
 	s := newSession(folder{}, now)
-	s.erased = room.Jobs{{Member: ann.Member}}
+	s.store = func(file) {}
 	s.note(now, func(s *state) { s.People = []person{ann} })
+	s.askForKeyframe = func(trackID) {}
+	s.moveTo(now, folder{}, room.Jobs{{Member: ann.Member}})
 	s.note(now, func(s *state) { s.People = nil })
 	if s.add(&client.Frame{Member: ann.Member, Stream: client.Stream{Track: track.Microphone}, Codec: track.Opus, Data: silences[0], Captured: now}); s.notTold != 1 {
 		t.Error("her frame was kept")

@@ -37,6 +37,7 @@ type folder struct {
 func recordingsFolder(room string) string { return archive.RoomFolder(room) + "recordings/" }
 
 func newFolder(id takeID, lesson, created int64, erasure room.JobNumber, began time.Time) folder {
+	began = time.UnixMilli(max(began.UnixMilli(), lesson)) // by any clock, so that findLesson need list no earlier one
 	name := recordingsFolder(id.room) + began.UTC().Format(sessionTimeLayout) + "-" + rand.Text()[:8] + fmt.Sprintf(".%d.%d", lesson, erasure)
 	if id.take != 0 {
 		name += fmt.Sprintf("-%d-%d", id.take, max(0, created))

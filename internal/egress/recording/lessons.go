@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -37,6 +38,22 @@ func Lessons(ctx context.Context, a archive.Archive, id string) ([]Lesson, error
 func LatestLessons(ctx context.Context, a archive.Archive, id string) (iter.Seq[Lesson], error) {
 	folders, err := listFolders(ctx, a, id)
 	return lessonsIn(ctx, a, folders), err
+}
+
+// findLesson returns one, which has no folders if it was not recorded. It lists the room's earlier sessions only for a lesson of version 0.6.
+func findLesson(ctx context.Context, a archive.Archive, id room.LessonID) (Lesson, error) {
+	const slowClock = 10 * time.Second // of a recorder of 0.6, in a lesson that went on through its upgrade
+	later := archive.ListingFrom(ctx, id.Started.Time().Add(-slowClock).Format(sessionTimeLayout))
+	folders, err := listFolders(later, a, id.Room)
+	if err == nil && slices.ContainsFunc(folders, func(f folder) bool { return f.lesson == 0 }) {
+		folders, err = listFolders(ctx, a, id.Room)
+	}
+	for lesson := range lessonsIn(ctx, a, folders) {
+		if lesson.ID == id {
+			return lesson, err
+		}
+	}
+	return Lesson{}, err
 }
 
 func lessonsIn(ctx context.Context, a archive.Archive, folders []folder) iter.Seq[Lesson] {

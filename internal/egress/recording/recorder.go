@@ -43,7 +43,6 @@ type Config struct {
 
 	// A Service gives these.
 	folder folder
-	erased room.Jobs
 	renew  func(folder) (folder, room.Jobs)
 	// ended is called once for each folder, when all of its files are stored.
 	ended func(folder)
@@ -116,7 +115,7 @@ func newRecorder(config Config) *recorder {
 		config.renew = func(f folder) (folder, room.Jobs) { return f, nil }
 	}
 	r := &recorder{Config: config, warn: rate.Sometimes{Interval: time.Minute}, session: newSession(config.folder, now), flushed: now, filling: &sync.WaitGroup{}}
-	r.session.store, r.session.erased = r.store, config.erased
+	r.session.store = r.store
 	return r
 }
 
@@ -159,10 +158,13 @@ func (r *recorder) locked(do func(now time.Time)) {
 
 func (r *recorder) onPeople(people []client.Person) {
 	r.company = len(people) > 0
-	told := []person{}
+	told, arrived := []person{}, time.Now()
 	for _, p := range people {
 		if r.Told(p) {
 			each := person{Member: p.Member, Name: p.Name, Role: room.Role(p.Role)}
+			if p.UnheardMS > 0 {
+				each.Unheard = r.session.millis(arrived) - p.UnheardMS
+			}
 			for _, t := range p.Tracks.All() {
 				if t.Sending {
 					each.Sending = append(each.Sending, t.ID)

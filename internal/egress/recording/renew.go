@@ -33,13 +33,27 @@ func (s *session) moveTo(now time.Time, next folder, jobs room.Jobs) {
 	}
 }
 
-// meet withholds, as moveTo does, those who were erased before the session began. It cannot tell who has been heard since.
-func (s *session) meet(now time.Time, roster []person) {
-	for _, p := range roster {
-		if !s.met[p.Member] && s.erased.Take(p.Member) {
-			s.met[p.Member], s.withheld[p.Member] = true, s.millis(now)
+// meet takes a roster. One on it who has not been heard since the session began may be gone, and erased by a job that its folder has passed.
+func (s *session) meet(roster []person) []person {
+	roster = slices.Clone(roster)
+	for i, p := range roster {
+		known := slices.IndexFunc(s.roster, func(was person) bool { return was.Member == p.Member && was.Unheard != 0 })
+		if p.Unheard == 0 {
+			s.proven[p.Member] = true
+		} else if known >= 0 { // or each roster would be a change
+			roster[i].Unheard = s.roster[known].Unheard
 		}
 	}
+	return roster
+}
+
+// provenOnly is for states that are about to be stored. So one who is heard by then is named from the start.
+func (s *session) provenOnly(states []state) []state {
+	states = slices.Clone(states)
+	for i := range states {
+		states[i].People = slices.DeleteFunc(slices.Clone(states[i].People), func(p person) bool { return !s.proven[p.Member] })
+	}
+	return states
 }
 
 func (s *session) shown(roster []person) []person {
@@ -51,6 +65,10 @@ func (s *session) hear(member string, at int64) bool {
 	since := s.withheld[member]
 	if at < since {
 		return false
+	}
+	if told, is := s.told[member]; is && at >= told && !s.proven[member] {
+		s.proven[member] = true
+		s.mark(s.ranAt)
 	}
 	if s.dormant {
 		s.dormant, s.unsaved = false, nil

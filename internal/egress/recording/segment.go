@@ -117,6 +117,8 @@ type person struct {
 	Name    string         `json:"name"`
 	Role    room.Role      `json:"role,omitempty"` // version 0.6 noted none
 	Sending []track.Source `json:"sending"`
+	// Unheard, unless zero, is when the relay had its last packet of one who may have gone.
+	Unheard int64 `json:"unheard_since_ms,omitempty"`
 }
 
 func (s *state) find(member string) (person, bool) {

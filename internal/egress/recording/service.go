@@ -227,7 +227,7 @@ func (s *Service) start(ctx context.Context, claim apiclient.Claim, trust *tls.C
 		stats, err := s.record(ctx, Config{
 			Room: claim.Room, URLs: claim.URLs, Token: claim.Token, TLS: trust, Spool: s.spools.Spool, Log: s.Log, OnLoss: stop,
 			Told:   func(p client.Person) bool { joined(); return p.State.Told },
-			folder: f, erased: claim.Erased, renew: s.renew, ended: s.ledger.end,
+			folder: f, renew: s.renew, ended: s.ledger.end,
 		})
 		s.Log.Info("stopped recording", "room", claim.Room, "files", stats.Files, "files_lost", stats.FilesLost, "frames_over_limit", stats.FramesOverLimit, "reason", err)
 		s.mu.Lock()

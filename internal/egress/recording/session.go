@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
-	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -56,8 +55,8 @@ type session struct {
 	roster   []person         // state has those who are not withheld
 	withheld map[string]int64 // since when, by member: see moveTo
 	dormant  bool             // nobody has been heard since all was erased, so nothing is stored
-	erased   room.Jobs        // before the session began: see meet
-	met      map[string]bool  // those whom they have had withheld
+	// proven has those who have been heard since the session began. Nobody else is named in its files.
+	proven map[string]bool
 }
 
 // file is to be stored. Encoding it takes time, so that is left to whoever does.
@@ -88,7 +87,7 @@ type cutter struct {
 }
 
 func newSession(f folder, began time.Time) session {
-	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}, withheld: map[string]int64{}, met: map[string]bool{}}
+	return session{folder: f.name, began: began, cutters: map[trackID]*cutter{}, withheld: map[string]int64{}, proven: map[string]bool{}}
 }
 
 // millis goes by the monotonic clock, so that a step of the time of day moves nothing within a session.
@@ -99,7 +98,7 @@ func (s *session) note(now time.Time, change func(*state)) {
 	next := s.state
 	next.People = s.roster
 	change(&next)
-	s.meet(now, next.People)
+	next.People = s.meet(next.People)
 	if s.roster, next.People = next.People, s.shown(next.People); reflect.DeepEqual(next, s.state) {
 		return
 	}
@@ -264,7 +263,7 @@ func (s *session) flush(now time.Time) {
 	if s.joined() && s.millis(now)-s.state.At >= aliveEveryMS {
 		s.mark(now)
 	}
-	if states, corrections, screens := s.unsaved, s.corrections, s.lostScreens; len(states)+len(corrections)+len(screens) > 0 || s.reconsidered {
+	if states, corrections, screens := s.provenOnly(s.unsaved), s.corrections, s.lostScreens; len(states)+len(corrections)+len(screens) > 0 || s.reconsidered {
 		s.unsaved, s.corrections, s.lostScreens, s.reconsidered = nil, nil, nil, false
 		s.notes++
 		folder := s.folder

@@ -44,16 +44,11 @@ var errUnfinished = errors.New("the recording is not yet whole")
 func findVideo(ctx context.Context, a archive.Archive, id room.LessonID, member string) (v video, err error) {
 	marks, err := listMarks(ctx, a, marksOf(id.Room)) // first, since a take has its mark before its files
 	notes, unread := archive.RecordingNotes.Read(ctx, a, id.Room)
-	lessons, unlisted := LatestLessons(ctx, a, id.Room)
+	lesson, unlisted := findLesson(ctx, a, id)
 	if err := errors.Join(err, unread, unlisted); err != nil {
 		return v, err
 	}
-	for lesson := range lessons {
-		if lesson.ID == id {
-			v = video{lesson: lesson, member: member}
-			break
-		}
-	}
+	v = video{lesson: lesson, member: member}
 	sources := sha256.New()
 	for _, f := range v.lesson.folders {
 		if slices.ContainsFunc(marks[id.Room], func(m mark) bool { return m.at == f.start() }) {

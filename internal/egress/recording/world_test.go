@@ -53,8 +53,7 @@ type world struct {
 	behind    time.Duration    // the cluster's clock, of the recorders'
 	noTakes   bool             // as before cluster version 3
 	running   int64
-	started   int64     // unless zero, all takes are of this one lesson
-	erased    room.Jobs // what claims carry
+	started   int64 // unless zero, all takes are of this one lesson
 	ended     map[int64]int64
 	captured  map[int64][]int64 // by take, the frames that a recorder has had time to store
 	events    map[apiclient.RecordingReady]bool
@@ -117,7 +116,7 @@ func (w *world) answer(r *http.Request) any {
 		}
 		lesson := recorders.Lesson{Room: "maths", Take: take, LacksRecorder: w.sessions.Load() == 0}
 		if w.running != 0 && r.URL.Host == "b" && w.claims.Claim(r.URL.Query().Get("recorder"), asked.Limit, []recorders.Lesson{lesson}) != nil {
-			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10), Erased: w.erased}}
+			claims.Lessons = []apiclient.Claim{{Room: "maths", Take: take, Lesson: w.started, Token: strconv.FormatInt(w.running, 10)}}
 		}
 		return claims
 	case "GET /v1/takes/kept", "GET /v1/takes/gone": // of version 0.6
@@ -249,6 +248,9 @@ func (m *machine) record(ctx context.Context, config Config) (Stats, error) {
 	people := []person{ann}
 	if w.classmate.Load() || w.lingers.Load() {
 		people = append(people, person{Member: "ben.ray", Name: "BEN.RAY", Sending: ann.Sending})
+		if !w.classmate.Load() {
+			people[1].Unheard = time.Now().UnixMilli()
+		}
 	}
 	r.locked(func(now time.Time) {
 		r.session.note(now, func(s *state) { s.Connected, s.People = true, people })

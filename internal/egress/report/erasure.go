@@ -82,8 +82,14 @@ func (e Erased) takesAll(name string) bool {
 
 // touches reports whether a file may have to change.
 func (e Erased) touches(name string) bool {
+	covers, _, _ := parseName(name)
 	stamp := stampOf(name)
-	return len(e.Jobs.Voiding(stamp)) > 0 || !e.until(stamp).IsZero()
+	return e.voids(stamp, covers) || !e.until(stamp).IsZero()
+}
+
+// voids reports whether a job may take some of a part.
+func (e Erased) voids(file room.Stamp, covers quality.Period) bool {
+	return len(e.Jobs.Voiding(file))+len(e.straying(file, covers)) > 0
 }
 
 // after returns what is left of a part: nil, a copy, or the part itself if that is all of it.
@@ -95,10 +101,11 @@ func (p *part) after(e Erased) *part {
 	if until := e.until(p.stamp()); !until.IsZero() {
 		p = p.afterDated(until)
 	}
-	if p == nil || len(jobs) == 0 {
+	if p == nil || !e.voids(p.stamp(), p.Period) {
 		return p
 	}
-	left, named := p.unpacked(), false
+	left, strays := p.unpacked(), e.straying(p.stamp(), p.Period)
+	named := left.dropStrays(strays)
 	takes := func(id string) bool { taken := jobs.Take(id); named = named || taken; return taken }
 	left.Members = slices.DeleteFunc(left.Members, func(m quality.Member) bool { return takes(m.ID) })
 	for _, m := range left.Members {
@@ -111,7 +118,7 @@ func (p *part) after(e Erased) *part {
 	} else if left.keepOnly(left.Period); left.size() == 0 {
 		return nil
 	}
-	left.Erasure = jobs.Last() // so it has another name, and is written before the original goes
+	left.Erasure = max(jobs.Last(), strays.Last()) // so it has another name, and is written before the original goes
 	return left
 }
 
@@ -124,7 +131,7 @@ func (f file) after(e Erased) file {
 	}
 	p, err := decode(f.data)
 	if err != nil { // nobody can say whom it names
-		if covers, _, _ := parseName(f.name); len(e.Jobs.Voiding(stampOf(f.name))) == 0 && covers.From.After(e.until(stampOf(f.name))) {
+		if covers, _, _ := parseName(f.name); !e.voids(stampOf(f.name), covers) && covers.From.After(e.until(stampOf(f.name))) {
 			return f
 		}
 		return file{}
@@ -194,7 +201,7 @@ func Clear(ctx context.Context, a archive.Archive, id string) (files int, err er
 		}
 		return err
 	}
-	names, _, err := list(ctx, a, id)
+	names, _, err := list(ctx, a, id, time.Time{})
 	now, latest, unfinished := room.MillisOf(time.Now()), room.Millis(0), map[room.Millis]bool{}
 	for _, name := range names {
 		lesson := stampOf(name).Lesson

@@ -425,15 +425,3 @@ func TestErasingTheArchiveAloneTakesWhatRelaysHoldOfItsLessonsAndNothingLater(t 
 		}
 	})
 }
-
-func TestARelayKnowsWhichErasuresCameDuringALesson(t *testing.T) {
-	during := room.Jobs{{Number: 1, Room: "maths", Member: "ben", Asked: 100}, {Number: 2, Room: "maths", Lesson: 100, Asked: 101}}
-	k := NewKeeper(Config{})
-	k.know(slices.Concat(during, room.Jobs{
-		{Number: 3, Room: "maths", Asked: 99}, {Number: 4, Room: "maths", Lesson: 50, Asked: 101},
-		{Number: 5, Room: "maths", Reports: true, Asked: 101}, {Number: 6, Room: "physics", Asked: 101},
-	}), 6, 0)
-	if got := k.JobsDuring("maths", 100); !slices.Equal(got, during) {
-		t.Errorf("got %+v, want %+v", got, during)
-	}
-}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -25,6 +26,8 @@ const (
 	root = "reports/"
 	// atOnce calls are made to an archive.
 	atOnce = 8
+	// A lesson's report lists names from reach before it. A part that begins earlier and may belong to it has earlyPrefix, which sorts after any time.
+	reach, earlyPrefix = strayLasts + 10*time.Second, "early."
 )
 
 func folderIn(day, room string) string {
@@ -36,7 +39,11 @@ func (p *part) name() string {
 	for _, m := range p.Members {
 		samples += len(m.Samples)
 	}
-	return fmt.Sprintf("%s%d-%d-%d-%s.json.gz", folderIn(root+p.Until.UTC().Format(time.DateOnly)+"/", p.Room),
+	prefix := ""
+	if !isUnstamped(p.stamp()) && p.From.Add(reach).Before(cmp.Or(p.Lesson, room.MillisOf(p.Until)).Time()) {
+		prefix = earlyPrefix
+	}
+	return fmt.Sprintf("%s%s%d-%d-%d-%s.json.gz", folderIn(root+p.Until.UTC().Format(time.DateOnly)+"/", p.Room), prefix,
 		p.From.UnixMilli(), p.Until.UnixMilli(), samples, p.author())
 }
 
@@ -49,7 +56,8 @@ func (p *part) author() string {
 }
 
 func stampOf(name string) room.Stamp {
-	stamp := room.Stamp{Room: roomOf(name)}
+	covers, _, _ := parseName(name)
+	stamp := room.Stamp{Room: roomOf(name), Began: room.MillisOf(covers.From)}
 	_, numbers, _ := strings.Cut(path.Base(name), "~")
 	_, _ = fmt.Sscanf(numbers, "%d~%d", &stamp.Lesson, &stamp.Erasure) // or else it has none
 	return stamp
@@ -77,7 +85,7 @@ func relayOf(name string) string {
 // parseName says whether a name is a part's. It has the time of a begun note too.
 func parseName(name string) (period quality.Period, samples int, ok bool) {
 	var from, until int64
-	base, isNote := strings.CutPrefix(path.Base(name), begunPrefix)
+	base, isNote := strings.CutPrefix(strings.TrimPrefix(path.Base(name), earlyPrefix), begunPrefix)
 	_, err := fmt.Sscanf(base, "%d-%d-%d-", &from, &until, &samples)
 	return quality.Period{From: time.UnixMilli(from).UTC(), Until: time.UnixMilli(until).UTC()}, samples, err == nil && !isNote
 }
@@ -93,8 +101,8 @@ func days(ctx context.Context, a archive.Archive) ([]string, error) {
 	return slices.DeleteFunc(folders, func(folder string) bool { _, err := dayOf(folder); return err != nil }), err
 }
 
-// list names a room's parts, and reads the notes of its erasures.
-func list(ctx context.Context, a archive.Archive, room string) (names []string, erased Erased, err error) {
+// list names a room's parts, and reads the notes of its erasures. It may leave out those that began before a time.
+func list(ctx context.Context, a archive.Archive, room string, from time.Time) (names []string, erased Erased, err error) {
 	folders, err := days(ctx, a)
 	if err != nil {
 		return nil, erased, err
@@ -103,8 +111,12 @@ func list(ctx context.Context, a archive.Archive, room string) (names []string, 
 	var lists errgroup.Group
 	lists.SetLimit(atOnce)
 	lists.Go(func() (err error) { erased, err = notedIn(ctx, a, room); return err })
+	later := ctx
+	if !from.IsZero() {
+		later = archive.ListingFrom(ctx, fmt.Sprint(from.UnixMilli()))
+	}
 	for i, day := range folders {
-		lists.Go(func() (err error) { files[i], err = a.Files(ctx, folderIn(day, room)); return err })
+		lists.Go(func() (err error) { files[i], err = a.Files(later, folderIn(day, room)); return err })
 	}
 	err = lists.Wait()
 	return namesOf(slices.Concat(files...)), erased, err

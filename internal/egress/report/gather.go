@@ -136,11 +136,15 @@ func (k *Keeper) LessonReport(ctx context.Context, id room.LessonID, period qual
 func (k *Keeper) report(ctx context.Context, room string, wanted selection) (quality.Report, error) {
 	report := quality.Report{Room: room, Members: []quality.Member{}}
 	asked := k.config.Now()
-	g, err := k.askEveryRelay(ctx, Request{Room: room})
+	request := Request{Room: room}
+	if since := k.namedSince.Load(); since != 0 && int64(wanted.lesson) >= since { // an earlier release's parts may have begun long before
+		request.From = wanted.cover(nil).From.Add(-reach)
+	}
+	g, err := k.askEveryRelay(ctx, request)
 	if err != nil {
 		return report, err
 	}
-	k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.listIn(ctx, k.config.Archive, room) })
+	k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.listIn(ctx, k.config.Archive, request) })
 	k.noteOtherPlaces(ctx, g)
 	gone := func(name string) bool {
 		covers, _, ok := parseName(name)
@@ -154,8 +158,9 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		wanted.period = whole
 	}
 	if report.Lessons, period = choose(g.Names, g.Until, whole); len(report.Lessons) > 0 {
-		k.askRelays(ctx, g, g.holders, Request{Room: room, Read: &period})
-		k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.readIn(ctx, k.config.Archive, room, period) })
+		request.Read = &period
+		k.askRelays(ctx, g, g.holders, request)
+		k.askArchive(ctx, g, func(ctx context.Context) (Reply, error) { return k.readIn(ctx, k.config.Archive, request) })
 		g.Names = slices.DeleteFunc(g.Names, wanted.excludes)
 		g.noteUnread(period)
 		maps.DeleteFunc(g.Parts, func(name string, _ []byte) bool { return gone(name) || wanted.excludes(name) })

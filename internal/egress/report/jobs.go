@@ -49,6 +49,7 @@ func (k *Keeper) learn(ctx context.Context, upTo room.JobNumber) error {
 				return Reply{}, err
 			}
 			if jobs = append(jobs, work.Jobs...); !work.More || len(work.Jobs) == 0 {
+				k.namedSince.Store(int64(work.Counter.Since))
 				k.know(jobs, work.Counter.Last, work.Counter.Dropped)
 				break
 			}
@@ -60,12 +61,6 @@ func (k *Keeper) learn(ctx context.Context, upTo room.JobNumber) error {
 
 // Counter is the number up to which this relay knows every job.
 func (k *Keeper) Counter() room.JobNumber { return room.JobNumber(k.counter.Load()) }
-
-// JobsDuring returns the erasures of a running lesson's recordings that were asked for since it began.
-func (k *Keeper) JobsDuring(id string, lesson room.Millis) room.Jobs {
-	jobs := k.erased(id).Jobs.Voiding(room.Stamp{Room: id, Lesson: lesson})
-	return slices.DeleteFunc(jobs, func(j room.Job) bool { return j.Reports || j.Asked < lesson })
-}
 
 func (k *Keeper) know(jobs room.Jobs, counter, dropped room.JobNumber) {
 	k.mu.Lock()
@@ -79,7 +74,7 @@ func (k *Keeper) know(jobs room.Jobs, counter, dropped room.JobNumber) {
 		}
 	}
 	for key, p := range k.open {
-		if len(jobs) > 0 && len(k.erasedLocked(key.room).Jobs.Voiding(p.stamp())) > 0 {
+		if len(jobs) > 0 && k.erasedLocked(key.room).voids(p.stamp(), p.Period) {
 			delete(k.open, key)
 			k.sealed = append(k.sealed, p)
 		}

@@ -86,9 +86,12 @@ type Keeper struct {
 	config  Config
 	process string // tells this run of the relay from its others
 	// Anybody can be refused, and must not fill the log or the disk by that.
-	refusals, strangers     *rate.Limiter
-	eachRefused             *perkey.Limiter[refused] // so that none uses up the others' share
-	reading                 chan struct{}
+	refusals, strangers *rate.Limiter
+	eachRefused         *perkey.Limiter[refused] // so that none uses up the others' share
+	reading             chan struct{}
+	// namedSince, once it is known, is the Since of the jobs' counter.
+	namedSince atomic.Int64
+
 	warn, warnErasing       rate.Sometimes
 	dropped, failed         atomic.Uint64
 	partner                 partner          // for copy alone

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 )
 
@@ -32,11 +31,11 @@ func (k *Keeper) inMemory(room string) (parts []*part) {
 }
 
 // listIn finds nothing in a place that is nil, and nor does readIn.
-func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string) (reply Reply, err error) {
+func (k *Keeper) listIn(ctx context.Context, place archive.Archive, r Request) (reply Reply, err error) {
 	if place == nil {
 		return reply, nil
 	}
-	if reply.Names, reply.Erased, err = list(ctx, k.guardOf(place), room); err == nil && place == k.config.Disk {
+	if reply.Names, reply.Erased, err = list(ctx, k.guardOf(place), r.Room, r.From); err == nil && place == k.config.Disk {
 		var notes []archive.File
 		notes, err = k.toDisk.Files(ctx, removals)
 		reply.Removed = namesOf(notes)
@@ -44,17 +43,17 @@ func (k *Keeper) listIn(ctx context.Context, place archive.Archive, room string)
 	return reply, err
 }
 
-func (k *Keeper) readIn(ctx context.Context, place archive.Archive, room string, period quality.Period) (Reply, error) {
+func (k *Keeper) readIn(ctx context.Context, place archive.Archive, r Request) (Reply, error) {
 	if place == nil {
 		return Reply{}, nil
 	}
-	return read(ctx, k.guardOf(place), room, period)
+	return read(ctx, k.guardOf(place), r)
 }
 
-func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
-	held := k.inMemory(room)
-	reply, err := k.listIn(ctx, k.config.Disk, room)
-	if reply.Erased = reply.and(k.erased(room)); k.config.Place != nil {
+func (k *Keeper) listOwn(ctx context.Context, r Request) (Reply, error) {
+	held := k.inMemory(r.Room)
+	reply, err := k.listIn(ctx, k.config.Disk, r)
+	if reply.Erased = reply.and(k.erased(r.Room)); k.config.Place != nil {
 		reply.Archive = k.config.Place()
 	}
 	for _, p := range held {
@@ -63,27 +62,27 @@ func (k *Keeper) listOwn(ctx context.Context, room string) (Reply, error) {
 	return reply, err
 }
 
-func (k *Keeper) readOwn(ctx context.Context, room string, period quality.Period) (reply Reply, err error) {
-	held := k.inMemory(room)
-	if reply, err = k.readIn(ctx, k.config.Disk, room, period); reply.Parts == nil {
+func (k *Keeper) readOwn(ctx context.Context, r Request) (reply Reply, err error) {
+	held := k.inMemory(r.Room)
+	if reply, err = k.readIn(ctx, k.config.Disk, r); reply.Parts == nil {
 		reply.Parts = map[string][]byte{}
 	}
 	for _, p := range held {
-		if p.Overlaps(period) {
+		if p.Overlaps(*r.Read) {
 			reply.Parts[p.name()] = p.encode()
 		}
 	}
 	return reply, err
 }
 
-func read(ctx context.Context, a archive.Archive, room string, period quality.Period) (Reply, error) {
-	names, _, err := list(ctx, a, room)
+func read(ctx context.Context, a archive.Archive, r Request) (Reply, error) {
+	names, _, err := list(ctx, a, r.Room, r.From)
 	reply := Reply{Parts: map[string][]byte{}}
 	var mu sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(atOnce)
 	for _, name := range names {
-		if covers, _, ok := parseName(name); ok && covers.Overlaps(period) {
+		if covers, _, ok := parseName(name); ok && covers.Overlaps(*r.Read) {
 			reads.Go(func() error {
 				data, err := a.Read(ctx, name)
 				mu.Lock()

@@ -46,7 +46,7 @@ type part struct {
 }
 
 func (p *part) stamp() room.Stamp {
-	return room.Stamp{Room: p.Room, Lesson: p.Lesson, Erasure: p.Erasure}
+	return room.Stamp{Room: p.Room, Lesson: p.Lesson, Erasure: p.Erasure, Began: room.MillisOf(p.From)}
 }
 
 func (p *part) add(e quality.Entry) {

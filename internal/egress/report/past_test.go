@@ -9,7 +9,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -39,9 +38,32 @@ func TestALessonsReportListsNoEarlierLesson(t *testing.T) {
 			}
 		}
 		a, _, _ := startRelays(t, shared, nil)
-		time.Sleep(time.Second)
+		must(a.Registry.RaiseCounter(t.Context(), room.JobCounter{Since: 1}))
+		time.Sleep(followEvery + time.Second)
 		listed.Store(0)
 		must(a.LessonReport(t.Context(), last, quality.Period{}))
 	})
-	knownbug.Over(t, "report-lists-every-kept-lesson", "the count of listed files", listed.Load(), 2, 2*lessons)
+	if listed.Load() > 2 {
+		t.Errorf("it lists %d files", listed.Load())
+	}
+}
+
+func TestALessonsReportHasPartsThatBeganLongBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, now := directory(t), time.Now()
+		id := room.LessonID{Room: "maths", Started: room.MillisOf(now.Add(-time.Hour))}
+		for member, lesson := range map[string]room.Millis{"slow-clock": id.Started, "waited": 0} {
+			p := &part{Version: formatVersion, Room: "maths", Relay: member, Lesson: lesson, Erasure: 1, Heard: map[string]time.Time{}}
+			for _, at := range []time.Time{id.Started.Time().Add(-10 * time.Minute), id.Started.Time()} {
+				p.add(quality.Entry{Person: quality.Person{ID: member}, Event: &quality.Event{Type: quality.Joined, Time: at}})
+			}
+			must(0, shared.Create(t.Context(), p.name(), p.encode()))
+		}
+		a, _, _ := startRelays(t, shared, nil)
+		must(a.Registry.RaiseCounter(t.Context(), room.JobCounter{Since: 1}))
+		time.Sleep(followEvery + time.Second)
+		if report := must(a.LessonReport(t.Context(), id, quality.Period{})); len(report.Members) != 2 {
+			t.Errorf("it has %+v", report.Members)
+		}
+	})
 }

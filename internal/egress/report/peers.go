@@ -30,6 +30,8 @@ type Request struct {
 
 	Room string          `json:"room,omitempty"`
 	Read *quality.Period `json:"read,omitempty"`
+	// From lets the answer leave out the parts that began earlier.
+	From time.Time `json:"from,omitzero"`
 	// Job has the relay learn of that one, which is for Room.
 	Job room.JobNumber `json:"job,omitempty"`
 	// Erase is refused, so that an earlier release does not take its erasure for done.
@@ -166,9 +168,9 @@ func (k *Keeper) Answer(ctx context.Context, r Request) (Reply, error) {
 	case r.Job != 0:
 		return Reply{}, k.onJob(ctx, r)
 	case r.Read != nil:
-		return k.readOwn(ctx, r.Room, *r.Read)
+		return k.readOwn(ctx, r)
 	default:
-		return k.listOwn(ctx, r.Room)
+		return k.listOwn(ctx, r)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
-// Erasing is the feature of jobs. An older node or recorder would apply none.
-var Erasing = compat.Feature{Name: "an erasure", Since: 4}
+// Erasing is the feature of jobs. An older node or recorder applies none, so before it a job is for a whole room, and stays pending.
+var Erasing = compat.Feature{Name: "the erasure of a lesson or a member", Since: 4}
 
 // JobNumber orders jobs and files. It is never compared with a clock.
 type JobNumber int64
@@ -26,7 +26,11 @@ type Job struct {
 	Lesson  Millis `json:"lesson,omitempty"`
 	Member  string `json:"member,omitempty"`
 	Reports bool   `json:"reports,omitempty"`
-	// Asked decides of no file. It is shown, and tells a recorder whom to withhold.
+	// From and Until, unless zero, place what has no name to go by. A lesson's job also takes the entries of that time which name no lesson.
+	// A room's job spares the files with no Stamp that began after Until.
+	From  Millis `json:"from,omitempty"`
+	Until Millis `json:"until,omitempty"`
+	// Asked is only shown.
 	Asked Millis `json:"asked,omitempty"`
 	// Spread says that the running relays have learned of it. They are no holders for what they have only in memory.
 	Spread bool `json:"spread,omitempty"`
@@ -39,11 +43,18 @@ type Stamp struct {
 	Lesson Millis
 	// Erasure is no lower than any job of the room that its writer knew when its members were heard. Earlier releases wrote none.
 	Erasure JobNumber
+	Began   Millis
 }
 
 // Voids reports whether the job takes a file, or its Member's share of that.
 func (j Job) Voids(file Stamp) bool {
-	return j.Room == file.Room && j.Number > file.Erasure && (j.Lesson == 0 || j.Lesson == file.Lesson)
+	isLater := j.Until != 0 && file.Lesson == 0 && file.Erasure == 0 && file.Began > j.Until
+	return j.Room == file.Room && j.Number > file.Erasure && (j.Lesson == 0 && !isLater || j.Lesson != 0 && j.Lesson == file.Lesson)
+}
+
+// TakesStrays reports whether a lesson's job takes the entries from From to Until of a report's part that names no lesson.
+func (j Job) TakesStrays(file Stamp) bool {
+	return j.Room == file.Room && j.Number > file.Erasure && j.Lesson != 0 && j.Until != 0 && file.Lesson == 0 && file.Began <= j.Until
 }
 
 // Takes reports whether the job is for a member, or for everyone.
@@ -68,7 +79,7 @@ func (j Job) Aliased() Job {
 
 // Validate is for one from a backup.
 func (j Job) Validate() error {
-	if j.Number < 1 || j.Number > MaxJobNumber || j.Lesson < 0 {
+	if j.Number < 1 || j.Number > MaxJobNumber || min(j.Lesson, j.From, j.Until) < 0 {
 		return &FieldError{"number", "and lesson must be those of an erasure"}
 	}
 	return cmp.Or(ValidateID("room", j.Room), ValidateID("member", cmp.Or(j.Member, j.Room)))

@@ -99,9 +99,12 @@ func (r *Registry) DraftKey(context.Context) (key string, counter room.JobNumber
 	return key, counter, err
 }
 
-// RaiseCounter raises only Last.
+// RaiseCounter raises Last, and sets Since.
 func (r *Registry) RaiseCounter(_ context.Context, to room.JobCounter) (counter room.JobCounter, err error) {
-	err = r.call(func() { r.counter.Last = max(r.counter.Last, to.Last); counter = r.counter })
+	err = r.call(func() {
+		r.counter.Last, r.counter.Since = max(r.counter.Last, to.Last), max(r.counter.Since, to.Since)
+		counter = r.counter
+	})
 	return counter, err
 }
 

@@ -1,0 +1,41 @@
+package report
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// A stray is an entry that names no lesson: a join that another relay refused, or time before the class came. It goes with the lesson of its time.
+
+func periodOf(j room.Job) quality.Period {
+	return quality.Period{From: j.From.Time(), Until: j.Until.Time()}
+}
+
+// straying returns the jobs that may take strays from a part.
+func (e Erased) straying(file room.Stamp, covers quality.Period) room.Jobs {
+	return slices.DeleteFunc(slices.Clone(e.Jobs), func(j room.Job) bool { return !j.TakesStrays(file) || !periodOf(j).Overlaps(covers) })
+}
+
+// dropStrays changes an unpacked part, and reports whether it had any.
+func (p *part) dropStrays(jobs room.Jobs) (had bool) {
+	takes := func(member string, at time.Time) bool {
+		taken := slices.ContainsFunc(jobs, func(j room.Job) bool {
+			return j.Takes(member) && periodOf(j).Overlaps(quality.Period{From: at, Until: at})
+		})
+		had = had || taken
+		return taken
+	}
+	for i, m := range p.Members {
+		for n, s := range m.Samples {
+			others := slices.DeleteFunc(strings.Fields(string(s.NotSentTo)), func(id string) bool { return takes(id, s.Time) })
+			m.Samples[n].NotSentTo = quality.IDs(strings.Join(others, " "))
+		}
+		p.Members[i].Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool { return takes(m.ID, s.Time) })
+		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return takes(m.ID, e.Time) })
+	}
+	return had
+}

@@ -1,0 +1,47 @@
+package report
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func TestALessonsErasureTakesTheEntriesOfItsTimeThatNameNoLesson(t *testing.T) {
+	for _, wait := range []time.Duration{time.Second, time.Hour} { // in memory, and in files
+		for _, shared := range []archive.Archive{nil, directory(t)} {
+			for member, want := range map[string]string{"": "earlier later", "refused": "earlier later waited"} {
+				synctest.Test(t, func(t *testing.T) {
+					if shared != nil {
+						shared = directory(t)
+					}
+					a, b, c := startRelays(t, shared, nil)
+					note := func(member string, kind quality.EventType) room.Millis {
+						time.Sleep(time.Second)
+						b.Add(quality.Entry{Room: "maths", Person: quality.Person{ID: member}, Event: &quality.Event{Type: kind, Reason: "full"}})
+						return room.MillisOf(time.Now())
+					}
+					j := room.Job{Member: member, From: note("earlier", quality.Refused) + 1}
+					j.Lesson, j.Until = note("waited", quality.Joined)+1, note("refused", quality.Refused)
+					note("later", quality.Refused)
+					time.Sleep(wait)
+					a.erase(t, j)
+					for range 2 {
+						var left []string
+						for _, m := range a.latest().Members {
+							left = append(left, m.ID)
+						}
+						if got := strings.Join(left, " "); got != want || strings.Contains(stored(a, b, c), `"id":"refused"`) {
+							t.Errorf("after %+v and %v, it shows %q, and has %s", j, wait, got, stored(a, b, c))
+						}
+						time.Sleep(time.Hour)
+					}
+				})
+			}
+		}
+	}
+}
