@@ -1,4 +1,4 @@
-// Command joincost measures what a join costs three relays and their store.
+// Command joincost measures what a join costs the relays, their store and the client, with TLS.
 // Silent Go clients with the SDK's tracks join at a steady rate, and the cost of merely being there is taken off.
 package main
 
@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,10 +25,12 @@ var roomSizes = []int{2, 2, 2, 3, 2, 2, 2, 2, 4, 2, 2, 2, 2, 3, 2, 2, 2, 2, 8, 2
 
 var (
 	binary = flag.String("relay", "bin/brightrelay", "the program to measure")
+	nodes  = flag.Int("nodes", 3, "how many relays there are, in three zones")
+	shards = flag.Int("shards", 1, "each relay's shards")
 	rooms  = flag.Int("rooms", 100, "how many rooms fill")
 	rate   = flag.Int("rate", 30, "joins a second")
 
-	profiles = flag.String("profiles", "", "a directory for the relays' CPU profiles")
+	profiles = flag.String("profiles", "", "a directory for profiles of the relays and the clients")
 )
 
 func main() {
@@ -38,7 +41,9 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	cluster, err := harness.Start(ctx, harness.Config{Binary: *binary, Nodes: 3, Args: []string{"--shards=1", "--capacity=100000", "--pprof"}})
+	cluster, err := harness.Start(ctx, harness.Config{
+		Binary: *binary, Nodes: *nodes, Zones: 3, TLS: true, Args: []string{fmt.Sprint("--shards=", *shards), "--capacity=100000", "--pprof"},
+	})
 	if err != nil {
 		return err
 	}
@@ -56,7 +61,7 @@ func run(ctx context.Context) error {
 	}
 	empty, joining, full := phases[0], phases[1], phases[2]
 	halfRamp := (joining.seconds - settleFor.Seconds()) / 2
-	for i, name := range []string{"relays", "store"} {
+	for i, name := range []string{"relays", "store", "clients"} {
 		resting := empty.rate(i)*halfRamp + full.rate(i)*(joining.seconds-halfRamp)
 		each := 1000 / float64(len(tokens))
 		fmt.Printf("%s: %.2f ms a join, then %.2f ms a second\n", name, (joining.cpu[i]-resting)*each, (full.rate(i)-empty.rate(i))*each)
@@ -92,9 +97,11 @@ func invite(ctx context.Context, api *apiclient.Client) (tokens []apiclient.Toke
 
 func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Token) error {
 	var joins errgroup.Group
-	for _, node := range cluster.Nodes {
-		if *profiles != "" {
-			joins.Go(func() error { return saveProfile(ctx, node, len(tokens) / *rate) })
+	if *profiles != "" {
+		seconds := len(tokens) / *rate
+		joins.Go(func() error { return saveOwnProfile(seconds) })
+		for _, node := range cluster.Nodes {
+			joins.Go(func() error { return saveProfiles(ctx, node, seconds) })
 		}
 	}
 	pace := time.NewTicker(time.Second / time.Duration(*rate))
@@ -103,7 +110,7 @@ func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Toke
 		<-pace.C
 		joins.Go(func() error {
 			tracks := []client.Source{client.Microphone, client.Camera, client.Screen, client.Camera}
-			_, err := client.Join(ctx, client.Config{URLs: token.URLs, Token: token.Token, Publish: tracks})
+			_, err := client.Join(ctx, client.Config{URLs: token.URLs, Token: token.Token, Publish: tracks, TLS: cluster.TLS})
 			return err
 		})
 	}
@@ -111,18 +118,24 @@ func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Toke
 	return joins.Wait()
 }
 
-// usage is the seconds of CPU that the relays, and then the store's members, took in so many seconds.
+// usage is the seconds of CPU that the relays, the store's members and this program took in so many seconds.
 type usage struct {
-	cpu     [2]float64
+	cpu     [3]float64
 	seconds float64
 }
 
 func (u usage) rate(i int) float64 { return u.cpu[i] / u.seconds }
 
 func measure(cluster *harness.Cluster, phase func() error) (u usage, err error) {
+	pids := [3][]int{2: {os.Getpid()}}
+	for _, node := range cluster.Nodes {
+		if pids[0] = append(pids[0], node.PID()); node.StorePID() != 0 {
+			pids[1] = append(pids[1], node.StorePID())
+		}
+	}
 	add := func(sign float64) error {
-		for _, node := range cluster.Nodes {
-			for i, pid := range []int{node.PID(), node.StorePID()} {
+		for i, kind := range pids {
+			for _, pid := range kind {
 				process, err := procfs.NewProc(pid)
 				if err != nil {
 					return err
