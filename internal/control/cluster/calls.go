@@ -3,7 +3,9 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -42,10 +44,15 @@ type request interface{ relay() string }
 // sent deep into TCP's back-off would hold a peer's few connections for up to a minute after it.
 const dialWithin = 1500 * time.Millisecond
 
+var (
+	peerDialer    = fresh.Following(&net.Dialer{Timeout: dialWithin})
+	errOtherRelay = errors.New("this is another relay")
+)
+
 func newPeerClient(keys *pki.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: keys.ClientTLS(), ForceAttemptHTTP2: true,
-		DialContext: fresh.Following(&net.Dialer{Timeout: dialWithin}).DialContext, TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
+		DialContext: peerDialer.DialContext, TLSHandshakeTimeout: writeWithin, IdleConnTimeout: time.Minute,
 		// After a cut, a new connection is quicker than TCP's backed-off retransmissions.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
 		// A crowd's first calls to a peer share one connection, and do not make one each.
@@ -63,8 +70,14 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, signPath, c.onSigning)
 	handle(c, mux, staysPath, c.onStays)
 	handle(c, mux, keeperPath, c.onKeeper)
+	secure := c.config.Keys.ServerTLS()
+	secure.NextProtos = []string{mirrorProtocol}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	server := &http.Server{
-		Handler: mux, TLSConfig: c.config.Keys.ServerTLS(), ReadHeaderTimeout: 5 * time.Second, ConnContext: connlimit.KeepMembers,
+		Protocols: &protocols, TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){mirrorProtocol: c.serveMirrors},
+		Handler: mux, TLSConfig: secure, ReadHeaderTimeout: 5 * time.Second, ConnContext: connlimit.KeepMembers,
 		// Each of a relay's rooms may have a call under way at once.
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 10_000},
 		ErrorLog: slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
@@ -79,7 +92,7 @@ func handle[Request request, Reply any](c *Cluster, mux *http.ServeMux, path str
 		if err := json.NewDecoder(r.Body).Decode(&asked); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		} else if asked.relay() != c.name || c.isOtherStore(r.Header.Get(storeHeader)) {
-			http.Error(w, "this is another relay", http.StatusMisdirectedRequest)
+			http.Error(w, errOtherRelay.Error(), http.StatusMisdirectedRequest)
 		} else if reply, err := answer(asked); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		} else {
@@ -93,16 +106,24 @@ func (c *Cluster) callContext(ctx context.Context, peer string, near time.Durati
 	return context.WithTimeout(ctx, ask(c, func(p *plan.Planner, _ time.Duration) time.Duration { return p.CallWithin(peer, near) }))
 }
 
-func call[Reply any](ctx context.Context, c *Cluster, path string, asked request) (reply Reply, err error) {
-	relay := ask(c, func(p *plan.Planner, _ time.Duration) store.Relay { r, _ := p.Relay(asked.relay()); return r })
+func (c *Cluster) peerAddress(name string) (string, error) {
+	relay := ask(c, func(p *plan.Planner, _ time.Duration) store.Relay { r, _ := p.Relay(name); return r })
 	if relay.Name == "" {
-		return reply, fmt.Errorf("relay %s is not registered", asked.relay())
+		return "", fmt.Errorf("relay %s is not registered", name)
+	}
+	return relay.PeerAddr, nil
+}
+
+func call[Reply any](ctx context.Context, c *Cluster, path string, asked request) (reply Reply, err error) {
+	address, err := c.peerAddress(asked.relay())
+	if err != nil {
+		return reply, err
 	}
 	body, err := json.Marshal(asked)
 	if err != nil {
 		return reply, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+relay.PeerAddr+path, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
 	if err != nil {
 		return reply, err
 	}
@@ -113,7 +134,7 @@ func call[Reply any](ctx context.Context, c *Cluster, path string, asked request
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return reply, fmt.Errorf("relay %s answered %s", relay.Name, response.Status)
+		return reply, fmt.Errorf("relay %s answered %s", asked.relay(), response.Status)
 	}
 	err = json.NewDecoder(response.Body).Decode(&reply)
 	return reply, err

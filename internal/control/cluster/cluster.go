@@ -26,6 +26,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/egress/report"
+	"github.com/brightbay/brightrelay/internal/platform/callstream"
 	"github.com/brightbay/brightrelay/internal/platform/latest"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
@@ -76,6 +77,7 @@ type Cluster struct {
 	sealer     sealer
 	outlet     *outlet
 	peerHTTP   *http.Client
+	mirrors    callstream.Client
 	line       *line.Line[*joiner]
 	readiness  *latest.Reading[readiness]
 	applying   roomLocks
@@ -88,8 +90,6 @@ type Cluster struct {
 	portsSilent, keysDisputed atomic.Bool
 	// questions maps each open question to the channel for its answer.
 	questions sync.Map
-	// mirrorThrottles maps each standby to its *throttle.
-	mirrorThrottles sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.
@@ -126,6 +126,7 @@ func New(config Config) *Cluster {
 		sealer:     sealer{config.Keys.Secret("heartbeats")},
 		outlet:     newOutlet(config.Heartbeats),
 		peerHTTP:   newPeerClient(config.Keys),
+		mirrors:    callstream.Client{Dial: mirrorDialler(config.Keys)},
 		departures: departures{words: map[leaver]heldWord{}, counts: map[leaver]int{}},
 		joined:     make(chan struct{}), takeoverDue: make(chan struct{}, 1),
 		addrs: map[string]netip.AddrPort{}, counters: map[string]uint64{}, desertions: map[string]desertion{},
@@ -143,7 +144,7 @@ func New(config Config) *Cluster {
 	}
 	for _, name := range []string{
 		"refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
-		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped", "mirrors_throttled",
+		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped",
 	} {
 		c.counters[name] = 0
 	}
@@ -191,6 +192,7 @@ func (c *Cluster) Run(parent context.Context) error {
 	}
 	tasks.Wait()
 	c.peerHTTP.CloseIdleConnections()
+	c.mirrors.Close()
 	if parent.Err() != nil {
 		return nil
 	}

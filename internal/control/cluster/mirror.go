@@ -8,13 +8,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // This file carries the negotiation of standby connections between a room's relays.
 
 var errNoStandby = errors.New("that relay cannot stand by for this room now")
 
-// mirrorRequest has the room's record, which may not have reached the standby by its watch.
+// mirrorRequest is a call of cluster version 3. It has the room's record, which may not have reached the standby by its watch.
 type mirrorRequest struct {
 	addressee
 	Record record        `json:"record"`
@@ -30,35 +31,45 @@ type remirrorRequest struct {
 func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (lesson.Hosted, error) {
 	ctx, cancel := c.callContext(ctx, standby, lesson.MirrorWithin)
 	defer cancel()
-	asked, usable := mirrorRequest{addressee: addressee{standby}, Mirror: m}, false
+	var r room.Room
+	var usable bool
 	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
 	c.with(func(p *plan.Planner, now time.Duration) {
-		r, held := p.Room(m.Room)
-		asked.Record = record{r, r.Revision}
-		usable = held && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
+		r, usable = p.Room(m.Room)
+		usable = usable && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
 	})
 	unlock()
-	if !usable {
+	switch {
+	case !usable:
 		return lesson.Hosted{}, errNoStandby
+	case c.config.Store.Version() < mirrorStreams.Since:
+		return call[lesson.Hosted](ctx, c, mirrorPath, mirrorRequest{addressee{standby}, record{r, r.Revision}, m})
 	}
-	var hosted lesson.Hosted
-	var err error
-	calls, _ := c.mirrorThrottles.LoadOrStore(standby, &throttle{})
-	if errors.Is(calls.(*throttle).do(func() error {
-		hosted, err = call[lesson.Hosted](ctx, c, mirrorPath, asked)
-		return ctx.Err() // a prompt refusal is no sign of load
-	}), errThrottled) {
-		c.count("mirrors_throttled", 1)
-		return hosted, errThrottled
-	}
-	return hosted, err
+	return c.streamMirror(ctx, standby, r, m)
 }
 
 func (c *Cluster) onMirror(asked mirrorRequest) (lesson.Hosted, error) {
+	asked.Mirror.Revision = asked.Record.Revision
+	return c.host(asked.Mirror, func() (room.Room, error) { return asked.Record.room(), nil })
+}
+
+// host asks for the record only if the lesson lacks it.
+func (c *Cluster) host(m lesson.Mirror, record func() (room.Room, error)) (lesson.Hosted, error) {
 	if !c.hasJoined() {
 		return lesson.Hosted{}, errStarting
 	}
-	return c.config.Hub.Host(asked.Mirror, func() { c.apply(asked.Record.room()) })
+	return c.config.Hub.Host(m, func() error {
+		r, err := record()
+		if err == nil {
+			c.apply(r)
+		}
+		return err
+	})
+}
+
+func (c *Cluster) heldRoom(id string) (r room.Room, held bool) {
+	c.with(func(p *plan.Planner, _ time.Duration) { r, held = p.Room(id) })
+	return r, held
 }
 
 // AskOwner implements signal.Directory. If it is lost, the client asks for a new connection.

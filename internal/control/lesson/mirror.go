@@ -38,6 +38,13 @@ type standby struct {
 	pause    time.Duration
 	reading  Reading // in its last reply
 	readAt   time.Time
+	has      version // of the record, by its last reply
+}
+
+// version tells a room's records apart.
+type version struct {
+	epoch    uint64
+	revision int64
 }
 
 type round struct {
@@ -53,7 +60,8 @@ type heldOffer struct {
 
 type call struct {
 	*standby
-	guests int
+	guests  int
+	version version
 }
 
 // Remirror tells the standbys of the room's clients again, if this relay owns it.
@@ -131,8 +139,9 @@ func (l *Lesson) beginRound() {
 	for _, standby := range m.standbys {
 		if standby.stale {
 			mirror := l.mirrorFor(standby.name, r.offers)
-			mirror.Comings = l.comingsFor(standby)
-			standby.stale, r.calls = false, append(r.calls, call{standby, len(mirror.Guests)})
+			present := version{l.record.Epoch, l.record.Revision}
+			mirror.Comings, mirror.Revision, mirror.HasRecord = l.comingsFor(standby), present.revision, standby.has == present
+			standby.stale, r.calls = false, append(r.calls, call{standby, len(mirror.Guests), present})
 			l.emit(CallStandby{standby.name, mirror})
 		}
 	}
@@ -144,8 +153,8 @@ func (l *Lesson) Mirrored(standby string, hosted Hosted) {
 	r := l.mirroring.round
 	i := slices.IndexFunc(r.calls, func(c call) bool { return c.name == standby })
 	l.noteWarmth(r.calls[i].standby, hosted.Warm || r.calls[i].guests == 0)
-	if hosted.Clock != (Reading{}) {
-		r.calls[i].reading, r.calls[i].readAt = hosted.Clock, l.now
+	if r.calls[i].has = (version{}); hosted.Clock != (Reading{}) {
+		r.calls[i].reading, r.calls[i].readAt, r.calls[i].has = hosted.Clock, l.now, r.calls[i].version
 	}
 	r.calls = slices.Delete(r.calls, i, i+1)
 	l.takeStandbysReports(hosted.Unheard)

@@ -22,6 +22,9 @@ const repliesWithin = time.Second
 type Mirror struct {
 	Room  string `json:"room"`
 	Epoch uint64 `json:"epoch"`
+	// Revision is that of the owner's record, which the standby must have first. HasRecord says that it has had it.
+	Revision  int64 `json:"revision,omitempty"`
+	HasRecord bool  `json:"-"`
 	// Serial orders the lists of one Run of the lesson on the owner.
 	Run    uint64  `json:"run"`
 	Serial uint64  `json:"serial"`
@@ -93,8 +96,11 @@ var (
 	errNoGuest     = protocol.NewError(protocol.CodeReconnect, "the owner has no such session any more")
 )
 
-// Expect keeps the lesson from being forgotten, so that it can be given a record and then a Mirror.
-func (l *Lesson) Expect() { l.busyAt = l.now }
+// Expect keeps the lesson from being forgotten, so that it can be given a record and then a Mirror. It returns the revision that it has.
+func (l *Lesson) Expect() (revision int64) {
+	l.busyAt = l.now
+	return l.record.Revision
+}
 
 // Host keeps sessions for an owner's clients.
 func (l *Lesson) Host(m Mirror) (Hosted, error) {

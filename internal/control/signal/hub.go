@@ -162,10 +162,20 @@ func (h *Hub) Prove(roomID string) { h.with(roomID, (*lesson.Lesson).Prove) }
 // Remirror tells a room's standbys of its clients again, if this relay owns it.
 func (h *Hub) Remirror(roomID string) { h.with(roomID, (*lesson.Lesson).Remirror) }
 
-// Host keeps sessions for an owner's clients. First it calls apply, which must pass the room to Apply.
-func (h *Hub) Host(m lesson.Mirror, apply func()) (hosted lesson.Hosted, err error) {
-	r := h.open(m.Room, (*lesson.Lesson).Expect)
-	apply()
+// Host keeps sessions for an owner's clients. If the lesson lacks their record, it first calls apply, which must pass the room to Apply.
+func (h *Hub) Host(m lesson.Mirror, apply func() error) (hosted lesson.Hosted, err error) {
+	var behind bool
+	r := h.open(m.Room, func(l *lesson.Lesson) {
+		if behind = l.Expect() < m.Revision; !behind {
+			hosted, err = l.Host(m)
+		}
+	})
+	if !behind {
+		return hosted, err
+	}
+	if err := apply(); err != nil {
+		return hosted, err
+	}
 	r.step(func(l *lesson.Lesson) { hosted, err = l.Host(m) })
 	return hosted, err
 }

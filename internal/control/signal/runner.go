@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 // runner gives one lesson its events, one at a time, and carries out its actions.
@@ -51,6 +52,7 @@ func (r *runner) step(event func(*lesson.Lesson)) {
 }
 
 func (r *runner) tick() {
+	stack.Grow()
 	r.step(func(l *lesson.Lesson) {
 		r.deadline = time.Time{}
 		l.Tick()
@@ -135,6 +137,7 @@ func (r *runner) ping(a lesson.Ping) {
 
 // admit waits for the store, and then for a turn if the client is to have a session here.
 func (r *runner) admit(a lesson.Admit) {
+	stack.Grow()
 	h, c, join := r.hub, connOf(a.Channel), a.Channel.Join
 	count := sync.OnceFunc(func() { h.count("dials_queued") })
 	ctx, stop := line.Hold(c.present, func() bool {
@@ -167,6 +170,7 @@ func (r *runner) resumes(c *conn) bool {
 }
 
 func (r *runner) callStandby(a lesson.CallStandby) {
+	stack.Grow()
 	hosted, err := r.hub.Directory.Mirror(context.Background(), a.Standby, a.Mirror)
 	if err != nil {
 		r.hub.count("mirrors_failed")

@@ -192,7 +192,7 @@ func (h *host) callStandby(a lesson.CallStandby) {
 	p.w.work.mirrors++
 	call(p, a.Standby, p.planner.CallWithin(a.Standby, lesson.MirrorWithin), func(peer *process) (hosted lesson.Hosted) {
 		if peer.joined {
-			peer.open(r.ID).step((*lesson.Lesson).Expect)
+			peer.open(r.ID).step(func(l *lesson.Lesson) { l.Expect() })
 			peer.apply(r)
 			peer.with(r.ID, func(l *lesson.Lesson) { hosted, _ = l.Host(a.Mirror) })
 		}
