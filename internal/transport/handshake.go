@@ -23,6 +23,7 @@ import (
 	"github.com/pion/transport/v5/deadline"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 const (
@@ -106,6 +107,7 @@ func StartHandshake(config HandshakeConfig) *Handshake {
 	// The end is reported from outside, so that it does not depend on what a peer has made of pion's state.
 	context.AfterFunc(ctx, func() { run.finish(Keys{}, ctx.Err()) })
 	go func() {
+		stack.Grow()
 		defer cancel()
 		run.drive(ctx, cancel)
 	}()
@@ -151,7 +153,8 @@ func (r *handshakeRun) open() (*dtls.Conn, error) {
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
 		dtls.WithMinVersion(protocol.Version1_2),
 		dtls.WithMaxVersion(cmp.Or(r.newest, protocol.Version1_3)),
-		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256), // each flight fits one datagram
+		// Every WebRTC peer has this curve (RFC 8827, 6.5). pion makes a key for each that is offered, and X25519 costs it four times as much.
+		dtls.WithEllipticCurves(elliptic.P256),
 		dtls.WithFlightInterval(retransmitInterval),
 		dtls.WithDisableRetransmitBackoff(r.Relay),
 		dtls.WithLoggerFactory(quietLoggers),
@@ -208,7 +211,7 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 		return
 	}
 	timeout.Reset(linger)
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	context.AfterFunc(ctx, func() { stack.Grow(); _ = conn.Close() })
 	// Data is not pion's to deliver, but if nobody read it, it would keep pion's reader and its worker.
 	for discard := make([]byte, 1); ctx.Err() == nil && !errors.Is(err, io.EOF); {
 		_, err = conn.Read(discard)

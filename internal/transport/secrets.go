@@ -1,7 +1,8 @@
 package transport
 
 import (
-	"fmt"
+	"bytes"
+	"encoding/hex"
 
 	"github.com/pion/dtls/v4"
 	"github.com/pion/dtls/v4/pkg/crypto/ciphersuite"
@@ -26,14 +27,14 @@ var channelSuites = dtls.WithCipherSuites(
 type keyLog struct{ client, server []byte }
 
 func (k *keyLog) Write(line []byte) (int, error) {
-	var label string
-	var random, secret []byte
-	_, err := fmt.Sscanf(string(line), "%s %x %x", &label, &random, &secret)
-	switch label {
+	label, rest, _ := bytes.Cut(line, []byte(" "))
+	_, secret, _ := bytes.Cut(bytes.TrimSpace(rest), []byte(" "))
+	var err error
+	switch string(label) {
 	case "CLIENT_TRAFFIC_SECRET_0":
-		k.client = secret
+		k.client, err = hex.AppendDecode(nil, secret)
 	case "SERVER_TRAFFIC_SECRET_0":
-		k.server = secret
+		k.server, err = hex.AppendDecode(nil, secret)
 	}
 	return len(line), err
 }
