@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -46,6 +47,7 @@ type Keyring struct {
 	signingID string
 	ids       KeyIDs
 	keys      map[string][]byte
+	recent    recent
 }
 
 // NewKeyring needs at least one key.
@@ -84,17 +86,12 @@ func (ids KeyIDs) Follow(earlier KeyIDs) bool {
 }
 
 // IsCurrent reports whether a token that has been verified is of the key that now signs.
-func (k *Keyring) IsCurrent(text string) bool { return isOfKey(text, k.signingID) }
+func (k *Keyring) IsCurrent(text string) bool { return k.read(text).keyID == k.signingID }
 
 // IsAhead is IsCurrent for the second key, which signs after the next rotation.
 func (k *Keyring) IsAhead(text string) bool {
 	ids := strings.Split(string(k.ids), " ")
-	return len(ids) > 1 && isOfKey(text, ids[1])
-}
-
-func isOfKey(text, id string) bool {
-	t, _, err := jwt.NewParser().ParseUnverified(text, &jwtClaims{})
-	return err == nil && t.Header["kid"] == id
+	return len(ids) > 1 && k.read(text).keyID == ids[1]
 }
 
 func keyID(key string) string {
@@ -120,24 +117,49 @@ func (k *Keyring) Sign(c Claims) (string, error) {
 // Verify returns a token's claims, or ErrInvalid or ErrExpired. A genuine token
 // that has expired returns its claims too, for a member who is still in a lesson.
 func (k *Keyring) Verify(text string, now time.Time) (Claims, error) {
-	if len(text) > maxLength {
+	switch t := k.read(text); {
+	case t.keyID == "" || now.Before(t.notBefore):
 		return Claims{}, ErrInvalid
+	case !now.Before(t.claims.Expires):
+		return t.claims, ErrExpired
+	default:
+		return t.claims, nil
+	}
+}
+
+// genuine is a token of one of the keys, whatever the time.
+type genuine struct {
+	digest    [sha256.Size]byte // of its text, so that no comparison's time shows that
+	keyID     string
+	claims    Claims
+	notBefore time.Time
+}
+
+// recent holds the tokens read last, since one join shows its token to a relay six times.
+type recent [256]atomic.Pointer[genuine]
+
+// read returns the zero value for any other text.
+func (k *Keyring) read(text string) genuine {
+	if len(text) > maxLength {
+		return genuine{}
+	}
+	digest := sha256.Sum256([]byte(text))
+	place := &k.recent[digest[0]]
+	if known := place.Load(); known != nil && known.digest == digest {
+		return *known
 	}
 	var c jwtClaims
-	_, err := jwt.ParseWithClaims(text, &c, k.findKey,
-		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
-		jwt.WithAudience(audience),
-		jwt.WithExpirationRequired(),
-		jwt.WithStrictDecoding(),
-		jwt.WithTimeFunc(func() time.Time { return now }))
-	if err != nil && !errors.Is(err, jwt.ErrTokenExpired) {
-		return Claims{}, ErrInvalid
+	parsed, err := jwt.ParseWithClaims(text, &c, k.findKey,
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
+	if err != nil || c.ExpiresAt == nil || !slices.Contains(c.Audience, audience) {
+		return genuine{}
 	}
-	claims := Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time}
-	if err != nil {
-		return claims, ErrExpired
+	t := genuine{digest: digest, claims: Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time}}
+	if t.keyID, _ = parsed.Header["kid"].(string); c.NotBefore != nil {
+		t.notBefore = c.NotBefore.Time
 	}
-	return claims, nil
+	place.Store(&t)
+	return t
 }
 
 func (k *Keyring) findKey(t *jwt.Token) (any, error) {
