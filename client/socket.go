@@ -63,7 +63,7 @@ func (s *socket) run(network Network, security *tls.Config, join protocol.Join, 
 	}}
 	//nolint:bodyclose // the library owns the response
 	conn, _, err := websocket.Dial(s.ctx, join.URL(s.url), &websocket.DialOptions{
-		HTTPClient: client, Subprotocols: join.Subprotocols(), CompressionMode: protocol.Compression,
+		HTTPClient: client, Subprotocols: join.Subprotocols(), CompressionMode: protocol.Compression, CompressionThreshold: protocol.CompressFrom,
 	})
 	if err != nil {
 		return err

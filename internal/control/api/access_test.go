@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )

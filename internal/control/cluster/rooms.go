@@ -157,6 +157,10 @@ func (c *Cluster) presenceOf(ids []string) map[string]room.Presence {
 }
 
 func inParallel[T any](items []T, do func(T)) {
+	if len(items) == 1 {
+		do(items[0])
+		return
+	}
 	var group errgroup.Group
 	group.SetLimit(applyAtOnce)
 	for _, item := range items {

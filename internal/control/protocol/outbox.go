@@ -7,10 +7,15 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 // writeWithin is longer than any outage that a session survives.
 const writeWithin = 20 * time.Second
+
+// CompressFrom is the size from which a message may not fit one TCP segment. Compressing a smaller one saves no packet.
+const CompressFrom = 1100
 
 // Outbox sends messages in order, and never makes its caller wait. It has a
 // goroutine only while it has messages, since most sessions are idle.
@@ -66,6 +71,7 @@ func (o *Outbox) closeWhenWritten() {
 }
 
 func (o *Outbox) write() {
+	stack.Grow()
 	for {
 		o.mu.Lock()
 		batch, closeDue := o.queue, o.closeDue

@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 // Dial is a client's request for a channel, by any Carrier.
@@ -128,6 +129,7 @@ func (h *Hub) accept(dial Dial) (accepted bool) {
 
 // admit has the room's lesson accept or refuse a channel.
 func (h *Hub) admit(c *conn) {
+	stack.Grow()
 	channel := &c.channel
 	channel.Key, channel.Arrived = h.config.keyOf(channel.Join.Token), time.Now()
 	if h.with(channel.Claims.Room, func(l *lesson.Lesson) { c.resumed = l.Resume(channel) }); c.resumed {

@@ -41,7 +41,7 @@ func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Carrier, error) {
 	// A client may flood the WebSocket's own pings or pongs, which Read never returns.
 	frames := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
-		Subprotocols: []string{protocol.Subprotocol}, CompressionMode: protocol.Compression,
+		Subprotocols: []string{protocol.Subprotocol}, CompressionMode: protocol.Compression, CompressionThreshold: protocol.CompressFrom,
 		InsecureSkipVerify: true, // any page may connect: the token is the authority, and no cookie is read
 		OnPingReceived:     func(ctx context.Context, _ []byte) bool { return frames.Wait(ctx) == nil },
 		OnPongReceived:     func(ctx context.Context, _ []byte) { _ = frames.Wait(ctx) },

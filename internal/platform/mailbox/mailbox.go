@@ -4,6 +4,8 @@ package mailbox
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 // Mailbox is a queue of work. Posting never waits for the goroutine that runs it, and that goroutine never waits for
@@ -37,6 +39,7 @@ func (m *Mailbox) RunOnDemand() {
 	var running sync.Mutex
 	m.Wake = func() {
 		go func() {
+			stack.Grow()
 			running.Lock()
 			defer running.Unlock()
 			m.Run()

@@ -11,6 +11,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 const (
@@ -69,6 +71,7 @@ func (m *mux) Close() error {
 }
 
 func (m *mux) route(accepted net.Conn) error {
+	stack.Grow()
 	deadline := time.Now().Add(m.config.Within)
 	_ = accepted.SetDeadline(deadline)
 	base := &socket{accepted}
