@@ -91,6 +91,16 @@ func (c *connection) assemble(t offeredTrack) {
 		}
 		onFrame(&frame)
 	})
+	c.endpoint.FollowTiming(t.Track, func() endpoint.Timing { return c.client.timingOf(t.member) })
+}
+
+func (c *Client) timingOf(member string) endpoint.Timing {
+	for i := range c.people {
+		if p := &c.people[i]; p.Member == member {
+			return endpoint.Timing{ExactCamera: p.State.ExactCamera, SteadySound: p.State.SteadySound}
+		}
+	}
+	return endpoint.Timing{}
 }
 
 func (c *connection) deliver(now time.Duration, member string, p *endpoint.Packet) {

@@ -45,6 +45,7 @@ func (d *pathDelay) add(now time.Duration, sendTime uint32) {
 func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest bool, rate int64) {
 	c := &s.frames.clock
 	extensions, _ := wire.ParseExtensions(p.Bytes[:p.HeaderSize])
+	e.takeTiming(c)
 	if path := &s.frames.path; newest && extensions.HasAbsSendTime {
 		path.add(now, extensions.AbsSendTime)
 	} else if newest && !s.video {

@@ -17,6 +17,7 @@ import (
 type speaker struct {
 	camera, live bool
 	captures     bool // its sound has capture times, as Chromium's does
+	steady       bool // it says that its timestamps never stand still
 	reportsEvery int  // packets, if not 50
 }
 
@@ -57,6 +58,7 @@ func (s speaker) wantDatedThrough(t testing.TB, trouble delay) {
 	within := map[track.Source]time.Duration{track.Microphone: 10 * ms, track.Camera: 50 * ms}
 	for began := 7 * time.Second; began < 9*time.Second; began += 300 * ms {
 		r, got := assemblingAs(t, endpoint.Config{Records: !s.live})
+		r.follow(endpoint.Timing{SteadySound: s.steady})
 		start := r.now
 		sentAt := func(n int) time.Duration { return start + time.Duration(n)*20*ms }
 		for n := range steps {
@@ -92,7 +94,7 @@ func TestWhatALinkHeldForSecondsKeepsItsCaptureTimes(t *testing.T) {
 		"a standing queue": {all[:2], standingQueue},
 		"a growing queue":  {all[:2], growingQueue},
 	} {
-		for _, s := range append([]speaker{{captures: true}, {captures: true, live: true}, {captures: true, camera: true}}, c.speakers...) {
+		for _, s := range append([]speaker{{captures: true}, {captures: true, live: true}, {captures: true, camera: true}, {steady: true, live: true}, {steady: true, live: true, reportsEvery: 250}}, c.speakers...) {
 			t.Run(fmt.Sprintf("%s %+v", name, s), func(t *testing.T) { s.wantDatedThrough(t, c.trouble) })
 		}
 	}
@@ -105,8 +107,41 @@ func TestSoundWithNoVideoKeepsItsCaptureTimesInALastingQueue(t *testing.T) {
 	}
 }
 
+func TestSteadySoundNeedsNoReportToBeDatedThroughAQueue(t *testing.T) {
+	speaker{steady: true, live: true, reportsEvery: 500}.wantDatedThrough(t, standingQueue)
+}
+
+// Its publisher has not said that its sound is steady.
 func TestLiveSoundWithNoVideoKeepsItsCaptureTimesInAStandingQueue(t *testing.T) {
-	knownbug.Expect(t, "stalled-speech-not-exported", func(t testing.TB) { speaker{live: true}.wantDatedThrough(t, standingQueue) })
+	const stall, before = 3500 * ms, 300
+	r, got := assembling(t)
+	start, latest := r.now, time.Duration(0)
+	for n := range before + 200 {
+		if r.wait(20 * ms); n == before {
+			r.wait(stall)
+		}
+		speaker{}.send(r, n, start+time.Duration(n)*20*ms, start+time.Duration(n)*20*ms)
+	}
+	for n, f := range *got {
+		latest = max(latest, f.Captured-start-time.Duration(n)*20*ms)
+	}
+	knownbug.Over(t, "stalled-speech-not-exported", "its lateness", latest, 10*ms, stall)
+}
+
+// A machine that sleeps loses samples, whatever its page has said.
+func TestTheNextReportEndsASteadySoundsWrongDates(t *testing.T) {
+	const before, reported = 210, 250
+	r, got := assembling(t)
+	r.follow(endpoint.Timing{SteadySound: true})
+	for n := range reported + 50 {
+		if r.wait(20 * ms); n == before {
+			r.wait(5 * time.Second)
+		}
+		speaker{}.send(r, n, r.now, time.Duration(n)*20*ms)
+		if late := (*got)[len(*got)-1].Captured + 20*ms - r.now; n >= reported && late.Abs() > ms {
+			t.Fatalf("frame %d is dated %v late", n, late)
+		}
+	}
 }
 
 // The relay repeats the last report meanwhile, by which the timestamps have run on.

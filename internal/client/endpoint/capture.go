@@ -49,6 +49,8 @@ type captureClock struct {
 	slips      slips
 	vouched    vouchedDelay
 	encoder    encoderDelay
+	exact      bool          // its publisher has said that its timestamps are its device's
+	said       func() Timing // or nil
 	wasAllowed time.Duration // by encoder, at quick
 
 	report wire.SenderReport
@@ -139,9 +141,9 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	return c.last
 }
 
-// stampsEarly reports whether a camera is Chromium's, which alone sends video-timing, or capture times with its sound.
+// stampsEarly reports whether Chromium may have estimated a camera's timestamps. It alone sends video-timing, or capture times with its sound.
 func (e *Endpoint) stampsEarly(s *incoming) bool {
-	return slices.ContainsFunc(e.streams, func(other *incoming) bool {
+	return !s.frames.clock.exact && slices.ContainsFunc(e.streams, func(other *incoming) bool {
 		return sharesClock(s, other) && (other.frames.clock.encoder.timed || other.frames.clock.slips.known)
 	})
 }

@@ -14,12 +14,17 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func assembling(t testing.TB) (*rig, *[]endpoint.Frame) {
 	return assemblingAs(t, endpoint.Config{})
+}
+
+func (r *rig) follow(said endpoint.Timing) {
+	for _, t := range other.tracks() {
+		r.FollowTiming(t, func() endpoint.Timing { return said })
+	}
 }
 
 func assemblingAs(t testing.TB, config endpoint.Config) (*rig, *[]endpoint.Frame) {
@@ -211,9 +216,32 @@ func TestCaptureTimesAreInStepIfASlowEncoderSaysHowLongItTakes(t *testing.T) {
 
 // An effect that keeps each frame's timestamp is such a lag.
 func TestCaptureTimesAreInStepThoughChromiumsPicturesLagBeforeTheEncoder(t *testing.T) {
-	knownbug.Expect(t, "slow-camera-dated-late", func(t testing.TB) {
-		wantInStep(t, 150*ms, beforeEncoder, map[time.Duration]time.Duration{0: 10 * ms})
-	})
+	wantInStep(t, 150*ms, beforeEncoder, map[time.Duration]time.Duration{0: 10 * ms})
+}
+
+// Nor is its lag guessed to be a leap, which would move the last pictures of a recording.
+func TestAnEffectThatComesAndGoesDoesNotMoveItsCamera(t *testing.T) {
+	for from := 300; from < 400; from += 7 {
+		r, got := assembling(t)
+		r.follow(endpoint.Timing{ExactCamera: true})
+		lagAt := func(n int) time.Duration { return time.Duration(max(0, min(n-from, 15, 700-n))) * 10 * ms }
+		for n := range 900 {
+			*got = nil
+			r.wait(20 * ms)
+			taken := r.now - 5*ms - lagAt(n)
+			sound, picture := wire.Ticks(r.now, 48_000), wire.Ticks(taken, 90_000)
+			if n == 10 {
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: sound}))
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Video, NTP: wire.NTP(taken), Timestamp: picture}))
+			}
+			r.forward(append(wire.AppendRTPHeader(nil, wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: uint16(n), Timestamp: sound}), opusFrame(n)...))
+			h := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: picture, Marker: true}
+			r.ReceiveRTP(r.now, append(timedPicture(h, lagAt(n), lagAt(n)+5*ms), keyStart...))
+			if f := (*got)[1]; (f.Captured-taken).Abs() > 10*ms || f.Correction.By != 0 {
+				t.Fatalf("from step %d, at step %d it is %v late, with %+v", from, n, f.Captured-taken, f.Correction)
+			}
+		}
+	}
 }
 
 // timing is where video-timing says that pictures lose their time.
@@ -267,6 +295,7 @@ func wantInStep(t testing.TB, slower time.Duration, said timing, bounds map[time
 	const years = 127 * 365 * 24 * time.Hour
 	for early, within := range bounds {
 		r, got := assembling(t)
+		r.follow(endpoint.Timing{ExactCamera: said == beforeEncoder})
 		began, queue := r.now, time.Duration(0)
 		theirs := func(at time.Duration) time.Duration { return time.Duration(float64(at-began) * drift) }
 		stamp := func(at time.Duration, rate int64) uint32 { return wire.Ticks(theirs(at), rate) - 5_000_000 }

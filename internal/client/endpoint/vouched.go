@@ -13,6 +13,7 @@ const sameOrigin = 100 * time.Millisecond
 // clock as before, those have not stood still, so a packet that is late was held. After a leap, only the next report can say.
 type vouchedDelay struct {
 	reported bool
+	steady   bool          // its publisher vouches for each leap in advance
 	origin   time.Duration // a report's time, less its elapsed
 	least    least         // transit, under that origin
 	transit  time.Duration // of the newest packet
@@ -26,12 +27,12 @@ func (d *vouchedDelay) add(now, transit time.Duration) {
 		d.leaptAt = now
 	}
 	d.least.add(now, transit, reportMemory)
-	d.doubted = d.reported && (d.doubted || leapt) && transit-d.least.value() >= leastBacklog
+	d.doubted = d.reported && !d.steady && (d.doubted || leapt) && transit-d.least.value() >= leastBacklog
 }
 
 // backlog is how long the newest packet was held, or zero if that is short or not known.
 func (d *vouchedDelay) backlog() time.Duration {
-	if held := d.transit - d.least.value(); d.reported && !d.doubted && held >= leastBacklog {
+	if held := d.transit - d.least.value(); (d.reported || d.steady) && !d.doubted && held >= leastBacklog {
 		return held
 	}
 	return 0
@@ -46,12 +47,14 @@ func (e *Endpoint) vouch(now time.Duration, s *incoming, report wire.SenderRepor
 	d, elapsed := &c.vouched, c.elapsedAt(report.Timestamp)
 	origin, wasDoubted := fromNTP(report.NTP)-elapsed, d.doubted
 	if !d.reported || (origin-d.origin).Abs() > sameOrigin {
-		if d.doubted { // they stood still, so earlier transits say nothing
+		if d.doubted || d.reported && d.steady && d.backlog() > 0 { // they stood still, so earlier transits say nothing
 			c.transit = least{}
 			c.transit.add(now, c.lately.value(), arrivalMemory)
 		}
-		d.least, d.doubted = least{}, false
-		d.least.add(now, c.lately.value(), reportMemory)
+		if d.reported || !d.steady {
+			d.least, d.doubted = least{}, false
+			d.least.add(now, c.lately.value(), reportMemory)
+		}
 	} else if (now - elapsed - d.transit).Abs() < leastBacklog/2 { // the relay also repeats reports from before the leap
 		d.doubted = false
 	}

@@ -189,6 +189,10 @@ type State struct {
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
 	// SmallCamera says that the camera's picture is no larger than its small encoding's.
 	SmallCamera bool `json:"small_camera,omitempty"`
+	// ExactCamera says that the camera's timestamps are its device's capture times.
+	ExactCamera bool `json:"exact_camera,omitempty"`
+	// SteadySound says that the microphone's timestamps never stand still.
+	SteadySound bool `json:"steady_sound,omitempty"`
 	// Told says that the client knows that the lesson is recorded. The recorder gets nothing of any other.
 	Told bool `json:"told,omitempty"`
 	// Denials repeats the roster's, once the client has switched off each source whose count has risen.

@@ -1,6 +1,6 @@
 import { build, start, until } from "./support.js";
 
-/** @typedef {{name: string, downBps?: number, upBps?: number, sparePublished?: boolean, cut?: boolean}} Link */
+/** @typedef {{name: string, downBps?: number, upBps?: number, sparePublished?: boolean, cut?: boolean, laterDelayMs?: number}} Link */
 /**
  * @typedef {{id: string, token: string, urls: string[], setLink: (link: Link) => Promise<unknown>,
  *   rebind: () => Promise<unknown>, stall: (node: string) => Promise<unknown>}} Member

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/lab/gate"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
@@ -34,6 +35,7 @@ type linkRequest struct {
 		DownBps, UpBps float64 // zero: the named link's own
 		SparePublished bool
 		Cut            bool
+		LaterDelayMs   int // each way, from three seconds on
 	}
 }
 
@@ -61,8 +63,12 @@ func (r *rig) setLink(request linkRequest) (any, error) {
 			g.Cut = r.cluster.cutFromClients
 		}
 	}
-	r.gates[request.Seed].SetLink(l)
-	return r.gates[request.Seed].URLs(request.URLs)
+	g := r.gates[request.Seed]
+	if g.SetLink(l); request.Link.LaterDelayMs > 0 {
+		l.Delay = time.Duration(request.Link.LaterDelayMs) * time.Millisecond
+		time.AfterFunc(3*time.Second, func() { g.SetLink(l) })
+	}
+	return g.URLs(request.URLs)
 }
 
 var oneAtATime sync.Mutex
