@@ -93,9 +93,9 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 		owner, _ = p.placer.choose(now, r.ID, cost(*r), []candidate{here})
 	}
 	if owner == "" {
-		choices := candidates
+		choices := p.sparingStore(now, candidates, cost(*r), patient)
 		if patient { // a choice that the reports show already counts twice for a moment, which must send no room to another region
-			choices = nearestWithSpace(candidates, cost(*r))
+			choices = nearestWithSpace(choices, cost(*r))
 		}
 		owner, soon = p.placer.choose(now, r.ID, cost(*r), choices)
 	}

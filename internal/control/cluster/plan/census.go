@@ -86,7 +86,10 @@ func (p *Planner) takeCensus(now time.Duration) {
 			c.peers[name] = counted{cores: r.Cores, fill: fill, draining: r.Draining, lossy: r.Lossy}
 		}
 	}
-	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return now-d.at > expectedBackFor })
+	expected := len(c.departed)
+	if maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return now-d.at > expectedBackFor }); len(c.departed) < expected {
+		p.noteStoreHosts()
+	}
 	c.zoneShare, c.stretch = p.zoneShare()
 }
 
@@ -103,7 +106,11 @@ type zoneSize struct{ all, open float64 }
 // zoneSizes covers this relay's region. It has the relays without a zone under "".
 func (p *Planner) zoneSizes() map[string]zoneSize {
 	sizes, own := map[string]zoneSize{}, cmp.Or(p.census.peers[p.self.Name].cores, 1)
+	amongFellows := p.amongFellows()
 	for _, relay := range p.inRegion() {
+		if p.hostsStore(relay.Name) != amongFellows {
+			continue
+		}
 		peer, size := p.census.peers[relay.Name], sizes[relay.Zone]
 		cores := cmp.Or(peer.cores, own)
 		if size.all += cores; !relay.Draining && !peer.draining && !peer.lossy && p.silentSince[relay.Name] == 0 {
@@ -112,7 +119,7 @@ func (p *Planner) zoneSizes() map[string]zoneSize {
 		sizes[relay.Zone] = size
 	}
 	for _, d := range p.census.departed {
-		if d.Region == p.self.Region {
+		if d.Region == p.self.Region && !amongFellows {
 			sizes[d.Zone] = zoneSize{sizes[d.Zone].all + own, sizes[d.Zone].open}
 		}
 	}
@@ -160,5 +167,5 @@ func (p *Planner) RelaysNeeded() int {
 		carriers *= float64(max(p.survivable(), 1)) / float64(max(p.fullLoad(), 1))
 		needed = max(needed, math.Ceil(carriers)+math.Ceil(carriers/(n-1)))
 	}
-	return max(int(math.Ceil(needed)), 1+room.MaxStandbys, len(p.entrances.StoreMembers))
+	return max(p.withStoreHosts(int(math.Ceil(needed))), 1+room.MaxStandbys, len(p.entrances.StoreMembers))
 }

@@ -78,7 +78,7 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 		return Overloaded
 	case r.Draining || entry.Draining || r.StaysLossy && !p.zones.doubtful && !p.Report(now).Shunned:
 		return Draining
-	case r.Starved || entry.Region != p.self.Region:
+	case r.Starved || entry.Region != p.self.Region || p.hostsStore(p.self.Name):
 		return ""
 	case p.excess(now, owner, r) > 0 || r.Crowded != "" && p.calm(now):
 		return Uneven

@@ -46,7 +46,7 @@ func (p *Planner) JoinURLs(now time.Duration, r room.Room) (urls []string) {
 	}
 	for _, lossy := range []bool{false, true} {
 		for i := 0; i < len(all) && len(names) < maxJoinURLs; i++ {
-			offer(all[i].Name, p.census.peers[all[i].Name].lossy == lossy && p.mayAccept(now, all[i].Name))
+			offer(all[i].Name, p.census.peers[all[i].Name].lossy == lossy && !p.hostsStore(all[i].Name) && p.mayAccept(now, all[i].Name))
 		}
 	}
 	if !slices.ContainsFunc(names, func(name string) bool { _, isAlive := p.reportOf(now, name); return isAlive }) {

@@ -102,7 +102,8 @@ func (p *Planner) SetRelays(relays []store.Relay) {
 	p.forgetSilences(earlier)
 	p.noteDepartures(earlier)
 	self, _ := p.ring.relay(p.self.Name)
-	p.self.Draining, p.sharers, p.neighbours = self.Draining, p.ring.sharers(p.self.Name), p.ring.neighboursOf(p.self.Name).all()
+	p.self.Draining = self.Draining
+	p.noteStoreHosts()
 }
 
 // Relays returns the registry, in the order of the ring. It must not be changed.

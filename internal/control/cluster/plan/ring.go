@@ -20,15 +20,17 @@ type ring struct {
 	neighbours map[string]neighbours // a cache
 	inRegions  bool                  // not all relays have the same
 	absent     map[string]bool       // those that have long been silent
+	apart      map[string]bool       // those that are left to the store
 }
 
 // neighbours are the relays that may stand by for one relay's rooms.
 type neighbours struct {
-	// Each is for when none of those before it is usable. The first two are in its region.
-	otherZone, sameZone, otherRegion []string
+	// Each is for when none of those before it is usable. All but the last are in its region.
+	// Only a relay that is apart has fellows: those of other zones that are too, since the rest keep no slack for its zone's loss.
+	fellows, otherZone, sameZone, otherRegion []string
 }
 
-func (n neighbours) tiers() [][]string { return [][]string{n.otherZone, n.sameZone, n.otherRegion} }
+func (n neighbours) tiers() [][]string { return [][]string{n.fellows, n.otherZone, n.sameZone, n.otherRegion} }
 
 func (n neighbours) all() []string { return slices.Concat(n.tiers()...) }
 
@@ -82,32 +84,50 @@ func (r *ring) setAbsent(absent map[string]bool) {
 	clear(r.neighbours)
 }
 
-// neighboursOf returns the relays that follow one on the ring, and a further one for each of them that is draining or absent.
+func (r *ring) setApart(apart map[string]bool) {
+	r.apart = apart
+	clear(r.neighbours)
+}
+
+// neighboursOf returns the relays that follow one on the ring, and a further one for each of them that is draining, absent or apart.
 func (r *ring) neighboursOf(name string) neighbours {
 	n, cached := r.neighbours[name]
 	start, known := r.index[name]
 	if cached || !known {
 		return n
 	}
-	var otherZone, sameZone, otherRegion []store.Relay
+	hasFellows := r.apart[name] && r.zonesApart(r.relays[start].Region) >= 3 // or else the store would not outlive the loss
+	var fellows, otherZone, sameZone, otherRegion []store.Relay
 	for _, next := range slices.Concat(r.relays[start+1:], r.relays[:start]) {
 		switch own := r.relays[start]; {
 		case next.Region != own.Region:
 			otherRegion = append(otherRegion, next)
 		case next.Zone == own.Zone:
 			sameZone = append(sameZone, next)
+		case hasFellows && r.apart[next.Name]:
+			fellows = append(fellows, next)
 		default:
 			otherZone = append(otherZone, next)
 		}
 	}
-	n = neighbours{r.nearest(otherZone), r.nearest(sameZone), r.nearest(otherRegion)}
+	n = neighbours{r.nearest(fellows), r.nearest(otherZone), r.nearest(sameZone), r.nearest(otherRegion)}
 	r.neighbours[name] = n
 	return n
 }
 
+func (r *ring) zonesApart(region string) int {
+	zones := map[string]bool{}
+	for name := range r.apart {
+		if relay, _ := r.relay(name); relay.Region == region {
+			zones[relay.Zone] = true
+		}
+	}
+	return len(zones)
+}
+
 func (r *ring) nearest(relays []store.Relay) (names []string) {
 	for i, fit := 0, 0; i < len(relays) && fit < spread; i++ {
-		isFit := !relays[i].Draining && !r.absent[relays[i].Name]
+		isFit := !relays[i].Draining && !r.absent[relays[i].Name] && !r.apart[relays[i].Name]
 		if isFit {
 			fit++
 		}
@@ -122,7 +142,10 @@ func (r *ring) nearest(relays []store.Relay) (names []string) {
 func (r *ring) standbys(owner string, usable func(string) bool) []string {
 	n := r.neighboursOf(owner)
 	for _, names := range n.tiers() {
-		if names = keep(names, usable); len(names) > 0 {
+		names = keep(names, usable)
+		if carriers := keep(names, func(name string) bool { return !r.apart[name] }); len(carriers) > 0 {
+			return carriers
+		} else if len(names) > 0 {
 			return names
 		}
 	}
@@ -133,10 +156,10 @@ func (r *ring) standbys(owner string, usable func(string) bool) []string {
 // since the slack is there to be used then.
 func (r *ring) sharers(owner string) int {
 	n := r.neighboursOf(owner)
-	for _, names := range n.tiers() {
+	for tier, names := range n.tiers() {
 		count := 0
 		for _, name := range names {
-			if !r.relays[r.index[name]].Draining {
+			if !r.relays[r.index[name]].Draining && (tier == 0 || !r.apart[name]) {
 				count++
 			}
 		}

@@ -81,6 +81,11 @@ type process struct {
 func (n *node) start() {
 	p := &process{node: n, origin: n.w.between(time.Hour, 1000*time.Hour), hub: hub{hosts: map[string]*host{}, signalledAt: n.w.now}}
 	p.planner = plan.New(p.now(), p.entry())
+	var members []string
+	for _, member := range n.w.store.members {
+		members = append(members, member.name)
+	}
+	p.planner.SetEntrances(plan.Entrances{StoreMembers: members})
 	n.process = p
 	n.w.store.register(p, func() {
 		p.every(detect.TickEvery, p.tick)

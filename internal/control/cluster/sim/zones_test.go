@@ -11,12 +11,16 @@ import (
 
 // simulateZones runs a scenario on 12 relays in three zones, each of which has a member of the store.
 func simulateZones(t *testing.T, seeds int, scenario func(w *world)) {
+	simulateZonesOf(t, 12, 600, seeds, scenario)
+}
+
+func simulateZonesOf(t *testing.T, relays, capacity, seeds int, scenario func(w *world)) {
 	skipUnderRace(t)
 	t.Parallel()
 	for i := range uint64(seeds * *times) {
 		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(*firstSeed+i, 12, 3, 600)
+			w := newWorld(*firstSeed+i, relays, 3, capacity)
 			w.tracing, w.warmResume = *traceTo != "", zoneResumeWithin
 			scenario(w)
 			report(t, w)
@@ -41,24 +45,24 @@ func (w *world) inflictOnAll(f fault, nodes []*node) (end func()) {
 	}
 }
 
-func TestAFullClusterCarriesTheLossOfAZone(t *testing.T) {
-	simulateZones(t, 3, func(w *world) {
-		w.fill(1, 2*time.Second)
-		w.run(12 * time.Second)
-		w.inflictOnAll(pick(w, []fault{crash, pause, cutOff}), w.zoneOf(w.store.leader))
-		w.run(3 * time.Second)
-		total := 0
-		for _, n := range w.nodes {
-			// Lessons do not split, and the largest is 9% here.
-			if total += w.load[n.name]; w.load[n.name] > n.capacity*109/100 {
-				w.violate("slack", "%s has %d streams, and can carry %d", n.name, w.load[n.name], n.capacity)
-			}
+func TestAFullClusterCarriesTheLossOfAZone(t *testing.T) { simulateZones(t, 3, loseAZoneWhenFull) }
+
+func loseAZoneWhenFull(w *world) {
+	w.fill(1, 2*time.Second)
+	w.run(12 * time.Second)
+	w.inflictOnAll(pick(w, []fault{crash, pause, cutOff}), w.zoneOf(w.store.leader))
+	w.run(3 * time.Second)
+	total := 0
+	for _, n := range w.nodes {
+		// Lessons do not split, and the largest is 9% here.
+		if total += w.load[n.name]; w.load[n.name] > n.capacity*109/100 {
+			w.violate("slack", "%s has %d streams, and can carry %d", n.name, w.load[n.name], n.capacity)
 		}
-		if total < 8*600*9/10 || total > 8*600 {
-			w.violate("slack", "%d streams are carried by 8 relays of 600", total)
-		}
-		w.expectAllPlaying()
-	})
+	}
+	if left := len(w.nodes) * 2 / 3; total < left*600*9/10 || total > left*600 {
+		w.violate("slack", "%d streams are carried by %d relays of 600", total, left)
+	}
+	w.expectAllPlaying()
 }
 
 func TestNoJoinFailsWhenAZoneIsLostInARushThatFits(t *testing.T) {
