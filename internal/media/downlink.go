@@ -27,6 +27,7 @@ type downlink struct {
 	dueAt            time.Duration // nothing can be sent sooner
 	restsUntil       time.Duration // new packets wait until then; repairs do not
 	rested           bool          // some have
+	tagSaving        uint8         // by how much its tags are shorter than GCM's
 	sentAt           time.Duration // the last packet of any kind
 	peer             *Peer
 	core             *Core

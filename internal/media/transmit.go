@@ -21,7 +21,7 @@ var paddingPayload = [maxPadding]byte{maxPadding - 1: maxPadding}
 func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	p, transportSeq := sub.stream.packets.At(seq), d.path.NextNumber()
 	header, payload, flags := d.compose(now, sub, p, transportSeq)
-	size := udpSize(header, payload)
+	size := d.sealedSize(header, payload)
 	d.bucket.Earn(size)
 	d.mediaBytes += uint64(size)
 	d.core.count(counter.PacketsForwarded)
@@ -58,7 +58,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 		transportSeq, index = d.path.NextNumber(), sub.index.rtx
 	}
 	header, payload, flags := d.compose(now, sub, p, transportSeq)
-	size := udpSize(header, payload)
+	size := d.sealedSize(header, payload)
 	if s.video {
 		size += 2 // RTX carries the original number
 	}
@@ -91,7 +91,7 @@ func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 		SSRC: sub.stream.offeredRTX, PaddingSize: maxPadding,
 	})
 	header = wire.AppendTransportSeq(header, d.path.NextNumber())
-	d.enter(now, feedback.Send{Kind: feedback.Padding}, udpSize(header, paddingPayload[:]))
+	d.enter(now, feedback.Send{Kind: feedback.Padding}, d.sealedSize(header, paddingPayload[:]))
 	d.core.count(counter.ProbePackets)
 	d.peer.sendingSince = now
 	d.transmit(now, header, paddingPayload[:], sub.index.rtx, 0)
@@ -143,7 +143,7 @@ func (d *downlink) enter(now time.Duration, s feedback.Send, udpBytes int) {
 }
 
 func (d *downlink) transmit(now time.Duration, header, payload []byte, index uint64, expires time.Duration) {
-	d.charge(now, udpSize(header, payload))
+	d.charge(now, d.sealedSize(header, payload))
 	d.peer.config.Output.SendRTP(header, payload, index, expires)
 }
 
@@ -154,5 +154,13 @@ func (d *downlink) charge(now time.Duration, udpBytes int) {
 	d.rush.Add(udpBytes + wire.IPOverhead)
 }
 
-// udpSize is what the budget counts.
+// udpSize is a packet's with AES-GCM.
 func udpSize(header, payload []byte) int { return len(header) + len(payload) + wire.TagSize }
+
+// sealedSize is what the budget counts.
+func (d *downlink) sealedSize(header, payload []byte) int {
+	return udpSize(header, payload) - int(d.tagSaving)
+}
+
+// UseCM says that the peer's packets are sealed with AES-CM. Call it before any is sent.
+func (p *Peer) UseCM() { p.down.tagSaving = wire.TagSize - wire.CMTagSize }

@@ -210,6 +210,9 @@ func (s *Session) join() {
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
 		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
 	})
+	if s.keys.Send.CM {
+		peer.UseCM()
+	}
 	peer.SetOrdered(s.leg != nil)
 	peer.SetOff(udp.Now(), s.off)
 	peer.SetAccess(udp.Now(), s.access)

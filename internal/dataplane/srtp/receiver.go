@@ -104,7 +104,7 @@ func find(sources []source, ssrc uint32) *source {
 // OpenRTP decrypts a packet into buffer's memory, which must not overlap it.
 func (r *Receiver) OpenRTP(buffer, packet []byte) ([]byte, error) {
 	size, ok := wire.RTPHeaderSize(packet)
-	if !ok || len(packet) < size+wire.TagSize {
+	if !ok || len(packet) < size+wire.CMTagSize {
 		return nil, ErrMalformed
 	}
 	stream := find(r.streams, binary.BigEndian.Uint32(packet[8:]))
@@ -140,10 +140,14 @@ func (r *Receiver) OpenRTP(buffer, packet []byte) ([]byte, error) {
 
 // OpenRTCP is OpenRTP for RTCP.
 func (r *Receiver) OpenRTCP(buffer, packet []byte) ([]byte, error) {
-	if len(packet) < rtcpHeaderSize+RTCPOverhead {
+	end, least := len(packet)-4, rtcpHeaderSize+wire.TagSize
+	cm, isCM := r.rtcp.aead.(*counterMode)
+	if isCM {
+		end, least = end-wire.CMTagSize, rtcpHeaderSize
+	}
+	if end < least {
 		return nil, ErrMalformed
 	}
-	end := len(packet) - 4
 	ssrc, flagged := binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[end:])
 	if flagged&encryptedFlag == 0 {
 		return nil, ErrMalformed // WebRTC always encrypts
@@ -151,7 +155,13 @@ func (r *Receiver) OpenRTCP(buffer, packet []byte) ([]byte, error) {
 	index := uint64(flagged &^ encryptedFlag)
 	buffer = append(buffer[:0], packet[:rtcpHeaderSize]...)
 	nonce := r.rtcp.nonceFor(ssrc, index)
-	plain, err := r.rtcp.aead.Open(buffer, nonce, packet[rtcpHeaderSize:end], r.associated.set(packet, flagged))
+	var plain []byte
+	var err error
+	if isCM {
+		plain, err = cm.openRTCP(buffer, nonce, packet)
+	} else {
+		plain, err = r.rtcp.aead.Open(buffer, nonce, packet[rtcpHeaderSize:end], r.associated.set(packet, flagged))
+	}
 	if err != nil {
 		return nil, ErrUnauthenticated
 	}

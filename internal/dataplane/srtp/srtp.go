@@ -1,6 +1,7 @@
-// Package srtp protects RTP and RTCP with AEAD_AES_128_GCM (RFC 7714). It does
-// not allocate per packet, and a sender is told each packet's index, because a
-// relay that rewrites nothing sends out of order and across long gaps.
+// Package srtp protects RTP and RTCP with AEAD_AES_128_GCM (RFC 7714), or with AES-CM
+// for a client that lacks that. It does not allocate per packet, and a sender is told
+// each packet's index, because a relay that rewrites nothing sends out of order and
+// across long gaps.
 //
 // A Sender or Receiver belongs to one goroutine at a time.
 package srtp
@@ -32,6 +33,9 @@ const (
 type MasterKey struct {
 	Key  [KeySize]byte
 	Salt [SaltSize]byte
+	// CM says that it is for AES_CM_128_HMAC_SHA1_80, whose salt goes on in MoreSalt.
+	CM       bool
+	MoreSalt [cmSaltSize - SaltSize]byte
 }
 
 // IsRTCP tells RTCP from RTP on a shared port (RFC 5761), protected or not.
@@ -48,6 +52,9 @@ type sessionKey struct {
 }
 
 func (m MasterKey) derive(label byte) sessionKey {
+	if m.CM {
+		return sessionKey{aead: newCounterMode(m, label)}
+	}
 	master := must(aes.NewCipher(m.Key[:]))
 	expand := func(label byte) []byte {
 		block := make([]byte, aes.BlockSize)
@@ -120,6 +127,9 @@ func (s *Sender) SealRTCP(dst, packet []byte) []byte {
 	nonce := s.rtcp.nonceFor(binary.BigEndian.Uint32(packet[4:]), uint64(s.rtcpIndex))
 	s.rtcpIndex++
 	dst = append(dst, packet[:rtcpHeaderSize]...)
+	if cm, ok := s.rtcp.aead.(*counterMode); ok {
+		return cm.sealRTCP(dst, nonce, packet, flagged)
+	}
 	dst = s.rtcp.aead.Seal(dst, nonce, packet[rtcpHeaderSize:], s.associated.set(packet, flagged))
 	return binary.BigEndian.AppendUint32(dst, flagged)
 }

@@ -25,6 +25,8 @@ const (
 	MaxPacket = 1420
 	// TagSize is what AES-GCM adds to an RTP packet.
 	TagSize = 16
+	// CMTagSize is what AES-CM adds in its place.
+	CMTagSize = 10
 	// IPOverhead is the IPv4 and UDP headers, which use up a link as well.
 	IPOverhead = 28
 )
