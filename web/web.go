@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-//go:embed sdk/*.js sdk/check sdk/connections sdk/devices sdk/messages sdk/people sdk/rendering sdk/worker/script.js pages
+//go:embed sdk/*.js sdk/check sdk/connections sdk/devices sdk/messages sdk/native sdk/people sdk/rendering sdk/worker/script.js pages
 var files embed.FS
 
 // contentPolicy allows only our own code. The classroom signals to every node

@@ -74,7 +74,7 @@ import { TutorCalls } from "./tutor.js";
  * It touches no DOM, and nor does anything that it imports: test/imports.test.js.
  * @template {Seat} S
  * @template [MediaTrack=MediaStreamTrack]
- * @extends {Emitter<OwnEvents & PeopleEvents<S["person"]>>}
+ * @extends {Emitter<OwnEvents & PeopleEvents<S["person"], MediaTrack>>}
  */
 export class LessonCore extends Emitter {
   /** @type {LessonState} */

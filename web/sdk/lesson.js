@@ -1,6 +1,8 @@
 import { check } from "./check/check.js";
+import { peakOf } from "./check/devices.js";
 import { LessonCore } from "./core.js";
 import { Blank } from "./devices/blank.js";
+import { watchPicture } from "./devices/picture.js";
 import { StillTracks } from "./devices/still.js";
 import { Upright } from "./devices/upright.js";
 import { LessonError } from "./errors.js";
@@ -48,7 +50,7 @@ export class Lesson extends LessonCore {
  */
 function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
-  runOn({ page: { isComputer, blank: () => new Blank(), timeArrivals } });
+  runOn({ page: { isComputer, blank: () => new Blank(), peakOf, watchPicture, timeArrivals } });
   const [playback, stills, upright] = [new Playback(), new StillTracks(), new Upright(publish)];
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {object} Platform
- * @property {{RTCRtpSender?: typeof RTCRtpSender, RTCRtpReceiver?: typeof RTCRtpReceiver}} webrtc whose codecs count
+ * @property {{MediaStream: typeof MediaStream, RTCRtpSender?: typeof RTCRtpSender, RTCRtpReceiver?: typeof RTCRtpReceiver}} webrtc
  * @property {(configuration?: RTCConfiguration) => RTCPeerConnection & {wantCopies?: (wanted: boolean) => boolean}} connect
  * @property {() => MediaDevices | undefined} mediaDevices
  * @property {PageParts} [page] only a page has these
@@ -12,6 +12,8 @@
  * @typedef {object} PageParts
  * @property {() => boolean} isComputer
  * @property {() => {track: MediaStreamTrack, stop: () => void}} blank
+ * @property {(track: MediaStreamTrack, enough: number) => Promise<number | undefined>} peakOf
+ * @property {(track: MediaStreamTrack, signal: AbortSignal, onLook: (changed: boolean) => void) => void} watchPicture
  * @property {(receiver: RTCRtpReceiver) => void} timeArrivals
  */
 /**

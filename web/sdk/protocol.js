@@ -53,7 +53,7 @@ export const isToken = (token) => typeof token === "string" && /^[\w.-]+$/.test(
  * @param {string} url
  */
 export function baseURL(url) {
-  const parsed = new URL(url);
-  if (!/^(http|ws)s?:$/.test(parsed.protocol)) throw new TypeError(`not an http or https URL: ${url}`);
+  const parsed = new URL(String(url).replace(/^ws/i, "http")); // React Native's gives a WebSocket's no origin
+  if (!/^https?:$/.test(parsed.protocol)) throw new TypeError(`not an http or https URL: ${url}`);
   return parsed.origin.replace(/^http/, "ws") + parsed.pathname.replace(/\/+$/, "");
 }

@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { installApplication, serve } from "./lib/application.js";
+import { installApplication, pack, serve } from "./lib/application.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { run, scratch, until, WEB } from "./lib/support.js";
+import { until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
@@ -15,8 +14,7 @@ import { Tab } from "./lib/tab.js";
  * @param {import("node:test").TestContext} t
  */
 async function serveApplication(t) {
-  const { stdout } = await run("npm", ["pack", "--silent", "--pack-destination", scratch], { cwd: join(WEB, "sdk") });
-  return `${await serve(t, await installApplication(join(scratch, stdout.trim())))}/index.html`;
+  return `${await serve(t, await installApplication(await pack()))}/index.html`;
 }
 
 /**

@@ -232,7 +232,7 @@ export class Connection {
     this.#output = output;
     if (this.kept) this.#playAgain();
     if (!this.#negotiated || this.#closed) return;
-    if (this.#peer.wantCopies?.(output.sound.distancesMs.length > 0)) this.#inTurn(() => this.#negotiate(this.#offer));
+    if (this.#peer.wantCopies?.(output.sound.distancesMs.length > 0)) this.#inTurn(() => this.#negotiate({ ...this.#offer, ice_servers: undefined }));
     this.#publisher.send(output).catch((error) => this.#report("failed", error));
   }
 

@@ -1,4 +1,5 @@
 import { SOUNDS } from "../devices/copies.js";
+import { platform } from "../platform.js";
 
 /** @import { LinkReport } from "../protocol.js" */
 
@@ -82,6 +83,8 @@ export class Paths {
   get sound() {
     const members = [...this.#members.values()];
     if (!members.some(({ to }) => to.loss)) return SOUNDS.plain;
+    // libwebrtc's own RED has every recent frame, so only the least rate fits, and no short link.
+    if (platform.native) return this.#short ? SOUNDS.plain : SOUNDS.dense;
     if (this.#short) return SOUNDS.lean;
     return this.heavyLoss ? SOUNDS.dense : SOUNDS.full;
   }

@@ -214,7 +214,7 @@ export class Device {
         this.#use(null);
       }
       opened = await this.#open(id).catch((error) => this.#openAfter(error, id, exact, request));
-      if (request !== this.#request) return opened.track.stop();
+      if (request !== this.#request) return stop(opened.track);
       this.#stop();
       this.#opened = opened;
       if (this.#kind !== "screen") opened.track.addEventListener("ended", ({ target }) => target === this.#opened?.track && this.#unplugged());
@@ -284,9 +284,15 @@ export class Device {
 
   #stop() {
     if (this.#opened) this.#mask?.cameraClosed();
-    this.#opened?.track.stop();
+    if (this.#opened) stop(this.#opened.track);
     this.#opened = undefined;
   }
+}
+
+/** @param {MediaStreamTrack & {release?: () => void}} track React Native holds its device until it is released too */
+function stop(track) {
+  track.stop();
+  track.release?.();
 }
 
 function maskLost() {

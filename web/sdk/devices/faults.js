@@ -23,7 +23,7 @@ export class DeviceFaults {
 
   /** A page that knows its microphone is blocked, as after a reload, may not try it again. Not every browser knows this name. */
   async notePermission() {
-    const permission = await navigator.permissions?.query({ name: "microphone" }).catch(() => undefined);
+    const permission = await globalThis.navigator?.permissions?.query({ name: "microphone" }).catch(() => undefined);
     if (permission?.state === "denied") this.note({ code: "microphone_denied" });
   }
 

@@ -1,4 +1,4 @@
-import { peakOf } from "../check/devices.js";
+import { platform } from "../platform.js";
 
 /** Speech is over this share of full scale. An echo canceller gives a dead microphone up to a third of it. */
 const CLEAR = 0.01;
@@ -42,7 +42,7 @@ export class Hearing {
     this.#listening = true;
     try {
       const source = [...((await getStats())?.values() ?? [])].find(({ type, kind }) => type === "media-source" && kind === "audio");
-      const level = source && (source.totalAudioEnergy === undefined ? await peakOf(this.track, CLEAR) : this.#levelUpTo(source));
+      const level = source && (source.totalAudioEnergy === undefined ? await platform.page?.peakOf(this.track, CLEAR) : this.#levelUpTo(source));
       if (level === undefined) return;
       this.#loudest = Math.max(this.#loudest ?? 0, level);
       if (level > CLEAR) this.#clearAt = performance.now();

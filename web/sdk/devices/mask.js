@@ -1,12 +1,13 @@
+import { platform } from "../platform.js";
+
 // All is counted in looks, since a page that is short of CPU sees nothing of the time between two.
-const LOOK_EVERY_MS = 200;
+export const LOOK_EVERY_MS = 200;
 /** A picture that has moved is taken for a still after so many looks with no change. */
 const STILL_AFTER = 15;
 /** What was made from a camera may change so often after that has closed: to its last frames, and to black. */
 const LAST_CHANGES = 3;
 /** One that has outlasted the camera changes within so many looks. */
 const MOVES_WITHIN = 7;
-const THUMBNAIL = { width: 32, height: 18 };
 
 /**
  * The page's track in place of the camera, such as a blur. It may hide what the person does not want seen.
@@ -35,7 +36,7 @@ export class Mask {
       this.close();
       stop.call(track);
     };
-    if (overCamera && globalThis.document) watchPicture(track, this.#looking.signal, (changed) => this.#looked(changed));
+    if (overCamera) platform.page?.watchPicture(track, this.#looking.signal, (changed) => this.#looked(changed));
   }
 
   /** It may have stopped with the camera. */
@@ -68,29 +69,4 @@ export class Mask {
     this.#orphanChanges = undefined;
     this.close();
   }
-}
-
-/**
- * @param {MediaStreamTrack} track
- * @param {AbortSignal} signal
- * @param {(changed: boolean) => void} onLook
- */
-function watchPicture(track, signal, onLook) {
-  const video = document.createElement("video");
-  Object.assign(video, { muted: true, playsInline: true, srcObject: new MediaStream([track]) });
-  const pen = /** @type {CanvasRenderingContext2D} */ (Object.assign(document.createElement("canvas"), THUMBNAIL).getContext("2d", { willReadFrequently: true }));
-  /** @type {Uint8ClampedArray | undefined} */
-  let last;
-  video.play().catch(() => {}); // it is then never seen to move, and never doubted
-  const timer = setInterval(() => {
-    if (!video.videoWidth) return onLook(false);
-    pen.drawImage(video, 0, 0, THUMBNAIL.width, THUMBNAIL.height);
-    const { data } = pen.getImageData(0, 0, THUMBNAIL.width, THUMBNAIL.height);
-    onLook(Boolean(last?.some((value, i) => value !== data[i])));
-    last = data;
-  }, LOOK_EVERY_MS);
-  signal.addEventListener("abort", () => {
-    clearInterval(timer);
-    video.srcObject = null;
-  });
 }

@@ -8,11 +8,12 @@ import { latestSource } from "../rendering/reuse.js";
 
 /**
  * @template Person
+ * @template [MediaTrack=MediaStreamTrack]
  * @typedef {object} PeopleEvents
  * @property {Person} joined someone else came, or was there already
  * @property {Person} left
  * @property {Person} changed one of a person's fields or tracks did, or one of yours
- * @property {{person: Person, track: MediaStreamTrack}} track a person's `audio` or `video` has a new track
+ * @property {{person: Person, track: MediaTrack}} track a person's `audio` or `video` has a new track
  * @property {Person} soundblocked the browser plays no sound until a click calls `playSound`
  */
 /** @typedef {<Name extends keyof PeopleEvents<AnyPerson>>(name: Name, detail: PeopleEvents<AnyPerson>[Name]) => void} Emit */

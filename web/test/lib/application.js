@@ -1,5 +1,6 @@
+import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cp, readFile, writeFile } from "node:fs/promises";
+import { cp, readFile, symlink, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { run, scratch, WEB } from "./support.js";
@@ -14,9 +15,18 @@ export async function installApplication(source) {
   await cp(join(WEB, "test/app"), cwd, { recursive: true });
   await writeFile(join(cwd, "package.json"), '{"type": "module"}');
   await run("npm", ["install", "--prefer-offline", "--no-audit", source], { cwd });
-  const strictly = ["--allowJs", "--checkJs", "--strict", "--noEmit", "--module", "nodenext"];
-  await run(join(WEB, "node_modules/.bin/tsc"), [...strictly, "app.js"], { cwd });
+  for (const name of ["react", "react-dom", "@types", "@roamhq"]) await symlink(join(WEB, "node_modules", name), join(cwd, "node_modules", name));
+  const strictly = ["--allowJs", "--checkJs", "--strict", "--noEmit", "--module", "nodenext", "--jsx", "react-jsx"];
+  const check = (/** @type {string[]} */ ...args) => run(join(WEB, "node_modules/.bin/tsc"), [...strictly, ...args], { cwd }).catch(({ stdout }) => assert.fail(stdout));
+  // React Native's projects have no types of the DOM, and skip those of libraries.
+  await Promise.all([check("app.js", "react.tsx", "node.ts"), check("--lib", "es2022", "--skipLibCheck", "native.ts")]);
   return cwd;
+}
+
+/** Packs the SDK's folder, and gives the archive's path. */
+export async function pack() {
+  const { stdout } = await run("npm", ["pack", "--silent", "--pack-destination", scratch], { cwd: join(WEB, "sdk") });
+  return join(scratch, stdout.trim());
 }
 
 /**
