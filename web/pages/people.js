@@ -38,6 +38,17 @@ function askToRemove(lesson, person) {
   dialog.showModal();
 }
 
+/** @param {Lesson} lesson */
+function askToEnd(lesson) {
+  const dialog = find("#end", HTMLDialogElement);
+  find(".remove", HTMLElement, dialog).onclick = () => {
+    find("#people", HTMLDialogElement).close();
+    showProblem("call", "");
+    lesson.end().catch((error) => showProblem("call", callProblem(error instanceof LessonError ? error.code : "", "the lesson")));
+  };
+  dialog.showModal();
+}
+
 /** One person's row in the list. It is changed in place, so that the focus stays. */
 class Row {
   root = element("li", {});
@@ -201,7 +212,10 @@ export function setUpPeople(lesson, hands) {
   });
   guardRows(lesson);
   const noteMoves = guardKnocks(rows);
+  const end = find("#end-lesson", HTMLElement);
+  end.addEventListener("click", () => askToEnd(lesson));
   const update = () => {
+    end.hidden = lesson.me.role !== "tutor";
     for (const row of rows.values()) row.update();
     showSigns(lesson, hands);
     noteMoves();

@@ -287,6 +287,20 @@ test("a class", async (t) => {
     }
   });
 
+  await t.test("only a tutor can end the lesson, and is asked first", async () => {
+    const { id, members: [teacher, child] } = await cluster.room({}, {});
+    await cluster.api("PUT", `rooms/${id}`, { members: [{ id: teacher.id, role: "tutor" }, { id: child.id }] });
+    const tabs = [await Tab.join(browser, api, teacher, [withoutDevices]), await Tab.join(browser, api, child, [withoutDevices])];
+    for (const tab of tabs) await press(tab, "#open-people");
+    for (const answer of [".primary", ".remove"]) {
+      await press(tabs[0], "#end-lesson");
+      assert.equal(await tabs[1].page.$eval("#people", (dialog) => dialog.checkVisibility() && !dialog.querySelector("#end-lesson")?.checkVisibility()), true);
+      await press(tabs[0], `#end ${answer}`);
+    }
+    for (const tab of tabs) await tab.shows("This lesson has ended");
+    await closeWithoutErrors(tabs);
+  });
+
   await t.test("a phone has room for the lesson beside the signs and the chat", async () => {
     const tab = await Tab.lobby(browser, api, members[1], [withoutDevices]);
     for (const [width, height] of [[390, 640], [320, 568], [568, 320], [844, 390]]) {
