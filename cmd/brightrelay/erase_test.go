@@ -96,6 +96,18 @@ func TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt(t *testing.T) {
 	}
 }
 
+func TestATrialOfABackupLeavesProductionsArchiveAlone(t *testing.T) {
+	original, copied, file := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "backup.json")
+	production, trial := newErasable(t, original), newErasable(t, copied)
+	id := production.use(original)
+	trial.use(copied)
+	must(t, (&backupCommand{Admin: production.flags, File: outputFile(file)}).Run())
+	must(t, (&restoreCommand{Admin: trial.flags, File: file, EarlierNodesStopped: true}).Run())
+	if trial.erase("", id); !hasSession(original) || hasSession(copied) {
+		t.Errorf("production has the file: %t, and the trial: %t", hasSession(original), hasSession(copied))
+	}
+}
+
 func TestEraseFailsWhileTheArchiveIsNotMountedOrAnotherVolumeHasItsPath(t *testing.T) {
 	location, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
 	c := newErasable(t, location)

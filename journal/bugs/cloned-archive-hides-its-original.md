@@ -11,7 +11,7 @@ The same happened when an archive was renamed, a second one was used at its form
 
 **Fix.** The stamp counts only if the former location does not show itself to be another archive. A directory with a marker must be the very directory that was erased, and a bucket must have the same name and prefix. Otherwise the erasure fails until that location is adopted or forgotten.
 
-**Test.** The stamps and their tests went with [jobs and holders](../erasures.md). `TestACopyByHandIsAnotherPlaceAndAMoveLeavesItsOriginalBehind` and `TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt` cover a copy of the files. A block clone is an assumption of [the promises](../../docs/promises.md), and has no test. Nor has a bucket of the same name on another server.
+**Test.** The stamps and their tests went with [jobs and holders](../erasures.md). `TestACopyByHandIsAnotherPlaceAndAMoveLeavesItsOriginalBehind` and `TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt` cover a copy of the files. A block clone is an assumption of [the promises](../../docs/promises.md), and has no test. `TestABucketOfTheSameNameOnAnotherServerIsAnotherPlace` covers a replica.
 
 **Cost.** A share that is mounted at both paths, as two devices, needs an adoption.
 

@@ -14,7 +14,7 @@ After the first fix, a trial on a copy of the store itself still did all that. O
 A recorder's use and `recordings adopt-archive` name the node's archive so. A trial has another archive, so a copied adoption means nothing there. Any other location fails the erasure, and nothing there is changed.
 A relay erases, and names its archive, only for a process that its own registry lists. A recorder takes another location's spool only if that has its own `--url`, or the location is adopted. Expiry never left the archive that its process was given.
 
-**Test.** Since [jobs and holders](../erasures.md), a process erases only in the archive that it was given: `TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt`, `TestAnErasureWaitsForAnArchiveThatOnlyAnotherNodeHas`, `TestAMoveTakesOnlyTheClustersArchiveUnlessItIsNew`, `TestAMovedArchiveGetsTheSpoolOfItsFormerLocation`. No test runs a whole trial from a backup, or from a copy of the store.
+**Test.** Since [jobs and holders](../erasures.md), a process erases only in the archive that it was given: `TestEraseWaitsForAnotherArchiveAndTouchesItOnlyIfGivenIt`, `TestAnErasureWaitsForAnArchiveThatOnlyAnotherNodeHas`, `TestAMoveTakesOnlyTheClustersArchiveUnlessItIsNew`, `TestAMovedArchiveGetsTheSpoolOfItsFormerLocation`. `TestATrialOfABackupLeavesProductionsArchiveAlone` runs a trial from a backup. None runs one from a copy of the store.
 Each case below ran once on real processes, before and after the second fix. Afterwards the trial's erasure failed, and production's own succeeded.
 
 | The trial's store | Production lost before | After |

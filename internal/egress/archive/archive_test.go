@@ -264,3 +264,24 @@ func TestASpoolOutlastsAnOutageAndItsOwnProcessAndRefusesPastItsLimit(t *testing
 		}
 	})
 }
+
+// Or else a replica would confirm an erasure for its original.
+func TestABucketOfTheSameNameOnAnotherServerIsAnotherPlace(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	var ids []string
+	for _, server := range []string{"http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.1:1"} {
+		t.Setenv("AWS_ENDPOINT_URL", server)
+		a, err := Open("s3://lessons/all")
+		if err != nil {
+			t.Fatal(err)
+		}
+		place, err := Locate(t.Context(), a)
+		if ids = append(ids, place.ID); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if ids[0] == ids[1] || ids[0] != ids[2] {
+		t.Errorf("the places are %q", ids)
+	}
+}
