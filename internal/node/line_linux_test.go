@@ -51,6 +51,29 @@ func TestADialWaitsInLineWhileTheStoreStandsStillAndLeavesItWithItsClient(t *tes
 	awaitMetric(t, c, n, `signal_events_total{event="refused_unavailable"} 0`)
 }
 
+func TestACrowdIsNotTurnedAwayByAStoreThatStandsStillForLong(t *testing.T) {
+	t.Parallel()
+	c := harnesstest.Start(t, 1, "--shards", "1")
+	n := c.Nodes[0]
+	var tokens []string
+	for i := range 10 {
+		pair := makeRoom(t, n.API(), fmt.Sprint("room", i), "ann", "bob")
+		tokens = append(tokens, pair["ann"], pair["bob"])
+	}
+	member := n.StorePID()
+	must(0, syscall.Kill(member, syscall.SIGSTOP))
+	last := dial(t, n.URL, joinAs(tokens[0]))
+	for _, token := range tokens[1:] {
+		last = dial(t, n.URL, joinAs(token))
+	}
+	for range 7 { // a few dials would be told so three times, and then refused
+		last.expect(protocol.TypeQueued)
+	}
+	must(0, syscall.Kill(member, syscall.SIGCONT))
+	last.expect(protocol.TypeWelcome)
+	awaitMetric(t, c, n, `signal_events_total{event="refused_unavailable"} 0`)
+}
+
 func TestANodeThatIsCutOffHoldsNoClient(t *testing.T) {
 	t.Parallel()
 	c := harnesstest.Start(t, 3, "--shards", "1")

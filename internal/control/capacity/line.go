@@ -10,7 +10,11 @@ const staleAfter = 1500 * time.Millisecond
 
 // Line is served in order, but those who have waited long come after all who have not.
 // In strict order, a line that is too long would serve only those about to give up.
-type Line[T any] struct{ fresh, stale []waiting[T] }
+type Line[T any] struct {
+	// Patient is for those who are told that they wait, and so do not give up. They go in strict order.
+	Patient      bool
+	fresh, stale []waiting[T]
+}
 
 type waiting[T any] struct {
 	who   T
@@ -22,7 +26,7 @@ func (l *Line[T]) Push(now time.Duration, who T) { l.fresh = append(l.fresh, wai
 
 // Pop returns the next to be served, and forgets those who have left.
 func (l *Line[T]) Pop(now time.Duration, left func(T) bool) (who T, ok bool) {
-	for len(l.fresh) > 0 && now-l.fresh[0].since > staleAfter {
+	for !l.Patient && len(l.fresh) > 0 && now-l.fresh[0].since > staleAfter {
 		l.stale = append(l.stale, shift(&l.fresh))
 	}
 	for len(l.stale) > 0 && left(l.stale[0].who) {

@@ -67,3 +67,12 @@ func TestALineServesThoseWhoCanStillFinishFirst(t *testing.T) {
 		t.Errorf("served %v", served)
 	}
 }
+
+func TestAPatientLineKeepsItsOrder(t *testing.T) {
+	line := Line[string]{Patient: true}
+	line.Push(0, "early")
+	line.Push(time.Minute, "late")
+	if who, _ := line.Pop(time.Minute, func(string) bool { return false }); who != "early" {
+		t.Errorf("served the %s one", who)
+	}
+}

@@ -18,6 +18,9 @@ import (
 // judgeWithin is enough for a verdict on a relay that was not being watched.
 const judgeWithin = 2 * detect.DeadAfter
 
+// leastCrowd is a third of a second of a relay's share of the rush.
+const leastCrowd = 16
+
 var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
 
 // Admit implements signal.Directory. It always asks the store, so a relay that
@@ -28,12 +31,12 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
-	if seen.Epoch == 0 && !c.ExpectsStore() {
+	if seen.Epoch == 0 && !ask(c, (*plan.Planner).ExpectsStore) {
 		if route := c.guessRoute(claims, client, func() room.Room { return c.peek(ctx, claims.Room) }); route.Owner.ID != "" {
 			return room.Room{}, route, store.ErrUnavailable
 		}
 	}
-	j := &joiner{claims: claims, client: client, seen: seen}
+	j := &joiner{claims: claims, client: client, seen: seen, cameAt: time.Now()}
 	r, err := c.wait(ctx, j, c.rank(j))
 	if err == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
@@ -58,8 +61,16 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 	return r, route, nil
 }
 
-// ExpectsStore implements signal.Directory.
-func (c *Cluster) ExpectsStore() bool { return ask(c, (*plan.Planner).ExpectsStore) }
+// Holds implements signal.Directory. A client that is failing over must go on searching, which one that names a connection does all the same.
+func (c *Cluster) Holds(join protocol.Join) bool {
+	if c.hasCrowd() {
+		return (!join.Seen.Welcomed() || join.Connection != "") && ask(c, (*plan.Planner).HoldsCrowd)
+	}
+	return !join.Seen.Welcomed() && ask(c, (*plan.Planner).ExpectsStore)
+}
+
+// hasCrowd reports whether so many wait here that refusing them would add to the cluster's trouble.
+func (c *Cluster) hasCrowd() bool { return c.line.Len() >= leastCrowd }
 
 // Waiting counts the dials in line.
 func (c *Cluster) Waiting() int { return c.line.Len() }

@@ -22,7 +22,10 @@ const (
 	// shows the capacity to be higher, and so does each moment without joins.
 	spaceAwaited = 6 * plan.ReportLag
 	// mostFailures of its own calls end a dial's wait, since a store that answers probes may still take no write.
-	mostFailures, restAfterFailure = 4, 100 * time.Millisecond
+	// In a crowd it then rests for longer, and waits on.
+	mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, time.Second
+	// chokedAwaited outlasts a rush whose own handshakes fill the networks.
+	chokedAwaited = 30 * time.Second
 )
 
 // joiner is a client that asks to be let into a room.
@@ -30,6 +33,7 @@ type joiner struct {
 	claims token.Claims
 	client string
 	seen   protocol.Seen
+	cameAt time.Time
 	// orphan, unless empty, is the room as it was when all of its relays were found dead.
 	orphan room.Room
 
@@ -107,6 +111,8 @@ func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) {
 	case slowed && oldest.failures+1 < mostFailures:
 		oldest.failures++
 		party.Again(restAfterFailure)
+	case (slowed || errors.Is(result.Err, plan.ErrNoRelay) || errors.Is(result.Err, plan.ErrUndecided)) && c.hasCrowd():
+		party.Again(restInCrowd)
 	default:
 		for _, j := range party.Dials {
 			j.room, j.err = result.Room, result.Err
@@ -139,6 +145,9 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	err := ask(c, func(p *plan.Planner, now time.Duration) error {
 		return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
 	})
+	if errors.Is(err, plan.ErrChoked) && c.hasCrowd() && c.config.Store.Busy() && time.Since(party[0].cameAt) < chokedAwaited {
+		return plan.ErrUndecided
+	}
 	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.started) {
 		r.EndStoppedLesson(before, c.presence(r.ID), clients, c.started, c.config.Clock.Now())
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
+	"github.com/brightbay/brightrelay/internal/control/line"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/platform/stack"
@@ -20,32 +21,54 @@ type Dial struct {
 	Unusable bool
 	// Verified, unless nil, is called if the dial will wait with a valid token.
 	Verified func()
-	// Open completes the carrier's handshake. It is called once the relay has time for the dial.
+	// Open completes the carrier's handshake.
 	Open func() (Carrier, error)
 }
 
-// Serve returns once a dial is accepted or refused, or ctx has ended while it waited. The channel is then served in the background.
+// Serve returns once a dial is accepted or refused, or its client has gone. The channel is then served in the background.
 func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
-	var roomID string // all who will be refused share a place
+	var known token.Claims
 	if claims, err := h.config.Tokens.Verify(dial.Join.Token, h.config.Clock.Now()); err == nil {
 		if leave, ok := h.door.enter(diallerOf(claims)); ok {
 			defer leave()
-			if roomID = claims.Room; dial.Verified != nil {
+			if known = claims; dial.Verified != nil {
 				dial.Verified()
 			}
 		} else {
 			dial.Refusal = cmp.Or(dial.Refusal, protocol.NewError(protocol.CodeUnavailable, "this member has too many joins under way"))
 		}
 	}
-	if roomID != "" && !dial.Unusable {
-		h.noteDial(roomID)
-		defer h.noteDial(roomID)
+	if known.Room != "" && !dial.Unusable {
+		h.noteDial(known.Room)
+		defer h.noteDial(known.Room)
 	}
-	if !h.door.pass(ctx, roomID, h.find(roomID) != nil, func() { accepted = h.accept(dial) }) {
+	// One who will be refused waits before the carrier's handshake, and so costs next to nothing if it gives up.
+	isRefused := known.Room == "" || dial.Refusal != nil
+	if isRefused && h.door.refused.Wait(ctx) != nil {
 		h.count("gave_up_waiting")
+		return false
 	}
-	return accepted
+	carrier, err := dial.Open()
+	if err != nil {
+		h.count("bad_handshakes")
+		return false
+	}
+	c := newConn(h, carrier, dial.Join)
+	if isRefused {
+		return h.accept(c, dial.Refusal)
+	}
+	c.channel.Claims = known
+	c.beginReading() // to see if it goes
+	_, stop := line.Hold(c.present, c.tellQueued)
+	done, passed := h.door.pass(c.present, known.Room, h.find(known.Room) != nil || dial.Join.Seen.Welcomed())
+	defer done()
+	if stop(); !passed {
+		return h.accept(c, errGaveUp)
+	}
+	return h.accept(c, nil)
 }
+
+var errGaveUp = protocol.NewError(protocol.CodeUnavailable, "the client has gone")
 
 // serveWebSocket is Serve for a dial that the control channel may bring too.
 func (h *Hub) serveWebSocket(ctx context.Context, dial Dial) (accepted bool) {
@@ -101,18 +124,11 @@ func (h *Hub) serveBond(ctx context.Context, b *bond, dial Dial) (accepted bool)
 	return accepted
 }
 
-func (h *Hub) accept(dial Dial) (accepted bool) {
-	carrier, err := dial.Open()
-	if err != nil {
-		h.count("bad_handshakes")
-		return false
-	}
-	c := newConn(h, carrier, dial.Join)
-	refusal := dial.Refusal
+func (h *Hub) accept(c *conn, refusal *protocol.Error) (accepted bool) {
 	if h.connections.Add(1) > int64(h.config.MaxConnections) {
 		refusal = errTooManyConnections
 	} else if refusal == nil {
-		c.channel.Claims, refusal = h.config.verify(dial.Join.Token)
+		c.channel.Claims, refusal = h.config.verify(c.channel.Join.Token)
 	}
 	if refusal == nil && h.crowdsOut(&c.channel) {
 		refusal = errTooManyConnections
@@ -122,7 +138,7 @@ func (h *Hub) accept(dial Dial) (accepted bool) {
 	} else {
 		go h.admit(c) // net/http would swallow a panic, and the node would look well with a lesson half changed
 	}
-	go c.serve()
+	c.beginReading()
 	<-c.decided
 	return c.runner != nil
 }

@@ -2,6 +2,7 @@ package signal
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type conn struct {
 	channel lesson.Channel
 	turn    atomic.Pointer[turn] // nil unless it has taken one
 	resumed bool                 // its session was here already. The runner's lock guards it.
+	queued  atomic.Bool
+	reading sync.Once
 	// present ends if the client goes before it has been answered.
 	present context.Context
 	gone    context.CancelFunc
@@ -110,6 +113,18 @@ func (c *conn) decide(r *runner, refusal *protocol.Error) {
 	}
 }
 
+// tellQueued reports whether it has told the client to wait here.
+func (c *conn) tellQueued() bool {
+	if !c.hub.Directory.Holds(c.channel.Join) {
+		return false
+	}
+	if !c.queued.Swap(true) {
+		c.hub.count("dials_queued")
+	}
+	c.Send(protocol.Message{Type: protocol.TypeQueued})
+	return true
+}
+
 // isKnown reports whether its token has shown who it is.
 func (c *conn) isKnown() bool { return c.channel.Claims.Room != "" }
 
@@ -153,6 +168,8 @@ func (c *conn) hangUp(reason *protocol.Error, delay time.Duration) {
 	c.Send(protocol.Message{Type: protocol.TypeError, Error: reason})
 	c.Close(delay)
 }
+
+func (c *conn) beginReading() { c.reading.Do(func() { go c.serve() }) }
 
 // serve reads until the carrier ends. The first read begins before the decision, which may wait for a ping.
 func (c *conn) serve() {

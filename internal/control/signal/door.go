@@ -2,9 +2,8 @@ package signal
 
 import (
 	"context"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -18,12 +17,19 @@ type pacer interface {
 	Charge(time.Duration)
 }
 
-// door holds dials back until media leaves time for them. They wait before the carrier's
-// handshake, so one that gives up has cost next to nothing.
+// door holds dials back until media leaves time for them.
 type door struct {
-	newLessons, running, leaving pacer
-	parties                      singleflight.Group               // by room
-	dials                        perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
+	newLessons, running, refused, leaving pacer
+	dials                                 perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
+
+	mu      sync.Mutex
+	parties map[string]*party // by room
+}
+
+// party is the dials of a new lesson. They share a place, so that none is left alone in it.
+type party struct {
+	dials  int
+	passed chan struct{}
 }
 
 // newMemberLimiter bounds what a relay queues or keeps for a token, which may be a removed member's.
@@ -45,38 +51,49 @@ func (d *door) enter(who dialler) (leave func(), ok bool) {
 	return leave, ok
 }
 
-// pass runs admit once a dial may go on, or returns false if its client has gone. The members of a lesson
-// that is here have a line of their own. Those of a new one share a place, so that none is left alone in it.
-func (d *door) pass(ctx context.Context, roomID string, isHere bool, admit func()) bool {
-	if isHere {
-		if d.running.Wait(ctx) != nil {
-			return false
-		}
-	} else {
-		if !d.awaitParty(ctx, roomID) {
-			return false
-		}
-		defer d.newLessons.Charge(-shard.SessionPrice)
+// pass returns once a dial may go on, or its client has gone. Call done once it is admitted or refused.
+// The members of a running lesson have a line of their own.
+func (d *door) pass(ctx context.Context, roomID string, isRunning bool) (done func(), passed bool) {
+	if isRunning {
+		return func() {}, d.running.Wait(ctx) == nil
 	}
-	admit()
-	return true
+	p := d.joinParty(roomID)
+	select {
+	case <-p.passed:
+	case <-ctx.Done():
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.parties[roomID] == p {
+		p.dials--
+		return func() {}, false
+	}
+	return func() { d.newLessons.Charge(-shard.SessionPrice) }, ctx.Err() == nil
 }
 
-func (d *door) awaitParty(ctx context.Context, roomID string) bool {
-	for ctx.Err() == nil {
-		paid := false
-		_, err, _ := d.parties.Do(roomID, func() (any, error) {
-			paid = true
-			return nil, d.newLessons.Wait(ctx)
-		})
-		if err == nil && ctx.Err() == nil {
-			if !paid {
-				d.newLessons.Charge(shard.DialPrice + shard.SessionPrice)
-			}
-			return true
+func (d *door) joinParty(roomID string) *party {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p := d.parties[roomID]
+	if p == nil {
+		if p = (&party{passed: make(chan struct{})}); d.parties == nil {
+			d.parties = map[string]*party{}
 		}
+		d.parties[roomID] = p
+		go d.keepPlace(roomID, p)
 	}
-	return false
+	p.dials++
+	return p
+}
+
+// keepPlace outlasts the party's dials, so that a client which does not heed `queued`, and dials again, does not start again.
+func (d *door) keepPlace(roomID string, p *party) {
+	_ = d.newLessons.Wait(context.Background())
+	d.mu.Lock()
+	delete(d.parties, roomID)
+	d.mu.Unlock()
+	d.newLessons.Charge(time.Duration(p.dials-1) * (shard.DialPrice + shard.SessionPrice)) // the wait has paid for one
+	close(p.passed)
 }
 
 // leave returns once there is time to see someone out. Lessons end on the hour, as they begin.

@@ -37,31 +37,35 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		var mu sync.Mutex
 		var passed []string
 		dial := func(ctx context.Context, roomID string, isHere bool) {
-			go d.pass(ctx, roomID, isHere, func() {
+			go func() {
+				done, ok := d.pass(ctx, roomID, isHere)
+				defer done()
 				mu.Lock()
 				defer mu.Unlock()
-				passed = append(passed, roomID)
-			})
+				if ok {
+					passed = append(passed, roomID)
+				}
+			}()
 			synctest.Wait()
 		}
 		impatient, giveUp := context.WithCancel(t.Context())
 		dial(impatient, "maths", false)
-		dial(t.Context(), "maths", false)
 		giveUp()
 		synctest.Wait()
-		dial(t.Context(), "art", false)
+		dial(t.Context(), "art", false) // after maths, which has kept its place
+		dial(t.Context(), "maths", false)
 		dial(t.Context(), "maths", false)
 		dial(t.Context(), "music", true)
 		crowd.open <- struct{}{}
 		synctest.Wait()
-		close(crowd.charged)
 		paid := shard.DialPrice + shard.SessionPrice // by the one who waited
-		for price := range crowd.charged {
-			paid += price
+		for len(crowd.charged) > 0 {
+			paid += <-crowd.charged
 		}
 		if !slices.Equal(passed, []string{"music", "maths", "maths"}) || paid != 2*shard.DialPrice {
 			t.Errorf("passed %q, and paid %v", passed, paid)
 		}
+		close(crowd.open)
 	})
 }
 

@@ -61,8 +61,8 @@ type Directory interface {
 	// Hub.Apply. If this relay is the owner, the client is stored in it.
 	// A *protocol.Error goes to the client as it is.
 	Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
-	// ExpectsStore reports whether a dial does better to wait here than to try another node.
-	ExpectsStore() bool
+	// Holds reports whether a dial does better to wait here than to try another node.
+	Holds(protocol.Join) bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
 	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route
 	// Complained says that a room's Presence has a complaint.
@@ -119,7 +119,10 @@ func NewHub(config Config) *Hub {
 	}
 	h := &Hub{
 		config: config, turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
-		door:    door{newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice)},
+		door: door{
+			newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice),
+			refused: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice),
+		},
 		runners: map[string]*runner{}, active: map[*peer]struct{}{}, bonds: map[bondKey]*bond{}, counters: counters,
 		newBonds: newMemberLimiter(), leaves: newMemberLimiter(),
 	}

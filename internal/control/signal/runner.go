@@ -139,16 +139,7 @@ func (r *runner) ping(a lesson.Ping) {
 func (r *runner) admit(a lesson.Admit) {
 	stack.Grow()
 	h, c, join := r.hub, connOf(a.Channel), a.Channel.Join
-	count := sync.OnceFunc(func() { h.count("dials_queued") })
-	ctx, stop := line.Hold(c.present, func() bool {
-		// A client that is failing over must go on searching.
-		if join.Seen.Welcomed() || !h.Directory.ExpectsStore() {
-			return false
-		}
-		count()
-		c.Send(protocol.Message{Type: protocol.TypeQueued})
-		return true
-	})
+	ctx, stop := line.Hold(c.present, c.tellQueued)
 	record, route, err := h.Directory.Admit(ctx, a.Channel.Claims, a.Client, join.Seen)
 	if err == nil && record.Owner == h.config.Relay && !r.resumes(c) {
 		err = c.takeTurn(ctx)

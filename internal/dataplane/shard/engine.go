@@ -84,6 +84,7 @@ func newEngine(config Config) (*Engine, error) {
 	// Handshakes may use a quarter of the cores at once, so that most shards keep theirs.
 	e := &Engine{log: config.Logger, tunnels: tunnel.NewHub(), identity: identity, workers: transport.NewWorkers(Cores() / 4), cores: min(cores, float64(config.Shards))}
 	e.joins, e.standbys = &Pacer{spare: e.spareForLessons, price: DialPrice + SessionPrice}, e.NewPacer(handshakePrice)
+	e.joins.line.Patient = true
 	e.placement = newPlacement(config.Shards)
 	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
 	e.valve.Network = config.Network

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,9 +23,12 @@ const (
 var (
 	// ErrFull refuses a lesson that has not begun.
 	ErrFull = errors.New("no relay has capacity for this lesson")
+	// ErrChoked is an ErrFull that rests on full networks.
+	ErrChoked = fmt.Errorf("%w", ErrFull)
 	// ErrSpaceSoon rests on placements that no report shows yet, or on a measure that has not settled. Ask again after ReportLag.
 	ErrSpaceSoon = errors.New("a relay may soon have capacity")
-	errUndecided = store.UnavailableError("it is not yet known whether a relay has capacity")
+	// ErrUndecided is the same once that has lasted, or while machines stall or networks are briefly full.
+	ErrUndecided = store.UnavailableError("it is not yet known whether a relay has capacity")
 	// ErrNoRelay is also the answer while a slow store makes every relay seem to lack it.
 	ErrNoRelay = store.UnavailableError("no relay takes new rooms now")
 )
@@ -112,11 +116,11 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 	case begun && owner == "":
 		owner = slices.MaxFunc(candidates, func(a, b candidate) int { return (a.limit - a.reserved) - (b.limit - b.reserved) }).name
 	case owner == "" && choked && !soon:
-		return ErrFull
+		return ErrChoked
 	case owner == "" && (undecided || p.mayGrow(now)) && patient:
 		return ErrSpaceSoon
 	case owner == "" && (undecided || p.onlyStalled(now, *r, candidates) || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
-		return errUndecided
+		return ErrUndecided
 	case owner == "":
 		return ErrFull
 	}

@@ -36,3 +36,14 @@ func (p *Planner) ExpectsStore(now time.Duration) bool {
 	hasStore := func(r detect.Report) bool { return r.Storeless+isolatedAfter < storeless }
 	return storeless < storelessAfter && !p.anyPeer(now, hasStore) && (len(p.LivePeers(now)) > 0 || len(p.Peers.Watched()) == 0)
 }
+
+// HoldsCrowd is ExpectsStore for a node at which many wait. Turned away, they would dial again and again, and keep a
+// slow store so. They stay unless this node has long lacked a store that most peers have, or hears few of them.
+func (p *Planner) HoldsCrowd(now time.Duration) bool {
+	live := p.LivePeers(now)
+	if watched := len(p.Peers.Watched()); watched > 0 && 2*len(live) <= watched {
+		return p.ExpectsStore(now)
+	}
+	withStore := keep(live, func(name string) bool { return p.Peers.LastReport(name).Storeless < isolatedAfter })
+	return p.Storeless(now) < storelessAfter || 2*len(withStore) <= len(live)
+}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,6 +31,36 @@ func TestADialDoesWellToWaitThroughAnElectionButNotAtANodeThatIsCutOff(t *testin
 		}
 		f.storeless = true
 		if f.run(c.storeless); f.ExpectsStore(f.now) != c.want {
+			t.Errorf("%s: it is not %v", name, c.want)
+		}
+	}
+}
+
+func TestACrowdWaitsOutASlowStoreUnlessOtherNodesWouldServeIt(t *testing.T) {
+	const slow, stuck = 2 * time.Second, 10 * time.Second
+	for name, c := range map[string]struct {
+		storeless      time.Duration
+		prompt, silent int // of eight peers. The rest are like this node.
+		want           bool
+	}{
+		"only this node's calls are slow": {slow, 8, 0, true},
+		"few nodes get an answer":         {stuck, 2, 0, true},
+		"a zone is lost too":              {stuck, 0, 3, true},
+		"cut from the store":              {stuck, 8, 0, false},
+		"on the smaller side of a cut":    {stuck, 0, 6, false},
+	} {
+		f := newFixture(9)
+		for i := range 8 {
+			peer := fmt.Sprint("n", i+1)
+			if i >= c.prompt {
+				f.reports[peer] = detect.Report{Storeless: c.storeless}
+			}
+			if i < c.silent {
+				delete(f.reports, peer)
+			}
+		}
+		f.storeless = true
+		if f.run(c.storeless); f.HoldsCrowd(f.now) != c.want {
 			t.Errorf("%s: it is not %v", name, c.want)
 		}
 	}

@@ -24,9 +24,9 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 		want      error
 	}{
 		{true, 6 * time.Second, nil},
-		{true, 6 * time.Second, errUndecided},
+		{true, 6 * time.Second, ErrUndecided},
 		{true, 12 * time.Second, ErrFull},
-		{false, 5 * time.Second, errUndecided},
+		{false, 5 * time.Second, ErrUndecided},
 		{false, 10 * time.Second, nil},
 	} {
 		f.health.Congested, f.health.People = step.congested, 50
@@ -39,7 +39,7 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 }
 
 func TestOneChokedRelayEndsTheWaitForThoseThatAreOnlyWary(t *testing.T) {
-	for choked, want := range map[bool]error{false: errUndecided, true: ErrFull} {
+	for choked, want := range map[bool]error{false: ErrUndecided, true: ErrFull} {
 		f := newFixture(3)
 		f.health.Capacity = 0
 		f.report("n1", func(r *detect.Report) { r.Limit, r.Wary = 0, true })

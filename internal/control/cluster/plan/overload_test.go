@@ -60,7 +60,7 @@ func TestARelayWhoseNetworkWasFullRefillsOnlyPartlyButTakesADeadPeersRooms(t *te
 }
 
 func TestAStarvedRelayThatMissesItsPeersDoesNotCallTheClusterFull(t *testing.T) {
-	for peersLimit, want := range map[int]error{3000: errUndecided, 0: ErrFull} {
+	for peersLimit, want := range map[int]error{3000: ErrUndecided, 0: ErrFull} {
 		f := newFixture(3)
 		for _, peer := range []string{"n1", "n2"} {
 			f.report(peer, func(r *detect.Report) { r.Limit = peersLimit })

@@ -30,7 +30,9 @@ type neighbours struct {
 	fellows, otherZone, sameZone, otherRegion []string
 }
 
-func (n neighbours) tiers() [][]string { return [][]string{n.fellows, n.otherZone, n.sameZone, n.otherRegion} }
+func (n neighbours) tiers() [][]string {
+	return [][]string{n.fellows, n.otherZone, n.sameZone, n.otherRegion}
+}
 
 func (n neighbours) all() []string { return slices.Concat(n.tiers()...) }
 

@@ -17,7 +17,7 @@ func TestAStallRefusesNoLessonForGoodUntilItLasts(t *testing.T) {
 		stalled, asked := newFixture(2), newFixture(2)
 		stalled.reports["n1"], asked.health.Capacity = detect.Report{Draining: true}, 0
 		stall(&stalled.health)
-		for _, want := range []error{errUndecided, errUndecided, ErrFull} {
+		for _, want := range []error{ErrUndecided, ErrUndecided, ErrFull} {
 			stalled.run(4 * time.Second)
 			asked.reports["n1"] = stalled.Report(stalled.now)
 			asked.run(time.Second)
