@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func decode(data []byte, fromClient bool) (Message, error) {
 		}
 		// An element of three bytes would take a hundred, so they are counted first.
 		var elements []struct{}
-		if fromClient && value[0] == '[' {
+		if fromClient && value[0] == '[' && bytes.Count(value, []byte{','}) >= MaxViews {
 			if _ = json.Unmarshal(value, &elements); len(elements) > MaxViews {
 				return Message{}, fmt.Errorf("%q may have at most %d elements", name, MaxViews)
 			}
