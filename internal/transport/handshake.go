@@ -77,6 +77,8 @@ type HandshakeConfig struct {
 	// retransmission timer that matters.
 	Relay   bool
 	Channel bool // asks for the secrets of a control channel
+	// Standby says that nobody waits for it, so the relay sends copies only once it has had to repeat itself.
+	Standby bool
 	Workers *Workers
 	// Send and Done are called on the handshake's own goroutines. Send may keep
 	// the datagram. Done is called once, also after Close.
@@ -89,6 +91,7 @@ type HandshakeConfig struct {
 // Handshake is a running DTLS handshake. It frees itself soon after its end.
 type Handshake struct {
 	inbound chan []byte
+	last    atomic.Pointer[[]byte] // that was queued
 	cancel  context.CancelFunc
 	ctx     context.Context
 }
@@ -101,7 +104,9 @@ func StartHandshake(config HandshakeConfig) *Handshake {
 		ctx: ctx, inbound: h.inbound, send: config.Send, copies: 1, workers: config.Workers, readBy: deadline.New(),
 	}}
 	if config.Relay {
-		run.link.copies = relayCopies
+		if run.link.copies = relayCopies; config.Standby {
+			run.link.singleUntil = time.Now().Add(retransmitInterval)
+		}
 		run.link.onHello = func() { run.finish(Keys{}, errBothClients); cancel() }
 	}
 	// The end is reported from outside, so that it does not depend on what a peer has made of pion's state.
@@ -119,8 +124,13 @@ func (h *Handshake) Receive(datagram []byte) bool {
 	if len(h.inbound) == cap(h.inbound) {
 		return false // before a flood costs a copy
 	}
+	if last := h.last.Load(); last != nil && bytes.Equal(*last, datagram) {
+		return true // pion would answer each copy with a flight. A repeat has new record numbers.
+	}
+	kept := bytes.Clone(datagram)
 	select {
-	case h.inbound <- bytes.Clone(datagram):
+	case h.inbound <- kept:
+		h.last.Store(&kept)
 		return true
 	default:
 		return false

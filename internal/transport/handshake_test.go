@@ -21,6 +21,7 @@ type side struct {
 	handshake atomic.Pointer[Handshake]
 	done      chan outcome
 	sent      atomic.Int64
+	standby   bool
 }
 
 func newSide(t testing.TB) *side {
@@ -33,7 +34,7 @@ func newSide(t testing.TB) *side {
 
 func (s *side) start(t testing.TB, relay bool, peer *side, expected Fingerprint, lose func() bool) {
 	h := StartHandshake(HandshakeConfig{
-		Identity: s.identity, Peer: expected, Relay: relay, Workers: NewWorkers(1),
+		Identity: s.identity, Peer: expected, Relay: relay, Standby: s.standby, Workers: NewWorkers(1),
 		Send: func(datagram []byte) {
 			s.sent.Add(1)
 			if h := peer.handshake.Load(); h != nil && !lose() {
@@ -177,6 +178,32 @@ func FuzzHandshake(f *testing.F) {
 		case <-done:
 		case <-time.After(HandshakeTimeout):
 			t.Error("the handshake hangs")
+		}
+	})
+}
+
+func TestACleanHandshakeTakesFewDatagrams(t *testing.T) {
+	for standby, copies := range map[bool]int64{false: relayCopies, true: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			relay, client := newSide(t), newSide(t)
+			relay.standby = standby
+			client.start(t, false, relay, relay.identity.Fingerprint, never)
+			relay.start(t, true, client, client.identity.Fingerprint, func() bool { time.Sleep(time.Microsecond); return relay.handshake.Load() == nil })
+			time.Sleep(time.Second)
+			if r, c := relay.sent.Load(), client.sent.Load(); (<-relay.done).err != nil || r > 2*copies || c > 2 {
+				t.Errorf("for a standby %v: the relay sent %d datagrams and the client %d", standby, r, c)
+			}
+		})
+	}
+}
+
+func TestAStandbyRepeatsItselfWithCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay, absent := newSide(t), newSide(t)
+		relay.standby = true
+		relay.start(t, true, absent, absent.identity.Fingerprint, never)
+		if time.Sleep(retransmitInterval * 3 / 2); relay.sent.Load() != 1+relayCopies {
+			t.Errorf("it sent %d datagrams", relay.sent.Load())
 		}
 	})
 }

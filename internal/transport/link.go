@@ -13,6 +13,8 @@ import (
 	"github.com/pion/dtls/v4/pkg/protocol/handshake"
 	"github.com/pion/dtls/v4/pkg/protocol/recordlayer"
 	"github.com/pion/transport/v5/deadline"
+
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 )
 
 // link is the socket that pion's DTLS is given. pion reads the next datagram only once it has dealt
@@ -20,15 +22,16 @@ import (
 //
 // pion's DetachedConn would need no socket, but a peer can leave it in a call that nothing can end.
 type link struct {
-	ctx      context.Context
-	inbound  <-chan []byte
-	send     func(datagram []byte)
-	onHello  func() // if not nil, it is told of a ClientHello
-	copies   int
-	workers  *Workers
-	readBy   *deadline.Deadline
-	giveBack atomic.Pointer[func()]
-	records  atomic.Int64 // that pion has written
+	ctx         context.Context
+	inbound     <-chan []byte
+	send        func(datagram []byte)
+	onHello     func() // if not nil, it is told of a ClientHello
+	copies      int
+	singleUntil time.Time // before then, there are no copies
+	workers     *Workers
+	readBy      *deadline.Deadline
+	giveBack    atomic.Pointer[func()]
+	records     atomic.Int64 // that pion has written
 }
 
 var nowhere = &net.UDPAddr{}
@@ -41,6 +44,7 @@ func (l *link) endStep() {
 
 func (l *link) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	l.endStep()
+	stack.Grow() // for pion's reader
 	select {
 	case datagram := <-l.inbound:
 		if l.onHello != nil && IsClientHello(datagram) {
@@ -75,7 +79,8 @@ func (l *link) WriteTo(datagram []byte, _ net.Addr) (int, error) {
 	}
 	if l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
 		datagram = bytes.Clone(datagram)
-		for range l.copies {
+		l.send(datagram)
+		for i := 1; i < l.copies && !time.Now().Before(l.singleUntil); i++ {
 			l.send(datagram)
 		}
 	}
