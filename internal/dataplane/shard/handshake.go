@@ -73,6 +73,7 @@ func (s *Session) startHandshake() {
 		Identity: s.shard.engine.identity,
 		Peer:     answer.Fingerprint,
 		Relay:    true,
+		Standby:  s.room.media == nil,
 		Channel:  answer.Channel,
 		Workers:  s.shard.engine.workers,
 		Send:     func(datagram []byte) { commands.Post(func() { s.sendFlight(datagram) }) },
