@@ -9,3 +9,5 @@
 3. With succession and the store on machines of its own, does every resume come within 3 s, through the eight faults and through a zone's loss?
 
 A run is void for timing if any load generator falls over 50 ms behind at p99, as in any `bench`. No machine is left out after a run has begun.
+
+The first run left a smaller question, for nine relays and twelve generators: what does one relay spend at its full share, in packets, wake-ups and stolen time, and at what point does its tunnel fill?
