@@ -183,8 +183,26 @@ func (c *Clock) Now() time.Time {
 	if c == nil {
 		return time.Now()
 	}
-	now, _ := c.Vote()
+	now := c.System()
+	if !c.mostAgree(now) {
+		now, _ = c.Vote()
+	}
 	return now
+}
+
+// mostAgree spares Now a sort, since each lesson calls it in each tick. With most votes near this node's, so is the median.
+func (c *Clock) mostAgree(own time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at, near := time.Now(), 1
+	for _, r := range c.peers {
+		if age := at.Sub(r.at); age <= rememberFor && (r.said.Sub(own)+age).Abs() <= maxOffset {
+			if near++; 2*near > len(c.peers)+1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Vote is Now, with the number of clocks that agree with it.

@@ -157,3 +157,13 @@ func TestATokenIsDatedByTheLaterOfTwoClocksThatNothingDecidesBetween(t *testing.
 		})
 	}
 }
+
+func BenchmarkNowInALargeCluster(b *testing.B) {
+	clock := New(time.Now)
+	for peer := range 2 * maxPeers {
+		clock.Observe(string(rune('a'+peer)), time.Now(), time.Millisecond)
+	}
+	for b.Loop() {
+		clock.Now()
+	}
+}
