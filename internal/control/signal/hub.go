@@ -92,6 +92,7 @@ type Hub struct {
 	closed      atomic.Bool
 	signalled   moment
 	congestion  reach.Congestion // belongs to Unheard
+	crowds      reach.Crowds     // likewise
 	congested   atomic.Bool
 	spared      atomic.Bool
 

@@ -1,13 +1,13 @@
 package signal
 
 import (
+	"net/netip"
 	"sync/atomic"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson"
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
-	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -22,8 +22,9 @@ type peer struct {
 	*shard.Session
 	runner *runner
 
-	monitor  reach.Monitor                  // for Hub.Unheard alone
-	delivery atomic.Pointer[media.Delivery] // that the monitor has yet to take
+	monitor reach.Monitor              // for Hub.Unheard alone
+	address netip.Addr                 // likewise
+	sample  atomic.Pointer[pathSample] // that the monitor has yet to take
 }
 
 func (r *runner) openMedia(config lesson.MediaConfig) lesson.Media {

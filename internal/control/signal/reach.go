@@ -3,6 +3,7 @@ package signal
 import (
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -56,7 +57,7 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 		if h.congestion.Add(contact); rationed && !reach.Monitored(now, p.runner.room) {
 			continue
 		}
-		turn := p.watch(now, contact, keepsUp)
+		turn := p.watch(now, contact, keepsUp, &h.crowds)
 		if !turn.Unheard && !turn.Lossy {
 			continue
 		}
@@ -69,6 +70,7 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 			lossy[id][p.ID()] = turn.Count
 		}
 	}
+	h.crowds.EndTurn(now)
 	h.congestion.AddHeartbeats(heartbeats)
 	h.spared.Store(h.congestion.Spared())
 	h.congested.Store(h.congestion.EndTurn(now))
@@ -90,14 +92,21 @@ func warmAfter(peers []*peer) {
 	}
 }
 
+// pathSample is what a shard has said of a peer's path.
+type pathSample struct {
+	delivery media.Delivery
+	address  netip.Addr
+}
+
 // watch gives a peer's monitor its turn, and sends the probe that it asks for.
-func (p *peer) watch(now time.Time, contact reach.Contact, keepsUp bool) reach.Turn {
-	if d := p.delivery.Swap(nil); d != nil {
-		p.monitor.Delivered(*d)
+func (p *peer) watch(now time.Time, contact reach.Contact, keepsUp bool, crowds *reach.Crowds) reach.Turn {
+	if sample := p.sample.Swap(nil); sample != nil {
+		p.monitor.Delivered(sample.delivery)
+		p.address = sample.address
 	}
-	turn := p.monitor.Turn(now, contact, keepsUp)
+	turn := crowds.Turn(now, reach.Client{Monitor: &p.monitor, Address: p.address, Room: p.runner.room}, contact, keepsUp)
 	if turn.Sample {
-		p.Delivery(func(d media.Delivery) { p.delivery.Store(&d) })
+		p.Delivery(func(d media.Delivery, address netip.Addr) { p.sample.Store(&pathSample{d, address}) })
 	}
 	if turn.Lossy {
 		for range turn.Count.PerTurn() {

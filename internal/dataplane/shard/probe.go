@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
@@ -62,11 +63,11 @@ func (s *Session) Unreached(age time.Duration) (unreached bool) {
 	return unreached
 }
 
-// Delivery calls take on the shard's thread, if the session carries media. It does not wait.
-func (s *Session) Delivery(take func(media.Delivery)) {
+// Delivery calls take on the shard's thread, with the client's address, if the session carries media. It does not wait.
+func (s *Session) Delivery(take func(media.Delivery, netip.Addr)) {
 	s.shard.chores.after(0, func() {
 		if s.peer != nil {
-			take(s.peer.Delivery())
+			take(s.peer.Delivery(), s.path.Current().Addr())
 		}
 	})
 }

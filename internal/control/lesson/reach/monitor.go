@@ -13,6 +13,8 @@ const (
 	unheardAfter = 250 * time.Millisecond
 	// slowAfter is when a silence has had time for several proofs. All relays then probe only once in probeAfter, since the probes may be what fills a queue.
 	slowAfter = time.Second
+	// denseFor is how long an owner probes an unheard client in every turn. It never slows before the standbys.
+	denseFor = 2*unheardAfter + slowAfter
 	// After goneAfter without a reply, a client has given its owner's connection up. The probes of a crowd of those would outnumber its media.
 	goneAfter, probeGoneEvery = 4 * time.Second, 4 * probeAfter
 
@@ -50,6 +52,7 @@ func (c Count) PerTurn() int {
 type Monitor struct {
 	count            Count
 	probedAt         time.Time
+	waitedAt         time.Time
 	probed           uint64 // a bit for each turn, the latest lowest
 	shortfall        float64
 	running, unheard bool
@@ -76,6 +79,10 @@ type Turn struct {
 // Turn must be called every UnheardEvery. A relay that does not keep up with its sockets makes short gaps itself, and so does TCP, so then only silences count.
 func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	rests := now.Before(m.restsUntil)
+	silence := contact.SinceAny // as long as the standbys take it to be
+	if !m.waitedAt.IsZero() {
+		silence = min(silence, unheardAfter+now.Sub(m.waitedAt))
+	}
 	due := m.probed >> (contact.RoundTrip / UnheardEvery) & 1 // the probe whose reply should have come in this turn
 	asked := Count{Dense: m.dense>>(contact.RoundTrip/UnheardEvery)&1 == 1}.PerTurn()
 	if m.probed, m.dense = m.probed<<1, m.dense<<1; m.running || contact.SinceFeedback < probeAfter {
@@ -94,8 +101,8 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	m.turns++
 
 	turn := Turn{Unheard: m.unheard, Lossy: m.running && !m.unheard || m.count.Dense, Count: m.count, Sample: m.turns%sampleTurns == 0}
-	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt, contact.SinceAny)
-	isQuiet := (m.unheard || !m.calm && contact.SinceAny >= probeAfter) && contact.SinceAny < 3*unheardAfter+slowAfter // it never slows before the standbys
+	isDue := contact.SinceFeedback >= probeAfter && isSlowTurn(now, m.probedAt, silence)
+	isQuiet := (m.unheard || !m.calm && contact.SinceAny >= probeAfter) && silence < unheardAfter+denseFor
 	if turn.Lossy && !m.count.Dense && !isDue && !isQuiet {
 		m.spend(now)
 	}
@@ -105,6 +112,17 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 		m.probed |= 1
 	}
 	return turn
+}
+
+// wait takes the place of Turn while the client waits in Crowds. The few probes find the end of its silence.
+func (m *Monitor) wait(now time.Time) Turn {
+	m.waitedAt, m.probed, m.dense = now, m.probed<<1, m.dense<<1
+	if !isSlowTurn(now, m.probedAt, goneAfter) {
+		return Turn{}
+	}
+	m.probedAt = now
+	m.count.Probes++
+	return Turn{Probe: true}
 }
 
 func isSlowTurn(now, last time.Time, unanswered time.Duration) bool {

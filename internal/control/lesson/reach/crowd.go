@@ -1,0 +1,105 @@
+package reach
+
+import (
+	"maps"
+	"net/netip"
+	"time"
+)
+
+const (
+	// comparedAtOnce rooms of one address get dense probes. The quickest of them sets the time of a proof.
+	comparedAtOnce = 3
+	// provenFor outlasts the proofs of the rooms that waited.
+	provenFor = 3 * time.Second
+)
+
+// Crowds holds back the comparisons of clients who fall silent together behind one address. Their link is most likely down
+// or full, and three relays' probes for each of them, and the replies, would be several times its usual packets.
+// A few rooms go first, and if one is taken over the rest follow at once. See journal/silent-crowds.md.
+type Crowds struct {
+	byAddress      map[netip.Addr]*crowd
+	clients, quiet int  // in this turn
+	deaf           bool // in the last
+}
+
+type crowd struct {
+	rooms       map[string]*silence
+	compared    int // rooms whose probes are dense
+	provenUntil time.Time
+}
+
+type silence struct {
+	comparedAt      time.Time // zero while it waits
+	carried, silent bool      // in this turn
+}
+
+// Client is one whose media the relay carries. Its Address may be unknown.
+type Client struct {
+	Monitor *Monitor
+	Address netip.Addr
+	Room    string
+}
+
+// Turn is the client's Monitor's, unless its comparison must wait.
+func (c *Crowds) Turn(now time.Time, client Client, contact Contact, keepsUp bool) Turn {
+	if c.waits(now, client.Address, client.Room, contact) {
+		return client.Monitor.wait(now)
+	}
+	return client.Monitor.Turn(now, contact, keepsUp)
+}
+
+func (c *Crowds) waits(now time.Time, address netip.Addr, room string, contact Contact) bool {
+	if c.clients++; contact.SinceAny >= unheardAfter-UnheardEvery {
+		c.quiet++
+	}
+	silent := contact.SinceAny >= unheardAfter && address.IsValid() && !contact.Tunnelled
+	at := c.byAddress[address]
+	if !silent {
+		if at != nil && at.rooms[room] != nil {
+			at.rooms[room].carried = true
+		}
+		return false
+	}
+	if at == nil {
+		if at = (&crowd{rooms: map[string]*silence{}}); c.byAddress == nil {
+			c.byAddress = map[netip.Addr]*crowd{}
+		}
+		c.byAddress[address] = at
+	}
+	s := at.rooms[room]
+	if s == nil {
+		s = &silence{}
+		at.rooms[room] = s
+	}
+	s.carried, s.silent = true, true
+	if s.comparedAt.IsZero() && (at.compared < comparedAtOnce || c.deaf || now.Before(at.provenUntil)) {
+		s.comparedAt = now
+		at.compared++
+	}
+	return s.comparedAt.IsZero()
+}
+
+// EndTurn follows the Turn of each client. A relay that hardly anyone answers may be cut off, so then nobody waits.
+func (c *Crowds) EndTurn(now time.Time) {
+	c.deaf, c.clients, c.quiet = 4*c.quiet >= 3*c.clients && c.quiet > 0, 0, 0
+	maps.DeleteFunc(c.byAddress, func(_ netip.Addr, at *crowd) bool {
+		at.endTurn(now)
+		return len(at.rooms) == 0
+	})
+}
+
+func (c *crowd) endTurn(now time.Time) {
+	c.compared = 0
+	for room, s := range c.rooms {
+		dense := now.Sub(s.comparedAt) < denseFor
+		switch {
+		case !s.silent:
+			if delete(c.rooms, room); !s.carried && now.Sub(s.comparedAt) < provenFor {
+				c.provenUntil = now.Add(provenFor)
+			}
+		case dense:
+			c.compared++
+		}
+		s.carried, s.silent = false, false
+	}
+}
