@@ -88,25 +88,31 @@ func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
 }
 
 // timeOf runs from the end of the lesson before to that of a lesson's report. So it has those who came early, and those who were refused.
-// Once a room is deleted nothing parts its lessons' times, and an erasure must not leave any.
+// Where the room's visits are gone or damaged nothing parts its lessons' times, and an erasure must not leave any.
 func (s *server) timeOf(ctx context.Context, id room.LessonID) (from, until room.Millis, err error) {
-	stays, err := s.stays(ctx, id.Room, func([]room.Stay) store.Enough {
-		return store.Since(room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)))
-	})
+	from, until = room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)), room.MillisOf(s.Clock.Now())
+	record, err := s.Store.Get(ctx, id.Room)
+	var stays []room.Stay
+	if err == nil {
+		stays, err = s.stays(ctx, id.Room, func([]room.Stay) store.Enough { return store.Since(from) })
+	}
+	if err != nil && asError(err).Code == CodeUnavailable && !errors.Is(err, store.ErrUnreadable) {
+		return 0, 0, err
+	}
 	lessons := room.LessonsOf(id.Room, stays)
 	i := slices.IndexFunc(lessons, func(l room.Lesson) bool { return l.ID == id })
-	switch until = room.MillisOf(s.Clock.Now()); {
-	case err != nil && asError(err).Code == CodeNotFound:
-		return 0, until, nil
-	case err != nil || i < 0:
-		return 0, 0, err
-	case !lessons[i].Running:
+	switch {
+	case i < 0 && err == nil && record.Created.After(id.Started.Time()): // it was an earlier room's
+		until = room.MillisOf(record.Created)
+	case i < 0 && err == nil:
+		return 0, 0, nil
+	case i >= 0 && !lessons[i].Running:
 		until = min(until, room.MillisOf(quality.Around(id.Started.Time(), lessons[i].Until.Time()).Until))
 	}
-	if from = room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)); i > 0 {
+	if i > 0 {
 		from = max(from, min(lessons[i-1].Until, id.Started))
 	}
-	return from, until, nil
+	return max(0, from), until, nil
 }
 
 func (s *server) addJob(r *http.Request, j room.Job) (room.Job, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -122,7 +123,14 @@ func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
 		}
 		return nil
 	})))
-	for id, want := range map[room.LessonID][2]room.Millis{{Room: "a", Started: now - 600_000}: {now - 800_000, now - 490_000}, {Room: "a", Started: now - 7}: {}} {
+	record, err := s.Get(ctx, "a")
+	must(t, err)
+	created, most := room.MillisOf(record.Created), room.Millis(quality.MaxPeriod.Milliseconds())
+	for id, want := range map[room.LessonID][2]room.Millis{
+		{Room: "a", Started: now - 600_000}: {now - 800_000, now - 490_000},
+		{Room: "a", Started: created + 1}:   {},
+		{Room: "a", Started: created - 9}:   {created - 9 - most, created}, // of an earlier room
+	} {
 		if e, err := r.Erase(ctx, apiclient.ErasureRequest{Lesson: new(id.String())}); err != nil || [2]room.Millis{room.Millis(e.FromMS), room.Millis(e.UntilMS)} != want {
 			t.Errorf("%v: %+v, %v", id, e, err)
 		}
