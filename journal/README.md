@@ -134,6 +134,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [The whole peak, and a zone lost in it](whole-peak.md)
 - [Waiting is free](waiting-is-free.md)
 - [A room in three zones, and slow repairs](three-zones.md)
+- [The store apart, and monitors in an overload](store-apart.md)
 - [A model tested the line and the three zones](model-test-of-the-line.md)
 - [An overload that several relays share](common-overload.md)
 - [A zone as the unit of failure](zones.md)

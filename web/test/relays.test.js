@@ -115,6 +115,16 @@ test("a client that is told `queued` makes no other dial, and asks for no ticket
   assert.deepEqual([world.sockets.length, world.socket("a").readyState, queries.length], [1, 1, 0]);
 });
 
+test("a newcomer who has been told that the cluster is busy asks for no ticket with its next dials", async (t) => {
+  const world = new World(t);
+  let requests = 0;
+  world.fetch = () => new Promise(() => requests++);
+  await world.socket("a").say({ type: "error", error: { code: "unavailable", message: "" } });
+  await world.tick(50);
+  assert.ok(world.sockets.length > 1);
+  assert.equal(requests, 0);
+});
+
 test("a join is not given up for its wait in line, until two minutes have passed", async (t) => {
   for (const [seconds, refusals] of /** @type {const} */ ([[115, []], [125, ["unreachable"]]])) {
     await t.test(`after ${seconds} s`, async (t) => {

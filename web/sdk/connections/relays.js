@@ -455,6 +455,9 @@ export class Relays {
   #receive(socket, message) {
     this.#diagnosis.socketSpoke();
     if (message.type === "error") this.#lastFailure = message.error.message;
+    // Only a WebSocket's word counts, since some networks pass nothing but tickets.
+    const busy = message.type === "queued" || (message.type === "error" && message.error.code === "unavailable");
+    if (message.type === "welcome" || (busy && !this.member && socket.open)) this.#dialler.tickets.noteBusy(busy);
     const event = eventOf(socket.url, message);
     if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys];
     this.#step(event, /** @type {InHand} */ (message));

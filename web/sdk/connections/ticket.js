@@ -18,6 +18,8 @@ const OPEN_SOCKET_TURNS = 4;
 const MOST_REQUESTS = 6;
 /** A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then. */
 const [REQUEST_BURST, REQUEST_EVERY_MS] = [2 * MOST_REQUESTS, 2000];
+/** How long a newcomer who has been told that the cluster is busy takes a slow dial for that, and not for loss. */
+const BUSY_HOLDS_MS = 10_000;
 /** The relay has the dial, and is busy. */
 const HELD = 202;
 
@@ -37,8 +39,15 @@ export function post(url, path, { token, query }, signal, more) {
 /** The requests that one client may still make. */
 export class TicketAllowance {
   #fullAt = 0;
+  #busyUntil = 0;
+
+  /** @param {boolean} busy */
+  noteBusy(busy) {
+    this.#busyUntil = busy ? performance.now() + BUSY_HOLDS_MS : 0;
+  }
 
   take() {
+    if (performance.now() < this.#busyUntil) return false;
     const owedMs = Math.max(0, this.#fullAt - performance.now()) + REQUEST_EVERY_MS;
     const allowed = owedMs <= REQUEST_BURST * REQUEST_EVERY_MS;
     if (allowed) this.#fullAt = performance.now() + owedMs;
