@@ -40,7 +40,7 @@ func BenchmarkLessons(b *testing.B) {
 	go drainBacklog(ctx, r.stores[0])
 	carried, next := 0, *rooms
 	for step, perSecond, misses := 0, *firstLessons, 0; step < *lessonSteps && misses < 2; step, perSecond = step+1, perSecond*8/7 {
-		l := &lessons{simulatedRelays: r}
+		l, used := &lessons{simulatedRelays: r}, r.membersCPU()
 		n := int(cmp.Or(*duration, 5*time.Second).Seconds()) * perSecond
 		var running sync.WaitGroup
 		for i, began := 0, time.Now(); i < n; i++ {
@@ -51,8 +51,8 @@ func BenchmarkLessons(b *testing.B) {
 		running.Wait()
 		next += n
 		failures := l.changes.failures + l.others.failures
-		fmt.Printf("%5d lessons a second: changes p50 %v p99 %v, other calls p99 %v, %d failed\n",
-			perSecond, l.changes.at(0.5), l.changes.at(0.99), l.others.at(0.99), failures)
+		fmt.Printf("%5d lessons a second: changes p50 %v p99 %v, other calls p99 %v, %d failed, members' CPU %v a lesson\n",
+			perSecond, l.changes.at(0.5), l.changes.at(0.99), l.others.at(0.99), failures, ((r.membersCPU() - used) / time.Duration(n)).Round(10*time.Microsecond))
 		if l.wrong.Load() > 0 {
 			b.Fatalf("%d lessons got a wrong record", l.wrong.Load())
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/platform/pki"
@@ -30,8 +31,9 @@ const standbys = 16
 // simulatedRelays have each their own connections to the store and their own
 // watch, and make the writes that real relays make. They have no clients.
 type simulatedRelays struct {
-	stores []*store.Store
-	lag    timings // from a join's write being planned until a watch has it
+	stores  []*store.Store
+	members []*store.Store // unless they are remote
+	lag     timings        // from a join's write being planned until a watch has it
 }
 
 func relayName(i int) string { return fmt.Sprint("simulated-", i%*relays) }
@@ -54,10 +56,10 @@ func BenchmarkStore(b *testing.B) {
 }
 
 func connectRelays(b *testing.B) *simulatedRelays {
-	config := withEvents()
+	config, r := withEvents(), &simulatedRelays{}
 	if *remoteMembers == "" {
 		local := storetest.NewCluster(b, 3)
-		config.Members, config.Keys = local.Members, local.Keys
+		config.Members, config.Keys, r.members = local.Members, local.Keys, local.Stores
 	} else {
 		keys, err := pki.Load(*remoteKeys)
 		must(b, err)
@@ -67,7 +69,6 @@ func connectRelays(b *testing.B) *simulatedRelays {
 			config.Members[name] = address
 		}
 	}
-	r := &simulatedRelays{}
 	for range *relays {
 		s, err := store.Open(config)
 		must(b, err)
@@ -75,6 +76,17 @@ func connectRelays(b *testing.B) *simulatedRelays {
 		r.stores = append(r.stores, s)
 	}
 	return r
+}
+
+// membersCPU is the time that they have used in all, or zero if that is not known.
+func (r *simulatedRelays) membersCPU() (total time.Duration) {
+	for _, member := range r.members {
+		if process, err := procfs.NewProc(member.Stats().PID); err == nil {
+			stat, _ := process.Stat()
+			total += time.Duration(stat.CPUTime() * float64(time.Second))
+		}
+	}
+	return total
 }
 
 func (r *simulatedRelays) fill(ctx context.Context) error {
