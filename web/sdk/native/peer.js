@@ -10,6 +10,7 @@ const RED_FIRST = new RegExp(`^(m=audio \\S+ \\S+) ${RED_PAYLOAD_TYPE} (\\d+)`, 
 /**
  * @param {typeof RTCPeerConnection} Binding
  * @param {boolean} setsParameters
+ * @returns {new (configuration?: RTCConfiguration) => RTCPeerConnection}
  */
 export function peerOver(Binding, setsParameters) {
   return class Peer extends Binding {

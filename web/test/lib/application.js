@@ -18,8 +18,8 @@ export async function installApplication(source) {
   for (const name of ["react", "react-dom", "@types", "@roamhq"]) await symlink(join(WEB, "node_modules", name), join(cwd, "node_modules", name));
   const strictly = ["--allowJs", "--checkJs", "--strict", "--noEmit", "--module", "nodenext", "--jsx", "react-jsx"];
   const check = (/** @type {string[]} */ ...args) => run(join(WEB, "node_modules/.bin/tsc"), [...strictly, ...args], { cwd }).catch(({ stdout }) => assert.fail(stdout));
-  // React Native's projects have no types of the DOM, and skip those of libraries.
-  await Promise.all([check("app.js", "react.tsx", "node.ts"), check("--lib", "es2022", "--skipLibCheck", "native.ts")]);
+  // React Native's projects have no types of the DOM, and skip those of libraries. Those of @roamhq/wrtc have errors.
+  await Promise.all([check("app.js", "react.tsx", "native.ts"), check("--skipLibCheck", "node.ts"), check("--lib", "es2022", "--skipLibCheck", "native.ts")]);
   return cwd;
 }
 
