@@ -1,6 +1,6 @@
 # A camera whose pictures lag the sound is dated late
 
-**State:** open for Chromium's lag between a frame's timestamp and its encoder. A lag before the first timestamp cannot be seen, and is [an assumption](../../docs/promises.md#assumptions).
+**State:** fixed. A lag before the first timestamp cannot be seen, and is [an assumption](../../docs/promises.md#assumptions).
 
 **Found by:** a model tester, who compared the tests with their earlier forms.
 
@@ -37,8 +37,17 @@ So Firefox's reports do not date a camera early. The median gained 10 to 40 ms, 
 
 The three tests of Chromium's early stamps and leaps now send `video-timing`, as it does. Their bounds are unchanged.
 
-## What a design could still close
+## The page says whose timestamps they are
 
-The whole lag before the encoder was first listed as a limit. A model tester checked that, and it holds only before the first timestamp.
-After it, a lag and an early stamp are the same on the wire, but not in the page: `setEffect` holds both tracks, and could time a frame's way between them and tell the relay.
-`TestCaptureTimesAreInStepThoughChromiumsPicturesLagBeforeTheEncoder` is expected to fail: a lag of 150 ms is dated 120 ms late.
+The whole lag before the encoder was first listed as a limit. A model tester checked that, and it holds only before the first timestamp. After it, a lag and an early stamp are the same on the wire, but not in the page.
+
+In Chromium 156, an effect of 150 ms that keeps its frames' timestamps showed as 151 to 159 ms from timestamp to encoder. Chromium's source gives the reason: a frame that has its device's capture time is sent with just that. Any other gets an estimate, and only an estimate can end up early.
+`requestVideoFrameCallback` shows which kind a track has, by `captureTime`. A camera has it, and so has an effect that passes on its timestamps. A canvas's track has none.
+
+So the SDK looks at one picture of each new track (`web/sdk/devices/stamps.js`), and says `exact_camera` in its `state`. Listeners then believe that camera's reports, and guess no leap. With the browser stopped for 0.1 to 0.5 s every 4 s, such stamps stayed within 3 ms for 48 s. The estimates did not leap in that run either.
+
+**Test:** `web/test/timing.test.js` has real Chromium behind such an effect. A Go program dated its pictures 54 ms before they came, and now 176 to 182 ms. `TestCaptureTimesAreInStepThoughChromiumsPicturesLagBeforeTheEncoder` and `TestAnEffectThatComesAndGoesDoesNotMoveItsCamera` have virtual time.
+
+**Cost:** a Chromium from before `WebRtcUseCaptureBeginTimestamp` estimates a real camera's stamps too, and they are now believed. With that feature off, they were up to 21 ms out in the same run. A page that starts its camera while hidden sees no picture, and says nothing until it is shown.
+
+**What lost:** I first had the page measure the lag, as `presentationTime` less `captureTime`, and send it as a number. That gave the same result in the browser. But it ran all lesson, sent a roster for each change, and could measure only the tracks that need no number.

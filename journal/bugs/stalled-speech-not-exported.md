@@ -1,6 +1,6 @@
 # What is said during a stall of the uplink is left out of the export
 
-**State:** fixed in the export and the recorder. It is open for a live program, whose `Frame.Captured` is late until the next sender report, for sound with no video and no capture times.
+**State:** fixed in the export and the recorder. It is open for a live program, whose `Frame.Captured` is late until the next sender report, for sound with no video from a program that does not say `steady_sound`.
 
 **Found by:** A model tester, at a952c4fe.
 
@@ -40,5 +40,13 @@ The test of that showed an older fault: after a mute of 1.2 s, the least transit
 **Not built:** capture times from the Go client. It knows only when a program wrote a packet. One that stalls and then catches up would have its sound put on one instant, which arrivals date rightly today.
 A live program cannot wait seconds, and before the report a queue and a mute are the same packets at the same times.
 
-**That is no limit of every design,** as a model tester found. The report could correct such frames afterwards, as `EarlyBy` does a camera's. And the SDK's clock never stands still in a mute, so it could say so once, and each leap of its sound would be a queue.
-`TestLiveSoundWithNoVideoKeepsItsCaptureTimesInAStandingQueue` is expected to fail.
+## The publisher says that its clock runs
+
+In Firefox the SDK's clock never stands still in a mute, so it says `steady_sound` in its `state`. A live program then takes each leap of that sound for a queue. If samples were lost after all, as when a machine sleeps, the next report ends the error. A recorder still waits for that report.
+
+In `web/test/timing.test.js`, real Firefox's path grows by 1.2 s. A Go program dated its sound 20 ms before it came, and now 1,210 ms. Safari was not tried.
+
+**What stays open** is a Go program as the publisher, unless it sets `SteadySound` itself. Its client cannot know whether its timestamps run through pauses.
+I tried taking every leap for a queue. That passed the standing queue, but dated the first word after a mute 5 s early, in `TestTimestampsThatStoodStillInAPauseAreNoBacklog`. The Go client's prompt report would not save it, since the relay passes reports on only once a second.
+A correction afterwards was not built: `Captured` would have to go back, which its contract forbids.
+`TestLiveSoundWithNoVideoKeepsItsCaptureTimesInAStandingQueue` is expected to fail, with the queue's 3.5 s as its ceiling.

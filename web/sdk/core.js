@@ -62,6 +62,7 @@ import { TutorCalls } from "./tutor.js";
  * @property {(devices: Devices) => Devices} [outgoing] the tracks to publish in place of the devices' own
  * @property {(seats: S[]) => {faults: string[], measures: boolean}} [watch] how they play, for the lesson's report
  * @property {(microphones: RTCRtpReceiver[]) => Promise<object | undefined>} [playback] what it has counted since the last call
+ * @property {() => {exact_camera?: boolean, steady_sound?: boolean}} [timing] what listeners need to date our frames
  * @property {(inLesson: boolean) => void} [attend]
  */
 /**
@@ -393,7 +394,7 @@ export class LessonCore extends Emitter {
   #health() {
     const played = this.#host.watch?.(this.#people.seats);
     const faults = [...new Set([...this.#local.faults.list(this.me.mayPublish), ...(played?.faults ?? [])])];
-    return { faults: faults.length > 0 ? faults : undefined, measures: played?.measures };
+    return { faults: faults.length > 0 ? faults : undefined, measures: played?.measures, ...this.#host.timing?.() };
   }
 
   /** @param {LessonState} state */

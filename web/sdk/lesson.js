@@ -6,6 +6,9 @@ import { watchPicture } from "./devices/picture.js";
 import { StillTracks } from "./devices/still.js";
 import { Upright } from "./devices/upright.js";
 import { LessonError } from "./errors.js";
+import { CameraStamps } from "./devices/stamps.js";
+import { keepsClockRunning } from "./devices/sound-sender.js";
+import { PROCESSES_TRACKS } from "./abilities.js";
 import { runOn } from "./platform.js";
 import { timeArrivals } from "./rendering/cover.js";
 import { ElementSeat } from "./rendering/element-seat.js";
@@ -51,17 +54,25 @@ export class Lesson extends LessonCore {
 function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
   runOn({ page: { isComputer, blank: () => new Blank(), peakOf, watchPicture, timeArrivals } });
-  const [playback, stills, upright] = [new Playback(), new StillTracks(), new Upright(publish)];
+  const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(), new Upright(publish), new CameraStamps()];
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {
     Seat: ElementSeat,
     ready: startWorker(),
-    outgoing: (devices) => stills.replace({ ...devices, camera: upright.replace(devices.camera) }),
+    outgoing(devices) {
+      const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera) });
+      if (PROCESSES_TRACKS) stamps.follow(sent.camera);
+      return sent;
+    },
+    timing: () => ({ exact_camera: stamps.exact || undefined, steady_sound: keepsClockRunning() || undefined }),
     watch(seats) {
       const played = seats.map(({ played }) => played);
       return { faults: played.flatMap(({ fault }) => fault ?? []), measures: playback.watch(played) };
     },
     playback: (microphones) => playback.take(microphones),
-    attend: (inLesson) => (inLesson ? addEventListener : removeEventListener)("pagehide", onPageHide),
+    attend(inLesson) {
+      (inLesson ? addEventListener : removeEventListener)("pagehide", onPageHide);
+      if (!inLesson) stamps.follow(null);
+    },
   };
 }

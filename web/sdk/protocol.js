@@ -6,7 +6,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
-/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean}} MediaState */
+/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */

@@ -20,7 +20,10 @@ async function join({ urls, token }) {
   lesson.on("joined", ({ video }) => {
     document.body.prepend(video);
     video.requestVideoFrameCallback(function presented(_, { width, height }) {
-      if (width !== height) seen[width > height ? "bare" : "processed"]++;
+      const pen = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));
+      if (width === 160 && height === 90) pen.drawImage(video, 0, 0);
+      const isBlank = pen.getImageData(0, 0, 160, 90).data.every((value, i) => value === (i % 4 === 3 ? 255 : 0)); // Firefox's stand-in while it is off
+      if (width !== height && !isBlank) seen[width > height ? "bare" : "processed"]++;
       video.requestVideoFrameCallback(presented);
     });
   });

@@ -252,6 +252,10 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
       assert.ok(late.length >= 10 && late.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${late} ms`);
     }
   }, { skip: !JUDGES_SYNC && `it needs ${ENOUGH_CORES} cores` });
+  await timed(t, "beside stalls too, three flashes of four are in step", () => { // the open bug's ceiling
+    const all = people.flatMap(({ unexcused }) => unexcused);
+    assert.ok(all.filter((ms) => Math.abs(ms) > 80).length <= all.length / 4, `the sound is late by ${all} ms`);
+  }, { skip: !JUDGES_SYNC && `it needs ${ENOUGH_CORES} cores` });
   await t.test("so it is beside a page's stalls, at the end, and on any machine", knownBug("recording-briefly-out-of-step"), () => {
     for (const { unexcused } of people) assert.ok(unexcused.length >= LEAST_FLASHES && unexcused.every((ms) => Math.abs(ms) <= 80), `the sound is late by ${unexcused} ms`);
   });

@@ -5,6 +5,9 @@ import { USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 import { platform } from "../platform.js";
 import { worker } from "../worker.js";
 
+/** Whether the clock runs on even with no microphone open. Chromium says on the wire when it has not. */
+export const keepsClockRunning = () => Boolean(worker) && !USES_LIBWEBRTC_SESSIONS;
+
 /** What one connection's sender of sound is given: one transform for life, and silence while it is not to be heard. */
 export class SoundSender {
   /** @type {MessagePort | undefined} to its transform in the worker */
@@ -30,7 +33,7 @@ export class SoundSender {
     const { port1, port2 } = new MessageChannel();
     sender.transform = new RTCRtpScriptTransform(worker, port2, [port2]);
     this.#port = port1;
-    if (!USES_LIBWEBRTC_SESSIONS) this.#idle = receiver.track;
+    if (keepsClockRunning()) this.#idle = receiver.track;
   }
 
   /**
