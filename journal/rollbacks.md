@@ -40,3 +40,5 @@ My first rule went by the lesson's end alone. On paper that lost a whole lesson 
 ## Evidence
 
 `TestAReturnToASnapshotBillsEachSecondOnce` has 16 cases: the snapshot before or in the lesson, a dead owner or standby, who starts first, and a lesson that was billed or still ran. Without the rule, 7 billed 42 to 47 s for 30.
+
+A model ran three nodes once with each build, with eight lessons of Go clients. Four began after the snapshot, and two still ran when all nodes were killed. Before, five were billed 13 s too long. With the rule the six that had ended were right to the second, and the other two were 2 and 4 s short, against 1 s before. That was not traced: a book is saved every 2 s, and late pieces of up to 3 s are not billed.

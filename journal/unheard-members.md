@@ -28,3 +28,8 @@ The look for loss stays, for recordings that 0.6 made.
 ## Costs
 
 A child whose link is down for over 3 s does not get the tutor's words of that time in her own video. The whole lesson's export has them. A recorded lesson has one more timer, of 250 ms.
+
+## Evidence
+
+A model ran three nodes, a recorder and Go clients once with each build. A child with both devices off was paused after 8.0 s, and the next came a second later. Her video had 17.5 s before, and 7.6 s after.
+In another room such a child was erased, and the recorder killed. No file named them with either build, and their silent classmate was named. The two narrower cases were not staged on real processes: the rule has no input that they could spoil.

@@ -22,12 +22,11 @@ const Folder = root
 
 // A part's name is reports/DAY/SHARD/ROOM/FROM-UNTIL-SAMPLES-RELAY~LESSON~ERASURE.json.gz. So expiry lists only the
 // days that it removes, a 256th at a time, and a room's lessons are known from the names alone.
+// No name of a lesson's report sorts before that lesson. For that it may begin with the lesson's start or with UNTIL, and then ends in ~FROM.
 const (
 	root = "reports/"
 	// atOnce calls are made to an archive.
 	atOnce = 8
-	// A lesson's report lists names from reach before it. A part that begins earlier and may belong to it has earlyPrefix, which sorts after any time.
-	reach, earlyPrefix = strayLasts + 10*time.Second, "early."
 )
 
 func folderIn(day, room string) string {
@@ -39,12 +38,12 @@ func (p *part) name() string {
 	for _, m := range p.Members {
 		samples += len(m.Samples)
 	}
-	prefix := ""
-	if !isUnstamped(p.stamp()) && p.From.Add(reach).Before(cmp.Or(p.Lesson, room.MillisOf(p.Until)).Time()) {
-		prefix = earlyPrefix
+	key, from := p.From, ""
+	if since := cmp.Or(p.Lesson, room.MillisOf(p.Until)).Time(); !isUnstamped(p.stamp()) && key.Before(since) {
+		key, from = since, fmt.Sprint("~", p.From.UnixMilli())
 	}
-	return fmt.Sprintf("%s%s%d-%d-%d-%s.json.gz", folderIn(root+p.Until.UTC().Format(time.DateOnly)+"/", p.Room), prefix,
-		p.From.UnixMilli(), p.Until.UnixMilli(), samples, p.author())
+	return fmt.Sprintf("%s%d-%d-%d-%s%s.json.gz", folderIn(root+p.Until.UTC().Format(time.DateOnly)+"/", p.Room),
+		key.UnixMilli(), p.Until.UnixMilli(), samples, p.author(), from)
 }
 
 // author ends a name. Escape leaves no tilde, and an earlier release takes all of it for the relay's name.
@@ -85,8 +84,11 @@ func relayOf(name string) string {
 // parseName says whether a name is a part's. It has the time of a begun note too.
 func parseName(name string) (period quality.Period, samples int, ok bool) {
 	var from, until int64
-	base, isNote := strings.CutPrefix(strings.TrimPrefix(path.Base(name), earlyPrefix), begunPrefix)
+	base, isNote := strings.CutPrefix(path.Base(name), begunPrefix)
 	_, err := fmt.Sscanf(base, "%d-%d-%d-", &from, &until, &samples)
+	if fields := strings.Split(base, "~"); len(fields) == 4 && err == nil {
+		_, err = fmt.Sscanf(fields[3], "%d", &from)
+	}
 	return quality.Period{From: time.UnixMilli(from).UTC(), Until: time.UnixMilli(until).UTC()}, samples, err == nil && !isNote
 }
 
@@ -101,7 +103,7 @@ func days(ctx context.Context, a archive.Archive) ([]string, error) {
 	return slices.DeleteFunc(folders, func(folder string) bool { _, err := dayOf(folder); return err != nil }), err
 }
 
-// list names a room's parts, and reads the notes of its erasures. It may leave out those that began before a time.
+// list names a room's parts, and reads the notes of its erasures. It may leave out those that no report of a lesson from a time on has.
 func list(ctx context.Context, a archive.Archive, room string, from time.Time) (names []string, erased Erased, err error) {
 	folders, err := days(ctx, a)
 	if err != nil {

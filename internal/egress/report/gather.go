@@ -138,7 +138,7 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 	asked := k.config.Now()
 	request := Request{Room: room}
 	if since := k.namedSince.Load(); since != 0 && int64(wanted.lesson) >= since { // an earlier release's parts may have begun long before
-		request.From = wanted.cover(nil).From.Add(-reach)
+		request.From = wanted.cover(nil).From
 	}
 	g, err := k.askEveryRelay(ctx, request)
 	if err != nil {

@@ -15,8 +15,6 @@ import (
 const (
 	// A part is written once it is so long, has so many entries, or has had none for so long.
 	partLasts, partEntries, partIdle = 15 * time.Minute, 400, 20 * time.Second
-	// strayLasts takes the place of partLasts for one that names no lesson.
-	strayLasts = 30 * time.Second
 	// copyWaits is the time that a relay has to write a part, and to say so, before its partner does it.
 	copyWaits = time.Minute
 
@@ -32,11 +30,7 @@ func (k *Keeper) isDue(p *part) bool {
 		wait, entries = copyWaits, 2*entries
 	}
 	now := k.config.Now()
-	lasts := partLasts
-	if p.Lesson == 0 && k.namedSince.Load() != 0 {
-		lasts = strayLasts
-	}
-	return now.Sub(p.From) > lasts+wait || now.Sub(p.Until).Abs() > partIdle+wait || p.size() >= entries
+	return now.Sub(p.From) > partLasts+wait || now.Sub(p.Until).Abs() > partIdle+wait || p.size() >= entries
 }
 
 func (k *Keeper) seal(due func(*part) bool) {
