@@ -20,11 +20,9 @@ const (
 	DoubtAfter = PingEvery + TickEvery
 	// DeadAfter is four missed pings, by this node and by every witness.
 	DeadAfter = 300 * time.Millisecond
-	// saturatedDeadAfter replaces it for a peer that last said that it, or its machine, had no CPU to spare. Its pongs then
-	// queue behind its other work for up to half a second, and a wrong verdict would saturate its standbys too.
-	saturatedDeadAfter = 750 * time.Millisecond
-	// congestedDeadAfter is for a peer whose heartbeats meet a full network, which loses most of them. It leaves a real death half of its 3 s.
-	congestedDeadAfter = 1500 * time.Millisecond
+	// StrainedDeadAfter replaces it unless both ends are calm. Heartbeats then queue behind other work or are lost, and a
+	// wrong verdict would strain the standbys too. It leaves a real death half of its 3 s.
+	StrainedDeadAfter = 1500 * time.Millisecond
 	// aloneAfter is how long a node without witnesses must reach the store, and
 	// not the peer, before it believes that the fault is the peer's.
 	aloneAfter = time.Second
@@ -59,6 +57,7 @@ type Detector struct {
 	lastTick, lastPing time.Duration
 	awakeSince         time.Duration
 	lastStall          time.Duration
+	strainedAt         time.Duration
 	pingsPerPong       float64
 	rounds             int               // of pings
 	lately             [lateRounds]tally // by round
@@ -80,6 +79,7 @@ type peer struct {
 	vouched   time.Duration // when a witness last heard it
 	confirmed time.Duration // when a witness last found it silent
 	accused   time.Duration // when most clients last could not reach it
+	missed    time.Duration // when its clients last said that they had lost its media
 	report    Report
 	loss      lossMeter
 	delay     delayMeter
@@ -229,7 +229,7 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 	if now-witness.heard > DeadAfter {
 		witness.steadySince = now
 	}
-	if witness.unheardFor > longSilence/2 || witness.heard == 0 {
+	if witness.unheardFor > StrainedDeadAfter/2 || witness.heard == 0 {
 		witness.regularSince = now
 	}
 	witness.unheardFor = min(witness.unheardFor, r.Stall)
@@ -258,7 +258,7 @@ func (d *Detector) believes(now time.Duration, witness, p *peer) bool {
 		return false
 	}
 	// The queue that has held this pong up may be all that keeps the two from hearing a third.
-	return !witness.delay.late() || min(d.silence(now, p), now-p.vouched) >= congestedDeadAfter
+	return !witness.delay.late() || min(d.silence(now, p), now-p.vouched) >= StrainedDeadAfter
 }
 
 // Accuse notes that most clients reach this node, and not the peer.
@@ -305,17 +305,26 @@ func (d *Detector) silence(now time.Duration, p *peer) time.Duration {
 // Overdue reports whether a peer has been silent for longer than its load explains. Others may still hear it.
 func (d *Detector) Overdue(now time.Duration, name string) bool {
 	p := d.peers[name]
-	return p != nil && d.silence(now, p) >= p.deadAfter(true)
+	return p != nil && d.silence(now, p) >= d.deadAfter(now, p, true)
 }
 
-func (p *peer) deadAfter(patient bool) time.Duration {
-	if p.report.Congested || p.delay.late() {
-		return congestedDeadAfter
-	}
-	if p.report.Saturated || patient && p.report.Halting {
-		return saturatedDeadAfter
+// deadAfter is patient with strain only while the peer's clients have its media, which outlasts heartbeats.
+func (d *Detector) deadAfter(now time.Duration, p *peer, patient bool) time.Duration {
+	strained := p.report.Congested || p.delay.late() || p.report.Saturated || patient && (p.report.Halting || now-d.strainedAt < DoubtAfter)
+	if strained && p.missed <= p.heard {
+		return StrainedDeadAfter
 	}
 	return DeadAfter
+}
+
+// Strained notes that this node may be losing heartbeats by its own fault. It must be repeated at each tick.
+func (d *Detector) Strained(now time.Duration) { d.strainedAt = now }
+
+// Missed notes that a peer's clients have lost its media.
+func (d *Detector) Missed(now time.Duration, name string) {
+	if p := d.peers[name]; p != nil {
+		p.missed = now
+	}
 }
 
 // HearsNobody reports whether all of several peers are silent, so that they may have found this node dead.
@@ -349,7 +358,7 @@ func (d *Detector) Unknown(now time.Duration, name string) bool {
 // Verdict judges a peer.
 func (d *Detector) Verdict(now time.Duration, name string) Verdict { return d.verdict(now, name, true) }
 
-// Suspects is a Dead verdict that allows a halting peer no extra time. It is for what is cheap to get wrong, as an election is.
+// Suspects is a Dead verdict that allows no extra time for a peer's hitches, or for this node's strain. It is for what is cheap to get wrong, as an election is.
 func (d *Detector) Suspects(now time.Duration, name string) bool {
 	return d.verdict(now, name, false) == Dead
 }
@@ -366,7 +375,7 @@ func (d *Detector) verdict(now time.Duration, name string, patient bool) Verdict
 	witnessed := now-p.confirmed < DoubtAfter || d.outlastsStalls(now, p) && now-p.confirmed < pausedAfter
 	// A node that hears none of several peers has more likely lost its heartbeats than they their lives.
 	alone := d.storeAt-max(d.storeSince, now-silence) >= aloneAfter && (now-p.accused < DoubtAfter || !d.expectsSeveral(now))
-	if silence >= p.deadAfter(patient) && (witnessed || alone) {
+	if silence >= d.deadAfter(now, p, patient) && (witnessed || alone) {
 		return Dead
 	}
 	return Undecided

@@ -4,12 +4,10 @@ import "time"
 
 // A stall makes a node listen afresh. One that is starved of CPU stalls several times a second, and would never find a death.
 // So a silence also adds up across stalls, and counts once it is longer than any of them explains.
-const (
-	// longSilence spans eight ticks at least, however far apart.
-	longSilence = 1500 * time.Millisecond
-	// After pausedAfter without a tick, the peer may have come back unseen.
-	pausedAfter = time.Second
-)
+// StrainedDeadAfter spans eight ticks at least, however far apart.
+
+// After pausedAfter without a tick, the peer may have come back unseen.
+const pausedAfter = time.Second
 
 // listened adds the time since the last tick to every peer's silence. Stall is as for Tick.
 func (d *Detector) listened(gap, stall time.Duration) {
@@ -22,5 +20,5 @@ func (d *Detector) listened(gap, stall time.Duration) {
 
 // outlastsStalls reports whether a peer has stayed silent for long, through stalls of this node.
 func (d *Detector) outlastsStalls(now time.Duration, p *peer) bool {
-	return p.unheardFor >= longSilence && now-d.lastTick <= pausedAfter && (now-d.lastStall < longSilence || now-d.lastTick > stalledAfter)
+	return p.unheardFor >= StrainedDeadAfter && now-d.lastTick <= pausedAfter && (now-d.lastStall < StrainedDeadAfter || now-d.lastTick > stalledAfter)
 }

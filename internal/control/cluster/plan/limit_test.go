@@ -202,14 +202,14 @@ func TestRoomsStayWithAnOwnerThatLagsWhileTheStandbyIsShortToo(t *testing.T) {
 	}
 }
 
-func TestARelayThatLagsBearsALongerSilenceOfOneThatLaggedToo(t *testing.T) {
-	for lagging, want := range map[bool]int{true: 0, false: 5} {
+func TestTheSilenceOfAnOwnerThatLaggedIsBorneWhetherOrNotThisRelayLagsToo(t *testing.T) {
+	for _, lagging := range []bool{true, false} {
 		f := newFixture(3)
 		f.standBy(5)
 		f.health.Lagging = lagging
 		f.report("n1", func(r *detect.Report) { r.Saturated, r.Lagging = true, true })
 		delete(f.reports, "n1")
-		if early := f.takeFor(1200*time.Millisecond, nil); early != want || early+f.takeFor(400*time.Millisecond, nil) != 5 {
+		if early := f.takeFor(1200*time.Millisecond, nil); early != 0 || f.takeFor(400*time.Millisecond, nil) != 5 {
 			t.Errorf("lagging is %v: took %d early, or not all in the end", lagging, early)
 		}
 	}
@@ -280,7 +280,7 @@ func TestAPeersLastWordThatItLagsIsNotBelievedThroughALongSilence(t *testing.T) 
 	f.report("n1", func(r *detect.Report) { r.Saturated, r.Lagging = true, true })
 	delete(f.reports, "n1")
 	early := f.awaitsShedding(f.now, "n1")
-	if f.run(alikeDeadAfter); !early || f.awaitsShedding(f.now, "n1") {
+	if f.run(detect.StrainedDeadAfter); !early || f.awaitsShedding(f.now, "n1") {
 		t.Errorf("it waited at first: %v, and after the silence: %v", early, f.awaitsShedding(f.now, "n1"))
 	}
 }

@@ -99,6 +99,9 @@ func (p *Planner) noteDrops(now time.Duration) {
 	if p.Peers.PingsPerPong() >= droppingFrom && p.mayFillNetwork() {
 		p.network.droppedAt = now
 	}
+	if p.network.drops(now) || 1-1/p.Peers.PingsPerPong() >= doubtfulFrom && p.health.People >= leastLoad {
+		p.Peers.Strained(now)
+	}
 }
 
 func (n *network) drops(now time.Duration) bool { return now-n.droppedAt < shortageLasts }
@@ -111,17 +114,6 @@ func (p *Planner) HeartbeatsDrop(now time.Duration) bool {
 	}
 	heard := keep(p.Peers.Watched(), func(name string) bool { return p.Peers.HeardSince(now-provenAfter, name) })
 	return 2*len(keep(heard, func(name string) bool { return p.Peers.LastReport(name).Dropped })) > len(heard)
-}
-
-// dropsAlike reports whether a peer's silence may be the same loss that this relay has. Its patience grows with the first lost pings.
-func (p *Planner) dropsAlike(now time.Duration, peer string) bool {
-	var patience time.Duration
-	if tries := p.Peers.PingsPerPong(); p.network.drops(now) {
-		patience = alikeDeadAfter
-	} else if 1-1/tries >= doubtfulFrom && p.health.People >= leastLoad {
-		patience = min(time.Duration(tries*tries*tries*float64(detect.DeadAfter)), alikeDeadAfter)
-	}
-	return p.Peers.HeardSince(now-patience, peer)
 }
 
 // OwnQueue is how long this relay's media holds up the cluster's own packets. A school's full link never does.

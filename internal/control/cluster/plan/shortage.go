@@ -24,8 +24,6 @@ const (
 	// A peer that lags without a break for longer than shedding takes will not cure itself. A standby that has
 	// time to spare leaves it its rooms for shedsAloneFor, and one that has none for lagBorneFor.
 	lagBorneFor = 30 * time.Second
-	// alikeDeadAfter is how long a relay that lags bears the silence of one that was short of CPU too. It still leaves a real death half of its 3 s.
-	alikeDeadAfter = 1500 * time.Millisecond
 
 	// A tick that is later than leastAbsence shows that the process stood still. Less than a frame harms nobody.
 	leastAbsence = 30 * time.Millisecond
@@ -119,12 +117,6 @@ func (s *shortage) betterOff(now time.Duration, peer detect.Report) bool {
 	return !s.present(now) && !s.lagging(now) && s.away < seldomAway && (proven || peer.Away >= mostlyAway)
 }
 
-// slowedAlike reports whether a peer's silence may be the same shortage that this relay has.
-func (p *Planner) slowedAlike(now time.Duration, peer string) bool {
-	r := p.Peers.LastReport(peer) // it may have been slowed before it could say that it lags
-	return p.shortage.lagging(now) && (r.Saturated || r.Halting) && p.Peers.Silence(now, peer) < alikeDeadAfter
-}
-
 // noteLags keeps the start of each peer's unbroken lag.
 func (p *Planner) noteLags(now time.Duration) {
 	var lags map[string]time.Duration
@@ -156,7 +148,7 @@ func (p *Planner) carriesLoad(peer string) bool {
 // While the peer says that it lags, that is known to be so. A real cut shows once it has shed enough, or has nothing left to read, or its lag lasts.
 func (p *Planner) awaitsShedding(now time.Duration, peer string) bool {
 	r := p.Peers.LastReport(peer) // its pongs may be late too
-	if r.Lagging && p.Peers.Silence(now, peer) < alikeDeadAfter && p.bearsLag(now, peer) {
+	if r.Lagging && p.Peers.Silence(now, peer) < detect.StrainedDeadAfter && p.bearsLag(now, peer) {
 		return true
 	}
 	if !r.Saturated || !p.shortage.saturated(now) || r.Limit > 0 && !p.shortage.present(now) {

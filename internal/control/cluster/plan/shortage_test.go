@@ -152,13 +152,13 @@ func TestAnOwnerThatHasWaitedForAProcessorMayBeSilentForLonger(t *testing.T) {
 		if c.longer && !f.Peers.Suspects(f.now, "n1") {
 			t.Errorf("%+v: an election would wait too", c)
 		}
-		if (early == 0) != c.longer || early+f.takeFor(300*ms, nil) != 5 {
+		if (early == 0) != c.longer || early+f.takeFor(time.Second, nil) != 5 {
 			t.Errorf("%+v: took %d early, or not all in the end", c, early)
 		}
 	}
 }
 
-func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
+func TestASaturatedOwnerMayBeSilentForLongerUntilItsClientsSearch(t *testing.T) {
 	owner := newFixture(3)
 	owner.Tick(owner.now, Health{Saturated: true})
 	owner.run(500 * time.Millisecond)
@@ -166,7 +166,10 @@ func TestASaturatedOwnerMayBeSilentForLongerButNotForASecond(t *testing.T) {
 	f.standBy(5)
 	f.report("n1", func(r *detect.Report) { r.Saturated = owner.Report(owner.now).Saturated })
 	delete(f.reports, "n1")
-	if early := f.takeFor(600*time.Millisecond, nil); early > 0 || f.takeFor(300*time.Millisecond, nil) != 5 {
+	early, ids := f.takeFor(600*time.Millisecond, nil), f.Rooms(func(*room.Room) bool { return true })
+	f.Searched(f.now, ids[0]) // one room in five may have a trouble of its own
+	early += f.takeFor(200*time.Millisecond, nil)
+	if f.Searched(f.now, ids[1]); early > 0 || f.takeFor(100*time.Millisecond, nil) != 5 {
 		t.Errorf("took %d early, or none later", early)
 	}
 	if owner.run(time.Second); owner.Report(owner.now).Saturated {

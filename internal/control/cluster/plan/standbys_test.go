@@ -258,7 +258,7 @@ func TestAFirstStandbyThatWarnedOfStallsKeepsItsPlaceThroughOne(t *testing.T) {
 	f.run(2 * time.Second)
 	delete(f.reports, "n1")
 	for _, want := range []string{"n1", "n2"} {
-		f.run(250 * time.Millisecond)
+		f.run(650 * time.Millisecond)
 		if f.upkeep(); f.room("r").Standby != want {
 			t.Fatalf("standbys = %v, want %s first", f.room("r").Standbys(), want)
 		}

@@ -58,6 +58,7 @@ func (why Cause) optional() bool { return why == Uneven || why == Far }
 // takeovers is a standby's state.
 type takeovers struct {
 	complaints map[string]bool // rooms with a new one
+	searched   map[string]bool // owners of rooms with a new search
 	// unreached holds when a complaint last showed that no client reaches a peer.
 	unreached map[string]time.Duration
 	// awaitedSince holds when this relay last began to wait for a peer to shed.
@@ -69,7 +70,7 @@ type takeovers struct {
 
 func newTakeovers() takeovers {
 	return takeovers{
-		complaints: map[string]bool{}, unreached: map[string]time.Duration{}, writing: map[string]Takeover{},
+		complaints: map[string]bool{}, searched: map[string]bool{}, unreached: map[string]time.Duration{}, writing: map[string]Takeover{},
 		awaitedSince: map[string]time.Duration{}, drains: drains{unevenSince: map[string]time.Duration{}},
 	}
 }
@@ -96,8 +97,30 @@ func (p *Planner) Complained(now time.Duration, id string) {
 // Searched notes that a room's Presence has a member who is searching.
 func (p *Planner) Searched(now time.Duration, id string) {
 	if h := p.rooms.held[id]; h != nil {
-		h.complainedAt = now
+		h.complainedAt, p.takeovers.searched[h.Owner] = now, true
 	}
+}
+
+// weighSearches tells the detector of each owner whose rooms search for it, of those that this relay would take.
+func (p *Planner) weighSearches(now time.Duration) {
+	if len(p.takeovers.searched) == 0 {
+		return
+	}
+	lead := map[string]int{} // of the rooms that search, over the share that it takes
+	for _, h := range p.rooms.held {
+		if !p.takeovers.searched[h.Owner] || h.Standby != p.self.Name || len(h.Clients) == 0 {
+			continue
+		}
+		if lead[h.Owner]--; now-h.complainedAt < min(unreachedFor, p.Peers.Silence(now, h.Owner)) {
+			lead[h.Owner] += searchingOneIn
+		}
+	}
+	for owner, rooms := range lead {
+		if rooms >= 0 {
+			p.Peers.Missed(now, owner)
+		}
+	}
+	clear(p.takeovers.searched)
 }
 
 // confirmDeafness takes a complaint against a peer. That most of its people are silent
@@ -133,6 +156,7 @@ func (p *Planner) accuse(now time.Duration) {
 // Troubled returns the rooms that this relay may have to take. Pass them to Decide, with their presence.
 // It should be called at each tick. Nothing is drained while an earlier takeover is being written.
 func (p *Planner) Troubled(now time.Duration) map[string]Cause {
+	p.weighSearches(now)
 	mayDrain := len(p.takeovers.writing) == 0 && p.takeovers.drains.due(now)
 	causes := map[string]Cause{}
 	for partner := range p.rooms.owners {
@@ -175,7 +199,7 @@ func (p *Planner) Troubled(now time.Duration) map[string]Cause {
 func (p *Planner) failure(now time.Duration, owner string) Cause {
 	r, isAlive := p.reportOf(now, owner)
 	switch {
-	case !isAlive && p.Peers.Verdict(now, owner) == detect.Dead && !p.slowedAlike(now, owner) && !p.dropsAlike(now, owner):
+	case !isAlive && p.Peers.Verdict(now, owner) == detect.Dead:
 		return Dead
 	case !isAlive || p.Draining() && !p.lastResort(now, p.self.Name):
 		return ""
@@ -288,12 +312,15 @@ func (p *Planner) Take(now time.Duration, r *room.Room) {
 	if !underWay || slices.Index(r.Standbys(), p.self.Name) != t.handover.Place {
 		return
 	}
-	// An overloaded owner seems dead and alive by turns, so any failure will do.
-	present := cmp.Or(p.failure(now, r.Owner), p.reasonToDrain(now, r.Owner))
-	if t.Cause != Complaint && !t.Cause.optional() && (present == "" || present == Uneven) {
-		return
+	if t.Cause == Complaint || t.Cause.optional() || p.StillFails(now, r.Owner) {
+		t.handover.Apply(r)
 	}
-	t.handover.Apply(r)
+}
+
+// StillFails reports whether there is any cause to take a peer's rooms. An overloaded one seems dead and alive by turns.
+func (p *Planner) StillFails(now time.Duration, owner string) bool {
+	present := cmp.Or(p.failure(now, owner), p.reasonToDrain(now, owner))
+	return present != "" && present != Uneven
 }
 
 func pinned(complained map[string]time.Time, wall time.Time) bool {
