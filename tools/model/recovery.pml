@@ -10,6 +10,7 @@
  * ANY_PROCESS      A forget is not compared with the registry, as when the command looks the process up.
  * CHECKS_ONCE      The registry is not read again after the rooms.
  * BLIND_WRITE      A room that has changed since it was read is written all the same.
+ * ONE_REVISION     A forget compares each room with the latest of all that it read, which a succession need not raise a room above.
  * ROOMS_FIRST      A restore may store its rooms before it begins its wait.
  * BACK_BY_NAME     A restore's wait ends when a process of the backup's name joins.
  * ONE_WAIT         The call that ends one restore's wait ends every other's.
@@ -68,6 +69,9 @@ end:
           judge() }
      :: d_step { runs && !entry -> printf("it registers again\n"); entry = process }
      :: d_step { runs && !carries && revision < WRITES -> printf("it takes the lesson\n"); carries = 1; listed = 1; applied = changed; revision++; judge() }
+#ifdef ONE_REVISION
+     :: d_step { runs && !carries -> printf("it gets the lesson by a succession\n"); carries = 1; listed = 1; applied = changed; judge() }
+#endif
      :: d_step { runs && listed && revision < WRITES -> printf("it gives the room up\n"); carries = 0; listed = 0; revision++; judge() }
      :: d_step { runs && changed -> printf("it applies the change\n"); applied = 1; judge() }
      :: d_step { runs -> printf("it ends\n"); runs = 0; carries = 0 }

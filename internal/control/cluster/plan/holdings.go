@@ -28,6 +28,9 @@ type holdings struct {
 	watched int64
 	gone    map[string]int64
 
+	// yieldedAt is when a standby last took a room of this relay's.
+	yieldedAt time.Duration
+
 	owned, standbys int
 	// reserved is the cost of the owned rooms that are running, and bySize counts those by cost.
 	reserved int
@@ -98,6 +101,9 @@ func (p *Planner) Put(now time.Duration, r room.Room) (taken Cause) {
 		}
 		if h.Owner == hs.relay && len(r.Complained) > 0 && !maps.EqualFunc(r.Complained, h.Complained, time.Time.Equal) {
 			p.outOfTouch = now
+		}
+		if h.Owner == hs.relay && r.Owner != "" && h.IsSame(r) {
+			hs.yieldedAt = now
 		}
 		*h = held{since: now, arrival: arrival}
 	}
