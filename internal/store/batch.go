@@ -18,7 +18,7 @@ const (
 	batchRooms = 25
 	// batchBytes ends a transaction sooner. etcd takes 1.5 MiB, and a room is written once more for each of its relays.
 	batchBytes = 1 << 20
-	// parallelBatches move a full relay's rooms in one round.
+	// parallelBatches move a full relay's rooms in one round, where there are no successions.
 	parallelBatches = 32
 )
 
@@ -117,6 +117,9 @@ func (s *Store) newBatch(known []room.Room) *batch {
 		if value, err := r.MarshalJSON(); r.Revision != 0 && err == nil {
 			put := putOp(layout.Rooms+r.ID, value).GetRequestPut()
 			guess.current.record = &mvccpb.KeyValue{Key: put.Key, Value: put.Value, ModRevision: r.Revision}
+			if guess.current.predecessor = r.Predecessor; r.Predecessor != "" {
+				guess.current.record.ModRevision--
+			}
 		} else {
 			b.readAt = 0
 		}
@@ -135,15 +138,15 @@ func (b *batch) read(ctx context.Context, s *Store) error {
 		return err
 	}
 	for i := range b.rooms {
-		b.rooms[i].current, b.rooms[i].read = storedRoomOf(current[i*len(keys)/len(b.rooms):]), true
+		b.rooms[i].current, b.rooms[i].read = storedRoomOf(current[i*len(keys)/len(b.rooms):], readAt), true
 	}
 	b.readAt = readAt
 	return nil
 }
 
 // swap makes the writes if the room is as it was planned from, and otherwise reads it.
-func (r batchRoom) swap(readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
-	swap := ifUnchanged(layout.Rooms+r.id, r.current.record, readAt, writes)
+func (r batchRoom) swap(readAt int64, guards []*pb.Compare, writes []*pb.RequestOp) *pb.TxnRequest {
+	swap := ifUnchanged(layout.Rooms+r.id, r.current.record, readAt, guards, writes)
 	if !r.read { // a guess may be the record without its handover
 		swap.Compare = append(swap.Compare, noHandover(r.id))
 	}
@@ -178,15 +181,17 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 			postponed = append(postponed, r)
 			return true
 		}
-		changed, writes, err := s.planEdit(ctx, e, r.id, r.current)
+		var changed room.Room
+		var writes []*pb.RequestOp
+		from, err := s.basisOf(ctx, r.id, r.current)
+		if err == nil {
+			changed, writes, err = s.planEdit(ctx, e, from)
+		}
 		switch {
 		case err == nil && len(writes) > maxOps-batchRooms:
 			results = append(results, Result{ID: r.id, Err: errTooManyWrites})
 		case err == nil && len(writes) > 0:
-			swap := r.swap(b.readAt, writes)
-			if e.promotes && r.current.handover == nil {
-				swap.Failure = slices.Insert(swap.Failure, 0, handoverOp(r.id, r.current, changed))
-			}
+			swap := r.swap(b.readAt, from.guards, writes)
 			if space -= proto.Size(swap); space < 0 && len(swaps) > 0 {
 				postponed = append(postponed, r)
 				return true
@@ -211,11 +216,7 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 				results = append(results, planned[i])
 			} else {
 				s.counters.conflicts.Add(1)
-				lost := batchRoom{planned[i].ID, storedRoomOf(outcome.current), true}
-				b.rooms = append(b.rooms, lost) // for a handover, so that the watches show it
-				if r, err := lost.current.room(); e.promotes && err == nil && lost.current.handover != nil {
-					results = append(results, Result{ID: r.ID, Room: r})
-				}
+				b.rooms = append(b.rooms, batchRoom{planned[i].ID, storedRoomOf(outcome.current, revision), true})
 			}
 		}
 	}

@@ -75,17 +75,21 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 		s.changeMany(ctx, []room.Room{known}, e, func(more []Result) { results = append(results, more...) })
 		return results[0].Room, results[0].Err
 	}
-	swap := s.swap
+	swap := s.swapGuarded
 	if e.upsert {
 		swap = s.swapHopefully
 	}
 	var changed room.Room
 	var refusal error
-	revision, err := swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
-		if changed, writes, refusal = s.planEdit(ctx, e, id, storedRoomOf(current)); len(writes) > maxOps {
-			return nil, errTooManyWrites
+	revision, err := swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue, readAt int64) (_ []*pb.Compare, writes []*pb.RequestOp, _ error) {
+		from, err := s.basisOf(ctx, id, storedRoomOf(current, readAt))
+		if changed, refusal = (room.Room{}), err; err == nil {
+			changed, writes, refusal = s.planEdit(ctx, e, from)
 		}
-		return writes, nil
+		if len(writes) > maxOps {
+			return nil, nil, errTooManyWrites
+		}
+		return from.guards, writes, nil
 	})
 	if err != nil {
 		return room.Room{}, err
@@ -111,34 +115,20 @@ type edit struct {
 	upsert bool
 	// deletes says that a record which isSpent is not kept.
 	deletes bool
-	// promotes says that the change is a room.Handover, which needs no compare-and-swap.
-	promotes bool
 }
 
 // planEdit returns the changed room and the writes that store it.
-func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRoom) (room.Room, []*pb.RequestOp, error) {
-	current := stored.record
-	if current == nil && !e.upsert {
+func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []*pb.RequestOp, error) {
+	if !from.exists && !e.upsert {
 		return room.Room{}, nil, ErrNotFound
 	}
-	before := room.New(id, time.Now())
-	var err error
-	if current == nil {
-		err = recall(&before, stored.calls)
-	} else {
-		before, err = decodeRoomOf(id, current)
-	}
-	if err != nil {
-		return room.Room{}, nil, err
-	}
-	holders := before.Relays()
-	stored.handOver(&before)
+	before, id := from.Room, from.ID
 	after := before.Clone()
 	after.Outbox.On = after.Outbox.On || s.delivered != nil
 	after.Outbox.LessonReports = after.Outbox.On
 	after.Attendance.Named = after.Attendance.Named || s.Version() >= room.Lessons.Since
 	evidenceFailed := s.consult(ctx, &after, &before)
-	if err := e.change(&after); errors.Is(err, ErrNotFound) && current == nil {
+	if err := e.change(&after); errors.Is(err, ErrNotFound) && !from.exists {
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
 	} else if err != nil {
@@ -156,8 +146,8 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 			return before, nil, err
 		}
 	}
-	if e.deletes && current != nil && isSpent(after) {
-		writes, err := deleteOps(after, holders, stored.handover != nil)
+	if e.deletes && from.exists && isSpent(after) {
+		writes, err := deleteOps(after, from)
 		last, failure := s.trackDeletion(ctx, before)
 		if err := cmp.Or(err, failure); err != nil {
 			return before, nil, err
@@ -166,18 +156,22 @@ func (s *Store) planEdit(ctx context.Context, e edit, id string, stored storedRo
 		return after, append(writes, last...), nil
 	}
 	overflow := s.track(&before, &after)
+	mends := after.Predecessor != before.Predecessor
+	after.Predecessor = ""
 	value, err := after.MarshalJSON()
 	if err := cmp.Or(err, evidenceFailed()); err != nil {
 		return before, nil, err
 	}
-	if !e.upsert && stored.handover == nil && len(overflow) == 0 { // not against the stored bytes, whose fields another program may order differently
-		if unchanged, err := before.MarshalJSON(); err != nil || bytes.Equal(value, unchanged) {
+	if !e.upsert && !from.handedOver && !mends && len(overflow) == 0 { // not against the stored bytes, whose fields another program may order differently
+		plain := before
+		plain.Predecessor = ""
+		if unchanged, err := plain.MarshalJSON(); err != nil || bytes.Equal(value, unchanged) {
 			return before, nil, err
 		}
 	}
 	relays := after.Relays()
-	writes := append(unassign(id, holders, relays), putOp(layout.Rooms+id, value))
-	if stored.handover != nil {
+	writes := append(unassign(id, from.holders, relays), putOp(layout.Rooms+id, value))
+	if from.handedOver {
 		writes = append(writes, deleteOp(layout.Handovers+id))
 	}
 	for _, relay := range relays {

@@ -15,18 +15,17 @@ import (
 
 // Delete removes a room's record if it exists and passes the test.
 func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error {
-	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		stored := storedRoomOf(current)
-		if stored.record == nil {
-			return nil, nil
+	_, err := s.swapGuarded(ctx, roomKeys(id), func(current []*mvccpb.KeyValue, readAt int64) ([]*pb.Compare, []*pb.RequestOp, error) {
+		if current[0] == nil {
+			return nil, nil, nil
 		}
-		r, err := decodeRoomOf(id, stored.record)
-		if err != nil || !test(r) {
-			return nil, err
+		from, err := s.basisOf(ctx, id, storedRoomOf(current, readAt))
+		if err != nil || !test(from.Room) {
+			return nil, nil, err
 		}
-		writes, err := deleteOps(r, r.Relays(), stored.handover != nil)
-		last, failure := s.trackDeletion(ctx, r)
-		return append(writes, last...), cmp.Or(err, failure)
+		writes, err := deleteOps(from.Room, from)
+		last, failure := s.trackDeletion(ctx, from.Room)
+		return from.guards, append(writes, last...), cmp.Or(err, failure)
 	})
 	return err
 }
@@ -42,10 +41,10 @@ func (s *Store) DeleteClosed(ctx context.Context, closed room.Room) error {
 // isSpent reports whether a room is closed, and no relay has to confirm that.
 func isSpent(r room.Room) bool { return r.Closed && len(r.Clients) == 0 && len(r.Former) == 0 }
 
-// deleteOps removes a room's record, and the copies that these relays hold.
-func deleteOps(r room.Room, holders []string, hasHandover bool) ([]*pb.RequestOp, error) {
-	writes := append(unassign(r.ID, holders, nil), deleteOp(layout.Rooms+r.ID))
-	if hasHandover {
+// deleteOps removes a room's record, and its copies.
+func deleteOps(r room.Room, from basis) ([]*pb.RequestOp, error) {
+	writes := append(unassign(r.ID, from.holders, nil), deleteOp(layout.Rooms+r.ID))
+	if from.handedOver {
 		writes = append(writes, deleteOp(layout.Handovers+r.ID))
 	}
 	missing, err := missingOps(r)

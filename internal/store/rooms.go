@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -16,14 +15,17 @@ import (
 
 // Get returns a room, which may be Closed, or ErrNotFound.
 func (s *Store) Get(ctx context.Context, id string) (room.Room, error) {
-	response, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Rooms + id)})
+	found, readAt, err := readKeys(ctx, []string{layout.Rooms + id, layout.LastSuccession}, s.transact)
+	if err != nil {
+		return room.Room{}, err
+	} else if found[0] == nil {
+		return room.Room{}, ErrNotFound
+	}
+	record, err := decodeRoomOf(id, found[0])
 	if err != nil {
 		return room.Room{}, err
 	}
-	if len(response.Kvs) == 0 {
-		return room.Room{}, ErrNotFound
-	}
-	return decodeRoomOf(id, response.Kvs[0])
+	return s.roomOf(ctx, record, storedRoom{lastSuccession: found[1], readAt: readAt})
 }
 
 // Page is a run of rooms in the order of their IDs, Closed ones included.
@@ -54,6 +56,15 @@ func (from reader) list(ctx context.Context, after string, limit int, revision i
 	if page.More {
 		page.endAfter(len(page.Rooms))
 	}
+	if slices.ContainsFunc(page.Rooms, func(r room.Room) bool { return r.Standby != "" }) {
+		all, err := from.successions(ctx, page.Revision)
+		if err != nil {
+			return Page{}, err
+		}
+		for i, record := range page.Rooms {
+			page.Rooms[i] = all.roomOf(record)
+		}
+	}
 	return page, nil
 }
 
@@ -64,15 +75,22 @@ func (p *Page) endAfter(rooms int) {
 	p.Unreadable = slices.DeleteFunc(p.Unreadable, func(key string) bool { return key > last })
 }
 
-// Assigned returns the rooms that name a relay as owner, standby or former owner.
+// Assigned returns the rooms whose records name a relay as owner, standby or former owner.
 func (s *Store) Assigned(ctx context.Context, relay string) ([]room.Room, error) {
-	return readAll(ctx, s, assignedTo(relay), decodeRoom)
+	found, err := s.readAssigned(ctx, relay)
+	if err != nil {
+		return nil, err
+	}
+	all, _ := decodeAll(found.Kvs, decodeAssignment, s.noteUnreadable)
+	return inheritable{}.rooms(Batch[assignment]{Put: all}).Put, nil
 }
 
 // WatchAssigned follows the rooms that name a relay until ctx ends, through any
 // outage. It calls apply from one goroutine, in order of revision.
 func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batch[room.Room])) {
-	watch(ctx, s, assignedTo(relay), decodeRoom, apply)
+	records := inheritable{}
+	read := func(ctx context.Context, _ string) (*pb.RangeResponse, error) { return s.readAssigned(ctx, relay) }
+	watchAfter(ctx, s, read, assignedTo(relay), decodeAssignment, func(batch Batch[assignment]) { apply(records.rooms(batch)) })
 }
 
 func assignedTo(relay string) string { return layout.Assigned + relay + "/" }
@@ -90,7 +108,7 @@ func decodeRoom(kv *mvccpb.KeyValue) (room.Room, error) {
 	if err := unmarshal(kv, r.UnmarshalJSON); err != nil {
 		return room.Room{}, err
 	}
-	r.Revision = kv.ModRevision
+	r.Revision, r.Predecessor = kv.ModRevision, ""
 	return r, nil
 }
 
@@ -109,8 +127,9 @@ func (s *Store) AssignedToOthers(ctx context.Context, known []string) (others []
 			return nil, err
 		}
 		for _, kv := range found.Kvs {
-			relay, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), layout.Assigned), "/")
-			others = append(others, relay)
+			if !isNotice(kv.Key) {
+				others = append(others, holderOf(kv))
+			}
 		}
 		from = prefixEnd(to)
 	}

@@ -82,6 +82,7 @@ type Store struct {
 	latest            atomic.Int64 // the highest revision in any answer
 	version           atomic.Int64 // the cluster's
 	shelves           sync.Map     // see sharedShelf
+	successions       atomic.Pointer[successions]
 	ages              atomic.Pointer[seenAges]
 	identity          atomic.Pointer[identity]
 	membership        atomic.Pointer[membership] // of an external etcd, as it was last known

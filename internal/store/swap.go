@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,6 +24,16 @@ type plan func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error)
 // changed meanwhile; otherwise it plans again. It returns the revision of the
 // write, or zero if the plan was to write nothing.
 func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, error) {
+	return s.swapGuarded(ctx, keys, func(current []*mvccpb.KeyValue, _ int64) ([]*pb.Compare, []*pb.RequestOp, error) {
+		writes, err := plan(current)
+		return nil, writes, err
+	})
+}
+
+// guardedPlan is a plan whose writes have further conditions. One that has failed must fail for good.
+type guardedPlan func(current []*mvccpb.KeyValue, readAt int64) (guards []*pb.Compare, writes []*pb.RequestOp, err error)
+
+func (s *Store) swapGuarded(ctx context.Context, keys []string, plan guardedPlan) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	for conflicts := 0; ; conflicts++ {
@@ -32,11 +41,11 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 		if err != nil {
 			return 0, err
 		}
-		writes, err := plan(current)
+		guards, writes, err := plan(current, readAt)
 		if err != nil || len(writes) == 0 {
 			return 0, err
 		}
-		revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, writes), readAt)
+		revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, guards, writes), readAt)
 		if err != nil || outcome.won {
 			return revision, err
 		}
@@ -46,17 +55,17 @@ func (s *Store) swap(ctx context.Context, keys []string, plan plan) (int64, erro
 	}
 }
 
-// swapHopefully is swap for a plan that nearly always writes. Its first try reads what one
+// swapHopefully is swapGuarded for a plan that nearly always writes. Its first try reads what one
 // member holds, which saves asking the quorum: if that was out of date, the commit fails.
-func (s *Store) swapHopefully(ctx context.Context, keys []string, plan plan) (int64, error) {
+func (s *Store) swapHopefully(ctx context.Context, keys []string, plan guardedPlan) (int64, error) {
 	if current, readAt, err := readKeys(ctx, keys, s.readOneMember); err == nil {
-		if writes, err := plan(current); err == nil && len(writes) > 0 {
-			if revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, writes), readAt); err != nil || outcome.won {
+		if guards, writes, err := plan(current, readAt); err == nil && len(writes) > 0 {
+			if revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, guards, writes), readAt); err != nil || outcome.won {
 				return revision, err
 			}
 		}
 	}
-	return s.swap(ctx, keys, plan)
+	return s.swapGuarded(ctx, keys, plan)
 }
 
 type transactor func(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error)
@@ -78,8 +87,8 @@ func readKeys(ctx context.Context, keys []string, transact transactor) ([]*mvccp
 }
 
 // ifUnchanged is the compare-and-swap that makes the writes if the key is still as it was read.
-func ifUnchanged(key string, current *mvccpb.KeyValue, readAt int64, writes []*pb.RequestOp) *pb.TxnRequest {
-	return &pb.TxnRequest{Compare: unchanged(key, current, readAt), Success: writes}
+func ifUnchanged(key string, current *mvccpb.KeyValue, readAt int64, guards []*pb.Compare, writes []*pb.RequestOp) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: append(unchanged(key, current, readAt), guards...), Success: writes}
 }
 
 // commit tries one compare-and-swap. It returns the revision of its writes if it won, and otherwise that of its reads.
@@ -120,11 +129,10 @@ type outcome struct {
 	current []*mvccpb.KeyValue
 }
 
-// commitEach is commit for swaps that win or lose each by itself. Each must read its key first if it fails,
-// and may write that key then only together with another that it reads.
+// commitEach is commit for swaps that win or lose each by itself. Each must read its key first if it fails.
 // Only the first copy of the transaction tries them, and that one writes the receipt whatever they do.
 func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt int64) (revision int64, _ []outcome, _ error) {
-	if len(swaps) == 1 && !slices.ContainsFunc(swaps[0].Failure, isWrite) { // nesting costs etcd's applying thread a fifth more
+	if len(swaps) == 1 { // nesting costs etcd's applying thread a fifth more
 		revision, only, err := s.commit(ctx, swaps[0], readAt)
 		if err != nil {
 			return 0, nil, err
@@ -179,10 +187,9 @@ func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision
 		return 0, nil, s.whyUnavailable()
 	}
 	outcomes := make([]outcome, len(swaps))
-	written := func(kv *mvccpb.KeyValue) bool { return kv.GetModRevision() == revision }
 	for i, answer := range response.Responses {
 		found := foundIn(answer.GetResponseTxn())
-		outcomes[i] = outcome{written(found[0]) && !slices.ContainsFunc(found[1:], written), found}
+		outcomes[i] = outcome{found[0].GetModRevision() == revision, found}
 	}
 	return revision, outcomes, nil
 }

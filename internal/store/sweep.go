@@ -37,7 +37,7 @@ func (s *Store) keepSweeping(ctx context.Context) {
 }
 
 // sweep moves the mark if it is still the one that was seen, and then drops the
-// receipts, calls and history from before it. It returns the mark that is then in place.
+// receipts, calls, successions and history from before it. It returns the mark that is then in place.
 func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 	var mark int64
 	moved, err := s.swap(ctx, []string{layout.Sweep}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
@@ -50,7 +50,7 @@ func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 		return mark, err
 	}
 	if mark > 0 {
-		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.dropTakes(ctx), s.compact(ctx, mark)); err != nil {
+		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.dropTakes(ctx), s.dropSuccessions(ctx, mark), s.compact(ctx, mark)); err != nil {
 			s.log.Warn("the store was not swept", "error", err)
 		}
 	}

@@ -23,32 +23,39 @@ func RoomOf(key string) string { return strings.TrimPrefix(key, layout.Rooms) }
 // A record that can be read is left as it is. So is one whose recent calls, as a copy has them, make admit refuse.
 func (s *Store) CloseUnreadable(ctx context.Context, id string, admit func(room.Calls) error) error {
 	key := layout.Rooms + id
-	_, err := s.swap(ctx, roomKeys(id), func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+	_, err := s.swapGuarded(ctx, roomKeys(id), func(current []*mvccpb.KeyValue, readAt int64) ([]*pb.Compare, []*pb.RequestOp, error) {
+		stored := storedRoomOf(current, readAt)
 		if current[0] == nil {
-			if recall(&room.Room{}, storedRoomOf(current).calls) == nil {
-				return nil, nil
+			if recall(&room.Room{}, stored.calls) == nil {
+				return nil, nil, nil
 			}
-			return []*pb.RequestOp{deleteOp(layout.Calls + id), fenceOp(key)}, nil
+			return nil, []*pb.RequestOp{deleteOp(layout.Calls + id), fenceOp(key)}, nil
 		}
 		if _, err := decodeRoom(current[0]); err == nil {
-			return nil, nil
+			return nil, nil, nil
 		}
 		copies, err := s.copiesOf(ctx, id)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		closed := room.New(id, time.Now())
 		for _, held := range copies { // with no client named, only that relay's own word ends the wait
 			closed.Former = append(closed.Former, room.Former{Relay: holderOf(held), Clients: []string{"unknown"}})
 		}
+		var from basis
 		if sound, _ := decodeAll(copies, decodeRoom, s.noteUnreadable); len(sound) > 0 {
-			closed = sound[0]
-			applyHandover(storedRoomOf(current).handover, &closed) // of any revision, since the damage may have been a write
+			from.Room = sound[0].Clone()
+			applyHandover(stored.handover, &from.Room) // of any revision, since the damage may have been a write
+			if err := s.succeed(ctx, &from, sound[0], stored); err != nil {
+				return nil, nil, err
+			}
+			closed = from.Room
 		}
 		if err := admit(closed.Calls); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		closed.Close()
+		closed.Predecessor = ""
 		closed.Attendance.Pages = 0 // they go now, since nothing may show how many there are
 		value, err := closed.MarshalJSON()
 		writes := []*pb.RequestOp{putOp(key, value), deleteOp(layout.Handovers + id), dropPagesOp(id, 0)}
@@ -59,7 +66,7 @@ func (s *Store) CloseUnreadable(ctx context.Context, id string, admit func(room.
 				writes = append(writes, deleteOp(string(held.Key)))
 			}
 		}
-		return writes, err
+		return from.guards, writes, err
 	})
 	return err
 }

@@ -36,8 +36,13 @@ type Batch[T any] struct {
 // watch follows a prefix on a majority of the members at once. A paused member is
 // silent and nothing more, but any majority includes one that is in the quorum.
 func watch[T any](ctx context.Context, s *Store, prefix string, decode decoder[T], apply func(Batch[T])) {
+	watchAfter(ctx, s, s.readPrefix, prefix, decode, apply)
+}
+
+// watchAfter is watch with another way to read the whole set.
+func watchAfter[T any](ctx context.Context, s *Store, read func(context.Context, string) (*pb.RangeResponse, error), prefix string, decode decoder[T], apply func(Batch[T])) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
-		snapshot, err := s.readPrefix(ctx, prefix)
+		snapshot, err := read(ctx, prefix)
 		if err != nil {
 			continue
 		}
@@ -158,7 +163,7 @@ func (w *watcher[T]) receive(response *pb.WatchResponse) {
 	}
 }
 
-// deliver applies the last event of each key. A record that cannot be read is
+// deliver applies the last event of each key, and every notice. A record that cannot be read is
 // gone, so that a relay never goes on serving the one before it.
 func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
 	last := make(map[string]*mvccpb.Event, len(events))
@@ -166,7 +171,7 @@ func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
 		last[string(event.Kv.Key)] = event
 	}
 	for _, event := range events {
-		if last[string(event.Kv.Key)] != event {
+		if last[string(event.Kv.Key)] != event && !isNotice(event.Kv.Key) {
 			continue
 		}
 		if event.Type == mvccpb.Event_PUT {

@@ -38,7 +38,7 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 			return
 		}
 		for _, r := range rooms {
-			if plan.Awaits(r, relay) {
+			if plan.Awaits(r, relay) && r.Predecessor != relay { // its heir may have every client's word, and not have stored it yet
 				counts[relay]++
 			}
 		}

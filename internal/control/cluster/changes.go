@@ -86,6 +86,9 @@ func (c *Cluster) AwaitApplied(ctx context.Context, r room.Room) error {
 			if stored, err := c.config.Store.Get(ctx, r.ID); err == nil || errors.Is(err, store.ErrNotFound) {
 				latest = stored
 			}
+			if latest.Predecessor != "" { // or its former owner would stay listed until a repair's turn
+				_, _ = c.config.Store.Update(ctx, r.ID, room.Mend)
+			}
 		case <-ctx.Done():
 			c.count("changes_pending", 1)
 			return api.PendingOn(waiting, c.processesOf(waiting))

@@ -44,8 +44,38 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 			c.config.Hub.Prove(id)
 		}
 		known := ask(c, func(p *plan.Planner, now time.Duration) []room.Room { return p.BeginWrites(now, takeovers) })
+		var successions []plan.Succession
+		if c.config.Store.Version() >= room.Successions.Since {
+			c.with(func(p *plan.Planner, _ time.Duration) { successions, known = p.Successions(known) })
+		}
+		for _, s := range successions {
+			writes.Go(func() { c.writeSuccession(ctx, s) })
+		}
 		writes.Go(func() { c.writeTakeovers(ctx, known) })
 	}
+}
+
+// writeSuccession leaves it to the watch to bring the rooms, and takes by themselves those that it does not.
+func (c *Cluster) writeSuccession(ctx context.Context, s plan.Succession) {
+	var err error
+	if s.Wary {
+		_, err = c.config.Store.Probe(ctx, 0)
+	}
+	var revision int64
+	if err == nil && ask(c, func(p *plan.Planner, now time.Duration) bool { return p.StillFails(now, s.Owner) }) {
+		revision, err = c.config.Store.Succeed(ctx, s.Succession, s.Others)
+	}
+	if err != nil {
+		c.count("writes_failed", 1)
+	} else if revision != 0 {
+		c.count("successions", 1)
+		watching, cancel := context.WithTimeout(ctx, plan.WatchWithin)
+		defer cancel()
+		until(watching, func() bool {
+			return ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.HasWatched(revision) })
+		})
+	}
+	c.writeTakeovers(ctx, ask(c, func(p *plan.Planner, _ time.Duration) []room.Room { return p.EndSuccession(s, revision != 0) }))
 }
 
 // writeTakeovers serves each room as soon as the store has it, whatever becomes of the others.
@@ -56,7 +86,7 @@ func (c *Cluster) writeTakeovers(ctx context.Context, known []room.Room) {
 	}
 	var applying sync.WaitGroup
 	defer applying.Wait()
-	c.config.Store.TakeOver(ctx, known, take, func(results []store.Result) {
+	c.config.Store.UpdateKnown(ctx, known, take, func(results []store.Result) {
 		for _, result := range results {
 			applying.Go(func() {
 				if result.Err == nil {

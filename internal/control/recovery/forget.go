@@ -150,13 +150,13 @@ func (f Forgetter) remove(ctx context.Context, process store.Relay, mayEndWaits 
 // dropFromRooms leaves out the rooms that have changed since they were read, and reports whether it did all.
 func (f Forgetter) dropFromRooms(ctx context.Context, relay string, rooms []room.Room) bool {
 	var ids []string
-	var latest int64
+	read := map[string]int64{} // by room, since a succession raises a room's revision only by one
 	for _, r := range rooms {
-		ids, latest = append(ids, r.ID), max(latest, r.Revision)
+		ids, read[r.ID] = append(ids, r.ID), r.Revision
 	}
 	done := true
 	failed := f.Write(ctx, ids, func(r *room.Room) {
-		if r.Revision > latest {
+		if r.Revision > read[r.ID] {
 			done = false
 			return
 		}

@@ -11,13 +11,17 @@ import (
 const (
 	root      = "brightrelay/"
 	Rooms     = root + "rooms/"     // + room
-	Handovers = root + "handovers/" // + room
+	Handovers = root + "handovers/" // + room; only release 0.6 writes them
 	Calls     = root + "calls/"     // + room, while that is missing
 	Assigned  = root + "assigned/"  // + relay + "/" + room
 	Relays    = root + "relays/"    // + relay
 	Receipts  = root + "receipts/"  // + revision + "/" + random
 	fences    = root + "fences/"    // + hash
 	Epoch     = root + "epoch"
+	// Successions holds each pair's latest. LastSuccession is written with every one, and so is a Notice among some relays' copies.
+	Successions    = root + "successions/" // + owner + "/" + heir
+	LastSuccession = root + "successions-last"
+	Notice         = "!" // in place of a room
 	// Attendance holds the lessons before a room's last, and Backlog the events that no room's owner will deliver.
 	Attendance = root + "attendance/" // + room + "/" + page
 	Backlog    = root + "backlog/"    // + first event's number + "/" + outbox

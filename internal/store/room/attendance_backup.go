@@ -23,7 +23,7 @@ func (k Known) Earlier(Millis) ([]Stay, bool) { return k.Stays, !k.Damaged }
 // ForBackup returns the room with all of its attendance in the record, and with all that the books have of it.
 func (r Room) ForBackup(known Known) Room {
 	r = r.Clone()
-	r.Ended = 0 // it is a revision of this store's
+	r.Ended, r.Predecessor = 0, "" // they rest on this store's revisions
 	r.Consult(known)
 	a, heard := &r.Attendance, r.withBooks(Hearing{}, never)
 	for i, s := range a.Stays {

@@ -85,6 +85,8 @@ type Room struct {
 	Owner         string `json:"owner,omitempty"`
 	Standby       string `json:"standby,omitempty"`
 	SecondStandby string `json:"second_standby,omitempty"`
+	// Predecessor, unless empty, is the owner that the stored record still names: see Succeeded. It is never stored.
+	Predecessor string `json:"predecessor,omitempty"`
 	// Former lists earlier owners that may still carry media. They go on receiving the record, and every
 	// change waits for them. An entry goes only on evidence: that relay's own word, or its last client's.
 	Former []Former `json:"former,omitempty"`

@@ -3,6 +3,8 @@ package room
 import (
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 // MaxStandbys leaves a room with a warm standby just after it has lost its owner.
@@ -66,17 +68,45 @@ func (r *Room) Promote(owner string, epoch uint64) {
 	r.SetStandbys(successors)
 }
 
+// Successions would be overwritten by an older relay, which knows nothing of them.
+var Successions = compat.Feature{Name: "a succession", Since: 4}
+
+// Succession gives an heir all the rooms of an owner for which it is the first standby.
+type Succession struct {
+	Owner string `json:"owner"`
+	Heir  string `json:"heir"`
+}
+
+// Succession returns the one that would take the room. None applies on top of another.
+func (r Room) Succession() Succession {
+	if r.Predecessor != "" {
+		return Succession{}
+	}
+	return Succession{r.Owner, r.Standby}
+}
+
+// Succeeded returns the room that a stored record is after its succession. Every reader
+// gets the same, at a revision above the record's and below that of any later write.
+func (r Room) Succeeded() Room {
+	next := r.Clone()
+	next.Promote(r.Standby, r.Epoch+1)
+	next.trackOwners(&r)
+	next.Predecessor, next.Revision = r.Owner, r.Revision+1
+	return next
+}
+
+// Mend is the change that only writes a succession into the record, as any other change does too.
+func Mend(r *Room) error {
+	r.Predecessor = ""
+	return nil
+}
+
 // Handover is a standby's promotion. It holds whatever else has changed in the room.
 type Handover struct {
 	From       Tenure               `json:"from"`
 	To         string               `json:"to"`
 	Place      int                  `json:"place"` // among the standbys
 	Complained map[string]time.Time `json:"complained,omitempty"`
-}
-
-// HandoverOf returns the one that turned a room into another.
-func HandoverOf(before, after Room) Handover {
-	return Handover{before.Tenure(), after.Owner, slices.Index(before.Standbys(), after.Owner), after.Complained}
 }
 
 // Apply does nothing unless the room still has that owner and that standby. A failing owner may have

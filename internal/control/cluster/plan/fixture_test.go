@@ -57,7 +57,7 @@ func (f *fixture) run(d time.Duration) {
 // write gives the planner a room as the store's next revision.
 func (f *fixture) write(r room.Room) {
 	f.revision++
-	r.Revision = f.revision
+	r.Revision, r.Predecessor = f.revision, ""
 	f.Put(f.now, f.Latest(r))
 }
 

@@ -26,6 +26,7 @@ type Chores struct {
 
 	standbys map[string][]string
 	release  map[string]bool
+	mend     map[string]bool
 	tenures  map[string]room.Tenure // in force here
 }
 
@@ -39,7 +40,7 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	p.rooms.age(now)
 	p.placer.expire(now)
 
-	chores := Chores{release: map[string]bool{}, tenures: make(map[string]room.Tenure, p.rooms.owned)}
+	chores := Chores{release: map[string]bool{}, mend: map[string]bool{}, tenures: make(map[string]room.Tenure, p.rooms.owned)}
 	var owned, tended []*held
 	for _, h := range p.rooms.where(func(h *held) bool { return h.Owner == p.self.Name || len(h.Former) > 0 }) {
 		if _, seen := presence[h.ID]; h.Owner != p.self.Name {
@@ -59,10 +60,18 @@ func (p *Planner) Upkeep(now time.Duration, wall time.Time, presence map[string]
 	}
 	for _, h := range tended {
 		chores.tenures[h.ID] = h.Tenure()
+		changes := p.wouldTend(wall, h.Room, chores, presence[h.ID])
+		if bare := h.Room; h.Predecessor != "" && h.Owner == p.self.Name {
+			if bare.Former = nil; !changes || !p.wouldTend(wall, bare, chores, presence[h.ID]) {
+				if changes = p.mends(now, h, chores, changes, storeBusy); changes {
+					chores.mend[h.ID] = true
+				}
+			}
+		}
 		switch {
 		case h.Closed && silent(h.Room):
 			chores.Delete = append(chores.Delete, h.ID)
-		case p.wouldTend(wall, h.Room, chores, presence[h.ID]):
+		case changes:
 			chores.Write = append(chores.Write, h.ID)
 		}
 	}
@@ -88,6 +97,9 @@ func (p *Planner) Tend(wall time.Time, r *room.Room, chores Chores, present room
 	}
 	if r.Owner != p.self.Name || r.Tenure() != inForce || p.rooms.held[r.ID] == nil {
 		return changed
+	}
+	if chores.mend[r.ID] {
+		r.Predecessor, changed = "", true
 	}
 	r.AddClients(present.Unlisted)
 	changed = r.SetDevices(present.Devices) || len(present.Unlisted) > 0 || changed
@@ -128,6 +140,7 @@ func Forget(r *room.Room, relay string, wall time.Time) {
 	}
 	r.SetStandbys(slices.DeleteFunc(r.Standbys(), func(name string) bool { return name == relay }))
 	DropFormer(r, relay, math.MaxUint64)
+	r.Predecessor = "" // or the record would still name it
 }
 
 // DropFormer takes a relay off the list of former owners, for the epochs below one that is in force there.

@@ -38,6 +38,7 @@ type node struct {
 	process  *process // nil while none runs
 
 	paused              bool
+	hitching            bool          // its pauses are too short to break a connection
 	stuckAt             time.Duration // a shard has made no progress since then
 	starved             bool          // it can carry a quarter of its capacity
 	faltering           bool          // it finds itself starved, whatever its load

@@ -11,7 +11,7 @@ func TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	var waited time.Duration
-	for seed := uint64(1); seed <= 8 && waited <= resumeWithin; seed++ { // it depends on where the stalls fall
+	for seed := uint64(1); seed <= 60 && waited <= resumeWithin; seed++ { // it depends on where the stalls fall
 		w := newWorld(seed, 6, 3, 600)
 		w.fillWithPairs(10)
 		w.promised = false

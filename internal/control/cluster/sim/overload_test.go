@@ -93,7 +93,7 @@ func (w *world) haltAll() (stop func()) {
 	for _, n := range w.nodes {
 		var halt func()
 		halt = func() {
-			if n.faltering = !stopped; n.faltering && n.process != nil {
+			if n.faltering, n.hitching = !stopped, true; n.faltering && n.process != nil {
 				lasts := w.between(210*ms, 260*ms)
 				w.after(lasts, w.inflict(hitch, n))
 				w.after(lasts+w.between(100*ms, 200*ms), halt)

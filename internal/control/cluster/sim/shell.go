@@ -86,13 +86,55 @@ func (p *process) takeOver() {
 		p.with(id, (*lesson.Lesson).Prove)
 	}
 	known := p.planner.BeginWrites(p.now(), takeovers)
+	var successions []plan.Succession
+	if !p.w.store.older {
+		successions, known = p.planner.Successions(known)
+	}
+	for _, s := range successions {
+		p.writeSuccession(s)
+	}
+	p.writeTakeovers(known)
+}
+
+func (p *process) writeSuccession(s plan.Succession) {
+	var revision int64
+	end := func(stored bool) { p.writeTakeovers(p.planner.EndSuccession(s, stored)) }
+	var await func(until time.Duration)
+	await = func(until time.Duration) {
+		if p.planner.HasWatched(revision) || p.w.now >= until {
+			end(true)
+		} else {
+			p.after(8*ms, func() { await(until) })
+		}
+	}
+	write := func(answered bool) {
+		if !answered || !p.planner.StillFails(p.now(), s.Owner) {
+			end(false)
+			return
+		}
+		p.w.store.write(p, writeWithin, func() { revision = p.w.store.succeed(s) }, func(ok bool) {
+			if ok {
+				await(p.w.now + plan.WatchWithin)
+			} else {
+				end(false)
+			}
+		})
+	}
+	if s.Wary {
+		p.w.store.read(p, writeWithin, func() {}, write)
+	} else {
+		write(true)
+	}
+}
+
+func (p *process) writeTakeovers(known []room.Room) {
 	settle := func(results []result) {
 		p.applyResults(results)
 		for _, result := range results {
 			p.planner.EndWrite(result.room.ID)
 		}
 	}
-	take := edit{change: func(r *room.Room) error { p.planner.Take(p.now(), r); return nil }, promotes: true, some: settle}
+	take := edit{change: func(r *room.Room) error { p.planner.Take(p.now(), r); return nil }, some: settle}
 	end := func(results []result) {
 		p.applyResults(results)
 		for _, r := range known {
@@ -201,6 +243,9 @@ func (p *process) awaitApplied(changed room.Room, done func()) {
 			p.w.store.read(p, time.Second, func() { stored = p.w.store.rooms[r.ID] }, func(ok bool) {
 				if ok {
 					latest = stored
+				}
+				if ok && stored.Predecessor != "" {
+					p.w.store.update(p, []string{r.ID}, writeWithin, edit{change: room.Mend}, func([]result) {})
 				}
 				round()
 			})

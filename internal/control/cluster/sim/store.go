@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -26,12 +27,10 @@ var errUnavailable = errors.New("the store did not answer")
 // storeModel is a linearizable store whose members run on the first nodes.
 type storeModel struct {
 	w        *world
-	rooms    map[string]room.Room
+	rooms    map[string]room.Room // as its readers get them
 	revision int64
-	// unwatched holds, for each room with a handover beside its record, the relays that the record names.
-	unwatched map[string][]string
-	registry  []store.Relay
-	watchers  map[*process]bool
+	registry []store.Relay
+	watchers map[*process]bool
 	// answered is when each process began its last request that a quorum answered.
 	answered map[*process]time.Duration
 
@@ -41,12 +40,13 @@ type storeModel struct {
 	// sync is how long the disks take for a write. Reads wait for writes under way.
 	sync     time.Duration
 	external bool // it has no member on any node
+	older    bool // its cluster's version has no successions
 	down     bool // it has no quorum, though its nodes run
 }
 
 func newStore(w *world) *storeModel {
 	s := &storeModel{
-		w: w, rooms: map[string]room.Room{}, unwatched: map[string][]string{}, watchers: map[*process]bool{}, answered: map[*process]time.Duration{},
+		w: w, rooms: map[string]room.Room{}, watchers: map[*process]bool{}, answered: map[*process]time.Duration{},
 		members: w.nodes[:storeMembers], leader: pick(w, w.nodes[:storeMembers]), sync: 2 * ms,
 	}
 	for _, n := range w.nodes {
@@ -95,10 +95,35 @@ func (s *storeModel) when(p *process, deadline time.Duration, do func()) {
 	if s.w.now > deadline {
 		return
 	}
-	if s.serves(p.node) {
+	switch {
+	case s.serves(p.node):
 		do()
-	} else {
+	case s.servesBetweenHitches(p.node):
+		s.outwait(p, deadline, s.members, do)
+	default:
 		p.after(storeRetry, func() { s.when(p, deadline, do) })
+	}
+}
+
+// servesBetweenHitches is serves, if no member were in a hitch.
+func (s *storeModel) servesBetweenHitches(n *node) bool {
+	for _, m := range s.members {
+		if m.hitching && m.paused {
+			m.paused = false
+			defer func() { m.paused = true }()
+		}
+	}
+	return s.serves(n)
+}
+
+// outwait passes a message through the members in turn. It lies in the socket of one that has a hitch, so they need not all run at once.
+func (s *storeModel) outwait(p *process, deadline time.Duration, members []*node, do func()) {
+	switch i := slices.IndexFunc(members, func(m *node) bool { return m.hitching && m.paused && m.process != nil }); {
+	case s.w.now > deadline:
+	case i < 0:
+		p.after(0, do)
+	default:
+		s.w.after(10*ms, func() { s.outwait(p, deadline, members[i:], do) })
 	}
 }
 
@@ -137,11 +162,10 @@ type result struct {
 	err  error
 }
 
-// edit is a change of rooms. One that promotes a standby lands even if it loses its swap.
+// edit is a change of rooms.
 type edit struct {
-	change   func(*room.Room) error
-	promotes bool
-	some     func([]result) // takes each round's results, if it is not nil
+	change func(*room.Room) error
+	some   func([]result) // takes each round's results, if it is not nil
 }
 
 // update reads rooms, and swaps them.
@@ -166,13 +190,12 @@ func (s *storeModel) update(p *process, ids []string, within time.Duration, e ed
 func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration, e edit, done func([]result)) {
 	var results, landed []result
 	var edited, conflicts []room.Room
-	handovers := map[string]room.Handover{}
 	for _, before := range known {
 		r := before.Clone()
-		if err := e.change(&r); err != nil || reflect.DeepEqual(r, before) && s.unwatched[r.ID] == nil {
+		if err := e.change(&r); err != nil || reflect.DeepEqual(r, before) {
 			results = append(results, result{before, err})
 		} else {
-			edited, handovers[r.ID] = append(edited, r), room.HandoverOf(before, r)
+			edited = append(edited, r)
 		}
 	}
 	if len(edited) == 0 {
@@ -184,11 +207,6 @@ func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration,
 			if s.rooms[r.ID].Revision == r.Revision {
 				landed = append(landed, result{room: s.put(r, p.name)})
 				continue
-			}
-			if present := s.rooms[r.ID].Clone(); e.promotes && s.unwatched[r.ID] == nil {
-				s.unwatched[r.ID] = append([]string{}, present.Relays()...)
-				handovers[r.ID].Apply(&present)
-				landed = append(landed, result{room: s.keep(present, p.name)})
 			}
 			conflicts = append(conflicts, s.rooms[r.ID])
 		}
@@ -211,23 +229,43 @@ func (s *storeModel) get(ids []string) (rooms []room.Room) {
 	return rooms
 }
 
-func (s *storeModel) keep(r room.Room, by string) room.Room {
+// succeed stores a succession. It is one write, and each watch that has its notice brings the rooms.
+func (s *storeModel) succeed(of plan.Succession) int64 {
 	s.revision++
 	s.w.work.writes++
-	before := s.rooms[r.ID]
-	r.Revision = s.revision
-	s.rooms[r.ID] = r
-	s.w.stored(before, r, by)
-	return r
+	revision, taken := s.revision, map[string][]room.Room{}
+	for _, l := range s.w.lessons {
+		if record := s.rooms[l.id]; record.Succession() == of.Succession {
+			s.rooms[l.id] = record.Succeeded()
+			s.w.stored(record, s.rooms[l.id], of.Heir)
+			for _, name := range record.Relays() {
+				taken[name] = append(taken[name], s.rooms[l.id])
+			}
+		}
+	}
+	for _, name := range append([]string{of.Owner, of.Heir}, of.Others...) {
+		s.notify(name, func(p *process) {
+			for _, r := range taken[name] {
+				p.applyStored(r)
+			}
+			p.planner.Watched(revision)
+		})
+	}
+	return revision
 }
 
 // put keeps a room, and shows it on the watches.
 func (s *storeModel) put(r room.Room, by string) room.Room {
-	holders, handedOver := s.unwatched[r.ID]
-	if delete(s.unwatched, r.ID); !handedOver {
-		holders = s.rooms[r.ID].Relays()
+	s.revision++
+	s.w.work.writes++
+	before := s.rooms[r.ID]
+	r.Revision, r.Predecessor = s.revision, ""
+	s.rooms[r.ID] = r
+	s.w.stored(before, r, by)
+	holders := before.Relays()
+	if before.Predecessor != "" && !before.IsFormer(before.Predecessor) {
+		holders = append(holders, before.Predecessor)
 	}
-	r = s.keep(r, by)
 	named := r.Relays()
 	for _, name := range named {
 		s.notify(name, func(p *process) { p.applyStored(r); p.planner.Watched(r.Revision) })

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // bounds are the most work for each person or room.
@@ -42,6 +44,19 @@ func (w *world) expectThreeZones() {
 	}
 }
 
+// expectSuccessions allows one write for each pair of a lost relay and its heir, and one for 50 rooms besides.
+func (w *world) expectSuccessions() {
+	pairs := map[room.Succession]bool{}
+	for _, r := range w.store.rooms {
+		if r.Predecessor != "" {
+			pairs[room.Succession{Owner: r.Predecessor, Heir: r.Owner}] = true
+		}
+	}
+	if w.work.writes > len(pairs)+len(w.lessons)/50 {
+		w.violate("work", "%d writes for %d rooms, and %d pairs of relays", w.work.writes, len(w.lessons), len(pairs))
+	}
+}
+
 func TestTheWorkOfAJoin(t *testing.T) {
 	simulateZones(t, 2, func(w *world) {
 		w.run(2 * time.Second)
@@ -59,9 +74,11 @@ func TestAZonesLossMakesNoNewConnectionFor10SecondsAndItsReturnRestoresTheSpread
 		w.expectThreeZones()
 		w.work = work{}
 		restart := w.inflictOnAll(crash, w.zoneOf(w.store.leader))
-		w.run(10 * time.Second)
+		w.run(3 * time.Second)
+		w.expectSuccessions()
+		w.run(7 * time.Second)
 		t.Logf("%+v", w.work)
-		w.expectWork("room", len(w.lessons), bounds{dials: 1.1, connections: 0, writes: 0.9, mirrors: 0.9})
+		w.expectWork("room", len(w.lessons), bounds{dials: 1.1, connections: 0, writes: 0.3, mirrors: 0.9})
 		w.expectAllPlaying()
 		w.run(6 * time.Second)
 		for _, l := range w.lessons {
