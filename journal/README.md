@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Telling clients of a takeover](takeover-notice.md)
 - [Rooms that moved with no fault](needless-moves.md)
 - [One rule for "clients reach another relay better"](one-reach-rule.md)
+- [A crowd that falls silent is probed a few rooms at a time](silent-crowds.md)
 - [An election as soon as the leader's node is found dead](early-election.md)
 - [One busy room in a takeover](hot-room.md)
 - [Waiting for a quorum](waiting-for-a-quorum.md)
@@ -132,6 +133,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Why a survivor collapsed, and the cheaper harms before a pause](short-of-cpu.md)
 - [Forty relays and 74,000 people](forty-relays.md)
 - [The whole peak, and a zone lost in it](whole-peak.md)
+- [Where the time goes at the peak](where-the-time-goes.md)
 - [Waiting is free](waiting-is-free.md)
 - [A room in three zones, and slow repairs](three-zones.md)
 - [The store apart, and monitors in an overload](store-apart.md)

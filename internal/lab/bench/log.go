@@ -17,6 +17,7 @@ type runLog struct {
 	notes    []string
 	troubles []string        // each of which keeps the run from being judged
 	acks     []time.Duration // how long each change to a running room took
+	joined   []Joined
 }
 
 func (l *runLog) note(format string, args ...any) {
@@ -43,6 +44,14 @@ func (l *runLog) acknowledged(took time.Duration) {
 	l.acks = append(l.acks, took)
 }
 
+func (l *runLog) noteJoined(at time.Duration, people int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := len(l.joined) - 1; people > 0 && (last < 0 || people > l.joined[last].People) {
+		l.joined = append(l.joined, Joined{at, people})
+	}
+}
+
 // say writes a line of progress, with the time into the measured time once that is known.
 func (r *run) say(format string, args ...any) {
 	clock := ""
@@ -55,8 +64,11 @@ func (r *run) say(format string, args ...any) {
 }
 
 func (r *run) showProgress(ctx context.Context) {
-	const every = 5 * time.Second
-	for before := int64(0); sleepUntil(ctx, client.Now()+every); {
+	const every, look = 5 * time.Second, 250 * time.Millisecond
+	for before, looks := int64(0), time.Duration(1); sleepUntil(ctx, client.Now()+look); looks++ {
+		if r.log.noteJoined(client.Now(), int(r.joined.Load())); looks%(every/look) > 0 {
+			continue
+		}
 		packets := r.packets.Load()
 		r.say("%d of %d people have joined, %.0f packets/s from the relays",
 			r.joined.Load(), len(r.people), float64(packets-before)/every.Seconds())

@@ -25,7 +25,7 @@ func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
 	all := &Part{Version: partVersion, Scenario: s.Name, Seed: s.Seed, Parts: 1, Refusals: map[string]int{}}
 	seen := map[int]bool{}
 	for _, path := range paths {
-		part, err := loadPart(path)
+		part, err := LoadPart(path)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -42,7 +42,8 @@ func Merge(s *scenario.Scenario, paths []string) (*Result, error) {
 	return &Result{Report: all.judge(s), Part: all}, nil
 }
 
-func loadPart(path string) (*Part, error) {
+// LoadPart reads what Save wrote.
+func LoadPart(path string) (*Part, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

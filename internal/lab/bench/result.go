@@ -47,14 +47,26 @@ type Part struct {
 	Transit     time.Duration   // that the age check allowed
 	Appealed    Appealed
 	SocketDrops uint64
+	People      int
+	Joined      []Joined // of one machine, so a merge has none
 
 	Notes, Troubles, Crashes []string
+}
+
+// Joined is how many people had got in, or been turned away, so long after the start of the measured time.
+type Joined struct {
+	At     time.Duration
+	People int
 }
 
 func (r *run) result(start time.Duration, cost Cost) *Result {
 	part := &Part{
 		Version: partVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed, Parts: 1,
 		Cost: cost, Refusals: map[string]int{}, Acks: r.log.acks, Notes: r.log.notes, Troubles: r.log.troubles,
+	}
+	part.People = len(r.people)
+	for _, j := range r.log.joined {
+		part.Joined = append(part.Joined, Joined{j.At - start, j.People})
 	}
 	if attach := r.options.Attach; attach != nil {
 		part.Part, part.Parts = attach.Part, max(1, attach.Parts)
