@@ -187,10 +187,16 @@ func (c *captureClock) elapsedAt(timestamp uint32) time.Duration {
 	return c.elapsed + c.since(timestamp, c.timestamp) + c.slips.at(timestamp) - c.slips.at(c.timestamp-1)
 }
 
+// reportedTransit is when the last report's instant would have come, less its time by the publisher's clock.
+func (c *captureClock) reportedTransit() time.Duration {
+	origin := fromNTP(c.report.NTP) - c.elapsedAt(c.report.Timestamp)
+	return c.transit.value() - origin - c.slips.missedBy(origin, c.report.Timestamp)
+}
+
 // leastOffset goes by the quickest packet if every report was slower, as the first few may be. Frames would else be dated after they came.
 func (c *captureClock) leastOffset() time.Duration {
 	if c.rate != 0 {
-		if sooner := c.offset.value() - (c.arrival(c.report.Timestamp) - fromNTP(c.report.NTP)); sooner > 0 && sooner < plausibleLag {
+		if sooner := c.offset.value() - c.reportedTransit(); sooner > 0 && sooner < plausibleLag {
 			return c.offset.value() - sooner
 		}
 	}
@@ -215,7 +221,7 @@ func (e *Endpoint) lag(s *incoming) time.Duration {
 			}
 		}
 	}
-	if lag := c.arrival(c.report.Timestamp) - fromNTP(c.report.NTP) - offset; lag.Abs() < plausibleLag {
+	if lag := c.reportedTransit() - offset; lag.Abs() < plausibleLag {
 		return lag
 	}
 	return 0

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -45,6 +46,21 @@ func (s *slips) at(timestamp uint32) time.Duration {
 		}
 	}
 	return total
+}
+
+// missedBy is how much has slipped since a report's pairing was made. The relay moves the last one on to the present, and so past any slip.
+// That shows as an origin before that of the capture times, as if sound were sent before it was taken.
+func (s *slips) missedBy(origin time.Duration, timestamp uint32) (missed time.Duration) {
+	isStale := func() bool { return origin+missed < s.origin-leastSlip }
+	for _, each := range slices.Backward(s.recent) {
+		if isStale() && int32(timestamp-each.from) >= 0 {
+			missed += each.by
+		}
+	}
+	if isStale() { // it is of another clock
+		return 0
+	}
+	return missed
 }
 
 // followSlips takes a sound's newest packet, before onPacket. It returns what that will make of elapsed.

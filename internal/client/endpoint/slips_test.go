@@ -13,6 +13,7 @@ type slipping struct {
 	soundEvery int  // steps of 20 ms, which are many in a pause of speech
 	lost       bool // the packet that tells of the slip
 	wrongBy    time.Duration
+	repeatsAt  int // the step of each second at which the relay repeats the last report, moved on to the present
 }
 
 const slipAt = 310
@@ -22,7 +23,7 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 	r, got := assembling(t)
 	taken, seq := map[uint32]map[uint32]int{other.Audio: {}, other.Video: {}}, uint16(0)
 	var times []time.Duration
-	var slip, wrong time.Duration
+	var slip, reportedSlip, wrong time.Duration
 	for n := range 700 {
 		if r.wait(20 * ms); n == slipAt {
 			slip, wrong = s.by, s.wrongBy
@@ -35,6 +36,11 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 			if taken[h.SSRC][h.Timestamp] = n; n%250 == 10 {
 				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(r.now), Timestamp: h.Timestamp}))
 			}
+		}
+		if n%250 == 10 {
+			reportedSlip = slip
+		} else if s.repeatsAt != 0 && n > 10 && n%50 == s.repeatsAt {
+			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: wire.Ticks(r.now-reportedSlip, 48_000)}))
 		}
 		if header := wire.AppendRTPHeader(nil, sound); n%s.soundEvery == slipAt%s.soundEvery {
 			if n%40 == slipAt%40 {
@@ -66,12 +72,14 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 
 func TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip(t *testing.T) {
 	for name, s := range map[string]slipping{
-		"a stall":                     {by: 150 * ms, soundEvery: 1},
-		"a stall in a pause":          {by: 150 * ms, soundEvery: 20},
-		"a mute":                      {by: 5 * time.Second, soundEvery: 1},
-		"a mute whose end is lost":    {by: 5 * time.Second, soundEvery: 1, lost: true},
-		"capture times that leap on":  {soundEvery: 1, wrongBy: time.Hour},
-		"capture times that go back ": {soundEvery: 1, wrongBy: -2 * time.Second},
+		"a stall":                      {by: 150 * ms, soundEvery: 1},
+		"a stall, and an older report": {by: 200 * ms, soundEvery: 1, repeatsAt: 30},
+		"an older report in a stall":   {by: 200 * ms, soundEvery: 1, repeatsAt: slipAt % 50},
+		"a stall in a pause":           {by: 150 * ms, soundEvery: 20},
+		"a mute":                       {by: 5 * time.Second, soundEvery: 1},
+		"a mute whose end is lost":     {by: 5 * time.Second, soundEvery: 1, lost: true},
+		"capture times that leap on":   {soundEvery: 1, wrongBy: time.Hour},
+		"capture times that go back ":  {soundEvery: 1, wrongBy: -2 * time.Second},
 	} {
 		sounds, pictures := s.play(t)
 		if len(sounds) < 699/s.soundEvery || len(pictures) != 700 {
