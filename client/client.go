@@ -59,6 +59,7 @@ type Client struct {
 	work     chan struct{} // signals that Poll has some
 	outgoing outgoing
 	status   atomic.Int32
+	welcomed atomic.Pointer[[2]string] // the room and the member
 	lastErr  atomic.Pointer[error]
 	joined   chan struct{} // closed at the first Connected
 	done     chan struct{}
@@ -78,6 +79,7 @@ type Client struct {
 	paused       []pausedVideo
 	views        []protocol.View // all that are not Large; a sent message may share them
 	said         said
+	copying      copying
 	messages     *messenger
 	made         uint64 // endpoints so far
 	dials        uint32
@@ -252,6 +254,14 @@ func (c *Client) Close() {
 	case <-heard:
 	case <-time.After(leaveWait):
 	}
+}
+
+// Identity returns the IDs that the token names. They are empty until a relay has accepted it.
+func (c *Client) Identity() (room, member string) {
+	if ids := c.welcomed.Load(); ids != nil {
+		return ids[0], ids[1]
+	}
+	return "", ""
 }
 
 // Status says whether media can flow.

@@ -34,6 +34,10 @@ type Config struct {
 	// has one video: the screen while they share one, and else the camera. Programs written for
 	// one video would mix the two up. Set it if yours reads Packet.Stream: journal/tracks.md.
 	AllTracks bool
+	// NoVideo turns everyone's videos Off as they come, for a program that only listens.
+	NoVideo bool
+	// AudioWait is how long OnFrame waits for lost sound before it goes on. The default, 600 ms, outlasts every repair.
+	AudioWait time.Duration
 	// AllFormats lets OnPacket get AV1, and audio with its redundant copies (RFC 2198) in Packet.RTP. Without it, a
 	// client with OnPacket keeps the whole room on VP8, which is less sharp. Programs written for VP8 would
 	// misread AV1. Set it if yours reads Packet.Codec, or use OnFrame: journal/go-frames.md.
@@ -57,6 +61,9 @@ type Config struct {
 	OnBitrate func(bps int)
 	// OnTrackBitrate does the same for the camera and the screen.
 	OnTrackBitrate func(video Source, bps int)
+	// OnAudioBitrate gives the rate for the Opus encoder, which starts at 64,000. On a lossy path each packet
+	// also carries copies of earlier ones, in the bytes that this frees. An encoder that does not follow gets fewer.
+	OnAudioBitrate func(bps int)
 	// OnPeople gets everyone who is connected, this client included, on each change. Only a tutor is shown others who wait.
 	OnPeople func([]Person)
 	// OnMessage gets each message that another member has sent to this one, or to the room. It may keep it.

@@ -66,9 +66,10 @@ type connection struct {
 	channel   *channel.Channel // nil unless the relay offers one
 	socket    *socket          // the last that it was asked to carry
 
-	version int // of the last offer
-	lines   []protocol.Line
-	offered []offeredTrack
+	version  int  // of the last offer
+	sendsRED bool // as that asks
+	lines    []protocol.Line
+	offered  []offeredTrack
 	// A standby's connection has none of the following until media arrives.
 	endpoint *endpoint.Endpoint
 	packet   Packet
@@ -100,6 +101,7 @@ func (c *connection) answer(message protocol.StandbySDP) (string, error) {
 		}
 	}
 	answer := c.local.Marshal(offer)
+	c.sendsRED = offer.RED == transport.Sent
 	if !c.secured() { // an earlier answer may have been lost with the owner that was to pass it on
 		c.hello = protocol.Hello{Password: offer.ICE.Password, SDP: answer, Version: offer.Version}
 	}
@@ -208,7 +210,7 @@ func (c *connection) startMedia() {
 	_, records := client.network.(clienthooks.Recorder)
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, Records: records,
+		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, Records: records, AudioWait: client.config.AudioWait,
 		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
 		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,

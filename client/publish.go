@@ -180,6 +180,9 @@ func (c *Client) sink() *endpoint.Endpoint {
 	if c.live == nil {
 		return nil
 	}
+	if c.live.endpoint != nil {
+		c.live.endpoint.SetCopies(c.live.sendsRED, c.copying.sound)
+	}
 	return c.live.endpoint
 }
 

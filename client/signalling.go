@@ -15,7 +15,9 @@ func (c *Client) join() protocol.Join {
 	return protocol.Join{
 		Token: c.token, Client: c.id, Age: max(0, Now()-c.began),
 		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Hello: !c.conduct.NoChannel,
-		Features: protocol.Features{Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Messages: true, Denials: true, AV1: c.config.playsAV1()},
+		Features: protocol.Features{
+			Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Copies: c.sendsCopies(), Messages: true, Denials: true, AV1: c.config.playsAV1(),
+		},
 	}
 }
 
@@ -75,6 +77,7 @@ func (c *Client) receive(s *socket, m protocol.Message) {
 		s.epoch = m.Route.Epoch
 		c.showPeople()
 	case protocol.TypeWelcome:
+		c.welcomed.Store(&[2]string{m.Room, m.Member})
 		if s.relay, c.room, c.member = m.Relay, m.Room, m.Member; m.Connection == s.join.Connection && s.via != nil {
 			s.dropTicket()
 		}
@@ -133,6 +136,7 @@ func (c *Client) take(s *socket, m protocol.Message) {
 	case protocol.TypeQuality:
 		if fromOwner {
 			c.noteQuality(m.Quality)
+			c.chooseCopies(m.Quality)
 			c.tellOfLostScreen(s, m.Quality.ScreenSeq)
 		}
 		c.messages.uplinkBps = cmp.Or(m.Quality.UplinkEstimateBps, c.messages.uplinkBps)
@@ -200,7 +204,9 @@ func (c *Client) showPeople() {
 		return
 	}
 	c.obeyPermissions(s.people)
-	c.people = s.people
+	if c.people = s.people; c.config.NoVideo {
+		c.hideVideos()
+	}
 	if c.config.OnPeople != nil {
 		c.config.OnPeople(slices.Clone(c.people))
 	}

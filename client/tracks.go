@@ -133,6 +133,17 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 	return nil
 }
 
+// hideVideos turns off those of everyone on the roster.
+func (c *Client) hideVideos() {
+	for _, person := range c.people {
+		for _, source := range track.Sources {
+			if source.Video() && person.Member != c.member && c.sizeOf(person.Member, source) != Off {
+				_ = c.SetView(person.Member, source, Off) // it is valid
+			}
+		}
+	}
+}
+
 // trimViews makes a list fit a message, at the cost of the oldest views of those who are not there. A room has far fewer tracks.
 func trimViews(views []protocol.View, present []Person) []protocol.View {
 	excess := len(views) - protocol.MaxViews

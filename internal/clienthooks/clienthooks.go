@@ -25,6 +25,8 @@ type Conduct struct {
 	OnNeeds func(track.Needs)
 	// RawStarts delivers a new video from whichever packet comes first, so that the relay's start can be judged.
 	RawStarts bool
+	// NoCopies sends sound as it is written, for a stand-in that models the copies itself.
+	NoCopies bool
 	// NoStandby keeps no connections with standbys, so that every failover is cold.
 	NoStandby bool
 	// NoChannel signals by WebSocket alone, as a client without DTLS 1.3 does.

@@ -39,8 +39,10 @@ func ParseOffer(text string) (*Offer, error) {
 		if lists(section, codec.AV1) {
 			offer.AV1 = Played
 		}
-		if slices.Contains(section.MediaName.Formats, strconv.Itoa(int(codec.Opus.REDPayloadType))) {
-			offer.RED = Played
+		if at := slices.Index(section.MediaName.Formats, strconv.Itoa(int(codec.Opus.REDPayloadType))); at == 0 && d.flows(section, "recvonly") {
+			offer.RED = Sent
+		} else if at >= 0 {
+			offer.RED = max(offer.RED, Played)
 		}
 		switch {
 		case err != nil:

@@ -49,6 +49,8 @@ type Config struct {
 	ProbesTail bool
 	// Records says that nobody waits for the frames, so sound may take seconds to be dated.
 	Records bool
+	// AudioWait, unless zero, is how long assembled sound waits behind a gap.
+	AudioWait time.Duration
 	// Adapts lowers the rate on REMB and on reported loss.
 	Adapts bool
 	// FirstSeq, if set, starts the numbering of each stream.
@@ -94,6 +96,7 @@ type Endpoint struct {
 	videos    []*outgoing // those of them that are paced
 	pacer     pacer
 	rate      rateControl
+	copier    copier
 
 	streams  []*incoming
 	arrivals arrivals

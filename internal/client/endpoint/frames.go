@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -228,7 +229,7 @@ func (e *Endpoint) releaseAudio(now time.Duration, s *incoming) {
 		}
 		// Where copies have filled the time up to it, only the count of numbers is behind.
 		if head.n > q.next && next.timestamp != q.end && !q.copiesFill(head) {
-			if now-head.since < audioWait && len(q.waiting) < Window {
+			if now-head.since < cmp.Or(e.config.AudioWait, audioWait) && len(q.waiting) < Window {
 				return
 			}
 			s.frames.next.Follows = false

@@ -30,12 +30,12 @@ type outgoing struct {
 }
 
 type sentPacket struct {
-	payload        []byte
-	sentAt         time.Duration // or, until then, when it was queued
-	resentAt       time.Duration
-	timestamp      uint32
-	level          uint8
-	marker, queued bool
+	payload             []byte
+	sentAt              time.Duration // or, until then, when it was queued
+	resentAt            time.Duration
+	timestamp           uint32
+	level               uint8
+	marker, queued, red bool
 }
 
 func (o *outgoing) video() bool { return o.stream.Track.Video() }

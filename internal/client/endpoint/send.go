@@ -33,7 +33,7 @@ const (
 )
 
 func (e *Endpoint) store(now time.Duration, o *outgoing, timestamp uint32, payload []byte) *sentPacket {
-	if o == nil || len(payload) == 0 || len(payload) > MaxPayload {
+	if o == nil || len(payload) == 0 || len(payload) > MaxPayload+o.headroom() {
 		e.stats.Malformed++
 		return nil
 	}
@@ -42,6 +42,14 @@ func (e *Endpoint) store(now time.Duration, o *outgoing, timestamp uint32, paylo
 		e.stats.QueueOverflows++
 	}
 	return p
+}
+
+// headroom is that of the RTX wrapper, which sound does not use. RED's shortest header fits in it.
+func (o *outgoing) headroom() int {
+	if o.video() {
+		return 0
+	}
+	return rtxWrapperSize
 }
 
 // historyTime is how long a packet is kept.
@@ -66,15 +74,25 @@ func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32
 func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, payload []byte) {
 	o := e.outgoingOf(Stream{Track: track.Microphone})
 	silence := codec.OpusIsSilence(payload)
-	if silence && o != nil && now < o.silentUntil {
+	repeat := silence && o != nil && now < o.silentUntil
+	if repeat && !e.copier.repeatsPause(timestamp) {
 		return
+	}
+	if e.copier.red && len(payload) > 0 {
+		payload = e.copier.wrap(timestamp, payload)
 	}
 	if o != nil && !e.config.Browser && int32(o.lastTimestamp+wire.Ticks(now-o.lastWritten-leastBacklog, o.codec.ClockRate)-timestamp) > 0 {
 		o.reportDue = min(o.reportDue, now) // the timestamps have stood still, and a recorder waits to hear that
 	}
 	if p := e.store(now, o, timestamp, payload); p != nil {
 		p.level, p.marker = level, o.silentUntil != 0 && !silence // the start of a talkspurt (RFC 3551)
-		if o.silentUntil = 0; silence {
+		p.red = e.copier.red
+		switch {
+		case !silence:
+			o.silentUntil = 0
+		case o.silentUntil == 0:
+			o.silentUntil, e.copier.pausedAt = now+silenceEvery, timestamp
+		case !repeat:
 			o.silentUntil = now + silenceEvery
 		}
 		e.sendNext(now, o)
@@ -105,9 +123,12 @@ func (e *Endpoint) sendPlain(o *outgoing, n int64) {
 }
 
 func (e *Endpoint) header(o *outgoing, n int64, sendTime time.Duration) []byte {
-	p := o.packet(n)
+	p, payloadType := o.packet(n), o.codec.PayloadType
+	if p.red {
+		payloadType = o.codec.REDPayloadType
+	}
 	header := wire.AppendRTPHeader(e.scratch[:0], wire.RTP{
-		Marker: p.marker, PayloadType: o.codec.PayloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.SSRC,
+		Marker: p.marker, PayloadType: payloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.SSRC,
 	})
 	if o.video() {
 		return wire.AppendAbsSendTime(header, sendTime)

@@ -105,6 +105,10 @@ func TestAnAssistantIsShownAndOnlyItsVoiceIsOffered(t *testing.T) {
 	if offered := c.a.publishersFor(c.a.sessionOf("ann")); !slices.Contains(offered, "mum") || c.roster("ann").People[1].Role != "assistant" {
 		t.Errorf("Ann is offered %v, and shown %+v", offered, c.roster("ann").People)
 	}
+	c.a.sessionOf("mum").recent = protocol.RecentLoss{Down: 0.2, Up: 0.1}
+	if links := c.a.otherLinks(c.a.sessionOf("ann")); links["mum"].Recent != (protocol.RecentLoss{Up: 0.1}) {
+		t.Errorf("Ann is told of %+v", links)
+	}
 }
 
 func TestOneWhoWaitsIsShownOnlyToTutorsAndGetsNothing(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -112,6 +113,7 @@ func (l *Lesson) sendQuality(s *Session) {
 }
 
 // otherLinks leaves out those who only watch, since a publisher adapts to each link that it is told of.
+// An assistant is there without its downlink, so that sound to and from it is protected on the class's own links.
 func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
@@ -120,7 +122,11 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 			link.LimitBps = other.sampled.EstimateBps
 		}
 		link.SmallOffset = other.smallOffset
-		if other != s && !other.access.Watcher && !slices.Contains(s.access.Hidden, other.member()) {
+		isAssistant := l.memberOf(other).Role == room.Assistant
+		if isAssistant {
+			link.Recent.Down, link.LimitBps = 0, 0
+		}
+		if other != s && (isAssistant || !other.access.Watcher) && !slices.Contains(s.access.Hidden, other.member()) {
 			links[other.member()] = link
 		}
 	}

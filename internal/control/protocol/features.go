@@ -50,9 +50,9 @@ func (f *Features) byName() map[string]*bool {
 	}
 }
 
-// plays is the part that a plain client may have too: what it receives.
+// plays is the part that a plain client may have too: what it receives, and copies of its sound.
 func (f Features) plays() Features {
-	return Features{RED: f.RED, AV1: f.AV1, Messages: f.Messages, Denials: f.Denials}
+	return Features{RED: f.RED, Copies: f.Copies, AV1: f.AV1, Messages: f.Messages, Denials: f.Denials}
 }
 
 func (f Features) addTo(query url.Values, parameter string) {

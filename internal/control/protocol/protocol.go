@@ -220,7 +220,7 @@ type Quality struct {
 	UnheardMillis int64 `json:"unheard_ms,omitempty"`
 	// ScreenSeq is the number of the newest packet of the client's screen, while it shares one.
 	ScreenSeq *uint16 `json:"screen_seq,omitempty"`
-	// The rest is only for an adaptive client.
+	// The rest is only for a client that is adaptive, or sends copies.
 	Recent RecentLoss           `json:"recent,omitzero"`
 	TURN   bool                 `json:"turn,omitempty"`
 	Others map[string]OtherLink `json:"others,omitempty"` // by member

@@ -105,7 +105,7 @@ func (p *person) connect() {
 	}
 	conduct := clienthooks.Conduct{
 		Seed: like.Seed, FirstSeq: like.FirstSeq, Quirks: like.Quirks, Browser: like.Browser, ReportsOnRequest: like.ReportsOnRequest,
-		RawStarts: true, NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
+		RawStarts: true, NoCopies: true, NoStandby: run.options.Cold, Lies: p.lesson.People[p.seat].Behaviour == scenario.Liar,
 		Wake: func() { p.woken.Store(true) },
 	}
 	if like.Browser {

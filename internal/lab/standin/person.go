@@ -70,7 +70,7 @@ func (p *Person) Size(from *Person, id track.Source) track.Size {
 // View is the size that the person asks the relay for: as Size, but a Browser has a large camera covered while its path is lossy.
 func (p *Person) View(from *Person, id track.Source) track.Size {
 	size := p.Size(from, id)
-	if size == track.Large && id == track.Camera && p.views[from.index].from.loss > 0 {
+	if size == track.Large && id == track.Camera && p.views[from.index].from.Loss > 0 {
 		return track.Covered
 	}
 	return size

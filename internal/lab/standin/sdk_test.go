@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/paths"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -81,9 +82,9 @@ func TestABrowserAnswersReportsOfLossAsTheSDKDoes(t *testing.T) {
 			}
 			p.Report(links)
 		}
-		sound, buffer := sounds[p.microphone.sound], p.views[1].from.bufferTarget().Round(10*time.Millisecond).Milliseconds()
-		sameCopies := slices.EqualFunc(sound.copies, step.CopiesMS, func(d time.Duration, ms int64) bool { return d.Milliseconds() == ms })
-		if covered := p.View(other, track.Camera) == track.Covered; !sameCopies || sound.share*64_000 != step.OpusBps || buffer != step.BufferMS || covered != (buffer > 0) {
+		sound, buffer := p.microphone.sound, p.views[1].from.bufferTarget().Round(10*time.Millisecond).Milliseconds()
+		sameCopies := slices.EqualFunc(sound.Distances(), step.CopiesMS, func(d time.Duration, ms int64) bool { return d.Milliseconds() == ms })
+		if covered := p.View(other, track.Camera) == track.Covered; !sameCopies || float64(sound.OpusBps()) != step.OpusBps || buffer != step.BufferMS || covered != (buffer > 0) {
 			t.Errorf("%s: sound %v, buffer %d ms, covered %v", step.Why, sound, buffer, covered)
 		}
 	}
@@ -144,7 +145,7 @@ func TestABrowserSendsWhatIsNeededAndItsCopiesBridgeABurst(t *testing.T) {
 			}
 		}
 	}
-	farthest := slices.Max(sounds[fullSound].copies)
+	farthest := slices.Max(paths.Full.Distances())
 	if audio, want := room.Finish(now).Audio, int64((200*time.Millisecond-farthest)/p.microphone.interval); audio.Bad != want {
 		t.Errorf("%d of %d frames of audio were lost, not %d", audio.Bad, audio.All, want)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/paths"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -70,7 +71,7 @@ type sentFrame struct {
 	connection uint32 // its publisher's
 	packets    uint16
 	key        bool
-	sound      uint8 // of audio
+	sound      paths.Sound // of audio
 }
 
 // frameLog holds the frames that have been sent and not yet scored.
@@ -267,7 +268,7 @@ type microphone struct {
 	interval, due time.Duration
 	log           frameLog
 	frameBytes    int
-	sound         uint8
+	sound         paths.Sound
 	off           offTimes
 	quiet         offTimes // off, or with nothing to say
 	inTurn        bool
@@ -293,11 +294,13 @@ func (p *Person) sendAudio(now time.Duration) {
 		return
 	}
 	const copyHeader = 4
-	s := sounds[m.sound]
-	size := int(s.share*float64(m.frameBytes))*(1+len(s.copies)) + copyHeader*len(s.copies)
+	copies := len(m.sound.Distances())
+	size := m.opusBytes()*(1+copies) + copyHeader*copies
 	payload := p.payload[:min(maxPayload, max(minAudioPayload, size))]
 	fill(payload, p.rand.Uint32())
 	payload[0] = opusFullBand20ms
 	stamp{source: uint8(p.index), frame: number}.writeTo(payload)
 	p.sink.WriteAudio(now, timestamp, audioLevel, payload)
 }
+
+func (m *microphone) opusBytes() int { return m.frameBytes * m.sound.OpusBps() / paths.Plain.OpusBps() }

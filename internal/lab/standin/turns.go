@@ -42,7 +42,7 @@ func (p *Person) sendSilence(now time.Duration, timestamp uint32) bool {
 	if phase := m.silentFrames % max(2, int(comfortEvery/m.interval)); phase <= 1 && p.sink != nil {
 		size := 1
 		if phase == 0 {
-			size = min(maxPayload, max(minAudioPayload, int(sounds[m.sound].share*float64(m.frameBytes))))
+			size = min(maxPayload, max(minAudioPayload, m.opusBytes()))
 		}
 		clear(p.payload[:size])
 		p.payload[0] = opusFullBand20ms

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
+	"github.com/brightbay/brightrelay/internal/client/paths"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -26,8 +27,8 @@ type view struct {
 	nearby       []smallFrame    // that may stand in for the frames being scored
 	slides       *screenView     // or nil
 	audio        []time.Duration // arrival times, in step with the publisher's frameLog
-	to, from     lossPath        // the ways to the publisher, and from them
-	worseLink    lossPath        // of the two on the way to them
+	to           paths.Listener  // the way to the publisher
+	from         lossPath        // and from them
 	transit      time.Duration   // usual time from a frame's send to a packet's arrival
 
 	picture, sound  playback
@@ -130,7 +131,7 @@ func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet)
 	if v.hear(now, s.frame) {
 		v.timeRepair(now, sent.at, packet)
 	}
-	for _, distance := range sounds[sent.sound].copies {
+	for _, distance := range sent.sound.Distances() {
 		// The frame before a mute is too old to be copied.
 		if n := s.frame - uint32(distance/interval); log.holds(n) && sent.at-log.frame(n).at < distance+interval {
 			v.hear(now, n)
