@@ -10,7 +10,7 @@ TESTFLAGS ?=
 ONLY ?=
 CHECKS ?=
 
-.PHONY: build audit model alerts test test-go test-web test-build test-programs browsers linter lint lint-go lint-web cross release clean
+.PHONY: build audit model alerts test test-go test-web test-build test-programs browsers linter lint lint-go lint-web lint-python cross release clean
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/brightrelay ./cmd/brightrelay
@@ -62,7 +62,7 @@ model:
 alerts:
 	promtool test rules deploy/alerts_test.yaml
 
-lint: lint-go lint-web
+lint: lint-go lint-web lint-python
 
 lint-go: $(GOLANGCI_LINT)
 	set -e; for module in . $(TOOLS); do (cd $$module; $(GOLANGCI_LINT) run ./...); done
@@ -70,6 +70,10 @@ lint-go: $(GOLANGCI_LINT)
 lint-web: web/node_modules
 	cd web && npm run check
 	PATH="$(CURDIR)/web/node_modules/.bin:$$PATH"; set -e; for folder in tools/viewer examples/tutoring; do (cd $$folder; eslint .; tsc -p .); done
+
+lint-python:
+	/usr/bin/python3 -m flake8 --max-line-length 120 examples/assistant
+	/usr/bin/python3 -m mypy --strict --cache-dir /dev/null examples/assistant
 
 linter: $(GOLANGCI_LINT)
 

@@ -66,14 +66,21 @@ func (a *admin) connect() error {
 	return nil
 }
 
-// trust reads the system's authorities and the cluster's own, as they are now.
 func (a *admin) trust() *tls.Config {
+	if a.Keys == "" {
+		return trusting("")
+	}
+	return trusting(filepath.Join(a.Keys, pki.CAFile))
+}
+
+// trusting reads the system's authorities and those in a file, if there is one, as they are now.
+func trusting(file string) *tls.Config {
 	roots := fresh.SystemRoots()
 	if roots == nil {
 		roots, _ = x509.SystemCertPool() // a system with none can still trust ca.crt
 	}
 	roots = cmp.Or(roots, x509.NewCertPool()).Clone()
-	if authority, err := pki.ReadCertificates(filepath.Join(a.Keys, pki.CAFile)); a.Keys != "" && err == nil {
+	if authority, err := pki.ReadCertificates(file); err == nil {
 		roots.AppendCertsFromPEM(authority)
 	}
 	return &tls.Config{RootCAs: roots}

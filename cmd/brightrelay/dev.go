@@ -34,6 +34,7 @@ func (c *devCommand) Run() error {
 			fmt.Printf("Node %s  %s  pid %d\n", node.ID, node.URL, node.PID)
 		}
 		fmt.Printf("Recorder %s  pid %d\n", info.Archive, info.RecorderPID)
+		fmt.Printf("Gateway  %s  pid %d\n", info.Gateway, info.GatewayPID)
 		fmt.Println("\nKill a node to see its lesson move; it starts again after 5 s. Ctrl-C stops everything.")
 	})
 }

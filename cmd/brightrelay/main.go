@@ -34,6 +34,7 @@ type commands struct {
 
 	CheckFastPath checkFastPathCommand `cmd:"" help:"Say whether a network device can use the fast path, or why not."`
 	Record        recordCommand        `cmd:"" help:"Record the lessons of rooms that have the record flag. Any number share them."`
+	Gateway       gatewayCommand       `cmd:"" help:"Let programs hear and speak in lessons, over a WebSocket."`
 	Archive       archiveCommand       `cmd:"" help:"Show and move the archive of reports and recordings."`
 	Recordings    recordingsCommand    `cmd:"" help:"List, export and erase the recordings in an archive."`
 }

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +21,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
-	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 // lessonsPerCore is half of what a core records of pairs, which leaves room for classes.
@@ -102,19 +99,10 @@ func (c *recordCommand) serveLinks(ctx context.Context, s *recording.Service) er
 		return err
 	}
 	const mostConnections = 1024 // so that they leave descriptors for the lessons
-	if listener = netutil.LimitListener(listener, mostConnections); c.LinkCert != "" {
-		chain, err := pki.RenewableChain(c.LinkCert, c.LinkKey)
-		if err != nil {
-			return err
-		}
-		go chain.Follow(ctx, s.Log)
-		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return new(chain.Get()), nil
-		}})
+	if listener, err = withTLS(ctx, netutil.LimitListener(listener, mostConnections), c.LinkCert, c.LinkKey, s.Log); err != nil {
+		return err
 	}
-	server := &http.Server{Handler: s.Links(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug)}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	go func() { _ = server.Serve(listener) }()
+	serveHTTP(ctx, listener, s.Links(), s.Log)
 	return nil
 }
 

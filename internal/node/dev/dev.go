@@ -63,6 +63,8 @@ type Info struct {
 	Archive       string `json:"archive"`
 	LinkGates     string `json:"link_gates"`
 	RecorderPID   int    `json:"recorder_pid"`
+	Gateway       string `json:"gateway"`
+	GatewayPID    int    `json:"gateway_pid"`
 	Nodes         []Node `json:"nodes"`
 }
 
@@ -144,32 +146,47 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 
-	recorder, err := cluster.StartRecorder(recorderFlags...)
+	gatewayAt, err := harness.ReservePort()
 	if err != nil {
 		return err
 	}
+	startRecorder := func() (harness.Service, error) { return cluster.StartRecorder(recorderFlags...) }
+	startGateway := func() (harness.Service, error) { return cluster.StartGateway(ctx, gatewayAt, "--plain-http") }
+	recorder, err := startRecorder()
+	if err != nil {
+		return err
+	}
+	gateway, err := startGateway()
+	if err != nil {
+		recorder.Stop()
+		return fmt.Errorf("gateway: %w", err)
+	}
+	// On the API's own port, its address is the same in every run.
+	mux.Handle("GET /v1/audio", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gatewayAt.String()}))
 	info := describe(cluster, "http://"+listener.Addr().String(), lobby)
 	info.Archive, info.RecorderPID = config.Archive, recorder.PID()
+	info.Gateway, info.GatewayPID = "ws://"+listener.Addr().String()+"/v1/audio", gateway.PID()
 	ready(info)
-	var recording sync.WaitGroup
-	defer recording.Wait()
-	recording.Go(func() { keepRecording(ctx, cluster, recorder, recorderFlags) })
+	var services sync.WaitGroup
+	defer services.Wait()
+	services.Go(func() { keepServing(ctx, "recorder", recorder, startRecorder) })
+	services.Go(func() { keepServing(ctx, "gateway", gateway, startGateway) })
 	keepRunning(ctx, cluster)
 	return nil
 }
 
-// keepRecording restarts a recorder that has ended, until ctx does.
-func keepRecording(ctx context.Context, cluster *harness.Cluster, recorder harness.Recorder, flags []string) {
-	defer func() { recorder.Stop() }()
+// keepServing restarts a service that has ended, until ctx does.
+func keepServing(ctx context.Context, name string, service harness.Service, start func() (harness.Service, error)) {
+	defer func() { service.Stop() }()
 	for wait.Sleep(ctx, time.Second) {
-		if recorder.Running() {
+		if service.Running() {
 			continue
 		}
-		if next, err := cluster.StartRecorder(flags...); err != nil {
-			fmt.Fprintf(os.Stderr, "The recorder cannot start again: %v\n", err)
+		if next, err := start(); err != nil {
+			fmt.Fprintf(os.Stderr, "The %s cannot start again: %v\n", name, err)
 		} else {
-			recorder = next
-			fmt.Fprintf(os.Stderr, "The recorder started again: pid %d\n", recorder.PID())
+			service = next
+			fmt.Fprintf(os.Stderr, "The %s started again: pid %d\n", name, service.PID())
 		}
 	}
 }
