@@ -8,4 +8,4 @@ spec:
           env:
             - {name: BRIGHTRELAY_FAST_PATH, value: eth0}
           securityContext:
-            capabilities: {add: [BPF, NET_ADMIN, NET_RAW, SYS_NICE]}
+            capabilities: {add: [BPF, NET_ADMIN, NET_BIND_SERVICE, NET_RAW, SYS_NICE]}

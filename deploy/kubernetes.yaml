@@ -1,4 +1,4 @@
-# Three relays, each on a machine of its own. See "With Kubernetes" in docs/deploying.md.
+# Three relays, each on a machine and in a zone of its own. See "With Kubernetes" in docs/deploying.md.
 # Replace the image, and relays.example.com in two places.
 apiVersion: v1
 kind: Service
@@ -15,7 +15,7 @@ spec:
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: brightrelay}
   ports:
-    - {name: https, port: 7440}
+    - {name: https, port: 443}
     - {name: metrics, port: 7443}
 ---
 apiVersion: policy/v1
@@ -45,26 +45,34 @@ spec:
       labels: {app.kubernetes.io/name: brightrelay}
     spec:
       hostNetwork: true
+      # Or else the store members' names do not resolve.
       dnsPolicy: ClusterFirstWithHostNet
       # A Service called brightrelay-media would set BRIGHTRELAY_MEDIA_PORT to a URL, and no relay would start.
       enableServiceLinks: false
       automountServiceAccountToken: false
       # It outlasts drain-timeout.
       terminationGracePeriodSeconds: 45
+      # The store's three members must land in three zones, where their volumes then keep them.
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {app.kubernetes.io/name: brightrelay}
       containers:
         - name: relay
           image: brightrelay
           args: [serve]
+          envFrom:
+            - secretRef: {name: brightrelay-archive, optional: true}
           env:
             - name: BRIGHTRELAY_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - {name: BRIGHTRELAY_URL, value: "https://$(BRIGHTRELAY_NAME).relays.example.com:7440"}
+            - {name: BRIGHTRELAY_URL, value: "https://$(BRIGHTRELAY_NAME).relays.example.com"}
+            # Kubernetes copies this label from the machine, from version 1.35. Without it the relays have no zones.
+            - name: BRIGHTRELAY_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: BRIGHTRELAY_PEER_ADVERTISE, value: "$(BRIGHTRELAY_NAME).brightrelay:7441"}
             - name: BRIGHTRELAY_STORE_MEMBERS
               value: brightrelay-0=brightrelay-0.brightrelay:7442,brightrelay-1=brightrelay-1.brightrelay:7442,brightrelay-2=brightrelay-2.brightrelay:7442
@@ -77,7 +85,7 @@ spec:
             - {name: BRIGHTRELAY_SHARDS, value: "4"}
           # On the host's network, these also keep two relays off one machine.
           ports:
-            - {name: https, containerPort: 7440}
+            - {name: https, containerPort: 443}
             - {name: metrics, containerPort: 7443}
           # No limit on processors: throttling would stall media for the rest of each period.
           resources:
@@ -98,7 +106,7 @@ spec:
             runAsUser: 0
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_NICE]}
+            capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, NET_BIND_SERVICE, SYS_NICE]}
           volumeMounts:
             - {name: keys, mountPath: /keys, readOnly: true}
             - {name: tls, mountPath: /tls, readOnly: true}
