@@ -73,6 +73,9 @@ type ticket struct {
 var errNoTickets = errors.New("the node gives no ticket")
 
 func (c *Client) requestTicket(s *socket) {
+	if isNewcomer := c.member == ""; isNewcomer && c.machine.ToldBusy() {
+		return
+	}
 	ctx, settle := context.WithCancel(s.ctx)
 	t := &ticket{poster: c.newPoster(s.url, s.join), settle: settle}
 	s.ticket = t

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,6 +88,30 @@ func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
 	defer cancel()
 	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL, node.URL + "/other"}, Token: "token"}); err == nil || !told.Load() || later.Load() > 0 {
 		t.Errorf("it made %d more requests, and ended with %v", later.Load(), err)
+	}
+}
+
+func TestANewcomerWhoIsToldThatTheClusterIsBusyAsksForNoTicket(t *testing.T) {
+	t.Parallel()
+	var dials, tickets atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/slow") {
+			if r.Method == http.MethodPost {
+				tickets.Add(1)
+				return
+			}
+			dials.Add(1)
+			<-r.Context().Done()
+		} else if conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}}); err == nil {
+			_ = wsjson.Write(r.Context(), conn, protocol.Message{Type: protocol.TypeError, Error: protocol.NewError(protocol.CodeUnavailable, "busy")})
+			<-conn.CloseRead(t.Context()).Done()
+		}
+	}))
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL, node.URL + "/slow"}, Token: "token"}); err == nil || dials.Load() == 0 || tickets.Load() > 0 {
+		t.Errorf("its %d slow dials asked for %d tickets, and it ended with %v", dials.Load(), tickets.Load(), err)
 	}
 }
 

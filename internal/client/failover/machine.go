@@ -44,6 +44,7 @@ type Machine struct {
 	ownerlessSince time.Duration // when the owner last changed, or lost a socket or a connection
 	nextSearch     time.Duration
 	busyAnswers    int // `unavailable`s since the last welcome
+	busyUntil      time.Duration
 	wasLost        bool
 	tries          tries
 	othersTook     time.Duration // from a dial to its answer, which shows how slow the link is

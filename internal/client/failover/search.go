@@ -13,6 +13,8 @@ const (
 	searchEvery = 500 * time.Millisecond
 	// takeoverWithin is how long a relay that has a socket gets to announce a takeover.
 	takeoverWithin = time.Second
+	// busyHolds is how long a client goes by the word that the cluster is busy.
+	busyHolds = 10 * time.Second
 	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
 	enoughTries = 3
 )
@@ -145,6 +147,9 @@ func (m *Machine) search() {
 func (m *Machine) queued() bool {
 	return len(m.connections) == 0 && slices.ContainsFunc(m.sockets, func(s *socket) bool { return s.relay == "" && m.now < s.queuedUntil })
 }
+
+// ToldBusy reports whether a node has lately said `queued` or `unavailable`. A slow dial is then more likely load than loss.
+func (m *Machine) ToldBusy() bool { return m.now < m.busyUntil }
 
 func (m *Machine) noteAnswer(s *socket) {
 	if s.url == m.route.Owner.URL {

@@ -68,7 +68,7 @@ func (m *Machine) onSocket(s *socket, event Event) {
 	case Refused:
 		m.refused(s, event.Code, event.Final)
 	case Queued:
-		s.queuedUntil = m.now + protocol.QueuedHolds
+		s.queuedUntil, m.busyUntil = m.now+protocol.QueuedHolds, m.now+busyHolds
 	case Isolated:
 		m.isolatedEpoch, m.isolatedAt = s.epoch, m.now
 		if m.socketWith(m.firstStandby().ID) == nil {
@@ -119,6 +119,7 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 	}
 	if code == protocol.CodeUnavailable {
 		m.busyAnswers++
+		m.busyUntil = m.now + busyHolds
 	}
 	// Before its welcome, a node that is merely busy says nothing about the connection.
 	// Nor does "elsewhere" about a kept one: it may be from before the room named that relay again.
