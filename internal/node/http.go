@@ -33,11 +33,11 @@ const (
 func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
-	mux.Handle("GET "+protocol.Path, n.hub)
+	mux.Handle("GET "+protocol.Path, n.cluster.Passing(n.hub))
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.HandleFunc("GET "+protocol.CheckPath, n.hub.ServeCheck)
-	mux.HandleFunc("POST "+protocol.TicketPath, n.hub.ServeTicket)
-	mux.HandleFunc("POST "+protocol.HelloPath, n.hub.ServeHello)
+	mux.Handle("POST "+protocol.TicketPath, n.cluster.Passing(http.HandlerFunc(n.hub.ServeTicket)))
+	mux.Handle("POST "+protocol.HelloPath, n.cluster.Passing(http.HandlerFunc(n.hub.ServeHello)))
 	mux.HandleFunc("POST "+protocol.PreparePath, n.hub.ServePrepare)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, CurrentKeys: n.apiKeys,

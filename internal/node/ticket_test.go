@@ -13,11 +13,17 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
 
-func post(url, path string, join protocol.Join) (messages []protocol.Message) {
-	response, err := http.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token))
+func post(url, path string, join protocol.Join) []protocol.Message {
+	return postWith(http.DefaultClient, url, path, join)
+}
+
+func postWith(client *http.Client, url, path string, join protocol.Join) (messages []protocol.Message) {
+	response, err := client.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token))
 	must(0, err)
 	defer response.Body.Close()
-	must(0, json.NewDecoder(response.Body).Decode(&messages))
+	if response.StatusCode != http.StatusNoContent {
+		must(0, json.NewDecoder(response.Body).Decode(&messages))
+	}
 	return messages
 }
 

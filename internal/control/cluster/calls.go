@@ -28,6 +28,7 @@ const (
 	reachPath    = "/peer/v1/reach"
 	signPath     = "/peer/v1/sign"
 	keeperPath   = "/peer/v1/reports"
+	passPath     = "/peer/v1/pass" // no call, but a connection
 	staysPath    = "/peer/v1/stays"
 )
 
@@ -70,6 +71,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, signPath, c.onSigning)
 	handle(c, mux, staysPath, c.onStays)
 	handle(c, mux, keeperPath, c.onKeeper)
+	mux.Handle("POST "+passPath, c.servePassages(ctx))
 	secure := c.config.Keys.ServerTLS()
 	secure.NextProtos = []string{mirrorProtocol}
 	var protocols http.Protocols
@@ -79,7 +81,8 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 		Protocols: &protocols, TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){mirrorProtocol: c.serveMirrors},
 		Handler: mux, TLSConfig: secure, ReadHeaderTimeout: 5 * time.Second, ConnContext: connlimit.KeepMembers,
 		// Each of a relay's rooms may have a call under way at once.
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 10_000},
+		// A passed dial holds a buffer of one frame.
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: 10_000, MaxReadFrameSize: 16 << 10},
 		ErrorLog: slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

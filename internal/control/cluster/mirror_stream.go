@@ -74,6 +74,8 @@ func (c *Cluster) streamMirror(ctx context.Context, standby string, r room.Room,
 		return lesson.Hosted{}, err
 	}
 	body, err := c.mirrors.Call(ctx, address, request)
+	c.count("mirror_calls", 1)
+	c.count("mirror_bytes", len(request)+len(body))
 	if err != nil {
 		return lesson.Hosted{}, err
 	}

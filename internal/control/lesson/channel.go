@@ -16,6 +16,7 @@ type Channel struct {
 	Claims  token.Claims // of its verified token
 	Key     TokenKey
 	Arrived time.Time
+	Passed  bool // on by another node
 	// Carrier is the caller's own, to find the channel's other end by.
 	Carrier any
 

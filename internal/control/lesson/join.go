@@ -92,8 +92,8 @@ func (l *Lesson) Join(c *Channel) {
 		l.weighDevices(c)
 		return
 	}
-	// Or the client would take a slow store for an owner that it cannot reach.
-	if l.owned() && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
+	// Or the client would take a slow store for an owner that it cannot reach. One that came by another URL would dial again.
+	if l.owned() && !c.Passed && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
 		l.hint(c, l.route)
 	}
 	l.emit(Admit{c, c.Client()})

@@ -19,6 +19,8 @@ type Dial struct {
 	Refusal *protocol.Error
 	// Unusable says that the dial does not show that newcomers reach this relay: Open will fail, or it came on a control channel.
 	Unusable bool
+	// Passed says that another node has passed it on, so it does not show that either.
+	Passed bool
 	// Verified, unless nil, is called if the dial will wait with a valid token.
 	Verified func()
 	// Open completes the carrier's handshake.
@@ -38,7 +40,7 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 			dial.Refusal = cmp.Or(dial.Refusal, protocol.NewError(protocol.CodeUnavailable, "this member has too many joins under way"))
 		}
 	}
-	if known.Room != "" && !dial.Unusable {
+	if known.Room != "" && !dial.Unusable && !dial.Passed {
 		h.noteDial(known.Room)
 		defer h.noteDial(known.Room)
 	}
@@ -53,7 +55,9 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 		h.count("bad_handshakes")
 		return false
 	}
+	h.count("dials")
 	c := newConn(h, carrier, dial.Join)
+	c.channel.Passed = dial.Passed
 	if isRefused {
 		return h.accept(c, dial.Refusal)
 	}
@@ -84,9 +88,13 @@ func (h *Hub) serveWebSocket(ctx context.Context, dial Dial) (accepted bool) {
 		dial.Refusal = errDialsTooOften
 		return h.Serve(ctx, dial)
 	}
+	if dial.Passed {
+		b.passed.Store(true)
+	} else if !isNew {
+		h.noteDial(claims.Room)
+	}
 	open := dial.Open
 	if !isNew {
-		h.noteDial(claims.Room)
 		webSocket, err := open()
 		return err == nil && b.addWebSocket(webSocket)
 	}

@@ -34,6 +34,7 @@ type bond struct {
 	fromChannel   chan protocol.Envelope
 	readLimit     atomic.Int64
 	hasWebSocket  chan struct{}
+	passed        atomic.Bool // its WebSocket, by another node
 	hadHello      atomic.Bool
 	settling      sync.Once
 
@@ -142,7 +143,9 @@ func (b *bond) readWebSocket(webSocket Carrier, used bool) {
 		} else if !used {
 			continue
 		}
-		b.hub.signalled.mark()
+		if !b.passed.Load() {
+			b.hub.signalled.mark()
+		}
 		select {
 		case b.fromWebSocket <- protocol.Envelope{Kind: protocol.KindMessage, Number: number, Body: data}:
 		case <-b.ctx.Done():

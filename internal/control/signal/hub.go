@@ -110,7 +110,7 @@ func NewHub(config Config) *Hub {
 	// An alert on a counter's rise misses the first event, unless the counter starts at zero.
 	counters := map[string]uint64{
 		"sessions_opened": 0, "sessions_kept": 0, "bad_handshakes": 0, "gave_up_waiting": 0, "dials_queued": 0, "mirrors_failed": 0,
-		"dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0, "leaves_refused": 0,
+		"dials": 0, "dials_by_channel": 0, "dials_by_ticket": 0, "ticket_requests": 0, "channel_values_dropped": 0, "checks": 0, "leaves_refused": 0,
 	}
 	for _, name := range lesson.Counts {
 		counters[string(name)] = 0

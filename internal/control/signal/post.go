@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxPostBytes has room for a token, and several times a full room's hello.
-	maxPostBytes = 16 << 10
+	// MaxPostBytes has room for a token, and several times a full room's hello.
+	MaxPostBytes = 16 << 10
 	// heldAfter is more than a join takes on a relay that has time, and less than a client waits between its requests.
 	heldAfter = 80 * time.Millisecond
 )
@@ -54,7 +54,7 @@ func (h *Hub) readPost(w http.ResponseWriter, r *http.Request) (p post, ok bool)
 }
 
 func (h *Hub) parsePost(p *post, r *http.Request) (refusal *protocol.Error) {
-	body, err := io.ReadAll(http.MaxBytesReader(p.w, r.Body, maxPostBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(p.w, r.Body, MaxPostBytes))
 	if err != nil {
 		return protocol.NewError(protocol.CodeBadMessage, err.Error())
 	}

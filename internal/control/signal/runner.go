@@ -129,7 +129,7 @@ func (r *runner) ping(a lesson.Ping) {
 	c := connOf(a.Channel)
 	if b, bonded := c.Carrier.(*bond); bonded && a.Within > 0 { // it weighs a member's devices
 		answered = b.pingAny(ctx)
-	} else if answered = c.Ping(ctx) == nil; answered {
+	} else if answered = c.Ping(ctx) == nil; answered && (!bonded || !b.passed.Load()) {
 		r.hub.signalled.mark()
 	}
 	r.step(func(l *lesson.Lesson) { l.Pong(a.Channel, a.ID, answered) })

@@ -43,7 +43,12 @@ func (t *ticket) void() {
 }
 
 // ServeTicket serves protocol.TicketPath. However many requests and carriers bring a dial, it is admitted once.
-func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
+func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) { h.serveTicket(w, r, false) }
+
+// ServePassedTicket is ServeTicket for a request that another node has passed on.
+func (h *Hub) ServePassedTicket(w http.ResponseWriter, r *http.Request) { h.serveTicket(w, r, true) }
+
+func (h *Hub) serveTicket(w http.ResponseWriter, r *http.Request, passed bool) {
 	h.count("ticket_requests")
 	if h.config.Engine.Joins().Waiting() { // then the relay is what dials wait for, and each request would add to that
 		allowAnyPage(w)
@@ -62,7 +67,7 @@ func (h *Hub) ServeTicket(w http.ResponseWriter, r *http.Request) {
 	}
 	if isNew {
 		h.count("dials_by_ticket")
-		go h.serveBond(r.Context(), b, Dial{Join: p.join, Unusable: true, Open: func() (Carrier, error) { return b, nil }})
+		go h.serveBond(r.Context(), b, Dial{Join: p.join, Unusable: true, Passed: passed, Open: func() (Carrier, error) { return b, nil }})
 	}
 	for held, waits := time.After(heldAfter), true; waits; {
 		select {

@@ -15,11 +15,16 @@ import (
 const maxUnsent = 512
 
 // ServeHTTP serves protocol.Path.
-func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *Hub) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serveHTTP(w, r, false) }
+
+// ServePassed is ServeHTTP for a request that another node has passed on.
+func (h *Hub) ServePassed(w http.ResponseWriter, r *http.Request) { h.serveHTTP(w, r, true) }
+
+func (h *Hub) serveHTTP(w http.ResponseWriter, r *http.Request, passed bool) {
 	join, refusal := protocol.ParseJoin(r)
 	conn := connlimit.Conn(r.Context())
 	dial := Dial{
-		Join: join, Refusal: refusal,
+		Join: join, Refusal: refusal, Passed: passed,
 		Unusable: r.Header.Get("Upgrade") == "", // a proxy may pass requests, and no WebSockets
 		Verified: func() { connlimit.Keep(conn) },
 		Open:     func() (Carrier, error) { return acceptWebSocket(w, r) },

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { LINKS } from "../cells.js";
 import { Stage } from "../stage.js";
-import { startWorld } from "./world.js";
+import { BALANCER_URL, startWorld } from "./world.js";
 
 const [GIVE_UP_MS, SLOW_MS, TUTOR_SETTLES_MS] = [25_000, 3000, 4000];
 const COLUMNS = /** @type {const} */ (["sound", "picture", "heard", "seen"]);
@@ -15,6 +15,7 @@ const { values: options } = parseArgs({ options: {
   link: { type: "string", default: "mobile15" }, joins: { type: "string", default: "40" }, rooms: { type: "string", default: "1" },
   browser: { type: "string", default: "chromium" }, seed: { type: "string", default: "1" }, checkout: { type: "string", default: join(import.meta.dirname, "../../..") },
   prepare: { type: "boolean", default: false }, "no-udp": { type: "boolean", default: false }, elsewhere: { type: "boolean", default: false },
+  balancer: { type: "boolean", default: false },
 } });
 if (!LINKS[options.link]) throw new Error(`--link must be one of ${Object.keys(LINKS).join(", ")}`);
 
@@ -36,7 +37,8 @@ async function runRoom(world, i) {
     const member = `student${begun++}`;
     const { url, token } = world.invite(`room${i}`, member);
     await student.refresh();
-    await student.call("waitInLobby", { url: options.elsewhere ? url.toReversed() : url, token, prepares: options.prepare });
+    const urls = options.elsewhere ? url.filter((each) => each !== BALANCER_URL).toReversed() : url;
+    await student.call("waitInLobby", { url: options.balancer ? [BALANCER_URL] : urls, token, prepares: options.prepare });
     const at = await student.call("join");
     const until = at + GIVE_UP_MS;
     const [own, other] = await Promise.all([student.call("meet", { member: "tutor", until }), tutor.call("meet", { member, until })]);

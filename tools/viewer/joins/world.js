@@ -12,6 +12,8 @@ import { ip } from "../stage.js";
 /** @typedef {{link: import("../cells.js").Link, seats: number, seed: string, browser: string, checkout: string}} Options */
 
 const PORTS = [7440, 7540, 7640];
+const BALANCER_PORT = 7400;
+export const BALANCER_URL = `https://${RELAY_ADDRESS}:${BALANCER_PORT}`;
 /** Until all nodes have registered, a room would get no standby. */
 const REGISTER_MS = 5000;
 
@@ -39,9 +41,11 @@ export async function startWorld(stage, { link, seats, seed, browser, checkout }
     stage.start(hub, [
       binary, "serve", `--name=relay${port}`, `--url=https://${RELAY_ADDRESS}:${port}`, `--keys=${keys}`, `--tls-cert=${certificate}`, `--tls-key=${tlsKey}`,
       `--data-dir=${stage.scratch}/${port}`, `--peer-listen=${RELAY_ADDRESS}:${port + 1}`, `--store-members=${store}`, `--media-port=${port + 10}`, "--shards=1",
+      `--cluster-url=${BALANCER_URL}`,
       ...(link.noUDP ? [`--turn-listen=${RELAY_ADDRESS}:${port + 3}`] : []),
     ]);
   }
+  stage.start(hub, [process.execPath, join(import.meta.dirname, "balancer.js"), RELAY_ADDRESS, ...[BALANCER_PORT, ...PORTS].map(String)]);
   await sleep(REGISTER_MS);
 
   const [apiKey] = readFileSync(join(keys, "api.key"), "utf8").split("\n");
