@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/member"
@@ -14,6 +16,10 @@ import (
 
 // transact returns only an answer of the known store that is no older than any before it.
 func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if slices.ContainsFunc(request.Success, isWrite) {
+		s.counters.writes.Add(1)
+		s.counters.writtenBytes.Add(uint64(proto.Size(request)))
+	}
 	return s.confirm(ctx, request, s.isExternal())
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 type counters struct {
-	hedges, conflicts, unavailable, resets, unreadable atomic.Uint64
+	hedges, conflicts, unavailable, resets, unreadable, writes, writtenBytes atomic.Uint64
 }
 
 // Stats counts what has happened since Open, and describes the embedded member.
@@ -18,6 +18,8 @@ type Stats struct {
 	Unavailable uint64 // calls that gave up
 	WatchResets uint64 // full reads made by watches
 	Unreadable  uint64 // records that a list or a watch passed over
+
+	Writes, WrittenBytes uint64 // transactions that asked to write, and their size
 
 	Latency time.Duration // the mean of the latest answers
 
@@ -39,6 +41,8 @@ func (s *Store) Stats() Stats {
 		Unavailable: s.counters.unavailable.Load(),
 		WatchResets: s.counters.resets.Load(),
 		Unreadable:  s.counters.unreadable.Load(),
+
+		Writes: s.counters.writes.Load(), WrittenBytes: s.counters.writtenBytes.Load(),
 
 		Latency: time.Duration(s.latency.Load()),
 
