@@ -1,6 +1,6 @@
 # A recording's sound and picture are briefly out of step
 
-**State:** narrowed from the last 2 to 4 s of a stream to its last second. That rest is open. Sound that slips in a stall is fixed for Chromium, and open for publishers whose audio has no capture times.
+**State:** open, and [narrowed again](#exact-cameras-and-a-report-that-outlived-a-slip). First it went from the last 2 to 4 s of a stream to its last second. Sound that slips in a stall is fixed for Chromium, and open for publishers whose audio has no capture times.
 
 **Found by:** a model tester, in one of six runs of `web/test/recording.test.js` on four cores of a busy machine.
 
@@ -114,3 +114,22 @@ A difference of over 300 ms is another stream's or another clock's, and changes 
 
 That does not close this bug. A leap with no guess may have come after the death, so it moves nothing. At a lesson's end no later frame exists. And the misses on swamped cores are still not traced.
 With the changes above, one run on four busy cores had 104 to 112 stalls a page, and 65 flashes from −37 to 60 ms.
+
+## Exact cameras, and a report that outlived a slip
+
+The leaps above were all seen with the test's own pictures, whose timestamps Chromium estimates. A real camera's are [its device's, and are now believed](slow-camera-dated-late.md#the-page-says-whose-timestamps-they-are), so no guess is made at its end.
+To see what remains, I gave the test's pictures the device's clock, and stopped the whole browser for 0.2 s in each 3.3 s, on four shared cores. Believing the camera changed nothing there: some beeps were whole, and early by just the stall.
+
+- **My first guess was wrong:** that the packet with the slip's capture time was lost. Clean links did no better, and a trace had each slip told within two packets.
+- **One cause was the relay's repeat of a sender report.** It moves the last pairing on to the present, and so past the slip. The sound was then dated early by the stall until the next real report, for up to 4 s in the trace, and the camera followed it.
+  A report that would have sound sent before it was taken now counts as that stale (`missedBy` in `internal/client/endpoint/slips.go`). My first version took off only slips that the listener had seen, and missed those from before a recorder came.
+
+| Flashes over 80 ms out, of 60 to 75 a run | Before | After |
+| --- | --- | --- |
+| At 15% loss | 4 to 11, in six runs | 4 with the first version, and 4 with the second |
+| On clean links | 7 and 15 | 4 and 6, with the first version |
+
+Those runs were not made in turn, and their load differed. `TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip` has three cases that failed before.
+
+**So it stays open.** In some misses only the first 10 to 20 ms of a beep is early: a packet that spans a stall has one capture time for both sides of it. In others a whole beep still is, which was not traced. A listener also cannot know a stale report before the first capture time, for up to a second.
+The ceiling in `web/test/recording.test.js` is one flash in four.

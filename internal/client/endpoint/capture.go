@@ -190,7 +190,7 @@ func (c *captureClock) elapsedAt(timestamp uint32) time.Duration {
 // reportedTransit is when the last report's instant would have come, less its time by the publisher's clock.
 func (c *captureClock) reportedTransit() time.Duration {
 	origin := fromNTP(c.report.NTP) - c.elapsedAt(c.report.Timestamp)
-	return c.transit.value() - origin - c.slips.missedBy(origin, c.report.Timestamp)
+	return c.transit.value() - origin - c.slips.missedBy(origin)
 }
 
 // leastOffset goes by the quickest packet if every report was slower, as the first few may be. Frames would else be dated after they came.

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -50,17 +49,11 @@ func (s *slips) at(timestamp uint32) time.Duration {
 
 // missedBy is how much has slipped since a report's pairing was made. The relay moves the last one on to the present, and so past any slip.
 // That shows as an origin before that of the capture times, as if sound were sent before it was taken.
-func (s *slips) missedBy(origin time.Duration, timestamp uint32) (missed time.Duration) {
-	isStale := func() bool { return origin+missed < s.origin-leastSlip }
-	for _, each := range slices.Backward(s.recent) {
-		if isStale() && int32(timestamp-each.from) >= 0 {
-			missed += each.by
-		}
+func (s *slips) missedBy(origin time.Duration) time.Duration {
+	if missed := s.origin - origin; s.known && missed > leastSlip && missed < plausibleLag {
+		return missed
 	}
-	if isStale() { // it is of another clock
-		return 0
-	}
-	return missed
+	return 0
 }
 
 // followSlips takes a sound's newest packet, before onPacket. It returns what that will make of elapsed.

@@ -13,7 +13,8 @@ type slipping struct {
 	soundEvery int  // steps of 20 ms, which are many in a pause of speech
 	lost       bool // the packet that tells of the slip
 	wrongBy    time.Duration
-	repeatsAt  int // the step of each second at which the relay repeats the last report, moved on to the present
+	unseen     time.Duration // a slip from before the listener came, which the first report lacks
+	repeatsAt  int           // the step of each second at which the relay repeats the last report, moved on to the present
 }
 
 const slipAt = 310
@@ -33,8 +34,12 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 		sound := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: seq, Timestamp: wire.Ticks(r.now-slip, 48_000)}
 		picture := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(r.now, 90_000), Marker: true}
 		for _, h := range []wire.RTP{sound, picture} {
+			var stale uint32
+			if n == 10 && h.SSRC == other.Audio {
+				stale = wire.Ticks(s.unseen, 48_000)
+			}
 			if taken[h.SSRC][h.Timestamp] = n; n%250 == 10 {
-				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(r.now), Timestamp: h.Timestamp}))
+				r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(r.now), Timestamp: h.Timestamp + stale}))
 			}
 		}
 		if n%250 == 10 {
@@ -43,7 +48,7 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 			r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: other.Audio, NTP: wire.NTP(r.now), Timestamp: wire.Ticks(r.now-reportedSlip, 48_000)}))
 		}
 		if header := wire.AppendRTPHeader(nil, sound); n%s.soundEvery == slipAt%s.soundEvery {
-			if n%40 == slipAt%40 {
+			if n%40 == slipAt%40 || n == 0 && s.unseen > 0 {
 				header = withCaptureTime(header, r.now+wrong+time.Duration(n%3)*5*ms)
 			}
 			if seq++; n != slipAt || !s.lost {
@@ -72,14 +77,15 @@ func (s slipping) play(t *testing.T) (sounds, pictures map[int]time.Duration) {
 
 func TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip(t *testing.T) {
 	for name, s := range map[string]slipping{
-		"a stall":                      {by: 150 * ms, soundEvery: 1},
-		"a stall, and an older report": {by: 200 * ms, soundEvery: 1, repeatsAt: 30},
-		"an older report in a stall":   {by: 200 * ms, soundEvery: 1, repeatsAt: slipAt % 50},
-		"a stall in a pause":           {by: 150 * ms, soundEvery: 20},
-		"a mute":                       {by: 5 * time.Second, soundEvery: 1},
-		"a mute whose end is lost":     {by: 5 * time.Second, soundEvery: 1, lost: true},
-		"capture times that leap on":   {soundEvery: 1, wrongBy: time.Hour},
-		"capture times that go back ":  {soundEvery: 1, wrongBy: -2 * time.Second},
+		"a stall":                          {by: 150 * ms, soundEvery: 1},
+		"a stall, and an older report":     {by: 200 * ms, soundEvery: 1, repeatsAt: 30},
+		"an older report in a stall":       {by: 200 * ms, soundEvery: 1, repeatsAt: slipAt % 50},
+		"a stall before the listener came": {soundEvery: 1, unseen: 200 * ms},
+		"a stall in a pause":               {by: 150 * ms, soundEvery: 20},
+		"a mute":                           {by: 5 * time.Second, soundEvery: 1},
+		"a mute whose end is lost":         {by: 5 * time.Second, soundEvery: 1, lost: true},
+		"capture times that leap on":       {soundEvery: 1, wrongBy: time.Hour},
+		"capture times that go back ":      {soundEvery: 1, wrongBy: -2 * time.Second},
 	} {
 		sounds, pictures := s.play(t)
 		if len(sounds) < 699/s.soundEvery || len(pictures) != 700 {
