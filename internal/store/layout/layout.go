@@ -32,6 +32,8 @@ const (
 	Erasures = root + "erasures/" // + time + "/" + room
 	// Books holds the spans in which each process heard its members, until a finished visit covers them.
 	Books = root + "books/" // + relay + "/" + process
+	// Heartbeats shows how far the store has seen each relay's book.
+	Heartbeats = root + "heartbeats/" // + relay
 	// ArchiveIDs names the one archive of reports, and the one of recordings.
 	ArchiveIDs = root + "archive/" // + kind
 	// Jobs holds the erasures, which LastJob numbers. Holders are the disks and archives that must apply them.
