@@ -41,6 +41,10 @@ var passedDials = compat.Feature{Name: "passing a dial on", Since: 4}
 func (c *Cluster) Passing(here http.Handler) http.Handler {
 	var underWay atomic.Int64
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if underWay.Load() >= mostPassed || !c.hasTimeToPass() || c.config.Store.Version() < passedDials.Since {
+			here.ServeHTTP(w, r)
+			return
+		}
 		var body []byte
 		join, refusal := protocol.ParseJoin(r)
 		if r.Method == http.MethodPost {
@@ -53,7 +57,7 @@ func (c *Cluster) Passing(here http.Handler) http.Handler {
 			here.ServeHTTP(w, r)
 		}
 		var owner string
-		if refusal == nil && underWay.Load() < mostPassed {
+		if refusal == nil {
 			owner = c.passesTo(r, join)
 		}
 		if owner == "" {
@@ -76,10 +80,9 @@ func (c *Cluster) Passing(here http.Handler) http.Handler {
 	})
 }
 
-// passesTo names the owner, if the dial is a stay's first and this node has the time.
+// passesTo names the owner, if the dial is a stay's first and is better passed on.
 func (c *Cluster) passesTo(request *http.Request, join protocol.Join) (owner string) {
-	isFirst := join.Socket != 0 && join.Seen == protocol.Seen{} && join.Connection == "" && join.Prepared == ""
-	if !isFirst || !c.hasTimeToPass() || c.config.Store.Version() < passedDials.Since {
+	if join.Socket == 0 || join.Seen != (protocol.Seen{}) || join.Connection != "" || join.Prepared != "" {
 		return ""
 	}
 	claims, err := c.config.Keys.Tokens.Verify(join.Token, c.config.Clock.Now())
@@ -106,7 +109,7 @@ func (c *Cluster) passesTo(request *http.Request, join protocol.Join) (owner str
 
 // hasTimeToPass is false while dials wait, since a passed one would lose its place in line after passedFor.
 func (c *Cluster) hasTimeToPass() bool {
-	return c.hasJoined() && !c.hasCrowd() && !c.config.Engine.Joins().Waiting() && !c.config.Store.Busy() && ask(c, (*plan.Planner).ExpectsStore)
+	return c.hasJoined() && !c.config.Engine.Joins().Waiting() && !c.config.Store.Busy() && !c.hasCrowd() && ask(c, (*plan.Planner).ExpectsStore)
 }
 
 func (c *Cluster) dialPassage(ctx context.Context, owner string) (net.Conn, error) {
