@@ -230,7 +230,7 @@ func (c *Client) SetTrackState(state TrackState) {
 		c.state = new(c.outgoing.lastState()) // two calls may post in the other order than they set
 		c.sayWishes()
 		for _, video := range []Source{Camera, Screen} {
-			if !sends(old, video) && sends(state, video) {
+			if !old.Sends(video) && state.Sends(video) {
 				c.wantKeyframes(video)
 			}
 		}

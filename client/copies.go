@@ -13,7 +13,9 @@ type copying struct {
 	listeners map[string]*paths.Listener // by member
 }
 
-func (c *Client) sendsCopies() bool { return c.encodings(Microphone) > 0 && !c.conduct.NoCopies }
+func (c *Client) sendsCopies() bool {
+	return c.encodings(Microphone)+c.encodings(ScreenAudio) > 0 && !c.conduct.NoCopies
+}
 
 // chooseCopies follows the owner's report on everyone's links.
 func (c *Client) chooseCopies(report *protocol.Quality) {

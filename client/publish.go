@@ -76,6 +76,14 @@ func (c *Client) WriteAudio(timestamp uint32, level uint8, packet []byte) error 
 	return c.write(queued{stream: Stream{Track: Microphone}, timestamp: timestamp, level: level}, packet)
 }
 
+// WriteScreenAudio is WriteAudio for a ScreenAudio in Config.Publish. It is sent while the TrackState has it on.
+func (c *Client) WriteScreenAudio(timestamp uint32, level uint8, packet []byte) error {
+	if c.encodings(ScreenAudio) == 0 {
+		return fmt.Errorf("this client does not publish %s", ScreenAudio)
+	}
+	return c.write(queued{stream: Stream{Track: ScreenAudio}, timestamp: timestamp, level: level}, packet)
+}
+
 func (c *Client) write(packet queued, payload []byte) error {
 	if len(payload) == 0 || len(payload) > MaxPayload {
 		return fmt.Errorf("a payload of %d bytes is not within 1 to %d", len(payload), MaxPayload)
@@ -108,18 +116,6 @@ type queued struct {
 	stream    Stream
 }
 
-// sends says whether a state lets a track through.
-func sends(state TrackState, source Source) bool {
-	switch source {
-	case Microphone:
-		return !state.AudioMuted
-	case Screen:
-		return state.Screen
-	default:
-		return !state.VideoMuted
-	}
-}
-
 func (o *outgoing) setState(state TrackState) (old TrackState) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -147,7 +143,7 @@ func (o *outgoing) setOpen(open bool) {
 }
 
 func (o *outgoing) add(packet queued, payload []byte) {
-	if !o.open || !sends(o.state, packet.stream.Track) {
+	if !o.open || !o.state.Sends(packet.stream.Track) {
 		return
 	}
 	packet.size = len(payload)
@@ -167,7 +163,7 @@ func (o *outgoing) drain(now time.Duration, to *endpoint.Endpoint) bool {
 		if packet.stream.Track.Video() {
 			to.WriteVideo(now, packet.stream, packet.timestamp, packet.marker, rest[:packet.size])
 		} else {
-			to.WriteAudio(now, packet.timestamp, packet.level, rest[:packet.size])
+			to.WriteSound(now, packet.stream.Track, packet.timestamp, packet.level, rest[:packet.size])
 		}
 		rest = rest[packet.size:]
 	}

@@ -26,6 +26,8 @@ const (
 	Microphone = track.Microphone
 	Camera     = track.Camera
 	Screen     = track.Screen
+	// ScreenAudio is the sound of what a screen shows. It needs the permission for the Screen.
+	ScreenAudio = track.ScreenAudio
 )
 
 // The sizes.
@@ -59,15 +61,15 @@ func (c *Config) published() ([]Source, error) {
 }
 
 func checkSource(source Source) error {
-	if !slices.Contains(track.Sources, source) {
-		return fmt.Errorf("%q is not microphone, camera or screen", source)
+	if !source.Known() {
+		return fmt.Errorf("%q is not one of %q", source, track.Publishable)
 	}
 	return nil
 }
 
 // layout is what the client asks each relay for.
 func (c *Client) layout() track.Layout {
-	if len(c.config.Publish) == 0 && !c.config.AllTracks && c.config.OnFrame == nil {
+	if len(c.config.Publish) == 0 && !c.config.AllTracks && !c.config.MoreSources && c.config.OnFrame == nil {
 		return track.Plain
 	}
 	return track.NewLayout(c.published...)
@@ -136,7 +138,7 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 // hideVideos turns off those of everyone on the roster.
 func (c *Client) hideVideos() {
 	for _, person := range c.people {
-		for _, source := range track.Sources {
+		for _, source := range track.Publishable {
 			if source.Video() && person.Member != c.member && c.sizeOf(person.Member, source) != Off {
 				_ = c.SetView(person.Member, source, Off) // it is valid
 			}

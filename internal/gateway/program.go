@@ -102,7 +102,7 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 func (p *program) clientConfig() client.Config {
 	reconnecting := false
 	return client.Config{
-		Publish: []client.Source{client.Microphone}, NoVideo: true, AudioWait: repairWait,
+		Publish: []client.Source{client.Microphone}, MoreSources: true, NoVideo: true, AudioWait: repairWait,
 		OnAudioBitrate: p.mouth.setBitrate,
 		OnPeople:       func(roster []client.Person) { p.note(roster) },
 		OnLesson:       func(state client.LessonState) { p.note(lessonEvent(state)) },

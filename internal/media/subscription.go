@@ -25,7 +25,8 @@ type subscription struct {
 	// flowing is false until a place to start, and from a break until the next keyframe.
 	flowing bool
 	role    role
-	listed  bool // in the send loop
+	listed  bool  // in the send loop
+	playout uint8 // its playout delay in wire.PlayoutSteps, or zero if it has never had one
 	onPath  feedback.StreamID
 	down    *downlink
 

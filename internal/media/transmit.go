@@ -112,6 +112,9 @@ func (d *downlink) compose(now time.Duration, sub *subscription, p *history.Pack
 	d.peer.sendingSince = sub.stream.up.advancedAt
 	header = d.core.header[:p.HeaderSize()]
 	copy(header, bytes)
+	if sub.playout != 0 {
+		header = wire.AppendPlayoutDelay(header, sub.playout)
+	}
 	if count := d.ask(now, sub.stream); count > 0 {
 		header, flags = wire.AppendReportRequest(header, wire.ReportRequest{Seq: transportSeq, Count: count}), feedback.Asks
 		d.core.count(counter.ReportsAsked)

@@ -22,7 +22,7 @@ type uplink struct {
 	peer       *Peer
 	core       *Core
 	streams    []*stream
-	fewStreams [track.MaxStreams]*stream // their memory
+	fewStreams [5]*stream // their memory, unless there are further sources
 	fewVideos  [3]*stream
 	videos     []*stream // those of the streams
 	name       wire.Name
@@ -43,7 +43,23 @@ func (u *uplink) init(p *Peer) {
 	u.peer, u.core, u.link = p, p.room.core, &p.down.path.Link
 	u.estimator, u.streams, u.videos = bwe.NewUplink(&u.core.UpEstimates), u.fewStreams[:0], u.fewVideos[:0]
 	u.name = wire.NameOf(p.config.Offered)
-	for _, t := range p.config.Tracks {
+	u.addStreams(p.config.Tracks)
+}
+
+// AddTracks takes PeerConfig's Tracks and Offered again, once more have been appended to them.
+func (p *Peer) AddTracks(now time.Duration, tracks, offered []track.Track) {
+	if p.room == nil {
+		return
+	}
+	added := tracks[len(p.config.Tracks):]
+	p.config.Tracks, p.config.Offered = tracks, offered
+	p.up.addStreams(added)
+	p.applyOff(now)
+}
+
+func (u *uplink) addStreams(tracks []track.Track) {
+	p := u.peer
+	for _, t := range tracks {
 		offered, _ := track.Find(p.config.Offered, t.Source)
 		for i, e := range t.Encodings {
 			s := &stream{

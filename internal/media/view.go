@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -43,6 +44,7 @@ func (d *downlink) viewTrack(now time.Duration, from *Peer, t track.Track, views
 		if c.accept(s); c.early != v.Early {
 			c.early, d.dueAt = v.Early, 0
 		}
+		c.subscriptionOn(&s.source).setPlayout(v.PlayoutDelay)
 		switch adaptive = v.Adaptive; {
 		case view.Top == nil && v.Size != track.Off:
 			view.Top, view.SmallTile = &s.source, v.Size == track.Small
@@ -53,6 +55,11 @@ func (d *downlink) viewTrack(now time.Duration, from *Peer, t track.Track, views
 	if c != nil {
 		c.setView(now, view, adaptive)
 	}
+}
+
+// setPlayout goes back to one step and not to none, since a viewer keeps the last delay that it was told.
+func (sub *subscription) setPlayout(delay time.Duration) {
+	sub.playout = max(uint8(min(delay, time.Second)/wire.PlayoutStep), min(sub.playout, 1))
 }
 
 // Withdraw stops an encoding whose SSRC the peer no longer expects. It may be viewed again.

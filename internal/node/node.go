@@ -177,6 +177,7 @@ func (n *node) start() (err error) {
 	n.hub = signal.NewHub(signal.Config{
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
 		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },
+		Version:        n.store.Version,
 		ReadRoom:       n.store.Get,
 		Rewrite:        gate.Rewriter(n.LinkGates, n.URL),
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Report: n.reports.Add, Log: n.log,

@@ -20,8 +20,8 @@ const (
 // MaxEncodings is how many a video may have: one for a large tile, and one for a small one.
 const MaxEncodings = 2
 
-// MaxStreams is the most encodings of one person: a microphone, a camera and a screen.
-const MaxStreams = 1 + 2*MaxEncodings
+// MaxStreams is the most encodings of one person: a microphone, a camera, and a screen with its sound.
+const MaxStreams = 2 + 2*MaxEncodings
 
 // NewLayout returns the layout with these m-lines.
 func NewLayout(sources ...Source) Layout {
@@ -54,8 +54,8 @@ func (l Layout) Check() error {
 	encodings := map[Source]int{}
 	for _, source := range l.Sources() {
 		switch encodings[source]++; {
-		case !slices.Contains(Sources, source):
-			return fmt.Errorf("%.20q is not microphone, camera or screen", source)
+		case !source.Known():
+			return fmt.Errorf("%.20q is not one of %q", source, Publishable)
 		case !source.Video() && encodings[source] > 1:
 			return fmt.Errorf("a %s has only one encoding", source)
 		case encodings[source] > MaxEncodings:

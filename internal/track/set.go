@@ -11,9 +11,9 @@ type SourceSet uint8
 // AllSources has each of Sources.
 const AllSources SourceSet = 1<<3 - 1
 
-// SetOf leaves out any name that is not among Sources.
+// SetOf leaves out any name that is not Known.
 func SetOf(sources ...Source) (set SourceSet) {
-	for i, source := range Sources {
+	for i, source := range Publishable {
 		if slices.Contains(sources, source) {
 			set |= 1 << i
 		}
@@ -24,9 +24,9 @@ func SetOf(sources ...Source) (set SourceSet) {
 // Has reports whether a source is in the set.
 func (s SourceSet) Has(source Source) bool { return s&SetOf(source) != 0 }
 
-// List is in the order of Sources, and never nil.
+// List is in the order of Publishable, and never nil.
 func (s SourceSet) List() []Source {
-	return slices.DeleteFunc(slices.Clone(Sources), func(source Source) bool { return !s.Has(source) })
+	return slices.DeleteFunc(slices.Clone(Publishable[:]), func(source Source) bool { return !s.Has(source) })
 }
 
 // MarshalJSON writes an array.

@@ -1,7 +1,10 @@
-// Package track describes what a person publishes: each microphone, camera or screen is a track.
+// Package track describes what a person publishes: each source, such as a camera, is a track.
 package track
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Source is what a track comes from. A person publishes at most one track of each, so it also names the track.
 type Source string
@@ -11,13 +14,33 @@ const (
 	Microphone Source = "microphone"
 	Camera     Source = "camera"
 	Screen     Source = "screen"
+	// ScreenAudio is the sound of what a screen shows.
+	ScreenAudio Source = "screen_audio"
 )
 
-// Sources lists them all.
+// Sources lists those that have a permission of their own.
 var Sources = []Source{Microphone, Camera, Screen}
 
+// Publishable lists them all. Sets have a bit for each in this order, so a new one goes last.
+var Publishable = [...]Source{Microphone, Camera, Screen, ScreenAudio}
+
+// Known reports whether the source is Publishable.
+func (s Source) Known() bool { return slices.Contains(Publishable[:], s) }
+
 // Video reports whether the source gives pictures.
-func (s Source) Video() bool { return s != Microphone }
+func (s Source) Video() bool { return s != Microphone && s != ScreenAudio }
+
+// Permission is the one of Sources that a member needs to publish this.
+func (s Source) Permission() Source {
+	if s == ScreenAudio {
+		return Screen
+	}
+	return s
+}
+
+// Further reports whether the source is beyond the three that every client knows. A connection
+// gets an m-line for it when it is first sent, and only clients that ask are told of it.
+func (s Source) Further() bool { return s != Microphone && s != Camera && s != Screen }
 
 // Codec is the name of a payload format, as SDP has it but in lower case.
 type Codec string
@@ -87,6 +110,8 @@ type View struct {
 	Adaptive bool
 	// Early says that the viewer has yet to accept the encoding. A video is asked for, and waits. Audio starts at once.
 	Early bool
+	// PlayoutDelay, unless zero, is how long the viewer is to hold a video's frames.
+	PlayoutDelay time.Duration
 }
 
 // Size is how large a viewer shows a track. Audio is either Off or not.
@@ -102,14 +127,14 @@ const (
 )
 
 // Needs is a set of one publisher's encodings: those that some viewer is sent, or waits for.
-type Needs uint8
+type Needs uint16
 
 // CoverOnly is in a set whose small camera nobody watches but in a stall of the large one.
-const CoverOnly Needs = 1 << 7
+const CoverOnly Needs = 1 << 15
 
 // With adds an encoding, by its place among the track's.
 func (n Needs) With(source Source, rank int) Needs {
-	return n | 1<<(slices.Index(Sources, source)*MaxEncodings+rank)
+	return n | 1<<(slices.Index(Publishable[:], source)*MaxEncodings+rank)
 }
 
 // Has reports whether an encoding is in the set.

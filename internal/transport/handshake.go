@@ -43,7 +43,7 @@ const (
 var ErrFingerprint = errors.New("the DTLS certificate does not match the signalled fingerprint")
 
 // ErrMisfit marks a handshake that failed on its terms, and not for loss or because a side gave up.
-var ErrMisfit = errors.New("the peer must be the DTLS server, in version 1.2 or 1.3, with the certificate that it signalled and SRTP's AEAD_AES_128_GCM")
+var ErrMisfit = errors.New("the peer must be the DTLS server, in version 1.2 or 1.3, with the certificate that it signalled and SRTP's AEAD_AES_128_GCM, unless it has asked for AES-CM")
 
 var errBothClients = errors.New("the peer sent a ClientHello, though the offer has a=setup:active")
 
@@ -79,7 +79,9 @@ type HandshakeConfig struct {
 	Channel bool // asks for the secrets of a control channel
 	// Standby says that nobody waits for it, so the relay sends copies only once it has had to repeat itself.
 	Standby bool
-	Workers *Workers
+	// AllowsCM also offers AES_CM_128_HMAC_SHA1_80. Browsers prefer it, and it costs five times as much, so it is only for a client that has asked.
+	AllowsCM bool
+	Workers  *Workers
 	// Send and Done are called on the handshake's own goroutines. Send may keep
 	// the datagram. Done is called once, also after Close.
 	Send func(datagram []byte)
@@ -155,12 +157,19 @@ type handshakeRun struct {
 
 var quietLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 
+func (r *handshakeRun) profiles() []dtls.SRTPProtectionProfile {
+	if r.AllowsCM {
+		return []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80}
+	}
+	return []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM}
+}
+
 func (r *handshakeRun) open() (*dtls.Conn, error) {
 	common := []dtls.Option{
 		dtls.WithCertificates(r.Identity.certificate),
 		dtls.WithInsecureSkipVerify(true), // the fingerprint takes the place of a chain
 		dtls.WithVerifyPeerCertificate(r.verify),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		dtls.WithSRTPProtectionProfiles(r.profiles()...),
 		dtls.WithMinVersion(protocol.Version1_2),
 		dtls.WithMaxVersion(cmp.Or(r.newest, protocol.Version1_3)),
 		// Every WebRTC peer has this curve (RFC 8827, 6.5). pion makes a key for each that is offered, and X25519 costs it four times as much.
@@ -252,15 +261,20 @@ func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
 	}
 	profile, _ := conn.SelectedSRTPProtectionProfile()
 	state, ok := conn.ConnectionState()
-	if !ok || profile != dtls.SRTP_AEAD_AES_128_GCM {
+	if !ok || !slices.Contains(r.profiles(), profile) {
 		return Keys{}, errors.New("the peer does not support SRTP with AEAD_AES_128_GCM")
 	}
-	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, 2*(srtp.KeySize+srtp.SaltSize))
+	var client srtp.MasterKey
+	more := 0
+	if client.CM = profile == dtls.SRTP_AES128_CM_HMAC_SHA1_80; client.CM {
+		more = len(client.MoreSalt)
+	}
+	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, 2*(srtp.KeySize+srtp.SaltSize+more))
 	if err != nil {
 		return Keys{}, err
 	}
-	var client, server srtp.MasterKey
-	for _, part := range [][]byte{client.Key[:], server.Key[:], client.Salt[:], server.Salt[:]} {
+	server := client
+	for _, part := range [][]byte{client.Key[:], server.Key[:], client.Salt[:], client.MoreSalt[:more], server.Salt[:], server.MoreSalt[:more]} {
 		material = material[copy(part, material):]
 	}
 	keys := Keys{Send: server, Receive: client, Traffic: r.keyLog.secrets(r.Relay)}

@@ -50,6 +50,7 @@ func ParseOffer(text string) (*Offer, error) {
 		case len(offer.Slots) == 0 && d.flows(section, "recvonly"):
 			offer.Publish = append(offer.Publish, slot.Codec)
 		default:
+			slot.ClientSends = d.flows(section, "recvonly")
 			offer.Slots = append(offer.Slots, slot)
 		}
 	}
@@ -111,6 +112,13 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	}
 	sections := d.MediaDescriptions[len(offer.Publish):]
 	for i, slot := range offer.Slots {
+		if slot.ClientSends {
+			sent, err := d.encoding(sections[i], offer.publishing(slot.Codec).Format())
+			if err != nil {
+				return nil, fmt.Errorf("m-line %d: %w", len(offer.Publish)+i, err)
+			}
+			answer.Further = append(answer.Further, sent)
+		}
 		if slot.SSRC != 0 && (!d.flows(sections[i], "recvonly") || !lists(sections[i], slot.Format())) {
 			answer.Declined = append(answer.Declined, slot.SSRC)
 		}

@@ -23,6 +23,7 @@ type Offer struct {
 	Publish        []track.Codec // the first m-lines, on which the client sends
 	Slots          []Slot        // the others
 	ReportRequests bool          // the slots' videos have the one that asks for a report
+	PlayoutDelay   bool          // or the one that says how long to hold their frames
 	Channel        bool          // the control channel has an m-line, which follows mid 0
 	Uses
 	AV1Mids []int // the m-lines on which AV1 may be Sent
@@ -55,6 +56,8 @@ type Slot struct {
 	CNAME    string
 	// REDAsOpus lists Opus under RED's payload type, for a client that converts between them itself.
 	REDAsOpus bool
+	// ClientSends makes it one more of Publish, added to a running connection. It has only a Codec.
+	ClientSends bool
 	track.Encoding
 }
 
@@ -74,6 +77,8 @@ type Answer struct {
 	Fingerprint Fingerprint
 	// Sent is in step with the offer's Publish. It is zero, or ends, where the client sends nothing.
 	Sent []track.Encoding
+	// Further is the same for the Slots on which the client sends.
+	Further []track.Encoding
 	// Declined lists the SSRCs of the offer's Slots that the client does not receive.
 	Declined []uint32
 	// Channel says that the control channel was offered and accepted. Marshal always accepts it.
@@ -94,6 +99,7 @@ const (
 	absSendTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	captureTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
 	videoTimingURI   = "http://www.webrtc.org/experiments/rtp-hdrext/video-timing"
+	playoutDelayURI  = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 	transportSeqURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	reportRequestURI = "http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02"
 
@@ -106,7 +112,7 @@ const (
 func (o *Offer) Marshal() string {
 	w := sdpWriter{
 		ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates,
-		Uses: o.Uses, av1Mids: o.AV1Mids, reportRequests: o.ReportRequests,
+		Uses: o.Uses, av1Mids: o.AV1Mids, reportRequests: o.ReportRequests, playoutDelay: o.PlayoutDelay,
 	}
 	w.session(o)
 	w.line("a=ice-lite")
@@ -114,7 +120,11 @@ func (o *Offer) Marshal() string {
 		w.media(uplink, "recvonly", o.publishing(name))
 	}
 	for _, slot := range o.Slots {
-		w.media(downlink, direction("sendonly", slot.SSRC != 0), slot)
+		if slot.ClientSends {
+			w.media(uplink, "recvonly", o.publishing(slot.Codec))
+		} else {
+			w.media(downlink, direction("sendonly", slot.SSRC != 0), slot)
+		}
 	}
 	return w.String()
 }
@@ -133,15 +143,24 @@ func (a *Answer) Marshal(offer *Offer) string {
 		w.RED = min(offer.RED, Played)
 	}
 	w.session(offer)
-	for i, name := range offer.Publish {
+	publish := func(name track.Codec, sent []track.Encoding, i int) {
 		own := offer.publishing(name)
 		own.StreamID, own.CNAME = "self", a.ICE.Ufrag
-		if i < len(a.Sent) {
-			own.Encoding = a.Sent[i]
+		if i < len(sent) {
+			own.Encoding = sent[i]
 		}
 		w.media(uplink, direction("sendonly", own.SSRC != 0), own)
 	}
+	for i, name := range offer.Publish {
+		publish(name, a.Sent, i)
+	}
+	further := 0
 	for _, slot := range offer.Slots {
+		if slot.ClientSends {
+			publish(slot.Codec, a.Further, further)
+			further++
+			continue
+		}
 		w.media(downlink, direction("recvonly", slot.SSRC != 0 && !slices.Contains(a.Declined, slot.SSRC)), Slot{Codec: slot.Codec, REDAsOpus: slot.REDAsOpus})
 	}
 	return w.String()
@@ -175,6 +194,7 @@ type sdpWriter struct {
 	setup          string
 	candidates     []netip.AddrPort
 	reportRequests bool
+	playoutDelay   bool
 	channel        bool
 	av1Mids        []int
 	mid            int
@@ -248,6 +268,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	}
 	if c.Video && l == downlink && w.reportRequests {
 		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)
+	}
+	if c.Video && l == downlink && w.playoutDelay {
+		w.line("a=extmap:%d %s", wire.ExtensionPlayoutDelay, playoutDelayURI)
 	}
 	for _, c := range codecs {
 		w.format(l, c)

@@ -12,7 +12,7 @@ import (
 // A pause's first packet is repeated this long after it, since no other would bring its copy, or those of the last words.
 const leastPauseRepeat, mostPauseRepeat = 60 * time.Millisecond, 140 * time.Millisecond
 
-// copier wraps a microphone's frames as redundant audio (RFC 2198).
+// copier wraps one sound's frames as redundant audio (RFC 2198).
 type copier struct {
 	red      bool
 	sound    paths.Sound
@@ -27,8 +27,14 @@ type pastFrame struct {
 	data      []byte
 }
 
-// SetCopies says whether the microphone is sent as RED, and with which copies.
-func (e *Endpoint) SetCopies(red bool, sound paths.Sound) { e.copier.red, e.copier.sound = red, sound }
+// SetCopies says whether sound is sent as RED, and with which copies.
+func (e *Endpoint) SetCopies(red bool, sound paths.Sound) {
+	for _, o := range e.published {
+		if o.copier != nil {
+			o.copier.red, o.copier.sound = red, sound
+		}
+	}
+}
 
 func opusTicks(d time.Duration) uint32 { return wire.Ticks(d, codec.Opus.ClockRate) }
 

@@ -96,7 +96,6 @@ type Endpoint struct {
 	videos    []*outgoing // those of them that are paced
 	pacer     pacer
 	rate      rateControl
-	copier    copier
 
 	streams  []*incoming
 	arrivals arrivals

@@ -12,6 +12,7 @@ const leastHistory, mostHistory = 16, 8192
 
 // outgoing is one published stream. Packets from unsent up to next wait for the pacer.
 type outgoing struct {
+	copier *copier // nil for a video
 	track.Encoding
 	stream   Stream
 	codec    *codec.Codec

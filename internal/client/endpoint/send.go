@@ -69,29 +69,38 @@ func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32
 	}
 }
 
-// WriteAudio sends one Opus packet at once. Its level is in -dBov, 127 for silence.
-// Of the empty packets that an encoder with DTX gives in a pause, most are left out.
+// WriteAudio is WriteSound for the microphone.
 func (e *Endpoint) WriteAudio(now time.Duration, timestamp uint32, level uint8, payload []byte) {
-	o := e.outgoingOf(Stream{Track: track.Microphone})
-	silence := codec.OpusIsSilence(payload)
-	repeat := silence && o != nil && now < o.silentUntil
-	if repeat && !e.copier.repeatsPause(timestamp) {
+	e.WriteSound(now, track.Microphone, timestamp, level, payload)
+}
+
+// WriteSound sends one Opus packet at once. Its level is in -dBov, 127 for silence.
+// Of the empty packets that an encoder with DTX gives in a pause, most are left out.
+func (e *Endpoint) WriteSound(now time.Duration, source track.Source, timestamp uint32, level uint8, payload []byte) {
+	o := e.outgoingOf(Stream{Track: source})
+	if o == nil {
+		e.stats.Malformed++
 		return
 	}
-	if e.copier.red && len(payload) > 0 {
-		payload = e.copier.wrap(timestamp, payload)
+	silence := codec.OpusIsSilence(payload)
+	repeat := silence && now < o.silentUntil
+	if repeat && !o.copier.repeatsPause(timestamp) {
+		return
 	}
-	if o != nil && !e.config.Browser && int32(o.lastTimestamp+wire.Ticks(now-o.lastWritten-leastBacklog, o.codec.ClockRate)-timestamp) > 0 {
+	if o.copier.red && len(payload) > 0 {
+		payload = o.copier.wrap(timestamp, payload)
+	}
+	if !e.config.Browser && int32(o.lastTimestamp+wire.Ticks(now-o.lastWritten-leastBacklog, o.codec.ClockRate)-timestamp) > 0 {
 		o.reportDue = min(o.reportDue, now) // the timestamps have stood still, and a recorder waits to hear that
 	}
 	if p := e.store(now, o, timestamp, payload); p != nil {
 		p.level, p.marker = level, o.silentUntil != 0 && !silence // the start of a talkspurt (RFC 3551)
-		p.red = e.copier.red
+		p.red = o.copier.red
 		switch {
 		case !silence:
 			o.silentUntil = 0
 		case o.silentUntil == 0:
-			o.silentUntil, e.copier.pausedAt = now+silenceEvery, timestamp
+			o.silentUntil, o.copier.pausedAt = now+silenceEvery, timestamp
 		case !repeat:
 			o.silentUntil = now + silenceEvery
 		}

@@ -37,6 +37,8 @@ func (e *Endpoint) publish(t track.Track) {
 		if t.Source.Video() {
 			o.codec, o.rtxIndex = codec.VP8, e.randomSeq()
 			e.videos = append(e.videos, o)
+		} else {
+			o.copier = new(copier)
 		}
 		e.published = append(e.published, o)
 	}

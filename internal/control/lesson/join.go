@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (l *Lesson) Resume(c *Channel) bool {
 
 // Join starts a new session, if the store says that the room is here. An Accept or a Refuse follows.
 func (l *Lesson) Join(c *Channel) {
-	if refusal := l.limitJoins(c.Claims); refusal != nil {
+	if refusal := cmp.Or(l.lacksFor(c.Join), l.limitJoins(c.Claims)); refusal != nil {
 		l.refuse(c, refusal)
 		return
 	}

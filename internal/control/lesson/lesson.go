@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/token"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Random      *rand.Rand
 	// TimeOfDay returns the cluster's.
 	TimeOfDay func() time.Time
+	// Version, unless nil, returns the cluster's.
+	Version func() compat.Version
 	// MediaLifetime is how long a relay may go on sending a publisher's packets after the publisher has left it.
 	MediaLifetime time.Duration
 }

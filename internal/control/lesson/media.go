@@ -35,6 +35,7 @@ type Peer interface {
 	Transport() transport.Offer
 	// Connect fails only if the connection has ended.
 	Connect(answer *transport.Answer, published, offered []track.Track) error
+	AddTracks(published, offered []track.Track)
 	SetTutor(bool)
 	SetAccess(media.Access)
 	SetOff([]track.Source)

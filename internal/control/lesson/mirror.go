@@ -197,7 +197,7 @@ func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 			reopen := s.negotiation.reopens[standby] && wantsOffer
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: l.since(s.began), Dialled: l.since(s.dialledOwner),
-				Tracks: s.layout, Features: s.features, Keeps: s.mode == keeping, State: s.state, Screen: s.party.Screen(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
+				Tracks: s.layout, Features: s.features, Keeps: s.mode == keeping, State: s.state, Screen: s.party.Screen(), Further: s.party.Further(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
 				Connection: s.id, StateAge: l.ageOf(s.reported.state), ViewsAge: l.ageOf(s.reported.views),
 				Answer: s.negotiation.answers[standby], Reopen: reopen, WantsOffer: wantsOffer, Heeded: l.heededBy(s),
 			})

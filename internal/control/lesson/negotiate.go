@@ -128,7 +128,9 @@ func (l *Lesson) answer(s *Session, m protocol.Message) *protocol.Error {
 func (l *Lesson) takeAnswer(s *Session, sdp string) *protocol.Error {
 	_, expected := s.party.Describe(s.state)
 	sent, restarts := s.party.Sends(), s.party.AllowsICERestart()
+	before, _ := s.party.Tracks()
 	first, err := s.party.Answer(sdp)
+	published, offered := s.party.Tracks()
 	switch {
 	case errors.Is(err, negotiate.ErrSSRCConflict):
 		return protocol.NewError(protocol.CodeSSRCConflict, err.Error())
@@ -137,10 +139,12 @@ func (l *Lesson) takeAnswer(s *Session, sdp string) *protocol.Error {
 	case restarts:
 		s.media.SetClientICE(s.party.ICE())
 	case first != nil:
-		published, offered := s.party.Tracks()
 		if err := s.media.Connect(first, published, offered); err != nil {
 			return protocol.NewError(protocol.CodeReconnect, err.Error())
 		}
+	}
+	if first == nil && len(published) > len(before) {
+		s.media.AddTracks(published, offered)
 	}
 	for _, other := range l.sessions {
 		if other == s || sent != s.party.Sends() {

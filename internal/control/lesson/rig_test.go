@@ -156,6 +156,7 @@ func (p *fakePeer) Close()                           { p.closed = true }
 func (p *fakePeer) Announce(epoch uint64)            { p.announced = epoch }
 func (p *fakePeer) Downlink() (media.Downlink, bool) { return p.downlink, true }
 func (p *fakePeer) SetAccess(access media.Access)    { p.access = access }
+func (*fakePeer) AddTracks(_, _ []track.Track)       {}
 func (*fakePeer) SetTutor(bool)                      {}
 func (*fakePeer) SetOff([]track.Source)              {}
 func (p *fakePeer) SetViews(views []track.View)      { p.views = views }

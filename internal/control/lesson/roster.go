@@ -57,27 +57,28 @@ func (l *Lesson) rosterFor(to *Session) protocol.Message {
 		switch s := l.sessionOf(member.ID); {
 		case s == nil:
 		case s == to || !member.Waiting && !viewer.Waiting:
-			roster.People = append(roster.People, s.describe(member, s == to || l.mayReach(member, viewer)))
+			roster.People = append(roster.People, s.describe(member, to, s == to || l.mayReach(member, viewer)))
 			if s == to {
 				roster.People[len(roster.People)-1].Unlocked = member.Unlocked
 			}
 		case viewer.Moderates():
-			roster.Waiting = append(roster.Waiting, s.describe(member, false))
+			roster.Waiting = append(roster.Waiting, s.describe(member, to, false))
 		}
 	}
 	return roster
 }
 
-func (s *Session) describe(member room.Member, reaches bool) protocol.Person {
+func (s *Session) describe(member room.Member, to *Session, reaches bool) protocol.Person {
 	person := protocol.Person{
 		Member: member.ID, Name: member.Name, Role: string(member.Role), Denied: track.AllSources &^ member.MayPublish(), Waiting: member.Waiting,
-		Denials: member.Denials,
+		Denials: member.Denials, Quality: s.standing.quality,
 	}
 	off := track.AllSources
 	if reaches {
 		off, person.SmallOffset = s.deniedTracks(member), s.smallOffset
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
+	person.Tracks = to.party.Shown(person.Tracks)
 	person.State.Denials, person.State.Faults, person.State.Measures = track.Denials{}, 0, false
 	return person
 }
@@ -123,7 +124,11 @@ func (l *Lesson) announce() {
 	}
 	if l.owned() {
 		for _, s := range l.sessions {
-			s.party.SetScreen(s.party.Screen().After(s.state.Without(s.access.Denied).Screen))
+			allowed := s.state.Without(s.access.Denied)
+			s.party.SetScreen(s.party.Screen().After(allowed.Screen))
+			if further := negotiate.FurtherOn(allowed); further != 0 && l.lacks(furtherSources) == nil {
+				s.party.AddSources(further)
+			}
 		}
 	}
 	l.sendOffers()

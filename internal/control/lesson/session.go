@@ -98,6 +98,7 @@ type Session struct {
 	uplinkBps int            // as the standbys know it, or zero if it is ample
 	downlink  media.Downlink // as they know it
 	evidence  evidence
+	standing  standing
 
 	sampled   media.PeerStats
 	sampledAt time.Time

@@ -60,7 +60,9 @@ type Guest struct {
 	Heeded *track.Denials `json:"heeded,omitempty"`
 	// Screen is what the owner's offers go by. The standby's must agree, whatever the client has told it.
 	Screen negotiate.Screen `json:"screen,omitempty"`
-	Views  []protocol.View  `json:"views,omitempty"`
+	// Further is likewise the sources that it has added to Tracks.
+	Further track.SourceSet `json:"further,omitempty"`
+	Views   []protocol.View `json:"views,omitempty"`
 	// StateAge and ViewsAge are the times since the owner was told those, or zero.
 	StateAge time.Duration `json:"state_age,omitempty"`
 	ViewsAge time.Duration `json:"views_age,omitempty"`
@@ -162,7 +164,8 @@ func (l *Lesson) hostGuest(guest Guest) {
 		s.uplinkBps, s.downlink = guest.UplinkBps, guest.Downlink
 		s.media.SetLinks(s.uplinkBps, s.downlink)
 	}
-	if s.party.Screen() != guest.Screen {
+	further := s.party.Further()
+	if s.party.AddSources(guest.Further); s.party.Screen() != guest.Screen || s.party.Further() != further {
 		s.party.SetScreen(guest.Screen)
 		l.sendOffers()
 	}

@@ -33,6 +33,7 @@ func (l *Lesson) upkeep() {
 			continue
 		}
 		l.sample(s)
+		l.reviewStanding(s)
 		l.renewToken(s)
 	}
 	for _, s := range l.sessions {

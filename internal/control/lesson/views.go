@@ -33,7 +33,7 @@ func (l *Lesson) setViews(s *Session, views []protocol.View) {
 func (l *Lesson) knownViews(s *Session) []protocol.View {
 	return slices.DeleteFunc(slices.Clone(s.views), func(v protocol.View) bool {
 		_, isMember := l.record.Member(v.Member)
-		return !isMember || !slices.Contains(track.Sources, v.Track)
+		return !isMember || !v.Track.Known()
 	})
 }
 

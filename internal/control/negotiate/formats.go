@@ -109,7 +109,7 @@ func (p *Party) playable(offered protocol.Track, size track.Size) track.Size {
 	from, features := p.room.partyOf(offered.Member), p.config.Features
 	switch {
 	case from == nil || size == track.Off:
-	case offered.ID == track.Microphone && from.sends.RED && !features.TakesRED():
+	case !offered.ID.Video() && from.sends.RED && !features.TakesRED():
 		return track.Off
 	case features.AV1:
 	case from.sends.AV1.Has(offered.ID, len(offered.Encodings)-1):

@@ -10,7 +10,7 @@ import (
 
 // LinesSuffice reports whether the client can write the next offer itself: it has the last, and only seats would change.
 func (p *Party) LinesSuffice() bool {
-	return p.first != nil && p.first.Channel && !p.waiting && p.restart == noRestart && !p.formatsDue()
+	return p.first != nil && p.first.Channel && !p.waiting && p.restart == noRestart && !p.formatsDue() && !p.furtherDue()
 }
 
 // Lines makes the next offer as Offer does, and returns only the m-lines that differ from the last. Applied answers it.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -37,6 +38,10 @@ func (p *Party) publications() (list []protocol.Publication) {
 			at, list = len(list), append(list, protocol.Publication{Source: source, Codec: p.last.Publish[mid], OnDemand: p.config.Features.Adaptive && source.Video()})
 		}
 		list[at].Encodings = append(list[at].Encodings, protocol.Encoding{Mid: strconv.Itoa(mid)})
+	}
+	sources, mids := p.ownLines()
+	for i, source := range sources {
+		list = append(list, protocol.Publication{Source: source, Codec: codec.For(source).Name, Encodings: []protocol.Encoding{{Mid: strconv.Itoa(mids[i])}}})
 	}
 	return list
 }

@@ -2,6 +2,7 @@ package negotiate
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -26,14 +27,15 @@ type Party struct {
 	ice     transport.Credentials // the client's
 	restart restart
 
-	// As a publisher. The tracks are set by the first answer.
+	// As a publisher. The tracks of its layout are set by the first answer.
 	first        *transport.Answer
 	published    []track.Track
 	offered      []track.Track // as others' offers name them
 	offeredLines []line        // made once, since every review of an offer reads them
 	screen       Screen
-	asked        SentFormats // by the last offer
-	sends        SentFormats // or may, since an offer that asks for them is the last to be answered, or to be made
+	further      track.SourceSet // see further.go
+	asked        SentFormats     // by the last offer
+	sends        SentFormats     // or may, since an offer that asks for them is the last to be answered, or to be made
 
 	// As a viewer.
 	last     transport.Offer
@@ -49,6 +51,7 @@ type Party struct {
 func (r *Room) Join(config Config) *Party {
 	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
 	p.last.ReportRequests, p.last.Channel = config.Features.Reports, config.Features.Channel
+	p.last.PlayoutDelay = config.Features.PlayoutDelay && !config.Features.Reports // a packet has no room for both
 	for _, source := range config.Layout.Sources() {
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}
@@ -102,7 +105,7 @@ func (p *Party) named() (ssrcs []uint32) {
 	return ssrcs
 }
 
-// Answer takes the answer to the last offer. It returns it if it is the first, which fixes the party's Tracks.
+// Answer takes the answer to the last offer. It returns it if it is the first, which fixes those of the party's Tracks that its layout has.
 func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 	if !p.waiting {
 		return nil, ErrNoOffer
@@ -116,9 +119,12 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 			return nil, err
 		}
 		answer.LacksRED = !p.config.Features.TakesRED()
-		p.first, first, p.offeredLines = answer, answer, linesOf(p.config.Member, p.offered)
+		p.first, first = answer, answer
 	case !continues(p.first, answer), answer.ICE != p.ice && p.restart != restartOffered:
 		return nil, ErrAnswerChanged
+	}
+	if err := p.claimFurther(answer.Further); err != nil {
+		return nil, err
 	}
 	if p.ice = answer.ICE; p.restart == restartOffered {
 		p.restart = noRestart
@@ -144,7 +150,8 @@ func (p *Party) Tracks() (published, offered []track.Track) { return p.published
 // are Off but the one that suits the size that the client has asked for.
 func (p *Party) Views(asked []protocol.View) (views []track.View) {
 	for _, offered := range p.offeredTracks() {
-		size := p.playable(offered, p.size(offered, asked))
+		size, delay := p.asks(offered, asked)
+		size = p.playable(offered, size)
 		var accepted track.Track
 		for _, e := range offered.Encodings {
 			if slices.Contains(p.accepted, e.SSRC) {
@@ -153,14 +160,15 @@ func (p *Party) Views(asked []protocol.View) (views []track.View) {
 		}
 		for _, v := range accepted.Views(size) {
 			v.Adaptive, v.Early = p.config.Features.Adaptive && size != track.Off, p.assumed
+			v.PlayoutDelay = delay
 			views = append(views, v)
 		}
 	}
 	return views
 }
 
-func (p *Party) size(offered protocol.Track, asked []protocol.View) track.Size {
-	size := track.Large
+func (p *Party) asks(offered protocol.Track, asked []protocol.View) (size track.Size, delay time.Duration) {
+	size = track.Large
 	for _, v := range asked {
 		if v.Member != offered.Member || v.Track != offered.ID {
 			continue
@@ -168,6 +176,9 @@ func (p *Party) size(offered protocol.Track, asked []protocol.View) track.Size {
 		if size = v.Size; size == track.Large && v.Cover && p.config.Features.Adaptive {
 			size = track.Covered
 		}
+		if p.last.PlayoutDelay && offered.ID.Video() {
+			delay = time.Duration(v.BufferMS) * time.Millisecond
+		}
 	}
-	return size
+	return size, delay
 }

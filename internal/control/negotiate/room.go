@@ -40,7 +40,7 @@ func (r *Room) partyOf(member string) *Party {
 	return nil
 }
 
-// claim gives a party the SSRCs of its first answer, and settles how offers name them.
+// claim gives a party the SSRCs of some tracks, and settles how offers name them.
 func (r *Room) claim(p *Party, tracks []track.Track) error {
 	ssrcs := track.SSRCs(tracks)
 	for i, ssrc := range ssrcs {
@@ -48,12 +48,14 @@ func (r *Room) claim(p *Party, tracks []track.Track) error {
 			return ErrSSRCConflict
 		}
 	}
-	p.published = tracks
+	// The packet path has the earlier lists.
+	p.published, p.offered = slices.Concat(p.published, tracks), slices.Clone(p.offered)
 	for _, t := range tracks {
 		t.Encodings = slices.Clone(t.Encodings)
 		p.offered = append(p.offered, t)
 	}
-	r.addRTX(p.offered)
+	r.addRTX(p.offered[len(p.offered)-len(tracks):])
+	p.offeredLines = linesOf(p.config.Member, p.offered)
 	return nil
 }
 

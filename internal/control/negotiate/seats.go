@@ -41,7 +41,7 @@ func (s seat) used() []line {
 
 func (s seat) emptied() (free seat) {
 	for i, l := range s.lines {
-		free.lines[i].Codec = l.Codec
+		free.lines[i].Codec, free.lines[i].ClientSends = l.Codec, l.ClientSends
 	}
 	return free
 }
@@ -96,10 +96,10 @@ func (p *Party) wantedSeats(members []string) (seats []seat) {
 		if p.config.Layout == track.Plain {
 			seats = append(seats, from.pair()...)
 		} else {
-			seats = from.appendEncodings(seats)
+			seats = from.appendEncodings(seats, p)
 		}
 	}
-	return p.appendHeld(seats)
+	return p.appendHeld(p.appendOwn(seats))
 }
 
 // appendHeld adds the seats that are taken already, for as long as their publishers' connections last. Chromium plays nothing
@@ -124,10 +124,10 @@ type publisher struct {
 	redAsOpus bool
 }
 
-// appendEncodings gives a seat to each one.
-func (p publisher) appendEncodings(seats []seat) []seat {
+// appendEncodings gives a seat to each one that the viewer knows.
+func (p publisher) appendEncodings(seats []seat, viewer *Party) []seat {
 	for _, l := range p.lines {
-		if l.id != track.Screen || p.screen != NeverSent {
+		if viewer.knows(l.id) && (l.id != track.Screen || p.screen != NeverSent) {
 			l.REDAsOpus = p.redAsOpus && !l.id.Video()
 			seats = append(seats, seat{holder: holder{p.member, l.SSRC}, lines: [2]line{l}})
 		}
@@ -160,9 +160,9 @@ func linesOf(member string, tracks []track.Track) (lines []line) {
 	for _, t := range tracks {
 		for rank, e := range t.Encodings {
 			stream := member
-			if t.Source == track.Screen || rank > 0 {
-				// A browser syncs only one video of a media stream with its audio.
-				stream = fmt.Sprint(member, "/", t.Source, rank)
+			if of := t.Source.Permission(); of != track.Microphone && of != track.Camera || rank > 0 {
+				// A browser syncs only one video of a media stream with its audio. A screen shares one with its sound.
+				stream = fmt.Sprint(member, "/", of, rank)
 			}
 			slot := transport.Slot{Codec: t.Codec, StreamID: streamID(stream), CNAME: wire.NameOf(tracks).String(), Encoding: e}
 			lines = append(lines, line{slot, t.Source, rank})

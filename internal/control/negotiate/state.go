@@ -45,9 +45,8 @@ func (p *Party) publishes(source track.Source) bool {
 
 // Sending returns the tracks that a client publishes, and says are on.
 func (p *Party) Sending(said protocol.State) (on track.SourceSet) {
-	off := SwitchedOff(said)
-	for _, source := range track.Sources {
-		if p.publishes(source) && !slices.Contains(off, source) {
+	for _, source := range track.Publishable {
+		if said.Sends(source) && p.publishes(source) {
 			on |= track.SetOf(source)
 		}
 	}
@@ -56,8 +55,7 @@ func (p *Party) Sending(said protocol.State) (on track.SourceSet) {
 
 // SwitchedOff lists the tracks that a roster shows as not sending.
 func SwitchedOff(said protocol.State) []track.Source {
-	sending := map[track.Source]bool{track.Microphone: !said.AudioMuted, track.Camera: !said.VideoMuted, track.Screen: said.Screen}
-	return slices.DeleteFunc(slices.Clone(track.Sources), func(source track.Source) bool { return sending[source] })
+	return slices.DeleteFunc(slices.Clone(track.Publishable[:]), said.Sends)
 }
 
 // Describe turns what a client says of its tracks into a roster's State and Tracks.
@@ -69,9 +67,16 @@ func (p *Party) Describe(said protocol.State) (protocol.State, protocol.TrackSta
 		camera.Source = track.Screen
 	}
 	said.AudioMuted = said.AudioMuted || !p.publishes(track.Microphone)
-	return said, protocol.NewTrackStatuses(slices.DeleteFunc([]protocol.TrackStatus{
-		{ID: track.Microphone, Source: track.Microphone, Sending: !said.AudioMuted},
-		camera,
-		{ID: track.Screen, Source: track.Screen, Sending: said.Screen},
-	}, func(t protocol.TrackStatus) bool { return !p.publishes(t.ID) })...)
+	statuses := make([]protocol.TrackStatus, 0, len(track.Publishable))
+	for _, source := range track.Publishable {
+		switch publishes := p.publishes(source); {
+		case publishes && source == track.Camera:
+			statuses = append(statuses, camera)
+		case publishes:
+			statuses = append(statuses, protocol.TrackStatus{ID: source, Source: source, Sending: said.Sends(source)})
+		case source.Further():
+			said = said.Without(track.SetOf(source))
+		}
+	}
+	return said, protocol.NewTrackStatuses(statuses...)
 }

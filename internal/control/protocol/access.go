@@ -15,10 +15,24 @@ type LessonState struct {
 	Closes time.Time `json:"closes,omitzero"`
 }
 
-// Without returns the state with some tracks off.
+// Without returns the state with some tracks off, and any that need their permission.
 func (s State) Without(off track.SourceSet) State {
 	s.AudioMuted = s.AudioMuted || off.Has(track.Microphone)
 	s.VideoMuted = s.VideoMuted || off.Has(track.Camera)
 	s.Screen = s.Screen && !off.Has(track.Screen)
+	s.ScreenAudio = s.ScreenAudio && !off.Has(track.Screen) && !off.Has(track.ScreenAudio)
 	return s
+}
+
+// Sends reports whether the state has a source on.
+func (s State) Sends(source track.Source) bool {
+	switch source {
+	case track.Microphone:
+		return !s.AudioMuted
+	case track.Camera:
+		return !s.VideoMuted
+	case track.Screen:
+		return s.Screen
+	}
+	return source == track.ScreenAudio && s.ScreenAudio
 }

@@ -30,6 +30,12 @@ type Features struct {
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
 	AV1Camera bool `json:"av1_camera,omitempty"`
+	// MoreSources says that it knows the further sources, and ignores any that it does not.
+	MoreSources bool `json:"more_sources,omitempty"`
+	// AESCM says that it may lack AES-GCM.
+	AESCM bool `json:"aes_cm,omitempty"`
+	// PlayoutDelay says that only the relay can set how long it holds a video's frames: see View.BufferMS.
+	PlayoutDelay bool `json:"playout_delay,omitempty"`
 	// Channel says that it wants a control channel. It has no name in a dial, but follows from Join.Socket, for a plain client too.
 	Channel bool `json:"channel,omitempty"`
 }
@@ -47,6 +53,7 @@ func (f *Features) byName() map[string]*bool {
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
 		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
 		"says_all": &f.SaysAll, "messages": &f.Messages, "denials": &f.Denials,
+		"more_sources": &f.MoreSources, "aes_cm": &f.AESCM, "playout_delay": &f.PlayoutDelay,
 	}
 }
 

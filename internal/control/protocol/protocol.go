@@ -176,6 +176,8 @@ type Person struct {
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
+	// Quality is that of their link: "fair", "poor" or "lost", and empty while it is good.
+	Quality string `json:"quality,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
 	// UnheardMS, for a recorder alone, is the time since their last packet, if that is over a few seconds or came before the recorder.
@@ -187,6 +189,8 @@ type State struct {
 	AudioMuted bool `json:"audio_muted"`
 	VideoMuted bool `json:"video_muted"`
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
+	// ScreenAudio says that that track is sending. A connection that has no m-line for it is offered one.
+	ScreenAudio bool `json:"screen_audio,omitempty"`
 	// SmallCamera says that the camera's picture is no larger than its small encoding's.
 	SmallCamera bool `json:"small_camera,omitempty"`
 	// ExactCamera says that the camera's timestamps are its device's capture times.

@@ -27,7 +27,7 @@ type Need struct {
 
 // ListNeeds returns the members of a set.
 func ListNeeds(needs track.Needs) (list []Need) {
-	for _, source := range track.Sources {
+	for _, source := range track.Publishable {
 		for rank := range track.MaxEncodings {
 			if needs.Has(source, rank) {
 				list = append(list, Need{source, rank, source == track.Camera && rank > 0 && needs&track.CoverOnly != 0})
@@ -40,7 +40,7 @@ func ListNeeds(needs track.Needs) (list []Need) {
 // SetOfNeeds undoes ListNeeds. It leaves out what only a newer relay knows.
 func SetOfNeeds(list []Need) (needs track.Needs) {
 	for _, need := range list {
-		if slices.Contains(track.Sources, need.Source) && need.Encoding >= 0 && need.Encoding < track.MaxEncodings {
+		if need.Source.Known() && need.Encoding >= 0 && need.Encoding < track.MaxEncodings {
 			needs = needs.With(need.Source, need.Encoding)
 		}
 		if need.CoverOnly {
@@ -72,6 +72,8 @@ type View struct {
 	Size   track.Size   `json:"size"`
 	// Cover asks for the small encoding beside a large one. Only an adaptive client gets it.
 	Cover bool `json:"cover,omitempty"`
+	// BufferMS is how long a client with Features.PlayoutDelay wants a video's frames held.
+	BufferMS uint16 `json:"buffer_ms,omitempty"`
 }
 
 // MaxViews is many times the tracks of a full room, since a list may still name members who have left.
@@ -100,7 +102,7 @@ type TrackStatus struct {
 
 // TrackStatuses is a list of them. It is no slice, so that a Person can be compared with ==.
 type TrackStatuses struct {
-	list  [3]TrackStatus // one for each source
+	list  [len(track.Publishable)]TrackStatus
 	count int
 }
 
@@ -120,6 +122,6 @@ func (t TrackStatuses) MarshalJSON() ([]byte, error) { return json.Marshal(t.All
 func (t *TrackStatuses) UnmarshalJSON(data []byte) error {
 	var all []TrackStatus
 	err := json.Unmarshal(data, &all)
-	*t = NewTrackStatuses(slices.DeleteFunc(all, func(s TrackStatus) bool { return !slices.Contains(track.Sources, s.ID) })...)
+	*t = NewTrackStatuses(slices.DeleteFunc(all, func(s TrackStatus) bool { return !s.ID.Known() })...)
 	return err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	Report func(quality.Entry)
 	// ReadRoom asks the store.
 	ReadRoom func(ctx context.Context, id string) (room.Room, error)
+	// Version, unless nil, returns the cluster's.
+	Version func() compat.Version
 	// ObserveLink takes each periodic sample of a link.
 	ObserveLink    func(media.PeerStats)
 	MaxConnections int

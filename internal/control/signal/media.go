@@ -34,7 +34,7 @@ func (r *runner) openMedia(config lesson.MediaConfig) lesson.Media {
 func (m mediaRoom) OpenPeer(s *lesson.Session, member string, tutor bool) (lesson.Peer, error) {
 	var opened atomic.Pointer[shard.Session]
 	control := newControlChannel(m.runner, s, member, func(value []byte) { opened.Load().SendValue(channel.Control, value) })
-	session, err := m.OpenSession(shard.SessionConfig{ID: member, Tutor: tutor, Records: member == room.RecorderID, Early: s.SendsHello(), Prepared: s.Prepared(), OnValue: control.receive, OnEvent: func(event shard.Event) {
+	session, err := m.OpenSession(shard.SessionConfig{ID: member, Tutor: tutor, Records: member == room.RecorderID, Early: s.SendsHello(), Prepared: s.Prepared(), AllowsCM: s.AllowsCM(), OnValue: control.receive, OnEvent: func(event shard.Event) {
 		m.runner.step(func(l *lesson.Lesson) { passEvent(l, s, event) })
 	}})
 	opened.Store(session)

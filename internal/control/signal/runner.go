@@ -31,7 +31,7 @@ func newRunner(h *Hub, roomID string) *runner {
 	r.lesson = lesson.New(lesson.Config{
 		Room: roomID, Relay: h.config.Relay, Emit: r.do, OpenMedia: r.openMedia, Credentials: credentials{&h.config},
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), MediaLifetime: MediaLifetime,
-		TimeOfDay: h.config.Clock.Now,
+		TimeOfDay: h.config.Clock.Now, Version: h.config.Version,
 	}, time.Now())
 	return r
 }

@@ -51,6 +51,8 @@ type SessionConfig struct {
 	Early bool
 	// Prepared, with Early, waits for Connect for as long as the client is there, and weighs nothing until then.
 	Prepared bool
+	// AllowsCM offers AES-CM beside AES-GCM.
+	AllowsCM bool
 	// OnEvent is called in order, off the packet path, on a goroutine that the
 	// room's sessions share. It may call the Engine, but should not wait long.
 	OnEvent func(Event)

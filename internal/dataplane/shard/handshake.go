@@ -75,6 +75,7 @@ func (s *Session) startHandshake() {
 		Relay:    true,
 		Standby:  s.room.media == nil,
 		Channel:  answer.Channel,
+		AllowsCM: s.config.AllowsCM,
 		Workers:  s.shard.engine.workers,
 		Send:     func(datagram []byte) { commands.Post(func() { s.sendFlight(datagram) }) },
 		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },

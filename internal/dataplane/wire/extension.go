@@ -108,6 +108,21 @@ func AppendReportRequest(header []byte, r ReportRequest) []byte {
 	return append(binary.BigEndian.AppendUint32(append(header, ExtensionReportRequest<<4|3), value), 0, 0, 0)
 }
 
+// PlayoutStep is the unit of a playout delay.
+const PlayoutStep = 10 * time.Millisecond
+
+// AppendPlayoutDelay adds an element that has libwebrtc hold frames for at least so many steps. It leaves the most at libwebrtc's own.
+func AppendPlayoutDelay(header []byte, steps uint8) []byte {
+	const most = 1000
+	value := uint32(steps)<<12 | most
+	header, twoByte := growBlock(header)
+	if twoByte {
+		header, _ = growBlock(header)
+		return append(binary.BigEndian.AppendUint32(append(header, ExtensionPlayoutDelay), 3<<24|value), 0, 0, 0)
+	}
+	return binary.BigEndian.AppendUint32(header, (ExtensionPlayoutDelay<<4|2)<<24|value)
+}
+
 // RemoveTransportSeq undoes AppendTransportSeq in place, and returns the
 // shorter packet. The packet must have the element.
 func RemoveTransportSeq(packet []byte, h RTP) ([]byte, RTP) { return removeWords(packet, h, 1) }

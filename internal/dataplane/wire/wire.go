@@ -14,6 +14,7 @@ const (
 	ExtensionTransportSeq  = 5 // relay to subscriber
 	ExtensionReportRequest = 6 // in its place, with a request for a report
 	ExtensionVideoTiming   = 7 // publisher to subscriber
+	ExtensionPlayoutDelay  = 8 // relay to a subscriber who asks
 
 	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.
 	RelaySSRC = 0x62726c79

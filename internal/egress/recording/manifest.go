@@ -44,7 +44,7 @@ type Recording struct {
 	pauses   []Span
 }
 
-// Track is one member's microphone, camera or screen, through every failover and recorder.
+// Track is one member's microphone, camera, screen or screen's sound, through every failover and recorder.
 type Track struct {
 	Member string       `json:"member"`
 	Name   string       `json:"name"`
@@ -287,7 +287,7 @@ func newRecording(whole Span, sessions []*stored, pauses []Span) Recording {
 	}
 	troubles := map[string][]Span{} // by member, whose screen comes last
 	for _, id := range slices.SortedFunc(maps.Keys(ids), func(a, b trackID) int {
-		return cmp.Or(cmp.Compare(a.member, b.member), slices.Index(track.Sources, a.source)-slices.Index(track.Sources, b.source))
+		return cmp.Or(cmp.Compare(a.member, b.member), slices.Index(track.Publishable[:], a.source)-slices.Index(track.Publishable[:], b.source))
 	}) {
 		segments, missing := decodable(id, sessions)
 		t := Track{Member: id.member, Name: names[id.member], Source: id.source, Segments: segments}

@@ -68,7 +68,7 @@ func parseSegment(session, name string) (id trackID, s Segment, ok bool) {
 		&s.number, &s.From, &s.Until, &s.Codec, &s.Width, &s.Height, &key, &follows)
 	s.File, s.Until, s.Key, s.Follows = name, s.From+s.Until, key == 1, follows == 1
 	id = trackID{archive.Unescape(parts[0]), track.Source(parts[1])}
-	return id, s, err == nil && slices.Contains(track.Sources, id.source) && s.name(session, id) == name
+	return id, s, err == nil && id.source.Known() && s.name(session, id) == name
 }
 
 // notesVersion rises if an older reader would misread a session.

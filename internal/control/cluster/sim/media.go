@@ -171,6 +171,7 @@ func (*peer) CancelMessageValues([]byte)         {}
 func (*peer) HasChannel() bool                   { return false }
 func (*peer) SetAccess(media.Access)             {}
 func (*peer) SetTutor(bool)                      {}
+func (*peer) AddTracks(_, _ []track.Track)       {}
 func (*peer) SetOff([]track.Source)              {}
 func (*peer) SetViews([]track.View)              {}
 func (*peer) SetLinks(int, media.Downlink)       {}
