@@ -67,7 +67,7 @@ export class Choice extends EventTarget {
   async #ask(source, undo) {
     const lesson = this.#lesson;
     this.#calls++;
-    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source)) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source);
+    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source);
     this.#tell();
     try {
       await asked;

@@ -12,6 +12,7 @@ const STRIP = { leastWidth: 88, mostRows: 3, gridHeightPerRow: 120 };
 /** Longer than a failover, and for a screen than Chromium takes to repeat a still one. */
 const STALLED_AFTER_MS = { camera: 3000, screen: 6000 };
 const LOOK_EVERY_MS = 500;
+const LINKS = { good: "", fair: "Weak connection", poor: "Poor connection", lost: "Connection lost" };
 
 /** One person's picture and name. */
 export class Tile {
@@ -60,7 +61,7 @@ export class Tile {
   }
 
   update() {
-    const { name, self, role, speaking, audioMuted } = this.person;
+    const { name, self, role, speaking, audioMuted, quality } = this.person;
     const { source, sending, paused } = this.track;
     const screen = source === "screen";
     const shown = name || (self ? "You" : "Guest");
@@ -70,6 +71,7 @@ export class Tile {
     const part = (/** @type {string} */ selector) => find(selector, HTMLElement, this.root);
     part(".name").textContent = self && name ? `${name} (you)` : shown;
     part(".badge").textContent = role === "tutor" ? "Tutor" : role === "assistant" ? "Assistant" : "";
+    Object.assign(part(".link"), { textContent: self ? "" : LINKS[quality], className: `link ${quality}` }); // one's own has a meter
     part(".initial").textContent = [...shown][0].toUpperCase();
     part(".cover").hidden = sending && !paused;
     const off = role === "assistant" ? "A program that hears the lesson" : this.#choices?.camera.on ? "Starting camera…" : "Camera off";

@@ -15,7 +15,7 @@ import { TutorCalls } from "./tutor.js";
 /** @import { LessonMessage, MessageData, SendOptions } from "./messages/endpoint.js" */
 /** @import { Emit, PeopleEvents } from "./people/people.js" */
 /** @import { Seat } from "./people/seat.js" */
-/** @import { LinkReport, RosterLesson, TrackSource } from "./protocol.js" */
+/** @import { LinkReport, Permission, RosterLesson, TrackSource } from "./protocol.js" */
 
 /**
  * @typedef {object} JoinOptions
@@ -239,9 +239,10 @@ export class LessonCore extends Emitter {
   /**
    * Shares a screen beside the camera. `true` opens the browser's picker, so it must follow a click.
    * @param {boolean | MediaTrack} source
+   * @param {{audio?: boolean | MediaTrack}} [options] `true` also shares the sound of what is picked, if that has any. Or give a track.
    */
-  setScreen(source) {
-    return this.#set("screen", source);
+  setScreen(source, { audio = false } = {}) {
+    return this.#set("screen", source, audio);
   }
 
   /**
@@ -282,8 +283,8 @@ export class LessonCore extends Emitter {
   /**
    * For a tutor: says all that another member may publish. Like `admit` and `remove`, it resolves once that is in force.
    * @param {string} id
-   * @param {readonly TrackSource[]} sources
-   * @param {{only?: TrackSource}} [options] changes that source alone, and leaves the others as they are by then
+   * @param {readonly Permission[]} sources
+   * @param {{only?: Permission}} [options] changes that source alone, and leaves the others as they are by then
    */
   async allow(id, sources, { only } = {}) {
     if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera and screen");
@@ -325,12 +326,13 @@ export class LessonCore extends Emitter {
   }
 
   /**
-   * @param {TrackSource} kind
+   * @param {Permission} kind
    * @param {Source<MediaTrack>} source
+   * @param {boolean | MediaTrack} [sound]
    */
-  async #set(kind, source) {
+  async #set(kind, source, sound) {
     this.#requireNotEnded();
-    await this.#local.set(kind, /** @type {Source} */ (source), this.me.mayPublish);
+    await this.#local.set(kind, /** @type {Source} */ (source), this.me.mayPublish, /** @type {boolean | MediaStreamTrack} */ (sound));
   }
 
   #tellOfLesson() {

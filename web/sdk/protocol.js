@@ -1,19 +1,21 @@
 // The signalling messages, as docs/protocol.md defines them.
 
 export const PROTOCOL = "brightrelay.v1";
+/** Those that have a permission of their own. sources.js has them all. */
 export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen"]);
 export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
-/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
-/** @typedef {typeof SOURCES[number]} TrackSource also a track's id */
+/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, screen_audio?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
+/** @typedef {typeof SOURCES[number]} Permission */
+/** @typedef {Permission | "screen_audio"} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
-/** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean}} View */
+/** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean, buffer_ms?: number}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], denied?: TrackSource[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost", denied?: Permission[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */

@@ -416,7 +416,6 @@ export class Connection {
  * @param {Record<string, any>[]} stats
  */
 function announcedEpoch(stats) {
-  const report = stats.find(({ type, kind }) => type === "remote-inbound-rtp" && kind === "audio");
-  const epoch = Math.round(1000 * report?.jitter) - FIRST_ANNOUNCEMENT_MS;
-  return epoch >= 0 && epoch < EPOCH_CYCLE ? epoch : undefined;
+  const reports = stats.filter(({ type, kind }) => type === "remote-inbound-rtp" && kind === "audio");
+  return reports.map(({ jitter }) => Math.round(1000 * jitter) - FIRST_ANNOUNCEMENT_MS).find((epoch) => epoch >= 0 && epoch < EPOCH_CYCLE);
 }

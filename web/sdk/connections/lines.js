@@ -20,8 +20,8 @@ export function nextOffer({ sdp = "", publish, tracks = [] }, lines) {
   const [session, ...sections] = sdp.split(/(?=^m=)/m);
   const midOf = (/** @type {string} */ section) => section.match(/^a=mid:(\w+)/m)?.[1];
   for (const line of lines) {
-    // The relay sends on the last m-line of each kind, even in a first offer. So the codecs are its own choice, and not this file's.
-    const template = sections.findLast((section) => section.startsWith(line.codec === "opus" ? "m=audio" : "m=video")) ?? "";
+    // Even a first offer has an m-line of each kind on which the relay sends. So the codecs are its own choice, and not this file's.
+    const template = sections.findLast((section) => section.startsWith(line.codec === "opus" ? "m=audio" : "m=video") && !section.includes("\na=recvonly")) ?? "";
     const at = sections.findIndex((section) => midOf(section) === line.mid);
     sections[at < 0 ? sections.length : at] = sectionFor(line, template);
   }

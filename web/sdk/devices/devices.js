@@ -10,10 +10,12 @@ import { platform } from "../platform.js";
  * @template [MediaTrack=MediaStreamTrack]
  * @typedef {boolean | null | string | MediaTrack} Source
  */
-/** @typedef {{id: string, own?: MediaStreamTrack}} Choice a device, or "" for the default, and the page's track in its place */
+/** @typedef {{id: string, own?: MediaStreamTrack, sound?: boolean | MediaStreamTrack}} Choice a device, or "" for the default, the page's track in its place, and a screen's sound */
 
 /** 720p at 30 frames a second is what 1.5 Mbit/s of VP8 carries well. */
 const VIDEO = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: 30 } };
+/** A screen's sound is no speech, and must not bring the lesson's own voices back. */
+const SCREEN_SOUND = { echoCancellation: false, noiseSuppression: false, autoGainControl: false, restrictOwnAudio: true };
 
 /** @type {Record<string, string>} */
 const PROBLEMS = {
@@ -38,7 +40,7 @@ export class Device {
   #working;
   /** @type {Mask | undefined} until something else is on the air */
   #mask;
-  /** @type {{id: string, track: MediaStreamTrack, settings: MediaTrackSettings} | undefined} the device that we opened, and what it was */
+  /** @type {{id: string, track: MediaStreamTrack, settings: MediaTrackSettings, sound?: MediaStreamTrack} | undefined} the device that we opened, and what it was */
   #opened;
   #request = 0;
   #kind;
@@ -54,22 +56,31 @@ export class Device {
     this.#onChange = onChange;
   }
 
+  /** What to publish beside a screen. */
+  get sound() {
+    const wanted = this.track && this.#working?.sound;
+    const sound = wanted === true ? this.#opened?.sound : wanted;
+    return sound && sound.readyState === "live" ? sound : null;
+  }
+
   /**
    * The latest call wins, so a slow permission prompt cannot undo a mute.
    * @param {Source} source
+   * @param {Choice["sound"]} [sound]
    */
-  async set(source) {
+  async set(source, sound = false) {
     this.#check(source);
+    if (typeof sound !== "boolean" && sound?.kind !== "audio") throw new LessonError("screen_unsupported", "a screen's audio is true, false or a track of audio");
     const [request, before] = [++this.#request, this.#choice];
     if (typeof source === "string") this.#choice = { id: source };
     else this.#unset = false;
     if (source === false || source === null) return this.#switchOff();
-    if (typeof source === "object") this.#choice = { id: before.id, own: source };
+    if (typeof source === "object") this.#choice = { id: before.id, own: source, sound };
     if (typeof source === "string" && !this.#on && !this.#unset) {
       if (source !== this.#opened?.id) this.#stop();
       return;
     }
-    if (source === true && this.#kind === "screen") this.#choice = { id: "" }; // it is picked anew each time
+    if (source === true && this.#kind === "screen") this.#choice = { id: "", sound }; // it is picked anew each time
     else if (source === true && this.track?.readyState === "live") return;
     else if (source === true && (!this.#on || before.own)) this.#keepMask();
     const choice = this.#choice;
@@ -197,14 +208,14 @@ export class Device {
    * @param {boolean} exact false if the default will do, should that device be gone
    * @param {number} request
    */
-  async #start({ id, own }, exact, request) {
+  async #start({ id, own, sound }, exact, request) {
     if (own?.readyState === "live") {
       // The page may make its track from ours, as a blur does. One that is a capture itself needs no other.
       const { groupId, displaySurface } = own.getSettings();
       const [isOurs, isCapture] = [own === this.#opened?.track, Boolean(groupId || displaySurface)];
       if (!isOurs && isCapture) this.#stop();
       if (own !== this.#mask?.track) this.#setMask(this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own, Boolean(this.#opened)) : undefined);
-      return this.#air(own, { id, own });
+      return this.#air(own, { id, own, sound });
     }
     let opened = this.#opened;
     if (this.#kind === "screen" || opened?.id !== id || opened.track.readyState !== "live") {
@@ -213,14 +224,14 @@ export class Device {
         if (own || !this.#working?.own) this.#stop();
         this.#use(null);
       }
-      opened = await this.#open(id).catch((error) => this.#openAfter(error, id, exact, request));
-      if (request !== this.#request) return stop(opened.track);
+      opened = await this.#open(id, sound === true).catch((error) => this.#openAfter(error, id, exact, request));
+      if (request !== this.#request) return stop(opened);
       this.#stop();
       this.#opened = opened;
       if (this.#kind !== "screen") opened.track.addEventListener("ended", ({ target }) => target === this.#opened?.track && this.#unplugged());
     }
     this.#setMask(undefined);
-    this.#air(opened.track, { id: opened.id });
+    this.#air(opened.track, { id: opened.id, sound });
   }
 
   /**
@@ -248,11 +259,12 @@ export class Device {
   #air(track, working) {
     [this.#on, this.#working] = [true, working];
     if (this.#kind === "screen") track.contentHint ||= "detail";
+    if (this.sound) this.sound.contentHint ||= "music";
     this.#use(track);
   }
 
   /** @param {string} id */
-  async #open(id) {
+  async #open(id, withSound = false) {
     const devices = platform.mediaDevices();
     if (!devices || (this.#kind === "screen" && !devices.getDisplayMedia)) {
       throw new LessonError(`${this.#kind}_unsupported`, `no ${this.#kind} here: it needs https and a browser that has one`);
@@ -260,10 +272,10 @@ export class Device {
     const chosen = id ? { deviceId: { exact: id } } : {};
     try {
       const stream = await (this.#kind === "screen"
-        ? devices.getDisplayMedia({ video: { height: { max: 1080 } } })
+        ? devices.getDisplayMedia({ video: { height: { max: 1080 } }, ...(withSound && { audio: SCREEN_SOUND }) })
         : devices.getUserMedia(this.#kind === "camera" ? { video: { ...VIDEO, ...chosen } } : { audio: chosen }));
-      const [track] = stream.getTracks();
-      return { id, track, settings: track.getSettings() };
+      const [track, sound] = [...stream.getTracks()].sort((a, b) => b.kind.localeCompare(a.kind)); // the picture first
+      return { id, track, settings: track.getSettings(), sound };
     } catch (cause) {
       const problem = PROBLEMS[/** @type {Error} */ (cause).name] ?? "busy";
       throw new LessonError(`${this.#kind}_${problem}`, `cannot open the ${this.#kind}: ${cause}`, { cause });
@@ -284,15 +296,17 @@ export class Device {
 
   #stop() {
     if (this.#opened) this.#mask?.cameraClosed();
-    if (this.#opened) stop(this.#opened.track);
+    if (this.#opened) stop(this.#opened);
     this.#opened = undefined;
   }
 }
 
-/** @param {MediaStreamTrack & {release?: () => void}} track React Native holds its device until it is released too */
-function stop(track) {
-  track.stop();
-  track.release?.();
+/** @param {{track: MediaStreamTrack, sound?: MediaStreamTrack}} opened */
+function stop({ track, sound }) {
+  for (const each of sound ? [track, sound] : [track]) {
+    each.stop();
+    Reflect.get(each, "release")?.call(each); // React Native holds the device until then
+  }
 }
 
 function maskLost() {

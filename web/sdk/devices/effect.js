@@ -34,6 +34,10 @@ export class EffectStage {
     this.#onFailure = onFailure;
   }
 
+  get input() {
+    return this.#input;
+  }
+
   /** @param {Effect | null} effect */
   set(effect) {
     if (effect !== null && typeof effect !== "function") throw new TypeError(`an effect is a function or null, not ${effect}`);

@@ -41,7 +41,8 @@ export class Hearing {
     if (!this.track.enabled || this.#listening || now - this.#since < SETTLES_MS || now - this.#clearAt < PROOF_LASTS_MS / 4) return;
     this.#listening = true;
     try {
-      const source = [...((await getStats())?.values() ?? [])].find(({ type, kind }) => type === "media-source" && kind === "audio");
+      const sources = [...((await getStats())?.values() ?? [])].filter(({ type, kind }) => type === "media-source" && kind === "audio");
+      const source = sources.length > 1 ? sources.find(({ trackIdentifier }) => trackIdentifier === this.track.id) : sources[0]; // the other is a screen's
       const level = source && (source.totalAudioEnergy === undefined ? await platform.page?.peakOf(this.track, CLEAR) : this.#levelUpTo(source));
       if (level === undefined) return;
       this.#loudest = Math.max(this.#loudest ?? 0, level);

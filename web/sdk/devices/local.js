@@ -3,21 +3,21 @@ import { EffectStage } from "./effect.js";
 import { LessonError } from "../errors.js";
 import { DeviceFaults } from "./faults.js";
 import { SOURCES } from "../protocol.js";
-import { bySource } from "../sources.js";
+import { bySource, PUBLISHABLE } from "../sources.js";
 
 /** @import { RelayClock } from "../connections/clock.js" */
 /** @import { Source } from "./devices.js" */
 /** @import { Effect } from "./effect.js" */
-/** @import { TrackSource } from "../protocol.js" */
+/** @import { Permission, TrackSource } from "../protocol.js" */
 
 /** Our own sources: each one's device, its effect, and whether the room allows it. */
 export class LocalDevices {
   faults = new DeviceFaults();
-  #devices = bySource((kind) => new Device(kind, (lost) => this.#changed(lost)));
-  #effects = bySource((kind) => new EffectStage(kind, () => this.#changed(), (error) => this.#devices[kind].fail(error)));
+  #devices = /** @type {Record<Permission, Device>} */ (Object.fromEntries(SOURCES.map((kind) => [kind, new Device(kind, (lost) => this.#changed(lost))])));
+  #effects = bySource((kind) => new EffectStage(kind, () => this.#changed(), (error) => this.#devices[kind === "screen_audio" ? "screen" : kind].fail(error)));
   /** @type {Map<TrackSource, number>} when the application last switched each on, by the relay's clock */
   #askedAt = new Map();
-  /** @type {readonly TrackSource[]} as the devices last followed it */
+  /** @type {readonly Permission[]} as the devices last followed it */
   #mayPublish = SOURCES;
   /** @type {number[] | undefined} likewise */
   #denials;
@@ -43,17 +43,19 @@ export class LocalDevices {
   }
 
   /**
-   * @param {TrackSource} kind
+   * @param {Permission} kind
    * @param {Source} source
-   * @param {readonly TrackSource[]} allowed
+   * @param {readonly Permission[]} allowed
+   * @param {boolean | MediaStreamTrack} [sound] a screen's
    */
-  async set(kind, source, allowed) {
+  async set(kind, source, allowed, sound) {
     if (source && typeof source !== "string" && !allowed.includes(kind)) throw forbidden(kind);
     if (source && (typeof source !== "string" || !this.#askedAt.has(kind))) this.#askedAt.set(kind, this.#clock.mark());
-    await this.#effects[kind].after(() => this.#devices[kind].set(source)).catch((error) => {
+    await this.#effects[kind].after(() => this.#devices[kind].set(source, sound)).catch((error) => {
       this.faults.note(error);
       throw error;
     });
+    this.#noticeSound();
   }
 
   /**
@@ -61,7 +63,7 @@ export class LocalDevices {
    * @param {Effect | null} effect
    */
   async setEffect(kind, effect) {
-    if (!SOURCES.includes(kind)) throw new TypeError(`a source is one of ${SOURCES.join(", ")}, not ${kind}`);
+    if (!PUBLISHABLE.includes(kind)) throw new TypeError(`a source is one of ${PUBLISHABLE.join(", ")}, not ${kind}`);
     await this.#effects[kind].after(() => {
       this.#effects[kind].set(effect);
       this.#changed();
@@ -75,11 +77,12 @@ export class LocalDevices {
 
   noticeEnd() {
     for (const each of [...Object.values(this.#devices), ...Object.values(this.#effects)]) each.noticeEnd();
+    this.#noticeSound();
   }
 
   /**
    * A device that is no longer allowed is switched off, so that only its owner can switch it on again.
-   * @param {{me: {waiting: boolean, mayPublish: readonly TrackSource[]}, denials?: number[], unlocked: number[]}} roster its word on us
+   * @param {{me: {waiting: boolean, mayPublish: readonly Permission[]}, denials?: number[], unlocked: number[]}} roster its word on us
    * @returns {number[] | undefined} the denials to confirm, if there are new ones
    */
   followPermissions({ me, denials: counts, unlocked }) {
@@ -103,13 +106,19 @@ export class LocalDevices {
   /** Releases the devices for good, and tells nobody. */
   close() {
     for (const kind of SOURCES) this.#devices[kind].close();
-    for (const kind of SOURCES) this.#effects[kind].follow(null);
+    for (const kind of PUBLISHABLE) this.#effects[kind].follow(null);
     this.faults.follow(this.tracks);
+  }
+
+  /** A screen's sound may come or go under the same picture. */
+  #noticeSound() {
+    if (this.#devices.screen.sound !== this.#effects.screen_audio.input) this.#changed();
   }
 
   /** @param {LessonError} [lost] */
   #changed(lost) {
     for (const kind of SOURCES) this.#effects[kind].follow(this.#devices[kind].track);
+    this.#effects.screen_audio.follow(this.#devices.screen.sound);
     this.#onChange();
     this.faults.follow(this.tracks);
     if (!lost) return;

@@ -1,6 +1,7 @@
 import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
 import { ScreenProgress } from "./screen-progress.js";
+import { bySource, FURTHER, isSound } from "../sources.js";
 import { SoundSender } from "./sound-sender.js";
 import { playsRED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 import { platform } from "../platform.js";
@@ -18,6 +19,7 @@ import { platform } from "../platform.js";
  * @property {boolean} onDemand the relay says when it is needed
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
+ * @property {SoundSender} [sound] unless it is a video
  * @property {number} keyframeRequests
  * @property {number} [bytesSent] as last seen
  * @property {RTCRtpCodecParameters} [codec] what it sends, since the last answer
@@ -64,7 +66,7 @@ const THIN_UPLINK = { belowBps: 600_000, untilBps: 1_000_000, lines: 360 };
 const RED_OVERHEAD_BPS = 10_000;
 
 /** @type {Devices} */
-export const NO_DEVICES = { microphone: null, camera: null, screen: null };
+export const NO_DEVICES = bySource(() => null);
 
 /** The sending half of one connection. */
 export class Publisher {
@@ -82,8 +84,6 @@ export class Publisher {
   #clone;
   /** @type {{track: MediaStreamTrack, stop: () => void} | undefined} */
   #blank;
-  /** @type {SoundSender | undefined} */
-  #sound;
   /** A sender takes one change at a time. */
   #applying = Promise.resolve();
 
@@ -98,8 +98,8 @@ export class Publisher {
         const transceiver = transceiverAt(mid);
         if (!transceiver || this.#lines.has(mid)) return;
         transceiver.direction = "sendonly";
-        this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, track: null, keyframeRequests: 0 });
-        if (source === "microphone") this.#sound = new SoundSender(transceiver);
+        const sound = isSound(source) ? new SoundSender(transceiver) : undefined;
+        this.#lines.set(mid, { source, rank, onDemand, sender: transceiver.sender, track: null, sound, keyframeRequests: 0 });
       });
     }
   }
@@ -154,13 +154,13 @@ export class Publisher {
     this.#output = undefined;
     this.#cloneOf(null);
     this.#blank = void this.#blank?.stop();
-    this.#sound?.close();
+    for (const { sound } of this.#lines.values()) sound?.close();
   }
 
   /** Rejects if a track cannot be sent. Settings that the browser refuses are tried again at the next call. */
   #apply() {
     const tracks = [...this.#lines.values()].map((line) => {
-      const track = line.source === "microphone" && this.#sound ? this.#sound.trackFor(this.#device(line), this.#resting) : this.#videoTrack(line);
+      const track = line.sound ? line.sound.trackFor(this.#device(line), this.#resting) : this.#videoTrack(line);
       return track === line.track ? undefined : line.sender.replaceTrack((line.track = track));
     });
     if (![...this.#lines.values()].some(({ track }) => track === this.#blank?.track)) this.#blank = void this.#blank?.stop();
@@ -185,20 +185,20 @@ export class Publisher {
   async #set(line) {
     if (platform.native?.setsParameters === false) return;
     const sound = this.#output?.sound ?? SOUNDS.plain;
-    const wanted = line.source === "microphone" ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
+    const wanted = line.sound ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
     const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec?.mimeType === AV1 && this.#cameraLines.kept));
     const settings = JSON.stringify([wanted, keepsLines]);
     if (settings === line.applied) return;
     const parameters = line.sender.getParameters();
     const [encoding] = parameters.encodings;
     encoding.active = wanted.active;
-    if (line.source !== "microphone") {
+    if (!line.sound) {
       Object.assign(encoding, wanted);
       // React Native takes no `undefined` here.
       parameters.degradationPreference = keepsLines ? "maintain-resolution" : platform.native && (line.source === "camera" ? "balanced" : "maintain-resolution");
     } else if (line.codec?.payloadType === RED_PAYLOAD_TYPE) {
       encoding.maxBitrate = sound.opusBps + (playsRED() ? RED_OVERHEAD_BPS : 0);
-      this.#sound?.addCopies(sound.distancesMs);
+      line.sound.addCopies(sound.distancesMs);
     } else {
       encoding.maxBitrate = SOUNDS.plain.opusBps;
     }
@@ -290,8 +290,10 @@ function scaling(camera, lines) {
  * @param {Devices} devices
  * @returns {MediaState}
  */
-export function stateOf({ microphone, camera, screen }) {
-  const state = { audio_muted: !microphone, video_muted: !camera, screen: Boolean(screen) };
+export function stateOf(devices) {
+  const { microphone, camera, screen } = devices;
+  const further = Object.fromEntries(FURTHER.flatMap((source) => (devices[source] ? [[source, true]] : [])));
+  const state = { audio_muted: !microphone, video_muted: !camera, screen: Boolean(screen), ...further };
   return linesOf(camera) <= SMALL.lines ? { ...state, small_camera: true } : state;
 }
 

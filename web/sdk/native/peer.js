@@ -5,7 +5,7 @@ import { VIDEO_BPS } from "../devices/publisher.js";
 
 /** As a browser lists a source. */
 const LISTED_FOR_MS = 10_000;
-const RED_FIRST = new RegExp(`^(m=audio \\S+ \\S+) ${RED_PAYLOAD_TYPE} (\\d+)`, "m");
+const RED_FIRST = new RegExp(`^(m=audio \\S+ \\S+) ${RED_PAYLOAD_TYPE} (\\d+)`, "gm");
 
 /**
  * @param {typeof RTCPeerConnection} Binding
@@ -44,11 +44,10 @@ export function peerOver(Binding, setsParameters) {
 
     /** @param {RTCSessionDescriptionInit} description */
     async setRemoteDescription({ type, sdp = "" }) {
-      // The first m-line is our microphone's, which sends the first codec that it lists.
-      const [session, microphone = "", ...others] = sdp.split(/(?=^m=)/m);
-      this.#offersRED = RED_FIRST.test(microphone);
-      const sections = [this.#copies ? microphone : microphone.replace(RED_FIRST, `$1 $2 ${RED_PAYLOAD_TYPE}`), ...others.map(setsParameters ? String : capped)];
-      await super.setRemoteDescription({ type, sdp: session + sections.join("") });
+      // An m-line sends the first codec that it lists.
+      this.#offersRED = sdp.search(RED_FIRST) >= 0;
+      const ordered = this.#copies ? sdp : sdp.replace(RED_FIRST, `$1 $2 ${RED_PAYLOAD_TYPE}`);
+      await super.setRemoteDescription({ type, sdp: setsParameters ? ordered : ordered.split(/(?=^m=)/m).map(capped).join("") });
       for (const receiver of this.getReceivers()) {
         Object.defineProperty(receiver, "getSynchronizationSources", { configurable: true, value: () => this.#sourcesOf(receiver) });
       }
@@ -61,8 +60,8 @@ export function peerOver(Binding, setsParameters) {
 
     async getStats() {
       const report = await super.getStats();
-      for (const { type, kind, trackIdentifier, ssrc, framesDecoded, packetsReceived, audioLevel } of report.values()) {
-        const count = kind === "video" ? framesDecoded : packetsReceived;
+      for (const { type, kind, trackIdentifier, ssrc, framesReceived, packetsReceived, audioLevel } of report.values()) {
+        const count = kind === "video" ? framesReceived : packetsReceived;
         if (type !== "inbound-rtp" || !count || count === this.#sources.get(trackIdentifier)?.rtpTimestamp) continue;
         this.#sources.set(trackIdentifier, { source: ssrc, rtpTimestamp: count, timestamp: performance.now(), audioLevel });
       }

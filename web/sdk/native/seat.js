@@ -1,7 +1,8 @@
 import { Seat } from "../people/seat.js";
 import { platform } from "../platform.js";
-import { SOURCES } from "../protocol.js";
+import { bufferFor } from "../rendering/buffer.js";
 import { latestSource } from "../rendering/reuse.js";
+import { isSound, PUBLISHABLE } from "../sources.js";
 
 /** @import { Receivers } from "../connections/connection.js" */
 /** @import { Devices } from "../devices/publisher.js" */
@@ -10,7 +11,7 @@ import { latestSource } from "../rendering/reuse.js";
 /** @import { TrackSource } from "../protocol.js" */
 
 /**
- * A person's microphone, camera or screen.
+ * A person's microphone, camera, screen or screen's sound.
  * @template Stream, MediaTrack
  * @typedef {TrackFields & {track: MediaTrack | null, stream: Stream | null}} Track `stream` has `track` alone, and is new with each
  */
@@ -20,10 +21,12 @@ import { latestSource } from "../rendering/reuse.js";
  * @typedef {PersonFields & {video: Stream | null, tracks: Record<TrackSource, Track<Stream, MediaTrack>>}} Person
  */
 
-/** The encoding on screen has stalled once the other has had a frame so much later. Readings are 100 ms apart, so that is one reading. */
-const STALLED_MS = 50;
-/** One that returns from a stall first plays what it has held, which is older than the picture on screen. */
-const CATCHES_UP_MS = 400;
+/** An encoding has stalled once the other has had a frame so much later. Readings are 100 ms apart, and a lossy path's buffer outlasts two. */
+const STALLED_MS = 150;
+/** One that returns from a stall has filled its buffer again by then. */
+const REFILLS_MS = 400;
+/** Each change of a buffer is a message to the relays. */
+const BUFFER_STEP_MS = 50;
 
 /**
  * A Person, and the streams that an app shows them by. libwebrtc plays their sound by itself.
@@ -31,7 +34,8 @@ const CATCHES_UP_MS = 400;
  * @extends {Seat<Person<Stream, MediaTrack>>}
  */
 export class StreamSeat extends Seat {
-  #lossy = false;
+  /** @type {Link} */
+  #link = { loss: 0 };
   /** @type {WeakMap<RTCRtpReceiver, number>} */
   #stalledAt = new WeakMap();
 
@@ -52,7 +56,7 @@ export class StreamSeat extends Seat {
    */
   receive(receivers = {}, link) {
     super.receive(receivers, link);
-    this.#lossy = link.loss > 0;
+    this.#link = link;
     this.#show((source) => {
       const [id, size] = [this.ids.get(source), this.size(source)];
       const stopped = source !== "microphone" && !this.person.tracks[source].sending;
@@ -63,22 +67,24 @@ export class StreamSeat extends Seat {
   }
 
   /**
-   * @protected
-   * @param {TrackSource} source
-   */
-  wantsCover(source) {
-    return source === "camera" && this.#lossy;
-  }
-
-  /**
    * The relay may send the small encoding in place of the large at any time, and says nothing. On a lossy path it sends both.
+   * Frames are counted as they enter the buffer, so a stall is known before it would be seen.
    * @param {RTCRtpReceiver[]} receivers
    */
   #choose([asked, other]) {
-    const now = performance.now();
-    if (cameAt(other) - cameAt(asked) > STALLED_MS) this.#stalledAt.set(asked, now);
-    const catchesUp = now - (this.#stalledAt.get(asked) ?? -Infinity) < CATCHES_UP_MS && !(cameAt(asked) - cameAt(other) > STALLED_MS);
-    return catchesUp ? other : asked;
+    const [now, lead] = [performance.now(), cameAt(other) - cameAt(asked)];
+    if (lead > STALLED_MS) this.#stalledAt.set(asked, now);
+    return now - (this.#stalledAt.get(asked) ?? -Infinity) < REFILLS_MS && !(lead < -STALLED_MS) ? other : asked;
+  }
+
+  /**
+   * An app cannot set a receiver's buffer, so the relay does, in each packet. The sound then waits for its picture.
+   * @protected
+   * @param {TrackSource} source
+   */
+  wishes(source) {
+    const ms = isSound(source) ? null : bufferFor(source, this.#link.loss, this.#link.pageMs);
+    return ms ? { buffer_ms: BUFFER_STEP_MS * Math.ceil(ms / BUFFER_STEP_MS), cover: source === "camera" || undefined } : undefined;
   }
 
   /** @param {Devices} devices */
@@ -88,14 +94,14 @@ export class StreamSeat extends Seat {
   }
 
   clear() {
-    for (const source of SOURCES) this.#give(source, null);
+    for (const source of PUBLISHABLE) this.#give(source, null);
     this.person.video = null;
   }
 
   /** @param {(source: TrackSource) => MediaStreamTrack | null} trackOf */
   #show(trackOf) {
     const { person } = this;
-    const changed = SOURCES.filter((source) => this.#give(source, trackOf(source)));
+    const changed = PUBLISHABLE.filter((source) => this.#give(source, trackOf(source)));
     person.video = person.tracks[person.screen ? "screen" : "camera"].stream;
     for (const { track } of changed.map((source) => person.tracks[source])) {
       if (track) this.emit("track", { person, track: /** @type {any} */ (track) });

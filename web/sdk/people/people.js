@@ -20,6 +20,8 @@ import { latestSource } from "../rendering/reuse.js";
 
 /** After a cold failover, the others need a moment to find the new relay. */
 export const REJOIN_GRACE_MS = 5000;
+/** One who has not by then is shown as lost. */
+const LOST_AFTER_MS = 2000;
 /** And those who have found it need this long to tell it what they send. */
 const RETELL_MS = 1000;
 
@@ -105,8 +107,11 @@ export class People {
       if (owner.roster?.some(({ member }) => member === id)) continue;
       // The new owner's roster may be stuck in TCP while their media flows.
       const receivers = owner.receivers.get(id);
-      if (seat.entry && this.#awaited.has(id) && (!owner.roster || now < this.#movedAt + REJOIN_GRACE_MS || isPlaying(receivers))) show(id, seat, seat.entry);
-      else this.#remove(id);
+      if (seat.entry && this.#awaited.has(id) && (!owner.roster || now < this.#movedAt + REJOIN_GRACE_MS || isPlaying(receivers))) {
+        show(id, seat, owner.roster && now > this.#movedAt + LOST_AFTER_MS && !isPlaying(receivers) ? { ...seat.entry, quality: "lost" } : seat.entry);
+      } else {
+        this.#remove(id);
+      }
     }
     // While its socket is stalled, a new owner's roster may not know who shares a screen.
     const outdated = owner.rosterAt < this.#rosterAt;

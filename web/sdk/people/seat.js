@@ -1,10 +1,10 @@
-import { bySource } from "../sources.js";
+import { bySource, isSound, PUBLISHABLE } from "../sources.js";
 import { SIZES, SOURCES } from "../protocol.js";
 import { Voice } from "./voice.js";
 
 /** @import { Receivers } from "../connections/connection.js" */
 /** @import { Emit } from "./people.js" */
-/** @import { Role, RosterEntry, Size, TrackSource, View } from "../protocol.js" */
+/** @import { Permission, Role, RosterEntry, Size, TrackSource, View } from "../protocol.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 /** @typedef {{loss: number, voiceLoss?: number, tunnelled?: boolean, smallOffset?: number, pageMs?: number}} Link what has been measured of the way from a member */
 
@@ -14,13 +14,14 @@ import { Voice } from "./voice.js";
  * @property {string} id the member id
  * @property {string} name text, never markup
  * @property {Role} role
- * @property {readonly TrackSource[]} mayPublish
+ * @property {readonly Permission[]} mayPublish
  * @property {boolean} waiting they have yet to be let in. Only a tutor is shown others who wait.
  * @property {boolean} self
  * @property {boolean} audioMuted
  * @property {boolean} videoMuted they send neither camera nor screen
  * @property {boolean} screen the video is a shared screen
  * @property {boolean} videoPaused the relay holds their video back, because your link is too slow
+ * @property {"good" | "fair" | "poor" | "lost"} quality their link, as the relay measures it
  * @property {boolean} speaking always false for yourself
  */
 /**
@@ -60,7 +61,7 @@ export class Seat {
     this.refresh = refresh;
     this.person = /** @type {Person} */ (/** @type {AnyPerson} */ ({
       id: "", name: "", role: "student", mayPublish: [...SOURCES], waiting: false, self,
-      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false,
+      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false, quality: "good",
       tracks: bySource((source) => this.#track(source)),
     }));
   }
@@ -72,8 +73,8 @@ export class Seat {
   get views() {
     return [...this.ids].flatMap(([source, track]) => {
       const view = { member: this.person.id, track, size: this.size(source) };
-      if (view.size !== "large") return [view];
-      return this.wantsCover(source) ? [{ ...view, cover: true }] : [];
+      const more = view.size === "off" ? undefined : this.wishes(source);
+      return view.size !== "large" || more ? [{ ...view, ...more }] : [];
     });
   }
 
@@ -82,9 +83,9 @@ export class Seat {
    * @param {RosterEntry} entry
    * @returns {boolean} whether anything changed
    */
-  identify({ member: id, name = "", role, denied = [], waiting = false }) {
+  identify({ member: id, name = "", role, denied = [], waiting = false, quality }) {
     const [before, allowed] = [this.person.mayPublish, SOURCES.filter((source) => !denied.includes(source))];
-    return assign(/** @type {AnyPerson} */ (this.person), { id, name, role, waiting, mayPublish: String(allowed) === String(before) ? before : allowed });
+    return assign(/** @type {AnyPerson} */ (this.person), { id, name, role, waiting, quality: quality ?? "good", mayPublish: String(allowed) === String(before) ? before : allowed });
   }
 
   /**
@@ -100,7 +101,7 @@ export class Seat {
     const audioMuted = audio_muted && !this.#voice.heardSince(rosterAt);
     const listed = (entry.tracks ?? []).map((track) => (track.source === "microphone" ? { ...track, sending: !audioMuted } : track));
     this.ids = new Map(listed.map((track) => [track.source, track.id]));
-    const changes = SOURCES.map((source) => {
+    const changes = PUBLISHABLE.map((source) => {
       const track = listed.find((track) => track.source === source);
       return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
     });
@@ -124,7 +125,9 @@ export class Seat {
    * @param {Link} _link
    */
   receive(receivers, _link) {
-    for (const { track } of receivers?.microphone ?? []) track.enabled = !this.person.audioMuted; // whoever is shown as muted is not heard
+    for (const source of PUBLISHABLE.filter(isSound)) {
+      for (const { track } of receivers?.[source] ?? []) track.enabled = this.person.tracks[source].sending; // what is shown as off is not heard
+    }
   }
 
   /**
@@ -132,7 +135,7 @@ export class Seat {
    * @param {Devices} devices
    */
   preview(devices) {
-    const changes = SOURCES.map((source) => assign(this.person.tracks[source], { sending: Boolean(devices[source]) }));
+    const changes = PUBLISHABLE.map((source) => assign(this.person.tracks[source], { sending: Boolean(devices[source]) }));
     Object.assign(this.person, { audioMuted: !devices.microphone, videoMuted: !devices.screen && !devices.camera, screen: Boolean(devices.screen) });
     if (changes.includes(true)) this.emit("changed", this.person);
   }
@@ -148,7 +151,7 @@ export class Seat {
   size(source) {
     const asked = this.#asked.get(source) ?? "auto";
     if (asked !== "auto") return asked;
-    return source === "microphone" ? "large" : this.autoSize(source);
+    return isSound(source) ? "large" : this.autoSize(source);
   }
 
   /**
@@ -161,12 +164,13 @@ export class Seat {
   }
 
   /**
-   * Whether to ask for a large video's small encoding too.
+   * What else to ask of the relay for a track.
    * @protected
    * @param {TrackSource} _source
+   * @returns {Pick<View, "cover" | "buffer_ms"> | undefined}
    */
-  wantsCover(_source) {
-    return false;
+  wishes(_source) {
+    return undefined;
   }
 
   /**

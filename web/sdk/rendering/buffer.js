@@ -24,7 +24,7 @@ const grownAt = new WeakMap();
  * @param {number} [pageMs] as `PageTimes` gives it
  */
 export function bufferFor(source, loss, pageMs = 0) {
-  if (source === "screen") {
+  if (source === "screen" || source === "screen_audio") {
     const { least, encoding, most } = SCREEN_MS;
     return loss ? most : pageMs > least ? Math.min(most, pageMs + encoding) : least;
   }

@@ -1,9 +1,9 @@
 import { Encodings } from "./encodings.js";
 import { Player } from "./player.js";
-import { SIZES, SOURCES } from "../protocol.js";
+import { SIZES } from "../protocol.js";
 import { trackOf } from "./reuse.js";
 import { Seat } from "../people/seat.js";
-import { bySource } from "../sources.js";
+import { bySource, isSound, PUBLISHABLE } from "../sources.js";
 import { Tile } from "./tile.js";
 import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
@@ -17,7 +17,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
  * @typedef {object} PersonElements
  * @property {HTMLVideoElement} video their screen while they share it, and else their camera: put it in your page
  * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
- * @property {{microphone: Track<HTMLAudioElement>, camera: Track, screen: Track}} tracks
+ * @property {{microphone: Track<HTMLAudioElement>, camera: Track, screen: Track, screen_audio: Track<HTMLAudioElement>}} tracks
  */
 /** @typedef {PersonFields & PersonElements} Person someone in the lesson */
 /**
@@ -27,7 +27,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
  * @property {(element: Element) => () => void} attach plays it in an element of yours, until you call the result
  */
 /**
- * A person's microphone, camera or screen.
+ * A person's microphone, camera, screen or screen's sound.
  * @template {HTMLMediaElement} [Element=HTMLVideoElement]
  * @typedef {TrackFields & TrackElements<Element>} Track
  */
@@ -53,6 +53,8 @@ export class ElementSeat extends Seat {
   /** @type {Devices | undefined} only our own seat has any */
   #devices;
   #cleared = false;
+  /** The output of their voice, as their screen's sound last followed it. */
+  #sinkId = "";
 
   /**
    * @param {boolean} self
@@ -62,7 +64,7 @@ export class ElementSeat extends Seat {
   constructor(self, emit, refresh) {
     super(self, emit, refresh);
     Object.assign(this.person, { video: this.#video.element, audio: this.#audio.element });
-    for (const source of SOURCES) {
+    for (const source of PUBLISHABLE) {
       /** @type {HTMLMediaElement | undefined} */
       let own = source === "microphone" ? this.#audio.element : undefined;
       const track = Object.assign(this.person.tracks[source], { attach: (/** @type {HTMLMediaElement} */ element) => this.#attach(source, element) });
@@ -83,12 +85,13 @@ export class ElementSeat extends Seat {
    */
   receive(receivers = {}, link) {
     super.receive(receivers, link);
+    if (this.person.tracks.screen_audio.sending) this.#playScreenSound();
     const theirs = Object.values(receivers).flat();
     /** @param {TrackSource} source */
     const stopped = (source) => source !== "microphone" && (!this.person.tracks[source].sending || (source === "camera" && this.renamed));
     for (const [source, id] of this.ids) if (stopped(source)) receivers[id]?.forEach(withdraw);
     const inPlay = (/** @type {MediaStreamTrack} */ track) => this.#players.some((player) => player.track === track);
-    for (const source of SOURCES) {
+    for (const source of PUBLISHABLE) {
       const id = this.ids.get(source);
       if (stopped(source)) for (const tile of this.#tilesOf(source)) tile.emptied();
       this.#encodings[source].update((id && receivers[id]) || [], stopped(source) ? "off" : this.size(source), link, inPlay);
@@ -137,6 +140,12 @@ export class ElementSeat extends Seat {
     for (const each of [...Object.values(this.#encodings), this.#videoTile, ...[...this.#outlets].map(({ tile }) => tile)]) each?.close();
   }
 
+  /** It plays by itself, and follows their voice to another output. */
+  #playScreenSound() {
+    const [{ element }, { sinkId = "" }] = [this.person.tracks.screen_audio, this.#audio.element];
+    if (sinkId !== this.#sinkId) element.setSinkId((this.#sinkId = sinkId)).catch(() => {}); // it has just gone, and the voice will move too
+  }
+
   get #players() {
     return [this.#audio, this.#video, ...[...this.#outlets].map(({ player }) => player)];
   }
@@ -159,8 +168,8 @@ export class ElementSeat extends Seat {
    * @protected
    * @param {TrackSource} source
    */
-  wantsCover(source) {
-    return this.#encodings[source].wantsCover;
+  wishes(source) {
+    return this.#encodings[source].wantsCover ? { cover: true } : undefined;
   }
 
   /** @param {TrackSource} source */
@@ -198,7 +207,7 @@ export class ElementSeat extends Seat {
 
   /** @param {Outlet} outlet of our own seat, which must not hear itself */
   #previewIn({ source, player }) {
-    player.set(source === "microphone" ? null : (this.#devices?.[source] ?? null));
+    player.set(isSound(source) ? null : (this.#devices?.[source] ?? null));
   }
 
   /**
@@ -206,7 +215,7 @@ export class ElementSeat extends Seat {
    * @param {HTMLMediaElement} [element] the page's own
    */
   #open(source, element) {
-    const player = this.#player(source === "microphone" ? "audio" : "video", element);
+    const player = this.#player(isSound(source) ? "audio" : "video", element);
     /** @type {Outlet} */
     const outlet = { source, player, tile: this.#cleared ? undefined : this.#tile(player), attached: Boolean(element) };
     this.#outlets.add(outlet);
@@ -221,13 +230,13 @@ export class ElementSeat extends Seat {
    * @param {HTMLMediaElement} element
    */
   #attach(source, element) {
-    const kind = source === "microphone" ? "audio" : "video";
+    const kind = isSound(source) ? "audio" : "video";
     if (element?.localName !== kind) throw new TypeError(`a ${source} is attached to an <${kind}> element`);
     if (this.#players.some((player) => player.element === element) && !detachers.has(element)) throw new TypeError("that element is the SDK's own");
     detachers.get(element)?.();
     const outlet = this.#open(source, element);
-    // A voice that two elements play has an echo.
-    const mute = () => kind === "audio" && (this.#audio.element.muted = [...this.#outlets].some((other) => other.source === source));
+    // A sound that two elements play has an echo.
+    const mute = () => kind === "audio" && (this.person.tracks[source].element.muted = [...this.#outlets].some((other) => other.source === source && other.attached));
     const detach = () => {
       if (!this.#outlets.delete(outlet)) return;
       detachers.delete(element);

@@ -46,15 +46,15 @@ function busyVideo(width) {
 }
 
 /**
- * @param {{busyWidth?: number, allowDevices?: boolean, args?: string[]}} [options]
- *   without busyWidth there are three cameras with a still pattern, which is cheap to encode
+ * @param {{busyWidth?: number, allowDevices?: boolean, sharesTab?: string, args?: string[]}} [options]
+ *   without busyWidth there are three cameras with a still pattern, which is cheap to encode. sharesTab is the title of the one that the picker chooses.
  */
-export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
+export function chromium({ busyWidth, allowDevices = true, sharesTab, args = [] } = {}) {
   return launch({
     executablePath: locate("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]),
     defaultViewport: { width: 390, height: 640 }, // a phone, and cheap to draw
     // Hidden tabs slow their timers, as they do for a student.
-    ignoreDefaultArgs: ["--disable-background-timer-throttling", "--disable-backgrounding-occluded-windows", "--disable-renderer-backgrounding"],
+    ignoreDefaultArgs: ["--disable-background-timer-throttling", "--disable-backgrounding-occluded-windows", "--disable-renderer-backgrounding", ...(sharesTab ? ["--mute-audio"] : [])],
     args: [
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-gpu",
@@ -62,7 +62,8 @@ export function chromium({ busyWidth, allowDevices = true, args = [] } = {}) {
       "--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup", // each window would spend over a second of CPU on its address bar
       "--allow-loopback-in-peer-connection",
       "--autoplay-policy=no-user-gesture-required",
-      allowDevices ? "--use-fake-ui-for-media-stream" : "--deny-permission-prompts",
+      sharesTab ? `--auto-select-tab-capture-source-by-title=${sharesTab}` : "",
+      allowDevices ? (sharesTab ? "--auto-accept-camera-and-microphone-capture" : "--use-fake-ui-for-media-stream") : "--deny-permission-prompts",
       busyWidth ? `--use-file-for-fake-video-capture=${busyVideo(busyWidth)}` : "",
       `--use-fake-device-for-media-stream${busyWidth ? "" : "=device-count=3,fps=5"}`,
       ...args,
