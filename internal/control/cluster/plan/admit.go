@@ -155,7 +155,8 @@ func (p *Planner) mayGrow(now time.Duration) bool {
 func (p *Planner) candidates(now time.Duration, lesson room.Room, usable func(time.Duration, string) bool) (list []candidate) {
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); usable(now, name) {
-			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, cores: r.Cores, shunned: r.Shunned || r.Congested, reached: name == p.self.Name}
+			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, reached: name == p.self.Name}
+			c.cores, c.shunned = p.standing(name, r)
 			c.distance, c.wary, c.choked = p.distance(p.regionOf(lesson), name), r.Wary, r.Choked
 			list = append(list, c)
 		}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 )
 
 // One relay that is starved, or whose network is full, has a fault, and its rooms move at once. When several are, the cluster
@@ -13,6 +15,10 @@ const (
 	commonAmong = 3
 	// A relay that has been short takes rooms up to safeShare of the load at which that began.
 	safeShare = 0.85
+	// One that has not been so for provenAfter also takes them up to lighterShare of their owner's load, since hosts make short spells at any load.
+	lighterShare = 0.75
+	// One that is short now gets new lessons as if it had shortShare of its cores.
+	shortShare = 0.5
 	// A shortage shows a second or two late. So in each second a relay adds one room in reliefOneIn to its own.
 	reliefOneIn = 50
 )
@@ -90,17 +96,39 @@ func (p *Planner) relievesOverload(why Cause, owner string) bool {
 	}
 }
 
-// shunsAsStandby spares those that share an overload, or the few others would stand by for every room.
+// sharesOverload reports whether a relay's trouble is everyone's. It is then not shunned, or the few others would get every room.
+func (p *Planner) sharesOverload(name string, r detect.Report) bool {
+	return !r.Missed && p.overload.wasShort(name) && p.overload.common()
+}
+
 func (p *Planner) shunsAsStandby(now time.Duration, name string) bool {
 	r, _ := p.reportOf(now, name)
-	return r.Shunned && (r.Missed || !p.overload.wasShort(name) || !p.overload.common())
+	return r.Shunned && !p.sharesOverload(name, r)
+}
+
+// standing is the cores by which a relay gets new lessons, and whether it gets them only if no other has space.
+func (p *Planner) standing(name string, r detect.Report) (cores float64, shunned bool) {
+	switch {
+	case !p.sharesOverload(name, r):
+		return r.Cores, r.Shunned || r.Congested
+	case r.Starved || r.Congested:
+		return shortShare * r.Cores, false
+	}
+	return safeShare * r.Cores, false
+}
+
+// farLighter reports whether this relay would carry far less than a peer, for their cores, with so many more streams.
+func (p *Planner) farLighter(now time.Duration, peer detect.Report, more int) bool {
+	own := p.Report(now)
+	return float64(own.Reserved+more)*peer.Cores <= lighterShare*float64(peer.Reserved)*own.Cores
 }
 
 // mayRelieve reports whether this relay can take a room from such an owner now.
 func (p *Planner) mayRelieve(now time.Duration, h *held) bool {
 	o := &p.overload
 	recovered := now-max(o.spells[p.self.Name].last, p.shortage.starvedAt) >= provenAfter
-	return now >= o.nextRelief && recovered && (now >= o.safeUntil || p.rooms.reserved+cost(h.Room) <= o.safeLoad)
+	return now >= o.nextRelief && recovered &&
+		(now >= o.safeUntil || p.rooms.reserved+cost(h.Room) <= o.safeLoad || p.farLighter(now, p.Peers.LastReport(h.Owner), cost(h.Room)))
 }
 
 func (p *Planner) noteRelief(now time.Duration) {

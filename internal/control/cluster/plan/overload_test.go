@@ -74,3 +74,36 @@ func TestAStarvedRelayThatMissesItsPeersDoesNotCallTheClusterFull(t *testing.T) 
 		}
 	}
 }
+
+func TestTheFewRelaysThatWereNeverShortDoNotGetAWholeRush(t *testing.T) {
+	for starved, want := range map[int]string{2: "n0", 7: "n1"} {
+		f := newFixture(8)
+		for i := range 150 {
+			f.write(running(fmt.Sprint("own", i), 2, "n0"))
+		}
+		for i := 1; i < 8; i++ {
+			f.report(fmt.Sprint("n", i), func(r *detect.Report) { r.Reserved, r.Shunned = 100+i, true })
+		}
+		f.starve(starved, 50)
+		if owner, err := f.begin(2); owner != want {
+			t.Errorf("with %d starved relays, a lesson went to %q: %v", starved, owner, err)
+		}
+	}
+}
+
+func TestAFullNetworkIsRelievedByARelayThatCarriesFarLess(t *testing.T) {
+	for theirs, want := range map[int]int{220: 0, 400: 50} {
+		f := newFixture(8)
+		for i := range 100 {
+			f.write(running(fmt.Sprint("own", i), 2, "n0"))
+		}
+		f.standBy(200)
+		f.health.Starved, f.health.People = true, 200
+		f.starve(3, 50)
+		f.health.Starved = false
+		f.report("n1", func(r *detect.Report) { r.Starved, r.Congested, r.Reserved, r.Limit = false, true, theirs, 0 })
+		if taken := f.takeFor(30*time.Second, nil); taken != want {
+			t.Errorf("with 200 streams, it took %d pairs from a relay with %d", taken, theirs)
+		}
+	}
+}
