@@ -24,6 +24,14 @@ I also took the moves for the cause. In the simulator, equal networks collapse w
 **Not built:** pausing videos on a congested relay. Each link's estimator already lowers real media for a queue, and a school's own full link would cost everyone else on its relay their pictures.
 It was [built later](bugs/full-network-moves-rooms.md), for a queue that heartbeats confirm.
 
+## Herding, on forty machines
+
+[In a later run](where-the-time-goes.md), hosts starved two thirds of the relays for a moment each, and each was then shunned for a minute. The rush went to the rest, and five of the best machines got 2,700 to 3,500 people, for a mean of 2,000.
+Their tunnels then held every packet for 3 to 4 s, for up to three minutes, which was most of the run's late frames. The slow machines were fine. No room left: nobody was calm enough to even out, and each short spell had set a relay's safe load under its present one.
+
+So a relay that shares the overload is no longer a last choice. It counts as having half its cores while it is short, and 85% for a minute after. And a congested relay's rooms go, at the usual slow pace, to any relay that carries under three quarters as much.
+I had expected the starved machines to be the trouble, and looked at them first.
+
 ## In the simulator
 
 Twelve relays and 360 pairs, three seeds each. "Without" sets the three relays to 3,000.
