@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/brightbay/brightrelay/internal/platform/stack"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -81,6 +82,7 @@ func (s *Store) changeMany(ctx context.Context, known []room.Room, e edit, done 
 	for rooms := range slices.Chunk(known, batchRooms) {
 		slots <- struct{}{}
 		batches.Go(func() {
+			stack.Grow()
 			// Rooms that lose their first round keep no later batch waiting.
 			free := sync.OnceFunc(func() { <-slots })
 			defer free()
