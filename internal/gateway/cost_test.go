@@ -57,11 +57,21 @@ func BenchmarkProgramsACore(b *testing.B) {
 			time.Sleep(seconds * time.Second)
 			after, _ := process.Stat()
 			share := (after.CPUTime() - before.CPUTime()) / time.Since(began).Seconds()
+			// A gateway that is out of CPU would still show a whole core, but it would fall behind.
+			var lags []int64
 			for _, aide := range aides {
-				if heard := len(aide.heard("ann", began)); heard < seconds*50/turns/3 {
-					b.Errorf("a program heard %d loud frames", heard)
+				aide.mu.Lock()
+				for _, s := range aide.sounds {
+					if s.arrived.After(began) {
+						lags = append(lags, s.arrived.UnixMilli()-s.Captured)
+					}
 				}
+				aide.mu.Unlock()
 			}
+			if slices.Sort(lags); len(lags) < programs*2*seconds*49 {
+				b.Fatalf("only %d frames came", len(lags))
+			}
+			b.ReportMetric(float64(lags[len(lags)*99/100]), "p99-lag-ms")
 			b.ReportMetric(programs/share, "programs/core")
 			b.ReportMetric(float64(after.ResidentMemory())/programs/1e6, "MB/program")
 		})

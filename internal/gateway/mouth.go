@@ -11,8 +11,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 )
 
-// mostSpeechBps is all that wideband speech gains from.
-const mostSpeechBps = 32_000
+const (
+	// mostSpeechBps is all that wideband speech gains from.
+	mostSpeechBps = 32_000
+	// complexity leaves out the encoder's costliest search: journal/gateway.md.
+	complexity = 3
+)
 
 // pausePacket is Opus's header for a wideband frame of 20 ms, with nothing after it.
 var pausePacket = []byte{0x48}
@@ -30,7 +34,7 @@ type mouth struct {
 }
 
 func newMouth(rate int) *mouth {
-	encoder, _ := opus.NewEncoder(opus.WithBitrate(mostSpeechBps)) // the option is valid
+	encoder, _ := opus.NewEncoder(opus.WithBitrate(mostSpeechBps), opus.WithComplexity(complexity)) // the options are valid
 	return &mouth{wake: make(chan struct{}, 1), voice: newVoice(rate, time.Now()), resampler: newResampler(rate), encoder: encoder}
 }
 

@@ -35,36 +35,38 @@ func levelOf(samples []int16) uint8 {
 	for _, s := range samples {
 		energy += float64(s) * float64(s)
 	}
-	return uint8(min(silentLevel, -10*math.Log10(energy/float64(max(1, len(samples)))/(1<<30))))
+	return uint8(min(silentLevel, math.Round(-10*math.Log10(energy/float64(max(1, len(samples)))/(1<<30)))))
 }
 
 // resampler converts frames to speechRate through a windowed-sinc filter, which delays them by a millisecond or two.
 type resampler struct {
 	up, down int
-	taps     []float32 // at up times the input's rate
-	past     int       // samples of the last frame that lead the input
-	input    []float32
+	phases   [][]float32 // the filter for each offset of an output between two inputs, oldest sample first
+	input    []float32   // the end of the last frame, and then this one
 	output   []int16
 }
 
 func newResampler(rate int) *resampler {
-	const zeroCrossings, passband = 16, 0.9
-	r := &resampler{up: 2, down: 2 * rate / speechRate, output: make([]int16, samplesIn(frameTime, speechRate))}
 	if rate == speechRate {
 		return nil
 	}
+	const zeroCrossings, passband = 12, 0.9
+	r := &resampler{up: 2, down: 2 * rate / speechRate, output: make([]int16, samplesIn(frameTime, speechRate))}
 	period := max(r.up, r.down)
-	r.taps = make([]float32, 2*zeroCrossings*period+1)
-	for i := range r.taps {
-		x := float64(i-zeroCrossings*period) / float64(period)
-		sinc, hann := passband, 0.5+0.5*math.Cos(math.Pi*x/zeroCrossings)
-		if x != 0 {
-			sinc = math.Sin(math.Pi*passband*x) / (math.Pi * x)
+	length := 2 * zeroCrossings * period / r.up
+	for phase := range r.up {
+		taps := make([]float32, length)
+		for i := range taps {
+			x := float64(phase+r.up*(length-1-i))/float64(period) - zeroCrossings
+			sinc, hann := passband, 0.5+0.5*math.Cos(math.Pi*x/zeroCrossings)
+			if x != 0 {
+				sinc = math.Sin(math.Pi*passband*x) / (math.Pi * x)
+			}
+			taps[i] = float32(sinc * hann * float64(r.up) / float64(period))
 		}
-		r.taps[i] = float32(sinc * hann * float64(r.up) / float64(period))
+		r.phases = append(r.phases, taps)
 	}
-	r.past = len(r.taps) / r.up
-	r.input = make([]float32, r.past+samplesIn(frameTime, rate))
+	r.input = make([]float32, length-1+samplesIn(frameTime, rate))
 	return r
 }
 
@@ -73,17 +75,18 @@ func (r *resampler) convert(frame []int16) []int16 {
 	if r == nil {
 		return frame
 	}
-	copy(r.input, r.input[len(frame):])
+	past := copy(r.input, r.input[len(frame):])
 	for i, s := range frame {
-		r.input[r.past+i] = float32(s)
+		r.input[past+i] = float32(s)
 	}
 	for i := range r.output {
-		var sum float32
-		at := i * r.down
-		for tap, in := at%r.up, r.past+at/r.up; tap < len(r.taps); tap, in = tap+r.up, in-1 {
-			sum += r.taps[tap] * r.input[in]
+		taps := r.phases[i*r.down%r.up]
+		window := r.input[i*r.down/r.up:][:len(taps)]
+		var even, odd float32 // so that no addition waits for the last
+		for j := 1; j < len(taps); j += 2 {
+			even, odd = even+taps[j-1]*window[j-1], odd+taps[j]*window[j]
 		}
-		r.output[i] = int16(min(max(sum, math.MinInt16), math.MaxInt16))
+		r.output[i] = int16(min(max(even+odd, math.MinInt16), math.MaxInt16))
 	}
 	return r.output
 }
