@@ -14,6 +14,9 @@ import (
 // so that every fault meets such changes. Their clients take no notice. Nobody in them is timed.
 var moderatedKind = kind{size: 3, videoBPS: 100_000, moderated: true}
 
+// assistant is the member of each who has that role, where the cluster has it. Its client sends video all the same.
+const assistant = "m3"
+
 // prepareModerated makes one for every three other lessons, unless the cluster's version has no permissions.
 func (s *school) prepareModerated() error {
 	var cluster struct{ Version int }
@@ -25,7 +28,11 @@ func (s *school) prepareModerated() error {
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
 		l.plain = 2 * (number % 2)
-		if l.saved = l.firstValues(s.moderation); !s.api.create(s.ctx, l.room, l.saved, nil) {
+		l.saved = l.firstValues(s.moderation)
+		if cluster.Version >= 4 {
+			l.saved[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, Assistant: true}}
+		}
+		if !s.api.create(s.ctx, l.room, l.saved, nil) {
 			return fmt.Errorf("room %s could not be made", l.room)
 		}
 		s.moderated, s.rooms = append(s.moderated, l), append(s.rooms, l.room)
@@ -39,17 +46,19 @@ func (s *school) openModerated() {
 		s.gather(l, l.saved, fork(s.moderation))
 		for _, member := range members(l.saved)[1:] {
 			own := fork(s.moderation)
-			s.work.Go(func() { s.moderate(l.room, member, own) })
+			s.work.Go(func() { s.moderate(l.room, member, l.saved[member+record.LimitsSuffix].Limits, own) })
 		}
 	}
 }
 
-// moderate goes through each kind of limit in turn. Some last for longer than a failover.
-func (s *school) moderate(room, member string, random *rand.Rand) {
+// moderate goes through each kind of limit in turn, beside those of the member's role. Some last for longer than a failover.
+func (s *school) moderate(room, member string, role record.Limits, random *rand.Rand) {
 	turns := []record.Limits{{NoAudio: true}, {}, {Waiting: true}, {}, {NoVideo: true}, {Waiting: true}, {NoAudio: true, NoVideo: true}, {}}
 	for turn := random.IntN(len(turns)); s.ctx.Err() == nil; turn++ {
 		sleep(s.ctx, pick(random, between(random, 0, 300), between(random, 1000, 4000), between(random, 1000, 4000)))
-		s.api.write(s.ctx, room, member+record.LimitsSuffix, record.Value{Limits: turns[turn%len(turns)]})
+		limits := turns[turn%len(turns)]
+		limits.NoVideo, limits.Assistant = limits.NoVideo || role.NoVideo, role.Assistant
+		s.api.write(s.ctx, room, member+record.LimitsSuffix, record.Value{Limits: limits})
 	}
 }
 
@@ -60,11 +69,11 @@ type permissions struct {
 }
 
 func permissionsFor(limits record.Limits) permissions {
-	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo}
+	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo, "screen": limits.Assistant}
 	return permissions{slices.DeleteFunc([]string{"microphone", "camera", "screen"}, func(source string) bool { return denied[source] }), limits.Waiting}
 }
 
-func (p permissions) limits() record.Limits {
+func (p permissions) limits(role string) record.Limits {
 	denied := func(source string) bool { return p.MayPublish != nil && !slices.Contains(p.MayPublish, source) }
-	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), Waiting: p.Waiting}
+	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), Waiting: p.Waiting, Assistant: role == "assistant"}
 }

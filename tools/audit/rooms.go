@@ -48,7 +48,11 @@ func (a *api) write(ctx context.Context, room, key string, value record.Value) b
 func (a *api) create(ctx context.Context, room string, values, former map[string]record.Value) bool {
 	people := []map[string]string{}
 	for _, member := range members(values) {
-		people = append(people, map[string]string{"id": member, "name": values[member].Name})
+		person := map[string]string{"id": member, "name": values[member].Name}
+		if values[member+record.LimitsSuffix].Limits.Assistant {
+			person["role"] = "assistant"
+		}
+		people = append(people, person)
 	}
 	write := a.attempt(ctx, http.MethodPut, "rooms/"+room, map[string]any{"members": people, "budget": values[record.BudgetKey].Budget}, false)
 	a.note(write, room, values, former)
@@ -99,7 +103,7 @@ func (a *api) token(ctx context.Context, room, member string) string {
 
 type roomState struct {
 	Members []struct {
-		ID, Name string
+		ID, Name, Role string
 		permissions
 	}
 	Budget         record.Budget
@@ -121,7 +125,7 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 	read.Owner, read.Values[record.BudgetKey] = state.Owner, record.Value{Budget: state.Budget}
 	for _, member := range state.Members {
 		read.Values[member.ID] = record.Value{Name: member.Name}
-		read.Values[member.ID+record.LimitsSuffix] = record.Value{Limits: member.limits()}
+		read.Values[member.ID+record.LimitsSuffix] = record.Value{Limits: member.limits(member.Role)}
 	}
 	a.recorder.Edit(func(r *record.Record) {
 		r.Reads = append(r.Reads, read)

@@ -190,8 +190,8 @@ const BudgetKey = "(budget)"
 // LimitsSuffix makes a member's id the Key of their Limits.
 const LimitsSuffix = " (limits)"
 
-// Limits are what a member may not do.
-type Limits struct{ NoAudio, NoVideo, Waiting bool }
+// Limits are what a member may not do. An Assistant has NoVideo by its role.
+type Limits struct{ NoAudio, NoVideo, Waiting, Assistant bool }
 
 // Budget is a room's repair budget.
 type Budget struct {
