@@ -174,6 +174,28 @@ func (g *guest) awaitEnd(t *testing.T, want *client.Error) {
 	}
 }
 
+func TestAListenerIsSentNoVideo(t *testing.T) {
+	cluster := startLesson(t, 1)
+	a := join(t, cluster, "a", true)
+	var soundSinceVideo atomic.Int32
+	must(t, func(ctx context.Context) error {
+		token, err := cluster.Nodes[0].API().Token(ctx, roomID, "b", 0)
+		if err != nil {
+			return err
+		}
+		b, err := client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: token.Token, NoVideo: true, OnFrame: func(f *client.Frame) {
+			if soundSinceVideo.Add(1); f.Codec != client.Opus {
+				soundSinceVideo.Store(0)
+			}
+		}})
+		if err == nil {
+			t.Cleanup(b.Close)
+		}
+		return err
+	})
+	a.await(t, "a second of sound alone", func() bool { return soundSinceVideo.Load() > 20 })
+}
+
 func TestAWatcherGetsWhatIsPublishedAndSeesMutingAndLeaving(t *testing.T) {
 	cluster := startLesson(t, 1)
 	a, b := join(t, cluster, "a", true), join(t, cluster, "b", false)

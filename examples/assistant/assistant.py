@@ -9,6 +9,7 @@ import sys
 from collections import defaultdict
 from subprocess import PIPE
 
+from websockets.exceptions import ConnectionClosed
 from websockets.legacy.client import WebSocketClientProtocol, connect
 
 SECOND = 2 * 16_000  # in bytes of sound
@@ -66,4 +67,7 @@ async def main(url: str, token: str) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(main(sys.argv[1], os.environ["TOKEN"]))
+    try:
+        asyncio.run(main(sys.argv[1], os.environ["TOKEN"]))
+    except* ConnectionClosed as closed:
+        sys.exit(str(closed.exceptions[0]))

@@ -281,7 +281,7 @@ func (p *program) close(ended *failure) {
 	const within, mostReason = 2 * time.Second, 123
 	giveUp := time.AfterFunc(within, func() { _ = p.socket.CloseNow() })
 	defer giveUp.Stop()
-	defer p.socket.CloseNow()
+	defer func() { _ = p.socket.CloseNow() }()
 	if ended == errLeft {
 		return
 	}

@@ -1,5 +1,6 @@
 // Times an assistant's echo. Chromium beeps over a hum or in silence, and a program behind the gateway says back all that it hears.
-// Usage: node --experimental-websocket test/echo.bench.js [--seconds 30] [--seed 1] [--pauses] LINK...
+// Usage: node --experimental-websocket test/echo.bench.js [--seconds 30] [--seed 1] [--pauses] [--far] LINK...
+// The link is the page's, or with --far the gateway's.
 
 import { once } from "node:events";
 import { parseArgs } from "node:util";
@@ -10,7 +11,10 @@ import { sleep, WEB } from "./lib/support.js";
 
 const { values, positionals: links } = parseArgs({
   allowPositionals: true,
-  options: { seconds: { type: "string", default: "30" }, seed: { type: "string", default: "1" }, pauses: { type: "boolean", default: false } },
+  options: {
+    seconds: { type: "string", default: "30" }, seed: { type: "string", default: "1" },
+    pauses: { type: "boolean", default: false }, far: { type: "boolean", default: false },
+  },
 });
 /** Copies begin after two reports of loss. The beeps are further apart than any echo takes. */
 const [SETTLE_MS, BEEP_EVERY_MS] = [8000, 1510];
@@ -59,10 +63,9 @@ const ends = [];
 const origin = await serve(/** @type {any} */ ({ after: (/** @type {() => unknown} */ end) => ends.push(end) }), WEB);
 const [cluster, browser] = await Promise.all([Cluster.start({ seed: Number(values.seed) }), chromium()]);
 for (const link of links) {
-  const { id, members } = await cluster.room({ link: { name: link } });
-  await cluster.api("PUT", `rooms/${id}/members/echo`, { role: "assistant" });
-  const { token } = await cluster.api("POST", `rooms/${id}/members/echo/token`, {});
-  const program = new WebSocket(`${cluster.info.api}/v1/audio`, /** @type {any} */ ({ headers: { Authorization: `Bearer ${token}` } }));
+  const { id, members } = await cluster.room(...(values.far ? [{}, { link: { name: link } }] : [{ link: { name: link } }, {}]));
+  await cluster.api("PUT", `rooms/${id}/members/m1`, { role: "assistant" });
+  const program = new WebSocket(cluster.info.gateway, /** @type {any} */ ({ headers: { Authorization: `Bearer ${members[1].token}` } }));
   /** @type {number[]} */
   const reached = [];
   program.binaryType = "arraybuffer";

@@ -122,7 +122,7 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 			link.LimitBps = other.sampled.EstimateBps
 		}
 		link.SmallOffset = other.smallOffset
-		isAssistant := l.memberOf(other).Role == room.Assistant
+		isAssistant := other.access.Watcher && l.memberOf(other).Role == room.Assistant
 		if isAssistant {
 			link.Recent.Down, link.LimitBps = 0, 0
 		}

@@ -16,13 +16,19 @@ type Cut struct {
 	spans  []Span
 }
 
-// Whole leaves out only the end in which nobody was there, since a lesson waits a while for their return.
+// Whole leaves out only the end in which nobody of the class was there, since a lesson waits a while for their return.
 func (r Recording) Whole() Cut {
 	var end int64
 	for _, t := range r.Tracks {
 		until := r.LengthMS
 		if last := len(t.Gaps) - 1; last >= 0 && t.Gaps[last].Cause == Absent && t.Gaps[last].Until >= r.LengthMS {
 			until = t.Gaps[last].From
+		}
+		if r.spansWhere(func(p person) bool { return p.Member == t.Member && p.Role == room.Assistant }) != nil {
+			until = 0
+			for _, class := range r.spansWhere(func(p person) bool { return !p.Role.Watches() }) {
+				until = min(class.Until, r.LengthMS)
+			}
 		}
 		end = max(end, until)
 	}

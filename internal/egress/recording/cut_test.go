@@ -260,6 +260,21 @@ func readLatest(t testing.TB, a archive.Archive) Recording {
 	panic("the room has no lesson")
 }
 
+func TestAnAssistantDoesNotLengthenAnExport(t *testing.T) {
+	a := newArchive(t)
+	aide := sending("aide", track.Microphone)
+	aide.Role = room.Assistant
+	s := newScriptOf(t, a, noon.UnixMilli(), noon.UnixMilli(), 1, 0, sending("ann", track.Microphone), aide)
+	s.sound("ann", 0, 1000, false)
+	s.sound("aide", 0, 1000, false)
+	s.roster(1000, aide)
+	s.sound("aide", 1000, 9000, true)
+	s.finish(9000)
+	if length := readLatest(t, a).Whole().LengthMS(); length != 1000 {
+		t.Errorf("it has %d ms", length)
+	}
+}
+
 func TestTheLatestLessonIsReadWithoutTheOthers(t *testing.T) {
 	a := watched{&memory{files: map[string][]byte{}}, make(chan string, 100)}
 	last := fillRoom(t, a, 20, 3000)

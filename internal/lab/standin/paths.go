@@ -9,8 +9,6 @@ import (
 // This file follows paths.js and buffer.js in web/sdk: what the SDK does about measured loss.
 
 const (
-	ms = time.Millisecond
-
 	// Beyond waitNearRTT, a link's loss counts for up to mostForWait times as much in how long a viewer waits.
 	waitNearRTT, mostForWait = 110 * time.Millisecond, 1.4
 

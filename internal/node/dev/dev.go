@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -132,24 +133,14 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	defer cluster.Close()
 	lobby.cluster = cluster
 
-	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
-	toLiveNode := func(r *httputil.ProxyRequest) {
-		target, _ := url.Parse(liveNode(r.In.Context(), cluster).URL)
-		r.SetURL(target)
-	}
-	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
-	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", links.tokens(toLiveNode))
-	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
-	mux.Handle("POST /dev/join", lobby)
-	server := &http.Server{Handler: web.MendLinks(mux), ReadHeaderTimeout: startWithin}
-	defer server.Close()
-	go func() { _ = server.Serve(listener) }()
-
 	gatewayAt, err := harness.ReservePort()
 	if err != nil {
 		return err
 	}
+	server := &http.Server{Handler: routes(lobby, gatewayAt), ReadHeaderTimeout: startWithin}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+
 	startRecorder := func() (harness.Service, error) { return cluster.StartRecorder(recorderFlags...) }
 	startGateway := func() (harness.Service, error) { return cluster.StartGateway(ctx, gatewayAt, "--plain-http") }
 	recorder, err := startRecorder()
@@ -161,8 +152,6 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 		recorder.Stop()
 		return fmt.Errorf("gateway: %w", err)
 	}
-	// On the API's own port, its address is the same in every run.
-	mux.Handle("GET /v1/audio", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gatewayAt.String()}))
 	info := describe(cluster, "http://"+listener.Addr().String(), lobby)
 	info.Archive, info.RecorderPID = config.Archive, recorder.PID()
 	info.Gateway, info.GatewayPID = "ws://"+listener.Addr().String()+"/v1/audio", gateway.PID()
@@ -173,6 +162,22 @@ func Run(ctx context.Context, config Config, ready func(Info)) error {
 	services.Go(func() { keepServing(ctx, "gateway", gateway, startGateway) })
 	keepRunning(ctx, cluster)
 	return nil
+}
+
+// routes puts the pages, the API and the gateway on one port, which is the same in every run.
+func routes(lobby *lobby, gateway netip.AddrPort) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	toLiveNode := func(r *httputil.ProxyRequest) {
+		target, _ := url.Parse(liveNode(r.In.Context(), lobby.cluster).URL)
+		r.SetURL(target)
+	}
+	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
+	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", lobby.links.tokens(toLiveNode))
+	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
+	mux.Handle("POST /dev/join", lobby)
+	mux.Handle("GET /v1/audio", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.String()}))
+	return web.MendLinks(mux)
 }
 
 // keepServing restarts a service that has ended, until ctx does.

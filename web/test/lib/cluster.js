@@ -45,7 +45,7 @@ export class Cluster {
     this.#seed = seed;
     /**
      * @type {{link: string, api: string, api_key: string, read_only_key: string, webhook_key: string, recordings_key: string, archive: string, recorder_pid: number,
-     *   link_gates: string, nodes: {id: string, pid: number, url: string}[]}}
+     *   link_gates: string, gateway: string, nodes: {id: string, pid: number, url: string}[]}}
      */
     this.info = dev.announced;
   }
