@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
@@ -58,14 +60,16 @@ func main() {
 	if stop(); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println(r)
+	if fmt.Println(r); o.kill > 0 {
+		fmt.Println("the worst resume took", r.worstResume)
+	}
 }
 
 // result has totals from the first join on.
 type result struct {
 	people, in                              int
 	rate                                    float64 // of joins, from the rush's third second to its end
-	meanWait                                time.Duration
+	meanWait, worstResume                   time.Duration
 	dials, tickets, refusals, reads, writes int64
 }
 
@@ -111,7 +115,7 @@ func play(ctx context.Context, o options) (r result, err error) {
 		o.clients = o.relays
 	}
 	bench := exec.CommandContext(ctx, o.clients, "bench", path, "--cluster", strings.Join(cluster.URLs(), ","),
-		"--api-key-file", cluster.Keys.Path(pki.APIKeyFile), "--start-at", start.Format(time.RFC3339))
+		"--api-key-file", cluster.Keys.Path(pki.APIKeyFile), "--start-at", start.Format(time.RFC3339), "--json", filepath.Join(dir, "report.json"))
 	var said strings.Builder
 	bench.Stderr = &said
 	if err := bench.Start(); err != nil {
@@ -124,11 +128,25 @@ func play(ctx context.Context, o options) (r result, err error) {
 	}
 	err = r.watch(ctx, o, cluster, start.Add(firstJoin))
 	r.dials, r.tickets, r.reads, r.writes = front.dials.Load(), front.tickets.Load(), store.reads.Load(), store.writes.Load()
-	cancel()
-	if _ = bench.Wait(); r.dials == 0 { // it has just been killed
+	if store.setUnit(0); o.kill == 0 || err != nil {
+		cancel()
+	}
+	if _ = bench.Wait(); r.dials == 0 { // it fails for the joins that were late, or has just been killed
 		err = errors.Join(err, fmt.Errorf("nobody dialled: %s", &said))
+	} else if ctx.Err() == nil {
+		r.worstResume, err = worstResumeIn(filepath.Join(dir, "report.json"))
 	}
 	return r, err
+}
+
+func worstResumeIn(path string) (time.Duration, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	var run report.Report
+	err = json.Unmarshal(data, &run)
+	return time.Duration(run.Total.ResumeMaxMS) * time.Millisecond, err
 }
 
 const sampleEvery = 500 * time.Millisecond

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -40,7 +41,20 @@ type checks struct {
 }
 
 // work counts what a cluster and its clients have done.
-type work struct{ dials, connections, writes, mirrors int }
+type work struct {
+	dials, connections, reads, writes, mirrors int
+	// bytes are those of the keys that are written. They are counted only while weighs is set.
+	bytes  int
+	weighs bool
+}
+
+// store counts a write of a value under some keys.
+func (k *work) store(value any, keys int) {
+	if k.writes++; k.weighs {
+		data, _ := json.Marshal(value) // it is one that the store encodes
+		k.bytes += keys * len(data)
+	}
+}
 
 func newChecks() checks {
 	return checks{promised: true, warmResume: warmResumeWithin, load: map[string]int{}, moves: map[plan.Cause]int{}}

@@ -223,6 +223,7 @@ func (s *storeModel) swap(p *process, known []room.Room, deadline time.Duration,
 }
 
 func (s *storeModel) get(ids []string) (rooms []room.Room) {
+	s.w.work.reads += len(ids)
 	for _, id := range ids {
 		rooms = append(rooms, s.rooms[id])
 	}
@@ -232,7 +233,7 @@ func (s *storeModel) get(ids []string) (rooms []room.Room) {
 // succeed stores a succession. It is one write, and each watch that has its notice brings the rooms.
 func (s *storeModel) succeed(of plan.Succession) int64 {
 	s.revision++
-	s.w.work.writes++
+	s.w.work.store(of.Succession, 4+len(of.Others))
 	revision, taken := s.revision, map[string][]room.Room{}
 	for _, l := range s.w.lessons {
 		if record := s.rooms[l.id]; record.Succession() == of.Succession {
@@ -257,7 +258,7 @@ func (s *storeModel) succeed(of plan.Succession) int64 {
 // put keeps a room, and shows it on the watches.
 func (s *storeModel) put(r room.Room, by string) room.Room {
 	s.revision++
-	s.w.work.writes++
+	s.w.work.store(r, 1+len(r.Relays()))
 	before := s.rooms[r.ID]
 	r.Revision, r.Predecessor = s.revision, ""
 	s.rooms[r.ID] = r

@@ -9,12 +9,13 @@ import (
 )
 
 // bounds are the most work for each person or room.
-type bounds struct{ dials, connections, writes, mirrors float64 }
+type bounds struct{ dials, connections, reads, writes, bytes, mirrors float64 }
 
 func (w *world) expectWork(each string, count int, most bounds) {
 	per := func(total int) float64 { return float64(total) / float64(count) }
-	got := bounds{per(w.work.dials), per(w.work.connections), per(w.work.writes), per(w.work.mirrors)}
-	if got.dials > most.dials || got.connections > most.connections || got.writes > most.writes || got.mirrors > most.mirrors {
+	got := bounds{per(w.work.dials), per(w.work.connections), per(w.work.reads), per(w.work.writes), per(w.work.bytes), per(w.work.mirrors)}
+	if got.dials > most.dials || got.connections > most.connections || got.reads > most.reads ||
+		got.writes > most.writes || got.bytes > most.bytes || got.mirrors > most.mirrors {
 		w.violate("work", "for each %s: %+.2v, and the bounds are %+v", each, got, most)
 	}
 }
@@ -63,7 +64,7 @@ func TestTheWorkOfAJoin(t *testing.T) {
 		w.fill(0.15, 2*time.Second)
 		w.run(5 * time.Second)
 		w.expectAllPlaying()
-		w.expectWork("person", w.people(), bounds{dials: 2.5, connections: 3.3, writes: 1.7, mirrors: 8.5})
+		w.expectWork("person", w.people(), bounds{dials: 2.5, connections: 3.3, reads: 2.3, writes: 1.7, mirrors: 8.5})
 	})
 }
 
@@ -72,13 +73,13 @@ func TestAZonesLossMakesNoNewConnectionFor10SecondsAndItsReturnRestoresTheSpread
 		w.fill(0.1, time.Second)
 		w.run(8 * time.Second)
 		w.expectThreeZones()
-		w.work = work{}
+		w.work = work{weighs: true}
 		restart := w.inflictOnAll(crash, w.zoneOf(w.store.leader))
 		w.run(3 * time.Second)
 		w.expectSuccessions()
 		w.run(7 * time.Second)
 		t.Logf("%+v", w.work)
-		w.expectWork("room", len(w.lessons), bounds{dials: 1.1, connections: 0, writes: 0.3, mirrors: 0.9})
+		w.expectWork("room", len(w.lessons), bounds{dials: 1.1, connections: 0, reads: 0.9, writes: 0.3, bytes: 50, mirrors: 0.9})
 		w.expectAllPlaying()
 		w.run(6 * time.Second)
 		for _, l := range w.lessons {
