@@ -10,12 +10,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // copiesSent is for a takeover's write that takes 2.2 s, where answers have lately taken 0.8 s.
-func copiesSent(t *testing.T, answersOthers bool) int32 {
+func copiesSent(t *testing.T, answersOthers, losesMember bool) int32 {
 	const usual = 800 * time.Millisecond
 	var copies atomic.Int32
 	synctest.Test(t, func(t *testing.T) {
@@ -23,6 +22,9 @@ func copiesSent(t *testing.T, answersOthers bool) int32 {
 		s.latency.Store(int64(usual))
 		if answersOthers {
 			time.AfterFunc(usual, func() { s.noteAnswer(0, usual) })
+		}
+		if losesMember {
+			time.AfterFunc(usual, func() { s.endpoints[0].suspectedAt.Store(new(time.Now())) })
 		}
 		_, err := hedged(t.Context(), s, func(ctx context.Context, _ pb.KVClient) (none struct{}, _ error) {
 			copies.Add(1)
@@ -37,16 +39,19 @@ func copiesSent(t *testing.T, answersOthers bool) int32 {
 }
 
 func TestASlowStoreThatAnswersOtherCallsGetsAWriteOnce(t *testing.T) {
-	if copies := copiesSent(t, true); copies != 1 {
+	if copies := copiesSent(t, true, true); copies != 1 {
 		t.Errorf("it got %d copies", copies)
 	}
 }
 
 func TestAStoreThatIsFarBehindGetsAWriteOnce(t *testing.T) {
-	copies := copiesSent(t, false)
-	knownbug.Expect(t, "death-in-a-rush-stops-joins", func(t testing.TB) {
-		if copies != 1 {
-			t.Errorf("it got %d copies", copies)
-		}
-	})
+	if copies := copiesSent(t, false, false); copies != 1 {
+		t.Errorf("it got %d copies", copies)
+	}
+}
+
+func TestASlowStoreThatMayHaveLostItsLeaderGetsAWriteAgain(t *testing.T) {
+	if copies := copiesSent(t, false, true); copies != 2 {
+		t.Errorf("it got %d copies", copies)
+	}
 }

@@ -48,6 +48,17 @@ func (s *Store) lateAnswer() time.Duration { return 3 * time.Duration(s.latency.
 // Busy reports whether answers have been slow, so that work that can wait should.
 func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
 
+// Behind reports whether they have been so slow that more work would make calls of two steps miss their time.
+func (s *Store) Behind() bool { return time.Duration(s.latency.Load()) > CallTimeout/5 }
+
+// mayLackLeader reports whether a member's node has seemed dead, and nothing has been answered, since a time.
+func (s *Store) mayLackLeader(since time.Time) bool {
+	return !s.answeredSince(since) && slices.ContainsFunc(s.endpoints, func(e *endpoint) bool {
+		at := e.suspectedAt.Load()
+		return at != nil && at.After(since)
+	})
+}
+
 func (s *Store) noteAnswer(endpoint int, took time.Duration) {
 	const weight = 8 // so that one call that sat through an election adds little
 	s.endOutage()
@@ -164,8 +175,8 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 			}
 		case <-at(plan.when()):
 			// Answers may have slowed since the last copy left. In a rush, one more of every change would double the queue.
-			// Other calls wait likewise if the store has answered since, for then it is slow and has not just lost its leader.
-			if usual := plan.sentAt.Add(s.lateAnswer()); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || s.answeredSince(plan.sentAt)) {
+			// Other calls wait likewise, unless the copy may have gone to a leader that has died.
+			if usual := plan.sentAt.Add(s.lateAnswer()); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || !s.mayLackLeader(plan.sentAt)) {
 				plan.due = usual
 				continue
 			}

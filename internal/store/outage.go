@@ -55,6 +55,9 @@ func (s *Store) endOutage() {
 	}
 }
 
+// AnsweredWithin reports whether any answer has come that lately, however long it took.
+func (s *Store) AnsweredWithin(d time.Duration) bool { return s.answeredSince(time.Now().Add(-d)) }
+
 func (s *Store) answeredSince(t time.Time) bool {
 	return time.Duration(s.outage.answeredAt.Load()) > t.Sub(s.opened)
 }

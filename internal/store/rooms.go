@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -88,6 +89,9 @@ func (s *Store) Assigned(ctx context.Context, relay string) ([]room.Room, error)
 // WatchAssigned follows the rooms that name a relay until ctx ends, through any
 // outage. It calls apply from one goroutine, in order of revision.
 func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batch[room.Room])) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { s.followSuccessions(ctx) })
 	records := inheritable{}
 	read := func(ctx context.Context, _ string) (*pb.RangeResponse, error) { return s.readAssigned(ctx, relay) }
 	watchAfter(ctx, s, read, assignedTo(relay), decodeAssignment, func(batch Batch[assignment]) { apply(records.rooms(batch)) })

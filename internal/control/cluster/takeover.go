@@ -46,7 +46,7 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 		known := ask(c, func(p *plan.Planner, now time.Duration) []room.Room { return p.BeginWrites(now, takeovers) })
 		var successions []plan.Succession
 		if c.config.Store.Version() >= room.Successions.Since {
-			c.with(func(p *plan.Planner, _ time.Duration) { successions, known = p.Successions(known) })
+			c.with(func(p *plan.Planner, now time.Duration) { successions, known = p.Successions(now, known) })
 		}
 		for _, s := range successions {
 			writes.Go(func() { c.writeSuccession(ctx, s) })
@@ -58,7 +58,7 @@ func (c *Cluster) runTakeovers(ctx context.Context) {
 // writeSuccession leaves it to the watch to bring the rooms, and takes by themselves those that it does not.
 func (c *Cluster) writeSuccession(ctx context.Context, s plan.Succession) {
 	var err error
-	if s.Wary {
+	if s.Wary && !c.config.Store.AnsweredWithin(s.Lately) {
 		_, err = c.config.Store.Probe(ctx, 0)
 	}
 	var revision int64

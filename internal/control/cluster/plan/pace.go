@@ -31,7 +31,7 @@ func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int
 	scarce := storeBusy || l.now-p.zones.silentAt[p.zones.lost] < repairsTake
 	canWait := scarce && !leaving && !onTrial && slices.ContainsFunc(standbys, (*standby).works)
 	switch settling := l.now-h.since < settleFor; {
-	case canWait && p.zones.justLost(l.now), settling && h.SecondStandby != "":
+	case canWait && (p.zones.justLost(l.now) || storeBusy && p.health.StoreBehind), settling && h.SecondStandby != "":
 		return 0
 	case settling: // its move has used up a standby, and the next needs that warm: journal/browser-sdk.md
 		return slow

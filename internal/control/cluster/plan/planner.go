@@ -48,6 +48,8 @@ type Health struct {
 	// Delivers and StandbyFull are as in a report.
 	Delivers, StandbyFull bool
 	MaxConnections        int
+	// StoreBehind says that a join's read and write would have no time to spare.
+	StoreBehind bool
 }
 
 // Planner is one relay's view of the cluster. It is not safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -20,13 +21,15 @@ type Succession struct {
 	// Others are the further relays that those rooms name.
 	Others []string
 	// Wary says that the store must first answer a call, and that StillFails must be asked then: see BeginWrites.
-	Wary bool
+	// An answer that has come within Lately will do, since a store that is only slow always seems to be away.
+	Wary   bool
+	Lately time.Duration
 
 	rooms []string
 }
 
 // Successions takes out of a list from BeginWrites the rooms of each owner that is to lose them all. Pass each to EndSuccession.
-func (p *Planner) Successions(known []room.Room) (whole []Succession, rest []room.Room) {
+func (p *Planner) Successions(now time.Duration, known []room.Room) (whole []Succession, rest []room.Room) {
 	if len(known) == 0 {
 		return nil, nil
 	}
@@ -47,7 +50,7 @@ func (p *Planner) Successions(known []room.Room) (whole []Succession, rest []roo
 		}
 		i := slices.IndexFunc(whole, func(s Succession) bool { return s.Succession == of })
 		if i < 0 {
-			i, whole = len(whole), append(whole, Succession{Succession: of})
+			i, whole = len(whole), append(whole, Succession{Succession: of, Lately: min(answeredLately, p.Peers.Silence(now, of.Owner)-detect.PingEvery)})
 		}
 		s := &whole[i]
 		s.rooms, s.Wary = append(s.rooms, r.ID), s.Wary || r.Revision == 0

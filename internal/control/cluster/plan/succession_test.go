@@ -26,11 +26,11 @@ func TestASuccessionIsOnlyForAnOwnerThatIsToLoseEveryRoom(t *testing.T) {
 	f.run(time.Second)
 	list := f.decide(nil)
 
-	whole, rest := f.Successions(f.BeginWrites(f.now, list[:1]))
+	whole, rest := f.Successions(f.now, f.BeginWrites(f.now, list[:1]))
 	if len(whole) != 0 || len(rest) != 1 {
 		t.Fatalf("one room of three gives %+v and %+v", whole, rest)
 	}
-	whole, rest = f.Successions(f.BeginWrites(f.now, list))
+	whole, rest = f.Successions(f.now, f.BeginWrites(f.now, list))
 	if len(whole) != 1 || whole[0].Succession != (room.Succession{Owner: "n1", Heir: "n0"}) || !slices.Equal(whole[0].Others, []string{"n2"}) {
 		t.Fatalf("successions = %+v", whole)
 	}
@@ -74,5 +74,16 @@ func TestAClientThatLeavesAnInheritedRoomIsStoredAtOnce(t *testing.T) {
 	}
 	if writes := len(f.upkeepWith(left, true).Write); writes != len(left) {
 		t.Errorf("it wrote %d", writes)
+	}
+}
+
+func TestWhileJoinsWaitForAStoreThatIsFarBehindOnlyRoomsWithNoStandbyAreRepaired(t *testing.T) {
+	f := newFixture(5)
+	f.health.StoreBehind = true
+	f.inherit(running("warm", 2, "n1", "n0", "n2"))
+	f.inherit(running("exposed", 2, "n1", "n0"))
+	f.run(mendAfter)
+	if written := f.upkeepWith(nil, true).Write; !slices.Equal(written, []string{"exposed"}) {
+		t.Errorf("it wrote %v", written)
 	}
 }

@@ -88,7 +88,7 @@ func (p *process) takeOver() {
 	known := p.planner.BeginWrites(p.now(), takeovers)
 	var successions []plan.Succession
 	if !p.w.store.older {
-		successions, known = p.planner.Successions(known)
+		successions, known = p.planner.Successions(p.now(), known)
 	}
 	for _, s := range successions {
 		p.writeSuccession(s)
