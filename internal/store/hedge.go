@@ -49,7 +49,13 @@ func (s *Store) lateAnswer() time.Duration { return 3 * time.Duration(s.latency.
 func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
 
 // Behind reports whether they have been so slow that more work would make calls of two steps miss their time.
-func (s *Store) Behind() bool { return time.Duration(s.latency.Load()) > CallTimeout/5 }
+// If so, it also says how long ago the latest call began that a quorum has answered.
+func (s *Store) Behind() (bool, time.Duration) {
+	if ago, ok := s.confirmedAgo(); ok && time.Duration(s.latency.Load()) > CallTimeout/5 {
+		return true, ago
+	}
+	return false, 0
+}
 
 // mayLackLeader reports whether a member's node has seemed dead, and nothing has been answered, since a time.
 func (s *Store) mayLackLeader(since time.Time) bool {

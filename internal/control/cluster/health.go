@@ -28,7 +28,7 @@ func (c *Cluster) health() plan.Health {
 	_, h.People = c.config.Hub.Sessions()
 	h.MaxConnections, h.StandbyFull = c.config.Hub.MaxConnections(), c.config.Hub.StandbyFull()
 	h.Congested, h.Spared = c.config.Hub.Congested(), c.config.Hub.Spared()
-	h.StoreBehind = c.config.Store.Behind()
+	h.StoreBehind, h.StoreAnswered = c.config.Store.Behind()
 	h.Delivers = c.config.ReachesReceiver != nil && c.config.ReachesReceiver()
 	return h
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// isolatedAfter is a missed probe of the store. By then a standby may have taken over.
 	isolatedAfter = 800 * time.Millisecond
-	// A far store gets longer, up to isolatedBy. The messages of a former owner count on that: see message.fixAfter.
+	// A far or slow store gets longer, up to isolatedBy. The messages of a former owner count on that: see message.fixAfter.
 	isolatedBy, probeSlack = 1500 * time.Millisecond, 100 * time.Millisecond
 	// WarnEvery is how often an isolated relay tells its lessons so.
 	WarnEvery = 500 * time.Millisecond
@@ -24,6 +24,9 @@ func (p *Planner) StoreIsFar() bool {
 // Isolated reports whether this relay cannot reach the store.
 func (p *Planner) Isolated(now time.Duration) bool {
 	prompt, _ := p.ProbeWithin() // also the time between two answers of a far store, less the slack
+	if p.health.StoreBehind {    // or each client without a standby's socket would search, and keep the store so
+		prompt = isolatedBy
+	}
 	return p.Storeless(now) > min(max(isolatedAfter, prompt+probeSlack), isolatedBy)
 }
 

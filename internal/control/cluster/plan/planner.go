@@ -48,8 +48,10 @@ type Health struct {
 	// Delivers and StandbyFull are as in a report.
 	Delivers, StandbyFull bool
 	MaxConnections        int
-	// StoreBehind says that a join's read and write would have no time to spare.
-	StoreBehind bool
+	// StoreBehind says that a join's read and write would have no time to spare. StoreAnswered is then how long ago
+	// the latest call began that it has answered, which probes are too slow to show.
+	StoreBehind   bool
+	StoreAnswered time.Duration
 }
 
 // Planner is one relay's view of the cluster. It is not safe for concurrent use.
@@ -134,7 +136,9 @@ type Ping struct {
 
 // Tick must be called every detect.TickEvery. It returns the pings that are due.
 func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
-	p.health = health
+	if p.health = health; health.StoreAnswered > 0 {
+		p.storeSeen = max(p.storeSeen, now-health.StoreAnswered)
+	}
 	p.shortage.tick(now, health)
 	p.noteDrops(now)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {

@@ -87,3 +87,15 @@ func TestWhileJoinsWaitForAStoreThatIsFarBehindOnlyRoomsWithNoStandbyAreRepaired
 		t.Errorf("it wrote %v", written)
 	}
 }
+
+func TestAStoreThatIsFarBehindMakesNoClientSearchUntilItIsSilent(t *testing.T) {
+	f := newFixture(3)
+	f.health.StoreBehind, f.health.StoreAnswered, f.storeless = true, 1400*time.Millisecond, true
+	if f.run(3 * time.Second); f.Isolated(f.now) {
+		t.Error("an answer may take that long")
+	}
+	f.health.StoreAnswered = 0
+	if f.run(200 * time.Millisecond); !f.Isolated(f.now) {
+		t.Error("it is not isolated")
+	}
+}
