@@ -23,6 +23,8 @@ const (
 	// StrainedDeadAfter replaces it unless both ends are calm. Heartbeats then queue behind other work or are lost, and a
 	// wrong verdict would strain the standbys too. It leaves a real death half of its 3 s.
 	StrainedDeadAfter = 1500 * time.Millisecond
+	// searchesAfter is a little less than clients take to miss a relay's media.
+	searchesAfter = 900 * time.Millisecond
 	// aloneAfter is how long a node without witnesses must reach the store, and
 	// not the peer, before it believes that the fault is the peer's.
 	aloneAfter = time.Second
@@ -308,13 +310,15 @@ func (d *Detector) Overdue(now time.Duration, name string) bool {
 	return p != nil && d.silence(now, p) >= d.deadAfter(now, p, true)
 }
 
-// deadAfter is patient with strain only while the peer's clients have its media, which outlasts heartbeats.
+// deadAfter bears a shortage of CPU only until the peer's clients have lost its media for as long as its heartbeats, as in a death.
+// A full network loses both by turns, and moving its rooms would fill the next.
 func (d *Detector) deadAfter(now time.Duration, p *peer, patient bool) time.Duration {
-	strained := p.report.Congested || p.delay.late() || p.report.Saturated || patient && (p.report.Halting || now-d.strainedAt < DoubtAfter)
-	if strained && p.missed <= p.heard {
+	switch short := p.report.Saturated || patient && (p.report.Halting || now-d.strainedAt < DoubtAfter); {
+	case p.report.Congested || p.delay.late() || short && p.missed-p.heard < searchesAfter:
 		return StrainedDeadAfter
+	default:
+		return DeadAfter
 	}
-	return DeadAfter
 }
 
 // Strained notes that this node may be losing heartbeats by its own fault. It must be repeated at each tick.

@@ -167,9 +167,11 @@ func TestASaturatedOwnerMayBeSilentForLongerUntilItsClientsSearch(t *testing.T) 
 	f.report("n1", func(r *detect.Report) { r.Saturated = owner.Report(owner.now).Saturated })
 	delete(f.reports, "n1")
 	early, ids := f.takeFor(600*time.Millisecond, nil), f.Rooms(func(*room.Room) bool { return true })
-	f.Searched(f.now, ids[0]) // one room in five may have a trouble of its own
-	early += f.takeFor(200*time.Millisecond, nil)
-	if f.Searched(f.now, ids[1]); early > 0 || f.takeFor(100*time.Millisecond, nil) != 5 {
+	for _, id := range ids { // these had lost their media while it was still heard
+		f.Searched(f.now, id)
+	}
+	early += f.takeFor(400*time.Millisecond, nil)
+	if f.Searched(f.now, ids[0]); early > 0 || f.takeFor(100*time.Millisecond, nil) != 5 {
 		t.Errorf("took %d early, or none later", early)
 	}
 	if owner.run(time.Second); owner.Report(owner.now).Saturated {
@@ -225,5 +227,16 @@ func TestARelayPastItsLimitWaitsBrieflyForOneThatMayBeDeafWithOverload(t *testin
 		if f.run(300 * time.Millisecond); taken == 0 && complain() != 5 {
 			t.Errorf("%+v: the rooms stay with an owner that is really cut off", c)
 		}
+	}
+}
+
+func TestSearchesDoNotEndTheWaitForAnOwnerWhoseNetworkIsFull(t *testing.T) {
+	f := newFixture(3)
+	f.standBy(1)
+	f.report("n1", func(r *detect.Report) { r.Congested = true })
+	delete(f.reports, "n1")
+	early := f.takeFor(time.Second, nil)
+	if f.Searched(f.now, "0"); early+f.takeFor(300*time.Millisecond, nil) > 0 || f.takeFor(300*time.Millisecond, nil) != 1 {
+		t.Error("it took the room early, or not in the end")
 	}
 }
