@@ -136,6 +136,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Where the time goes at the peak](where-the-time-goes.md)
 - [Waiting is free](waiting-is-free.md)
 - [A room in three zones, and slow repairs](three-zones.md)
+- [Succession](succession.md)
 - [The store apart, and monitors in an overload](store-apart.md)
 - [A model tested the line and the three zones](model-test-of-the-line.md)
 - [An overload that several relays share](common-overload.md)

@@ -5,7 +5,7 @@ It used a copy of `tools/rush` that makes faults, reads the refusals, and lets `
 
 ## Finds
 
-1. **[A relay's death in a rush stops the joins](bugs/death-in-a-rush-stops-joins.md),** and can make resumes late. It is smaller now, and still open.
+1. **[A relay's death in a rush stops the joins](bugs/death-in-a-rush-stops-joins.md),** and can make resumes late. It has been fixed since.
 2. **The SDK gave up in line.** Chromium and Firefox failed as `unreachable` after 20 s, having been told `queued` 17 and 14 times. A retry would begin at the line's end. Time in line no longer counts, up to 100 s, so a relay that says `queued` for ever still ends a join. Beside those two, the mended SDK got in after 35 and 37 s.
 
 ## What else ran

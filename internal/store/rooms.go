@@ -83,7 +83,7 @@ func (s *Store) Assigned(ctx context.Context, relay string) ([]room.Room, error)
 		return nil, err
 	}
 	all, _ := decodeAll(found.Kvs, decodeAssignment, s.noteUnreadable)
-	return inheritable{}.rooms(Batch[assignment]{Put: all}).Put, nil
+	return newInheritable().rooms(Batch[assignment]{Put: all}).Put, nil
 }
 
 // WatchAssigned follows the rooms that name a relay until ctx ends, through any
@@ -92,7 +92,7 @@ func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batc
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { s.followSuccessions(ctx) })
-	records := inheritable{}
+	records := newInheritable()
 	read := func(ctx context.Context, _ string) (*pb.RangeResponse, error) { return s.readAssigned(ctx, relay) }
 	watchAfter(ctx, s, read, assignedTo(relay), decodeAssignment, func(batch Batch[assignment]) { apply(records.rooms(batch)) })
 }

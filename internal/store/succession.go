@@ -156,36 +156,67 @@ func (s *Store) readAssigned(ctx context.Context, relay string) (*pb.RangeRespon
 	return &pb.RangeResponse{Header: found.Header, Kvs: append(copies, found.Responses[1].GetResponseRange().Kvs...)}, nil
 }
 
-// inheritable holds, by ID, the records of one relay's watch that a succession may yet apply to.
+// inheritable holds the records of one relay's watch that a succession may yet apply to.
 //
 // Invariant: they come from that watch alone, so none lacks a change from before a succession that it brings.
-type inheritable map[string]room.Room
+type inheritable struct {
+	records map[room.Succession]map[string]room.Room
+	takenBy map[string]room.Succession // by room
+}
+
+func newInheritable() inheritable {
+	return inheritable{map[room.Succession]map[string]room.Room{}, map[string]room.Succession{}}
+}
+
+func (in inheritable) put(record room.Room) {
+	in.drop(record.ID)
+	of := record.Succession()
+	if in.records[of] == nil {
+		in.records[of] = map[string]room.Room{}
+	}
+	in.records[of][record.ID], in.takenBy[record.ID] = record, of
+}
+
+func (in inheritable) drop(id string) {
+	of := in.takenBy[id]
+	delete(in.takenBy, id)
+	if delete(in.records[of], id); len(in.records[of]) == 0 {
+		delete(in.records, of)
+	}
+}
 
 // rooms takes the watch's next batch.
-func (records inheritable) rooms(batch Batch[assignment]) Batch[room.Room] {
+func (in inheritable) rooms(batch Batch[assignment]) Batch[room.Room] {
 	if batch.Reset {
-		clear(records)
+		clear(in.records)
+		clear(in.takenBy)
 	}
 	for _, id := range batch.Gone {
-		delete(records, id)
+		in.drop(id)
 	}
-	changed, fresh := make(map[string]room.Room, len(batch.Put)), successions{at: map[room.Succession]int64{}}
+	rooms, place := make([]room.Room, 0, len(batch.Put)), map[string]int{}
 	for _, a := range batch.Put {
-		if r := a.record; a.succession.Heir != "" {
-			fresh.at[a.succession] = r.Revision
-		} else {
-			records[r.ID], changed[r.ID] = r, r
+		if a.succession.Heir == "" {
+			in.put(a.record)
+			rooms, place[a.record.ID] = append(rooms, a.record), len(rooms)
 		}
 	}
-	if len(fresh.at) > 0 {
-		for id, record := range records {
-			if r := fresh.roomOf(record); r.Predecessor != "" {
-				changed[id] = r
-				delete(records, id)
+	for _, a := range batch.Put {
+		if a.succession.Heir == "" {
+			continue
+		}
+		for id, record := range in.records[a.succession] {
+			if record.Revision > a.record.Revision {
+				continue
+			}
+			in.drop(id)
+			if i, isNew := place[id]; isNew {
+				rooms[i] = record.Succeeded()
+			} else {
+				rooms = append(rooms, record.Succeeded())
 			}
 		}
 	}
-	rooms := slices.SortedFunc(maps.Values(changed), func(a, b room.Room) int { return strings.Compare(a.ID, b.ID) })
 	return Batch[room.Room]{Reset: batch.Reset, Put: rooms, Gone: batch.Gone, Revision: batch.Revision}
 }
 

@@ -1,6 +1,6 @@
 # A relay's death in a rush stops the joins
 
-**State.** Open. It is smaller since two changes, below. It also stands for the run of `tools/rush -unit 23400us` that [relapsed with no fault](../waiting-is-free.md#result), which 9 further runs did not repeat.
+**State.** Fixed, in two steps. It also stood for the run of `tools/rush -unit 23400us` that [relapsed with no fault](../waiting-is-free.md#result), which 9 further runs did not repeat.
 
 **Found by.** [A model tester](../model-test-of-the-line.md), at 2a7b4f5e.
 
@@ -36,7 +36,20 @@ The builds ran in turn, seven cases at once on four cores each. `bench` gave no 
 
 The last two were left out. Receipts rest on a call's deadline, and a failover should not wait for another's call.
 
-**What is left.** A store that is over a second behind answers nothing in time, so it still gets copies. Takeovers cost a write for each room. A standby's socket is refused after 2.5 s, and dials again.
-The rig charges a copy in full, where etcd would fail its comparison, and its prices make every repair 60 times dearer. Embedded members that ran a tenth of the time did not collapse: the worst resume was 1.8 s.
+**The second step.** Each row adds to the one before, for `tools/rush -unit 23400us -kill 8s` on four shared cores. The runs vary widely.
 
-**Test.** `TestAStoreThatIsFarBehindGetsAWriteOnce` is expected to fail. `TestASlowStoreThatAnswersOtherCallsGetsAWriteOnce` and `TestStandbysChangeSlowlyWhileTheStoreIsBusy` hold the changes.
+| Change | Runs | People in after 28 s, of 446 | Refusals | Worst resume, s |
+| --- | --- | --- | --- | --- |
+| None | 1 | 176 | 622 | 2.2 |
+| [Succession](../succession.md), with other work on the line | 4 | 148 to 243 | 0 or 1 | 2.7, 3.0; not measured in two |
+| Nodes follow the successions, and an heir needs no read after a recent answer | 1 | 144 | 0 | 2.8 |
+| No early copy unless a member seems dead, and repairs that can wait rest while answers take over 0.5 s | 3 | 187 to 317 | 0 to 2 | 1.6 to 2.6 |
+| An owner of such a store says `isolated` after 1.5 s, and not 0.8 | 4 | 183 to 262 | 0 | 1.8 to 2.7 |
+| And goes by every answer, not only by its probes | 3 | 282 to 350 | 0 | 1.8 to 2.9 |
+
+The last two end a loop. A slow store made owners say `isolated`. Clients whose first standby had died then searched at every node, each search was a read that passed the line, and those reads were half of the store's work.
+
+**What is left.** Joins fall to one or two a second for up to 6 s after the death, while its people get their new sockets. A takeover still waits behind up to 0.9 s of joins.
+The rig's prices are 60 times a real store's.
+
+**Test.** `TestAStoreThatIsFarBehindGetsAWriteOnce`, `TestAStoreThatIsFarBehindMakesNoClientSearchUntilItIsSilent` and `TestWhileJoinsWaitForAStoreThatIsFarBehindOnlyRoomsWithNoStandbyAreRepaired`.

@@ -30,7 +30,7 @@ Between its gaps it did take sound peers for dead, whose heartbeats stood still 
 While the shortage is shared, a halting owner keeps its rooms for 2.5 s unless its clients search for them. That is the rule for a zone's blip.
 
 **Test.** `TestStarvedRelaysFindTheLeadersDeathInARushAndNoOther` in `internal/control/cluster/sim`.
-`TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays` there shows what is left, and is expected to fail: its last lesson moves after 4.4 s.
+`TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays` there shows what is left, and is expected to fail: in some seeds its last lesson moves after just over 3 s.
 
 **Cost.** Among starved relays, a real death waits for its clients' word, which takes 1 s in place of 0.75.
 
