@@ -37,11 +37,7 @@ type guard struct {
 	deletions sync.Map
 	wrote     func(size int)
 	// index is etcd's, in memory. Each Restore makes a new one.
-	index func() keyIndex
-}
-
-type keyIndex interface {
-	Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error)
+	index *keyIndex
 }
 
 type storedRecord struct{ revision, record, value []byte }
@@ -49,8 +45,7 @@ type storedRecord struct{ revision, record, value []byte }
 // stand puts the guard in place, before etcd starts. It builds etcd's index once more.
 func (g *guard) stand(etcd *etcdserver.EtcdServer) error {
 	kv := guardedKV{etcd.KV(), g}
-	index := pointerTo(kv.WatchableKV, "kvindex").Elem()
-	g.index = func() keyIndex { return index.Interface().(keyIndex) }
+	g.index = indexOf(kv.WatchableKV)
 	// etcd opens a new database for each of raft's snapshots, and hands it to this field's Restore.
 	*private[mvcc.WatchableKV](etcd, "kv") = kv
 	*private[apply.UberApplier](etcd, "uberApply") = etcd.NewUberApplier()
@@ -138,7 +133,7 @@ type guardedKV struct {
 func (kv guardedKV) Restore(database backend.Backend) error {
 	kv.guard.deletions.Clear()
 	before := kv.guard.badScans.Load()
-	err := kv.WatchableKV.Restore(guardedBackend{newBufferedBackend(database), kv.guard})
+	err := kv.WatchableKV.Restore(hashOnRestore(kv.WatchableKV, guardedBackend{newBufferedBackend(database), kv.guard}))
 	if kv.guard.badScans.Load() != before {
 		return errors.Join(err, errDamaged)
 	}
@@ -206,7 +201,7 @@ func (tx guardedBatch) isInForce(revision []byte) bool {
 	if len(records) == 0 || proto.Unmarshal(records[0], &kv) != nil {
 		return false
 	}
-	latest, _, _, err := tx.guard.index().Get(kv.Key, math.MaxInt64)
+	latest, _, _, err := (*tx.guard.index).Get(kv.Key, math.MaxInt64)
 	return err == nil && latest.Main == kv.ModRevision
 }
 
