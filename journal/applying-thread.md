@@ -16,7 +16,7 @@ Smaller or fewer copies would change what standbys can trust, and need a new lay
 | Part | What it does | Outcome |
 | --- | --- | --- |
 | Buffer | New records stay in memory, and another goroutine commits them. Every commit takes them along with the number of the last applied entry. | Kept |
-| Index | A hash table answers for a key's present, and the tree is updated in the background. It needs a cast of a private interface. | Dropped |
+| Index | A hash table answers for a key's present, and the tree is updated in the background. It needs a cast of a private interface. | Dropped, and [later kept](one-store.md) |
 | Watches | They are told in the background. A progress notice waits for that queue. | Dropped |
 
 Each by itself, on eight shared cores with 100,000 rooms, 400 relays and a profiler, one run each:

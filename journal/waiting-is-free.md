@@ -75,8 +75,26 @@ A probe gives up after 1 s, so a store that answered joins in 1.3 s passed for o
 
 - Nothing here has run on many machines, and the rig's store is an external etcd with assumed prices.
 - In a lasting overload, a takeover waits behind up to 0.9 s of joins. [A relay's death then stops the joins](bugs/death-in-a-rush-stops-joins.md).
-- A dial that waits for the processor waits before its WebSocket's handshake, where it cannot be told `queued`. It then still asks for tickets, and dials other nodes.
+- A connection that waits to be accepted, or for TLS, cannot be told `queued`.
 - Behind full networks, clients of 0.6 are no longer put off, so they dial more there. `tools/rig/full-network` was not run again.
+
+## On 40 machines
+
+The line alone let in 1,850 a second for 25 s. Then the members' networks filled, calls timed out, nodes stopped saying `queued`, and each relay made 600 TLS handshakes a second. These followed, with [the store apart](store-apart.md). None was measured by itself.
+
+| Change | Why |
+| --- | --- |
+| A node with 16 or more in line holds them, unless most peers have the store or are silent. Failed calls and undecided capacity no longer end their wait. | One peer with a fresher answer used to end it, and among 30 there always is one. A few dials are still refused promptly, with the cause. |
+| In such a crowd, full networks give no `full` for 30 s while the store is slow. | 104 people were refused for good by networks that the handshakes had filled. |
+| A dial with a valid token is opened before it waits for a processor, is told `queued`, and keeps its room's place. That line is in strict order. | It used to ask for tickets and dial on. Refusals and failovers have lines of their own. |
+
+The next run did not collapse, but joins took 82 s at p99. There were 13,000 redirects and 18,000 requests for a ticket a second, while 500 people got in.
+By the code, a client whose owner is slow to answer searches every 500 ms, and is sent to that owner each time. Two more changes have not run on many machines:
+
+- A newcomer asks for no ticket for 10 s after `queued` or `unavailable`.
+- After six redirects to one owner, a search dials about every 2 s, and with each failed try of the owner.
+
+Two outside scripts had each been wrong once on crowded cores. On four cores of their own, one run each, both were right before these changes. 0.6 stopped its store for 15 s behind full networks, and its longest silence in a starved rush was 4.6 s, against 3.5.
 
 ## Monitors
 
