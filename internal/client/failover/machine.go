@@ -44,6 +44,7 @@ type Machine struct {
 	ownerlessSince time.Duration // when the owner last changed, or lost a socket or a connection
 	nextSearch     time.Duration
 	busyAnswers    int // `unavailable`s since the last welcome
+	redirects      int // `elsewhere`s in this search, since the owner last changed
 	busyUntil      time.Duration
 	wasLost        bool
 	tries          tries

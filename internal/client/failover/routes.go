@@ -43,6 +43,9 @@ func (m *Machine) assume(epoch uint64, owner protocol.Relay) {
 
 // follow puts a route in force, and retires what it has no place for.
 func (m *Machine) follow(route protocol.Route) {
+	if route.Epoch != m.route.Epoch {
+		m.forgetRedirects()
+	}
 	old := m.route
 	m.route = route
 	moved := route.Epoch != old.Epoch || route.Owner.ID != old.Owner.ID

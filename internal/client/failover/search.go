@@ -13,6 +13,8 @@ const (
 	searchEvery = 500 * time.Millisecond
 	// takeoverWithin is how long a relay that has a socket gets to announce a takeover.
 	takeoverWithin = time.Second
+	// After enoughRedirects to one owner, a search has outlasted any takeover. That relay is slow, and so are thousands of its clients.
+	enoughRedirects = 6
 	// busyHolds is how long a client goes by the word that the cluster is busy.
 	busyHolds = 10 * time.Second
 	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
@@ -120,7 +122,16 @@ func (m *Machine) noteLost(lost bool) {
 			m.node(standby.URL).due = 0
 		}
 	}
-	m.wasLost = lost
+	if m.wasLost = lost; !lost {
+		m.forgetRedirects()
+	}
+}
+
+func (m *Machine) forgetRedirects() {
+	if m.redirects >= enoughRedirects {
+		m.nextSearch = m.now
+	}
+	m.redirects = 0
 }
 
 // search asks the next of the other nodes for its route.
@@ -137,6 +148,8 @@ func (m *Machine) search() {
 		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
 			if m.nextSearch = m.now + searchEvery; crowded {
 				m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2
+			} else if m.redirects >= enoughRedirects {
+				m.nextSearch = m.now + m.pause(m.redirects)
 			}
 			return
 		}
@@ -160,7 +173,9 @@ func (m *Machine) noteAnswer(s *socket) {
 }
 
 func (m *Machine) noteFailedTry() {
-	m.tries.failed++
+	if m.tries.failed++; m.redirects >= enoughRedirects {
+		m.nextSearch = m.now // each try needs one beside it to be fair
+	}
 	if m.ownerWorks() {
 		m.tries.fair = 0
 	} else {

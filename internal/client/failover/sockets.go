@@ -126,6 +126,7 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 	c := m.connectionWith(relay)
 	ends := s.relay != "" || code == protocol.CodeElsewhere && c != nil && !c.kept
 	if code == protocol.CodeElsewhere && relay != m.route.Owner.ID {
+		m.redirects++
 		n := m.node(s.url)
 		n.failures, n.due = 0, s.dialledAt+searchEvery // it has done what it was asked
 		m.hangUp(s, "")

@@ -1,6 +1,7 @@
 import { retire } from "./closing.js";
 import { names, nodeAt, placeOf, socketWith } from "./lookups.js";
 import { expectOffer } from "./pauses.js";
+import { forgetRedirects } from "./search.js";
 import { noTries, without } from "./state.js";
 
 /** @import { Relay } from "../../protocol.js" */
@@ -52,6 +53,7 @@ export function assume(m, epoch, owner) {
  * @param {Route} route
  */
 export function follow(m, route) {
+  if (route.epoch !== m.route.epoch) forgetRedirects(m);
   const old = m.route;
   m.route = route;
   const moved = route.epoch !== old.epoch || route.owner.id !== old.owner.id;

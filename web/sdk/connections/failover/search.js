@@ -11,6 +11,8 @@ export const SEARCH_EVERY_MS = 500;
 const TAKEOVER_WITHIN_MS = 1000;
 /** So many tries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds. */
 export const ENOUGH_TRIES = 3;
+/** After so many to one owner, a search has outlasted any takeover. That relay is slow, and so are thousands of its clients. */
+const ENOUGH_REDIRECTS = 6;
 
 /**
  * Does nothing if the node has a socket, or failed a moment ago.
@@ -55,7 +57,15 @@ export function search(m) {
   const crowded = m.busyAnswers >= ENOUGH_TRIES && m.connections.length === 0;
   if (m.now < m.nextSearch && (crowded || m.owner.id || m.sockets.length > 0)) return;
   const dials = (/** @type {Node} */ { url }) => url !== m.owner.url && !socketWith(m, relayAt(m, url)) && dial(m, url);
-  if (m.nodes.some(dials)) m.nextSearch = m.now + (crowded ? 1.5 * pause(m, m.busyAnswers - 1) : SEARCH_EVERY_MS);
+  if (!m.nodes.some(dials)) return;
+  if (crowded) m.nextSearch = m.now + 1.5 * pause(m, m.busyAnswers - 1);
+  else m.nextSearch = m.now + (m.redirects >= ENOUGH_REDIRECTS ? pause(m, m.redirects) : SEARCH_EVERY_MS);
+}
+
+/** @param {State} m */
+export function forgetRedirects(m) {
+  if (m.redirects >= ENOUGH_REDIRECTS) m.nextSearch = m.now;
+  m.redirects = 0;
 }
 
 /**
@@ -74,6 +84,7 @@ export function noteAnswer(m, socket) {
 /** @param {State} m */
 export function noteFailedTry(m) {
   m.tries.failed++;
+  if (m.redirects >= ENOUGH_REDIRECTS) m.nextSearch = m.now; // each try needs one beside it to be fair
   if (ownerWorks(m)) {
     m.tries.fair = 0;
   } else {

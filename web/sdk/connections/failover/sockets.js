@@ -3,7 +3,7 @@ import { giveUp, openConnection } from "./connections.js";
 import { connectionWith, has, hasClosed, nodeAt, ownerWorks, relayAt, socketAt, socketWith } from "./lookups.js";
 import { backOff, expectOffer, WELCOME_WITHIN_MS } from "./pauses.js";
 import { routed } from "./routes.js";
-import { dial, ENOUGH_TRIES, isLost, noteAnswer, noteFailedTry, search, SEARCH_EVERY_MS, shutOut, unreached } from "./search.js";
+import { ENOUGH_TRIES, SEARCH_EVERY_MS, dial, forgetRedirects, isLost, noteAnswer, noteFailedTry, search, shutOut, unreached } from "./search.js";
 import { noTries } from "./state.js";
 
 /** @import { Reason, Socket, SocketEvent, State } from "./state.js" */
@@ -93,6 +93,7 @@ function refused(m, socket, code, final) {
   // Nor does `elsewhere` about a kept one: it may be from before the room named that relay again.
   const ends = socket.relay || (code === "elsewhere" && !connectionWith(m, relay)?.kept);
   if (code === "elsewhere" && relay !== m.owner.id) {
+    m.redirects++;
     Object.assign(nodeAt(m, socket.url), { failures: 0, due: socket.dialledAt + SEARCH_EVERY_MS }); // it has done what it was asked
     hangUp(m, socket);
   } else {
@@ -171,6 +172,7 @@ export function arrangeSockets(m) {
   // A standby that was down a moment ago may be all that is left.
   if (lost && !m.wasLost) for (const { url } of m.route.standbys) nodeAt(m, url).due = 0;
   m.wasLost = lost;
+  if (!lost) forgetRedirects(m);
   // The second standby learns of a search by its dial. The first has a socket already.
   if (standby && standby.searching !== lost) {
     standby.searching = lost;

@@ -109,6 +109,8 @@ export class State {
   nextSearch = 0;
   /** `unavailable`s since the last welcome. */
   busyAnswers = 0;
+  /** `elsewhere`s in this search, since the owner last changed. */
+  redirects = 0;
   wasLost = false;
   tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */
