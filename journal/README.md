@@ -47,6 +47,8 @@ Each entry records one design decision: the problem, every option that was tried
 ## In the browser
 
 - [The browser SDK](browser-sdk.md)
+- [The SDK in an app](native-sdk.md)
+- [A tab's sound, and each link's quality](further-sources.md)
 - [Effects, devices that come and go, and what a page cannot know by itself](effects-and-devices.md)
 - [Distant copies of the sound](audio-copies.md)
 - [Redundant audio in Firefox](copies-in-firefox.md)

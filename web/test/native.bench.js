@@ -1,5 +1,5 @@
 // What a native member on a lossy link shows, and how its voice arrives, beside a page on the same link. It needs a quiet machine.
-// SECONDS, SEEDS and KINDS (out of page, native, native-plain and node) change the runs.
+// DURATION_S, SEEDS and KINDS (out of page, native, native-plain and node) change the runs.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -11,7 +11,7 @@ import { sleep } from "./lib/support.js";
 
 /** @import { Reading } from "./lib/clients.js" */
 
-const { SECONDS = "30", SEEDS = "1,2,3", KINDS = "native,page", LINK = "mobile15" } = process.env;
+const { DURATION_S = "30", SEEDS = "1,2,3", KINDS = "native,page", LINK = "mobile15" } = process.env;
 /** What docs/apps.md has an app set. */
 const FIELD_TRIALS = process.env.TRIALS ?? "WebRTC-Audio-Red-For-Opus/Enabled-9/";
 const MOST = { frozen: 0.02, concealed: 0.01 };
@@ -51,7 +51,7 @@ for (const kind of KINDS.split(",")) {
         await sleep(SETTLES_MS);
         const read = () => Promise.all(clients.map((client) => client.read()));
         const [before, from] = [await read(), Date.now()];
-        await sleep(1000 * Number(SECONDS));
+        await sleep(1000 * Number(DURATION_S));
         const [until, after] = [Date.now(), await read()];
         const [other, own] = clients.map((_, i) => played(before[i], after[i], from, until));
         const percent = (/** @type {number} */ share) => `${(100 * share).toFixed(2)}%`;
