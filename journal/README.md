@@ -84,6 +84,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Ages on TURN](ages-on-turn.md)
 - [Signalling on two carriers](two-carriers.md)
 - [Tickets, hellos and prepared connections](tickets.md)
+- [Passing a dial on to the owner](passed-dials.md)
 - [What a join costs, and what tickets let us delete](join-cost.md)
 
 ## Failover

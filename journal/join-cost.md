@@ -1,6 +1,6 @@
 # What a join costs, and what tickets let us delete
 
-## The cost
+## The first attempt
 
 **Problem.** A rush of joins takes the cores that media needs, and the aim was half of the last release's CPU. A throwaway script on a busy machine had shown 17 to 41% more.
 
@@ -37,6 +37,83 @@ At 60 and 120 joins a second, the tool's relays of one shard refused lessons as 
 The trial could not notice a cut, and had no fallback for the last release. With both it would be a second transport between nodes, on the path that keeps standbys warm, and the aim would still be far off.
 
 **So the aim is missed.** No part is large. Most are paid three times, once for each relay, so the next step is fewer connections: the second standby's could wait until a rush is over. That was not tried, since it changes what a second fault costs.
+
+## The second attempt
+
+**Problem.** The same aim, half of f80b0d0b's CPU, after the peak had collapsed on 40 machines. **It is missed again: a join costs 0.73 to 0.81 of what it did.**
+
+`tools/joincost` now uses TLS, and counts the client too. The table is from `perf` at 2 kHz over 400 joins, 40 a second, on three relays that share four virtual Xeon cores of a busy machine.
+A profile of the same people at rest is taken off. Sampling adds about a sixth to each figure. The limit counts only what the protocols demand, at the prices in that profile.
+
+| ms a join, on three relays | f80b0d0b | Now | Limit, and how it is counted |
+| --- | --- | --- | --- |
+| Three DTLS handshakes | 5.8 | 4.6 | 1.1: a key, an exchange, a signature and a check each |
+| Calls between relays, without the standby's own work | 5.8 | 2.0 | 0.5: a write and a read at each end of four calls |
+| Two WebSockets, the control channels' messages, their JSON and compression | 3.5 | 3.2 | 0.6: about 20 system calls |
+| Lessons: offers, answers, rosters | 2.7 | 2.6 | Not counted |
+| The store's client, and records' JSON | 2.6 | 2.7 | 0.3: one call, and three events |
+| The scheduler | 2.4 | 2.1 | None |
+| The shards: handshakes' packets, keys, SCTP | 2.4 | 2.1 | 0.5: about 30 sends |
+| Growing stacks | 2.1 | 1.1 | None |
+| Two TLS handshakes | 1.6 | 1.5 | 0.8: their public keys, with ML-KEM |
+| The collector | 0.8 | 1.0 | None |
+| The rest, such as a report's first file | 1.0 | 1.2 | |
+| All | 30.6 | 23.8 | 3.8 |
+
+The code runs cold. An answer's JSON takes 0.26 ms in a benchmark and 0.39 in a relay, and a record's 0.03 and 0.11. A trace of one relay, after the first two changes below, showed 80 new goroutines and 265 wake-ups for each join that it owned, with its share of standbys and some rest.
+A quarter of those wake-ups are pion's. The control channel's SCTP, which we suspected, is 0.4 ms.
+
+### What each change gained
+
+Three rounds in turn, of 294 joins at 50 a second, on those cores. Each row includes the rows above it. The last also includes other work on the project.
+
+| ms a join | Relays | Store | Client |
+| --- | --- | --- | --- |
+| f80b0d0b | 28.9, 27.8, 27.1 | 6.5, 6.4, 6.1 | 17.9, 17.7, 17.0 |
+| A stream for mirror calls, in CBOR, with the record only once | 25.1, 23.5, 21.8 | 6.8, 6.1, 6.1 | 18.1, 18.2, 16.6 |
+| P-256 alone, stacks grown at once, a token checked once, small messages uncompressed | 23.0, 23.3, 21.5 | 6.7, 6.8, 6.4 | 17.8, 19.2, 16.7 |
+| Copies of a DTLS datagram answered once, and none at first for a standby | 23.4, 21.3, 19.9 | 6.8, 6.4, 5.6 | 17.3, 16.4, 15.5 |
+| Trial: no socket with the first standby | 19.5, 18.9, 17.7 | 5.5, 5.2, 4.7 | 14.1, 13.6, 13.2 |
+
+On 32 EPYC cores, with four shards and 150 joins a second, f80b0d0b took 50.0, 38.9 and 31.5 ms, in turn with the third row's 26.3, 25.6 and 27.5.
+The host kept the first runs waiting for 93 and 51 s, against 36 and 3, so their ratios of 0.53 and 0.66 are no gain of ours. With one shard and 60 joins a second, both versions refused lessons as `full` there.
+
+The small changes are under the noise of a run, so their gains are read from profiles: P-256 0.6 ms, stacks 0.6, compression 0.2, the token 0.2 and the key log 0.1.
+On a clean link, a standby's handshake now takes two datagrams from the relay, where a capture showed nine. The client's figure includes the harness's proxies, about 1.5 ms.
+
+**The stream** is one TLS connection to the peer port, chosen by ALPN. Other calls stay on HTTP/2, since a report's copy would hold up the joins behind it, and so does a cluster of version 3.
+A peer is sent at most 256 calls that it has not answered. The rest wait at the caller, where one that times out costs the peer nothing, so the mirror throttle went. A cluster of version 3 has neither.
+A pair's two joins make 12 calls with 48 kB, where they had 63. `TestAJoinMakesFewDialsWritesHandshakesAndCalls` bounds these and the other counts.
+
+| A pair's calls, written and read | µs |
+| --- | --- |
+| `encoding/json` | 1,035 |
+| Go's next JSON package: with the old rules, with its own | 758, 642 |
+| **CBOR** | 283 |
+
+`gob` was not tried: it drops an empty list and a pointer to zero, and both mean something in a mirror. A test fills every field, and compares what CBOR and JSON carry.
+
+### What lost
+
+| Option | Result |
+| --- | --- |
+| Changes in place of whole lists of guests | Not built. Without the record, a call that has no SDP is about 1 kB, and reading all of a join's calls takes 0.3 ms. Whole lists need no state to repair. |
+| One copy of the record for each write | A build that wrote and watched three more copies cost the store 6.7 ms a join against 5.75, and the relays 0.3 more, in one run each. So one copy would save a sixth of the store's time at most. Each relay would then have to read what it is now sent, and succession needs the standby's watch to bring every record. |
+| A profile-guided build | 24.0 ms against 24.5, in one run each, for 250 s of CPU in each first build |
+| Go's next JSON package for messages and records | A third off reading a message, and a fifth off reading a record, which is 0.3 ms in all. Writing a record was slower. |
+| Not asking a standby whether it is warm | Two of six calls, and the smallest. The owner would take it for warm on a timer's word. |
+| TLS without ML-KEM | About 0.3 ms, and a segment each way. Rosters have children's names, so it stays. |
+
+### What stands in the way
+
+1. **pion's handshake** is four times its public keys, and about a quarter of a join with its stacks, garbage and wake-ups. It makes three goroutines, and parses and hashes each message several times.
+   A client of DTLS 1.3 of our own might save 4 ms, and as much in the load generator. It would be a second handshake beside pion's, which Safari needs for 1.2, and a mistake in it would expose the media. We did not write it.
+2. **The socket with the first standby** is 3 ms of the relays' time, 3 of the client's, and a fifth of the store's, since a standby reads the quorum before it welcomes anyone. The control channel could carry that socket alone.
+   But the read keeps a removed member out, and the WebSocket shows that newcomers can reach the standby. Both clients' failover would change.
+
+With both, a join would be at about 0.55. The rest is spread over a hundred functions.
+
+**A wrong guess.** The first profile after the stream read 0.78, and the next 0.70, so the aim looked near. Their baseline was one run that the busy machine had slowed. The store's figure, which no change touched, shows such a run.
 
 ## What went
 

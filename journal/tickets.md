@@ -134,7 +134,7 @@ The next step is many small runs on a quiet machine.
 ## Not built
 
 - **Passing a ticket on to the owner.** Behind a balancer, or with a token from before the room was placed, most joins need a second connection, and take 0.7 s more at p90.
-  The first node could make that dial itself. But the client's own dial must then have the same number, or each replaces the other's session.
+  The first node could make that dial itself. But the client's own dial must then have the same number, or each replaces the other's session. It was [built later](passed-dials.md).
 - **Standbys without calls between nodes, and half the CPU.** A join costs more than in the last release: 30 to 44 ms against 21 to 36, and 17 to 41% more in each of four pairs of runs on a busy machine.
   That is three nodes with TLS and their store, with 120 silent Go clients in rooms of four, less the idle cost. It includes the control channel and all else that is new. In a profile the calls between nodes were about a seventh,
   the shards a fifth and DTLS a sixth. So no one change halves it. [A later measurement](join-cost.md) has more.

@@ -61,7 +61,7 @@ func TestANewcomerIsPassedOnToTheOwnerWhicheverNodesABalancerChooses(t *testing.
 		join = ticketed(tokens["bob"])
 		s = dialWith(t, balancedTo(standby), balancerURL, join)
 		if welcome = s.next(protocol.TypeWelcome); welcome.Relay != r.Owner {
-			return fmt.Errorf("got %+v, %v", welcome, welcome.Error)
+			return fmt.Errorf("got %+v, %w", welcome, welcome.Error)
 		}
 		ticket := postWith(balancedTo(second), balancerURL, protocol.TicketPath, join)
 		if !reflect.DeepEqual(find(ticket, protocol.TypeWelcome), welcome) || find(ticket, protocol.TypeOffer).SDP != s.expect(protocol.TypeOffer).SDP {

@@ -8,7 +8,7 @@
 
 **Cause:** A join is five or more round trips of TCP, and a lost segment waits for a timer of up to a second, which doubles.
 
-**Fix:** [Tickets](../tickets.md). No join of 200 at the owner then took 3 s. It stays open for joins that first ask another node, of which 2 in 80 took up to 3.8 s.
+**Fix:** [Tickets](../tickets.md). No join of 200 at the owner then took 3 s. A node now [passes a dial on](../passed-dials.md), and none of 200 through a balancer took 3 s. It stays open for joins that are still redirected, as in a rush or at a standby's own URL, of which 2 in 80 took up to 3.8 s.
 
 **Test:** `web/test/relays.test.js`: "a join whose first socket stalls". `tools/viewer/joins/measure.js --elsewhere` shows what is left.
 

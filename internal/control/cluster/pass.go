@@ -133,7 +133,7 @@ func (c *Cluster) proxyOver(conn net.Conn) http.Handler {
 			DisableKeepAlives: true, DisableCompression: true,
 		},
 		FlushInterval: -1, // a ticket's status comes before its body
-ErrorLog:      slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
+		ErrorLog:      slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
 	}
 }
 

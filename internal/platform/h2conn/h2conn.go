@@ -21,7 +21,7 @@ func Dial(client *http.Client, request *http.Request, within time.Duration) (net
 	request = request.WithContext(ctx)
 	request.Body = io.NopCloser(far) // the client closes it once the server has finished, which may be before all is read
 	late := time.AfterFunc(within, cancel)
-	response, err := client.Do(request)
+	response, err := client.Do(request) //nolint:bodyclose // the copy below does
 	if late.Stop(); err == nil && response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		err = errors.New(response.Status)
