@@ -141,6 +141,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [A room in three zones, and slow repairs](three-zones.md)
 - [Succession](succession.md)
 - [The store apart, and monitors in an overload](store-apart.md)
+- [What one store carries, and cells](one-store.md)
 - [A model tested the line and the three zones](model-test-of-the-line.md)
 - [An overload that several relays share](common-overload.md)
 - [A zone as the unit of failure](zones.md)
