@@ -184,6 +184,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
 - [What the operator is shown](operator-figures.md)
 - [Permissions, the waiting room, observers and hours](permissions.md)
+- [Programs in a lesson: a role, and a gateway](gateway.md)
 - [The example application, and a last check of these features](example.md)
 
 ## Testing and measuring

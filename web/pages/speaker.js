@@ -18,7 +18,7 @@ export class Speaker {
    */
   choose(people, now) {
     for (const person of people) {
-      if (!person.speaking) this.#speakingSince.delete(person);
+      if (!person.speaking || person.role === "assistant") this.#speakingSince.delete(person); // it has no picture to enlarge
       else if (!this.#speakingSince.has(person)) this.#speakingSince.set(person, now);
     }
     if (this.#shown && !people.includes(this.#shown)) [this.#shown, this.#shownAt] = [undefined, -Infinity];

@@ -235,4 +235,6 @@ test("the large tile follows a speaker, but no cough and no interruption", () =>
   });
   assert.equal(shown.join(" "), "tom tom tom tom bob bob bob bob ann ann");
   assert.equal(speaker.choose(people.slice(1), 10_000)?.name, "tom");
+  people[0] = { name: "aide", role: "assistant", speaking: true };
+  assert.deepEqual([20_000, 30_000].map((now) => speaker.choose(people, now)?.name), ["tom", "tom"]);
 });
