@@ -104,7 +104,7 @@ func (p *peer) watch(now time.Time, contact reach.Contact, keepsUp bool, crowds 
 		p.monitor.Delivered(sample.delivery)
 		p.address = sample.address
 	}
-	turn := crowds.Turn(now, reach.Client{Monitor: &p.monitor, Address: p.address, Room: p.runner.room}, contact, keepsUp)
+	turn := crowds.Turn(now, reach.Client{Monitor: &p.monitor, Address: p.address.As16(), Room: p.runner.room}, contact, keepsUp)
 	if turn.Sample {
 		p.Delivery(func(d media.Delivery, address netip.Addr) { p.sample.Store(&pathSample{d, address}) })
 	}

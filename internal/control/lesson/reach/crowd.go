@@ -2,7 +2,6 @@ package reach
 
 import (
 	"maps"
-	"net/netip"
 	"time"
 )
 
@@ -17,7 +16,7 @@ const (
 // or full, and three relays' probes for each of them, and the replies, would be several times its usual packets.
 // A few rooms go first, and if one is taken over the rest follow at once. See journal/silent-crowds.md.
 type Crowds struct {
-	byAddress      map[netip.Addr]*crowd
+	byAddress      map[Address]*crowd
 	clients, quiet int  // in this turn
 	deaf           bool // in the last
 }
@@ -33,10 +32,13 @@ type silence struct {
 	carried, silent bool      // in this turn
 }
 
-// Client is one whose media the relay carries. Its Address may be unknown.
+// Address is an IP address, or zero if it is unknown.
+type Address [16]byte
+
+// Client is one whose media the relay carries.
 type Client struct {
 	Monitor *Monitor
-	Address netip.Addr
+	Address Address
 	Room    string
 }
 
@@ -48,11 +50,11 @@ func (c *Crowds) Turn(now time.Time, client Client, contact Contact, keepsUp boo
 	return client.Monitor.Turn(now, contact, keepsUp)
 }
 
-func (c *Crowds) waits(now time.Time, address netip.Addr, room string, contact Contact) bool {
+func (c *Crowds) waits(now time.Time, address Address, room string, contact Contact) bool {
 	if c.clients++; contact.SinceAny >= unheardAfter-UnheardEvery {
 		c.quiet++
 	}
-	silent := contact.SinceAny >= unheardAfter && address.IsValid() && !contact.Tunnelled
+	silent := contact.SinceAny >= unheardAfter && address != Address{} && !contact.Tunnelled
 	at := c.byAddress[address]
 	if !silent {
 		if at != nil && at.rooms[room] != nil {
@@ -62,7 +64,7 @@ func (c *Crowds) waits(now time.Time, address netip.Addr, room string, contact C
 	}
 	if at == nil {
 		if at = (&crowd{rooms: map[string]*silence{}}); c.byAddress == nil {
-			c.byAddress = map[netip.Addr]*crowd{}
+			c.byAddress = map[Address]*crowd{}
 		}
 		c.byAddress[address] = at
 	}
@@ -82,7 +84,7 @@ func (c *Crowds) waits(now time.Time, address netip.Addr, room string, contact C
 // EndTurn follows the Turn of each client. A relay that hardly anyone answers may be cut off, so then nobody waits.
 func (c *Crowds) EndTurn(now time.Time) {
 	c.deaf, c.clients, c.quiet = 4*c.quiet >= 3*c.clients && c.quiet > 0, 0, 0
-	maps.DeleteFunc(c.byAddress, func(_ netip.Addr, at *crowd) bool {
+	maps.DeleteFunc(c.byAddress, func(_ Address, at *crowd) bool {
 		at.endTurn(now)
 		return len(at.rooms) == 0
 	})

@@ -1,7 +1,6 @@
 package reach
 
 import (
-	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -35,12 +34,12 @@ func (s school) run(lasts time.Duration) (movedAt []time.Duration, sent probes) 
 	for began, at := time.Now(), UnheardEvery; at < lasts; at += UnheardEvery {
 		now := began.Add(at)
 		for i := range clients {
-			c, address := &clients[i], netip.AddrFrom4([4]byte{192, 0, 2, 0})
+			c, address := &clients[i], Address{1}
 			if c.movesAt > 0 && at >= c.movesAt {
 				continue
 			}
 			if s.apart {
-				address = netip.AddrFrom4([4]byte{192, 0, 2, byte(i)})
+				address = Address{1, byte(i)}
 			}
 			contact := c.toOwner.contact(at)
 			contact.SinceFeedback = contact.SinceAny
