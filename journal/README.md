@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Reports on request](reports-on-request.md)
 - [Steering and repairing the publisher's link](uplink.md)
 - [An uplink that answers loss, and its ladder](full-uplinks.md)
+- [Finding who shares a link](shared-links.md)
 - [Stale sound](stale-sound.md)
 - [A model tested traces, the uplink's cap and stale sound](links-tested.md)
 - [Downloads under Cubic and BBR](downloads.md)

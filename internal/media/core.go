@@ -71,7 +71,6 @@ type Core struct {
 	thrifty, filling, rationed bool
 	readUntil                  time.Duration
 	sendMargin                 time.Duration
-	dayLead                    time.Duration // of the time of day over the core's clock
 
 	// Scratch space, valid within one call.
 	header   []byte
@@ -130,12 +129,6 @@ func (c *Core) SetThrifty(thrifty bool) { c.thrifty = thrifty }
 
 // drowning reports a relay that is short of CPU, and whose socket has just overflowed.
 func (c *Core) drowning(now time.Duration) bool { return c.thrifty && now-c.overflowedAt < unit.Upkeep }
-
-// SetTimeOfDay gives the time of day at now. Relays whose viewers share a link act
-// together by it, so it should be right to a tenth of a second. No promise depends on it.
-func (c *Core) SetTimeOfDay(now time.Duration, day time.Time) {
-	c.dayLead = time.Duration(day.UnixNano()) - now
-}
 
 // HistoryBytes is the memory that holds the rooms' recent packets.
 func (c *Core) HistoryBytes() int { return c.pages.BytesInUse() }

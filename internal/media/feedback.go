@@ -33,7 +33,7 @@ func (d *downlink) afterNews(now time.Duration) {
 	lastRTT, leastRTT := d.path.RoundTrips()
 	d.estimator.Update(now, bwe.Sender{
 		LastRTT: lastRTT, LeastRTT: leastRTT,
-		TimeOfDay: now + d.core.dayLead, RTT: d.path.RTT(), Demand: d.peakDemand, Loss: d.path.Down.Share(),
+		RTT: d.path.RTT(), Demand: d.peakDemand, Loss: d.path.Down.Share(),
 		Tested: d.pacer.TakeLimited(), Overtakes: d.path.OftenOvertakes(),
 		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,
 	})

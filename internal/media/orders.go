@@ -3,7 +3,6 @@ package media
 import (
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -51,8 +50,6 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 		return min(pace, warnedPace)
 	case d.estimator.Probing(now):
 		return d.estimator.ProbePace()
-	case d.estimator.Dipping(now) && !d.opening:
-		return min(pace, bwe.DipPace(d.repair.Demand))
 	case !d.path.Reports():
 		return min(pace, max(max(d.peakDemand, d.repair.PageDemand)*unreportedGain, leastCarefulPace))
 	case d.path.Gentle():

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media/bottleneck"
 	"github.com/brightbay/brightrelay/internal/media/budget"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
@@ -87,9 +88,10 @@ type Peer struct {
 	tenure        budget.Tenure
 	sendingSince  time.Duration
 
-	up      uplink
-	down    downlink // packets and ticks read nothing from its estimator on
-	reports reports
+	up       uplink
+	down     downlink // packets and ticks read nothing from its estimator on
+	reports  reports
+	reporter bottleneck.Reporter
 
 	access      Access
 	unhiddenAt  map[string]time.Duration // by publisher: see noteUnhidden

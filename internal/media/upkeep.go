@@ -15,6 +15,7 @@ const keyframeTime = 300 * ms
 func (d *downlink) upkeep(now time.Duration) {
 	d.watchSilence(now)
 	d.path.Upkeep(now)
+	d.estimator.Upkeep()
 	d.repair.Upkeep(d.mediaBytes)
 	d.watchOpenings(now)
 	d.repair.KeepForMending(slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
@@ -75,8 +76,12 @@ func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration
 
 func (d *downlink) link() allocate.Link {
 	e := &d.estimator
+	usable := e.Estimate().Times(d.path.Down.Goodput())
+	if e.Shared() { // Its pace leaves room for repair.
+		usable = e.Estimate()
+	}
 	return allocate.Link{
-		Estimate: e.Estimate(), Usable: e.Estimate().Times(d.path.Down.Goodput()), Backlog: d.overdue,
+		Estimate: e.Estimate(), Usable: usable, Shared: e.Shared(), Backlog: d.overdue,
 		Outage: d.path.Outage(), Congested: e.Congested(), Rival: e.Steadfast(), Measured: d.path.EverReported(),
 	}
 }
@@ -89,7 +94,7 @@ func (d *downlink) allocate(now time.Duration) {
 	d.raiseOrProbe(now, false)
 	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
 	d.repair.SendMargin = d.core.sendMargin
-	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed
+	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed || d.estimator.SharedLinkFull()
 }
 
 // raiseOrProbe raises a video if there is room for it, and otherwise looks for some. proven says that a probe has just passed.

@@ -1,6 +1,6 @@
 # A crowd keeps a shared queue full, and loses its sound
 
-**State:** partly fixed. It is open for the 15 to 35 s that the queue can take to drain. [A second pass](../loss-beyond-the-link.md) traced the bad runs below, and has the present figures.
+**State:** fixed by [one share for a group](../shared-links.md), which replaced the trials below. Its tests are `TestAGroupKeepsItsLinksBufferFromFilling` and `TestDownloadsInADeepBufferDoNotStopAPicture`.
 
 **Found by:** `sim`, in [the work on the estimator](../estimator.md#a-crowd-or-a-download). A model-run outside test under load showed it on real processes and a kernel's queue.
 

@@ -29,6 +29,7 @@ const (
 	signPath     = "/peer/v1/sign"
 	keeperPath   = "/peer/v1/reports"
 	passPath     = "/peer/v1/pass" // no call, but a connection
+	linksPath    = "/peer/v1/links"
 	staysPath    = "/peer/v1/stays"
 )
 
@@ -70,6 +71,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, reachPath, c.onReach)
 	handle(c, mux, signPath, c.onSigning)
 	handle(c, mux, staysPath, c.onStays)
+	handle(c, mux, linksPath, c.onLinks)
 	handle(c, mux, keeperPath, c.onKeeper)
 	mux.Handle("POST "+passPath, c.servePassages(ctx))
 	secure := c.config.Keys.ServerTLS()

@@ -83,6 +83,7 @@ type Cluster struct {
 	applying   roomLocks
 	departures departures
 	controls   controls
+	links      links
 	claims     recorders.Claims
 	holdings   recorders.Holdings
 	ports      portCheck // for checkPorts alone
@@ -176,6 +177,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
+		tasks.Go(func() { c.shareLinks(ctx) })
 		tasks.Go(func() { every(ctx, reach.UnheardEvery, c.reportUnheard) })
 		tasks.Go(func() { every(ctx, plan.WarnEvery, c.warnIfIsolated) })
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.upkeep) })

@@ -245,7 +245,6 @@ func (s *shard) sweep(now time.Duration) {
 	s.listState()
 	s.shared.busy.Store(1 - float64(s.slept)/float64(now-s.lastSweep))
 	s.lastSweep, s.slept = now, 0
-	s.core.SetTimeOfDay(udp.Now(), time.Now())
 }
 
 func (s *shard) count(c Counter) { s.stats.Counters[c]++ }

@@ -3,6 +3,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -78,7 +79,14 @@ type Leg struct {
 	spread, stalled, wantsBond, reset atomic.Bool
 	expiredAt                         atomic.Int64
 	repeated                          atomic.Uint64
+	client                            atomic.Pointer[netip.Addr]
 }
+
+// SetClient takes the address that the leg's connection comes from.
+func (l *Leg) SetClient(addr netip.Addr) { l.client.Store(&addr) }
+
+// Client is the last that was set, if any.
+func (l *Leg) Client() netip.Addr { return *cmp.Or(l.client.Load(), new(netip.Addr)) }
 
 // Open announces the leg whose packets come from an address.
 func (h *Hub) Open(addr, relayed netip.AddrPort, cut func()) *Leg {

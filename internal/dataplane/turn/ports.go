@@ -92,6 +92,8 @@ func (m *mediaPorts) attach(relayed net.Addr, client *connection) {
 	if found, ok := m.sockets.Load(relayed); ok && client != nil {
 		socket := found.(*relaySocket)
 		client.serve(socket.leg)
+		from, _ := netip.ParseAddrPort(client.RemoteAddr().String())
+		socket.leg.SetClient(from.Addr())
 		// It may have been revoked while there was nothing to cut.
 		if socket.client.Store(client); !m.passes.admits(socket.user) || !socket.takesFamilyOf(client.RemoteAddr()) {
 			socket.cut()

@@ -56,55 +56,8 @@ rooms: [{name: class, count: 24, people: [{link: mobile15, screen: true}, {link:
 	}
 }
 
-func TestDownloadsInADeepBufferDoNotStopAPictureForOneTrialAfterAnother(t *testing.T) {
-	t.Parallel()
-	longest := simulate(t, `
-seed: 1
-duration: 130s
-media: {adapts: true, video: 600kbps, client: sdk}
-links: {deep: {delay: 25ms, down: 2Mbps, up: 20Mbps, queue: 300ms}}
-rooms: [{name: pairs, count: 12, people: [{link: clean}, {link: deep, camera: false}]}]
-events: [{at: 2s, competing_flow: deep, flows: 6}]
-`, sim.Options{}).Report.Total.LongestFreezeMS
-	if longest > 25_000 {
-		t.Fatalf("a picture stopped for %v ms, which is more than one trial", longest)
-	}
-	t.Run("nor for one", func(t *testing.T) {
-		knownbug.Expect(t, "crowd-keeps-queue-full", func(t testing.TB) {
-			if longest > 10_000 {
-				t.Errorf("a picture stopped for %v ms", longest)
-			}
-		})
-	})
-}
-
-func TestADownloadInAShortBufferLeavesAPicture(t *testing.T) {
-	longest := simulate(t, `
-duration: 35s
-warmup: 10s
-media: {client: sdk, adapts: true}
-links: {mobile: {loss: 0.06, burst: 30ms, delay: 28ms, down: 4Mbps, queue: 60ms}}
-rooms: [{name: pairs, count: 8, people: [{link: clean}, {link: mobile, camera: false}]}]
-events: [{at: 2s, set_link: mobile, to: {down: 900kbps}}, {at: 10s, competing_flow: mobile, for: 20s}]
-`, sim.Options{}).Report.Total.LongestFreezeMS
-	knownbug.Over(t, "download-after-a-fall", "the longest freeze in ms", longest, 3000, 12_000)
-}
-
 func TestHardLinksMeetTheirBoundsOnEverySeed(t *testing.T) {
 	for bug, c := range map[string]bugCase{
-		"crowd-overloads-a-short-buffer": {0.25, `
-duration: 5s
-warmup: 12s
-media: {client: sdk, adapts: true}
-shared: {school: {down: 16Mbps, queue: 15ms}}
-rooms: [{name: behind, count: 30, join_over: 2s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
-expect: {school.queue_drops: {max: 0.02}}`},
-		"crowd-keeps-queue-full": {0.4, `
-duration: 20s
-media: {adapts: true, video: 600kbps}
-shared: {school: {down: 4800kbps, queue: 500ms}}
-rooms: [{name: behind, count: 24, join_over: 12s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
-expect: {behind.late_audio: {max: 0.02}}`},
 		"fall-stops-the-picture": {1500, `
 duration: 10s
 warmup: 15s

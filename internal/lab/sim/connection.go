@@ -34,6 +34,7 @@ func (d datagram) size() int {
 // connection is both ends of one session. It is the relay's media.Output.
 type connection struct {
 	person   *person
+	serial   uint32 // unique in its lesson
 	tracks   []track.Track
 	endpoint *endpoint.Endpoint
 	peer     *media.Peer
@@ -64,7 +65,7 @@ func newConnection(p *person) *connection {
 	tracks := endpoint.NewTracks(p.standin.Layout(), l.lastSSRC+2)
 	l.lastSSRC = slices.Max(track.SSRCs(tracks))
 	c := &connection{
-		person: p, port: p.port, provedPort: p.port, checkDue: l.now + checkInterval,
+		person: p, serial: l.lastSSRC, port: p.port, provedPort: p.port, checkDue: l.now + checkInterval,
 		atRelay: rollovers{tryNext: true},
 		tracks:  tracks,
 	}

@@ -30,6 +30,7 @@ type lesson struct {
 	phase     time.Duration // of its ticks
 	now       time.Duration // of the relay
 	lead      time.Duration // of its relay's own clock, which the core goes by
+	dayError  time.Duration // of its relay's time of day
 	open      standin.Span
 	events    []scenario.Event // still to come
 	moved     bool
@@ -44,6 +45,9 @@ type lesson struct {
 
 	toShared [directions][]crossing // in this round
 	spare    [][]byte
+
+	round       time.Duration // of the last linkReports
+	linkReports []linkReport
 }
 
 func newLesson(r *run, plan scenario.Lesson) *lesson {
@@ -95,7 +99,7 @@ func (l *lesson) setClocks() {
 	)
 	random := rand.New(rand.NewPCG(l.run.Seed, clockStreams+uint64(l.Index)))
 	l.lead = time.Duration(random.Int64N(int64(longestUptime)))
-	l.core.SetTimeOfDay(l.lead, time.Unix(0, random.Int64N(int64(ntpSpread))))
+	l.dayError = time.Duration(random.Int64N(int64(ntpSpread)))
 }
 
 func (l *lesson) relayNow() time.Duration { return l.now + l.lead }
@@ -123,6 +127,7 @@ func (l *lesson) step(start time.Duration) {
 		p.signal()
 	}
 	l.reportLinks()
+	l.sampleLinks()
 	l.measure(l.now >= l.run.measured.From && l.now < l.run.measured.To)
 	if !l.resting {
 		l.room.Tick(l.relayNow())

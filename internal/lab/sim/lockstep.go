@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/link"
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/bottleneck"
 )
 
 const (
@@ -37,7 +38,7 @@ const (
 )
 
 func sharesLink(plan scenario.Lesson) bool {
-	return slices.ContainsFunc(plan.People, func(p scenario.Person) bool { return p.Via != "" })
+	return slices.ContainsFunc(plan.People, func(p scenario.Person) bool { return address(p) != "" })
 }
 
 // playInLockstep plays all lessons for a round in parallel, then passes what they
@@ -47,10 +48,14 @@ func (r *run) playInLockstep(plans []scenario.Lesson) {
 	inParallel(len(plans), runtime.GOMAXPROCS(0), func(i int) { lessons[i] = newLesson(r, plans[i]) })
 	round, workers := r.longestRound(plans), min(runtime.GOMAXPROCS(0), 1+len(lessons)/lessonsPerWorker)
 
+	keeper := bottleneck.NewKeeper(r.Seed)
 	var sorters [directions]sorter
 	for start := runStart; start < r.end; start += round {
 		inParallel(len(lessons), workers, func(i int) { lessons[i].playRound(start, round) })
 		inParallel(directions, workers, func(direction int) { sorters[direction].cross(start, lessons, direction) })
+		for _, l := range lessons {
+			l.askKeeper(keeper, start+round)
+		}
 	}
 	inParallel(len(lessons), runtime.GOMAXPROCS(0), func(i int) { lessons[i].finish() })
 }

@@ -47,6 +47,7 @@ type Link struct {
 
 	Outage, Congested bool
 	Rival             bool // the congestion is someone else's
+	Shared            bool // the estimate is a share of a link that others use too
 	Measured          bool // the subscriber has sent reports
 	Proven            bool // a probe has just passed
 }
@@ -197,7 +198,7 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 			c.raise(now, next)
 			return true, 0
 		}
-		need, moves := a.roomFor(c, next)*a.marginFor(now, c, next), c.allowed != Paused
+		need, moves := a.roomFor(c, next)*a.marginFor(now, c, next, l), c.allowed != Paused
 		// A thin stream lets the estimate grow untested, and a picture that moves is not risked on that. No probe passes beside a rival.
 		trusted := !moves && !settling
 		switch {
@@ -221,9 +222,9 @@ func (a *Allocator) Raise(now time.Duration, l Link) (raised bool, needed unit.R
 
 // marginFor is the room that a step needs beyond its cost. A viewer with no picture at all is
 // given one that barely fits, as it would have kept it. Each time that fails, the next try waits longer.
-func (a *Allocator) marginFor(now time.Duration, c *Claim, next Rung) unit.Rate {
+func (a *Allocator) marginFor(now time.Duration, c *Claim, next Rung, l Link) unit.Rate {
 	moves := func(other *Claim) bool { return other.view.Top.video && other.rung != Paused && !other.off() }
-	if next == Top && now-c.loweredAt >= c.stay && !slices.ContainsFunc(a.claims, moves) {
+	if (next == Top || l.Shared) && now-c.loweredAt >= c.stay && !slices.ContainsFunc(a.claims, moves) {
 		return leastMargin
 	}
 	return resumeMargin

@@ -6,10 +6,10 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
-// NextChange is when Probing, Dipping, Warned or LimitedLately next changes with time alone. The send loop does not ask sooner.
+// NextChange is when Probing, Warned or LimitedLately next changes with time alone. The send loop does not ask sooner.
 func (e *Estimator) NextChange(now time.Duration) time.Duration {
 	next := unit.Never
-	for _, at := range [...]time.Duration{e.prober.endsAt, e.dip.until, e.warnedUntil, e.limitedAt + limitMemory} {
+	for _, at := range [...]time.Duration{e.prober.endsAt, e.warnedUntil, e.limitedAt + limitMemory} {
 		if at > now {
 			next = min(next, at)
 		}

@@ -3,6 +3,7 @@ package bwe
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/bottleneck"
 	"github.com/brightbay/brightrelay/internal/media/feedback"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -33,6 +34,10 @@ type controller struct {
 	changes   *Changes
 	tolerated time.Duration // the queue that is no congestion
 	delay     delayMeter
+	sampler   sampler
+	share     bottleneck.Share
+	// narrowerAt is when the link had a queue or loss that its group had not. It is zero once the estimate is back at the share.
+	narrowerAt time.Duration
 
 	congested bool
 	lastQueue time.Duration // when the present congestion was last judged

@@ -80,11 +80,6 @@ func (m *dropMeter) limit(now time.Duration, pace, least unit.Rate, queued bool)
 	return pace, true
 }
 
-// scattered reports loss in many short runs that spares no packet, as a policer's spares the calm.
-func (m *dropMeter) scattered() bool {
-	return m.overall.Exceeds(scatteredLoss, dropSigmas/2) && (m.calm.Weight < meter.LeastPackets || m.calm.Mean > scatteredLoss)
-}
-
 func (m *dropMeter) stressLoses() bool {
 	const leastLosses = 3
 	s, c := m.stressed, m.calm

@@ -36,13 +36,12 @@ const (
 // by delay, and by loss only when sending is what brings it.
 type Estimator struct {
 	controller
-	drops  dropMeter
-	rival  rival
-	crowd  crowd
-	dip    dip
-	prober prober
-	fall   fall
-	route  route
+	drops   dropMeter
+	rival   rival
+	prober  prober
+	fall    fall
+	route   route
+	arrived meter.Rate
 
 	delayFloor delayFloor
 
@@ -51,11 +50,9 @@ type Estimator struct {
 	overfill overfill
 	repeated float64 // by TCP
 
-	thin       unit.Rate // the thinFloor while it holds, and else zero
-	roomy      bool      // the estimate has been a roomyEstimate, and not under the thinFloor since
-	overtakes  bool      // a miss is no sign of a crowd
-	wanting    bool      // the media has been cut down to fit
-	backlogged bool      // and still waits in the pacer
+	overtakes  bool // a miss is no sign of loss
+	wanting    bool // the media has been cut down to fit
+	backlogged bool // and still waits in the pacer
 }
 
 // NewEstimator returns one that expects no media yet. random spreads its probes.
@@ -76,18 +73,24 @@ func (e *Estimator) LastWait() time.Duration { return e.delay.last }
 func (e *Estimator) Congested() bool { return e.congested }
 
 // HasRival reports a queue that is someone else's, and that no backing off will clear.
-func (e *Estimator) HasRival() bool { return e.floor() != 0 }
+func (e *Estimator) HasRival() bool {
+	floor := e.floor()
+	return floor != 0 && (e.rival.floor != 0 || e.estimate <= floor)
+}
 
-// floor is the rival's, unless it is on trial.
+// floor is the rival's, unless the link's group answers its queue.
 func (e *Estimator) floor() unit.Rate {
-	if e.crowd.onTrial() {
+	if e.share.Rate > 0 && (e.narrowerAt == 0 || e.delay.ordered) {
 		return 0
 	}
-	return e.rival.floor
+	return e.rival.least(e.updatedAt)
 }
 
 // OnReported makes an Estimator a feedback.Observer.
 func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows bool) {
+	if arrival.Received {
+		e.arrived.Add(int(s.Size))
+	}
 	if s.Kind == feedback.Repeated {
 		if s.Is(feedback.Probe) {
 			e.prober.untimed += int(s.Size)
@@ -95,10 +98,17 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		return
 	}
 	if arrival.Received {
+		e.rival.pairs.add(&e.delay, s.At, arrival.At, int(s.Size))
 		e.delay.add(s.At, arrival.At, int(s.Size), follows)
+		e.sampler.addWait(&e.delay)
 		if e.delay.deep {
 			e.delayFloor.add(s.At, arrival.At-s.At)
 		}
+	}
+	if arrival.Received || e.overtakes {
+		e.sampler.count(0, 1)
+	} else {
+		e.sampler.count(1, 0)
 	}
 	if !s.Is(feedback.Probe) {
 		e.drops.add(s, arrival.Received, follows, e.delay.queue > congestedQueue)
@@ -106,7 +116,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		e.prober.onArrived(int(s.Size), arrival.At)
 	}
 	if follows {
-		e.crowd.add(s.At, !arrival.Received && !e.overtakes)
+		e.rival.runs.Count(!arrival.Received && !e.overtakes, overallMemory)
 	}
 	if e.floor() != 0 && follows && e.delay.queue > congestedQueue {
 		e.rival.onQueued(!arrival.Received, e.drops.calm.Mean)
@@ -115,12 +125,15 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 
 // Pace is the estimate, less what drains the queue.
 func (e *Estimator) Pace() unit.Rate {
-	return max(e.pace(), min(e.estimate, e.floor())*rivalPace, e.thin*thinPace)
+	if e.Shared() {
+		return e.sharedPace()
+	}
+	return max(e.pace(), min(e.estimate, e.floor())*rivalPace)
 }
 
 // Sender is the state of the sending side as a report comes.
 type Sender struct {
-	TimeOfDay, RTT    time.Duration
+	RTT               time.Duration
 	LastRTT, LeastRTT time.Duration
 	Demand            unit.Rate // the media's, with room for its keyframes
 	Loss              float64   // of the last ten seconds
@@ -135,7 +148,6 @@ type Sender struct {
 func (e *Estimator) Update(now time.Duration, sender Sender) {
 	demand := sender.Demand
 	e.wanting, e.backlogged, e.overtakes = sender.Slowed, sender.Backlogged, sender.Overtakes
-	e.dip.observe(now, sender.TimeOfDay, e.drops.scattered())
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
 	e.watchRoute(now, sender)
@@ -148,17 +160,15 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.delay.jumpAt = 0 // A longer route drops nothing.
 	}
 	elapsed := e.observe(now)
-	e.rival.observe(now, elapsed, e.delay.queue, e.estimate, sender)
-	e.watchCrowd(now, elapsed, sender)
-	crowded, least := e.crowd.onTrial() || e.crowd.known(now), leastOverload
-	if crowded {
-		least = minEstimate
-	}
-	e.roomy = e.estimate >= thinFloor && e.roomy || e.estimate >= roomyEstimate
-	if e.thin = 0; !crowded && e.rival.undecided() && e.roomy && e.mayBeDownload(sender.Loss) {
-		e.thin = thinFloor
+	e.rival.observe(now, elapsed, &e.delay, e.estimate, sender.Paused)
+	if e.fall.steady() {
+		e.rival.chance = min(sender.Loss, meter.WorstChance)
 	}
 	e.raise(e.floor(), byFloor)
+	least := leastOverload
+	if e.rival.swamped(now) || e.share.Rate > 0 {
+		least = minEstimate
+	}
 	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), least, e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff, byLoss)
@@ -174,16 +184,10 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.rival.yield(to)
 		e.limit(now, to, byOverfill)
 	}
-	if e.fall.observe(now, e.estimate, demand, e.congested || e.crowd.trouble > 0); overflowing > 0 && e.Fallen(now) {
-		e.crowd.excuse(now)
-	}
+	e.raise(e.floor(), byFloor)
+	e.fall.observe(now, e.estimate, demand, e.congested || e.rival.loses(overflowLoss))
 	e.settleWarning(now)
-}
-
-// mayBeDownload reports whether the present queue is worth holding the thinFloor in.
-// Much loss is a crowd's, or that of a link too small even for that floor, unless the link has had most of it all along.
-func (e *Estimator) mayBeDownload(loss float64) bool {
-	return loss < thinLoss || loss < e.crowd.chance+floorLoss && e.rival.mean > crowdQueue && e.fall.steadyAt != 0
+	e.holdToShare(now)
 }
 
 // steer follows the queue down, or grows without one.
@@ -194,31 +198,15 @@ func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {
 			e.rival.yield(delivered)
 		}
-		e.raise(max(e.floor(), e.thin), byFloor)
+		e.raise(e.floor(), byFloor)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	case (sender.Tested || e.wanting) && e.clear() && !e.crowd.onTrial() && e.estimate < demand*maxGain:
+	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
 		e.set(e.estimate+e.growth(now, demand).Times(elapsed.Seconds()), byGrowth)
 	}
 }
 
-// watchCrowd begins and ends the trials of the floors.
-func (e *Estimator) watchCrowd(now, elapsed time.Duration, sender Sender) {
-	if e.fall.steady() && !e.crowd.onTrial() {
-		e.crowd.chance = min(sender.Loss, meter.WorstChance)
-	}
-	switch began, drained := e.crowd.observe(now, elapsed, e.delay.queue, sender, e.Steadfast() || e.congested); {
-	case began:
-		e.limit(now, min(e.estimate, sender.Demand)*trialCut, byTrial)
-	case drained:
-		e.rival.yield(0)
-	}
-	if e.crowd.known(now) && e.rival.floor == 0 && e.rival.mean < crowdQueue {
-		e.rival.yield(0)
-	}
-}
-
 // Steadfast reports a queue that the estimate does not yield to any further.
-func (e *Estimator) Steadfast() bool { return e.HasRival() || e.estimate == e.thin }
+func (e *Estimator) Steadfast() bool { return e.HasRival() || e.Shared() }
 
 // leastAfterCut is zero for media that was cut down to fit, whose link is known to be small.
 func (e *Estimator) leastAfterCut(demand unit.Rate) unit.Rate {

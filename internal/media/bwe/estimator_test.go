@@ -112,7 +112,7 @@ func TestOnlyALinkThatHasHeldProbesBackIsBelievedToHaveReturned(t *testing.T) {
 	}
 }
 
-func TestTheLossOfAFallStartsNoTrial(t *testing.T) {
+func TestALinkThatOverflowsIsTakenToHaveFallen(t *testing.T) {
 	e, now := limitedTo(3 * unit.Mbps)
 	// play sends a packet every 4 ms. The link passes one in so many, behind a full queue if it drops any.
 	play := func(span time.Duration, oneIn int, demand unit.Rate) {
@@ -126,17 +126,12 @@ func TestTheLossOfAFallStartsNoTrial(t *testing.T) {
 			if n%15 == 0 {
 				e.Update(now, Sender{RTT: 50*ms + queue, LeastRTT: 50 * ms, Demand: demand})
 			}
-			if e.crowd.onTrial() {
-				t.Fatalf("a trial cut the estimate to %v", e.Estimate())
-			}
 		}
 	}
 	play(5*time.Second, 1, 1800*unit.Kbps)
 	if play(200*ms, 4, 1800*unit.Kbps); e.Estimate() > 650*unit.Kbps || !e.Fallen(now) {
 		t.Errorf("the link carries 600 kbit/s, and the estimate is %v", e.Estimate())
 	}
-	play(1400*ms, 4, 1800*unit.Kbps)
-	play(2*time.Second, 1, 240*unit.Kbps)
 }
 
 func TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink(t *testing.T) {
@@ -152,18 +147,6 @@ func TestThePaceLeavesRoomToDrainAQueue(t *testing.T) {
 	e.Update(start, Sender{Demand: 2 * unit.Mbps})
 	if spare := (e.Estimate() - e.Pace()).BytesIn(500 * ms); spare < e.Estimate().BytesIn(45*ms) {
 		t.Errorf("the pace is %v of %v", e.Pace(), e.Estimate())
-	}
-}
-
-func TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled(t *testing.T) {
-	for creep, want := range map[float64]bool{0: false, 0.015: true} {
-		var r rival
-		for at := time.Duration(0); at < 6*time.Second; at += 62 * ms {
-			r.observe(time.Minute+at, 62*ms, 170*ms+time.Duration(creep*float64(at)), 2*unit.Mbps, Sender{})
-		}
-		if found := r.floor != 0; found != want {
-			t.Errorf("at %v s a second, found is %v", creep, found)
-		}
 	}
 }
 
@@ -199,31 +182,29 @@ func TestOnlyALimitThatWasMetIsProven(t *testing.T) {
 }
 
 // standFor has a queue stand for so long, whatever the pace.
-func standFor(d time.Duration, sender Sender) *Estimator {
+func standFor(d time.Duration, link unit.Rate, sender Sender) *Estimator {
 	e, start := limitedTo(3 * unit.Mbps)
 	for at := time.Duration(0); at < d; at += 62 * ms {
 		sender.Demand = e.Estimate()
 		e.queueAt(130*ms, e.Estimate())
+		e.rival.pairs.stretch = stretch{bytes: int(link.BytesIn(20 * ms)), arriving: 20 * ms}
 		e.Update(start+at, sender)
 	}
 	return e
 }
 
-func TestAQueueThatStandsLeavesThinVideoUnlessTheLinkLosesMuch(t *testing.T) {
-	if e := standFor(7*time.Second, Sender{Loss: 0.01}); e.Estimate() < 300*unit.Kbps || e.Pace() < 1.2*e.Estimate() || !e.Steadfast() {
-		t.Errorf("with little loss, the estimate is %v and the pace %v", e.Estimate(), e.Pace())
-	}
-	if e := standFor(7*time.Second, Sender{Loss: 0.1}); e.Estimate() != minEstimate {
-		t.Errorf("with much, the estimate is %v", e.Estimate())
+func TestAQueueLeavesThinVideoAtOnceOnALinkThatPairsShowToBeWide(t *testing.T) {
+	for link, want := range map[unit.Rate]bool{500 * unit.Kbps: false, 3 * unit.Mbps: true} {
+		e := standFor(3*time.Second, link, Sender{Loss: 0.1})
+		if held := e.Estimate() >= 350*unit.Kbps && e.Steadfast(); held != want {
+			t.Errorf("on a link of %v, the estimate is %v", link, e.Estimate())
+		}
 	}
 }
 
-func TestAPausedVideoGetsItsShareBesideARivalSoonerAndInFull(t *testing.T) {
-	paused, moving := standFor(11*time.Second, Sender{Paused: true}), standFor(11*time.Second, Sender{})
-	if !paused.HasRival() || moving.HasRival() {
-		t.Errorf("a rival is found for a paused video: %v, and for one that moves: %v", paused.HasRival(), moving.HasRival())
-	}
-	if moving = standFor(30*time.Second, Sender{}); !moving.HasRival() || moving.Estimate() > 0.7*paused.Estimate() || moving.Pace() < 1.5*moving.Estimate() {
+func TestAPausedVideoGetsItsShareBesideARivalInFull(t *testing.T) {
+	paused, moving := standFor(6*time.Second, 0, Sender{Paused: true}), standFor(6*time.Second, 0, Sender{})
+	if !moving.HasRival() || moving.Estimate() > 0.7*paused.Estimate() || moving.Pace() < 1.5*moving.Estimate() {
 		t.Errorf("one that moves gets %v at a pace of %v, and a paused one %v", moving.Estimate(), moving.Pace(), paused.Estimate())
 	}
 }

@@ -141,7 +141,7 @@ func (e *Estimator) followOverflow(now time.Duration, delivered unit.Rate) {
 	}
 	e.lastQueue = e.delay.queue
 	e.limit(now, delivered, byOverflow)
-	e.raise(max(e.floor(), e.thin), byFloor)
+	e.raise(e.floor(), byFloor)
 }
 
 // holdToMeasured keeps a short queue from cutting a fallen link's estimate far below its measured
@@ -151,7 +151,7 @@ func (e *Estimator) holdToMeasured() {
 	if !f.down() || !e.congested {
 		return
 	}
-	if e.delay.queue > noisyQueue || e.crowd.onTrial() {
+	if e.delay.queue > noisyQueue {
 		f.to = min(f.to, e.estimate)
 	}
 	e.raise(f.to*measuredShare, byFall)

@@ -66,6 +66,7 @@ func (o *overload) proof() proof {
 
 // OnFirstSend takes a stream's newest packet, and how many were skipped before it. Call it before OnPacket.
 func (u *Uplink) OnFirstSend(skipped int) {
+	u.sampler.count(skipped, 1)
 	s, lost := &u.overload.spans[0], int32(skipped)
 	if s.lost, s.all = s.lost+lost, s.all+lost+1; u.delay.queue > droppingQueue {
 		s.dropped += int32(min(skipped, u.overload.proof().longest))
@@ -143,7 +144,7 @@ func (u *Uplink) overflowsByItself(now time.Duration) bool {
 	return u.Fallen(now) || !u.Capped() && u.WasFullSince(now-unit.Upkeep) && u.Link() < 2*u.received.Rate()
 }
 
-// WatchOverload holds the estimate under the cap. Call it after each Upkeep.
+// WatchOverload holds the estimate under the cap, and to its share. Call it after each Upkeep.
 func (u *Uplink) WatchOverload(now time.Duration) {
 	o := &u.overload
 	if u.overflowsByItself(now) {
@@ -167,4 +168,5 @@ func (u *Uplink) WatchOverload(now time.Duration) {
 	if o.cap > 0 {
 		u.set(min(u.estimate, o.cap), byLoss)
 	}
+	u.holdToShare(now)
 }

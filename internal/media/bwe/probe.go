@@ -64,7 +64,7 @@ func (e *Estimator) Probing(now time.Duration) bool { return now < e.prober.ends
 
 // OnRepeated takes the size on the link of a packet that is sent again under its first number.
 func (e *Estimator) OnRepeated(now time.Duration, size int) {
-	if e.Probing(now) {
+	if e.arrived.Add(size); e.Probing(now) {
 		e.prober.untimed += size
 	}
 }
@@ -88,7 +88,7 @@ func (e *Estimator) mayProbe(now time.Duration) bool {
 	p := &e.prober
 	underWay := p.endsAt != 0 && now < p.endsAt+feedback.LongestRoundTrip
 	queued := !e.clear() && !e.HasRival()
-	return !underWay && now >= p.nextAt && (!queued && !e.crowd.onTrial() || now-e.updatedAt >= newsHolds)
+	return !underWay && now >= p.nextAt && !e.leavesToGroup() && (!queued || now-e.updatedAt >= newsHolds)
 }
 
 // ConcludeProbe judges a probe once reports have covered all of it, and reports whether it passed.
@@ -111,10 +111,6 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		e.raise(min(p.target, arrived), byProbe)
 		return true
 	}
-	gap := probeGap
-	if e.crowd.known(now) {
-		gap = crowdProbeGap
-	}
-	p.nextAt = now + gap + time.Duration(p.random.Int64N(int64(gap)))
+	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))
 	return false
 }

@@ -17,12 +17,12 @@ const (
 	byFall
 	byLoss
 	byFloor
-	byTrial
 	byOverfill
 	byRoute
 	byLinkRate
 	byPolicer
 	byCeiling
+	byShare
 
 	NumReasons
 )
@@ -30,8 +30,8 @@ const (
 func (r Reason) String() string {
 	return [NumReasons]string{
 		byStart: "start", byInheritance: "inherited", byGrowth: "growth", byProbe: "probe", byQueue: "queue", byStuckQueue: "stuck queue",
-		byOverflow: "overflow", byFall: "fall", byLoss: "loss", byFloor: "floor", byTrial: "trial", byOverfill: "overfill",
-		byRoute: "route", byLinkRate: "link's rate", byPolicer: "policer", byCeiling: "ceiling",
+		byOverflow: "overflow", byFall: "fall", byLoss: "loss", byFloor: "floor", byOverfill: "overfill",
+		byRoute: "route", byLinkRate: "link's rate", byPolicer: "policer", byCeiling: "ceiling", byShare: "share",
 	}[r]
 }
 

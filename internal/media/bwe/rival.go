@@ -3,20 +3,22 @@ package bwe
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
+// journal/shared-links.md has the measurements behind these.
 const (
-	// rivalAfter is how long a queue may outlast this sender's backing off before it
-	// counts as a rival's. A crowd of senders like this one needs up to 7 s to drain its
-	// queue, and if a few of them stop yielding sooner, it never does.
-	rivalAfter = 9 * time.Second
-	// Half of that will do for a queue that has stayed above its mean over trendSpan for
-	// steadyAfter. A download's creeps up like that; a crowd's is by then full or draining.
-	steadyAfter = 2 * time.Second
-	trendSpan   = 500 * ms
-	// leastCreep is how far above. The mean of a queue that has filled never quite reaches it.
-	leastCreep = 2 * ms
+	// rivalAfter is how long a queue may outlast this sender's backing off before it counts as a rival's.
+	rivalAfter = 4500 * ms
+	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
+	// It holds at once, as far as pairs of packets show the link to carry wideGain times as much.
+	leastFloor, wideGain = 400 * unit.Kbps, 2.5
+	// A short buffer may show no queue, but runs of loss that are overflowLoss above the link's own.
+	// No download causes swampedLoss. A crowd does, whose members are on networks that nothing connects.
+	overflowLoss, swampedLoss = 0.08, 0.5
+	// rivalPace is the pace over the floor. The publisher keeps to the floor, and a frame that has a full queue ahead has no time to wait here.
+	rivalPace = 2
 	// clearWeight is how much time without a queue counts against time with one. A download's
 	// seems to clear in each cycle, once its lowest point has passed for the link's own delay.
 	clearWeight = 2
@@ -25,25 +27,11 @@ const (
 	rivalShare = 0.55
 	// A video that has slowed down to fit starts from firstShare of that, since too much would overflow the queue for seconds.
 	firstShare = 0.5
-	// leastFloor carries audio and thin video. Giving up the picture would not stop a rival's drops.
-	leastFloor = 400 * unit.Kbps
-	// Until it is known whose a queue is, the estimate stays at thinFloor, which carries audio and the least
-	// that a publisher sends. A download drops less than thinLoss.
-	thinFloor = 350 * unit.Kbps
-	thinLoss  = 0.04
-	// That floor only catches an estimate that falls from roomyEstimate. A crowd whose shares are just below it would ratchet itself up to it.
-	roomyEstimate = 1.5 * thinFloor
-	// A crowd at that floor drains its queue more slowly. The picture moves meanwhile, so the verdict can wait thinPatience times as long.
-	thinPatience = 3
-	// rivalPace and thinPace are the paces over those floors. The publisher keeps to the floor, and a frame that
-	// has a full queue ahead has no time to wait here. A faster thinPace keeps a crowd from draining its queue.
-	rivalPace, thinPace = 2, 1.5
 	// rivalMemory outlasts the cycle of a download, whose queue empties now and then.
 	rivalMemory = 10 * time.Second
 	// The floor settles where the queue drops rivalLoss of the packets, about what a
-	// download suffers. Each drop moves it by rivalStep.
+	// download suffers. Each drop moves it by as much.
 	rivalLoss = 0.01
-	rivalStep = 0.01
 	// unbearableQueue makes every frame late, whoever has built it.
 	unbearableQueue = 400 * ms
 	// calmAfter is how long without a queue makes the next one a new event.
@@ -55,51 +43,67 @@ const (
 // so the estimate gets a floor, which only loss lowers.
 type rival struct {
 	floor unit.Rate // zero if there is no rival
+	// wide says that the link is too wide for the leastFloor to be what fills it. Not even loss takes that floor away.
+	wide bool
 
-	most     unit.Rate     // the highest floor, from the estimate when the trouble began
-	lasted   time.Duration // by how much the queue has been there more than not
-	mean     time.Duration // of the queue
-	levelAt  time.Duration // the last time that it was not growing
-	queuedAt time.Duration // the last sight of a queue
-	seenAt   time.Duration // the last sight of one that lasted
-	patient  bool          // the estimate has come down to the thinFloor, and the picture still moves
+	most      unit.Rate     // the highest floor, from the estimate when the trouble began
+	lasted    time.Duration // by how much the queue has been there more than not
+	queuedAt  time.Duration // the last sight of a queue
+	seenAt    time.Duration // the last sight of one that lasted
+	swampedAt time.Duration // the last sight of swampedLoss
+
+	pairs  pairMeter
+	runs   meter.Average // of loss
+	chance float64       // the link's loss when it was last steady
 }
 
-// undecided reports a queue that may yet turn out to be a rival's.
-func (r *rival) undecided() bool { return r.floor == 0 && r.lasted > 0 }
+// loses reports runs of loss that are so much more than the link's own.
+func (r *rival) loses(more float64) bool { return r.runs.Mean > r.chance+more }
 
 // observe follows a report that came so long after the last.
-func (r *rival) observe(now, elapsed, queue time.Duration, estimate unit.Rate, sender Sender) {
-	r.mean += time.Duration(float64(queue-r.mean) * float64(elapsed) / float64(trendSpan))
-	if queue <= r.mean+leastCreep {
-		r.levelAt = now
+func (r *rival) observe(now, elapsed time.Duration, delay *delayMeter, estimate unit.Rate, paused bool) {
+	if r.runs.Exceeds(swampedLoss, 1) {
+		r.swampedAt = now
 	}
-	if now-r.seenAt > rivalMemory {
+	queue := delay.queue
+	r.wide = r.pairs.rate() > 2*leastFloor && !delay.ordered && queue < unbearableQueue && !r.swamped(now)
+	if now-r.seenAt > rivalMemory || r.swamped(now) {
 		r.floor = 0
 	}
-	if r.patient = (r.patient || estimate == thinFloor) && r.undecided() && !sender.Paused && sender.Loss < thinLoss; r.patient {
-		elapsed /= thinPatience
-	}
-	if queue <= congestedQueue {
-		r.lasted = max(0, r.lasted-clearWeight*elapsed)
+	if queue <= congestedQueue && !(r.wide && r.loses(overflowLoss)) {
+		if r.lasted = max(0, r.lasted-clearWeight*elapsed); r.lasted == 0 && !r.loses(overflowLoss) && now-r.queuedAt > calmAfter {
+			r.pairs = pairMeter{} // What the link carried before the next queue may be what it has lost.
+		}
 		return
+	}
+	if delay.ordered { // TCP hides the loss by which a crowd is found, and its own queue may take twice as long to drain.
+		elapsed /= 2
 	}
 	if now-r.queuedAt > calmAfter && r.floor == 0 {
 		r.most = max(estimate*rivalShare, leastFloor)
 	}
 	r.queuedAt, r.lasted = now, min(r.lasted+elapsed, rivalAfter)
-	if queue > unbearableQueue {
+	if queue > unbearableQueue || r.swamped(now) {
 		r.lasted = 0
 	}
-	steady := r.lasted > rivalAfter/2 && now-r.levelAt > steadyAfter
 	switch {
-	case r.floor == 0 && (steady || r.lasted == rivalAfter):
-		if r.floor, r.seenAt = r.most, now; !sender.Paused {
+	case r.floor == 0 && r.lasted == rivalAfter:
+		if r.floor, r.seenAt = r.most, now; !paused {
 			r.floor = max(r.most*firstShare, leastFloor)
 		}
-	case r.lasted > rivalAfter/4:
+	case r.lasted > rivalAfter/2 || r.wide:
 		r.seenAt = now
 	}
+}
+
+func (r *rival) swamped(now time.Duration) bool { return now-r.swampedAt < calmAfter }
+
+// least is the floor in force.
+func (r *rival) least(now time.Duration) unit.Rate {
+	if r.wide && now-r.seenAt < rivalMemory {
+		return max(r.floor, min(leastFloor, r.pairs.rate()/wideGain))
+	}
+	return r.floor
 }
 
 // onQueued takes the fate of a packet that met the queue, and the link's loss by chance.
@@ -109,10 +113,28 @@ func (r *rival) onQueued(lost bool, chance float64) {
 		change--
 	}
 	least := min(r.floor, leastFloor)
-	r.floor = min(max(r.floor.Times(1+rivalStep*change), least), r.most)
+	r.floor = min(max(r.floor.Times(1+rivalLoss*change), least), r.most)
 }
 
 // yield lowers the floor at once.
 func (r *rival) yield(to unit.Rate) {
-	r.floor, r.lasted = min(r.floor, to), 0
+	if r.floor = min(r.floor, to); !r.wide {
+		r.lasted = 0
+	}
 }
+
+// pairMeter measures a link's own rate from packets that left together. Others' traffic hardly gets between them.
+type pairMeter struct{ stretch }
+
+// add takes an arrival, before the delayMeter does.
+func (p *pairMeter) add(m *delayMeter, sent, arrived time.Duration, size int) {
+	if sent != m.lastSent || arrived < m.lastArrival {
+		return
+	}
+	if p.bytes > leastTrain || p.arriving > trainSpan {
+		p.halve()
+	}
+	p.stretch.add(size, 0, arrived-m.lastArrival)
+}
+
+func (p *pairMeter) rate() unit.Rate { return unit.RateOf(p.bytes, p.arriving+ms) }

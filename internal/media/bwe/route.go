@@ -59,7 +59,7 @@ func (e *Estimator) watchRoute(now time.Duration, sender Sender) {
 	if !e.delay.deep {
 		e.delayFloor = delayFloor{}
 	}
-	plausible := e.delay.deep && e.crowd.runs.Mean < e.crowd.chance+routeLoss
+	plausible := e.delay.deep && !e.rival.loses(routeLoss)
 	bothWays := sender.LastRTT-sender.LeastRTT-queue > queue/2 // A crowd's queue is on the way down alone.
 	longer := e.route.observe(now, queue, plausible && bothWays)
 	if plausible && e.delayFloor.level(e.delay.quick.jitter) {

@@ -159,6 +159,7 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 	carried := size + u.untimed // since the last
 	u.untimed, u.timedAt = 0, now
 	u.delay.add(sent, now, carried, true)
+	u.sampler.addWait(&u.delay)
 	// On a thin link, one packet's own time on the wire passes for jitter, and would hide a full queue.
 	u.delay.queue = max(u.delay.queue, u.standing.add(sent, u.delay.least, standingSpan))
 	if u.delay.last > uplinkQueue {

@@ -204,12 +204,6 @@
   with: "\t\treturn reserve\n"
   package: internal/media/repair
   test: TestOnlyAFirstKeyframeMaySpendTheReserve
-- name: opening-no-dip
-  file: orders.go
-  text: " && !d.opening"
-  with: ""
-  package: internal/lab/edgecases
-  test: TestScatteredLossDoesNotSlowAPictureThatHasYetToAppear
 - name: first-report-lost
   file: feedback.go
   text: "sub.index.lastConfirmed <= max(0, sub.stream.resumesAt-1) &&"
@@ -438,12 +432,6 @@
   with: "usual.Times(min(0,"
   package: internal/media/bwe
   test: TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink
-- name: dip
-  file: bwe/dip.go
-  text: "return now < e.dip.until"
-  with: "return false"
-  package: internal/lab/edgecases
-  test: TestCrowdOnATightLinkDoesNotTakeItselfForADownload
 - name: overload
   file: bwe/drops.go
   text: "m.overall.Exceeds(meter.WorstChance"
@@ -458,20 +446,14 @@
   test: TestUntunedLinks/^policer-wide$
 - name: rival
   file: bwe/rival.go
-  text: "r.floor == 0 && (steady"
-  with: "false && r.floor == 0 && (steady"
-  package: scenarios
-  test: TestUntunedLinks/^download$
-- name: rival-steady
-  file: bwe/rival.go
-  text: "r.lasted > rivalAfter/2 &&"
-  with: "false && r.lasted > rivalAfter/2 &&"
+  text: "r.floor == 0 && r.lasted"
+  with: "false && r.floor == 0 && r.lasted"
   package: scenarios
   test: TestUntunedLinks/^download$
 - name: rival-loss
   file: bwe/rival.go
-  text: "rivalStep = 0.01"
-  with: "rivalStep = 0"
+  text: "1+rivalLoss*change"
+  with: "1+0*change"
   package: scenarios
   test: TestUntunedLinks/^download-shallow$
 - name: rival-unbearable
@@ -582,12 +564,6 @@
   with: "tutorLead = 0"
   package: internal/lab/edgecases
   test: TestOnALinkThatIsTooSmallTheTutor
-- name: rival-creep
-  file: bwe/rival.go
-  text: "leastCreep = 2"
-  with: "leastCreep = 0"
-  package: internal/media/bwe
-  test: TestAQueueThatCreepsUpIsARivalsSoonerThanOneThatHasFilled
 - name: rival-clear
   file: bwe/rival.go
   text: "max(0, r.lasted-clearWeight*elapsed)"
@@ -1044,34 +1020,16 @@
   with: "smallRisk = 1"
   package: internal/media/repair
   test: TestASmallEncodingOrAScreen
-- name: rival-thin
+- name: rival-wide
   file: bwe/rival.go
-  text: "thinFloor = 350"
-  with: "thinFloor = 0"
+  text: "r.wide && now-r.seenAt"
+  with: "false && now-r.seenAt"
   package: internal/media/bwe
-  test: TestAQueueThatStandsLeavesThinVideo
-- name: rival-thin-loss
-  file: bwe/rival.go
-  text: "thinLoss  = 0.04"
-  with: "thinLoss = 1"
-  package: internal/media/bwe
-  test: TestAQueueThatStandsLeavesThinVideo
-- name: rival-thin-pace
-  file: bwe/rival.go
-  text: "thinPace = 2, 1.5"
-  with: "thinPace = 2, 1"
-  package: internal/media/bwe
-  test: TestAQueueThatStandsLeavesThinVideo
+  test: TestAQueueLeavesThinVideoAtOnce
 - name: rival-pace
   file: bwe/estimator.go
   text: "*rivalPace"
   with: ""
-  package: internal/media/bwe
-  test: TestAPausedVideoGetsItsShare
-- name: rival-patience
-  file: bwe/rival.go
-  text: "thinPatience = 3"
-  with: "thinPatience = 1"
   package: internal/media/bwe
   test: TestAPausedVideoGetsItsShare
 - name: rival-first-share
@@ -1169,7 +1127,7 @@
   text: "overflowing := e.overflowRate(now)"
   with: "overflowing := 0 * e.overflowRate(now)"
   package: internal/media/bwe
-  test: TestTheLossOfAFallStartsNoTrial
+  test: TestALinkThatOverflowsIsTakenToHaveFallen
 - name: pause-has-no-rate
   file: bwe/delay.go
   text: "busyAbove || held:"
@@ -1182,12 +1140,6 @@
   with: "if false"
   package: internal/media/bwe
   test: TestARadiosBurst
-- name: fall-no-trial
-  file: bwe/estimator.go
-  text: "e.crowd.excuse(now)"
-  with: "_ = now"
-  package: internal/media/bwe
-  test: TestTheLossOfAFallStartsNoTrial
 - name: fall-own-link
   file: bwe/fall.go
   text: "case f.held >= ownProbes:"
@@ -1272,28 +1224,10 @@
   with: "unit.RateOf(0,"
   package: internal/lab/edgecases
   test: TestAPausedPictureReturnsOnAThinFarLossyLink
-- name: crowd-starves-tcp
-  file: bwe/crowd.go
-  text: "starvedTCP = 200"
-  with: "starvedTCP = 1"
-  package: internal/lab/edgecases
-  test: TestACrowdThatGathersSlowlyDrainsItsQueue
-- name: crowd-deep-trial
-  file: bwe/crowd.go
-  text: "deepPatience = 12"
-  with: "deepPatience = 0"
-  package: internal/media/bwe
-  test: TestATrialWaitsForADeepQueueToDrain
-- name: rival-thin-lossy
-  file: bwe/estimator.go
-  text: "e.fall.steadyAt != 0"
-  with: "false"
-  package: internal/lab/edgecases
-  test: TestADownloadOnALossyLinkThatHasShrunkLeavesAPicture
 - name: route-lossy
   file: bwe/route.go
-  text: "e.crowd.chance+routeLoss"
-  with: "routeLoss"
+  text: "!e.rival.loses(routeLoss)"
+  with: "e.rival.runs.Mean < routeLoss"
   package: internal/lab/edgecases
   test: TestARouteThatGrowsInSmallStepsIsNotTakenForADeepQueue
 - name: up-policer

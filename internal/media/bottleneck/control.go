@@ -1,0 +1,188 @@
+package bottleneck
+
+import (
+	"math"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+const (
+	// A link is full at so much more wait or loss than its group bears.
+	fullWait, fullLoss = 20 * ms, 0.03
+	// Each cut leaves this much of a share, and takes obeyed rounds to show.
+	cut, obeyed = 0.88, 5
+	// growth is a share's in a round. It has doubled after ramp rounds, and goes on rising.
+	growth, ramp = 0.003, 40
+	// bearsFor is for how many rounds a queue that cuts did not shorten is borne, before they are tried again.
+	bearsFor = 100
+	// leastShare carries sound, pictureShare also the least picture, and at ampleShare the link has room for all.
+	leastShare, pictureShare, ampleShare = 100 * unit.Kbps, 320 * unit.Kbps, 4 * unit.Mbps
+)
+
+// load is a group's state in one round.
+type load struct {
+	wait  time.Duration
+	loss  float64
+	total unit.Rate
+	// mean is over the members, and busy over their bits, so that it leaves out those whose cameras are off.
+	mean, busy unit.Rate
+	members    int
+}
+
+// control finds the share at which a group leaves its link no queue.
+type control struct {
+	rate unit.Rate // zero for none
+	full bool
+	// buffer is the longest wait so far. A short one must not be left to overflow before the share yields.
+	buffer time.Duration
+	// deep says that the link holds a queue before it drops anything, so that loss without one is a radio's.
+	deep bool
+
+	atCut    load
+	sinceCut int       // rounds
+	cuts     int       // since the link was last calm
+	carried  unit.Rate // the most at any of those
+	grown    int       // rounds since a cut, or since the link was last far from full
+	// vain says that the last cut was obeyed, and did not help. before is the share without it.
+	vain   bool
+	before unit.Rate
+
+	// What a download or a radio causes is borne.
+	borneWait time.Duration
+	borneLoss float64
+	borneFor  int
+}
+
+func newControl(rate unit.Rate) control { return control{rate: rate, borneLoss: fullLoss} }
+
+// shareAt is a member's, by its rank from -1 to 1. Where not all pictures fit, equal shares would pause them all, and then resume them all into an overflow.
+func (c *control) shareAt(rank float64) unit.Rate {
+	const spread = 0.8
+	return max(c.rate+max(0, min(c.rate, pictureShare-c.rate)).Times(spread*rank), leastShare)
+}
+
+// makeRoom leaves the sum of the shares the same with one more member. Only a full link takes pictures away.
+func (c *control) makeRoom(members int) {
+	less := c.rate.Times(float64(members) / float64(members+1))
+	if c.rate >= pictureShare {
+		less = max(less, pictureShare)
+	}
+	c.rate = less
+}
+
+// cutAgain reports trouble that has just needed more than one cut.
+func (c *control) cutAgain() bool { return c.cuts > 1 && c.sinceCut == 0 }
+
+// steer takes each round's load, and the signs that the members have had in common.
+func (c *control) steer(l load, past *signs) {
+	c.sinceCut, c.buffer = c.sinceCut+1, max(c.buffer, l.wait)
+	if c.borneFor--; c.borneFor < 0 {
+		c.borneWait = 0
+	}
+	c.deep = c.deep || l.wait > 2*fullWait && c.rate > 0 && c.cuts == 0
+	switch c.full = l.wait > c.borneWait+min(max(c.buffer/2, fullWait/3), fullWait) || l.loss > c.mostLoss(l); {
+	case !c.full:
+		c.grow(l)
+	case c.rate == 0:
+		if c.lasts(l, past) { // Reports that a full uplink loses make what arrives look less than it is.
+			c.cutTo(max(l.mean, pictureShare), l)
+		}
+	case c.sinceCut >= obeyed:
+		c.backOff(l)
+	}
+}
+
+// mostLoss allows for chance, which is large in a small group on lossy radios.
+func (c *control) mostLoss(l load) float64 {
+	most := c.borneLoss + max(fullLoss, math.Sqrt(c.borneLoss/float64(l.members)))
+	if c.deep {
+		return max(most, meter.WorstChance)
+	}
+	return most
+}
+
+// lasts reports trouble that the members have not ended by themselves. An outage or a stall leaves less.
+func (c *control) lasts(l load, past *signs) bool {
+	full := 0
+	for ago := range window {
+		if past.wait(ago) > fullWait || past.loss(ago) > c.mostLoss(l) {
+			full++
+		}
+	}
+	return full > window/3
+}
+
+func (c *control) grow(l load) {
+	c.borneLoss += (l.loss - c.borneLoss) / window
+	c.cuts, c.vain = 0, false
+	if c.rate == 0 {
+		return
+	}
+	c.grown++
+	ripe := min(float64(c.grown)/ramp, 4)
+	if c.rate < pictureShare { // Each step resumes whole pictures.
+		ripe /= 2
+	}
+	if c.sinceCut > obeyed {
+		c.rate = max(c.rate, l.mean.Times(cut)) // That much is proven.
+		if l.total < c.carried.Times(cut*cut) { // Pictures have paused, or people have left.
+			ripe, c.grown = 0, 0
+			if c.rate < max(c.carried/unit.Rate(l.members), pictureShare) { // More would be untested when they resume.
+				ripe = 2
+			}
+		}
+	}
+	if c.rate = c.rate.Times(1 + growth*(1+ripe*ripe)); c.rate > ampleShare {
+		c.rate = 0
+	}
+}
+
+// backOff cuts the share, unless two cuts in a row have been in vain. A link that shrinks explains only one.
+func (c *control) backOff(l load) {
+	vain := c.wasInVain(l)
+	if vain && c.vain {
+		if c.borneLoss = l.loss; l.wait > fullWait {
+			c.borneWait, c.borneFor = 2*l.wait, bearsFor
+		}
+		c.rate, c.sinceCut, c.cuts, c.vain = max(c.before, pictureShare.Times(cut*cut)), 0, 0, false
+		return
+	}
+	to := min(c.rate.Times(cut), max(l.busy.Times(1/cut), c.rate/2))
+	if c.drains(l) {
+		to = c.rate
+	}
+	c.vain = vain
+	c.cutTo(to, l)
+}
+
+func (c *control) drains(l load) bool {
+	return c.cuts > 0 && l.wait > fullWait && l.wait < c.atCut.wait-fullWait
+}
+
+// wasInVain reports trouble that has outlasted an obeyed cut. A queue of the group's own keeps the link
+// busy with the group's packets, so if fewer of them arrive, somebody else has taken their room.
+func (c *control) wasInVain(l load) bool {
+	switch {
+	case c.rate == leastShare:
+		return c.cuts > 0 && !c.drains(l)
+	case c.before < pictureShare.Times(cut*cut): // Pictures that pause and repairs that stop make the sum too rough to tell.
+		return false
+	case c.cuts == 0 || l.total > c.atCut.total.Times((1+cut)/2):
+		return false
+	case l.wait > fullWait:
+		return l.loss < meter.WorstChance && l.wait > c.atCut.wait/2
+	}
+	return l.loss > c.atCut.loss-fullLoss
+}
+
+func (c *control) cutTo(rate unit.Rate, l load) {
+	if c.rate = max(rate, leastShare); !c.vain {
+		c.before = c.rate
+	}
+	if c.cuts == 0 {
+		c.carried = 0
+	}
+	c.atCut, c.sinceCut, c.grown, c.cuts, c.carried = l, 0, 0, c.cuts+1, max(c.carried, l.total)
+}
