@@ -37,7 +37,7 @@ The tag is 6 bytes shorter, and the budget counts that: small packets would othe
 ## The voice
 
 libwebrtc's own RED copies the last N frames, by a field trial. The prototype had 1.7% concealed with one copy, and 0.8 to 1.2% with six.
-The page's six reach back 180 ms, and so do nine in a row: 0 to 0.5% over 14 runs, at 185 kbit/s. The SDK sends them only on a lossy path that has room, by answering a reordered offer.
+The page's six reach back 180 ms, and so do nine in a row: 0 to 0.5% in every run, at 185 kbit/s. The SDK sends them only on a lossy path that has room, by answering a reordered offer.
 
 ## The picture
 
@@ -53,6 +53,8 @@ The stand-in is on `mobile15`, and watches a page on a clean link. A freeze is a
 | That, and a cover chosen by `framesReceived` | 1.0, 2.8, 2.3; and in 60 s of new seeds 0, 2.4, 0.3 | Chosen |
 
 The wrong guess was that a cover cannot work from statistics. `framesReceived` counts a frame when it enters the buffer whole and in order. So with a buffer, a stall is known before it would be seen.
+One run of 40 s each, for comparison: a page had 0% frozen and 0.3% of its voice concealed; the stand-in with no field trial 2.3% and 2.4%; `@roamhq/wrtc` 2.9% and 1.8%.
+Longer frames by `a=ptime` might help those two, and were not tried.
 The price is 23 to 35 changes of stream a minute. Each is a new `streamURL`, and whether a real `RTCView` blinks at that is unknown.
 
 ## Failover
