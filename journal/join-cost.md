@@ -40,7 +40,7 @@ The trial could not notice a cut, and had no fallback for the last release. With
 
 ## The second attempt
 
-**Problem.** The same aim, half of f80b0d0b's CPU, after the peak had collapsed on 40 machines. **It is missed again: a join costs 0.73 to 0.81 of what it did.**
+**Problem.** The same aim, half of f80b0d0b's CPU, after the peak had collapsed on 40 machines. **It is missed again: a join costs 0.8 of what it did.**
 
 `tools/joincost` now uses TLS, and counts the client too. The table is from `perf` at 2 kHz over 400 joins, 40 a second, on three relays that share four virtual Xeon cores of a busy machine.
 A profile of the same people at rest is taken off. Sampling adds about a sixth to each figure. The limit counts only what the protocols demand, at the prices in that profile.
@@ -75,8 +75,8 @@ Three rounds in turn, of 294 joins at 50 a second, on those cores. Each row incl
 | Copies of a DTLS datagram answered once, and none at first for a standby | 23.4, 21.3, 19.9 | 6.8, 6.4, 5.6 | 17.3, 16.4, 15.5 |
 | Trial: no socket with the first standby | 19.5, 18.9, 17.7 | 5.5, 5.2, 4.7 | 14.1, 13.6, 13.2 |
 
-On 32 EPYC cores, with four shards and 150 joins a second, f80b0d0b took 50.0, 38.9 and 31.5 ms, in turn with the third row's 26.3, 25.6 and 27.5.
-The host kept the first runs waiting for 93 and 51 s, against 36 and 3, so their ratios of 0.53 and 0.66 are no gain of ours. With one shard and 60 joins a second, both versions refused lessons as `full` there.
+On a quiet machine of 32 EPYC cores, with four shards and 150 joins a second, f80b0d0b took 35.1, 30.9 and 32.1 ms, in turn with 25.1, 25.8 and 27.8. Those are ratios of 0.72, 0.83 and 0.87.
+An earlier round read 0.53, 0.66 and 0.87, but the host had kept the first two baselines waiting for 93 and 51 s. With one shard and 60 joins a second, both versions refused lessons as `full` there.
 
 The small changes are under the noise of a run, so their gains are read from profiles: P-256 0.6 ms, stacks 0.6, compression 0.2, the token 0.2 and the key log 0.1.
 On a clean link, a standby's handshake now takes two datagrams from the relay, where a capture showed nine. The client's figure includes the harness's proxies, about 1.5 ms.
@@ -111,7 +111,7 @@ A pair's two joins make 12 calls with 48 kB, where they had 63. `TestAJoinMakesF
 2. **The socket with the first standby** is 3 ms of the relays' time, 3 of the client's, and a fifth of the store's, since a standby reads the quorum before it welcomes anyone. The control channel could carry that socket alone.
    But the read keeps a removed member out, and the WebSocket shows that newcomers can reach the standby. Both clients' failover would change.
 
-With both, a join would be at about 0.55. The rest is spread over a hundred functions.
+With both, a join would be at about 0.55 to 0.6. The rest is spread over a hundred functions.
 
 **A wrong guess.** The first profile after the stream read 0.78, and the next 0.70, so the aim looked near. Their baseline was one run that the busy machine had slowed. The store's figure, which no change touched, shows such a run.
 

@@ -104,7 +104,7 @@ func TestAJoinMakesFewDialsWritesHandshakesAndCalls(t *testing.T) {
 		`signal_events_total{event="dials"}`:             4,
 		`cluster_events_total{event="mirror_calls"}`:     12,
 		`cluster_events_total{event="mirror_bytes"}`:     52_000,
-		`store_writes_total`:                             3, // one may be a book of attendance
+		`store_writes_total`:                             2,
 		`store_written_bytes_total`:                      11_000,
 		handshakes:                                       6,
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -16,11 +17,17 @@ import (
 
 // transact returns only an answer of the known store that is no older than any before it.
 func (s *Store) transact(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if slices.ContainsFunc(request.Success, isWrite) {
+	if writesRoom(request) {
 		s.counters.writes.Add(1)
 		s.counters.writtenBytes.Add(uint64(proto.Size(request)))
 	}
 	return s.confirm(ctx, request, s.isExternal())
+}
+
+func writesRoom(request *pb.TxnRequest) bool {
+	return slices.ContainsFunc(request.GetSuccess(), func(op *pb.RequestOp) bool {
+		return bytes.HasPrefix(op.GetRequestPut().GetKey(), []byte(layout.Rooms)) || writesRoom(op.GetRequestTxn())
+	})
 }
 
 // confirm is transact. Some releases of etcd can answer a read from the past after a pause, and this

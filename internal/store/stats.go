@@ -19,7 +19,7 @@ type Stats struct {
 	WatchResets uint64 // full reads made by watches
 	Unreadable  uint64 // records that a list or a watch passed over
 
-	Writes, WrittenBytes uint64 // transactions that asked to write, and their size
+	Writes, WrittenBytes uint64 // transactions that asked to write a room, and their size
 
 	Latency time.Duration // the mean of the latest answers
 
