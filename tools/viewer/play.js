@@ -8,7 +8,7 @@ import { CELLS } from "./cells.js";
 import { playLesson } from "./lesson.js";
 import { Stage } from "./stage.js";
 
-const USAGE = `usage: node play.js [--relay BINARY] [--label NAME] [--seeds 1,2] [--seconds 50] [--vp8] [--trace FILE]... [--work DIRECTORY] CELL...
+const USAGE = `usage: node play.js [--relay BINARY] [--label NAME] [--seeds 1,2] [--seconds 50] [--vp8] [--clip NAME] [--video best] [--trace FILE]... [--work DIRECTORY] CELL...
 cells: ${Object.keys(CELLS).join(" ")}`;
 /** What a run may take beyond its measured time. */
 const SET_UP_MS = 90_000;
@@ -23,7 +23,7 @@ function readArguments() {
   const bin = join(import.meta.dirname, "../../bin");
   /** @type {(usual: string) => {type: "string", default: string}} */
   const text = (usual) => ({ type: "string", default: usual });
-  const options = { relay: text(join(bin, "brightrelay")), label: text("run"), seeds: text("1"), seconds: text("50"), work: text(join(bin, "viewer")) };
+  const options = { relay: text(join(bin, "brightrelay")), label: text("run"), seeds: text("1"), seconds: text("50"), clip: text("camera"), video: text(""), work: text(join(bin, "viewer")) };
   try {
     return parseArgs({ options: { ...options, vp8: { type: "boolean", default: false }, trace: { type: "string", multiple: true } }, allowPositionals: true });
   } catch (error) {
@@ -38,7 +38,7 @@ if (![seconds, ...seeds].every((n) => Number.isSafeInteger(n) && n > 0)) refuse(
 const traces = values.trace?.map((file) => resolve(file));
 for (const file of traces ?? []) if (!existsSync(file)) refuse(`there is no ${file}`);
 if (!existsSync(binary)) refuse(`there is no ${binary}: run make build`);
-if (!existsSync(join(work, "clips/speech.wav"))) refuse(`there are no clips in ${work}: run tools/viewer/prepare`);
+if (!existsSync(join(work, `clips/${values.clip}.y4m`))) refuse(`there is no clip ${values.clip} in ${work}: run tools/viewer/prepare`);
 if (process.getuid?.() !== 0) refuse("network namespaces need root");
 
 let interrupted = false;
@@ -51,7 +51,7 @@ for (const { cell, trace, seed } of cells.flatMap((cell) => (traces ?? [undefine
   const stage = new Stage(`${path}.log`);
   try {
     const late = sleep(seconds * 1000 + SET_UP_MS).then(() => Promise.reject(new Error("timed out")));
-    const run = await Promise.race([playLesson(stage, { cell, label: values.label, seed, seconds, binary, work, vp8: values.vp8, trace }), signalled, late]);
+    const run = await Promise.race([playLesson(stage, { cell, label: values.label, seed, seconds, binary, work, vp8: values.vp8, clip: values.clip, video: values.video, trace }), signalled, late]);
     writeFileSync(`${path}.json`, JSON.stringify(run));
     console.log(`${path}.json`);
   } catch (error) {
