@@ -17,12 +17,22 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
+// The values of a room's Video.
+const (
+	VideoBest     = room.Best
+	VideoBalanced = room.Balanced
+	VideoThrifty  = room.Thrifty
+)
+
 type (
-	// Room has the fields ID, Created, Members, Budget, Owner, Standby, Epoch, Region, Opens, Closes, NeedsTutor and Record.
+	// Room has the fields ID, Created, Members, Budget, Owner, Standby, Epoch, Region, Opens, Closes, NeedsTutor, Record and Video.
 	Room = apiclient.Room
 	// RoomChange has Members, which unless nil is the whole list, and a BudgetChange as its Budget.
 	// Region, Opens, Closes, NeedsTutor and Record are pointers, and nil keeps the value. The zero time lifts a bound.
+	// An empty Video keeps the value too.
 	RoomChange = apiclient.RoomChange
+	// VideoSetting says how many bytes a room's cameras spend on their pictures.
+	VideoSetting = room.Video
 	// Member has an ID, a Name, a Role and the fields of Permissions. In a change, an empty one keeps its value, but a
 	// tutor needs their Role, and ClearName empties the name. One that is read has a Version, which guards against a stale write.
 	Member = apiclient.Member

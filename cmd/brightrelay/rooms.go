@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 type roomsCommand struct {
@@ -96,6 +97,7 @@ type roomsCreate struct {
 	Closes     *timeBound `placeholder:"TIME" help:"The lesson ends at this time. An empty one lifts the bound."`
 	NeedsTutor *bool      `negatable:"" help:"Students reach each other only while a tutor is in the lesson."`
 	Record     *bool      `negatable:"" help:"Record its lessons."`
+	Video      room.Video `placeholder:"SETTING" help:"What its cameras spend on their pictures: best, balanced or thrifty. A new room has balanced."`
 	Metadata   string     `placeholder:"JSON" help:"An object of up to 4 KiB that its events carry, or null to remove that."`
 }
 
@@ -116,7 +118,7 @@ func (r roomsCreate) Run(parent *roomsCommand) error {
 	return askAndShow(&parent.Admin, func(ctx context.Context, c *api.Client) (api.Room, error) {
 		return c.PutRoom(ctx, r.Room, api.RoomChange{
 			Budget: r.change(), Region: r.Region, Opens: (*time.Time)(r.Opens), Closes: (*time.Time)(r.Closes), NeedsTutor: r.NeedsTutor, Record: r.Record,
-			Metadata: json.RawMessage(r.Metadata),
+			Video: r.Video, Metadata: json.RawMessage(r.Metadata),
 		})
 	}, printRoom)
 }
@@ -176,6 +178,7 @@ func printRoom(w io.Writer, r api.Room) {
 	line(!r.Closes.IsZero(), "closes", r.Closes.Format(time.RFC3339))
 	line(r.NeedsTutor, "needs tutor", true)
 	line(r.Record, "record", true)
+	line(r.Video != "" && r.Video != room.Balanced, "video", r.Video)
 	line(len(r.Metadata) > 0, "metadata", string(r.Metadata))
 	if len(r.Members) > 0 {
 		fmt.Fprintln(w)

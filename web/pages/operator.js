@@ -11,7 +11,7 @@ import { drawTimeline } from "./timeline.js";
  * @typedef {{name: string, zone: string, region?: string, alive: boolean, draining: boolean, store_leader: boolean, rooms: number,
  *   standby_rooms: number, people: number, streams: number, capacity: number, reserved: number, limit: number, unfit?: string}} Relay
  * @typedef {{id: string, members: {id: string, name: string}[] | null, owner: string, standby: string, epoch: number,
- *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}, opens?: string, closes?: string, needs_tutor?: boolean, record?: boolean}} Room
+ *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}, opens?: string, closes?: string, needs_tutor?: boolean, record?: boolean, video?: string}} Room
  */
 
 const REFRESH_MS = 2000;
@@ -107,9 +107,9 @@ function relayRow(relay, stale) {
 }
 
 /** @param {Room} room */
-function rulesOf({ opens, closes, needs_tutor, record }) {
+function rulesOf({ opens, closes, needs_tutor, record, video = "balanced" }) {
   const time = (/** @type {string} */ at) => new Date(at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  return [opens && `opens ${time(opens)}`, closes && `closes ${time(closes)}`, needs_tutor && "needs a tutor", record && "recorded"].filter(Boolean).join("; ");
+  return [opens && `opens ${time(opens)}`, closes && `closes ${time(closes)}`, needs_tutor && "needs a tutor", record && "recorded", video !== "balanced" && `${video} video`].filter(Boolean).join("; ");
 }
 
 /** @param {Room} room */

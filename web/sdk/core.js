@@ -134,6 +134,11 @@ export class LessonCore extends Emitter {
     return Boolean(this.#people.lesson.awaits_tutor);
   }
 
+  /** The room's setting of what cameras spend on their pictures. */
+  get video() {
+    return this.#people.lesson.video ?? "balanced";
+  }
+
   /** When the lesson ends, if the room has such a time. */
   get closes() {
     const { closes } = this.#people.lesson;

@@ -11,12 +11,13 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {typeof SOURCES[number]} Permission */
 /** @typedef {Permission | "screen_audio"} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
-/** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean, buffer_ms?: number}} View */
-/** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean}} Need */
+/** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean, buffer_ms?: number, half_size?: boolean}} View */
+/** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean, half_size?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
 /** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost", denied?: Permission[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
-/** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string}} RosterLesson */
+/** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
+/** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string, video?: VideoSetting}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */
 /** @typedef {{member: string, id: TrackSource, encodings: {mid?: string, ssrc?: number}[]}} OfferedTrack */
 /** @typedef {{sdp?: string, publish?: PublishedTrack[], tracks?: OfferedTrack[], ice_servers?: RTCIceServer[]}} Description */

@@ -26,6 +26,7 @@ type Room struct {
 	Closes     time.Time       `json:"closes,omitzero"`
 	NeedsTutor bool            `json:"needs_tutor"`
 	Record     bool            `json:"record"`
+	Video      room.Video      `json:"video"`
 	Metadata   json.RawMessage `json:"metadata,omitempty"`
 }
 
@@ -96,6 +97,8 @@ type RoomChange struct {
 	NeedsTutor *bool `json:"needs_tutor,omitempty"`
 	// Record, unless nil, says whether its lessons are recorded.
 	Record *bool `json:"record,omitempty"`
+	// Video, unless empty, says how many bytes its cameras spend on their pictures.
+	Video room.Video `json:"video,omitempty"`
 	// Metadata, unless empty, is a JSON object of up to 4 KiB that goes into the room's events. JSON's null removes it.
 	Metadata json.RawMessage `json:"metadata,omitempty"`
 }

@@ -30,6 +30,9 @@ func (b roomBody) applyRules(rules *room.Rules) error {
 		return invalid("closes", "is %s, and must be after opens, which is %s", rules.Closes.Format(time.RFC3339), rules.Opens.Format(time.RFC3339))
 	}
 	rules.NeedsTutor, rules.Record = *cmp.Or(b.NeedsTutor, &rules.NeedsTutor), *cmp.Or(b.Record, &rules.Record)
+	if b.Video != "" {
+		return rules.SetVideo(b.Video)
+	}
 	return nil
 }
 

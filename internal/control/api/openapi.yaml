@@ -590,6 +590,7 @@ components:
         closes: {type: string, format: date-time, nullable: true, description: "The lesson ends then, and a later join gets `closed`. Null lifts the bound. If absent, it stays as it is."}
         needs_tutor: {type: boolean, description: "Students reach each other only while a tutor is in the lesson. If absent, it stays as it is."}
         record: {type: boolean, description: "Its lessons are recorded. If absent, it stays as it is."}
+        video: {type: string, enum: [best, balanced, thrifty], description: "What its cameras spend on their pictures. A new room has `balanced`. If absent, it stays as it is."}
         metadata: {type: object, nullable: true, description: "Your own data, of up to 4 KiB, which the room's events carry. Null removes it. If absent, it stays as it is."}
     Room:
       type: object
@@ -605,6 +606,7 @@ components:
         closes: {type: string, format: date-time, description: In UTC. Absent if there is no such bound.}
         needs_tutor: {type: boolean}
         record: {type: boolean}
+        video: {type: string, enum: [best, balanced, thrifty]}
         metadata: {type: object}
         owner: {type: string, description: The relay that carries the room. Empty while it is idle.}
         standby: {type: string, description: The relay that would take over. May be empty.}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -77,7 +78,8 @@ func (s *server) roomOf(record room.Room) Room {
 	return Room{
 		ID: record.ID, Created: record.Created, Members: members, Budget: budgetOf(record.Budget),
 		Region: record.Region, Owner: record.Owner, Standby: record.Standby, Epoch: record.Epoch,
-		Opens: record.Opens, Closes: record.Closes, NeedsTutor: record.NeedsTutor, Record: record.Record, Metadata: json.RawMessage(record.Metadata),
+		Opens: record.Opens, Closes: record.Closes, NeedsTutor: record.NeedsTutor, Record: record.Record,
+		Video: cmp.Or(record.Video, room.Balanced), Metadata: json.RawMessage(record.Metadata),
 	}
 }
 

@@ -112,7 +112,11 @@ func (l *Lesson) NeedsChanged(s *Session, needs track.Needs) {
 
 func (l *Lesson) sendNeeds(s *Session) {
 	if s.needs != nil && s.features.Adaptive {
-		l.send(s, protocol.Message{Type: protocol.TypeNeeds, Needs: protocol.ListNeeds(*s.needs)})
+		needs := protocol.ListNeeds(*s.needs)
+		for i, need := range needs {
+			needs[i].HalfSize = s.halfSize && need.Source == track.Camera && need.Encoding == 0
+		}
+		l.send(s, protocol.Message{Type: protocol.TypeNeeds, Needs: needs})
 	}
 }
 

@@ -30,6 +30,7 @@ func (l *Lesson) sendRoster() {
 	for _, s := range l.sessions {
 		l.sendRosterTo(s)
 	}
+	l.reviewSizes()
 	l.updateMessages()
 }
 
@@ -51,7 +52,7 @@ func (l *Lesson) sendRosterTo(s *Session) {
 func (l *Lesson) rosterFor(to *Session) protocol.Message {
 	viewer := l.memberOf(to)
 	roster := protocol.Message{Type: protocol.TypeRoster, Lesson: protocol.LessonState{
-		Recording: l.record.Record, AwaitsTutor: l.awaitsTutor(), Closes: l.record.Closes,
+		Recording: l.record.Record, AwaitsTutor: l.awaitsTutor(), Closes: l.record.Closes, Video: string(l.record.Video),
 	}}
 	for _, member := range l.record.Members {
 		switch s := l.sessionOf(member.ID); {
@@ -122,6 +123,7 @@ func (l *Lesson) announce() {
 	if due&offersDue == 0 {
 		return
 	}
+	l.reviewSizes()
 	if l.owned() {
 		for _, s := range l.sessions {
 			allowed := s.state.Without(s.access.Denied)

@@ -84,6 +84,7 @@ type Session struct {
 	reported    reported
 	paused      []pause
 	needs       *track.Needs // nil until the packet path has said
+	halfSize    bool         // of its camera, as its client was last told
 	smallOffset *uint32
 
 	justIntroduced bool // to the recorder, so that a client who toggles Told floods nobody

@@ -39,3 +39,30 @@ func (l *Lesson) knownViews(s *Session) []protocol.View {
 
 // applyViews tells the packet path what to send. It must follow each offer and answer.
 func (s *Session) applyViews() { s.media.SetViews(s.party.Views(s.views)) }
+
+// reviewSizes tells each publisher when all who get its large camera show it at half size, and when that ends.
+func (l *Lesson) reviewSizes() {
+	for _, s := range l.sessions {
+		if half := l.isShownAtHalfSize(s); half != s.halfSize && l.owned() {
+			s.halfSize = half
+			l.sendNeeds(s)
+		}
+	}
+}
+
+func (l *Lesson) isShownAtHalfSize(publisher *Session) (half bool) {
+	for _, viewer := range l.sessions {
+		if viewer == publisher || l.memberOf(viewer).Waiting {
+			continue
+		}
+		i := slices.IndexFunc(viewer.views, func(v protocol.View) bool { return v.Member == publisher.member() && v.Track == track.Camera })
+		switch {
+		case i >= 0 && viewer.views[i].Size != track.Large:
+		case i >= 0 && viewer.views[i].HalfSize:
+			half = true
+		default:
+			return false
+		}
+	}
+	return half
+}

@@ -13,6 +13,8 @@ type LessonState struct {
 	AwaitsTutor bool `json:"awaits_tutor,omitempty"`
 	// Closes, unless zero, is when the lesson ends.
 	Closes time.Time `json:"closes,omitzero"`
+	// Video is the room's setting: "best", "thrifty", or empty for "balanced".
+	Video string `json:"video,omitempty"`
 }
 
 // Without returns the state with some tracks off, and any that need their permission.

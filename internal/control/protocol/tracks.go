@@ -23,6 +23,8 @@ type Need struct {
 	Encoding int          `json:"encoding"` // its place among the track's, from 0
 	// CoverOnly says that nobody watches it but in a stall of the large one.
 	CoverOnly bool `json:"cover_only,omitempty"`
+	// HalfSize says that every viewer of a large camera has said so in their View.
+	HalfSize bool `json:"half_size,omitempty"`
 }
 
 // ListNeeds returns the members of a set.
@@ -30,7 +32,7 @@ func ListNeeds(needs track.Needs) (list []Need) {
 	for _, source := range track.Publishable {
 		for rank := range track.MaxEncodings {
 			if needs.Has(source, rank) {
-				list = append(list, Need{source, rank, source == track.Camera && rank > 0 && needs&track.CoverOnly != 0})
+				list = append(list, Need{Source: source, Encoding: rank, CoverOnly: source == track.Camera && rank > 0 && needs&track.CoverOnly != 0})
 			}
 		}
 	}
@@ -72,6 +74,8 @@ type View struct {
 	Size   track.Size   `json:"size"`
 	// Cover asks for the small encoding beside a large one. Only an adaptive client gets it.
 	Cover bool `json:"cover,omitempty"`
+	// HalfSize says that a large camera is shown at 640 by 360 pixels or less.
+	HalfSize bool `json:"half_size,omitempty"`
 	// BufferMS is how long a client with Features.PlayoutDelay wants a video's frames held.
 	BufferMS uint16 `json:"buffer_ms,omitempty"`
 }

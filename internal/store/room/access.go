@@ -18,6 +18,8 @@ type Rules struct {
 	NeedsTutor bool `json:"needs_tutor,omitempty"`
 	// Record lets the recorder join.
 	Record bool `json:"record,omitempty"`
+	// Video is empty for Balanced.
+	Video Video `json:"video,omitempty"`
 }
 
 // OpensAfter reports whether it is too early to join.

@@ -25,6 +25,7 @@ var features = []feature{
 	{compat.Feature{Name: "recording", Since: 2}, func(r Room) bool { return r.Record }},
 	{compat.Feature{Name: "a room's metadata", Since: 4}, func(r Room) bool { return r.Metadata != "" }},
 	{compat.Feature{Name: "the role assistant", Since: 4}, anyMember(func(m Member) bool { return m.Role == Assistant })},
+	{compat.Feature{Name: "a room's video", Since: 4}, func(r Room) bool { return r.Video != "" }},
 	{compat.Feature{Name: "ending a lesson", Since: 4}, func(r Room) bool { return r.Ended != 0 }},
 }
 

@@ -227,7 +227,8 @@ export class Relays {
 
   get #output() {
     const { sound, uplinkBps, heavyLoss } = this.paths;
-    return { devices: this.#devices, cameraBps: Math.min(this.#cameraBps, this.messages.pace.cameraBps(performance.now())), demand: this.#demand, sound, uplinkBps, heavyLoss };
+    const cameraBps = Math.min(this.#cameraBps, this.messages.pace.cameraBps(performance.now()));
+    return { devices: this.#devices, cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss, video: this.owner?.lesson?.video };
   }
 
   /** Brings every relay that has welcomed us up to date. */

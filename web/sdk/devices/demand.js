@@ -9,6 +9,8 @@ const MOVE_HOLDS_MS = 3000;
 export class Demand {
   /** Nobody watches the camera's small encoding but in a stall of the large one. */
   coverOnly = false;
+  /** Nobody shows the camera at more than half its size. */
+  halfSize = false;
   /** @type {Set<string>} */
   #needed = new Set();
   /** @type {Set<string>} */
@@ -20,6 +22,7 @@ export class Demand {
   /** @param {Need[]} needs the owner's latest word */
   tell(needs) {
     this.coverOnly = needs.some(({ cover_only }) => cover_only);
+    this.halfSize = needs.some(({ half_size }) => half_size);
     this.#needed = new Set(needs.map(({ source, encoding = 0 }) => nameOf(source, encoding)));
   }
 

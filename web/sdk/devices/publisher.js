@@ -1,5 +1,6 @@
 import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
+import { QualityCap } from "./quality-cap.js";
 import { ScreenProgress } from "./screen-progress.js";
 import { bySource, FURTHER, isSound } from "../sources.js";
 import { SoundSender } from "./sound-sender.js";
@@ -8,9 +9,13 @@ import { platform } from "../platform.js";
 
 /** @import { Sound } from "./copies.js" */
 /** @import { Demand } from "./demand.js" */
-/** @import { MediaState, PublishedTrack, TrackSource } from "../protocol.js" */
+/** @import { MediaState, PublishedTrack, TrackSource, VideoSetting } from "../protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
-/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean}} Output what to send to the owner */
+/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean, video?: VideoSetting}} Output what to send to the owner */
+/**
+ * @typedef {import("./quality-cap.js").Encoded & {mid: string, bytesSent: number, pliCount?: number, framesSent?: number, framesPerSecond?: number,
+ *   targetBitrate?: number, qualityLimitationReason?: string}} Sent
+ */
 /**
  * One encoding's m-line.
  * @typedef {object} Line
@@ -50,6 +55,10 @@ export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 
  * It is seldom seen, and would take a third of a thin link. See journal/swinging-links.md.
  */
 const THIN_COVER = { bps: 45_000, belowBps: 450_000, untilBps: 650_000 };
+/** An encoder that aims at this share of its cap by quality is held by that, and not by its link. */
+const AT_THE_CAP = 0.9;
+/** Viewers say "half size" of a picture with so many lines. */
+const FULL_LINES = 720;
 /** What browsers send at most. Safari before 2026 keeps its last cap when it is given none. */
 const ANY_FRAME_RATE = 60;
 /**
@@ -80,6 +89,7 @@ export class Publisher {
   #thinCover = false;
   #resting = false;
   #cameraLines = new Lines();
+  #cap = new QualityCap(VIDEO_BPS);
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
   /** @type {{track: MediaStreamTrack, stop: () => void} | undefined} */
@@ -129,10 +139,11 @@ export class Publisher {
     this.#output &&= { ...this.#output, devices: devices ?? this.#output.devices };
     this.#opening = true;
     this.#resting = true;
+    this.#cap.lift();
     return this.#apply();
   }
 
-  /** @param {{mid: string, bytesSent: number, pliCount?: number, framesSent?: number, timestamp: number, framesPerSecond?: number, targetBitrate?: number}[]} videos the statistics of the video senders */
+  /** @param {Sent[]} videos the statistics of the video senders */
   observe(videos) {
     for (const { mid, bytesSent, pliCount = 0, framesSent = 0, ...frames } of videos) {
       const line = this.#lines.get(mid);
@@ -143,11 +154,25 @@ export class Publisher {
       if (line.source === "screen") this.screen.look(framesSent);
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
-      const frameRate = line.source === "camera" && line.rank === 0 && this.#sent(line)?.getSettings().frameRate;
-      if (!frameRate) continue;
-      this.#cameraLines.observe(frames, frameRate);
-      this.#thinCover = (frames.targetBitrate || Infinity) < (this.#thinCover ? THIN_COVER.untilBps : THIN_COVER.belowBps);
+      if (line.source === "camera" && line.rank === 0) this.#observeCamera(line, frames);
     }
+  }
+
+  /**
+   * @param {Line} line the large encoding's
+   * @param {Omit<Sent, "mid" | "bytesSent">} frames
+   */
+  #observeCamera(line, frames) {
+    const [camera, targetBps] = [this.#sent(line), frames.targetBitrate || Infinity];
+    const halfSize = this.#output?.demand.halfSize && linesOf(camera) >= FULL_LINES;
+    // A picture that has shrunk for want of rate has a fine quantizer, and under a cap would never grow again.
+    if (!camera || this.#thin || frames.qualityLimitationReason === "bandwidth") this.#cap.lift();
+    else this.#cap.observe(frames, { codec: line.codec?.mimeType, setting: this.#output?.video, halfSize });
+    const frameRate = camera?.getSettings().frameRate;
+    if (!frameRate) return;
+    const linkBps = targetBps < AT_THE_CAP * this.#cap.bps ? targetBps : Infinity;
+    this.#cameraLines.observe(frames, frameRate);
+    this.#thinCover = linkBps < (this.#thinCover ? THIN_COVER.untilBps : THIN_COVER.belowBps);
   }
 
   close() {
@@ -227,7 +252,7 @@ export class Publisher {
       return { active, maxBitrate: smallBps, maxFramerate, ...scaling(camera, SMALL.lines) };
     }
     const beside = small ? smallBps : 0;
-    const bps = source === "camera" ? cameraBps - beside : VIDEO_BPS - (large ? cameraBps : beside);
+    const bps = source === "camera" ? Math.min(cameraBps - beside, this.#cap.bps) : VIDEO_BPS - (large ? cameraBps : beside);
     return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, ...scaling(camera, this.#thin ? THIN_UPLINK.lines : Infinity) };
   }
 

@@ -155,6 +155,15 @@ export class Seat {
   }
 
   /**
+   * Whether the application leaves a track's size to the SDK.
+   * @protected
+   * @param {TrackSource} source
+   */
+  isAuto(source) {
+    return (this.#asked.get(source) ?? "auto") === "auto";
+  }
+
+  /**
    * @protected
    * @param {TrackSource} source a video
    * @returns {Size}
@@ -167,7 +176,7 @@ export class Seat {
    * What else to ask of the relay for a track.
    * @protected
    * @param {TrackSource} _source
-   * @returns {Pick<View, "cover" | "buffer_ms"> | undefined}
+   * @returns {Pick<View, "cover" | "buffer_ms" | "half_size"> | undefined}
    */
   wishes(_source) {
     return undefined;

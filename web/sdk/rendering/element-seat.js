@@ -169,7 +169,14 @@ export class ElementSeat extends Seat {
    * @param {TrackSource} source
    */
   wishes(source) {
-    return this.#encodings[source].wantsCover ? { cover: true } : undefined;
+    const [cover, half] = [this.#encodings[source].wantsCover, source === "camera" && this.#hasHalfTiles];
+    return cover || half ? { cover: cover || undefined, half_size: half || undefined } : undefined;
+  }
+
+  /** Whether every tile that needs their large camera shows it at half its size or less. */
+  get #hasHalfTiles() {
+    const large = this.#tilesOf("camera").filter((tile) => tile.size() === "large");
+    return this.isAuto("camera") && large.length > 0 && large.every(({ halfSize }) => halfSize);
   }
 
   /** @param {TrackSource} source */

@@ -2,6 +2,8 @@
 
 /** In the screen's own pixels. Up to this, the small encoding is stretched by half at most. */
 const SMALL_TILE = { long: 480, short: 270 };
+/** Up to this, the large encoding is shown at half its size. */
+const HALF_TILE = { long: 640, short: 360 };
 /** A tile that is moved about, or scrolled past, keeps its video as it is. */
 const GRACE_MS = 2000;
 /** A tile that is scrolled toward the window is sharp before it is in view. */
@@ -15,6 +17,7 @@ export class Tile {
   /** It has been in the page at some time. Until then, the page may be using the frames in another way. */
   #placed = false;
   #small = false;
+  #half = false;
   /** It has shown a picture since its video last stopped. */
   #hadPicture = false;
   /** What its box has shown under its present style: the width at which it followed its picture, and the last box that did not. */
@@ -57,13 +60,23 @@ export class Tile {
     if (this.#vacated) return now < this.#vacated.until ? this.#vacated.size : "off";
     if (!(this.#placed ||= element.isConnected)) return undefined;
     if (this.#style !== this.#learnt.style) this.#restyled();
-    if (element.ownerDocument !== document || document.pictureInPictureElement === element) return "large";
+    if (this.#floats) return "large";
     if (element.isConnected && (element.checkVisibility?.({ visibilityProperty: true }) ?? true)) this.#hiddenAt = Infinity;
     // A page may hide the element until it has a picture, so the grace starts only then.
     else if (element.videoWidth > 0) this.#hiddenAt = Math.min(this.#hiddenAt, now);
     if (this.#hiddenAt < Infinity && this.#awayAt < Infinity) this.#awayAt = now; // hidden is not scrolled away
     if (now - this.#hiddenAt > GRACE_MS) return "off";
     return this.#small || now - this.#awayAt > GRACE_MS ? "small" : "large";
+  }
+
+  /** Whether its box is known to be half a large picture's, or less. */
+  get halfSize() {
+    return this.#half && !this.#floats;
+  }
+
+  /** It is in a window of its own, whose size is unknown. */
+  get #floats() {
+    return this.#element.ownerDocument !== document || document.pictureInPictureElement === this.#element;
   }
 
   /** What it shows has stopped, so the page may hide it until the next picture. */
@@ -116,6 +129,6 @@ export class Tile {
     // One with only a `max-width` would shrink to the small picture, and so ask for the large one again, without end.
     const shrinks = Math.round(width) > learnt.followsAt;
     const [long, short] = [Math.max(width, height), Math.min(width, height)].map((side) => side * devicePixelRatio);
-    this.#small = !unsized && !shrinks && long <= SMALL_TILE.long && short <= SMALL_TILE.short;
+    [this.#small, this.#half] = [SMALL_TILE, HALF_TILE].map((tile) => !unsized && !shrinks && long <= tile.long && short <= tile.short);
   }
 }

@@ -9,17 +9,18 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  * @property {number} [waitMs] how long to go on repeating a call. 30,000 by default; with 0 it makes one try.
  * @property {typeof fetch} [fetch] in place of the global one
  */
+/** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
 /** @typedef {{may_publish: ("microphone" | "camera" | "screen")[], waiting: boolean}} Permissions */
 /** @typedef {{id: string, name: string, role: "tutor" | "student" | "observer" | "assistant", version?: string} & Partial<Permissions>} Member */
 /**
  * What is left out keeps its value, and a time of `null` lifts that bound.
  * @typedef {{members?: (Partial<Member> & {id: string})[], budget?: Partial<Budget>, region?: string,
- *   opens?: string | Date | null, closes?: string | Date | null, needs_tutor?: boolean, record?: boolean, metadata?: object | null}} RoomChange
+ *   opens?: string | Date | null, closes?: string | Date | null, needs_tutor?: boolean, record?: boolean, video?: VideoSetting, metadata?: object | null}} RoomChange
  */
 /** @typedef {{ratio: number, burst_bytes: number, max_age_ms: number}} Budget */
 /**
  * @typedef {{id: string, created: string, members: Member[], budget: Budget, owner: string, standby: string, epoch: number, region?: string,
- *   opens?: string, closes?: string, needs_tutor: boolean, record: boolean, metadata?: object}} Room
+ *   opens?: string, closes?: string, needs_tutor: boolean, record: boolean, video: VideoSetting, metadata?: object}} Room
  */
 /** @typedef {{token: string, expires: string, urls: string[]}} Token */
 /**
