@@ -40,6 +40,10 @@ export class Tile {
     this.update();
   }
 
+  get unseen() {
+    return document.hidden && document.pictureInPictureElement !== this.#video;
+  }
+
   /** The one on show. */
   get track() {
     return this.#track ?? this.person.tracks[this.person.screen ? "screen" : "camera"];
@@ -98,6 +102,7 @@ export class Grid {
   constructor(root) {
     this.#root = root;
     new ResizeObserver(() => this.#layOut()).observe(root);
+    document.addEventListener("visibilitychange", () => this.#layOut());
     setInterval(() => {
       for (const tile of this.#all) tile.watch();
       if (this.#speakersTile() !== this.#speakers) this.#layOut();
@@ -188,7 +193,7 @@ export class Grid {
     // The SDK goes by each element's size, but fetches a camera behind a screen only when asked.
     for (const person of this.tiles.keys()) {
       const beside = this.#cameras.get(person);
-      if (beside) person.tracks.camera.view(beside === large ? "large" : "small");
+      if (beside) person.tracks.camera.view(beside.unseen ? "off" : beside === large ? "large" : "small");
       else person.tracks.camera.view("auto");
     }
   }

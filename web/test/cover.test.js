@@ -61,6 +61,7 @@ test("covers", async (t) => {
     await Promise.all([becomes(student, "covered", true), shows(LARGE)]);
     assert.deepEqual(await call(student, "errors"), []);
 
+    await call(student, "view", "large"); // as an application that needs the picture in a hidden tab does
     await (await student.page.browserContext().newPage()).bringToFront();
     await until("the tab to hide", () => student.page.evaluate(() => document.hidden));
     await isCovered();

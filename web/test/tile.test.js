@@ -14,7 +14,7 @@ class Observer {
 
   observe() {}
 }
-const document = {};
+const document = new EventTarget();
 Object.assign(globalThis, { document, devicePixelRatio: 1, ResizeObserver: Observer, IntersectionObserver: Observer, requestAnimationFrame() {} });
 
 test("a tile keeps its size between two pictures", () => {

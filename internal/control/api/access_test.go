@@ -62,6 +62,16 @@ func TestACallThatLeavesARuleOutKeepsIt(t *testing.T) {
 	}
 }
 
+func TestARoomsVideoIsBalancedUntilItIsSet(t *testing.T) {
+	r := newRigWithRoom(t)
+	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"video":"balanced"`)
+	for _, video := range []string{`"video":"thrifty"`, `"video":"best"`, `"video":"balanced"`} {
+		r.expect("PUT /v1/rooms/a", "{"+video+"}", http.StatusOK, video)
+		r.expect("PUT /v1/rooms/a", `{"record":false}`, http.StatusOK, video)
+	}
+	r.expect("PUT /v1/rooms/a", `{"video":"hd"}`, http.StatusBadRequest, `"field":"video"`, "thrifty")
+}
+
 func TestARoomThatIsMadeAgainHasNoRules(t *testing.T) {
 	r := newRigWithRoom(t)
 	r.expect("PUT /v1/rooms/a", `{"needs_tutor":true,"record":true}`, http.StatusOK)

@@ -4,7 +4,7 @@
 const SMALL_TILE = { long: 480, short: 270 };
 /** Up to this, the large encoding is shown at half its size. */
 const HALF_TILE = { long: 640, short: 360 };
-/** A tile that is moved about, or scrolled past, keeps its video as it is. */
+/** A tile that is moved about or scrolled past, or whose tab is left for a glance at another, keeps its video as it is. */
 const GRACE_MS = 2000;
 /** A tile that is scrolled toward the window is sharp before it is in view. */
 const MARGIN = "50%";
@@ -25,7 +25,9 @@ export class Tile {
   /** When it was hidden, and when it was scrolled away. */
   #hiddenAt = Infinity;
   #awayAt = Infinity;
+  #tabHiddenAt = Infinity;
   #observers;
+  #changed;
   /** @type {{size: Size | undefined, until: number} | undefined} */
   #vacated;
 
@@ -47,6 +49,7 @@ export class Tile {
       }, { rootMargin: MARGIN }),
     ];
     for (const observer of this.#observers) observer.observe(element);
+    document.addEventListener("visibilitychange", (this.#changed = () => changed()));
     // A new picture that leaves the box as it was shows that the page has sized it.
     element.addEventListener("resize", () => this.#measureAfterLayout());
   }
@@ -60,7 +63,9 @@ export class Tile {
     if (this.#vacated) return now < this.#vacated.until ? this.#vacated.size : "off";
     if (!(this.#placed ||= element.isConnected)) return undefined;
     if (this.#style !== this.#learnt.style) this.#restyled();
+    this.#tabHiddenAt = document.hidden && !this.#floats ? Math.min(this.#tabHiddenAt, now) : Infinity;
     if (this.#floats) return "large";
+    if (now - this.#tabHiddenAt > GRACE_MS) return "off";
     if (element.isConnected && (element.checkVisibility?.({ visibilityProperty: true }) ?? true)) this.#hiddenAt = Infinity;
     // A page may hide the element until it has a picture, so the grace starts only then.
     else if (element.videoWidth > 0) this.#hiddenAt = Math.min(this.#hiddenAt, now);
@@ -94,6 +99,7 @@ export class Tile {
 
   close() {
     for (const observer of this.#observers.splice(0)) observer.disconnect();
+    document.removeEventListener("visibilitychange", this.#changed);
   }
 
   get #style() {

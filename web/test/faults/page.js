@@ -125,8 +125,8 @@ let leaves = 0;
 let resumes = [];
 
 export const student = {
-  /** @param {{sdk: string, urls: string[], token: string, cold: boolean}} options */
-  async join({ sdk, urls, token, cold }) {
+  /** @param {{sdk: string, urls: string[], token: string, cold: boolean, hidden: boolean}} options */
+  async join({ sdk, urls, token, cold, hidden }) {
     hidesStandbys = cold;
     const joining = (lesson = /** @type {Lesson} */ (new (await import(sdk)).Lesson()));
     joining.on("state", (state) => note(`${state} ${joining.relay ?? ""}`));
@@ -144,6 +144,7 @@ export const student = {
       person.audio.volume = 0; // a tab that makes sound keeps its timers
       document.body.append(Object.assign(person.video, { width: 160 }));
       if (person.role === "tutor") person.tracks?.camera.view("large"); // the students' tiles are small
+      else if (hidden) person.tracks?.camera.view("small"); // a hidden tab gets only the video that it asks for
     });
     await Promise.all([joining.setCamera(true), joining.setMicrophone(true)]);
     await joining.join({ url: urls, token });

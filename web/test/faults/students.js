@@ -86,7 +86,7 @@ export class Student {
     const { urls, token } = this.#member;
     await this.#page.bringToFront();
     const sdk = this.#traits.includes("released") ? "/released/index.js" : "/sdk/index.js";
-    await this.#call("join", { sdk, urls, token, cold: this.#traits.includes("cold") });
+    await this.#call("join", { sdk, urls, token, cold: this.#traits.includes("cold"), hidden: this.#traits.includes("hidden") });
     if (!this.#traits.includes("hidden")) return;
     await (await this.#browser.pages())[0].bringToFront();
     await until("the tab to hide", () => this.#page.evaluate(() => document.hidden));

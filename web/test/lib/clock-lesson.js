@@ -93,11 +93,17 @@ export function hears(listener, speaker, copies) {
 }
 
 /**
- * Starts a cluster and Chromium. All pages that enter share a clock.
+ * Starts a cluster and Chromium. All pages that enter share a clock, and no cap by quality hides their cameras' limits.
  * @param {import("node:test").TestContext} t
  */
 export async function school(t) {
   const [cluster, chrome] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
+  const room = cluster.room.bind(cluster);
+  cluster.room = async (...people) => {
+    const made = await room(...people);
+    await cluster.api("PUT", `rooms/${made.id}`, { video: "best" });
+    return made;
+  };
   const epoch = Date.now();
   /** @type {(browser: Browser, member: Member, options?: Options, cores?: number) => Promise<Tab>} */
   async function enter(browser, { urls, token }, options, cores) {

@@ -153,6 +153,7 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
   /** @type {string[]} unlike an exception, a ResizeObserver's error reaches only the page's own listeners */
   const errors = [];
   addEventListener("error", ({ message }) => errors.push(message));
+  let [returnMs, soundAt] = [0, 0];
   Object.assign(window, {
     remote: {
       errors: () => errors,
@@ -179,6 +180,26 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
         }
       },
       drawn: () => drawn,
+      view: (/** @type {"large"} */ size) => lesson.people[0].tracks.camera.view(size),
+      /** Times the first painted picture after the tab is next shown. */
+      timeReturn() {
+        returnMs = 0;
+        document.addEventListener("visibilitychange", () => {
+          const shownAt = time();
+          video().requestVideoFrameCallback(function painted() {
+            if (captureTime(video()) >= shownAt) returnMs = time() - shownAt;
+            else video().requestVideoFrameCallback(painted);
+          });
+        }, { once: true });
+      },
+      returnMs: () => returnMs,
+      /** Notes when another relay's sound plays. */
+      timeSound() {
+        const [before, { audio }] = [lesson.relay, lesson.people[0]];
+        const old = audio.srcObject;
+        audio.addEventListener("timeupdate", () => lesson.relay !== before && audio.srcObject !== old && (soundAt ||= Date.now()));
+      },
+      soundAt: () => soundAt,
       /** Reads both encodings for a second. It gives by how much their times of capture differ, for each picture that both have brought so far. */
       async twinsApartMs() {
         await Promise.all(connected().map(async (connection) => {
