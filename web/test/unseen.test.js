@@ -88,7 +88,7 @@ test("unseen video", async (t) => {
   await t.test("a camera follows its room's setting and its viewer's tile", async () => {
     const { id, tutor, student } = await pair(chrome, CORES.AV1);
     await call(student, "style", "width: 900px");
-    for (const [video, kbps] of [["balanced", "600"], ["best", "1500"], ["thrifty", "450"]]) {
+    for (const [video, kbps] of [["balanced", "550"], ["best", "1500"], ["thrifty", "450"]]) {
       await cluster.api("PUT", `rooms/${id}`, { video });
       await becomes(tutor, "sending", kbps);
     }

@@ -56,7 +56,7 @@ export const SMALL = { lines: 180, coverFrameRate: 15, bps: 100_000, share: 1 / 
  */
 const THIN_COVER = { bps: 45_000, belowBps: 450_000, untilBps: 650_000 };
 /** An encoder that aims at this share of its cap by quality is held by that, and not by its link. */
-const AT_THE_CAP = 0.9;
+const AT_THE_CAP = 0.8;
 /** Viewers say "half size" of a picture with so many lines. */
 const FULL_LINES = 720;
 /** What browsers send at most. Safari before 2026 keeps its last cap when it is given none. */
@@ -89,7 +89,7 @@ export class Publisher {
   #thinCover = false;
   #resting = false;
   #cameraLines = new Lines();
-  #cap = new QualityCap(VIDEO_BPS);
+  #cap = new QualityCap();
   /** Senders of one track share its frame rate and size, so the small encoding has a clone. @type {Record<"of" | "track", MediaStreamTrack> | undefined} */
   #clone;
   /** @type {{track: MediaStreamTrack, stop: () => void} | undefined} */

@@ -6,38 +6,35 @@
 
 /** How often the rate must double to bring a quantizer down to the goal of `balanced`. @type {Record<string, (quantizer: number) => number>} */
 const DOUBLINGS = {
-  "video/AV1": (quantizer) => (quantizer - 107) / 45,
-  "video/VP8": (quantizer) => 1.1 * Math.log2(quantizer / 29),
+  "video/AV1": (quantizer) => (quantizer - 116) / 45,
+  "video/VP8": (quantizer) => 1.1 * Math.log2(quantizer / 36),
 };
-/** `slack` loosens the goal, in doublings. The floor keeps the first frames of a movement sharp. */
+/** `slack` loosens the goal, in doublings. The least rate keeps the first frames of a movement sharp. */
 const SETTINGS = {
-  balanced: { slack: 0, floorBps: 600_000 },
-  thrifty: { slack: 0.42, floorBps: 450_000 },
+  balanced: { slack: 0, leastBps: 550_000, mostBps: 1_250_000 },
+  thrifty: { slack: 0.45, leastBps: 450_000, mostBps: 950_000 },
 };
-/** The same, for a camera that every viewer shows at half its size or less, which hides what is lost. */
-const HALF_SIZE = { slack: 0.5, floorShare: 2 / 3 };
-/** Each doubling of the rate above the floor loosens the goal by so much, since a busy picture's last decibel is the dearest. */
-const SLACK_PER_DOUBLING = 0.25;
+/** For a camera that every viewer shows at half its size or less, which hides what is lost. */
+const HALF_SIZE = { slack: 0.5, shareOfRates: 2 / 3 };
+/** The seconds after a keyframe get the full rate. They sharpen the background, which then stays sharp for little. */
+const RICH_MS = 6000;
 /** The cap rises faster than it falls. */
-const GAIN = { up: 0.8, down: 0.35 };
-const STEP = { ms: 1000, leastFrames: 5, leastChange: 0.03 };
-/** A step is taken early for a picture that lacks so many doublings. */
-const URGENT = 0.35;
+const GAIN = { up: 0.6, down: 0.25 };
+const STEP_MS = 1000;
+/** After any change of its limit, Chromium's encoder takes a sixth less for a second or two. So small ones are saved up. */
+const LEAST_CHANGE = 0.1;
+/** So many frames that lack so many doublings begin a movement, and get the rate at once. The quantizer wavers by less. */
+const MOVEMENT = { frames: 4, doublings: 0.6 };
 
 export class QualityCap {
   /** Infinity while it holds nothing back. */
   bps = Infinity;
-  /** @type {Required<Encoded> | undefined} */
+  #wantedBps = Infinity;
+  /** The readings at the last step, and at the last look for a movement. @type {Record<"step" | "look", Required<Encoded>> | undefined} */
   #last;
-  #ceilingBps;
-
-  /** @param {number} ceilingBps */
-  constructor(ceilingBps) {
-    this.#ceilingBps = ceilingBps;
-  }
 
   lift() {
-    [this.bps, this.#last] = [Infinity, undefined];
+    [this.bps, this.#wantedBps, this.#last] = [Infinity, Infinity, undefined];
   }
 
   /**
@@ -47,22 +44,23 @@ export class QualityCap {
    */
   observe({ timestamp, framesEncoded = 0, keyFramesEncoded = 0, qpSum = 0 }, { codec = "", setting = "balanced", halfSize }) {
     if (setting === "best" || !DOUBLINGS[codec]) return this.lift();
-    // What follows a keyframe sharpens the background, which then stays sharp for little.
-    if (keyFramesEncoded !== this.#last?.keyFramesEncoded) this.lift();
+    if (keyFramesEncoded !== this.#last?.step.keyFramesEncoded) this.lift();
     const now = { timestamp, framesEncoded, keyFramesEncoded, qpSum };
-    const last = (this.#last ??= now);
-    const frames = framesEncoded - last.framesEncoded;
-    if (frames < STEP.leastFrames) return;
-    if (qpSum <= last.qpSum) return this.lift();
+    const { step, look } = (this.#last ??= { step: now, look: now });
+    if (framesEncoded - look.framesEncoded < MOVEMENT.frames) return;
+    if (qpSum <= look.qpSum) return this.lift();
+    this.#last.look = now;
 
-    const { slack, floorBps } = SETTINGS[setting] ?? SETTINGS.balanced;
-    const bps = Math.min(this.bps, this.#ceilingBps);
-    const allowed = slack + (halfSize ? HALF_SIZE.slack : 0) + SLACK_PER_DOUBLING * Math.log2(bps / floorBps);
-    const lacking = DOUBLINGS[codec]((qpSum - last.qpSum) / frames) - allowed;
-    if (timestamp - last.timestamp < STEP.ms && lacking < URGENT) return;
-    this.#last = now;
-    const next = Math.max(floorBps * (halfSize ? HALF_SIZE.floorShare : 1), bps * 2 ** (lacking * (lacking > 0 ? GAIN.up : GAIN.down)));
-    if (next >= this.#ceilingBps) this.bps = Infinity;
-    else if (Math.abs(next / bps - 1) > STEP.leastChange) this.bps = Math.round(next);
+    const { slack, leastBps, mostBps } = SETTINGS[setting] ?? SETTINGS.balanced;
+    const lackSince = (/** @type {Required<Encoded>} */ then) =>
+      DOUBLINGS[codec]((qpSum - then.qpSum) / (framesEncoded - then.framesEncoded)) - slack - (halfSize ? HALF_SIZE.slack : 0);
+    const [rich, lack] = [this.bps === Infinity, lackSince(step)];
+    const moves = !rich && lackSince(look) > MOVEMENT.doublings;
+    if (!moves && timestamp - step.timestamp < (rich ? RICH_MS : STEP_MS)) return;
+    this.#last.step = now;
+    const factor = 2 ** (moves ? lackSince(look) : lack * (lack > 0 ? GAIN.up : GAIN.down));
+    const [least, most] = [leastBps, mostBps].map((bps) => Math.round(bps * (halfSize ? HALF_SIZE.shareOfRates : 1)));
+    const wanted = (this.#wantedBps = Math.min(most, Math.max(least, Math.round(this.#wantedBps * factor))));
+    if (wanted === least || wanted === most || Math.abs(wanted / this.bps - 1) > LEAST_CHANGE) this.bps = wanted;
   }
 }
