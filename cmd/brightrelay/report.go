@@ -40,6 +40,9 @@ func printReport(w io.Writer, r quality.Report) {
 	} else {
 		fmt.Fprintf(w, "From %s until %s\n", stamp(r.From), stamp(r.Until))
 	}
+	if r.Sent.Total() > 0 {
+		fmt.Fprintf(w, "Sent: %v\n", r.Sent)
+	}
 	for _, m := range r.Members {
 		fmt.Fprintf(w, "\n%s (%s): %s\n", cmp.Or(m.Name, m.ID), m.ID, m.Diagnosis)
 		for _, i := range m.Incidents {

@@ -42,6 +42,7 @@ type downlink struct {
 	repair     repair.Link
 	backlog    time.Duration // longestWait, as of the last upkeep
 	mediaBytes uint64        // of all first sends
+	sent       counter.Sent
 	path       feedback.Path
 
 	// The rest is policy, which only reports and upkeep read.
@@ -52,7 +53,7 @@ type downlink struct {
 	overdue    time.Duration // the backlog, less what a screen may wait
 	opening    bool          // a picture has yet to appear
 	claims     []*claim
-	totals     PeerStats // but for MediaBytes
+	totals     PeerStats // but for MediaBytes and Sent
 }
 
 func (d *downlink) init(p *Peer) {

@@ -40,7 +40,12 @@ func (sub *subscription) needs() bool {
 // watches reports whether the subscriber needs a small encoding for more than a cover.
 // A watcher leaves the class its cover at the lower frame rate, which is sharper.
 func (sub *subscription) watches() bool {
-	return sub.needs() && (!sub.claim.view.Covered || sub.claim.Rung() != allocate.Top) && (sub.inClass() || sub.stream.viewers() == 0)
+	return sub.needs() && !sub.coversOnly() && (sub.inClass() || sub.stream.viewers() == 0)
+}
+
+// coversOnly reports whether the subscriber gets the large encoding beside this small one.
+func (sub *subscription) coversOnly() bool {
+	return sub.claim.view.Covered && sub.claim.Rung() == allocate.Top
 }
 
 // rank is the encoding's place among its track's.

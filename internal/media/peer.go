@@ -254,7 +254,7 @@ func (p *Peer) desync() { p.desynced = max(p.desynced, desyncFound) }
 
 // sendRTCP charges the pacer, but does not wait for it: requests are small and urgent.
 func (p *Peer) sendRTCP(now time.Duration, packet []byte) {
-	p.down.charge(now, len(packet)+srtp.RTCPOverhead)
+	p.down.charge(now, counter.SentFeedback, len(packet)+srtp.RTCPOverhead)
 	p.config.Output.SendRTCP(packet)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -20,6 +21,7 @@ type PeerStats struct {
 	Loss, UplinkLoss        float64
 	Down, Up                meter.Counts
 	MediaBytes, ResentBytes uint64
+	Sent                    counter.Sent
 	// Refusals counts needed packets that the age limit, the budget or the link ruled out.
 	Resends, Refusals uint64
 	KeyframeRequests  uint64 // made on this subscriber's behalf
@@ -41,7 +43,7 @@ type PeerStats struct {
 func (p *Peer) Stats() PeerStats {
 	d := &p.down
 	stats := d.totals
-	stats.MediaBytes = d.mediaBytes
+	stats.MediaBytes, stats.Sent = d.mediaBytes, d.sent
 	stats.EstimateBps, stats.UplinkEstimateBps = int(d.estimator.Estimate()), int(p.up.estimator.Estimate())
 	stats.CutBy, stats.UplinkCutBy = d.estimator.CutBy(), p.up.estimator.CutBy()
 	stats.Tokens, stats.Refusals = d.bucket.Bytes(), d.repair.Refusals()

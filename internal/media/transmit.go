@@ -33,7 +33,7 @@ func (d *downlink) sendFirst(now time.Duration, sub *subscription, seq int64) {
 	}
 	offered := sub.wasOffered(wire.PayloadType(header))
 	if offered && now-d.peer.sendingSince <= LongestHold && !sub.stale(now, p) {
-		d.transmit(now, header, payload, sub.index.of(seq), 0)
+		d.transmit(now, sub.cause(), header, payload, sub.index.of(seq), 0)
 	} else { // To the subscriber, it is lost on the way.
 		d.core.count(counter.DroppedQueued)
 		d.peer.Unsent(size)
@@ -79,7 +79,7 @@ func (d *downlink) resend(now time.Duration, sub *subscription, seq int64, reser
 	d.totals.Resends++
 	d.totals.ResentBytes += uint64(size)
 	d.core.count(why)
-	d.transmit(now, header, payload, index, d.peer.room.budget.Expiry(p.AgedFrom()))
+	d.transmit(now, counter.SentResend, header, payload, index, d.peer.room.budget.Expiry(p.AgedFrom()))
 	d.gather.left(p.Size() + 2)
 	sub.repair.OnSent(now, seq)
 }
@@ -94,7 +94,7 @@ func (d *downlink) sendPadding(now time.Duration, sub *subscription) {
 	d.enter(now, feedback.Send{Kind: feedback.Padding}, d.sealedSize(header, paddingPayload[:]))
 	d.core.count(counter.ProbePackets)
 	d.peer.sendingSince = now
-	d.transmit(now, header, paddingPayload[:], sub.index.rtx, 0)
+	d.transmit(now, counter.SentProbe, header, paddingPayload[:], sub.index.rtx, 0)
 	sub.index.rtx++
 }
 
@@ -145,16 +145,34 @@ func (d *downlink) enter(now time.Duration, s feedback.Send, udpBytes int) {
 	d.path.Enter(s)
 }
 
-func (d *downlink) transmit(now time.Duration, header, payload []byte, index uint64, expires time.Duration) {
-	d.charge(now, d.sealedSize(header, payload))
+func (d *downlink) transmit(now time.Duration, cause Counter, header, payload []byte, index uint64, expires time.Duration) {
+	d.charge(now, cause, d.sealedSize(header, payload))
 	d.peer.config.Output.SendRTP(header, payload, index, expires)
 }
 
 // charge takes a packet of any kind that leaves now.
-func (d *downlink) charge(now time.Duration, udpBytes int) {
+func (d *downlink) charge(now time.Duration, cause Counter, udpBytes int) {
+	bytes := udpBytes + wire.IPOverhead
 	d.sentAt = now
-	d.pacer.Charge(udpBytes + wire.IPOverhead)
-	d.rush.Add(udpBytes + wire.IPOverhead)
+	d.pacer.Charge(bytes)
+	d.rush.Add(bytes)
+	d.sent[cause-counter.SentCamera] += uint64(bytes)
+	d.core.Counters[cause] += uint64(bytes)
+}
+
+// cause is what its first sends are counted as.
+func (sub *subscription) cause() Counter {
+	switch s := sub.stream; {
+	case !s.video:
+		return counter.SentAudio
+	case s.isScreen():
+		return counter.SentScreen
+	case !s.small:
+		return counter.SentCamera
+	case sub.coversOnly():
+		return counter.SentCover
+	}
+	return counter.SentThumbnail
 }
 
 // udpSize is a packet's with AES-GCM.

@@ -6,7 +6,7 @@ import { element, percent, rate, setText } from "./dom.js";
 
 /** @import { Chart, Span } from "./chart.js" */
 /** @import { LessonStats } from "../sdk/server/api.js" */
-/** @import { Incident, MemberReport, ReportEvent } from "../sdk/server/report.js" */
+/** @import { Incident, MemberReport, ReportEvent, SentBytes } from "../sdk/server/report.js" */
 
 /** So many of the latest lines are never folded, and so many of the gravest. */
 const [LATEST_SHOWN, GRAVEST_SHOWN] = [8, 3];
@@ -19,6 +19,9 @@ const ENDS = {
   no_room: "the room was deleted", closed: "the room closed", removed: "they were removed", replaced: "they joined again",
   reconnect: "their connection had to be made again", unavailable: "the relay stopped",
 };
+
+/** @type {Record<string, string>} */
+const CAUSES = { camera: "large cameras", thumbnail: "thumbnails", cover: "covers", screen: "screens", audio: "sound", resend: "resends", probe: "probes" };
 
 /** @type {Chart[]} */
 const CHARTS = [
@@ -40,6 +43,13 @@ const CHARTS = [
     lines: { rtt_ms: "round trip", queue_delay_ms: "link queue", pacer_delay_ms: "pacer" },
   },
 ];
+
+/** @param {SentBytes} sent */
+function billOf(sent = {}) {
+  const total = Object.values(sent).reduce((sum, bytes) => sum + bytes, 0);
+  const shares = Object.entries(sent).filter(([, bytes]) => bytes >= total / 100).map(([cause, bytes]) => `${CAUSES[cause] ?? cause} ${Math.round((100 * bytes) / total)}%`);
+  return total ? [`They were sent ${(total / 1e6).toFixed(1)} MB: ${shares.join(", ")}.`] : [];
+}
 
 /** @param {LessonStats["people"][number]} person */
 function standingOf({ role, waiting, may_publish: allowed = [...SOURCES], connected, samples }) {
@@ -105,6 +115,7 @@ export function memberSection(member, live, span) {
   return element("article", {},
     element("h2", {}, element("bdi", {}, member.name || live?.name || member.id), standing),
     element("p", {}, member.diagnosis ?? "They were not there."),
+    ...billOf(member.totals?.sent_bytes).map((text) => element("p", {}, text)),
     element("ul", {}, ...items),
     element("div", { className: "charts" }, ...(samples.length > 0 ? CHARTS : []).map((chart) => drawChart(chart, samples, incidents, span))),
   );

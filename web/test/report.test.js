@@ -48,6 +48,8 @@ test("the operator's page explains a deleted room's outage, from before its rela
   /** @type {() => Promise<import("../sdk/server/report.js").MemberReport | undefined>} */
   const tutor = async () => (await cluster.api("GET", `rooms/${id}/report`)).members.find((/** @type {{id: string}} */ member) => member.id === members[0].id);
   await until("some samples", tutor, (report) => Number(report?.totals?.seconds) >= 4);
+  const { sent_bytes: sent } = await cluster.api("GET", `rooms/${id}/report`);
+  assert.ok(sent.camera > sent.feedback && sent.audio > 0 && !sent.screen, JSON.stringify(sent));
   await members[1].setLink({ ...link, cut: true });
   await tabs[0].shows(/No new picture for \d+ s/);
   const outage = await until("the tutor's browser to count the freeze", async () => (await tutor())?.incidents?.find(({ cause, frozen_ms }) => cause === "other_silent" && frozen_ms > 0), Boolean);
@@ -64,6 +66,7 @@ test("the operator's page explains a deleted room's outage, from before its rela
   }
   const explains = /Only the report is shown[^]*froze[^]*The lesson moved to[^]*Nothing came from <i>Sam[^\n]*frozen \d/;
   await operator.shows(explains);
+  await operator.shows(/They were sent [\d.]+ MB: large cameras \d+%/);
   await operator.page.$eval("#moment", (input, at) => void Object.assign(input, { value: new Date(at).toTimeString().slice(0, 5) }), outage?.from ?? "");
   await operator.click("#period button");
   await operator.page.waitForSelector("#whole:not([hidden])");

@@ -784,6 +784,7 @@ components:
         uplink_estimate_bps: {type: integer}
         media_bps: {type: integer}
         resent_bps: {type: integer}
+        sent_bytes: {$ref: "#/components/schemas/SentBytes"}
         loss: {type: number}
         uplink_loss: {type: number}
         rtt_ms: {type: integer}
@@ -806,6 +807,19 @@ components:
         freezes: {type: integer, description: "The times that any camera stood still, by their own browser's count."}
         frozen_ms: {type: integer}
         concealed_ms: {type: integer, description: Sound that their browser had to make up.}
+    SentBytes:
+      description: What relays sent, by cause, with IP headers. A cause with nothing is left out.
+      type: object
+      additionalProperties: false
+      properties:
+        camera: {type: integer, format: int64, description: Large cameras.}
+        thumbnail: {type: integer, format: int64, description: Small cameras that are shown.}
+        cover: {type: integer, format: int64, description: Small cameras that wait behind a large one on a lossy path.}
+        screen: {type: integer, format: int64}
+        audio: {type: integer, format: int64}
+        resend: {type: integer, format: int64}
+        probe: {type: integer, format: int64, description: Padding that tests a link's rate.}
+        feedback: {type: integer, format: int64, description: RTCP.}
     Report:
       type: object
       additionalProperties: false
@@ -815,6 +829,7 @@ components:
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         members: {type: array, items: {$ref: "#/components/schemas/MemberReport"}}
+        sent_bytes: {$ref: "#/components/schemas/SentBytes"}
         lessons:
           type: array
           description: All that is kept of the room, the oldest first.
@@ -837,6 +852,7 @@ components:
             loss: {type: number}
             uplink_loss: {type: number}
             resends: {type: integer}
+            sent_bytes: {$ref: "#/components/schemas/SentBytes"}
             freezes: {type: integer}
             frozen_ms: {type: integer}
             concealed_ms: {type: integer}

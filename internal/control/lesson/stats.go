@@ -62,6 +62,7 @@ func (l *Lesson) sample(s *Session) {
 		Time: now.UTC().Truncate(time.Millisecond), DurationMS: int(now.Sub(s.sampledAt).Milliseconds()),
 		EstimateBps: stats.EstimateBps, UplinkEstimateBps: stats.UplinkEstimateBps,
 		MediaBps: bps(stats.MediaBytes - last.MediaBytes), ResentBps: bps(stats.ResentBytes - last.ResentBytes),
+		Sent: quality.SentBetween(last.Sent, stats.Sent),
 		Loss: s.recent.Down, UplinkLoss: s.recent.Up, LossUnknown: s.lossUnknown,
 		RTTMS:            int(stats.RTT.Milliseconds()),
 		QueueDelayMS:     int(stats.QueueDelay.Milliseconds()),

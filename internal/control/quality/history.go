@@ -12,7 +12,7 @@ import (
 // SampleEvery is the time between two samples.
 const SampleEvery = 2 * time.Second
 
-// maxSamples costs about 18 KB for each person.
+// maxSamples costs about 24 KB for each person.
 const maxSamples = 90
 
 // Sample is the state of one person's link. Rates and counts cover DurationMS: the
@@ -35,6 +35,7 @@ type Sample struct {
 	Refusals          int       `json:"refusals"`
 	KeyframeRequests  int       `json:"keyframe_requests"`
 	PausedStreams     int       `json:"paused_streams"`
+	Sent              Sent      `json:"sent_bytes,omitzero"`
 	// SilentMS is the time in which nothing came from them, though something should have.
 	SilentMS   int  `json:"silent_ms"`
 	SendsVideo bool `json:"sends_video"`
@@ -89,6 +90,7 @@ func (s Sample) Start() time.Time { return s.Time.Add(-s.duration()) }
 // Since returns the share of the sample that follows a time before its end.
 func (s Sample) Since(at time.Time) Sample {
 	if ms := int(s.Time.Sub(at).Milliseconds()); ms < s.DurationMS {
+		s.Sent = s.Sent.share(ms, s.DurationMS)
 		s.Resends, s.ConcealedMS, s.DurationMS = s.Resends*ms/s.DurationMS, s.ConcealedMS*ms/s.DurationMS, ms
 	}
 	return s
@@ -149,6 +151,7 @@ func merge(a, b Sample) Sample {
 		Refusals:          a.Refusals + b.Refusals,
 		KeyframeRequests:  a.KeyframeRequests + b.KeyframeRequests,
 		PausedStreams:     max(a.PausedStreams, b.PausedStreams),
+		Sent:              a.Sent.Plus(b.Sent),
 		SilentMS:          a.SilentMS + b.SilentMS,
 		SendsVideo:        a.SendsVideo || b.SendsVideo,
 		Waiting:           b.Waiting,

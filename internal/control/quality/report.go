@@ -14,6 +14,8 @@ type Report struct {
 	From    time.Time `json:"from,omitzero"`
 	Until   time.Time `json:"until,omitzero"`
 	Members []Member  `json:"members"`
+	// Sent is the sum of the members' totals.
+	Sent Sent `json:"sent_bytes,omitzero"`
 	// Lessons lists all that is kept of the room, the oldest first.
 	Lessons []Period `json:"lessons"`
 	// Missing names the relays that did not answer, the archive or file that could not be read, and what crashes have lost. The report may lack what they hold.
@@ -71,6 +73,7 @@ type Totals struct {
 	Loss       float64 `json:"loss"`
 	UplinkLoss float64 `json:"uplink_loss"`
 	Resends    int     `json:"resends"`
+	Sent       Sent    `json:"sent_bytes,omitzero"`
 	Playback
 }
 

@@ -45,6 +45,7 @@ func total(samples []Sample) (t Totals) {
 			unknownMS += s.DurationMS
 		}
 		ms, t.Resends, t.Playback = ms+s.DurationMS, t.Resends+s.Resends, t.Plus(s.Playback)
+		t.Sent = t.Sent.Plus(s.Sent)
 		t.Loss, t.UplinkLoss = t.Loss+s.Loss*float64(s.DurationMS), t.UplinkLoss+s.UplinkLoss*float64(s.DurationMS)
 	}
 	t.Seconds, t.Loss, t.UplinkLoss = (ms+500)/1000, Round(t.Loss/float64(max(ms-unknownMS, 1))), Round(t.UplinkLoss/float64(max(ms, 1)))

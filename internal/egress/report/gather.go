@@ -173,6 +173,7 @@ func (k *Keeper) report(ctx context.Context, room string, wanted selection) (qua
 		var unreadable []string
 		report.From, report.Until = period.From, period.Until
 		report.Members, unreadable = assemble(g.Parts, period, wanted, g.Erased)
+		report.Sent = quality.SentTo(report.Members)
 		g.missing = append(g.missing, unreadable...)
 	}
 	maps.DeleteFunc(g.removed, func(_ string, removed quality.Period) bool { return asked.Sub(removed.Until) > k.config.Keep })

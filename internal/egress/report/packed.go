@@ -15,10 +15,12 @@ type packed []byte
 // lossScale keeps every digit that quality.Round does.
 const lossScale = 1e4
 
-func integersOf(s *quality.Sample) [17]*int {
+func integersOf(s *quality.Sample) [25]*int {
+	sent := s.Sent.Causes()
 	return [...]*int{
 		&s.DurationMS, &s.EstimateBps, &s.UplinkEstimateBps, &s.MediaBps, &s.ResentBps, &s.RTTMS, &s.QueueDelayMS, &s.PacerDelayMS, &s.TokenBytes,
 		&s.Resends, &s.Refusals, &s.KeyframeRequests, &s.PausedStreams, &s.SilentMS, &s.Freezes, &s.FrozenMS, &s.ConcealedMS,
+		sent[0], sent[1], sent[2], sent[3], sent[4], sent[5], sent[6], sent[7],
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestPackingKeepsEveryField(t *testing.T) {
 	full := quality.Sample{Time: time.UnixMilli(1e12).UTC(), Loss: 0.1234, UplinkLoss: 0.0007, SendsVideo: true, Waiting: true, Unmeasured: true, LossUnknown: true, Faults: 0x181,
-		NotSentTo: "ann bob", Transport: "turn", Relay: "a"}
+		NotSentTo: "ann bob", Transport: "turn", Relay: "a", Sent: quality.SentBetween([8]uint64{}, [8]uint64{1, 2, 3, 4, 5, 6, 7, 8e9})}
 	fields := reflect.ValueOf(&full).Elem()
 	for i, field := range reflect.VisibleFields(fields.Type()) {
 		if value := fields.FieldByIndex(field.Index); value.CanInt() {

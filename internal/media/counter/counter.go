@@ -4,7 +4,7 @@ package counter
 // Counter names one thing that is counted. String gives a metric label.
 type Counter int
 
-// The counters. Each Refused counter counts NACKed numbers, and each Dropped one packets.
+// The counters. Each Refused counter counts NACKed numbers, each Dropped one packets, and each Sent one bytes with their IP headers.
 const (
 	PacketsReceived Counter = iota
 	PacketsForwarded
@@ -12,6 +12,15 @@ const (
 	ResentBlind // feedback had not confirmed the packet near its deadline
 	ProbePackets
 	ReportsAsked
+
+	SentCamera    // the large encoding
+	SentThumbnail // the small one, while it is shown
+	SentCover     // the small one, behind the large
+	SentScreen
+	SentAudio
+	SentResend
+	SentProbe
+	SentFeedback
 
 	RefusedLate       // past the age limit
 	RefusedDelivered  // feedback has confirmed the packet
@@ -47,6 +56,9 @@ const (
 	Len
 )
 
+// Sent has a count for each of the Sent counters, in their order.
+type Sent = [SentFeedback - SentCamera + 1]uint64
+
 // Set has a count for each Counter.
 type Set = [Len]uint64
 
@@ -57,6 +69,14 @@ var names = [Len]string{
 	ResentBlind:             "resent_blind",
 	ReportsAsked:            "reports_asked",
 	ProbePackets:            "probe_packets",
+	SentCamera:              "sent_camera",
+	SentThumbnail:           "sent_thumbnail",
+	SentCover:               "sent_cover",
+	SentScreen:              "sent_screen",
+	SentAudio:               "sent_audio",
+	SentResend:              "sent_resend",
+	SentProbe:               "sent_probe",
+	SentFeedback:            "sent_feedback",
 	RefusedLate:             "refused_late",
 	RefusedDelivered:        "refused_delivered",
 	RefusedDuplicate:        "refused_duplicate",

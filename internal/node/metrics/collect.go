@@ -120,17 +120,18 @@ func (s sink) flag(name, help string, on bool) {
 }
 
 // families gather the engine's counters that share a prefix, under a label for the rest.
-var families = []struct{ prefix, name, help string }{
-	{"refused_", "nacks_refused_total", "NACKed packets that were not resent."},
-	{"resent_", "packets_resent_total", "Packets resent to subscribers."},
-	{"dropped_", "%s_packets_dropped_total", "Packets dropped by the relay."},
+var families = []struct{ prefix, name, label, help string }{
+	{"refused_", "nacks_refused_total", "reason", "NACKed packets that were not resent."},
+	{"resent_", "packets_resent_total", "reason", "Packets resent to subscribers."},
+	{"dropped_", "%s_packets_dropped_total", "reason", "Packets dropped by the relay."},
+	{"sent_", "sent_bytes_total", "cause", "Bytes of media sent to members, with their IP headers."},
 }
 
 // engineCounter reports a counter of the socket or media layer, in its family or by itself.
 func (s sink) engineCounter(layer, name string, value uint64) {
 	for _, family := range families {
 		if reason, ok := strings.CutPrefix(name, family.prefix); ok {
-			s.counter(strings.Replace(family.name, "%s", layer, 1), family.help, value, "reason", reason)
+			s.counter(strings.Replace(family.name, "%s", layer, 1), family.help, value, family.label, reason)
 			return
 		}
 	}

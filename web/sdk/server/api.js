@@ -30,7 +30,7 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
 /**
  * @typedef {{time: string, duration_ms: number, estimate_bps: number, uplink_estimate_bps: number, media_bps: number, resent_bps: number,
  *   loss: number, uplink_loss: number, rtt_ms: number, queue_delay_ms: number, pacer_delay_ms: number, token_bytes: number, resends: number,
- *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean,
+ *   refusals: number, keyframe_requests: number, paused_streams: number, silent_ms: number, sends_video: boolean, sent_bytes?: import("./report.js").SentBytes,
  *   waiting?: boolean, faults?: string[], unmeasured?: boolean, loss_unknown?: boolean, not_sent_to?: string, transport?: "udp" | "turn", relay?: string, freezes: number, frozen_ms: number, concealed_ms: number}} Sample
  */
 /** @typedef {{lesson?: string, from: string, until: string, ongoing?: boolean, estimated?: boolean}} Stay */
