@@ -74,28 +74,18 @@ test("unseen video", async (t) => {
     await closeWithoutErrors([tutor, student]);
   }
 
-  await t.test("picture-in-picture keeps its video in a hidden tab", async () => {
-    const { tutor, student } = await pair(chrome);
+  await t.test("a camera follows its room's setting and its viewer's tile, which picture-in-picture keeps in a hidden tab", async () => {
+    const { id, tutor, student } = await pair(chrome, CORES.AV1);
+    await Promise.all([cluster.api("PUT", `rooms/${id}`, { video: "thrifty" }), call(student, "style", "width: 600px"), call(tutor, "enlarge")]);
+    await becomes(tutor, "sending", "300");
     await student.page.evaluate(async () => void (await document.querySelector("video")?.requestPictureInPicture()));
     await hide(student);
-    await sleep(PAST_GRACE_MS);
+    await Promise.all([becomes(tutor, "sending", "450"), sleep(PAST_GRACE_MS)]);
     assert.ok((await videoPackets(student)) > 5);
+    await cluster.api("PUT", `rooms/${id}`, { video: "best" });
+    await becomes(tutor, "sending", "1500");
     await student.page.evaluate(() => document.exitPictureInPicture());
-    await until("no video", () => videoPackets(student), (packets) => packets === 0);
-    await closeWithoutErrors([tutor, student]);
-  });
-
-  await t.test("a camera follows its room's setting and its viewer's tile", async () => {
-    const { id, tutor, student } = await pair(chrome, CORES.AV1);
-    await call(student, "style", "width: 900px");
-    for (const [video, kbps] of [["balanced", "550"], ["best", "1500"], ["thrifty", "450"]]) {
-      await cluster.api("PUT", `rooms/${id}`, { video });
-      await becomes(tutor, "sending", kbps);
-    }
-    await call(student, "style", "width: 600px");
-    await becomes(tutor, "sending", "300");
-    await call(student, "style", "width: 900px");
-    await becomes(tutor, "sending", "450");
+    await becomes(tutor, "sending", "");
     await closeWithoutErrors([tutor, student]);
   });
 

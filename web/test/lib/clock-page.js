@@ -213,6 +213,7 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
       style: (/** @type {string} */ text) => void (video().style.cssText = text),
       limit: (/** @type {number} */ bps) => lesson.limitCamera(bps),
       shrink: (/** @type {boolean} */ on) => void Object.assign(pen.canvas, on ? { width: 320, height: 180 } : { width: WIDTH, height: HEIGHT }),
+      enlarge: () => void Object.assign(pen.canvas, { width: 1280, height: 720 }),
       blank: (/** @type {boolean} */ on) => void Object.assign(lesson.devices.camera ?? {}, { enabled: !on }),
       /** A connection that rests keeps its track and its last rate. */
       opusBps: () => senders().flatMap((sender) => (sender.track?.kind === "audio" ? sender.getParameters().encodings : [])).find(({ active }) => active)?.maxBitrate,
