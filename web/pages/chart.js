@@ -2,7 +2,7 @@ import { element } from "./dom.js";
 
 /** @import { Sample } from "../sdk/server/api.js" */
 /** @import { Incident } from "../sdk/server/report.js" */
-/** @typedef {Exclude<keyof Sample, "time" | "sends_video" | "waiting" | "faults" | "unmeasured" | "loss_unknown" | "not_sent_to" | "relay" | "transport">} Field */
+/** @typedef {Exclude<keyof Sample, "time" | "sends_video" | "sent_bytes" | "waiting" | "faults" | "unmeasured" | "loss_unknown" | "not_sent_to" | "relay" | "transport">} Field */
 /**
  * @typedef {object} Chart
  * @property {string} title

@@ -65,6 +65,8 @@ func TestACallThatLeavesARuleOutKeepsIt(t *testing.T) {
 func TestARoomsVideoIsBalancedUntilItIsSet(t *testing.T) {
 	r := newRigWithRoom(t)
 	r.expect("GET /v1/rooms/a", "", http.StatusOK, `"video":"balanced"`)
+	r.expect("PUT /v1/rooms/a", `{"video":"best"}`, http.StatusConflict, "cluster_version")
+	r.raiseToNewest()
 	for _, video := range []string{`"video":"thrifty"`, `"video":"best"`, `"video":"balanced"`} {
 		r.expect("PUT /v1/rooms/a", "{"+video+"}", http.StatusOK, video)
 		r.expect("PUT /v1/rooms/a", `{"record":false}`, http.StatusOK, video)
