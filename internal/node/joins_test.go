@@ -104,8 +104,8 @@ func TestAJoinMakesFewDialsWritesHandshakesAndCalls(t *testing.T) {
 		`signal_events_total{event="dials"}`:             4,
 		`cluster_events_total{event="mirror_calls"}`:     12,
 		`cluster_events_total{event="mirror_bytes"}`:     52_000,
-		`store_writes_total`:                             2,
-		`store_written_bytes_total`:                      11_000,
+		`store_room_writes_total`:                        2,
+		`store_room_written_bytes_total`:                 11_000,
 		handshakes:                                       6,
 	}
 	nodes, least := startTrio(t), map[string]float64{}

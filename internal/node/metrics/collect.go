@@ -194,8 +194,8 @@ func (s sink) standing(standing cluster.Standing) {
 
 func (s sink) store(stats store.Stats) {
 	s.counter("store_hedges_total", "Store calls sent again because a member refused or was slow.", stats.Hedges)
-	s.counter("store_writes_total", "Transactions that this node sent to change the store.", stats.Writes)
-	s.counter("store_written_bytes_total", "Their size.", stats.WrittenBytes)
+	s.counter("store_room_writes_total", "Transactions that this node sent to change rooms.", stats.Writes)
+	s.counter("store_room_written_bytes_total", "Their size.", stats.WrittenBytes)
 	s.counter("store_conflicts_total", "Writes planned again because another got in first.", stats.Conflicts)
 	s.counter("store_unavailable_total", "Store calls that gave up.", stats.Unavailable)
 	s.counter("store_watch_resets_total", "Full reads made by watches.", stats.WatchResets)
