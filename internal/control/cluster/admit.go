@@ -28,6 +28,16 @@ var errStarting error = store.UnavailableError("this relay has not joined the cl
 //
 // Invariant: an owner stores a client before it lets that client in, so a successor knows whom to wait for.
 func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error) {
+	return c.admit(ctx, &joiner{claims: claims, client: client, seen: seen, cameAt: time.Now()})
+}
+
+// Readmit implements signal.Directory. It is a standby's dial, which in a failover may meet the takeover.
+func (c *Cluster) Readmit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error) {
+	return c.admit(ctx, &joiner{claims: claims, client: client, seen: seen, cameAt: time.Now(), resumes: true})
+}
+
+func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Route, error) {
+	claims, client, seen := j.claims, j.client, j.seen
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
@@ -36,7 +46,6 @@ func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string,
 			return room.Room{}, route, store.ErrUnavailable
 		}
 	}
-	j := &joiner{claims: claims, client: client, seen: seen, cameAt: time.Now()}
 	r, err := c.wait(ctx, j, c.rank(j))
 	if err == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)

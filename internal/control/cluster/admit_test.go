@@ -49,6 +49,16 @@ func TestAnOwnerTurnsNobodyAwayByARecordThatTheStoreHasNotConfirmed(t *testing.T
 	}
 }
 
+func TestADialThatResumesASessionWritesNothingAtItsNewOwner(t *testing.T) {
+	members := storetest.NewCluster(t, 1)
+	owner := New(Config{Self: store.Relay{Name: "owner"}, Keys: members.Keys, Store: members.Client(), Clock: wallclock.New(time.Now)})
+	maths := room.Room{ID: "maths", Owner: "owner", Clients: []string{"ann/tab"}, Members: []room.Member{{ID: "ann"}}}
+	after, ann := maths.Clone(), &joiner{claims: token.Claims{Room: "maths", Member: "ann"}, client: "ann/tab", resumes: true}
+	if err := owner.join([]*joiner{ann}, &after); err != nil || ann.refusal != nil || !reflect.DeepEqual(after, maths) {
+		t.Errorf("it got %v and %v, and made %+v", err, ann.refusal, after)
+	}
+}
+
 func TestANodeThatIsStartingDoesNotBlameTheStore(t *testing.T) {
 	c := nodeBeside(t)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ type joiner struct {
 	client string
 	seen   protocol.Seen
 	cameAt time.Time
+	// resumes says that it has a session here already.
+	resumes bool
 	// orphan, unless empty, is the room as it was when all of its relays were found dead.
 	orphan room.Room
 
@@ -135,6 +138,10 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	}
 	if len(clients) == 0 {
 		return party[0].refusal
+	}
+	needsWrite := func(j *joiner) bool { return j.refusal == nil && !(j.resumes && slices.Contains(r.Clients, j.client)) }
+	if r.Owner == c.name && !slices.ContainsFunc(party, needsWrite) {
+		return nil
 	}
 	c.observeBeforeJoin(r)
 	before := r.Clone()

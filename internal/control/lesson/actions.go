@@ -47,6 +47,8 @@ type (
 	Admit struct {
 		Channel *Channel
 		Client  string
+		// Resumes says that the answer will let nobody in who has no session, so it needs no write.
+		Resumes bool
 	}
 	// CallStandby passes a Mirror to that relay's Host. Mirrored must follow: see MirrorWithin.
 	CallStandby struct {

@@ -76,7 +76,7 @@ func (l *Lesson) Resume(c *Channel) bool {
 		l.reattach(s, c)
 	} else {
 		c.dial.resumes = s
-		l.emit(Admit{c, s.client})
+		l.emit(Admit{c, s.client, true})
 	}
 	return true
 }
@@ -97,7 +97,7 @@ func (l *Lesson) Join(c *Channel) {
 	if l.owned() && !c.Passed && Admissible(l.record, c.Claims, c.Client(), c.Join.Seen) == nil {
 		l.hint(c, l.route)
 	}
-	l.emit(Admit{c, c.Client()})
+	l.emit(Admit{c, c.Client(), false})
 }
 
 // hint sends a route that the store has not confirmed. Only the store may raise a client's

@@ -64,6 +64,8 @@ type Directory interface {
 	// Hub.Apply. If this relay is the owner, the client is stored in it.
 	// A *protocol.Error goes to the client as it is.
 	Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
+	// Readmit is Admit for a client that has its session, and so need not be stored again.
+	Readmit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
 	// Holds reports whether a dial does better to wait here than to try another node.
 	Holds(protocol.Join) bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.

@@ -140,7 +140,11 @@ func (r *runner) admit(a lesson.Admit) {
 	stack.Grow()
 	h, c, join := r.hub, connOf(a.Channel), a.Channel.Join
 	ctx, stop := line.Hold(c.present, c.tellQueued)
-	record, route, err := h.Directory.Admit(ctx, a.Channel.Claims, a.Client, join.Seen)
+	admit := h.Directory.Admit
+	if a.Resumes {
+		admit = h.Directory.Readmit
+	}
+	record, route, err := admit(ctx, a.Channel.Claims, a.Client, join.Seen)
 	if err == nil && record.Owner == h.config.Relay && !r.resumes(c) {
 		err = c.takeTurn(ctx)
 	}
