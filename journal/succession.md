@@ -24,6 +24,27 @@ It is used where an owner is dead, deaf or without the store, and is to lose eve
 
 ## Results
 
+`BenchmarkZone` has a real store that has lost one of three members, 30,000 rooms on 40 simulated relays, and 2,000 joins a second. These are three runs each, in turn, on 32 quiet EPYC cores.
+
+| | The last of 10,500 takeovers | Joins' writes, p99 | Failed |
+| --- | --- | --- | --- |
+| As first built | 210 to 219 ms | 37 to 54 ms | 0 |
+| With each relay's records kept by pair, and the successions followed | 129 to 153 ms | 35 to 46 ms | 0 |
+
+The 2.0 to 2.3 s above were measured on seven shared cores, where a prototype took 0.1 to 0.4 s. On four shared cores, which the joins alone saturate, the build before the last took 3.6 to 3.8 s, and up to 129 joins failed.
+
+`tools/rig/failover` held all five promises, with a worst resume of 1.5 s. So it did, with 1.4 s, on three nodes of 0.6 of which each killed one came back upgraded.
+
+Nine real relays in three zones, with 597 people in about 240 rooms, lost a zone on four crowded cores. A changed copy of `tools/rush` counted. There were 18 successions each time, or once 19.
+
+| Build | Runs | Rooms written in 3 s | Handshakes in 10 s | Worst resume, s |
+| --- | --- | --- | --- | --- |
+| As first built | 1 | 31, of which 21 by dials | 4 | 2.7 |
+| A dial that resumes a session writes nothing | 3 | 30 to 122, none by dials | 250 and 257; one run ended early | 2.4, 3.9 |
+| Each zone's silence is kept apart | 1 | 1 | 6 | 2.8 |
+
+The second row showed an older fault. A relay remembered only the last zone that fell silent, so a sound zone that missed one ping ended the rest of its repairs. That fits the pace of those writes, and a test shows it, but one run is little proof.
+
 In the simulator, with 12 relays and a zone lost, the first 10 s cost each room 0.8 dials, 0.8 reads, 0.6 mirror calls, 35 written bytes and no connection. There were 27 and 32 writes, against 81 and 103, and all were successions. The worst resume took 1.1 s.
 That is 0.2 writes a room among its 124 to 162 rooms. The peak has 224 pairs for 30,000 rooms, which is 0.007.
 

@@ -28,7 +28,7 @@ func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int
 		slow = min(slow, 1)
 	}
 	leaving := p.Draining() || p.shortage.starved(l.now) || slices.ContainsFunc(standbys, func(s *standby) bool { return s.draining })
-	scarce := storeBusy || l.now-p.zones.silentAt[p.zones.lost] < repairsTake
+	scarce := storeBusy || p.zones.silentWithin(l.now, repairsTake)
 	canWait := scarce && !leaving && !onTrial && slices.ContainsFunc(standbys, (*standby).works)
 	switch settling := l.now-h.since < settleFor; {
 	case canWait && (p.zones.justLost(l.now) || storeBusy && p.health.StoreBehind), settling && h.SecondStandby != "":
@@ -41,6 +41,21 @@ func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int
 	return full
 }
 
+// justLost goes by each zone, since on a busy machine a sound one seems silent for a moment now and then.
 func (z *zoneWatch) justLost(now time.Duration) bool {
-	return now-z.lostAt < repairsRestFor && now-z.silentAt[z.lost] < detect.DeadAfter
+	for zone, since := range z.silentSince {
+		if now-since < repairsRestFor && now-z.silentAt[zone] < detect.DeadAfter {
+			return true
+		}
+	}
+	return false
+}
+
+func (z *zoneWatch) silentWithin(now, d time.Duration) bool {
+	for _, at := range z.silentAt {
+		if now-at < d {
+			return true
+		}
+	}
+	return false
 }

@@ -95,7 +95,7 @@ func New(now time.Duration, self store.Relay) *Planner {
 	return &Planner{
 		Peers: detect.New(), self: self, ring: newRing(nil), rooms: newHoldings(self.Name), placer: newPlacer(),
 		silentSince: map[string]time.Duration{}, storeSeen: now, takeovers: newTakeovers(), census: newCensus(),
-		regions: newRegions(), zones: zoneWatch{silentAt: map[string]time.Duration{}}, overload: overload{spells: map[string]spell{}},
+		regions: newRegions(), zones: newZoneWatch(), overload: overload{spells: map[string]spell{}},
 	}
 }
 

@@ -99,3 +99,23 @@ func TestAStoreThatIsFarBehindMakesNoClientSearchUntilItIsSilent(t *testing.T) {
 		t.Error("it is not isolated")
 	}
 }
+
+func TestRepairsRestAfterAZonesLossThoughAnotherZoneMissesAPing(t *testing.T) {
+	f := newFixture(5)
+	relays := slices.Clone(f.Relays())
+	for i := range relays {
+		relays[i].Zone = map[string]string{"n0": "a", "n1": "b", "n2": "b", "n3": "c", "n4": "c"}[relays[i].Name]
+	}
+	f.SetRelays(relays)
+	f.run(time.Second)
+	sound := f.reports["n3"]
+	delete(f.reports, "n1")
+	delete(f.reports, "n2")
+	f.run(time.Second)
+	clear(f.reports)
+	f.run(200 * time.Millisecond)
+	f.reports["n3"], f.reports["n4"] = sound, sound
+	if f.run(time.Second); f.zones.silentAt["c"] == 0 || !f.zones.justLost(f.now) {
+		t.Errorf("zones = %+v", f.zones)
+	}
+}

@@ -30,12 +30,16 @@ const (
 type zoneWatch struct {
 	// silentAt holds when all of a zone's relays had last fallen silent together.
 	silentAt map[string]time.Duration
-	// lostAt is when the latest such silence began, and lost is its zone.
-	lostAt time.Duration
-	lost   string
+	// silentSince holds when each one's latest such silence began, and lostAt is the last of those.
+	silentSince map[string]time.Duration
+	lostAt      time.Duration
 	// This relay has lost many heartbeats to every other zone from the one to the other.
 	lossySince, lossyAt time.Duration
 	doubtful            bool
+}
+
+func newZoneWatch() zoneWatch {
+	return zoneWatch{silentAt: map[string]time.Duration{}, silentSince: map[string]time.Duration{}}
 }
 
 // noteSilentZones finds the other zones of which no relay is heard, and of which at least two fell silent at the same moment.
@@ -53,7 +57,7 @@ func (p *Planner) noteSilentZones(now time.Duration) {
 	for zone, s := range silences {
 		if slices.Sort(s); len(s) > 1 && s[0] >= detect.DoubtAfter && s[1]-s[0] < detect.DeadAfter {
 			if now-p.zones.silentAt[zone] >= detect.DeadAfter {
-				p.zones.lost, p.zones.lostAt = zone, now
+				p.zones.silentSince[zone], p.zones.lostAt = now, now
 			}
 			p.zones.silentAt[zone] = now
 		}
