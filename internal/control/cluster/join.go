@@ -139,7 +139,7 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	if len(clients) == 0 {
 		return party[0].refusal
 	}
-	needsWrite := func(j *joiner) bool { return j.refusal == nil && !(j.resumes && slices.Contains(r.Clients, j.client)) }
+	needsWrite := func(j *joiner) bool { return j.refusal == nil && (!j.resumes || !slices.Contains(r.Clients, j.client)) }
 	if r.Owner == c.name && !slices.ContainsFunc(party, needsWrite) {
 		return nil
 	}
