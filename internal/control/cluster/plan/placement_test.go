@@ -123,3 +123,20 @@ func TestTheOwnersZoneServesWhenNoOtherIsUsable(t *testing.T) {
 		t.Errorf("standbys = %v, want n2", got)
 	}
 }
+
+func TestAnEmptyRelayGetsOnlyItsPartOfARush(t *testing.T) {
+	candidates := []candidate{{name: "here", reserved: 2000, limit: 5000, cores: 8, reached: true}, {name: "empty", limit: 5000, cores: 8}}
+	for i := range spread - 1 {
+		candidates = append(candidates, candidate{name: fmt.Sprint("n", i), reserved: 2000, limit: 5000, cores: 8})
+	}
+	for every, want := range map[time.Duration][2]int{time.Second: {200, 200}, 40 * time.Millisecond: {15, 30}} {
+		p, got := newPlacer(), map[string]int{}
+		for i := range 200 {
+			owner, _ := p.choose(time.Duration(i)*every, fmt.Sprint(i), 2, candidates)
+			got[owner]++
+		}
+		if got["empty"] < want[0] || got["empty"] > want[1] || got["empty"]+got["here"] != 200 {
+			t.Errorf("with a lesson every %v, they went to %v", every, got)
+		}
+	}
+}

@@ -19,6 +19,9 @@ const (
 	// A relay keeps a client that has reached it, unless it is this much, or its largest room, fuller than
 	// another. That saves the client a connection, and the store a write. It is half the difference at which running rooms are evened out.
 	keptShare, keptStreams = evenShare, evenStreams
+	// Every neighbour of the emptiest relay would send it all their lessons, and it would be too swamped to report them.
+	// So of the choices in rushOver, a peer gets fairTimes its share, or leastSent, while another has space.
+	rushOver, fairTimes, leastSent = time.Second, 2, 2
 )
 
 // cost is a room's outgoing video streams with every member present.
@@ -76,6 +79,7 @@ type placer struct {
 	recent  map[string]placed // by room
 	pending map[string]int    // streams, by relay
 	expired time.Duration
+	lately  []placed // the choices of the last rushOver, in order
 }
 
 type placed struct {
@@ -95,6 +99,13 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 	p.expire(now)
 	var best *candidate
 	var lowest float64
+	swamped := p.swamped(now, candidates)
+	rank := func(c *candidate) int {
+		if !c.reached && swamped(*c) {
+			return 2*c.rank() + 1
+		}
+		return 2 * c.rank()
+	}
 	for i, c := range candidates {
 		soon = soon || c.reserved+cost <= c.limit
 		load := float64(c.reserved + p.pending[c.name])
@@ -104,7 +115,7 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		if c.reached {
 			load = load*(1-keptShare) - float64(max(keptStreams, c.largest))
 		}
-		if load /= c.cores; best == nil || cmp.Or(c.rank()-best.rank(), cmp.Compare(load, lowest)) < 0 {
+		if load /= c.cores; best == nil || cmp.Or(rank(&c)-rank(best), cmp.Compare(load, lowest)) < 0 {
 			best, lowest = &candidates[i], load
 		}
 	}
@@ -117,7 +128,24 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 	}
 	p.recent[roomID] = placed{best.name, cost, now + lag}
 	p.pending[best.name] += cost
+	p.lately = append(p.lately, placed{best.name, cost, now + rushOver})
 	return best.name, soon
+}
+
+// swamped tells which relays have had their part of the latest choices.
+func (p *placer) swamped(now time.Duration, among []candidate) func(candidate) bool {
+	p.lately = slices.DeleteFunc(p.lately, func(choice placed) bool { return now >= choice.until })
+	sent := map[string]float64{}
+	for _, choice := range p.lately {
+		sent[choice.relay]++
+	}
+	var cores float64
+	for _, c := range among {
+		cores += c.cores
+	}
+	return func(c candidate) bool {
+		return sent[c.name] >= max(leastSent, fairTimes*float64(len(p.lately))*c.cores/cores)
+	}
 }
 
 // reported forgets a choice, because its owner's report now covers it.
