@@ -39,6 +39,28 @@ Frozen %, as the mean of homes with Cubic or BBR downloads, of which a tenth are
 
 Without the deepest buffers that last row is 11.6. Removing the thin floor of 350 kbit/s made it 11.4, so it went. Giving up the floor at 50% of loss, and not 30%, made it 8.6. A floor of 550 kbit/s, or a pace of three times the floor, made it 9.7.
 
+## As landed
+
+Seeds 101 to 103 were not used for choosing.
+
+| Case | Trials and dips | Groups |
+| --- | --- | --- |
+| Seven schools of 25, the worst of 21 runs: late frames; late sound, % | 22; 19, on seed 1 | 0.7; 0.2 |
+| Eight good links that join at a school's address, of their rate over 50 s | | 96 to 97% |
+| 960 students with links of their own at one address, three in four of them troubled | | The same rates as apart, within 0.5%, in an earlier build |
+| `bench school`, on three real relays with one killed: late frames; late sound; drops, % | 14.0; 2.3; 3.9 | 1.4; 0.4; 0.2 |
+| Chromium beside four kernel BBR flows, 10 Mbit/s and 50 ms: frozen %; longest stop | 7.7 and 12.9; 2 and 5 s | 4.2; 0.5 s |
+| Beside four Cubic flows, 3 Mbit/s and 300 ms | 3.4; 0.4 s | 5.5; 0.6 s |
+| 25 students on one tight link and 25 networks: late frames; drops, % | 11; 10 | **25; 47** |
+
+The runs on real processes are one each, on four cores of a busy machine. Chromium's earlier figures are from other runs, of f80b0d0b. Its target was 2% frozen. The stops are now short ones, and were not traced.
+In `bench` the tutors have the school's address too, and the late frames include the takeover. No promise was broken.
+
+A report has about 35 bytes, and a keeper spends 0.8 µs on a person in a round. By reckoning, if a tenth of 74,000 people are troubled and have company, that is 47,000 reports a second,
+or 55 kB a second from each of 40 relays, in 40 calls. That was not measured at size.
+
+`bwe` has 155 named constants, where it had 185. `bottleneck` adds 21.
+
 ## What failed, and my wrong guesses
 
 - **Waits above the estimator's own least delay.** A queue that fills at once passes for a longer route there, and the group's wait fell from 66 to 4 ms while it lost half of its packets. Samples have a longer memory of their own.
@@ -57,8 +79,9 @@ Without the deepest buffers that last row is 11.6. Removing the thin floor of 35
 
 ## What is left
 
-- A school of 25 among 160 troubled strangers is found only after its link has collapsed. It had 11% of its frames late in its first 50 s.
-- People who share a link and no network are not found, and their floors keep it full.
+- A school of 25 among 160 troubled strangers is found only after its link has collapsed. It had 9 to 12% of its frames late in its first 50 s, about as before. On one seed that was 21%, until a swamped group needed only a quarter of the proof.
+- People who share a link and no network are not found, and their floors keep it full. That is worse than with the trials. Giving the floors up at 30 or 38% of loss, for 3 or 10 s, left 28 to 30% late, and froze homes with BBR up to five times as much.
 - Downloads that began at the same instant on identical links at one address do move alike, and can be grouped.
 - When a school's link halves, 2% of its frames are late, and 3% when 30 students join a thin uplink within 5 s.
+- Four BBR downloads in 50 ms of buffer on 3 Mbit/s still freeze 30% in `sim`.
 - A keeper's load is bounded only by the troubled people on its networks.

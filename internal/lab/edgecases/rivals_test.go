@@ -3,7 +3,6 @@ package edgecases
 import (
 	"fmt"
 	"testing"
-
 )
 
 // Those who joined first see a queue that outlasts their backing off. If they take it

@@ -39,7 +39,8 @@ func (g *group) fits(m *member) bool {
 func (g *group) expels(m *member) bool {
 	switch proof := g.doubt * proofRounds; {
 	case g.fits(m):
-		if g.rate > 0 { // The group is real, and one that it leaves out takes the room that the others give up.
+		// One that a real group leaves out takes the room that the others give up. A swamped link has little to lose by a mistake.
+		if g.rate > 0 || g.signs.swamped(window/2) {
 			proof /= 4
 		}
 		m.credit, m.guest = min(m.credit+1, max(window, proof)), 0

@@ -448,14 +448,14 @@
   file: bwe/rival.go
   text: "r.floor == 0 && r.lasted"
   with: "false && r.floor == 0 && r.lasted"
-  package: scenarios
-  test: TestUntunedLinks/^download$
+  package: internal/media/bwe
+  test: TestAPausedVideoGetsItsShare
 - name: rival-loss
   file: bwe/rival.go
   text: "1+rivalLoss*change"
   with: "1+0*change"
-  package: scenarios
-  test: TestUntunedLinks/^download-shallow$
+  package: internal/media/bwe
+  test: TestLossBehindARivalsQueue
 - name: rival-unbearable
   file: bwe/rival.go
   text: "unbearableQueue = 400"
@@ -568,8 +568,8 @@
   file: bwe/rival.go
   text: "max(0, r.lasted-clearWeight*elapsed)"
   with: "0"
-  package: scenarios
-  test: TestUntunedLinks/^download-shallow$
+  package: internal/media/bwe
+  test: TestAQueueThatSeemsToClear
 - name: growth-ramp
   file: bwe/controller.go
   text: "ripe*ripe*ripe*ripe"
@@ -1272,3 +1272,45 @@
   with: "(true || !o.fades(sum))"
   package: internal/lab/edgecases
   test: TestARadiosFadeIsNoOverload
+- name: group-trust
+  file: bottleneck/way.go
+  text: "g.sure && 3*len(g.members)"
+  with: "false && 3*len(g.members)"
+  package: internal/lab/edgecases
+  test: TestASchoolThatIsTightBothWays
+- name: group-short-buffer
+  file: bottleneck/control.go
+  text: "min(max(c.buffer/2, fullWait/3), fullWait)"
+  with: "fullWait"
+  package: internal/lab/edgecases
+  test: TestAGroupKeepsItsLinksBufferFromFilling
+- name: group-bears
+  file: bottleneck/control.go
+  text: "if vain && c.vain {"
+  with: "if false {"
+  package: internal/lab/edgecases
+  test: TestAGroupHoldsItsShareBesideDownloads
+- name: group-expels
+  file: bottleneck/group.go
+  text: "m.credit < -leastRounds || m.guest == 1"
+  with: "false"
+  package: internal/lab/edgecases
+  test: TestRoomyLinksThatShareOnlyAnAddress
+- name: group-proof
+  file: bottleneck/group.go
+  text: "len(g.members)}"
+  with: "len(g.members)}\n\tg.sure = true"
+  package: internal/media/bottleneck
+  test: TestThousandsOfStrangers
+- name: group-restore
+  file: bottleneck/keeper.go
+  text: "case r.Shares[d].Rate > 0 &&"
+  with: "case false &&"
+  package: internal/media/bottleneck
+  test: TestANewKeeperGoesOn
+- name: group-narrower
+  file: bwe/share.go
+  text: "c.narrowerAt = cmp.Or(c.narrowerAt, now)"
+  with: "_ = cmp.Or(c.narrowerAt, now)"
+  package: internal/lab/edgecases
+  test: TestAMemberWithANarrowerLink
