@@ -80,7 +80,7 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 		return Draining
 	case r.Starved || entry.Region != p.self.Region || p.hostsStore(p.self.Name):
 		return ""
-	case r.Congested && r.Limit == 0 && p.overload.common() && p.farLighter(now, r, 1): // no relay is calm enough to even out then
+	case r.Congested && r.Limit == 0 && p.overload.common() && p.overload.lasts(owner) && p.farLighter(now, r, 1): // no relay is calm enough to even out then
 		return Overloaded
 	case p.excess(now, owner, r) > 0 || r.Crowded != "" && p.calm(now):
 		return Uneven

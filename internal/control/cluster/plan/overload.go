@@ -17,6 +17,8 @@ const (
 	safeShare = 0.85
 	// One that has not been so for provenAfter also takes them up to lighterShare of their owner's load, since hosts make short spells at any load.
 	lighterShare = 0.75
+	// A full network is relieved once it has outlasted the congestion that a blip leaves.
+	relievedAfter = 10 * time.Second
 	// One that is short now gets new lessons as if it had shortShare of its cores.
 	shortShare = 0.5
 	// A shortage shows a second or two late. So in each second a relay adds one room in reliefOneIn to its own.
@@ -64,6 +66,10 @@ func (p *Planner) noteShortages(now time.Duration) {
 }
 
 func (o *overload) common() bool { return len(o.spells) >= commonAmong || o.everywhere }
+
+func (o *overload) lasts(relay string) bool {
+	return o.spells[relay].last-o.spells[relay].since >= relievedAfter
+}
 
 func (o *overload) wasShort(relay string) bool { return o.spells[relay] != spell{} }
 
