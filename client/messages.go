@@ -18,7 +18,7 @@ import (
 type Message struct {
 	// From is the sender's ID, which the relay vouches for. Send ignores it.
 	From string
-	// To lists up to 12 recipients, and nil is the whole room. It is nil in a received message.
+	// To lists up to 14 recipients, and nil is the whole room. It is nil in a received message.
 	To []string
 	// Topic is the application's own, of at most 128 bytes.
 	Topic string

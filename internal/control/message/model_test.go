@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // page is one client of a member, with what it has got.
@@ -219,6 +221,26 @@ func TestASenderCarriesTheAudienceToARelayThatKnowsNothing(t *testing.T) {
 		if s.run(time.Second); !l.settled || l.failure != nil || !slices.Equal(s.pages[2].got, []*letter{later}) {
 			t.Errorf("the first is %+v, and the admitted member got %d", l, len(s.pages[2].got))
 		}
+	}
+}
+
+func TestEveryoneInAFullRoomCanBeNamedAndIsReachedThroughAMove(t *testing.T) {
+	s := newSchool(t, room.MaxMembers+room.MaxObservers+room.MaxAssistants)
+	var everyone []string
+	for i, p := range s.pages {
+		p.stalled, everyone = i > 0, append(everyone, p.member)
+	}
+	if err := (Content{}).Check(everyone); err != nil {
+		t.Error(err)
+	}
+	l := s.send(s.pages[0], 1)
+	s.run(2 * fixAfter)
+	s.move(false)
+	for _, p := range s.pages {
+		p.stalled = false
+	}
+	if s.run(time.Second); !l.settled || l.failure != nil {
+		t.Errorf("the message is %+v", l)
 	}
 }
 

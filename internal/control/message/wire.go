@@ -21,7 +21,7 @@ import (
 const (
 	MaxData       = 32 << 10
 	MaxName       = 128 // bytes of a topic, or of a recipient's ID
-	MaxRecipients = 12
+	MaxRecipients = 14  // a full room, which bounds an Audience too
 	// Lifetime is how long a sender waits for an outcome. It outlasts a member's longest absence that is no leave.
 	Lifetime = 30 * time.Second
 )
@@ -57,7 +57,7 @@ func (e *Error) Error() string {
 	return string(e.Code) + ": " + map[Code]string{
 		CodeForbidden:   "a member who waits sends no messages",
 		CodeUndelivered: fmt.Sprintf("the message may not have reached %q", e.Members),
-		CodeInvalid:     "a message has at most 12 recipients and a topic of at most 128 bytes, and its text is valid UTF-8",
+		CodeInvalid:     "a message has at most 14 recipients and a topic of at most 128 bytes, and its text is valid UTF-8",
 		CodeTooLarge:    "a message has at most 32 KiB",
 		CodeBacklog:     "8,192 messages or 2 MiB are not yet confirmed",
 		CodeTimeout:     "the message was not confirmed within 30 s",
