@@ -46,12 +46,13 @@ export function setUpChat(lesson) {
   function toggle() {
     panel.hidden = !panel.hidden;
     show();
-    (panel.hidden ? opener : form.hidden ? find("[role=log]", HTMLElement, panel) : input).focus();
+    (panel.hidden ? opener : input).focus();
   }
 
   lesson.on("message", ({ from, topic, data }) => {
     if (topic !== "chat" || typeof data !== "string") return;
-    addLine(from, data.length > MAX_LETTERS ? `${data.slice(0, MAX_LETTERS)}…` : data);
+    const line = addLine(from, data.length > MAX_LETTERS ? `${data.slice(0, MAX_LETTERS)}…` : data);
+    if (lesson.people.some(({ id, role }) => id === from && role === "observer")) line.append(element("small", {}, "Only tutors can see this."));
     unread++;
     show();
   });
@@ -76,9 +77,10 @@ export function setUpChat(lesson) {
     const line = addLine(lesson.me.id, text);
     line.classList.add("sending");
     line.scrollIntoView({ block: "nearest" });
-    const readers = lesson.people.filter(({ waiting }) => !waiting);
+    const observes = lesson.me.role === "observer";
+    const readers = lesson.people.filter(({ waiting, role }) => !waiting && (!observes || role === "tutor"));
     await lesson.send(text, { topic: "chat" }).then(() => {
-      if (!readers.some((reader) => lesson.people.includes(reader) && !reader.waiting)) line.append(element("small", {}, "Nobody else was here to read this."));
+      if (!readers.some((reader) => lesson.people.includes(reader) && !reader.waiting)) line.append(element("small", {}, `${observes ? "No tutor" : "Nobody else"} was here to read this.`));
     }, (error) => {
       const missed = error instanceof LessonError && error.members?.map((id) => `\u2068${names.get(id) ?? "a guest"}\u2069`).join(", ");
       line.append(element("small", {}, `This may not have reached ${missed || "everyone"}.`));

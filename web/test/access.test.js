@@ -193,7 +193,7 @@ test("who may do what", async (t) => {
     await closeWithoutErrors([tutor, ann, bob]);
   });
 
-  await t.test("an observer is announced and sends nothing, and the room keeps its hours", async () => {
+  await t.test("an observer is announced and writes only to tutors, and the room keeps its hours", async () => {
     const { id, members } = await cluster.room({}, {});
     await cluster.api("PUT", `rooms/${id}/members/m1`, { name: MARKUP, role: "observer" });
     await cluster.api("PATCH", `rooms/${id}/members/m0`, { may_publish: ["camera", "microphone"] });
@@ -207,6 +207,13 @@ test("who may do what", async (t) => {
     await Promise.all([observer.plays(1), observer.shows("Nobody can see or hear you"), tutor.shows(`Watching: \u2068${MARKUP}`)]);
     for (const tab of [tutor, observer]) assert.equal((await tab.page.$$("#grid .tile")).length, 1);
     assert.deepEqual(await tutor.stats("inbound-rtp", "audio"), []);
+    for (const tab of [tutor, observer]) await tab.click("#open-chat");
+    await observer.page.keyboard.type("She is tired\n");
+    await tutor.shows(/She is tired\s+Only tutors can see this/);
+    await cluster.api("PUT", `rooms/${id}/members/m0`, { role: "student" });
+    await until("the tutor's badge to go", () => observer.page.$eval("#grid .badge", (badge) => badge.textContent), (text) => !text);
+    await observer.page.keyboard.type("Anyone?\n");
+    await observer.shows(/Anyone\?\s+No tutor was here/);
     const operator = await Tab.open(browser, `${api}/operator#room=${id}`);
     await operator.page.locator("#key").fill(cluster.info.read_only_key);
     await operator.click("#sign-in button");
