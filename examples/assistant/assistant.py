@@ -53,9 +53,14 @@ async def main(url: str, token: str) -> None:
         async for frame in lesson:
             if isinstance(frame, str):
                 print(frame, flush=True)
+                if people := json.loads(frame).get("people"):  # one who mutes or leaves sends no pause to end their turn
+                    for member in turns.keys() - {person["member"] for person in people if not person["muted"]}:
+                        tasks.create_task(respond(lesson, member, turns.pop(member)))
                 continue
-            head, _, sound = frame.partition(b"\n")
-            member = json.loads(head)["member"]
+            line, _, sound = frame.partition(b"\n")
+            if (head := json.loads(line))["source"] != "microphone":
+                continue
+            member = head["member"]
             loud = max(memoryview(sound).cast("h")) > LOUD
             if loud and member not in turns:
                 await lesson.send(json.dumps({"type": "clear"}))  # people may interrupt

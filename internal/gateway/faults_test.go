@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -66,20 +67,25 @@ func TestAProgramResumesWithinThreeSeconds(t *testing.T) {
 			time.Sleep(time.Until(struck.Add(4 * time.Second)))
 			for speaker, listener := range map[string]*program{"ann": aide, "aide": ann} {
 				listener.hears(speaker)
-				// It has resumed with the first sound from after the fault that no long gap follows. A burst of loss leaves a shorter one.
+				// It has resumed with the first sound from after the fault that no long gap follows.
+				// A burst of loss and the wait for its repair leave up to 520 ms with no fault. So that a stutter does not pass, frames are counted too.
 				const longGap = 750 * time.Millisecond
 				var resumed time.Duration
 				var last time.Time
+				var inFourthSecond int
 				for _, s := range listener.heard(speaker, struck) {
 					if s.Captured < inForce.UnixMilli() {
 						continue
 					} else if s.arrived.Sub(last) > longGap {
 						resumed = s.arrived.Sub(struck)
 					}
-					last = s.arrived
+					if last = s.arrived; (s.Captured-struck.UnixMilli())/1000 == 3 {
+						inFourthSecond++
+					}
 				}
-				if t.Logf("%s is heard again after %v", speaker, resumed); resumed > 3*time.Second {
-					timed.Missed(t, "%s is heard again after %v", speaker, resumed)
+				result := fmt.Sprintf("%s is heard again after %v, and in %d frames of the fourth second's 50", speaker, resumed, inFourthSecond)
+				if t.Log(result); resumed > 3*time.Second || inFourthSecond < 25 {
+					timed.Missed(t, "%s", result)
 				}
 			}
 		})

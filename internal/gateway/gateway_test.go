@@ -217,4 +217,11 @@ func runExample(t *testing.T, s *school, room string) {
 	if !strings.Contains(string(words), "forty five") {
 		t.Errorf("the answer is %q: %v", words, err)
 	}
+
+	// No pause ends the turn of one who mutes at once.
+	ann.say(question[44:])
+	ann.told(`"type":"spoken"`)
+	_, err = s.SetPermissions(t.Context(), room, "ann", client.Permissions{MayPublish: []client.Source{}})
+	must(t, err)
+	ann.told(`"from":"aide"`, `"topic":"chat"`, "ann: ")
 }

@@ -102,6 +102,45 @@ func TestASynthesizerThatIsSlowerThanSpeechLosesNothing(t *testing.T) {
 	}
 }
 
+func TestASynthesizerThatIsFasterThanSpeechKeepsItsWordsAndPauses(t *testing.T) {
+	const pause = 100
+	numbers := slices.Concat(upTo(75), slices.Repeat([]int{-1}, pause), upTo(75))
+	for _, stall := range []time.Duration{0, 300 * ms, 600 * ms, 900 * ms} { // after the first piece
+		for _, percent := range []time.Duration{120, 150, 200, 300, 500} {
+			for _, piece := range []int{1, 2, 5} {
+				s := newStage()
+				for n := 0; n < len(numbers); n += piece {
+					s.writeAt(time.Duration(min(n, 1))*stall+time.Duration(n)*frameTime*100/percent, numbered(numbers[n:n+piece]...))
+				}
+				if s.runTo(10 * time.Second); !slices.Equal(s.said, slices.Concat(upTo(75), upTo(75))) {
+					t.Errorf("%d frames at a time, at %d%% after %v: %d were said", piece, percent, stall, len(s.said))
+				} else if lasted := s.slots[75] - s.slots[74] - 1; lasted != pause {
+					t.Errorf("%d frames at a time, at %d%% after %v: the pause lasted %d", piece, percent, stall, lasted)
+				}
+			}
+		}
+	}
+}
+
+func TestALiveStreamThatStartsBadlyCatchesUp(t *testing.T) {
+	for name, start := range map[string]struct {
+		at    func(due time.Duration) time.Duration
+		pause int
+	}{
+		"with a stall":       {at: func(due time.Duration) time.Duration { return max(due, min(30*due, 600*ms)) }},
+		"two seconds behind": {at: func(due time.Duration) time.Duration { return max(due, 2*time.Second) }, pause: 250},
+	} {
+		s, numbers := newStage(), slices.Concat(upTo(150), slices.Repeat([]int{-1}, start.pause), upTo(150))
+		for i, n := range numbers {
+			s.writeAt(start.at(time.Duration(i)*frameTime), numbered(n))
+		}
+		ended := s.now.Sub(dawn)
+		if s.runTo(time.Minute); s.times[len(s.times)-1] > ended+frameTime {
+			t.Errorf("%s: it ends %v late", name, s.times[len(s.times)-1]-ended)
+		}
+	}
+}
+
 func TestAStallLeavesNoDelayInALiveStream(t *testing.T) {
 	for stall, mostLost := range map[time.Duration]int{60 * ms: 0, 160 * ms: 0, 400 * ms: 12, 900 * ms: 37} {
 		s := newStage()

@@ -10,6 +10,8 @@ const (
 	mostUnspoken = 2 * time.Minute
 	// A program is live while it sends pieces of up to livePiece, no more than liveLead ahead of real time. It is then passing on a stream.
 	livePiece, liveLead = 120 * time.Millisecond, 300 * time.Millisecond
+	// steadyAfter is how much of a stream must have come no faster than real time before any is dropped. A synthesizer starts like a stream too.
+	steadyAfter = time.Second
 	// longestStall is the gap after which a live program's next sound is a new stream.
 	longestStall = time.Second
 	// graceSlots is how late a live frame may still leave. A later one would lengthen the listeners' buffers for a minute.
@@ -31,9 +33,10 @@ type voice struct {
 	written  time.Time
 	lead     time.Duration // of the stream over real time
 	live     bool
-	owed     int64 // slots that a stall has put the stream back by
-	speaking bool  // since sound last came to an empty queue
-	quiet    int   // frames in a row
+	steady   time.Duration // of the stream that came no faster than real time
+	owed     int64         // slots that a stall has put the stream back by
+	speaking bool          // since sound last came to an empty queue
+	quiet    int           // frames in a row
 	frame    []int16
 }
 
@@ -49,16 +52,19 @@ func (v *voice) write(now time.Time, pcm []byte) (fits bool) {
 	if queued+piece > mostUnspoken {
 		return false
 	}
-	if gap >= frameTime/2 && piece <= livePiece && queued > liveLead && isSilent(pcm) && isSilent(v.unspoken[len(v.unspoken)-sampleBytes*samplesIn(liveLead, v.rate):]) {
-		v.written = now // a stream that has got ahead catches up in its long pauses
+	inStep := piece <= livePiece && gap >= max(frameTime/2, piece*9/10)
+	if inStep && !v.live && queued > liveLead/2 && isSilent(pcm) && isSilent(v.unspoken[len(v.unspoken)-sampleBytes*samplesIn(min(queued, liveLead), v.rate):]) {
+		v.written = now // a stream that has got ahead catches up in its long pauses, until it is live again
 		return true
 	}
 	if v.live && gap < longestStall {
 		v.lead = min(max(v.lead-gap, -longestStall), queued)
 	} else {
-		v.lead, v.owed = queued, 0
+		v.lead, v.owed, v.steady = queued, 0, 0
 	}
-	v.lead += piece
+	if v.lead += piece; inStep {
+		v.steady += piece
+	}
 	v.unspoken, v.written, v.speaking, v.live = append(v.unspoken, pcm...), now, true, piece <= livePiece && v.lead <= liveLead
 	return true
 }
@@ -90,7 +96,7 @@ func (v *voice) play(now time.Time, say func(slot int64, samples []int16, level 
 		readSamples(v.frame, v.unspoken[:take])
 		level := levelOf(v.frame)
 		v.unspoken = v.unspoken[take:]
-		if queued := int64(len(v.unspoken) / frameBytes); v.live && queued > present-v.slot && (level >= quietLevel || v.owed > 0) {
+		if queued := int64(len(v.unspoken) / frameBytes); v.live && v.steady >= steadyAfter && queued > present-v.slot && (level >= quietLevel || v.owed > 0) {
 			v.owed = max(0, v.owed-1)
 			continue
 		}
