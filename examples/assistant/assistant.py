@@ -53,7 +53,7 @@ async def main(url: str, token: str) -> None:
         async for frame in lesson:
             if isinstance(frame, str):
                 print(frame, flush=True)
-                if people := json.loads(frame).get("people"):  # one who mutes or leaves sends no pause to end their turn
+                if people := json.loads(frame).get("people"):  # no pause ends the turn of one who mutes or leaves
                     for member in turns.keys() - {person["member"] for person in people if not person["muted"]}:
                         tasks.create_task(respond(lesson, member, turns.pop(member)))
                 continue
