@@ -115,7 +115,7 @@ export function memberSection(member, live, span) {
   return element("article", {},
     element("h2", {}, element("bdi", {}, member.name || live?.name || member.id), standing),
     element("p", {}, member.diagnosis ?? "They were not there."),
-    ...billOf(member.totals?.sent_bytes).map((text) => element("p", {}, text)),
+    ...billOf(member.totals?.sent_bytes).map((text) => element("div", {}, text)),
     element("ul", {}, ...items),
     element("div", { className: "charts" }, ...(samples.length > 0 ? CHARTS : []).map((chart) => drawChart(chart, samples, incidents, span))),
   );

@@ -6,7 +6,7 @@ import { QualityCap } from "../sdk/devices/quality-cap.js";
 
 const CEILING = 1_500_000;
 /** The quantizer at a rate, for a picture that looks good at `needsBps`. @type {Record<string, (bps: number, needsBps: number) => number>} */
-const QUANTIZERS = { "video/AV1": (bps, needsBps) => Math.max(40, 110 + 45 * Math.log2(needsBps / bps)), "video/VP8": (bps, needsBps) => (32 * needsBps) / bps };
+const QUANTIZERS = { "video/AV1": (bps, needsBps) => Math.max(40, 118 + 45 * Math.log2(needsBps / bps)), "video/VP8": (bps, needsBps) => (32 * needsBps) / bps };
 
 /** @param {Parameters<QualityCap["observe"]>[1]} wanted */
 function camera(wanted) {
@@ -29,7 +29,7 @@ for (const codec of Object.keys(QUANTIZERS)) {
   test(`in ${codec}, a camera gets the rate that its picture needs, between a floor and the ceiling`, () => {
     const { film } = camera({ codec });
     const [still, lively, wild] = [film(200e3), film(900e3), film(4e6)];
-    assert.deepEqual([wild, still < 620e3 && still >= 500e3, lively > 750e3 && lively < 1e6], [1_250_000, true, true], `${[still, lively, wild]}`);
+    assert.deepEqual([wild, still < 620e3 && still >= 500e3, lively > 750e3 && lively < 1e6], [1_320_000, true, true], `${[still, lively, wild]}`);
   });
 
   test(`in ${codec}, thrifty and half-sized tiles take less, and best takes all`, () => {

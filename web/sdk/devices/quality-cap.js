@@ -6,13 +6,13 @@
 
 /** How often the rate must double to bring a quantizer down to the goal of `balanced`. @type {Record<string, (quantizer: number) => number>} */
 const DOUBLINGS = {
-  "video/AV1": (quantizer) => (quantizer - 116) / 45,
+  "video/AV1": (quantizer) => (quantizer - 120) / 45,
   "video/VP8": (quantizer) => 1.1 * Math.log2(quantizer / 36),
 };
 /** `slack` loosens the goal, in doublings. The least rate keeps the first frames of a movement sharp. */
 const SETTINGS = {
-  balanced: { slack: 0, leastBps: 550_000, mostBps: 1_250_000 },
-  thrifty: { slack: 0.45, leastBps: 450_000, mostBps: 950_000 },
+  balanced: { slack: 0, leastBps: 600_000, mostBps: 1_320_000 },
+  thrifty: { slack: 0.36, leastBps: 450_000, mostBps: 1_100_000 },
 };
 /** For a camera that every viewer shows at half its size or less, which hides what is lost. */
 const HALF_SIZE = { slack: 0.5, shareOfRates: 2 / 3 };
