@@ -139,6 +139,7 @@ func New(config Config) *Keeper {
 // Start must come before the relay writes any room, once it holds their records.
 func (k *Keeper) Start(ctx context.Context) {
 	k.note()
+	k.endOutrunLessons(ctx)
 	k.store(ctx) // whoever ends those visits meanwhile should know what the disk does
 }
 
@@ -206,7 +207,7 @@ func (k *Keeper) note() {
 		for _, e := range k.entries[r.ID] {
 			if e.IsOf(r) {
 				if followed[e], e.held = true, true; hasStore && !e.recalled {
-					e.Checked = now
+					e.Checked, e.Lesson = now, max(e.Lesson, r.Outbox.Lesson)
 				}
 				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
 				e.count(e.review(r, now) && hasStore)

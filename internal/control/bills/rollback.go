@@ -114,6 +114,15 @@ func (k *Keeper) rollbacks(ctx context.Context) ([]room.Rollback, error) {
 	return lost, err
 }
 
+// endOutrunLessons must come before the book can lengthen them. Its spans stay in it, and are offered again.
+func (k *Keeper) endOutrunLessons(ctx context.Context) {
+	held := map[string]room.Room{}
+	for _, r := range k.config.Rooms() {
+		held[r.ID] = r
+	}
+	k.offer(ctx, k.book(func(e *entry) bool { return e.Outruns(held[e.Room]) }), func(int, []room.Span) {})
+}
+
 // warnOfWait names the relays for which some spans wait.
 func (k *Keeper) warnOfWait(lost []room.Rollback, spans []room.Span) {
 	for _, b := range lost {

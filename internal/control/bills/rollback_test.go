@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -130,4 +131,65 @@ func TestABookThatOutlastsTheStoreAndTheOtherDisksIsBilled(t *testing.T) {
 	if total := (receiver{}).take(w); total < 17*time.Second || total > 20*time.Second {
 		t.Errorf("it has billed %v", total)
 	}
+}
+
+// The snapshot has a lesson that is then ended and billed. The next begins at once, and runs until all nodes stop.
+func TestALessonThatBeganJustAfterASnapshotIsNotBilledUnderTheOneBefore(t *testing.T) {
+	for seed := range uint64(6) {
+		w, bills := newWorld(t, seed), receiver{}
+		for _, r := range w.relays {
+			r.boot()
+		}
+		w.pass(10, true)
+		restore := w.snapshot()
+		w.edit((*room.Room).EndLesson)
+		w.pass(3, false)
+		first := bills.take(w)
+		clear(w.heard)
+		w.pass(30, true)
+		heard := w.now.Sub(w.heard["ann"][0].Time())
+		for _, r := range w.relays {
+			r.crash(true, 0)
+		}
+		restore()
+		w.pupils[0].client, w.pupils[0].at, w.now = "", nil, w.now.Add(time.Minute)
+		for _, r := range w.relays {
+			r.boot()
+		}
+		w.pass(150, false)
+		if second := bills.take(w) - first; first == 0 || second < heard-NoteEvery || second > heard {
+			t.Errorf("seed %d: it has billed %v, and the second lesson lasted %v", seed, bills, heard)
+		}
+		if i := slices.IndexFunc(w.stored.Outbox.Events, func(e room.Event) bool { return e.Further }); i >= 0 {
+			t.Errorf("seed %d: it is billed as part of the first: %+v", seed, w.stored.Outbox.Events[i])
+		}
+	}
+}
+
+// The standby dies 5 s before the tutor ends the lesson, and the others stop 5 s after that.
+func TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce(t *testing.T) {
+	w, bills := newWorld(t, 0), receiver{}
+	for _, r := range w.relays {
+		r.boot()
+	}
+	w.pass(5, false)
+	restore := w.snapshot()
+	w.pass(20, true)
+	w.relay(w.stored.Standby).crash(true, 0)
+	w.pass(5, true)
+	w.edit((*room.Room).EndLesson)
+	w.pass(5, false)
+	sent := bills.take(w)
+	for _, r := range w.relays {
+		r.crash(true, 0)
+	}
+	restore()
+	w.now = w.now.Add(time.Minute)
+	for _, r := range w.relays {
+		r.boot()
+	}
+	if w.pass(150, false); sent < 20*time.Second {
+		t.Fatalf("the first bill has %v", sent)
+	}
+	knownbug.Over(t, "ended-just-before-a-snapshots-return", "the time that is billed again", bills.take(w)-sent, 0, 20*time.Second)
 }

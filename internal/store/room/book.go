@@ -24,6 +24,8 @@ type Entry struct {
 	Owned []Span `json:"owned,omitempty"`
 	// Checked is when the relay last held it against the room's record, and had the store.
 	Checked Millis `json:"checked,omitempty"`
+	// Lesson is the latest Outbox.Lesson that it saw there.
+	Lesson uint64 `json:"lesson,omitempty"`
 }
 
 // IsOf is false for another room that has had the same ID.

@@ -25,6 +25,7 @@ func (r Room) Unbilled(e Entry) (spans, late []Span) {
 // AddLate bills what an entry has and the room lacks. It returns the spans to offer again, since an unfinished stay may or may not come to cover them.
 // It bills nothing if a page is damaged, since that may have billed the same time.
 func (r *Room) AddLate(e Entry, lost ...Rollback) (undecided []Span) {
+	r.endOutrunLesson(e)
 	spans, late := r.Unbilled(e)
 	if len(late) == 0 {
 		return spans
@@ -50,7 +51,7 @@ func (r *Room) AddLate(e Entry, lost ...Rollback) (undecided []Span) {
 			added = join(added, Stay{Member: span.Member, Role: cmp.Or(span.Role, r.roleOf(span.Member)), From: part.From, Until: part.Until, Estimated: unseen, Final: true}, stored)
 		}
 	}
-	r.billLate(InOrder(added), stored)
+	r.billLate(InOrder(added), stored, Millis(e.Lesson))
 	return undecided
 }
 
@@ -98,7 +99,8 @@ func (r Room) lateParts(e Entry, span Span, stays []Stay) (parts []Span, undecid
 }
 
 // billLate gives each of some finished stays to the lesson that it touches, or else begins one with it.
-func (r *Room) billLate(added, stored []Stay) {
+// Latest is when the last lesson that their book saw began, so an earlier one takes no stay from then on.
+func (r *Room) billLate(added, stored []Stay, latest Millis) {
 	a, lessons, bills := &r.Attendance, LessonsOf(r.ID, stored), map[Millis][]Stay{}
 	if !a.Named { // nothing would show the application that two bills are of one lesson
 		lessons = slices.DeleteFunc(lessons, func(l Lesson) bool { return !l.Running })
@@ -106,7 +108,8 @@ func (r *Room) billLate(added, stored []Stay) {
 	known := len(lessons)
 	for _, s := range added {
 		i := slices.IndexFunc(lessons, func(l Lesson) bool {
-			return s.Until.add(LeaveAfter) >= l.ID.Started && (l.Running || s.From <= l.Until.add(LeaveAfter))
+			wasOver := l.ID.Started.add(accuracy) < latest && l.Until <= latest && latest <= s.From
+			return s.Until.add(LeaveAfter) >= l.ID.Started && (l.Running || !wasOver && s.From <= l.Until.add(LeaveAfter))
 		})
 		if i < 0 {
 			i, lessons = len(lessons), append(lessons, Lesson{ID: LessonID{r.ID, s.From}})

@@ -26,6 +26,24 @@ func (b Rollback) billed(s Span, e Entry, lessons []Lesson) bool {
 		!slices.ContainsFunc(lessons, func(l Lesson) bool { return l.ID.Started <= s.Until && lasted(l.Until) })
 }
 
+// Outruns reports whether the entry has seen a lesson after the one that the record has running. Only a store that has gone back has such a record.
+func (e Entry) Outruns(r Room) bool { return r.Outbox.Lesson != 0 && r.Outbox.Last < e.Lesson }
+
+// endOutrunLesson keeps the later lesson's time out of a bill that has been sent, and whose repeat will be dropped.
+func (r *Room) endOutrunLesson(e Entry) {
+	if !e.Outruns(*r) {
+		return
+	}
+	a, next := &r.Attendance, Millis(e.Lesson)
+	for i, s := range a.Stays {
+		if !s.Final {
+			a.Stays[i].Barred = min(orNever(s.Barred), next)
+		}
+	}
+	a.Stays = r.closed(func(Stay) bool { return true }, next.Time())
+	r.settleAll()
+}
+
 // Heartbeat is what a relay keeps writing to the store while it bills. Its disk notes the last one, so a store that has an earlier one has gone back.
 type Heartbeat struct {
 	Relay string `json:"relay"`
