@@ -60,6 +60,9 @@ func (s *server) startErasure(r *http.Request) (any, error) {
 			j.From, j.Until, err = s.timeOf(r.Context(), room.LessonID{Room: j.Room, Started: j.Lesson})
 		}
 	}
+	if err == nil {
+		err = s.checkNoOlderSession(r.Context(), j.Room)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +86,20 @@ func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
 		return errStarting
 	} else if err == nil && lesson < counter.Since {
 		return invalid("lesson", "began before this cluster, or the one whose backup it has, had version %d, so its files may not name it: erase the room, or a member of the room", room.Erasing.Since)
+	}
+	return err
+}
+
+// checkNoOlderSession spares the rest of a running lesson. An earlier release's recorder would go on in the folder that the job voids.
+func (s *server) checkNoOlderSession(ctx context.Context, id string) error {
+	if s.Store.Version() >= room.Erasing.Since || !s.Cluster.Holdings().HearsOlder() {
+		return nil
+	}
+	record, err := s.Store.Get(ctx, id)
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) {
+		return nil
+	} else if err == nil && record.NeedsRecorder(s.Clock.Now()) {
+		return compat.Error("a recorder of an earlier release may be recording this room, and the rest of its lesson would be erased too: upgrade the recorders first, or let the lesson end")
 	}
 	return err
 }

@@ -81,6 +81,24 @@ func TestAnErasureIsPendingWhileAnOlderProgramMayRun(t *testing.T) {
 	expect(spool.ID)
 }
 
+func TestNoErasureTakesTheRestOfALessonFromAnOlderRecorder(t *testing.T) {
+	r, ctx := newRigWithRoom(t), t.Context()
+	erase := func(id string) error { return errOf(r.Erase(ctx, apiclient.ErasureRequest{Room: &id})) }
+	edit := func(change func(*room.Room)) {
+		must(t, errOf(r.stores.Stores[0].Update(ctx, "a", func(record *room.Room) error { change(record); return nil })))
+	}
+	edit(func(record *room.Room) {
+		record.Record, record.Owner = true, "relay"
+		record.AddClients([]string{"pupil/1"})
+	})
+	must(t, erase("a"))
+	must(t, r.ReportHoldings(ctx, strings.Repeat("A", 26), apiclient.Holdings{}))
+	wantCode(t, "in the lesson", erase("a"), CodeVersion)
+	must(t, erase("deleted"))
+	edit(func(record *room.Room) { record.Record = false })
+	must(t, erase("a"))
+}
+
 func TestTheVersionIsNotRaisedWhileAnOlderRecorderRuns(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	must(t, r.ReportHoldings(ctx, strings.Repeat("A", 26), apiclient.Holdings{}))

@@ -395,3 +395,14 @@ func TestAWithheldMemberWhoLeftTheRosterIsNotRecorded(t *testing.T) {
 		t.Error("her frame was kept")
 	}
 }
+
+func TestARecorderNamesOnlyThoseWhomItsRelayHasHeard(t *testing.T) {
+	r := newRecorder(Config{Told: func(client.Person) bool { return true }})
+	r.onPeople([]client.Person{{Member: "ann"}, {Member: "ben", UnheardMS: 4000}})
+	if ago := time.Since(time.UnixMilli(r.session.roster[1].Unheard)); ago < 4*time.Second || ago > time.Minute {
+		t.Errorf("Ben was last heard %v ago", ago)
+	}
+	if named := r.session.provenOnly([]state{r.session.state})[0].People; len(named) != 1 || named[0].Member != "ann" {
+		t.Errorf("it names %+v", named)
+	}
+}
