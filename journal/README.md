@@ -245,6 +245,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
 - [A model tested the node's reloading, input, mutes and queues](testers-of-73fedd69-node.md)
 - [A model tested erasures as jobs](testers-of-erasures.md)
+- [A model tested rollbacks, erasures and parents' links](testers-of-rollbacks-and-erasures.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
 - [A model tested the books and the lessons' API](testers-of-books.md)
 - [Testing the fixes to failover](testers-of-fixes-failover.md)

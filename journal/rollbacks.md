@@ -14,6 +14,7 @@ Lost history has sent the bill of every lesson that ended in it.
 | Noticing | While a relay has a book, it writes a heartbeat to the store, and notes on its disk the last that the store took. A store with an earlier one has lost the time between. |
 | Its end | Each relay's disk may show a later one. So late time from that period waits until every listed relay has started or is forgotten. The log names them. |
 | Late time | It is dropped if its lesson ended 15 s before the history did. It is billed if the lesson lasted to the end, or if its book then still saw it unbilled in the room's record. |
+| The next lesson | A book notes the number of the latest lesson that it saw. A record whose events have not reached that has gone back, so its running lesson is ended before the book can lengthen it. |
 
 A store that is rebuilt from a backup has no heartbeats, so the same rule covers it.
 
