@@ -12,7 +12,7 @@ Every planner works it out from the registry and `store-members` (`plan/store_ap
 | Question | Answer | Why |
 | --- | --- | --- |
 | What is large? | Five other relays for each member in a region, and 15 at least. | The others then carry a fifth more at most, which is inside the autoscaler's headroom of a quarter. |
-| New lessons | A member takes one only if no relay as near has space. It stays under 85% of a load that has filled another's network. | Nothing is refused that could be served, and the store's packets never wait behind media. |
+| New lessons | A member takes one only if no relay as near has space. It takes none while another's network is full. | The store's packets never wait behind media. At first it took up to 85% of the load that had filled one. [On 40 machines](where-the-time-goes.md) members then got up to 1,800 people, and a call to the store took 0.5 s. |
 | Standbys | The others use a member only if nobody else in that tier is usable. Members stand by for each other. | See below. |
 | Dials | A token names a member only last, as the entrance that outlives every relay. | A client that is told `queued` never gets that far. |
 | Running lessons | They end there. Their standbys leave at the usual pace, and evening out brings none. | A move costs a keyframe, and the next rush comes when they have ended. |

@@ -11,3 +11,5 @@
 A run is void for timing if any load generator falls over 50 ms behind at p99, as in any `bench`. No machine is left out after a run has begun.
 
 The first run left a smaller question, for nine relays and twelve generators: what does one relay spend at its full share, in packets, wake-ups and stolen time, and at what point does its tunnel fill?
+
+After a zone's loss, 26 relays need more packets than these machines carry. So question 3 is also asked of 120 relays of 4 cores, where the network is not the limit and the store and the takeovers are.

@@ -53,19 +53,15 @@ func (p *Planner) hostsStore(name string) bool { return p.ring.apart[name] }
 func (p *Planner) amongFellows() bool { return len(p.ring.neighboursOf(p.self.Name).fellows) > 0 }
 
 // sparingStore leaves out each host of the store while a relay that is as near has space, or may have soon.
-// Nor does it take the load that has filled another's network, since the store's packets would wait behind that.
+// It takes nothing beside full networks: the store then needs its own for the crowd that waits, and for every takeover.
 func (p *Planner) sparingStore(now time.Duration, candidates []candidate, cost int, patient bool) []candidate {
-	waits, filled := patient && p.mayGrow(now), 0
-	for _, c := range candidates {
-		if c.choked || c.wary {
-			filled = max(filled, c.reserved)
-		}
-	}
+	waits := patient && p.mayGrow(now)
+	filled := slices.ContainsFunc(candidates, func(c candidate) bool { return c.choked || c.wary })
 	return slices.DeleteFunc(slices.Clone(candidates), func(host candidate) bool {
 		if !p.hostsStore(host.name) {
 			return false
 		}
-		return filled > 0 && float64(host.reserved+cost) > safeShare*float64(filled) || slices.ContainsFunc(candidates, func(c candidate) bool {
+		return filled || slices.ContainsFunc(candidates, func(c candidate) bool {
 			if !patient {
 				c.reserved += p.placer.pending[c.name]
 			}

@@ -51,15 +51,12 @@ func TestTheStoreIsApartFromWhenAClusterIsLargeUntilItHasLongBeenSmall(t *testin
 	}
 }
 
-func TestAHostTakesWhatFitsNowhereElseButNotWhatFilledANetwork(t *testing.T) {
+func TestAHostTakesWhatFitsNowhereElseButNothingBesideFullNetworks(t *testing.T) {
 	f := newHost(18)
 	fill := func(choked bool) {
 		for i := len(hosts); i < 18; i++ {
 			f.reports[fmt.Sprint("n", i)] = detect.Report{Reserved: 100, Limit: 100, Cores: 8, Choked: choked}
 		}
-	}
-	for i := range 50 {
-		f.write(running(fmt.Sprint(i), 2, "n0"))
 	}
 	f.reports["n1"], f.reports["n2"] = detect.Report{Reserved: 100, Limit: 3000}, detect.Report{Reserved: 100, Limit: 3000}
 	fill(false)
