@@ -14,7 +14,7 @@ A connection of its own would cost a handshake, and the peer port has only a twe
 
 **What is not passed, and why.**
 
-- **Any dial but a stay's first.** A search must learn what the node that it dialled knows.
+- **Any dial but a stay's first.** A search must learn what the node that it dialled knows. At first every dial without a route was passed, and each replaced the session of the one before.
 - **A dial to a standby's own URL.** A client has one socket for each URL, and would have none with that standby. A standby knows a balancer's request by its `Host`. If the balancer rewrites that, standbys redirect as before.
 - **A dial to the first URL of a new room's tokens.** The node would read the store only to learn that the room has no owner, for half of all joins in the rush.
 - **Any dial while either node has others waiting.** A passage ends after 8 s, and its dial would lose its place in line. So a rush gains nothing.

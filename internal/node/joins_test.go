@@ -71,6 +71,11 @@ func TestANewcomerIsPassedOnToTheOwnerWhicheverNodesABalancerChooses(t *testing.
 	})
 	s.expectAlive()
 
+	// A slow client's search would replace the session that it is about to hear of.
+	join.Socket++
+	dialWith(t, balancedTo(standby), balancerURL, join).expectEnd(protocol.CodeElsewhere)
+	s.expectAlive()
+
 	// A client needs a standby's own URL for its socket with that standby.
 	dial(t, standby.url, ticketed(tokens["cy"])).expectEnd(protocol.CodeElsewhere)
 

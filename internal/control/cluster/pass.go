@@ -81,8 +81,9 @@ func (c *Cluster) Passing(here http.Handler) http.Handler {
 }
 
 // passesTo names the owner, if the dial is a stay's first and is better passed on.
+// A slow client makes more meanwhile, and each would replace the session of the one before.
 func (c *Cluster) passesTo(request *http.Request, join protocol.Join) (owner string) {
-	if join.Socket == 0 || join.Seen != (protocol.Seen{}) || join.Connection != "" || join.Prepared != "" {
+	if join.Socket != 1 || join.Seen != (protocol.Seen{}) || join.Connection != "" || join.Prepared != "" {
 		return ""
 	}
 	claims, err := c.config.Keys.Tokens.Verify(join.Token, c.config.Clock.Now())

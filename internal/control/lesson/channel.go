@@ -61,6 +61,7 @@ func (l *Lesson) Receive(c *Channel, m protocol.Message) (attached bool) {
 	} else if m.Type != protocol.TypeLeave && m.Type != protocol.TypeSwitched {
 		return false
 	}
+	s.welcomed = s.welcomed || m.Type == protocol.TypeState || m.Type == protocol.TypeView || m.Type == protocol.TypeAnswer
 	switch m.Type {
 	case protocol.TypeAnswer:
 		if refusal := l.answer(s, m); refusal != nil {

@@ -99,3 +99,23 @@ func TestOfTwoDevicesInTheirFirstJoinTheYoungerStaysThoughItHadItsRouteFirst(t *
 		t.Errorf("the younger is %q, and the older %q", p.a.verdict(phone), p.a.verdict(laptop))
 	}
 }
+
+func TestADialFromBeforeAWelcomeReplacesNoSessionThatHasTakenIt(t *testing.T) {
+	for name, c := range map[string]struct{ replied, first, replaces bool }{
+		"it was given up at the welcome": {replied: true, first: true},
+		"the welcome is stuck":           {first: true, replaces: true},
+		"the client starts again":        {replied: true, replaces: true},
+	} {
+		p := newPair(t)
+		welcomed := p.join("laptop", 0)
+		if c.replied {
+			p.a.Receive(welcomed, protocol.Message{Type: protocol.TypeView})
+		}
+		late := p.channel("laptop", time.Second)
+		late.Join.Seen.First = c.first
+		p.admit(late)
+		if (p.a.verdict(late) == "accepted") != c.replaces || welcomed.attached() == c.replaces {
+			t.Errorf("%s: they are %q and %q", name, p.a.verdict(welcomed), p.a.verdict(late))
+		}
+	}
+}

@@ -28,6 +28,7 @@ func (l *Lesson) takeHello(s *Session, sdp string) {
 		l.end(s, refusal)
 		return
 	}
+	s.welcomed = true
 	l.emit(countHellos)
 	if s.negotiation.awaits == ownSDP {
 		s.negotiation.awaits = standbysOnly

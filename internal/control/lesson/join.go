@@ -24,6 +24,7 @@ const (
 var (
 	errElsewhere = protocol.NewError(protocol.CodeElsewhere, "another relay serves this room")
 	errMoving    = protocol.NewError(protocol.CodeReconnect, "the room moved during the join")
+	errOutrun    = protocol.NewError(protocol.CodeReconnect, "an earlier dial of this client has been welcomed")
 )
 
 // dial is the state of a channel that is neither accepted nor refused yet.
@@ -147,7 +148,9 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	s.features.Channel = c.Join.Socket != 0
 	refusal := errMoving // the record may have changed since it was read
-	if l.owned() && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
+	if l.isOutrun(c) {
+		refusal = errOutrun
+	} else if l.owned() && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {
@@ -176,6 +179,12 @@ func (l *Lesson) enter(c *Channel) {
 		s.party.AssumeAccepted()
 		s.applyViews()
 	}
+}
+
+// isOutrun finds a dial from before a welcome that its client has since taken. The client has hung it up, but not in time.
+func (l *Lesson) isOutrun(c *Channel) bool {
+	s := l.sessionOf(c.Claims.Member)
+	return c.Join.Seen.First && s != nil && s.client == c.Client() && s.welcomed && s.channel != nil
 }
 
 // openFor opens a joiner's session, on its prepared connection if it has one.

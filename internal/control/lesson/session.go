@@ -63,6 +63,7 @@ type Session struct {
 	layout   track.Layout
 	features protocol.Features
 
+	welcomed       bool // its client has replied to the welcome
 	sendsHello     bool
 	prepared       bool   // see prepare.go
 	preparedAnswer string // the SDP of its hello
