@@ -34,7 +34,7 @@ func (d *downlink) afterNews(now time.Duration) {
 	d.estimator.Update(now, bwe.Sender{
 		LastRTT: lastRTT, LeastRTT: leastRTT,
 		RTT: d.path.RTT(), Demand: d.peakDemand, Loss: d.path.Down.Share(),
-		Tested: d.pacer.TakeLimited(), Overtakes: d.path.OftenOvertakes(),
+		Tested: d.pacer.TakeLimited(), Windowed: d.path.Windowed, Overtakes: d.path.OftenOvertakes(),
 		Slowed: d.allocator.Short(), Paused: d.allocator.Count(allocate.Paused) > 0, Backlogged: d.backlog > backloggedAfter,
 	})
 	if d.estimator.Congested() && !d.repair.Congested {

@@ -68,6 +68,10 @@ func (sub *subscription) mayGather(seq int64) bool {
 // nextGathered is next, but for a packet that waits for the rest of its run.
 func (sub *subscription) nextGathered(now time.Duration) *history.Packet {
 	d, p := sub.down, sub.next(now)
+	if p != nil && sub.awaitsWindow() {
+		d.dueAt = now
+		return nil
+	}
 	if p == nil || now >= p.Born()+maxGather || !sub.mayGather(sub.repair.Next()) {
 		return p
 	}

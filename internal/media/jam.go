@@ -12,8 +12,6 @@ import (
 // An uplink's ladder: while it is jammed, its camera's viewers take the small encoding, and the large one
 // rests. A lower limit alone is too slow, and leaves keyframes as large. journal/full-uplinks.md has the gains.
 const (
-	// jamQueue makes sound late.
-	jamQueue = 250 * ms
 	// Under leastForLarge, what sound and the small encoding leave of a full link is not worth the large one's keyframes.
 	leastForLarge = 500 * unit.Kbps
 	// Each return costs a keyframe. So a jam within jamRecurs of the last lasts twice as long, up to longestJam.
@@ -30,7 +28,7 @@ func (u *uplink) watchJam(now time.Duration) {
 		if thin || e.Overflows() {
 			j.until = max(j.until, now+shortestJam/2)
 		}
-	case thin || e.Queue() > jamQueue:
+	case thin:
 		if j.lasts = min(2*j.lasts, longestJam); now-j.until > jamRecurs {
 			j.lasts = shortestJam
 		}

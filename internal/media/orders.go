@@ -3,6 +3,7 @@ package media
 import (
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
@@ -45,6 +46,9 @@ func (d *downlink) renewOrders(now time.Duration) {
 
 func (d *downlink) pace(now time.Duration) unit.Rate {
 	pace := d.estimator.Pace()
+	if d.path.Windowed { // Each frame is then a train that measures the link.
+		pace *= bwe.PublisherPace
+	}
 	switch {
 	case d.estimator.Warned(now):
 		return min(pace, warnedPace)

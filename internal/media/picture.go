@@ -18,7 +18,7 @@ func (sub *subscription) watchPicture(now time.Duration) {
 	if !sub.stream.video || !sub.sought() || sub.flowing || sub.hasKeyframe(now) || !sub.decodes(sub.stream.packets.End()-1) {
 		return
 	}
-	if sub.awaitsClearWay(now) || sub.awaitsSlowdown(now) {
+	if sub.awaitsWindow() || sub.awaitsClearWay(now) || sub.awaitsSlowdown(now) {
 		return
 	}
 	if end := sub.stream.packets.End(); end == 0 || !sub.beforeWrap(end-1) || !sub.mayWaitForWrap(now) {

@@ -24,7 +24,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
-		publisher.Unwelcome = drowning || s.floods(now) || s.jams(now)
+		publisher.Unwelcome = drowning || s.floods(now) || s.queues() || s.jams(now)
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
 		s.dropFallenBacklog(now)
@@ -78,7 +78,7 @@ func (u *uplink) appendNACK(now time.Duration, packet []byte, s *stream, request
 }
 
 func (u *uplink) appendPLI(now time.Duration, packet []byte, s *stream) []byte {
-	if s.keyframeUnderWay(now) || s.awaitsDrain(now) {
+	if s.keyframeUnderWay(now) || s.awaitsDrain(now) || s.queues() {
 		u.dueAt = min(u.dueAt, now+unit.Upkeep/2)
 		return packet
 	}

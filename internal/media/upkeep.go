@@ -13,6 +13,7 @@ const keyframeTime = 300 * ms
 
 // upkeep passes what each of the downlink's parts has learnt to the others.
 func (d *downlink) upkeep(now time.Duration) {
+	d.followMotion(now)
 	d.watchSilence(now)
 	d.path.Upkeep(now)
 	d.estimator.Upkeep()
@@ -69,7 +70,7 @@ func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration
 		if waited = max(waited, wait); sub.stream.isScreen() {
 			wait -= screenBacklog
 		}
-		overdue = max(overdue, wait)
+		overdue = max(overdue, sub.shortage(wait))
 	}
 	return waited, overdue
 }
@@ -92,7 +93,10 @@ func (d *downlink) allocate(now time.Duration) {
 		d.measureDemand(now)
 	}
 	d.raiseOrProbe(now, false)
-	d.allocator.ShareOut(link.Usable, d.estimator.Fill(d.backlog))
+	if d.path.Windowed {
+		d.allocator.Limit()
+	}
+	d.allocator.ShareOut(link.Usable, d.fill())
 	d.repair.SendMargin = d.core.sendMargin
 	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed || d.estimator.SharedLinkFull()
 }

@@ -197,7 +197,7 @@ func (u *uplink) limit(now time.Duration) unit.Rate {
 	if watched == 0 {
 		limit = least + small // A vote leaves out the small encoding.
 	}
-	return min(u.estimator.ForVideo(u.link.Up.Share()), u.screenCap(now), limit)
+	return min(u.ownLimit(now), u.screenCap(now), limit)
 }
 
 // limit is the most that a video's viewers can take, and whether any of them has a say in it.

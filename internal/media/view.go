@@ -53,6 +53,8 @@ func (d *downlink) viewTrack(now time.Duration, from *Peer, t track.Track, views
 		}
 	}
 	if c != nil {
+		c.asksCover = view.Covered
+		view.Covered = c.covers(view, adaptive)
 		c.setView(now, view, adaptive)
 	}
 }

@@ -148,24 +148,52 @@ test("with no cover, the encoding that the relay sends is played, whichever was 
   assert.deepEqual([played([800, 380], [640, 600]), played([900, 590], [640, 600]), played([1000, 900], [640, 600])], [1, 1, 0], "a large one that comes late");
 });
 
-test("a picture goes on with the small encoding, though the cover never shows, and then changes without it", (t) => {
+/**
+ * Returns how often a cover has been configured, in a page that never shows one.
+ * @param {import("node:test").TestContext} t
+ */
+function inertCovers(t) {
   t.mock.getter(CanvasCover, "usable", () => true);
   const configure = t.mock.method(CanvasCover.prototype, "configure");
   /** A page in which every call works, and no frame is ever shown. @type {any} */
   const inert = new Proxy(function () {}, { get: (_, key) => (key === Symbol.toPrimitive ? () => 0 : inert), apply: () => inert, construct: () => inert });
   Object.assign(globalThis, { document: inert, MediaStream: inert });
   t.after(() => ["document", "MediaStream"].forEach((name) => Reflect.deleteProperty(globalThis, name)));
-  const [clock, encodings, latest] = [virtualClock(t), new Encodings("camera"), [0, 0]];
-  const receivers = /** @type {any[]} */ ([0, 1].map((rank) => ({
+  return () => configure.mock.callCount();
+}
+
+/**
+ * @param {number[]} latest when each encoding had its latest frame
+ * @returns {any[]}
+ */
+function receiversOf(latest) {
+  return [0, 1].map((rank) => ({
     track: Object.assign(new EventTarget(), { kind: "video" }),
     getSynchronizationSources: () => (latest[rank] ? [{ timestamp: latest[rank], rtpTimestamp: 90 * latest[rank] }] : []),
-  })));
+  }));
+}
+
+test("a cover is made when the relay sends both encodings unasked, but not for a handover", (t) => {
+  const [configured, clock, encodings, latest] = [inertCovers(t), virtualClock(t), new Encodings("camera"), [0, 0]];
+  const receivers = receiversOf(latest);
+  t.after(() => encodings.close());
+  for (clock.now = 100; clock.now < 7000; clock.now += 100) {
+    latest.splice(0, 2, clock.now, clock.now < 5000 ? Math.min(clock.now, 600) : clock.now);
+    encodings.update(receivers, "large", { loss: 0, smallOffset: 0 }, () => true);
+    if (clock.now < 5000) assert.equal(configured(), 0, `at ${clock.now} ms`);
+  }
+  assert.ok(configured() > 0, "no cover was made");
+});
+
+test("a picture goes on with the small encoding, though the cover never shows, and then changes without it", (t) => {
+  const [configured, clock, encodings, latest] = [inertCovers(t), virtualClock(t), new Encodings("camera"), [0, 0]];
+  const receivers = receiversOf(latest);
   for (clock.now = 100; clock.now < 10_000; clock.now += 100) {
     latest.splice(0, 2, clock.now < 1000 ? 0 : clock.now, Math.min(clock.now, 4000));
     encodings.update(receivers, "large", { loss: 0.1, smallOffset: 0 }, () => true);
     assert.deepEqual([receivers.indexOf(encodings.receiver), encodings.covered], [clock.now <= 4000 ? 1 : 0, undefined], `at ${clock.now} ms`);
   }
-  assert.ok(configure.mock.callCount() > 0, "no cover was made");
+  assert.ok(configured() > 0, "no cover was made");
 });
 
 test("the first picture to come is not withdrawn for being of the other encoding, and a later one is", () => {

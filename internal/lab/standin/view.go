@@ -35,6 +35,7 @@ type view struct {
 	screen          playback      // the picture behind a jitter buffer
 	screenHas       time.Duration // the send time of its newest frame
 	largeShown      time.Duration // when it last took one of the large encoding
+	largeCame       time.Duration // the last arrival of that encoding
 	buffer          jitterBuffer
 	voice           *soundBuffer // nil unless the viewer is a Browser
 	framesSeen      Counts
@@ -94,6 +95,9 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 	if packet.Stream.Encoding > 0 {
 		d = &v.small
 	}
+	if d == &v.large {
+		v.largeCame = now
+	}
 	f := d.receive(now, s.frame, v.viewer.connections)
 	if f == nil {
 		return
@@ -104,7 +108,7 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 		v.buffer.onRepair(now, packet.RTT)
 	}
 	if f.complete != 0 {
-		covers := d == &v.small && v.viewer.View(v.publisher, track.Camera) == track.Covered
+		covers := d == &v.small && v.hasCover(now)
 		if !f.asked && !covers {
 			v.buffer.onFrame(now - sent.at)
 		}
@@ -116,6 +120,12 @@ func (v *view) receiveVideo(now time.Duration, s stamp, packet *endpoint.Packet)
 		}
 	}
 	v.timeRepair(now, sent.at, packet)
+}
+
+// hasCover reports whether the page has asked for one, or has made one because the relay sends both encodings.
+func (v *view) hasCover(now time.Duration) bool {
+	size, media := v.viewer.View(v.publisher, track.Camera), v.viewer.camera.media
+	return size == track.Covered || size == track.Large && media.Browser && !media.NoWorker && now-v.largeCame < time.Second
 }
 
 func (v *view) receiveAudio(now time.Duration, s stamp, packet *endpoint.Packet) {

@@ -27,6 +27,9 @@ func (a *Allocator) OnFall(usable unit.Rate) {
 	a.ShareOut(usable, bwe.FillShare)
 }
 
+// Limit has the next ShareOut slow the publishers down to its fill, though their media may fit.
+func (a *Allocator) Limit() { a.short = true }
+
 // AwaitsSlowdown reports a covered video whose publisher has been told to fit the link, and still sends far more.
 func (c *Claim) AwaitsSlowdown() bool {
 	const spans, farMore = 2, 2

@@ -66,6 +66,8 @@ type delayMeter struct {
 	lastSent                  time.Duration
 	busy                      stretch // the recent part of the present queue
 	overflow                  overflowMeter
+	motion                    motionMeter
+	missed                    bool // an uplink has lost the packet before the next
 }
 
 // add takes a packet's send time and its arrival on the far clock. follows says
@@ -92,6 +94,10 @@ func (m *delayMeter) add(sent, arrived time.Duration, size int, follows bool) {
 		m.queue = max(m.queue, m.median.add(sent-m.lastSent, m.last)-usualMedian)
 	}
 	m.watchDetour(sent, waited)
+	if follows && !m.missed && m.lastSent != 0 && arrived >= m.lastArrival {
+		m.motion.add(sent, arrived-m.lastArrival, m.last, size)
+	}
+	m.missed = false
 	m.overflow.add(size, arrived-m.lastArrival, waited > congestedQueue, follows)
 	switch gap := arrived - m.lastArrival; {
 	case waited < busyAbove || held:

@@ -39,6 +39,7 @@ type Estimator struct {
 	drops   dropMeter
 	rival   rival
 	prober  prober
+	trains  trainMeter // only while windowed
 	fall    fall
 	route   route
 	arrived meter.Rate
@@ -51,6 +52,7 @@ type Estimator struct {
 	repeated float64 // by TCP
 
 	overtakes  bool // a miss is no sign of loss
+	windowed   bool
 	wanting    bool // the media has been cut down to fit
 	backlogged bool // and still waits in the pacer
 }
@@ -101,6 +103,9 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		e.rival.pairs.add(&e.delay, s.At, arrival.At, int(s.Size))
 		e.delay.add(s.At, arrival.At, int(s.Size), follows)
 		e.sampler.addWait(&e.delay)
+		if e.windowed {
+			e.trains.addReported(s.At, arrival.At, e.delay.last, int(s.Size), follows)
+		}
 		if e.delay.deep {
 			e.delayFloor.add(s.At, arrival.At-s.At)
 		}
@@ -138,6 +143,7 @@ type Sender struct {
 	Demand            unit.Rate // the media's, with room for its keyframes
 	Loss              float64   // of the last ten seconds
 	Overtakes         bool      // many packets that a report misses still come
+	Windowed          bool      // large video waits for a window
 	Tested            bool      // the pacer has been sending at the estimate
 	Slowed            bool      // the media has been cut down to fit
 	Paused            bool      // some of it has not fitted at all
@@ -147,7 +153,7 @@ type Sender struct {
 // Update follows a report that brought news.
 func (e *Estimator) Update(now time.Duration, sender Sender) {
 	demand := sender.Demand
-	e.wanting, e.backlogged, e.overtakes = sender.Slowed, sender.Backlogged, sender.Overtakes
+	e.wanting, e.backlogged, e.overtakes, e.windowed = sender.Slowed, sender.Backlogged, sender.Overtakes, sender.Windowed
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
 	e.watchRoute(now, sender)
@@ -193,6 +199,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 // steer follows the queue down, or grows without one.
 func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 	switch demand := sender.Demand; {
+	case e.followLink(elapsed):
 	case e.congested:
 		delivered, measured := e.delivered(demand)
 		if e.followQueue(now, sender.RTT, delivered, e.leastAfterCut(demand), measured) && e.delay.queue > unbearableQueue {

@@ -67,6 +67,7 @@ func (o *overload) proof() proof {
 // OnFirstSend takes a stream's newest packet, and how many were skipped before it. Call it before OnPacket.
 func (u *Uplink) OnFirstSend(skipped int) {
 	u.sampler.count(skipped, 1)
+	u.delay.missed = u.delay.missed || skipped > 0
 	s, lost := &u.overload.spans[0], int32(skipped)
 	if s.lost, s.all = s.lost+lost, s.all+lost+1; u.delay.queue > droppingQueue {
 		s.dropped += int32(min(skipped, u.overload.proof().longest))

@@ -41,6 +41,14 @@ func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	m.lastSent, m.lastArrival, m.lastWaited = sent, arrived, waited
 }
 
+// addReported is add for a downlink that moves. follows says that no packet was lost just before this one.
+func (m *trainMeter) addReported(sent, arrived, waited time.Duration, size int, follows bool) {
+	if m.fallen = true; !follows {
+		m.lastWaited = -1
+	}
+	m.add(sent, arrived, waited, size)
+}
+
 // restart forgets all but a rate that was measured otherwise.
 func (m *trainMeter) restart(rate unit.Rate) {
 	m.train = stretch{bytes: leastTrain, arriving: time.Duration(leastTrain / rate.BytesIn(time.Second) * float64(time.Second))}

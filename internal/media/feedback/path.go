@@ -77,6 +77,8 @@ type Path struct {
 	Ordered bool
 	// Spread says that several of them take turns. A packet that is overtaken has been lost once, and TCP may repeat it too late.
 	Spread bool
+	// Windowed says that only sound and small video are sent beyond a window. They go on through any silence, which on such a link holds packets and loses few.
+	Windowed bool
 	// FirstNumber is the transport-wide number of the first send.
 	FirstNumber uint16
 	streams     []Stream // by StreamID

@@ -67,17 +67,17 @@ func (p *Path) Heard(now time.Duration) { p.silence.heardAt = min(p.silence.hear
 func (p *Path) Overdue() time.Duration { return p.silence.overdue }
 
 // Outage reports a silence that the link's loss does not explain, and that many may share.
-func (p *Path) Outage() bool { return p.silence.outage }
+func (p *Path) Outage() bool { return p.silence.outage && !p.Windowed }
 
 // recovering reports an outage, or that the link has yet to catch up after one.
 func (p *Path) recovering() bool { return p.silence.outageAt != 0 }
 
 // Dark reports a silence so long that what was sent into it is past repair.
-func (p *Path) Dark() bool { return p.silence.overdue > darkAfter }
+func (p *Path) Dark() bool { return p.silence.overdue > darkAfter && !p.Windowed }
 
 // Gentle reports whether the pace must be held to GentlePace.
 func (p *Path) Gentle() bool {
-	return p.silence.overdue > min(p.silence.outageAfter()-gentleLead, latestGentle) || p.recovering()
+	return !p.Windowed && (p.silence.overdue > min(p.silence.outageAfter()-gentleLead, latestGentle) || p.recovering())
 }
 
 // GentlePace is a little more than the link usually carries for this media.

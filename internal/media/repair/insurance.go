@@ -64,8 +64,8 @@ type odds struct {
 	silent   float64 // that one is whose report is overdue
 
 	acceptedVideo, acceptedAudio float64
-	reserve                      int  // tokens
-	far                          bool // and lossy
+	reserve                      int // tokens
+	fewTries                     bool
 	// fading is the time, in nanoseconds, in which further tries cut a risk by e.
 	fading float64
 }
@@ -82,11 +82,17 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 		suspect:       trust * trust * min(1, l.path.Down.Share()/meter.Lossy),
 		silent:        trust * min(loss*silentGain, mostSilent),
 		reserve:       int(min(l.Demand.BytesIn(blindReserve), plenty/2)),
-		far:           l.path.Down.Share() > farLoss && farTries*l.path.RTT() > l.budget.MaxAge && !l.Short,
+		fewTries:      l.hasFewTries(),
 		acceptedVideo: acceptedVideoRisk * price,
 		acceptedAudio: acceptedAudioRisk * math.Sqrt(price),
 		fading:        float64(min(max(l.path.RTT(), shortestTry), longestTry)) / -math.Log(loss),
 	}
+}
+
+// hasFewTries reports a lossy link that is far, or whose stalls use up the time for repair.
+func (l *Link) hasFewTries() bool {
+	loss := l.path.Down.Share()
+	return loss > farLoss && farTries*l.path.RTT() > l.budget.MaxAge && !l.Short || l.path.Windowed && Bursty(loss)
 }
 
 // risk is the chance that the subscriber lacks a packet, on the word so far.
@@ -136,7 +142,7 @@ func (t *Track) quietUntil(sentAt time.Duration, untroubled bool) time.Duration 
 	}
 	// Nothing speaks against a packet that was sent once, on time. Insuring it would
 	// double the stream, which only audio and a small encoding are small enough for.
-	if untroubled && (video || l.odds.copyLoss <= t.accepted()) && (!t.stream.Small || !l.odds.far) {
+	if untroubled && (video || l.odds.copyLoss <= t.accepted()) && (!t.stream.Small || !l.odds.fewTries) {
 		return sentAt + l.path.Patience()
 	}
 	return 0

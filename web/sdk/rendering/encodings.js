@@ -18,6 +18,8 @@ const BEHIND_MS = 100;
 const STUCK = { afterMs: LONGEST_TRANSIT_MS + 1000, forMs: 30_000 };
 /** A longer time between two frames is an outage, which is no fault of a cover. */
 const FRAME_GAP_MS = 250;
+/** Both encodings come for longer than this only as a cover, which the relay sends unasked on a link whose rate moves. */
+const HANDOVER_MS = 1000;
 
 /**
  * Chooses what to play of one track's encodings. The relay may send the small one in place of the large at any time, and says nothing.
@@ -43,6 +45,8 @@ export class Encodings {
   /** For how long frames have come since the cover last said that it shows them. */
   #unshownMs = 0;
   #uncoveredUntil = 0;
+  /** For how long both encodings have come side by side. */
+  #bothMs = 0;
   #source;
   #changed;
 
@@ -114,7 +118,9 @@ export class Encodings {
     const newest = () => Math.max(...this.#encodings.map(cameAt));
     const before = newest();
     this.#encodings.forEach(look);
-    if (this.#cover) this.#unshownMs += Math.min(newest() - before, FRAME_GAP_MS);
+    const passed = Math.min(newest() - before, FRAME_GAP_MS);
+    this.#bothMs = this.#encodings.every((encoding) => before - cameAt(encoding) < FRAME_GAP_MS) ? this.#bothMs + passed : 0;
+    if (this.#cover) this.#unshownMs += passed;
     if (this.#unshownMs > STUCK.afterMs) this.#uncoveredUntil = performance.now() + STUCK.forMs;
   }
 
@@ -132,7 +138,7 @@ export class Encodings {
       if (otherIsSent) this.#playing = other;
     } else if (!Maker) {
       if (otherIsSent && other.frame && follows(other.frame, playing.frame, offset)) this.#playing = other;
-    } else if (otherIsSent || other === asked || this.wantsCover) {
+    } else if (otherIsSent || other === asked || this.wantsCover || this.#bothMs > HANDOVER_MS) {
       const { rank, rtp, at } = playing.frame;
       this.#cover = new Maker(this.#encodings, { rank, rtp, ageMs: Math.max(0, performance.now() - at) }, (shows) => {
         this.#unshownMs = 0;

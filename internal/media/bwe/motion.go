@@ -1,0 +1,114 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
+)
+
+// journal/moving-links.md has what each rule here gains.
+const (
+	// A link has moved if a packet has waited movedWait, while it carried under backAt of what it did. Both rates are of a motionSpan.
+	movedWait, motionSpan = 100 * ms, 200 * ms
+	// It is restless if that builds a convincingQueue, or comes within restlessWithin of the last move.
+	restlessWithin = 15 * time.Second
+	// restlessFill is the part of its usual limit that the publisher on such a link is given.
+	restlessFill = 0.5
+)
+
+// Motion is how much a link's rate has changed in the last limitMemory.
+type Motion uint8
+
+// The kinds, from the calmest.
+const (
+	Steady Motion = iota
+	Moved
+	Restless
+)
+
+// motionMeter tells a queue that the link has built by slowing down from one that the sender has built by sending too much.
+type motionMeter struct {
+	motion  Motion
+	slow    bool // the queue of the last move has yet to go
+	bytes   int
+	span    time.Duration // in which they arrived
+	busy    time.Duration // the part of that in which the link had a packet waiting
+	stuck   time.Duration // for how long packets have come through an unbearableQueue
+	carried unit.Rate     // the most in a span since the last move, fading
+
+	movedAt, restlessAt time.Duration // times of sending, or zero
+}
+
+// add takes a packet that has arrived a gap after the one that was sent just before it.
+func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
+	if m.bytes, m.span, m.busy = m.bytes+size, m.span+gap, m.busy+min(gap, waited); m.span < motionSpan {
+		return
+	}
+	within := func(span, of time.Duration) bool { return of != 0 && sent-of < span }
+	if m.stuck += motionSpan; waited < unbearableQueue {
+		m.stuck = 0
+	}
+	m.slow = m.slow && waited >= congestedQueue
+	if !m.slow && waited > movedWait && unit.RateOf(m.bytes, m.busy) < m.carried*backAt {
+		if within(restlessWithin, m.movedAt) || m.motion == Restless {
+			m.restlessAt = sent
+		}
+		m.slow, m.movedAt, m.carried = true, sent, 0
+	}
+	if m.slow && waited > convincingQueue && within(fallsWithin, m.movedAt) {
+		m.restlessAt = sent
+	}
+	switch {
+	case within(limitMemory, m.restlessAt):
+		m.motion = Restless
+	case within(limitMemory, m.movedAt):
+		m.motion = Moved
+	default:
+		m.motion = Steady
+	}
+	m.carried = max(unit.RateOf(m.bytes, m.span), m.carried.Times(1-float64(m.span)/float64(limitMemory)))
+	m.bytes, m.span, m.busy = 0, 0, 0
+}
+
+// ownsQueue is false on TCP, whose stalls look like moves, and in a group, whose members move each other's rates.
+func (c *controller) ownsQueue() bool {
+	return !c.delay.ordered && !c.delay.spread && !c.delay.overTCP && c.share.Rate == 0
+}
+
+// Motion is that of the link in this direction.
+func (c *controller) Motion() Motion {
+	if !c.ownsQueue() {
+		return Steady
+	}
+	return c.delay.motion.motion
+}
+
+// MayWindow reports whether a window would keep the link's queue short. Behind a download's, it would never open.
+// And a queue that outlasts the aftermath of a fall is made of what passes the window.
+func (e *Estimator) MayWindow() bool {
+	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.stuck < aftermath
+}
+
+// followLink returns to the rate of the packet trains, as an uplink does, and reports whether the estimate was below that.
+// Only a window makes it safe: the link may be slow again before a report says so.
+func (e *Estimator) followLink(elapsed time.Duration) bool {
+	link := min(e.trains.rate(e.delay.lastArrival), 2*ample)
+	if !e.windowed || e.congested || link <= e.estimate {
+		return false
+	}
+	e.set(min(link, e.estimate+link.Times(float64(elapsed)/float64(returnTime))), byLinkRate)
+	return true
+}
+
+// WithMargin lowers the limit of a restless uplink, whose video would otherwise have its usual rate. The relay can put no window
+// before that queue. So the limit also falls with the queue, and with each moment that the link has been silent.
+func (u *Uplink) WithMargin(limit, usual unit.Rate, silent time.Duration) unit.Rate {
+	if u.Motion() != Restless {
+		return limit
+	}
+	limit *= restlessFill
+	if waited := u.delay.queue + silent - uplinkQueue; waited > 0 {
+		limit = min(limit, usual).Times(1 - float64(waited)/float64(unbearableQueue))
+	}
+	return max(limit, MinPublish)
+}

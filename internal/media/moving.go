@@ -1,0 +1,90 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/unit"
+	"github.com/brightbay/brightrelay/internal/track"
+)
+
+// On a link whose rate moves, every estimate is out of date. So a camera gets its cover, and on a restless link the large
+// encoding waits in the relay for a window. Only sound and the cover then meet the link's queue. journal/moving-links.md has the gains.
+
+const (
+	// windowedFill is the part of a restless downlink that publishers are asked to fill, and leastFill what is left of that when
+	// video has waited for longestQueued.
+	windowedFill, leastFill = 0.7, 0.2
+	// longestStall is the silence after which a restless link counts as down, like any other.
+	longestStall = 4 * time.Second
+)
+
+// motion is that of the peer's worse direction. A radio's two mostly move together, and reports share the uplink's fate.
+func (p *Peer) motion() bwe.Motion { return max(p.down.estimator.Motion(), p.up.estimator.Motion()) }
+
+// covers reports whether the view should have the small encoding beside the large one. The viewer asks for that on a lossy path.
+func (c *claim) covers(view allocate.View, adaptive bool) bool {
+	moves := max(c.down.peer.motion(), c.from.motion()) >= bwe.Moved
+	return view.Low != nil && (c.asksCover || moves && adaptive && c.id == track.Camera && c.subscriptions[0].inClass())
+}
+
+// followMotion starts and ends the covers and the window, at each upkeep.
+func (d *downlink) followMotion(now time.Duration) {
+	for _, c := range d.claims {
+		view := c.view
+		view.Covered = c.covers(view, c.adaptive)
+		c.setView(now, view, c.adaptive)
+	}
+	d.path.Windowed = d.peer.motion() == bwe.Restless && d.estimator.MayWindow() && d.path.Reports() && d.path.Overdue() < longestStall &&
+		slices.ContainsFunc(d.subscriptions, (*subscription).isCovered) && !slices.ContainsFunc(d.subscriptions, (*subscription).carriesScreen)
+}
+
+func (sub *subscription) isCovered() bool {
+	return sub.stream.isLargeCamera() && sub.claim.view.Covered
+}
+
+func (sub *subscription) carriesScreen() bool { return sub.role == chosen && sub.stream.showsScreen() }
+
+// awaitsWindow reports whether the subscription's packets, new or resent, must wait for the next report.
+func (sub *subscription) awaitsWindow() bool {
+	d := sub.down
+	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.estimator.Estimate())
+}
+
+// shortage is how much of a video's wait shows its link to be too small. A covered camera that waits for
+// the window holds up nothing, and the link may be back at any moment. Other videos pass it, and wait on the link.
+func (sub *subscription) shortage(wait time.Duration) time.Duration {
+	switch d := sub.down; {
+	case !d.path.Windowed:
+		return wait
+	case sub.claim.view.Covered:
+		return 0
+	default:
+		return wait + d.estimator.Queue()
+	}
+}
+
+// fill is the part of a short link that publishers are asked to fill.
+func (d *downlink) fill() unit.Rate {
+	if !d.path.Windowed {
+		return d.estimator.Fill(d.backlog)
+	}
+	return windowedFill * unit.Rate(max(leastFill, 1-float64(d.backlog)/float64(longestQueued)))
+}
+
+// ownLimit is the most video that the uplink itself has room for.
+func (u *uplink) ownLimit(now time.Duration) unit.Rate {
+	limit := u.estimator.ForVideo(u.link.Up.Share())
+	if !u.sendsVideo() || slices.ContainsFunc(u.videos, (*stream).showsScreen) { // A screen is silent between pages, and has limits of its own.
+		return limit
+	}
+	return u.estimator.WithMargin(limit, allocate.UsualVideo, now-u.heardAt)
+}
+
+// queues reports a large camera on a restless uplink that has a queue. Its resends and keyframes would only hold up its cover.
+func (s *stream) queues() bool {
+	e := &s.up.estimator
+	return e.Motion() == bwe.Restless && e.Overflows() && s.isLargeCamera() && s.up.needs.Has(s.id, 1)
+}
