@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Steering and repairing the publisher's link](uplink.md)
 - [An uplink that answers loss, and its ladder](full-uplinks.md)
 - [Finding who shares a link](shared-links.md)
+- [Links whose rate moves](moving-links.md)
 - [Stale sound](stale-sound.md)
 - [A model tested traces, the uplink's cap and stale sound](links-tested.md)
 - [Downloads under Cubic and BBR](downloads.md)

@@ -24,8 +24,8 @@ type claim struct {
 	fewSubscriptions [2]*subscription // their memory
 	view             allocate.View    // the zero View while the track is off
 	adaptive         bool             // the viewer shows whichever encoding has the newest frame
-	asksCover        bool
-	early            bool // see track.View
+	asksCover        bool             // whether or not a link moves
+	early            bool             // see track.View
 }
 
 // role is why a subscription is sent its stream.

@@ -198,6 +198,9 @@ func (d *downlink) dueRepairs(now time.Duration) []repair.Due {
 func (d *downlink) sendRepairs(now time.Duration, repairs []repair.Due, upTo time.Duration) []repair.Due {
 	for ; len(repairs) > 0 && repairs[0].Rank <= upTo && d.pacer.Open(); repairs = repairs[1:] {
 		sub, seq := d.subscriptions[repairs[0].Track], repairs[0].Seq
+		if sub.awaitsWindow() {
+			continue
+		}
 		switch need, reserve := sub.repair.Need(seq); need {
 		case repair.Unsent:
 			d.sendFirst(now, sub, seq)

@@ -14,8 +14,7 @@ import (
 // encoding waits in the relay for a window. Only sound and the cover then meet the link's queue. journal/moving-links.md has the gains.
 
 const (
-	// windowedFill is the part of a restless downlink that publishers are asked to fill, and leastFill what is left of that when
-	// video has waited for longestQueued.
+	// windowedFill is the part of a restless downlink that publishers are asked to fill. Video that waits lowers that, to leastFill of it.
 	windowedFill, leastFill = 0.7, 0.2
 	// longestStall is the silence after which a restless link counts as down, like any other.
 	longestStall = 4 * time.Second
@@ -50,7 +49,7 @@ func (sub *subscription) carriesScreen() bool { return sub.role == chosen && sub
 // awaitsWindow reports whether the subscription's packets, new or resent, must wait for the next report.
 func (sub *subscription) awaitsWindow() bool {
 	d := sub.down
-	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.estimator.Estimate())
+	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.estimator.Estimate(), d.estimator.EmptyRTT())
 }
 
 // shortage is how much of a video's wait shows its link to be too small. A covered camera that waits for

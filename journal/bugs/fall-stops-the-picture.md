@@ -1,4 +1,4 @@
-# Each fall in a lossless link's rate stops the picture
+# The first fall in a lossless link's rate stops the picture
 
 **State:** open.
 
@@ -8,6 +8,6 @@
 
 **Cause:** a link with no loss has no cover to show meanwhile.
 
-**Fix:** none.
+**Fix:** in part. [A link that has moved](../moving-links.md) is covered for the next 30 s, so only the first fall has no cover.
 
 **Test:** Its case of `TestHardLinksMeetTheirBoundsOnEverySeed` in `internal/lab/edgecases` is expected to fail. There the picture stands for 0.7 s.

@@ -2,8 +2,6 @@ package edgecases
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,12 +13,8 @@ const browsers = "media: {client: sdk, adapts: true, least_keyframe: 16000, enco
 // dip is a link of 10 Mbit/s with a deep buffer, which slows down 2 s into the measured time.
 func dip(t *testing.T, kbps, seconds int) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "dip.trace")
 	trace := fmt.Appendf(nil, "0 10000 10000\n2000 %d %[1]d\n%d 10000 10000\n60000 0 0\n", kbps, 2000+1000*seconds)
-	if err := os.WriteFile(path, trace, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return fmt.Sprintf("{trace: '%s', buffer: 300000}", path)
+	return fmt.Sprintf("{trace: '%s', buffer: 300000}", traceFile(t, trace))
 }
 
 // A queue that is full from the start shows no delay, and a short one shows little.
@@ -90,9 +84,9 @@ func TestAJammedUplinkSendsOnlyItsSmallCameraAndThenBothAgain(t *testing.T) {
 seed: 23
 duration: 20s
 warmup: 8s
-links: {deep: `+dip(t, 500, 6)+`}
-rooms: [{name: pairs, count: 4, people: [{link: clean, camera: false}, {link: deep}]}]
-expect: {pairs.shown_low: {min: 0.02, max: 0.25}}`, nil)
+shared: {home: {up: 900kbps, queue: 15ms}}
+rooms: [{name: pairs, count: 2, people: [{link: clean, camera: false}, {link: clean, via: home}]}]
+expect: {pairs.shown_low: {min: 0.1, max: 0.7}, pairs.late_frames: {max: 0.02}}`, nil)
 }
 
 // Without the worker, which withholds stale sound, the browser stays late long after the dip.

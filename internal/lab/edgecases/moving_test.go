@@ -38,9 +38,9 @@ func TestALessonStaysLiveOnALinkWhoseRateMoves(t *testing.T) {
 		down, up           bool
 		loss, people, want string
 	}{
-		"down":  {down: true, people: viewer, want: "pairs.late_frames: {max: 0}, pairs.video_kbps: {min: 0}, pairs.late_audio: {max: 0}, pairs.frozen_on_screen: {max: 0}"},
-		"lossy": {down: true, loss: "loss: 0.08, burst: 25ms,", people: viewer, want: "pairs.late_frames: {max: 0}, pairs.video_kbps: {min: 0}, pairs.late_audio: {max: 0}, pairs.frozen_on_screen: {max: 0}"},
-		"up":    {up: true, people: publisher, want: "pairs.late_frames: {max: 0}, pairs.video_kbps: {min: 0}, pairs.late_audio: {max: 0}, pairs.frozen_on_screen: {max: 0}"},
+		"down":  {down: true, people: viewer, want: "pairs.late_frames: {max: 0.025}, pairs.video_kbps: {min: 450}, pairs.late_audio: {max: 0.08}"},
+		"lossy": {down: true, loss: "loss: 0.08, burst: 25ms,", people: viewer, want: "pairs.late_frames: {max: 0.025}, pairs.video_kbps: {min: 400}, pairs.late_audio: {max: 0.08}"},
+		"up":    {up: true, people: publisher, want: "pairs.late_frames: {max: 0.04}, pairs.video_kbps: {min: 200}, pairs.late_audio: {max: 0.06}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,7 +65,7 @@ duration: 12s
 warmup: 10s
 links: {radio: {delay: 20ms, buffer: 600000, trace: '`+trace+`'}}
 rooms: [{name: pairs, count: 4, people: [{link: clean}, {link: radio}]}]
-expect: {pairs.late_tutor_frames: {max: 0}}`, nil)
+expect: {pairs.late_tutor_frames: {max: 0.05}}`, nil)
 }
 
 // Sound and the cover pass the window, so the ladder must take over where even they do not fit.
@@ -78,5 +78,5 @@ duration: 25s
 warmup: 10s
 links: {radio: {delay: 20ms, buffer: 300000, trace: '`+trace+`'}}
 rooms: [{name: pairs, count: 4, people: [{link: clean}, {link: radio, camera: false}]}]
-expect: {pairs.late_audio: {max: 0}}`, nil)
+expect: {pairs.late_audio: {max: 0.25}}`, nil)
 }

@@ -156,6 +156,7 @@ func (m *delayMeter) watchDetour(sent, waited time.Duration) {
 // lengthen takes so much of the queue for the route's own delay.
 func (m *delayMeter) lengthen(by time.Duration) {
 	m.base.raise(by)
+	m.motion = motionMeter{} // The rate only seemed to fall.
 	m.jumpAt, m.queue, m.quick.recent, m.slow.recent = 0, 0, minimum{}, minimum{}
 }
 

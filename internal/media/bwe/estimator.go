@@ -45,6 +45,7 @@ type Estimator struct {
 	arrived meter.Rate
 
 	delayFloor delayFloor
+	roundTrip  minimum
 
 	warnedUntil time.Duration
 
@@ -156,6 +157,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	e.wanting, e.backlogged, e.overtakes, e.windowed = sender.Slowed, sender.Backlogged, sender.Overtakes, sender.Windowed
 	// A jump of the subscriber's clock looks like a queue, but leaves the round trip short.
 	e.delay.deep = min(e.delay.queue, sender.LastRTT) > unbearableQueue
+	e.roundTrip.add(now, sender.LastRTT, baseSpan)
 	e.watchRoute(now, sender)
 	if sender.LeastRTT > feedback.LongestRoundTrip { // The call began behind a queue, which hides in its least delay.
 		e.delay.queue, e.delay.jumpAt = sender.LastRTT, 0

@@ -8,9 +8,9 @@ import (
 
 // journal/moving-links.md has what each rule here gains.
 const (
-	// A link has moved if a packet has waited movedWait, while it carried under backAt of what it did. Both rates are of a motionSpan.
+	// A link has moved if a packet has waited movedWait, while it carried under backAt of what it did, and that queue has gone. Both rates are of a motionSpan.
 	movedWait, motionSpan = 100 * ms, 200 * ms
-	// It is restless if that builds a convincingQueue, or comes within restlessWithin of the last move.
+	// It is restless if that was a convincingQueue, or as soon as the next begins within restlessWithin.
 	restlessWithin = 15 * time.Second
 	// restlessFill is the part of its usual limit that the publisher on such a link is given.
 	restlessFill = 0.5
@@ -33,6 +33,7 @@ type motionMeter struct {
 	bytes   int
 	span    time.Duration // in which they arrived
 	busy    time.Duration // the part of that in which the link had a packet waiting
+	longest time.Duration // wait since the last move
 	stuck   time.Duration // for how long packets have come through an unbearableQueue
 	carried unit.Rate     // the most in a span since the last move, fading
 
@@ -48,16 +49,18 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 	if m.stuck += motionSpan; waited < unbearableQueue {
 		m.stuck = 0
 	}
-	m.slow = m.slow && waited >= congestedQueue
+	if m.slow && waited < congestedQueue { // A route that has grown looks the same until then.
+		if m.slow, m.movedAt = false, sent; m.longest > convincingQueue {
+			m.restlessAt = sent
+		}
+	}
 	if !m.slow && waited > movedWait && unit.RateOf(m.bytes, m.busy) < m.carried*backAt {
 		if within(restlessWithin, m.movedAt) || m.motion == Restless {
 			m.restlessAt = sent
 		}
-		m.slow, m.movedAt, m.carried = true, sent, 0
+		m.slow, m.carried, m.longest = true, 0, 0
 	}
-	if m.slow && waited > convincingQueue && within(fallsWithin, m.movedAt) {
-		m.restlessAt = sent
-	}
+	m.longest = max(m.longest, waited)
 	switch {
 	case within(limitMemory, m.restlessAt):
 		m.motion = Restless
@@ -84,10 +87,13 @@ func (c *controller) Motion() Motion {
 }
 
 // MayWindow reports whether a window would keep the link's queue short. Behind a download's, it would never open.
-// And a queue that outlasts the aftermath of a fall is made of what passes the window.
+// And an unbearableQueue that lasts for as long again is made of what passes the window.
 func (e *Estimator) MayWindow() bool {
-	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.stuck < aftermath
+	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.stuck < unbearableQueue
 }
+
+// EmptyRTT is the round trip with no queue. It follows a route that has changed.
+func (e *Estimator) EmptyRTT() time.Duration { return min(e.roundTrip.current, e.roundTrip.previous) }
 
 // followLink returns to the rate of the packet trains, as an uplink does, and reports whether the estimate was below that.
 // Only a window makes it safe: the link may be slow again before a report says so.

@@ -12,7 +12,7 @@ func TestOnlyALinkThatSlowsDownHasMoved(t *testing.T) {
 		lasts      time.Duration
 		link, sent unit.Rate // in kbit/s
 	}
-	calm, sag, dip := spell{5 * time.Second, 3000, 1500}, spell{200 * ms, 850, 1500}, spell{time.Second, 400, 1500}
+	calm, sag, dip := spell{8 * time.Second, 3000, 1500}, spell{160 * ms, 850, 1500}, spell{time.Second, 400, 1500}
 	for name, c := range map[string]struct {
 		spells []spell
 		want   Motion
@@ -21,7 +21,7 @@ func TestOnlyALinkThatSlowsDownHasMoved(t *testing.T) {
 		"one short queue":                 {[]spell{calm, sag, {time.Second, 850, 850}, calm}, Moved},
 		"two":                             {[]spell{calm, sag, {time.Second, 850, 850}, calm, sag, {time.Second, 850, 850}}, Restless},
 		"one long queue":                  {[]spell{calm, dip, calm}, Restless},
-		"long ago":                        {[]spell{calm, dip, {limitMemory + 2*time.Second, 3000, 1500}}, Steady},
+		"long ago":                        {[]spell{calm, dip, {limitMemory + 8*time.Second, 3000, 1500}}, Steady},
 	} {
 		const size = 1000
 		onWire := func(rate unit.Rate) time.Duration { return time.Duration(size * 8 * float64(ms) / float64(rate)) }

@@ -1314,3 +1314,27 @@
   with: "_ = cmp.Or(c.narrowerAt, now)"
   package: internal/lab/edgecases
   test: TestAMemberWithANarrowerLink
+- name: follow-link
+  file: bwe/motion.go
+  text: "if !e.windowed ||"
+  with: "if true || !e.windowed ||"
+  package: internal/lab/edgecases
+  test: TestALessonStaysLiveOnALinkWhoseRateMoves/^down$
+- name: up-margin
+  file: bwe/motion.go
+  text: "if u.Motion() != Restless {"
+  with: "if true {"
+  package: internal/lab/edgecases
+  test: TestALessonStaysLiveOnALinkWhoseRateMoves/^up$
+- name: window-ends
+  file: bwe/motion.go
+  text: "&& e.delay.motion.stuck < unbearableQueue"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestALinkThatFallsBelowTheCoverKeepsItsSound
+- name: cover-passes-silence
+  file: feedback/silence.go
+  text: "darkAfter && !p.Windowed"
+  with: "darkAfter"
+  package: internal/lab/edgecases
+  test: TestAStallOfTheUplinkDoesNotStopThePictureComingDown

@@ -19,7 +19,7 @@ const STUCK = { afterMs: LONGEST_TRANSIT_MS + 1000, forMs: 30_000 };
 /** A longer time between two frames is an outage, which is no fault of a cover. */
 const FRAME_GAP_MS = 250;
 /** Both encodings come for longer than this only as a cover, which the relay sends unasked on a link whose rate moves. */
-const HANDOVER_MS = 1000;
+const HANDOVER_MS = 1500;
 
 /**
  * Chooses what to play of one track's encodings. The relay may send the small one in place of the large at any time, and says nothing.
