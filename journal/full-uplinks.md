@@ -14,7 +14,7 @@ Before any rule changed, every write of an estimate was sent through one functio
 - **Repair fails.** Four half seconds in a row lose over 30%, and over 1% never comes. This needs no sight of the queue.
 - **A buffer overflows.** In three of four, the packets behind a queue lose 8 points more than those with none. A run of losses counts as two at most, since a radio loses in runs.
 - Either caps the estimate at 0.7 of what arrived. While the cap holds, less proof is enough. The large camera is not asked for resends during an overload.
-- **The ladder.** Under a cap of 500 kbit/s, or a queue of 250 ms, viewers take the small encoding and the large one rests.
+- **The ladder.** Under a cap of 500 kbit/s, or a queue of 250 ms, viewers take the small encoding and the large one rests. [A margin](moving-links.md) has since replaced the second sign.
 
 ## What each gains
 

@@ -1,0 +1,83 @@
+# Links whose rate moves
+
+A model made these measurements, in `sim` unless Chromium is named. The traces are others' recordings of LTE, 3G and Wi-Fi, and are not in the project.
+`deep` is a buffer of 300 kB, and `lossy` one of 60 kB with 8% loss. A tutor on a clean link and a student on the trace both send camera and sound.
+
+## The problem
+
+On twelve hard minutes, 6 to 7% of frames were late. The logs showed four causes:
+
+- A downlink was paced at an estimate that was a round trip old, so each dip filled the link's queue with the large encoding, in front of the sound.
+- The estimate then regrew by 100 kbit/s a second, long after the link was back.
+- A stall of the uplink stopped the reports, and so the picture on a sound downlink.
+- A queue of 250 ms on an uplink rested the large camera, mostly just as the link came back.
+
+## The design
+
+A queue that the link built by slowing down is told from one that the sender built: over 200 ms, the link carried under three quarters of what it had carried before. A steady link cannot do that, however small it is.
+One move brings the cover. A move with a queue of 150 ms, or a second within 15 s, makes the link *restless*, which brings [the window and the margin](../docs/repair-rules.md#links-that-move).
+
+The relay starts the cover itself, since its word on a link reaches the viewer only every 2 s. The SDK merges the two encodings once they have come side by side for 1.5 s.
+
+## Results
+
+Late frames %; late audio %; frozen %; kbit/s. The rules were tuned on six of the twelve and on twelve other minutes, with seeds 1 to 4. The last changes were also checked on all twelve, with seed 21.
+
+| Traces | | Before | After | Target |
+| --- | --- | --- | --- | --- |
+| The twelve, seed 78 | `deep` | 6.2; 8.4; 3.9; 959 | 2.8; 6.4; 2.7; 953 | 3% late, 880 |
+| | `lossy` | 6.8; 8.3; 10.0; 752 | **4.2**; 6.8; **6.7**; 802 | 4% late, 6% frozen, 700 |
+| 24 minutes that no tuning saw, seed 77 | `deep` | 4.2; 5.4; 2.9; 1,185 | 2.4; 4.1; 2.2; 1,109 | |
+| | `lossy` | 4.3; 4.7; 6.6; 956 | 3.2; 4.0; 5.0; 981 | |
+
+85 lessons on steady links, clean or with up to 15% loss, had the same figures before and after. Hard schools and downloads moved by 0.1 at most.
+
+Chromium ran two of the twelve, once each with `deep`, on four cores of a busy machine. That build took a link for restless during its first long queue, and not after it.
+The old build's encoders made only 22 to 28 frames a second, against 29, so the comparison is rough. Shown late %; frozen %; concealed %; mouth to ear at p95, ms; dB:
+
+| | Before | After |
+| --- | --- | --- |
+| LTE, the tutor's picture | 2.0; 4.1; 3.1; 375; 39.7 | 1.0; 1.1; 3.2; 365; 39.0 |
+| LTE, the student's | 15.0; 6.8; 19.5; 490; 35.7 | 3.5; 2.9; 8.1; 415; 38.7 |
+| Wi-Fi, the tutor's | 3.4; 3.4; 7.6; 365; 37.8 | 1.6; 2.1; 6.1; 390; 38.4 |
+| Wi-Fi, the student's | 4.6; 2.4; 10.4; 410; 40.7 | 4.2; 1.8; 10.2; 410; 41.5 |
+
+## What each rule gains
+
+Most rows are from a regression over 50 to 100 runs on the tuning traces, each with a random half of the rules on. The rest are single runs without the rule. Points of late frames on `deep`; the same on `lossy`; kbit/s on `deep`. Under 0.1 is noise.
+
+| Rule | Change |
+| --- | --- |
+| The cover, alone | −1.6; 0; −56 |
+| A window on new packets, with the cover | −0.3; −0.3; −5 |
+| The window on resends too | −0.2; −0.5; 0 |
+| A slack of 10 ms in the window, and not 60 | −0.15; −0.3; −7 |
+| No keyframe while it is full | −0.1; −0.1; −1 |
+| Its backlog lowers no rung | −0.2; −0.2; −4 |
+| No hold of video in a silence | 0; −0.45; +6 |
+| The estimate follows packet trains | **+0.45; +0.7; +88** |
+| An uplink filled to 0.65, and not 0.85 | −0.3; −0.2; −17 |
+| Its limit falls while it is silent | −0.2; −0.1; −3 |
+| No large resends, or keyframes, into its queue | 0; −0.2 each; 0 |
+| A lossy link's cover is sent twice | 0; −0.2; +2, and 0.5 less frozen |
+| No jam for an uplink's queue | +0.15; 0; +10, and a quarter less time on the small picture |
+
+Following the trains is what pays for the cover and the margin. It is safe only behind the window: given to clients with no cover, it made 9.7% of frames late on a link that twelve shared.
+
+## What failed
+
+- **Every rule from the first move.** A link that swings between two rates every 10 s fell from 657 to 504 kbit/s. Its 10 s are steady, and the rules for a fall suit it better. Hence two levels.
+- **The window during a link's first long queue** had 2.3 and 4.1% late on the twelve, for 2.7 and 4.4. But a route that grows looks the same until the queue fails to drain, and some viewers were left on the small picture.
+- **A margin that follows the link's recent lows** gained 0.1 to 0.3 points for 20 kbit/s, about what a lower fixed margin gives, with four more constants.
+- **More insurance under the window** cost 0.4 points on `lossy`, for the large encoding or through a queue. Less, in a silence, cost as much.
+- **A floor of 300 kbit/s, a longer wait for the cover's repair, and longer patience for the large encoding** gained nothing.
+- I expected a restless link to need no ladder. One that fell to 115 kbit/s and stayed there had 42% of its sound late, since the cover passes the window. So a queue of 400 ms that lasts ends the window.
+
+## What is worse, or still missed
+
+- That fall to 115 kbit/s still makes about twice as much sound late as before: 19% for 9.5, over 25 s.
+- On a made-up random walk between 250 kbit/s and 6 Mbit/s, the downlink's rate doubled and late frames fell from 4.3 to 0.7%, but late audio rose from 2.7 to 5.3%, and frozen time from 1.9 to 3.9%. The uplink's late frames fell from 10.6 to 1.5%, at half the rate.
+- `lossy` misses both targets narrowly. In its worst spells the link carries little more than the sound, and a repair behind that queue is past the age limit.
+- A link's first dip meets none of this, so the sound still takes about 5 s to recover from a single one. Concealment is over 6% in three of Chromium's four views.
+- TCP is left out, and stale sound on lossy TURN [is as it was](links-tested.md#finds).
+- Only pairs were measured. In a class, each break of one viewer's large encoding costs the others a keyframe.
