@@ -26,9 +26,9 @@ Late frames %; late audio %; frozen %; kbit/s. The rules were tuned on six of th
 | Traces | | Before | After | Target |
 | --- | --- | --- | --- | --- |
 | The twelve, seed 78 | `deep` | 6.2; 8.4; 3.9; 959 | 2.8; 6.4; 2.7; 953 | 3% late, 880 |
-| | `lossy` | 6.8; 8.3; 10.0; 752 | **4.2**; 6.8; **6.7**; 802 | 4% late, 6% frozen, 700 |
-| 24 minutes that no tuning saw, seed 77 | `deep` | 4.2; 5.4; 2.9; 1,185 | 2.4; 4.1; 2.2; 1,109 | |
-| | `lossy` | 4.3; 4.7; 6.6; 956 | 3.2; 4.0; 5.0; 981 | |
+| | `lossy` | 6.8; 8.3; 10.0; 752 | **4.3**; 6.9; **6.7**; 803 | 4% late, 6% frozen, 700 |
+| 24 minutes that no tuning saw, seed 77 | `deep` | 4.2; 5.4; 2.9; 1,185 | 2.4; 4.2; 2.2; 1,110 | |
+| | `lossy` | 4.3; 4.7; 6.6; 956 | 3.3; 4.1; 5.1; 980 | |
 
 85 lessons on steady links, clean or with up to 15% loss, had the same figures before and after. Hard schools and downloads moved by 0.1 at most.
 
@@ -68,6 +68,8 @@ Following the trains is what pays for the cover and the margin. It is safe only 
 
 - **Every rule from the first move.** A link that swings between two rates every 10 s fell from 657 to 504 kbit/s. Its 10 s are steady, and the rules for a fall suit it better. Hence two levels.
 - **The window during a link's first long queue** had 2.3 and 4.1% late on the twelve, for 2.7 and 4.4. But a route that grows looks the same until the queue fails to drain, and some viewers were left on the small picture.
+- **Moves in a connection's first 10 s.** After a takeover, 18 viewers behind one link took each other's queue for a move, followed its trains, and offered it 1.7 times its rate.
+- **The window beside small tiles,** which pass it. In a class of five with one such link, late audio rose from 1.8 to 2.6%, and from 6.9 to 8.3%. Such a viewer now gets only the cover, and gains little.
 - **A margin that follows the link's recent lows** gained 0.1 to 0.3 points for 20 kbit/s, about what a lower fixed margin gives, with four more constants.
 - **More insurance under the window** cost 0.4 points on `lossy`, for the large encoding or through a queue. Less, in a silence, cost as much.
 - **A floor of 300 kbit/s, a longer wait for the cover's repair, and longer patience for the large encoding** gained nothing.
@@ -80,4 +82,3 @@ Following the trains is what pays for the cover and the margin. It is safe only 
 - `lossy` misses both targets narrowly. In its worst spells the link carries little more than the sound, and a repair behind that queue is past the age limit.
 - A link's first dip meets none of this, so the sound still takes about 5 s to recover from a single one. Concealment is over 6% in three of Chromium's four views.
 - TCP is left out, and stale sound on lossy TURN [is as it was](links-tested.md#finds).
-- Only pairs were measured. In a class, each break of one viewer's large encoding costs the others a keyframe.

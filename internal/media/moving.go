@@ -37,32 +37,22 @@ func (d *downlink) followMotion(now time.Duration) {
 		c.setView(now, view, c.adaptive)
 	}
 	d.path.Windowed = d.peer.motion() == bwe.Restless && d.estimator.MayWindow() && d.path.Reports() && d.path.Overdue() < longestStall &&
-		slices.ContainsFunc(d.subscriptions, (*subscription).isCovered) && !slices.ContainsFunc(d.subscriptions, (*subscription).carriesScreen)
+		slices.ContainsFunc(d.subscriptions, (*subscription).isCovered) && !slices.ContainsFunc(d.subscriptions, (*subscription).isUncovered)
 }
 
 func (sub *subscription) isCovered() bool {
 	return sub.stream.isLargeCamera() && sub.claim.view.Covered
 }
 
-func (sub *subscription) carriesScreen() bool { return sub.role == chosen && sub.stream.showsScreen() }
+// isUncovered reports a screen or a small tile. It would pass the window, and needs the pace and the ladder to hold it back.
+func (sub *subscription) isUncovered() bool {
+	return sub.stream.video && sub.stream.source.Sending() && sub.claim.viewed() && !sub.claim.view.Covered
+}
 
 // awaitsWindow reports whether the subscription's packets, new or resent, must wait for the next report.
 func (sub *subscription) awaitsWindow() bool {
 	d := sub.down
 	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.estimator.Estimate(), d.estimator.EmptyRTT())
-}
-
-// shortage is how much of a video's wait shows its link to be too small. A covered camera that waits for
-// the window holds up nothing, and the link may be back at any moment. Other videos pass it, and wait on the link.
-func (sub *subscription) shortage(wait time.Duration) time.Duration {
-	switch d := sub.down; {
-	case !d.path.Windowed:
-		return wait
-	case sub.claim.view.Covered:
-		return 0
-	default:
-		return wait + d.estimator.Queue()
-	}
 }
 
 // fill is the part of a short link that publishers are asked to fill.

@@ -70,7 +70,9 @@ func (d *downlink) longestWait(now time.Duration) (waited, overdue time.Duration
 		if waited = max(waited, wait); sub.stream.isScreen() {
 			wait -= screenBacklog
 		}
-		overdue = max(overdue, sub.shortage(wait))
+		if !d.path.Windowed { // What waits for the window holds up nothing else, and the link may be back at any moment.
+			overdue = max(overdue, wait)
+		}
 	}
 	return waited, overdue
 }

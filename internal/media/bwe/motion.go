@@ -33,6 +33,7 @@ type motionMeter struct {
 	bytes   int
 	span    time.Duration // in which they arrived
 	busy    time.Duration // the part of that in which the link had a packet waiting
+	age     time.Duration // A shared link moves as its people join or change relays, and their group takes seconds to find.
 	longest time.Duration // wait since the last move
 	stuck   time.Duration // for how long packets have come through an unbearableQueue
 	carried unit.Rate     // the most in a span since the last move, fading
@@ -54,7 +55,8 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 			m.restlessAt = sent
 		}
 	}
-	if !m.slow && waited > movedWait && unit.RateOf(m.bytes, m.busy) < m.carried*backAt {
+	m.age += m.span
+	if !m.slow && m.age > baseSpan && waited > movedWait && unit.RateOf(m.bytes, m.busy) < m.carried*backAt {
 		if within(restlessWithin, m.movedAt) || m.motion == Restless {
 			m.restlessAt = sent
 		}
@@ -73,7 +75,7 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 	m.bytes, m.span, m.busy = 0, 0, 0
 }
 
-// ownsQueue is false on TCP, whose stalls look like moves, and in a group, whose members move each other's rates.
+// ownsQueue is false on TCP, whose stalls look like moves, and in a group.
 func (c *controller) ownsQueue() bool {
 	return !c.delay.ordered && !c.delay.spread && !c.delay.overTCP && c.share.Rate == 0
 }

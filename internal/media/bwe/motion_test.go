@@ -12,12 +12,12 @@ func TestOnlyALinkThatSlowsDownHasMoved(t *testing.T) {
 		lasts      time.Duration
 		link, sent unit.Rate // in kbit/s
 	}
-	calm, sag, dip := spell{8 * time.Second, 3000, 1500}, spell{160 * ms, 850, 1500}, spell{time.Second, 400, 1500}
+	calm, sag, dip := spell{11 * time.Second, 3000, 1500}, spell{160 * ms, 850, 1500}, spell{time.Second, 400, 1500}
 	for name, c := range map[string]struct {
 		spells []spell
 		want   Motion
 	}{
-		"a small link that is overfilled": {[]spell{{time.Second, 600, 500}, {2 * time.Second, 600, 1500}, {5 * time.Second, 600, 100}, {time.Second, 600, 1500}}, Steady},
+		"a small link that is overfilled": {[]spell{{11 * time.Second, 600, 500}, {2 * time.Second, 600, 1500}, {5 * time.Second, 600, 100}, {time.Second, 600, 1500}}, Steady},
 		"one short queue":                 {[]spell{calm, sag, {time.Second, 850, 850}, calm}, Moved},
 		"two":                             {[]spell{calm, sag, {time.Second, 850, 850}, calm, sag, {time.Second, 850, 850}}, Restless},
 		"one long queue":                  {[]spell{calm, dip, calm}, Restless},

@@ -96,6 +96,7 @@ func (c *controller) holdToShare(now time.Duration) {
 	if c.share.Rate == 0 {
 		return
 	}
+	c.delay.motion = motionMeter{} // The members move each other's rates.
 	losesAlone := !c.share.Full && c.estimate < c.share.Rate && c.limitedAt == now && (c.cutBy == byLoss || c.cutBy == byPolicer)
 	switch {
 	case c.delay.queue > c.share.Wait*3/2+fallQueue || losesAlone:
