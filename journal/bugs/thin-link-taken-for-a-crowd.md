@@ -1,6 +1,6 @@
 # A thin lossy link of one's own was taken for a crowd's
 
-**State.** Fixed, but for the rest that Cost gives. It came with [the crowd's trial](crowd-keeps-queue-full.md).
+**State.** Fixed, but for the rest that Cost gives. It came with [the crowd's trial](crowd-keeps-queue-full.md), which [groups](../shared-links.md) have replaced.
 
 **Found by.** A model-run outside test under load, which compared this build with ce391a4.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A round trip also counts as clean once a queue has been seen and has drained, or if it is under 100 ms. On real processes, in one run each, three such links had 0.35, 1.8 and 0.8% late frames, and ce391a4 had 0.08, 0.9 and 1.1%.
 
-**Test.** `TestAThinLossyLinkOfOnesOwnIsNotTakenForACrowds` in `internal/lab/edgecases`. A test in `bwe/crowd_test.go` has the short round trip.
+**Test.** `TestAThinLossyLinkOfOnesOwnIsNotTakenForACrowds` in `internal/lab/edgecases`.
 
 **Cost.** Someone who joins behind a full queue with a round trip of under 145 ms starts a trial after 6 s, and not 1.5. Two of the three links are still later than in ce391a4.
 

@@ -120,6 +120,22 @@ func TestFarNewcomerOnACleanLinkCostsNoExtraKeyframe(t *testing.T) {
 	}
 }
 
+func TestScatteredLossDoesNotSlowAPictureThatHasYetToAppear(t *testing.T) {
+	for seed := range uint64(3) {
+		var longest time.Duration
+		spoil := spoilKeyframes(0.13, seed, func(sim.Packet) {})
+		simulate(t, fmt.Sprint("seed: ", seed, farPair), sim.Options{Tap: func(p sim.Packet) bool {
+			if p.Person == student && p.At < 2900*ms {
+				longest = max(longest, p.Peer.Stats().PacerDelay)
+			}
+			return spoil(p)
+		}})
+		if longest > 220*ms {
+			t.Errorf("seed %d: video waited %v", seed, longest)
+		}
+	}
+}
+
 func TestPublisherThatKnowsNoRoundTripYetIsNotMadeToResendWithoutEnd(t *testing.T) {
 	const lostFrom, lostTo = 1005, 1010
 	copies := 0
