@@ -47,5 +47,6 @@ test("a track plays in any number of elements, and the largest decides its size"
   await assert.rejects(viewer.page.evaluate("person.tracks.camera.attach(null)"), /<video> element/);
   const muted = 'JSON.stringify([(detach.voice = person.tracks.microphone.attach(new Audio()), person.audio.muted), (detach.voice(), person.audio.muted)])';
   assert.equal(await viewer.page.evaluate(muted), "[true,false]", "a voice is played once");
+  assert.equal(await viewer.page.evaluate(`person.audio.muted = true, ${muted}`), "[true,true]", "the page's own mute stays");
   await closeWithoutErrors(tabs);
 });

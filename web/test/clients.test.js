@@ -144,10 +144,16 @@ test("a lesson of Node.js, React Native and React", async (t) => {
     await react.tab?.shows("ended removed");
   });
 
-  await t.test("the React page starts another stay with another token, and leaves when it is unmounted", async () => {
+  await t.test("the React page starts another stay with another token, with its mute, and leaves when it is unmounted", async () => {
     const { members: [first, second] } = await cluster.room({ name: "First" }, { name: "Second" });
     const other = await pageClient(t, browser, first);
-    await react.tab?.page.evaluate((ticket) => Reflect.get(window, "enter")(ticket), { url: second.urls, token: second.token });
+    for (const url of [[], second.urls]) {
+      await react.tab?.page.evaluate((ticket) => Reflect.get(window, "enter")(ticket), { url, token: second.token });
+      await react.tab?.shows(url.length > 0 ? "connected" : "idle");
+    }
+    await until("its camera", () => other.read(), ({ frames }) => frames.length > 2);
+    assert.equal((await react.read()).microphone, false, "the lock left it off, and only its owner switches it on");
+    await react.call("lesson", "setMicrophone", true);
     await Promise.all([react.tab?.shows("First is heard"), plays(other, [{ ...react, id: second.id }])]);
     await react.tab?.page.evaluate("unmount()");
     await until("it to have left", () => other.read(), ({ people }) => people.length === 0);

@@ -409,8 +409,10 @@ test("a member who has joined without a revision goes on dialling, unless the de
   }
   assert.deepEqual([world.relays.flowing, world.refusals.length], [true, 0]);
   ofDay += 3_600_000;
+  const dials = world.sockets.length;
   await redial();
-  assert.equal(world.refusals[0], "unreachable");
+  await world.tick(5); // with its jitter, a pause is up to 2.5 s
+  assert.deepEqual([world.refusals[0], world.sockets.length], ["unreachable", dials]);
 });
 
 test("a short silence interrupts only a lesson in which someone else sends", async (t) => {

@@ -14,7 +14,7 @@ export { LessonError } from "../errors.js";
  * @template {AnyLesson} L
  * @typedef {object} LessonOptions
  * @property {string | string[]} [url]
- * @property {string} [token] the lesson is joined once there is one. Another token starts another stay.
+ * @property {string} [token] the lesson is joined once there is one, and a `url`. Another token starts another stay.
  * @property {boolean} [forceTurn]
  * @property {boolean} [camera] switches it whenever this changes
  * @property {boolean} [microphone] likewise
@@ -48,6 +48,7 @@ const IDLE = { state: "idle", me: undefined, recording: false, awaitsTutor: fals
  */
 export function useLesson({ url = [], token, forceTurn, camera, microphone, create } = {}) {
   const [{ lesson, error, deviceError }, setStay] = useState(/** @type {{lesson?: L, error?: LessonError, deviceError?: LessonError}} */ ({}));
+  const ticket = url?.length > 0 ? token : undefined;
   const held = useRef(/** @type {L | undefined} */ (undefined));
   /** @type {(of: L, field: "error" | "deviceError") => (error: LessonError) => void} */
   const noting = (of, field) => (error) => setStay((stay) => (stay.lesson === of ? { ...stay, [field]: error } : stay));
@@ -61,24 +62,44 @@ export function useLesson({ url = [], token, forceTurn, camera, microphone, crea
       setStay({ lesson: made });
     }
     const joining = held.current;
-    if (!token) return undefined;
-    joining.join({ url, token, forceTurn }).catch((error) => error.code !== "ended" && noting(joining, "error")(error));
+    if (!ticket) return undefined;
+    joining.join({ url, token: ticket, forceTurn }).catch((error) => error.code !== "ended" && noting(joining, "error")(error));
     return () => joining.leave();
-  }, [token]);
+  }, [ticket]);
   useEffect(() => () => held.current?.leave(), []);
 
-  useEffect(() => {
-    if (lesson && lesson.state !== "ended" && camera !== undefined) lesson.setCamera(camera).catch(noting(lesson, "deviceError"));
-  }, [lesson, camera]);
-  useEffect(() => {
-    if (lesson && lesson.state !== "ended" && microphone !== undefined) lesson.setMicrophone(microphone).catch(noting(lesson, "deviceError"));
-  }, [lesson, microphone]);
+  useDevice(lesson, "camera", camera, (of, on) => of.setCamera(on).catch(noting(of, "deviceError")));
+  useDevice(lesson, "microphone", microphone, (of, on) => of.setMicrophone(on).catch(noting(of, "deviceError")));
 
   const status = useReading(lesson, LESSON_EVENTS, IDLE, ({ state, me, recording, awaitsTutor, closes }, last, detail) => {
     if (detail?.self === false) return last;
     return { state, me: { ...me }, recording, awaitsTutor, closes };
   });
   return { lesson, error, deviceError, ...status };
+}
+
+/**
+ * Switches a device whenever `wanted` changes. One that has gone off since, by a mute or a lock, is off in the next stay too.
+ * @template {AnyLesson} L
+ * @param {L | undefined} lesson
+ * @param {"camera" | "microphone"} source
+ * @param {boolean | undefined} wanted
+ * @param {(lesson: L, on: boolean) => void} set
+ */
+function useDevice(lesson, source, wanted, set) {
+  const last = useRef({ wanted, wentOff: false });
+  useEffect(() => {
+    if (last.current.wanted !== wanted) last.current = { wanted, wentOff: false };
+    if (!lesson || lesson.state === "ended" || wanted === undefined) return undefined;
+    set(lesson, wanted && !last.current.wentOff);
+    const track = lesson.me.tracks[source];
+    let { sending } = track;
+    return lesson.on("changed", () => {
+      if (lesson.state === "ended" || track.sending === sending) return;
+      ({ sending } = track);
+      last.current.wentOff = !sending;
+    });
+  }, [lesson, wanted]);
 }
 
 /**

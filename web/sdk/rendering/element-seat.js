@@ -49,6 +49,8 @@ export class ElementSeat extends Seat {
   #outlets = new Set();
   /** The tile of each source's last element to be detached, which soon asks for nothing. @type {Map<TrackSource, Tile>} */
   #vacated = new Map();
+  /** The sounds whose own element we have muted, and the page has not. @type {Set<TrackSource>} */
+  #hushed = new Set();
   #encodings = bySource((source) => new Encodings(source, this.refresh));
   /** @type {Devices | undefined} only our own seat has any */
   #devices;
@@ -242,18 +244,30 @@ export class ElementSeat extends Seat {
     if (this.#players.some((player) => player.element === element) && !detachers.has(element)) throw new TypeError("that element is the SDK's own");
     detachers.get(element)?.();
     const outlet = this.#open(source, element);
-    // A sound that two elements play has an echo.
-    const mute = () => kind === "audio" && (this.person.tracks[source].element.muted = [...this.#outlets].some((other) => other.source === source && other.attached));
     const detach = () => {
       if (!this.#outlets.delete(outlet)) return;
       detachers.delete(element);
       outlet.player.close();
       if (outlet.tile) this.#vacated.set(source, outlet.tile.vacate());
-      mute();
+      if (kind === "audio") this.#playOnce(source);
       this.refresh();
     };
     detachers.set(element, detach);
-    mute();
+    if (kind === "audio") this.#playOnce(source);
     return detach;
+  }
+
+  /**
+   * A sound that two elements play has an echo, so ours is muted while the page has one attached.
+   * @param {TrackSource} source
+   */
+  #playOnce(source) {
+    const { element } = this.person.tracks[source];
+    if ([...this.#outlets].some((outlet) => outlet.source === source && outlet.attached)) {
+      if (!element.muted) this.#hushed.add(source);
+      element.muted = true;
+    } else if (this.#hushed.delete(source)) {
+      element.muted = false;
+    }
   }
 }
