@@ -27,6 +27,8 @@ type kind struct {
 	lossy bool
 	// moderated lessons are those of moderator.go.
 	moderated bool
+	// sharing lessons have no plain client.
+	sharing bool
 	// plain is how many are plain clients, beside those who are by chance.
 	plain int
 	muted []peer.Muted
@@ -150,6 +152,10 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 		habits.NACKInterval, habits.Greedy = time.Duration(pick(random, 10, 100, 370))*time.Millisecond, len(l.present()) == 0
 		habits.Plain = random.IntN(4) == 0 || habits.Plain
 	}
+	habits.Plain = habits.Plain && !l.sharing
+	// The first who can sends a screen's sound too, and in a moderated lesson all do.
+	shared := slices.ContainsFunc(l.present(), func(other *seat) bool { return other.Habits.Shares })
+	habits.Shares = s.sharing && !habits.Plain && (!shared || l.moderated)
 	access, compress := link.New(s.wires, shape, random.Uint64()), random.IntN(4) != 0
 	token := s.api.token(s.ctx, l.room, member)
 	if token == "" {
@@ -167,6 +173,7 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 			taken.stay = len(r.Stays)
 			r.Stays = append(r.Stays, record.Stay{
 				Person: who, Late: r.Measured.From != 0, Muted: habits.Muted.Kinds(), Loss: shape.Loss, Delay: shape.Delay,
+				Shares: habits.Shares, Plain: habits.Plain,
 			})
 		})
 	}

@@ -14,6 +14,9 @@ import (
 // so that every fault meets such changes. Their clients take no notice. Nobody in them is timed.
 var moderatedKind = kind{size: 3, videoBPS: 100_000, moderated: true}
 
+// sharingKind is that of one more, in which a screen's sound is locked. In the others, chance often leaves nobody to send or hear one.
+var sharingKind = kind{size: 2, videoBPS: 100_000, moderated: true, sharing: true}
+
 // assistant is the member of each who has that role, where the cluster has it. Its client sends video all the same.
 const assistant = "m3"
 
@@ -25,18 +28,31 @@ func (s *school) prepareModerated() error {
 		return err
 	}
 	s.api.recorder.Edit(func(r *record.Record) { r.MessagesDue = true })
+	s.sharing = cluster.Version >= 4
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
 		l.plain = 2 * (number % 2)
 		l.saved = l.firstValues(s.moderation)
 		if cluster.Version >= 4 {
-			l.saved[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, Assistant: true}}
+			l.saved[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, NoScreen: true, Assistant: true}}
 		}
-		if !s.api.create(s.ctx, l.room, l.saved, nil) {
-			return fmt.Errorf("room %s could not be made", l.room)
+		if err := s.addModerated(l); err != nil {
+			return err
 		}
-		s.moderated, s.rooms = append(s.moderated, l), append(s.rooms, l.room)
 	}
+	if !s.sharing {
+		return nil
+	}
+	return s.addModerated(&lesson{kind: sharingKind, room: s.prefix + "sharing", saved: map[string]record.Value{
+		record.BudgetKey: {Budget: record.DefaultBudget}, "m1": numberedName(1), "m2": numberedName(2),
+	}})
+}
+
+func (s *school) addModerated(l *lesson) error {
+	if !s.api.create(s.ctx, l.room, l.saved, nil) {
+		return fmt.Errorf("room %s could not be made", l.room)
+	}
+	s.moderated, s.rooms = append(s.moderated, l), append(s.rooms, l.room)
 	return nil
 }
 
@@ -46,19 +62,22 @@ func (s *school) openModerated() {
 		s.gather(l, l.saved, fork(s.moderation))
 		for _, member := range members(l.saved)[1:] {
 			own := fork(s.moderation)
-			s.work.Go(func() { s.moderate(l.room, member, l.saved[member+record.LimitsSuffix].Limits, own) })
+			s.work.Go(func() { s.moderate(l, member, l.saved[member+record.LimitsSuffix].Limits, own) })
 		}
 	}
 }
 
 // moderate goes through each kind of limit in turn, beside those of the member's role. Some last for longer than a failover.
-func (s *school) moderate(room, member string, role record.Limits, random *rand.Rand) {
+func (s *school) moderate(l *lesson, member string, role record.Limits, random *rand.Rand) {
 	turns := []record.Limits{{NoAudio: true}, {}, {Waiting: true}, {}, {NoVideo: true}, {Waiting: true}, {NoAudio: true, NoVideo: true}, {}}
+	if l.sharing {
+		turns = []record.Limits{{NoScreen: true}, {}, {NoScreen: true}, {NoAudio: true}, {Waiting: true}}
+	}
 	for turn := random.IntN(len(turns)); s.ctx.Err() == nil; turn++ {
 		sleep(s.ctx, pick(random, between(random, 0, 300), between(random, 1000, 4000), between(random, 1000, 4000)))
 		limits := turns[turn%len(turns)]
-		limits.NoVideo, limits.Assistant = limits.NoVideo || role.NoVideo, role.Assistant
-		s.api.write(s.ctx, room, member+record.LimitsSuffix, record.Value{Limits: limits})
+		limits.NoVideo, limits.NoScreen, limits.Assistant = limits.NoVideo || role.NoVideo, limits.NoScreen || role.NoScreen, role.Assistant
+		s.change(l, member+record.LimitsSuffix, record.Value{Limits: limits}) // a rebuild must bring back the latest
 	}
 }
 
@@ -69,11 +88,11 @@ type permissions struct {
 }
 
 func permissionsFor(limits record.Limits) permissions {
-	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo, "screen": limits.Assistant}
+	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo, "screen": limits.NoScreen}
 	return permissions{slices.DeleteFunc([]string{"microphone", "camera", "screen"}, func(source string) bool { return denied[source] }), limits.Waiting}
 }
 
 func (p permissions) limits(role string) record.Limits {
 	denied := func(source string) bool { return p.MayPublish != nil && !slices.Contains(p.MayPublish, source) }
-	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), Waiting: p.Waiting, Assistant: role == "assistant"}
+	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), NoScreen: denied("screen"), Waiting: p.Waiting, Assistant: role == "assistant"}
 }

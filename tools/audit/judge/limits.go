@@ -34,6 +34,7 @@ func (t *trial) muted() *Check {
 	c := &Check{Name: "muted", Unit: "packets sent against a mute", optional: !t.anyLimited()}
 	t.wantUnheard(c, record.Audio, func(l record.Limits) bool { return l.NoAudio })
 	t.wantUnheard(c, record.Video, func(l record.Limits) bool { return l.NoVideo })
+	t.wantUnheard(c, record.ScreenAudio, func(l record.Limits) bool { return l.NoScreen })
 	return c
 }
 
@@ -42,6 +43,7 @@ func (t *trial) waiting() *Check {
 	c := &Check{Name: "waiting", Unit: "packets sent by one who waits", optional: !t.anyLimited()}
 	t.wantUnheard(c, record.Audio, waits)
 	t.wantUnheard(c, record.Video, waits)
+	t.wantUnheard(c, record.ScreenAudio, waits)
 	for _, session := range t.Sessions {
 		spans := t.limited(session.Person, waits)
 		if i := slices.IndexFunc(session.Received, func(p record.Packet) bool { return isMedia(p) && holdAny(spans, p.At, p.At) }); i >= 0 {
@@ -55,6 +57,14 @@ func (t *trial) anyLimited() bool {
 	return slices.ContainsFunc(t.Writes, func(w record.Write) bool { return w.Value.Limits != record.Limits{} })
 }
 
+// trackOf tells a screen's sound from a voice, in a packet that was sent.
+func trackOf(sent record.Packet) record.Kind {
+	if sent.Shared {
+		return record.ScreenAudio
+	}
+	return sent.Kind
+}
+
 // wantUnheard counts only the packets of those who were heard at some time. A relay that forwards nothing proves nothing.
 func (t *trial) wantUnheard(c *Check, kind record.Kind, is func(record.Limits) bool) {
 	spans, heard := map[*record.Session][]record.Span{}, map[record.Person]bool{}
@@ -64,7 +74,7 @@ func (t *trial) wantUnheard(c *Check, kind record.Kind, is func(record.Limits) b
 	for _, session := range t.Sessions {
 		for _, packet := range session.Received {
 			sent, source := t.published[packet.ID], t.sources[packet.SSRC]
-			if packet.Kind != kind || sent == nil || len(sent.copies) == 0 || spans[source] == nil {
+			if !isMedia(packet) || sent == nil || len(sent.copies) == 0 || trackOf(*sent.copies[0]) != kind || spans[source] == nil {
 				continue
 			}
 			heard[source.Person] = true
@@ -76,7 +86,7 @@ func (t *trial) wantUnheard(c *Check, kind record.Kind, is func(record.Limits) b
 	}
 	for _, session := range t.Sessions {
 		for _, packet := range session.Sent {
-			if packet.Kind == kind && packet.At != 0 && holdAny(spans[session], packet.Began, packet.At) && heard[session.Person] {
+			if trackOf(packet) == kind && packet.At != 0 && holdAny(spans[session], packet.Began, packet.At) && heard[session.Person] {
 				c.Checked++
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type media struct {
 	mux          *ice.UDPMuxDefault
 	connection   *webrtc.PeerConnection
 	audio, video *webrtc.RTPSender
+	screen       *webrtc.RTPSender // Of a screen's sound. It is set before sharing is closed.
+	sharing      chan struct{}
 	connected    atomic.Bool
 	failed       atomic.Bool
 	keyWanted    atomic.Bool
@@ -42,7 +45,7 @@ type media struct {
 
 func newMedia(socket *tap, habits Habits) (*media, error) {
 	quiet := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
-	m := &media{habits: habits, tap: socket}
+	m := &media{habits: habits, tap: socket, sharing: make(chan struct{})}
 	m.mux = ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket, Logger: quiet.NewLogger("")})
 
 	settings := webrtc.SettingEngine{LoggerFactory: quiet}
@@ -94,15 +97,15 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 }
 
 func (m *media) addSenders() (err error) {
-	if m.audio, err = m.addSender(webrtc.MimeTypeOpus); err != nil {
+	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, "audio"); err != nil {
 		return err
 	}
-	m.video, err = m.addSender(webrtc.MimeTypeVP8)
+	m.video, err = m.addSender(webrtc.MimeTypeVP8, "video")
 	return err
 }
 
-func (m *media) addSender(mimeType string) (*webrtc.RTPSender, error) {
-	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, mimeType[:5], "audit")
+func (m *media) addSender(mimeType, id string) (*webrtc.RTPSender, error) {
+	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, id, "audit")
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +141,15 @@ func (m *media) answer(offer message) (string, error) {
 			return "", err
 		}
 	}
+	if m.screen == nil && slices.ContainsFunc(offer.Publish, func(t track) bool { return t.Source == screenAudio }) {
+		sender, err := m.addSender(webrtc.MimeTypeOpus, screenAudio)
+		if err != nil {
+			return "", err
+		}
+		m.screen = sender
+		m.tap.edit(func() { m.tap.shared[uint32(sender.GetParameters().Encodings[0].SSRC)] = true })
+		defer close(m.sharing)
+	}
 	own := m.video.GetParameters().Encodings[0]
 	m.tap.edit(func() {
 		codecs := &m.tap.codecs
@@ -167,6 +179,15 @@ func (m *media) answer(offer message) (string, error) {
 func (m *media) publish(ctx context.Context) {
 	if !m.habits.Muted.Audio {
 		go newSource(m.audio, m.habits.Odd).speak(ctx)
+	}
+	if m.habits.Shares {
+		go func() {
+			select {
+			case <-m.sharing:
+				newSource(m.screen, m.habits.Odd).speak(ctx)
+			case <-ctx.Done():
+			}
+		}()
 	}
 	if !m.habits.Muted.Video {
 		go newSource(m.video, m.habits.Odd).film(ctx, m.habits.VideoBPS, func() bool { return m.keyWanted.Swap(false) })

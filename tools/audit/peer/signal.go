@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	maxMessage = 192 << 10
-	synRace    = 250 * time.Millisecond
+	maxMessage  = 192 << 10
+	synRace     = 250 * time.Millisecond
+	screenAudio = "screen_audio"
 )
 
 // message is any message of docs/protocol.md.
@@ -32,6 +33,7 @@ type message struct {
 	Route   route   `json:"route,omitzero"`
 	Streams []ssrcs `json:"streams,omitempty"`
 	Tracks  []track `json:"tracks,omitempty"`
+	Publish []track `json:"publish,omitempty"`
 	State   state   `json:"state,omitzero"`
 	// An entry of Standbys has the fields of an offer or an answer, with Relay and Connection.
 	Standbys   []message `json:"standbys,omitempty"`
@@ -43,8 +45,10 @@ type message struct {
 	} `json:"error,omitzero"`
 }
 
-// track is what an offer says of one source of another member.
+// track is what an offer says of one source. Another member's has an ID, and one to publish a Source.
 type track struct {
+	ID        string `json:"id"`
+	Source    string `json:"source"`
 	Encodings []struct {
 		SSRC uint32 `json:"ssrc"`
 		RTX  uint32 `json:"rtx_ssrc"`
@@ -56,7 +60,7 @@ func (m message) offered() []ssrcs {
 	streams := m.Streams
 	for _, t := range m.Tracks {
 		for _, encoding := range t.Encodings {
-			streams = append(streams, ssrcs{Video: encoding.SSRC, RTX: encoding.RTX})
+			streams = append(streams, ssrcs{Video: encoding.SSRC, RTX: encoding.RTX, shared: t.ID == screenAudio})
 		}
 	}
 	return streams
@@ -64,9 +68,10 @@ func (m message) offered() []ssrcs {
 
 // ssrcs are those of one publisher.
 type ssrcs struct {
-	Audio uint32 `json:"audio_ssrc"`
-	Video uint32 `json:"video_ssrc"`
-	RTX   uint32 `json:"video_rtx_ssrc"`
+	Audio  uint32 `json:"audio_ssrc"`
+	Video  uint32 `json:"video_ssrc"`
+	RTX    uint32 `json:"video_rtx_ssrc"`
+	shared bool   // Video is a screen's sound.
 }
 
 type place struct {

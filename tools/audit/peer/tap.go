@@ -51,6 +51,8 @@ type tap struct {
 	early   map[int][]byte
 	// inStep has the SSRCs of which pion has been given a packet that it can decrypt.
 	inStep map[uint32]bool
+	// shared has the SSRCs of screens' sounds, our own too.
+	shared map[uint32]bool
 }
 
 func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log record.Session) (*tap, error) {
@@ -72,7 +74,7 @@ func newTap(local netip.Addr, access *link.Link, recorder *record.Recorder, log 
 	t := &tap{
 		PacketConn: socket, socket: socket, link: access, recorder: recorder, log: log,
 		inbox: packetio.NewBuffer(), codecs: codecs{repairs: map[uint32]uint32{}},
-		offered: map[uint32]bool{}, early: map[int][]byte{}, inStep: map[uint32]bool{},
+		offered: map[uint32]bool{}, early: map[int][]byte{}, inStep: map[uint32]bool{}, shared: map[uint32]bool{},
 	}
 	go t.receive()
 	return t, nil
@@ -139,6 +141,7 @@ func (t *tap) learn(streams []ssrcs) {
 	for _, stream := range streams {
 		t.codecs.repairs[stream.RTX] = stream.Video
 		t.offered[stream.Audio], t.offered[stream.Video], t.offered[stream.RTX] = true, true, true
+		t.shared[stream.Video] = stream.shared
 	}
 	for place, plain := range t.early {
 		if t.offered[ssrcOf(plain)] {
@@ -192,6 +195,7 @@ func (t *tap) note(datagram []byte, ours bool, when record.Span) (number uint16,
 	packet, number := t.open(datagram, ours)
 	packet.Began, packet.At, packet.Size, packet.Wire = when.From, when.To, uint16(len(datagram)), record.Wire(datagram)
 	if ours {
+		packet.Shared = t.shared[packet.SSRC]
 		t.log.Sent = append(t.log.Sent, packet)
 	} else {
 		t.log.Received = append(t.log.Received, packet)
@@ -264,6 +268,9 @@ func (t *tap) voices() int {
 func (t *tap) played(ssrc uint32, kind record.Kind) {
 	t.playing.Store(true)
 	t.edit(func() {
+		if t.shared[ssrc] {
+			kind = record.ScreenAudio
+		}
 		t.log.Played = append(t.log.Played, record.Play{At: t.recorder.Now(), SSRC: ssrc, Kind: kind})
 	})
 }

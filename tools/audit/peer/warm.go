@@ -244,7 +244,7 @@ func (c *warm) open(url string) {
 	if c.Habits.Plain {
 		query += "&plays=messages"
 	} else {
-		query += "&tracks=microphone,camera&features=messages"
+		query += "&tracks=microphone,camera&features=messages,more_sources"
 	}
 	if held := c.connections[c.relayAt[url]]; held != nil {
 		id = held.id

@@ -91,6 +91,8 @@ type Stay struct {
 	Late bool
 	// Muted are the kinds that they do not send.
 	Muted []Kind
+	// Shares says that they send a screen's sound, and Plain that they are offered none.
+	Shares, Plain bool
 	// Loss and Delay are those of their link, each way.
 	Loss  float64
 	Delay time.Duration
@@ -116,6 +118,8 @@ const (
 	Probe
 	Garbled // It did not decrypt or parse.
 	Unnamed // It is RTX that no offer to this client ever named, so its ID lacks the SSRC.
+	// ScreenAudio is only of a Play. Its packets are Audio, and those that are sent are Shared.
+	ScreenAudio
 )
 
 // ID names a packet. The timestamp tells one lap of the sequence numbers from the next.
@@ -140,6 +144,7 @@ type Packet struct {
 	Unseen         uint16
 	Kind           Kind
 	RTX, StartsKey bool
+	Shared         bool
 }
 
 // Play is an audio packet, or a decodable video frame, reaching the application.
@@ -190,8 +195,8 @@ const BudgetKey = "(budget)"
 // LimitsSuffix makes a member's id the Key of their Limits.
 const LimitsSuffix = " (limits)"
 
-// Limits are what a member may not do. An Assistant has NoVideo by its role.
-type Limits struct{ NoAudio, NoVideo, Waiting, Assistant bool }
+// Limits are what a member may not do. An Assistant has NoVideo and NoScreen by its role.
+type Limits struct{ NoAudio, NoVideo, NoScreen, Waiting, Assistant bool }
 
 // Budget is a room's repair budget.
 type Budget struct {
