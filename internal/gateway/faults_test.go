@@ -109,6 +109,14 @@ func TestClearStopsSpeechWithinATenthOfASecond(t *testing.T) {
 	if t.Log("speech lasted", lasted); lasted > 100*time.Millisecond {
 		timed.Missed(t, "speech went on for %v", lasted)
 	}
+	// The silence comes as time passes, and not with the packet that a pause has every 400 ms.
+	ann.mu.Lock()
+	defer ann.mu.Unlock()
+	for i, s := range ann.sounds[1:] {
+		if gap := s.arrived.Sub(ann.sounds[i].arrived); s.arrived.After(cleared) && gap > 300*time.Millisecond {
+			timed.Missed(t, "no silence came for %v", gap)
+		}
+	}
 }
 
 func TestAProgramsVoiceCarriesCopiesToALossyListener(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 func TestPrograms(t *testing.T) {
 	s := newSchool(t, 1).withGateway(t, "--max-programs=50")
 	for name, test := range map[string]func(t *testing.T, s *school, room string){
-		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "example": runExample,
+		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "example": runExample, "slow": stopReading,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -141,6 +141,16 @@ func makeMistakes(t *testing.T, s *school, room string) {
 	ann.hears("tom")
 }
 
+// stopReading sees a program that answers no ping leave the lesson.
+func stopReading(t *testing.T, s *school, room string) {
+	ann, aide := s.join(t, room, "ann"), s.join(t, room, "aide")
+	ann.told(`"member":"aide"`)
+	aide.mu.Lock() // its reader stops at the next frame
+	defer aide.mu.Unlock()
+	ann.send(`{"type": "send", "text": "Are you there?"}`)
+	ann.told(`"people":[{"member":"ann","name":"Ann","role":"student","muted":false,"waiting":false}]`)
+}
+
 // meetLimits has a gateway of its own, with TLS.
 func meetLimits(t *testing.T, s *school, room string) {
 	keys := filepath.Join(t.TempDir(), "keys")
@@ -184,6 +194,10 @@ func meetLimits(t *testing.T, s *school, room string) {
 	if !strings.Contains(metrics, "brightrelay_gateway_programs 1\n") || !strings.Contains(metrics, `ends_total{code="gateway_full"} 1`) {
 		t.Errorf("the metrics are\n%s", metrics)
 	}
+	aide.send("goodbye")
+	aide.ends("bad_frame", "")
+	aide = dial(t, s.url, s.token(t, room, "aide"), secure) // its place is free again
+	aide.told(`"type":"joined"`)
 	s.gateway.Stop()
 	aide.ends("unavailable", `"final":false`)
 }
