@@ -256,4 +256,5 @@ Each entry records one design decision: the problem, every option that was tried
 - [A model tester on the operator's tools, at 2ed203ca](testers-of-2ed203ca-operator.md)
 - [A model tested effects, devices, the lobby and `sendBack`](testers-of-effects-and-lobby.md)
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
+- [A model tested assistants and the gateway](testers-of-the-gateway.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)
