@@ -18,6 +18,20 @@ Lost history has sent the bill of every lesson that ended in it.
 
 A store that is rebuilt from a backup has no heartbeats, so the same rule covers it.
 
+## The last bills
+
+The rule above [billed twice](bugs/ended-just-before-a-snapshots-return.md) a lesson that was ended in the history's last 15 s. So a node notes each bill's room and end on its disk, before it sends it.
+The note goes once the disk has a heartbeat 17 s later, from when the rule above holds alone. A process writes the notes that it finds into their rooms before its first heartbeat, and lost history is not billed again up to there.
+
+It costs one small synced write before each bill, shared by bills that leave together. A disk that takes over a second is not waited for. A bill that was noted, and that the receiver had not taken by the stop, is lost like any other event of that history.
+
+| Design, on paper | Why not |
+| --- | --- |
+| A window of 6 s for 15 | It is only narrower, and loses more lessons whose relays all died. |
+| Each book notes that its lesson ended | A kill within 2 s of the bill comes before the note, and an owner may let go of the room sooner. |
+| The notes ride in the heartbeat | Every node reads those, for good. A sender that starts first may not yet see that history was lost. |
+| Late time takes the lesson's own ID, now that books have its number | Only the first of several books could. The others would still send further bills. |
+
 ## Options
 
 Only the last was built.
@@ -36,6 +50,8 @@ My first rule went by the lesson's end alone. On paper that lost a whole lesson 
 
 - One more small write with each book, and one read for each node in 30 s. A relay's key is never deleted.
 - Time from the lost history that only a dead relay had heard is not billed. The other disks cannot tell it from time that was.
+- A visit that ended after the snapshot, in a lesson that still ran, is not billed: its span left the books once the store had it. A second model checked that against the code. It is true, but unlike the line above it is a choice.
+  Books could keep such spans until their lesson is billed. Each relay that has lost the room would then have to keep asking the store about it, in every lesson, for the sake of an operator who has chosen to discard confirmed writes. That was not built.
 - If every disk that ran to the end is put back too, nothing shows the lost history. That is the twin, and [an assumption](../docs/promises.md#bills-recordings-and-reports).
 
 ## Evidence

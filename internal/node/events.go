@@ -8,6 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/egress/webhook"
 	"github.com/brightbay/brightrelay/internal/platform/fresh"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // prepareEvents comes before the store opens, which asks the dispatcher what has been delivered.
@@ -28,11 +29,18 @@ func (n *node) prepareEvents() (err error) {
 		return wrong("webhook-url", "%w", err)
 	}
 	n.follow(secrets.Follow)
-	if n.events, err = events.New(webhook.Config{URL: n.WebhookURL, Secrets: secrets.Get(), CurrentSecrets: secrets.Get, Now: n.clock.Now, Log: n.log}); err != nil {
+	config := webhook.Config{URL: n.WebhookURL, Secrets: secrets.Get(), CurrentSecrets: secrets.Get, Sending: n.noteBill, Now: n.clock.Now, Log: n.log}
+	if n.events, err = events.New(config); err != nil {
 		return wrong("webhook-url", "%w", err)
 	}
 	n.metrics.Register(n.events)
 	return nil
+}
+
+func (n *node) noteBill(ctx context.Context, e webhook.Event) {
+	if e.Type == string(room.LessonEnded) {
+		n.cluster.NoteBill(ctx, e.Outbox, e.Timestamp)
+	}
 }
 
 func (n *node) deliverEvents(ctx context.Context) {

@@ -482,7 +482,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A bill carried the next booking's metadata](bill-names-the-next-booking.md)
 - [A rebuild lost the time that the surviving disk's book had](rebuild-ignores-the-books.md)
 - [After a return to a snapshot, a dead relay's book billed time again](old-book-after-a-snapshot.md)
-- [A lesson that was ended just before a return to a snapshot is billed twice](ended-just-before-a-snapshots-return.md)
+- [A lesson that was ended just before a return to a snapshot was billed twice](ended-just-before-a-snapshots-return.md)
 
 ## Lesson reports
 

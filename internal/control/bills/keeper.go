@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -66,7 +67,9 @@ type Keeper struct {
 	stored storedAt         // for store alone
 	swept  map[string]int64 // for sweep alone: the books' revisions at its last round
 
-	savedBeat room.Millis // for save alone
+	saved         savedHeartbeat // for saveHeartbeat alone
+	heartbeatDue  chan struct{}
+	ringHeartbeat func()
 	// owesBeat says that the store may have billed since the last heartbeat.
 	owesBeat atomic.Bool
 
@@ -81,6 +84,9 @@ type Keeper struct {
 	beat     room.Heartbeat
 	compared bool
 	lost     []room.Rollback // as known then
+	// sent has the latest bills, by outbox, and untold those of the process before that their rooms do not have yet.
+	sent, untold map[string]sentBill
+	nextSave     chan struct{} // closed once a save of the heartbeat that has yet to begin is over
 }
 
 // lag times a copy of the book from the first try that has not ended well. So it shows one that hangs too.
@@ -125,7 +131,8 @@ type entry struct {
 // New returns a Keeper with the book that the process before has left on disk.
 func New(config Config) *Keeper {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	k := &Keeper{config: config, entries: map[string][]*entry{}}
+	k := &Keeper{config: config, entries: map[string][]*entry{}, sent: map[string]sentBill{}, heartbeatDue: make(chan struct{}, 1), nextSave: make(chan struct{})}
+	k.ringHeartbeat = mailbox.Ring(k.heartbeatDue)
 	k.diskWarning.Interval, k.storeWarning.Interval, k.waitWarning.Interval = time.Minute, time.Minute, time.Minute
 	k.recallHeartbeat()
 	k.owesBeat.Store(true)
@@ -151,7 +158,17 @@ func (k *Keeper) Run(ctx context.Context) {
 	tasks.Go(func() {
 		for range toSave {
 			k.save()
-			k.saveHeartbeat()
+			k.ringHeartbeat()
+		}
+	})
+	tasks.Go(func() {
+		for {
+			select {
+			case <-k.heartbeatDue:
+				k.saveHeartbeat()
+			case <-ctx.Done():
+				return
+			}
 		}
 	})
 	tasks.Go(func() {
@@ -217,7 +234,7 @@ func (k *Keeper) note() {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.noted = began; len(k.entries) > 0 {
+	if k.noted = began; len(k.entries)+len(k.sent) > 0 {
 		k.owesBeat.Store(true)
 	}
 	for id, entries := range k.entries {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,12 @@ const (
 	keptRollbacks = 16
 )
 
+// savedHeartbeat is the file's content.
+type savedHeartbeat struct {
+	room.Heartbeat
+	Sent map[string]sentBill `json:"sent,omitempty"` // by outbox
+}
+
 // recallHeartbeat reads the last one that the store took from the process before.
 func (k *Keeper) recallHeartbeat() {
 	if k.config.Dir == "" {
@@ -26,19 +33,26 @@ func (k *Keeper) recallHeartbeat() {
 	}
 	data, err := os.ReadFile(filepath.Join(k.config.Dir, heartbeatFile))
 	if err == nil {
-		err = json.Unmarshal(data, &k.beat)
+		err = json.Unmarshal(data, &k.saved)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.config.Log.Warn("this disk cannot show whether the store has gone back", "error", err)
 	}
-	k.savedBeat = k.beat.At
+	k.resume(k.saved)
+}
+
+func (k *Keeper) resume(from savedHeartbeat) {
+	k.beat, k.untold = from.Heartbeat, maps.Clone(from.Sent)
+	maps.Copy(k.sent, from.Sent)
 }
 
 func (k *Keeper) saveHeartbeat() {
 	k.mu.Lock()
-	h := room.Heartbeat{Relay: k.beat.Relay, At: k.beat.At}
+	h := savedHeartbeat{room.Heartbeat{Relay: k.beat.Relay, At: k.beat.At}, maps.Clone(k.sent)}
+	defer close(k.nextSave)
+	k.nextSave = make(chan struct{})
 	k.mu.Unlock()
-	if k.config.Dir == "" || h.At == k.savedBeat {
+	if k.config.Dir == "" || h.At == k.saved.At && maps.Equal(h.Sent, k.saved.Sent) {
 		return
 	}
 	data, _ := json.Marshal(h) // it has only plain fields
@@ -46,7 +60,7 @@ func (k *Keeper) saveHeartbeat() {
 		k.diskWarning.Do(func() { k.config.Log.Warn("the book of attendance is not on disk", "error", err) })
 		return
 	}
-	k.savedBeat = h.At
+	k.saved = h
 }
 
 func (k *Keeper) beatIfOwed(ctx context.Context) {
@@ -66,7 +80,10 @@ func (k *Keeper) heartbeat(ctx context.Context) error {
 	next := room.Heartbeat{Relay: k.config.Relay, At: max(now, last.At+1), Rollbacks: last.Rollbacks}
 	var all room.Heartbeats
 	if !compared {
-		var err error
+		err := k.retell(ctx)
+		if err != nil {
+			return err
+		}
 		if all, err = k.config.Store.Heartbeats(ctx); err != nil {
 			return err
 		}
@@ -84,6 +101,7 @@ func (k *Keeper) heartbeat(ctx context.Context) error {
 	if k.beat, k.compared = next, true; !compared {
 		k.lost = slices.Concat(all.Rollbacks(), next.Rollbacks)
 	}
+	k.forgetBills()
 	return nil
 }
 

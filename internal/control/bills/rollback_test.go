@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -166,30 +166,77 @@ func TestALessonThatBeganJustAfterASnapshotIsNotBilledUnderTheOneBefore(t *testi
 	}
 }
 
-// The standby dies 5 s before the tutor ends the lesson, and the others stop 5 s after that.
+// A relay dies 5 s before the tutor ends the lesson. Another sends the bill, and all are killed up to 45 s later.
 func TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce(t *testing.T) {
-	w, bills := newWorld(t, 0), receiver{}
-	for _, r := range w.relays {
-		r.boot()
+	for i := range 1 << 5 {
+		inLesson, ownerDies, senderFirst, stopAfter := i&1 != 0, i&2 != 0, i&4 != 0, []int{0, 5, 18, 45}[i>>3]
+		t.Run(fmt.Sprintf("snapshot in the lesson %v, owner dies %v, sender starts first %v, stop after %d s", inLesson, ownerDies, senderFirst, stopAfter), func(t *testing.T) {
+			w, bills := newWorld(t, uint64(i)), receiver{}
+			for _, r := range w.relays {
+				r.boot()
+			}
+			w.pass(5, false)
+			restore := w.snapshot()
+			if w.pass(5, true); inLesson {
+				restore = w.snapshot()
+			}
+			w.pass(15, true)
+			dead := w.relay(w.stored.Standby)
+			if ownerDies {
+				dead = w.relay(w.stored.Owner)
+			}
+			dead.crash(true, 0)
+			w.pass(5, true)
+			w.edit((*room.Room).EndLesson)
+			for bills.take(w) == 0 {
+				w.pass(1, false)
+			}
+			sender, sent := w.relay(w.stored.Owner), bills.take(w)
+			for _, e := range w.stored.Outbox.Events {
+				if e.Type == room.LessonEnded {
+					sender.keeper.addBill(w.stored.OutboxName(), e.At)
+					sender.beatOnDisk.Sent = maps.Clone(sender.keeper.sent)
+				}
+			}
+			w.pass(stopAfter, false)
+			for _, r := range w.relays {
+				r.crash(true, 0)
+			}
+			restore()
+			w.now = w.now.Add(time.Minute)
+			for _, first := range []bool{true, false} {
+				for _, r := range w.relays {
+					if (r == sender) == (first == senderFirst) {
+						r.boot()
+					}
+				}
+				w.pass(150, false)
+			}
+			if sent < 20*time.Second-NoteEvery || bills.take(w) != sent { // a dead owner's book is that old at most
+				t.Errorf("the first bill had %v, and all are %v", sent, bills)
+			}
+			if left := sender.beatOnDisk.Sent; len(left) > 0 {
+				t.Errorf("the disk still has %v", left)
+			}
+		})
 	}
-	w.pass(5, false)
-	restore := w.snapshot()
-	w.pass(20, true)
-	w.relay(w.stored.Standby).crash(true, 0)
-	w.pass(5, true)
-	w.edit((*room.Room).EndLesson)
-	w.pass(5, false)
-	sent := bills.take(w)
-	for _, r := range w.relays {
-		r.crash(true, 0)
-	}
-	restore()
-	w.now = w.now.Add(time.Minute)
-	for _, r := range w.relays {
-		r.boot()
-	}
-	if w.pass(150, false); sent < 20*time.Second {
-		t.Fatalf("the first bill has %v", sent)
-	}
-	knownbug.Over(t, "ended-just-before-a-snapshots-return", "the time that is billed again", bills.take(w)-sent, 0, 20*time.Second)
+}
+
+func TestABillWaitsForItsNoteButNotForAFrozenDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{
+			Dir: t.TempDir(), Now: time.Now, Rooms: func() []room.Room { return nil },
+			HasStore: func() bool { return false }, Relays: func() int { return 1 },
+		}
+		k, began := New(config), time.Now()
+		if k.NoteBill(t.Context(), "art/1", began); time.Since(began) != noteWithin { // nothing saves yet
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+		go k.Run(t.Context())
+		now := time.Now()
+		k.NoteBill(t.Context(), "maths/1", now)
+		if got := New(config).untold["maths/1"]; got.Until != room.MillisOf(now) || time.Since(now) > 0 {
+			t.Errorf("after %v, the next process finds %+v", time.Since(now), got)
+		}
+	})
 }

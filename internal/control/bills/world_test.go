@@ -49,7 +49,7 @@ type relay struct {
 	hearing        room.Hearing
 	served         map[string][]room.Millis // by this process
 	disk           room.Book
-	beatOnDisk     room.Heartbeat
+	beatOnDisk     savedHeartbeat
 	saved, inStore room.Millis // when its book last got there
 	listened       room.Millis
 }
@@ -176,7 +176,7 @@ func (r *relay) boot() {
 			return slices.DeleteFunc([]room.Room{r.record}, func(held room.Room) bool { return !slices.Contains(held.Relays(), r.name) })
 		},
 	})
-	r.keeper.beat = r.beatOnDisk
+	r.keeper.resume(r.beatOnDisk)
 	r.keeper.Start(r.Context())
 }
 
@@ -185,7 +185,7 @@ func (r *relay) crash(keepsDisk bool, away time.Duration) {
 	safe := r.inStore
 	if keepsDisk {
 		safe = r.saved
-	} else if r.disk, r.beatOnDisk = nil, (room.Heartbeat{}); safe < room.MillisOf(r.started) { // what it had recalled is lost too
+	} else if r.disk, r.beatOnDisk = nil, (savedHeartbeat{}); safe < room.MillisOf(r.started) { // what it had recalled is lost too
 		clear(r.owed)
 	}
 	r.owe(safe)
@@ -258,7 +258,7 @@ func (r *relay) upkeep(step, storeEvery int) {
 	if step%4 == 0 {
 		r.keeper.note()
 		r.disk, r.saved = r.keeper.book(func(*entry) bool { return true }), r.ms()
-		r.beatOnDisk = r.keeper.beat
+		r.beatOnDisk = savedHeartbeat{r.keeper.beat, maps.Clone(r.keeper.sent)}
 	}
 	if !r.hasStore() {
 		return

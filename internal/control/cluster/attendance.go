@@ -29,6 +29,11 @@ func (c *Cluster) newKeeper() *bills.Keeper {
 	})
 }
 
+// NoteBill is bills.Keeper's.
+func (c *Cluster) NoteBill(ctx context.Context, outbox string, until time.Time) {
+	c.bills.NoteBill(ctx, outbox, until)
+}
+
 func (c *Cluster) presence(id string) room.Presence { return c.config.Hub.Presence(id) }
 
 // noteLoss comes before a record is applied.

@@ -43,7 +43,8 @@ type Config struct {
 	Done func(outbox string, number uint64)
 
 	// The rest is optional.
-	CurrentSecrets func() []string // replaces Secrets for each request
+	CurrentSecrets func() []string              // replaces Secrets for each request
+	Sending        func(context.Context, Event) // comes before each request, with no Data
 	Transport      http.RoundTripper
 	Now            func() time.Time // the time of day
 	Log            *slog.Logger
@@ -231,6 +232,9 @@ func (s *Sender) next() (d *delivery, wait time.Duration) {
 }
 
 func (s *Sender) try(ctx context.Context, d *delivery) {
+	if s.config.Sending != nil {
+		s.config.Sending(ctx, d.event)
+	}
 	result := s.post(ctx, d.event.ID(), d.body)
 	if result.err != nil && ctx.Err() != nil {
 		return

@@ -43,6 +43,7 @@ func (r *Room) AddLate(e Entry, lost ...Rollback) (undecided []Span) {
 		} else if slices.ContainsFunc(lost, func(b Rollback) bool { return b.billed(span, e, LessonsOf(r.ID, stored)) }) {
 			parts = nil
 		}
+		parts = r.withoutSent(parts, lost)
 		if waits {
 			undecided = append(undecided, span)
 		}

@@ -26,6 +26,16 @@ func (b Rollback) billed(s Span, e Entry, lessons []Lesson) bool {
 		!slices.ContainsFunc(lessons, func(l Lesson) bool { return l.ID.Started <= s.Until && lasted(l.Until) })
 }
 
+// withoutSent leaves out what lost history billed in its last moments, when a book that did not see that is still believed.
+func (r Room) withoutSent(parts []Span, lost []Rollback) []Span {
+	for _, b := range lost {
+		if until := min(r.Attendance.Sent, b.Noticed); b.From < until {
+			parts = slices.DeleteFunc(cut(parts, b.From, until), func(s Span) bool { return s.Until <= s.From.add(accuracy) })
+		}
+	}
+	return parts
+}
+
 // Outruns reports whether the entry has seen a lesson after the one that the record has running. Only a store that has gone back has such a record.
 func (e Entry) Outruns(r Room) bool { return r.Outbox.Lesson != 0 && r.Outbox.Last < e.Lesson }
 
