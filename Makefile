@@ -47,7 +47,7 @@ web/node_modules: web/package-lock.json
 	cd web && npm ci --no-audit --no-fund
 	touch $@
 
-# Checks the promises from outside: see docs/audit.md.
+# Checks the promises from outside: see tools/audit/README.md.
 SEED ?= 1
 ROUNDS ?= 10
 audit: build

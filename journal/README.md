@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 ## Repair and the two limits
 
+- [The repair model: its equations, and the origin of each constant](repair-model.md)
 - [Which packet to send next](repair-policy.md)
 - [The roofline of late frames](repair-roofline.md)
 - [What each mechanism of the media core is worth](mechanisms.md)

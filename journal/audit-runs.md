@@ -17,7 +17,7 @@ and 770114 failed `admitted`, most likely by [a mistake in the judge](bugs/repla
 
 Of 60 rounds on 028fd79, from seed 750000, 52 passed, 6 failed and 2 were inconclusive. They failed `unrepaired` (750005, 750008, 750009, by up to 39 s), `resume` (750009, 750051, by up to 4.1 s), `freezes` (750056) and `recovery` (750003).
 
-A larger run was on 48f9ea8, with a judge that passed most of the [open bugs](../docs/audit.md#open-bugs). Of its 352 rounds, 343 passed, 1 failed and 8 were inconclusive.
+A larger run was on 48f9ea8, with a judge that passed most of the [open bugs](../tools/audit/README.md#open-bugs). Of its 352 rounds, 343 passed, 1 failed and 8 were inconclusive.
 
 - The failure was [a needless move](generated-faults.md#what-the-second-check-found). With its fix, on be1a38f, that seed passes. Of 120 rounds there, 110 passed and 10 were inconclusive.
 - In the inconclusive rounds, the audit was stalled for 1 to 5 s. Two of them had a needless move, and one of those two a resume of 3.01 s, which the stalls may explain.
@@ -58,3 +58,20 @@ Seeds 49473025 to 49473072 ran once each, on three cores of a swamped machine. T
 - In 13 of the failures, people could not join in time or the cluster was not whole again. The nine whose records were read had [the audit's own links far behind](bugs/audit-blames-its-own-backlog.md).
   The other four, 49473069 to 49473072, look the same and were not read. Three of those also failed `pending`, and one `events`.
 - Seed 49473044 failed `bystanders`. Two nodes of three were cut from all peers, so no node heard another, and two rooms left the third on a complaint. Why the clients complained was not traced.
+
+## The last 100 rounds
+
+Of 100 rounds on new seeds, with three cores each, 82 passed and 9 failed. The other 9 were inconclusive, because the audit itself stalled.
+They had 295 faults, 139,000 changes and 22 million packets, with no violation of promises 1 to 4.
+
+| Failed rounds | Check | Cause |
+| --- | --- | --- |
+| 5 | `unrepaired` | [A budget far below the link's loss](bugs/small-budget-resumes-late.md) left a picture still for up to 14 s. |
+| 2 | `messages` | A member was changing devices, and only the new one got a message. That was the judge's mistake, and is no violation. |
+| 1 | `events` | Webhooks had not come after 45 s, at a receiver that is down half of the time. |
+| 1 | `bystanders` | A room moved off a healthy relay. |
+
+[The final check](final-check.md#the-final-run) has the seeds, and further runs with zones and TURN.
+
+[The journal](audit-runs.md) has the runs on earlier builds, with each round that failed or was inconclusive. [Known issues](../docs/known-issues.md) lists the faults that are still open.
+A fault that needs a rare order of events can be missed by a few hundred rounds.

@@ -47,7 +47,7 @@ A fourth run is a small `failover` scenario with `--turn`.
 - Scale: 30,000 calls, 4,000 streams on a relay, a storm of 600 subscribers, a zone's slack, and an overload that several relays share.
 - Power loss, wrong clocks, upgrades, and a switch between UDP and TURN in mid-lesson.
 - The budget and the age through a zone's fault, or where TURN's own TCP loses packets.
-- What [the audit's page](../docs/audit.md#not-checked-here) lists, unless the table above has it.
+- What [the audit's page](../tools/audit/README.md#not-checked-here) lists, unless the table above has it.
 
 The audit's judge has three blind spots. It counts a skipped transport-wide number as 1,500 bytes of media, which favours the relay.
 It compares no RTX packet of a stream whose offer never came, though it counts those. And it asks for no event of a lesson that began before a rebuild.

@@ -22,7 +22,7 @@ func TestEachUnmetScenarioKeepsItsOtherBoundsAndItsCeilings(t *testing.T) {
 				t.Fatal(err)
 			}
 			if len(ceilings[s.Name]) == 0 {
-				t.Error("it misses no bound: move it out of unmet, and out of that table in docs/scenarios.md")
+				t.Error("it misses no bound: move it out of unmet, and out of that section of README.md")
 			}
 			if share := mostUnmetPackets / packets(s); share < 1 {
 				thin(s, share)

@@ -4,7 +4,7 @@
 
 **Found by:** a model that read the manual.
 
-**How it showed:** [the audit](../../docs/audit.md) does not time these feeds, since after a fault they may take seconds more than the 3 s.
+**How it showed:** [the audit](../../tools/audit/README.md) does not time these feeds, since after a fault they may take seconds more than the 3 s.
 
 **Cause:** by reading, and not by a trace. A direct client has no control channel. Each relay must offer it a new member over TCP, and get the answer, before it forwards that member. On a lossy link, a fault can come while the standby's offer is in back-off.
 

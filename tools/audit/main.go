@@ -1,5 +1,5 @@
 // Command audit checks Brightrelay's promises from outside. It shares no code with the
-// product, and knows it only by its docs, its API and its binary. See docs/audit.md.
+// product, and knows it only by its docs, its API and its binary. See tools/audit/README.md.
 package main
 
 import (

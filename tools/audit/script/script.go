@@ -1,5 +1,5 @@
 // Package script is the language in which a round's faults are written, and draws rounds from a seed.
-// docs/audit.md lists the words.
+// tools/audit/README.md lists the words.
 package script
 
 import (

@@ -1,6 +1,6 @@
 # The repair model and the estimator
 
-This page states what a relay does on each subscriber's link, with the equations. [Retransmission budgets](repair.md) is the
+This entry has the equations of each subscriber's link, and where each constant comes from. [Retransmission budgets](../docs/repair.md) is the
 operator's view. The code is in `internal/media`, and each section names its package.
 
 In short, the relay does selective retransmission (ARQ) against a deadline, with proactive copies where the round trips would not
@@ -18,7 +18,7 @@ Each constant has one of three origins:
 - **Reasoned** from another figure, which the table names.
 - **Fitted** in `sim`, on the built-in links. A fitted value is a good one, and not a law.
 
-[The table of mechanisms](../journal/mechanisms.md) gives what each rule is worth on other links, and the test that holds it.
+[The table of mechanisms](mechanisms.md) gives what each rule is worth on other links, and the test that holds it.
 
 ## The link model (`meter`, `feedback`)
 
@@ -75,7 +75,7 @@ One try takes *t* = *R*, kept between 80 and 140 ms (fitted), and fails with cha
     a   = 0.0013 c for video, a tenth of that for a small encoding or a screen, 0.14 √c for audio
     c   = 150^(1 − fill) · clamp((p / 0.15)², 0.25, 1)
 
-*m* is how early the socket now drops resends, for a busy machine or [a device's queue](kernel.md#the-devices-queue). It is a quarter of the age limit at most.
+*m* is how early the socket now drops resends, for a busy machine or [a device's queue](../docs/kernel.md#the-devices-queue). It is a quarter of the age limit at most.
 *fill* is the bucket's tokens over a second of media, in which a screen counts as 1.65 Mbit/s, up to 1. So copies get rarer as the bucket empties, and commoner on a good link, which
 has room for them. All of these constants are fitted. Audio's *D* is 165 ms after its arrival, when it would miss a jitter buffer.
 
@@ -198,7 +198,7 @@ Every 200 ms, a relay reports its troubled people's waits, losses and rates to t
 ### A fall
 
 A link is *steady* after 2 s with no congestion and no heavy loss. It has *fallen* if, within 1.5 s, *E* is under half of what it was then, or of 1.6 *M* if that is less. A publisher's TCP never counts.
-All of these constants are fitted, and [the journal](../journal/swinging-links.md) has what each rule gains.
+All of these constants are fitted, and [the journal](swinging-links.md) has what each rule gains.
 
 - **On a steady link, a packet waits 60 ms, and the queue's arrivals come at under half of the media's rate:** *E* ← their rate, and the publishers are told at once. An uplink is judged whenever a packet is missed.
 - **For 500 ms after an uplink's fall:** the large camera's packets are not asked for, and each request repeats the limit. The same person's downlink is paced at 400 kbit/s, until a report shows whether it fell too.
