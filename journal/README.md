@@ -209,6 +209,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Generated faults](generated-faults.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [The builds behind the figures](figures-by-build.md)
+- [Figures of earlier versions](earlier-figures.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
 - [A newcomer's trial of the manual](newcomer-trial.md)
 - [What the fixes after version 0.5 cost](cost-of-correctness-fixes.md)
