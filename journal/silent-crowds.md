@@ -16,7 +16,7 @@ Every probe that waits in a queue draws a reply later, so the link also meets a 
 | A standby slows down until it has a reply | It needs no grouping. But the proof assumes that both probe in step, and a lossy client's return would pass for its owner's fault. Not built. |
 | **Three rooms of an address at a time** | Nothing changes for a client who is alone, and the statistics of a proof stay as they are. |
 
-The others get two probes a second, from the owner alone. They follow at once if one of the three is taken over, or if the relay hears fewer than a quarter of all its people.
+The others get two probes a second from each relay. They follow at once if one of the three is taken over, or if the relay hears fewer than a quarter of all its people.
 A room gives its place up after 1.5 s, so shut laptops behind a carrier's address hold nobody up. The owner counts a silence from the end of its wait, or it would slow down just as the standbys begin.
 
 ## Results
@@ -34,5 +34,8 @@ On real machines, a generator that was stopped for 1 s then received 42,000 pack
 **The cost.** If a relay is cut from a crowd at one address and from nobody else, all but three of its rooms move about 0.5 s later.
 
 **Wrong guess.** I counted a client as quiet from its first probe, at 120 ms. Clients without media all pass that together, so the relay took itself for cut off and nobody waited.
+
+**A tester's find.** At first only the owner probed those who waited, as in the table. A standby then learnt of a silence late, took a long outage for a short one, and did not wait for the client's new dial.
+Outages of 4, 5 and 7 s moved 6, 13 and 11 rooms of 45, where 0.6 moves none. The owner now reports each of those probes, and none moves. That adds four probes a second for each who waits (computed).
 
 **Left.** Behind a full uplink, people come and go from the silence, and the runs of probes for lossy clients are not held back.

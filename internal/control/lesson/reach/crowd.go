@@ -29,6 +29,7 @@ type crowd struct {
 
 type silence struct {
 	comparedAt      time.Time // zero while it waits
+	reportedAt      time.Time // while it waits
 	carried, silent bool      // in this turn
 }
 
@@ -45,7 +46,11 @@ type Client struct {
 // Turn is the client's Monitor's, unless its comparison must wait.
 func (c *Crowds) Turn(now time.Time, client Client, contact Contact, keepsUp bool) Turn {
 	if c.waits(now, client.Address, client.Room, contact) {
-		return client.Monitor.wait(now)
+		s := c.byAddress[client.Address].rooms[client.Room]
+		if isSlowTurn(now, s.reportedAt, goneAfter) {
+			s.reportedAt = now // for all of the room at once, so that its standbys see that the owner hears nobody
+		}
+		return client.Monitor.wait(now, s.reportedAt.Equal(now))
 	}
 	return client.Monitor.Turn(now, contact, keepsUp)
 }

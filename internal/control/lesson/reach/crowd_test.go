@@ -89,6 +89,17 @@ func TestTheEndOfALossyCrowdsOutageMovesNoRoom(t *testing.T) {
 	}
 }
 
+// After a long outage a client has closed the owner's connection, so the standby hears it first.
+func TestACrowdThatMustDialAgainAfterAnOutageMovesNoRoom(t *testing.T) {
+	const from, dial = time.Second, 2 * time.Second
+	for until := from + givesUpAfter + 400*ms; until < 12*time.Second; until += 230 * ms {
+		s := school{rooms: 100, behind: 30, toOwner: all(cut(from, until+dial)), toStandby: all(cut(from, until))}
+		if moved, _ := s.run(until + 2*dial); len(moved) > 0 {
+			t.Errorf("an outage until %v moved %d rooms", until, len(moved))
+		}
+	}
+}
+
 func TestACrowdThatIsCutFromItsOwnerMovesInTime(t *testing.T) {
 	const from = time.Second
 	for name, c := range map[string]struct {

@@ -115,14 +115,16 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 }
 
 // wait takes the place of Turn while the client waits in Crowds. The few probes find the end of its silence.
-func (m *Monitor) wait(now time.Time) Turn {
+// The few reports prove nothing, but without them a standby would take a long outage for a short one, and give the owner no time after it.
+func (m *Monitor) wait(now time.Time, isDue bool) Turn {
+	isFirst := now.Sub(m.waitedAt) > slowAfter
 	m.waitedAt, m.probed, m.dense = now, m.probed<<1, m.dense<<1
-	if !isSlowTurn(now, m.probedAt, goneAfter) {
+	if !isDue && !isFirst {
 		return Turn{}
 	}
 	m.probedAt = now
 	m.count.Probes++
-	return Turn{Probe: true}
+	return Turn{Probe: true, Unheard: true}
 }
 
 func isSlowTurn(now, last time.Time, unanswered time.Duration) bool {
