@@ -11,6 +11,10 @@ Each entry records one design decision: the problem, every option that was tried
 - [Reading the code against the specifications](specifications.md)
 - [Switches that are off by default](switches.md)
 
+## Thresholds
+
+The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md), [capacity](thresholds/capacity.md), [the store](thresholds/store.md), [repair](thresholds/repair-rules.md), [shards](thresholds/architecture.md), [TURN](thresholds/turn.md), [the SDK](thresholds/sdk-internals.md) and [unfit relays](thresholds/health.md).
+
 ## Repair and the two limits
 
 - [The repair model: its equations, and the origin of each constant](repair-model.md)

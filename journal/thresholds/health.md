@@ -1,6 +1,6 @@
 # How a relay is found unfit
 
-An [unfit](monitoring.md#health) relay drains until the cause has gone. A relay is unfit only if another is better off, so a fault that all nodes share makes none unfit.
+An [unfit](../../docs/monitoring.md#health) relay drains until the cause has gone. A relay is unfit only if another is better off, so a fault that all nodes share makes none unfit.
 A fault that only clients can see delays the first lessons on that relay by 3 to 5 s.
 
 ## A media port that other nodes cannot reach
