@@ -13,7 +13,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 ## Thresholds
 
-The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md), [capacity](thresholds/capacity.md), [the store](thresholds/store.md), [repair](thresholds/repair-rules.md), [shards](thresholds/architecture.md), [TURN](thresholds/turn.md), [the SDK](thresholds/sdk-internals.md) and [unfit relays](thresholds/health.md).
+The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md), [capacity](thresholds/capacity.md), [the store](thresholds/store.md), [repair](thresholds/repair-rules.md), [shards](thresholds/architecture.md), [TURN](thresholds/turn.md), [the SDK](thresholds/sdk-internals.md), [the kernel](thresholds/kernel.md), [unfit relays](thresholds/health.md) and [other features](thresholds/features.md).
 
 ## Repair and the two limits
 

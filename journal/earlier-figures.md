@@ -291,3 +291,66 @@ The builds were version 0.3 or earlier. A cluster now [admits 27 to 30% less](..
   They admitted 261 to 300. No audio stopped for 3 s, and each lesson moved about twice. A picture stopped for over 3 s in 0, 0, 6, 90 and 137 lessons. In the last two runs a survivor's core slowed down, and it paused videos for up to 9 s.
 - **Five relays on five machines, each with one shard and `--capacity 140`, carry 504 streams. One is killed, and is back after 15 s** (2 runs).
   Its lessons resumed within 1.2 s, and no picture stopped for 3 s. The others' late frames rose from 0.7 and 0.9% to 0.8 and 1.5% for 5 s. The shards were 30 to 55% busy before the death.
+
+### Where the time goes
+
+These are microseconds for one second of one stream: a fourth round of [those runs](../docs/performance.md#streams-a-core), split by `perf`.
+
+| stage | the last release | sockets | fast path |
+| --- | --- | --- | --- |
+| Receiving and sending | 1,194 | 1,013 | 554 |
+| SRTP | 231 | 215 | 213 |
+| The media core and the shard | 572 | 462 | 476 |
+| Signalling, the runtime and waking | 258 | 265 | 210 |
+| **All** | **2,255** | **1,956** | **1,452** |
+
+Even a media core and shard that cost nothing would give only 1.5 times on sockets, and 2.3 on the fast path. [The journal](dense-core.md#what-limits-each-target) says what limits them.
+
+A shard's ticks do not always start within 10 ms of their time. On a crowded virtual machine, 0.1 to 2.8% were later in a rush of joins, and 0.3 to 0.4% in a storm or after a neighbour's death.
+
+## Resumes in browsers
+
+| | Resumes | Median | 90th percentile | Worst |
+| --- | --- | --- | --- | --- |
+| Drain | 33 | 594 | 822 | 979 |
+| Kill | 33 | 673 | 1,029 | 1,341 |
+| Pause | 33 | 693 | 938 | 1,540 |
+| Cut from the cluster | 33 | 720 | 924 | 984 |
+| Cut from clients, inwards | 33 | 1,082 | 1,348 | 1,631 |
+| Cut from clients, both ways | 33 | 1,137 | 1,472 | 1,676 |
+| Cut from clients, outwards | 33 | 1,264 | 1,502 | 1,563 |
+| Chromium | 84 | 928 | 1,341 | 1,676 |
+| Chromium, hidden | 63 | 905 | 1,391 | 1,563 |
+| Firefox | 42 | 874 | 1,336 | 1,631 |
+| Firefox, hidden | 42 | 887 | 1,264 | 1,554 |
+| **All** | 231 | 901 | 1,341 | 1,676 |
+
+## A rush on a slow store, beside version 0.6
+
+| The store has | Joins a second | Mean wait | Dials | Tickets | Refusals |
+| --- | --- | --- | --- | --- | --- |
+| 60% of what the rush needs | 29.5 to 29.8 | 0.5 s | 2.1 | 0.01 | 0 |
+| The same, on version 0.6 | 11 to 13 | over 8 s | 16 to 17 | 19 to 21 | 13 to 14 |
+| 60%, with clients of 0.6 | 30 | 0.4 to 0.6 s | 2.4 to 2.8 | 0.4 to 1.1 | 0 |
+| 60%, and roommates come one by one | 26 to 28 | 2.1 to 2.6 s | 2.2 to 2.3 | 0 | 0 |
+| 30% | 12 to 21 | 4.5 to over 9 s | 2.1 to 9 | 0 to 4.3 | 0 to 2.4 |
+| Enough, and one stall of 2 s | 30 to 31 | 0.4 s | 2.1 to 2.2 | 0.05 at most | 0.02 at most |
+| The same, on version 0.6 | 25 | 2.8 to 3 s | 8 | 8 | 5 |
+
+## Streams a core, beside earlier releases
+
+| relay | streams a core | over the last release | memory, MB | late frames, % | median delay, ms |
+| --- | --- | --- | --- | --- | --- |
+| The first working version, on sockets | 400 / 431 / 416 | 0.93 | 191 | 0.08 / 0.07 / 0.06 | 56 |
+| The last release, on sockets | 431 / 483 / 447 | 1 | 172 | 0.03 / 0.05 / 0.04 | 58 |
+| **This one, on sockets** | 486 / 514 / 522 | 1.15 | 205 | 0.05 / 0.05 / 0.04 | 59 |
+| **This one, on [the fast path](../docs/deploying.md#the-fast-path)** | 711 / 689 / 662 | 1.54 | 231 | 0.03 / 0.03 / 0.04 | 59 |
+
+One more round ran the last three at the same time, and gave 1.12 and 1.51.
+**Our targets of 1.4 and 2.1 times are not met.** Other mixes ran on one Zen 3 core, two or three times side by side:
+
+| streams a core | the last release | sockets | fast path |
+| --- | --- | --- | --- |
+| Pairs on the SDK | 328 | 351 | 468 |
+| Classes on the SDK, with small tiles | 1,256 | 1,244 | 1,600 |
+| Pairs with 15% loss on both links | 217 | 227 | 315 |

@@ -135,3 +135,18 @@ Nothing is sent more than 2 s after its publisher's newest packet, so this queue
 No publisher lowers its rate for an observer or a recorder. Together they get one keyframe in 10 s of a camera that the class watches, one in 30 s of a screen or over a thin uplink, and a few more as they join.
 One who has the small picture meanwhile gets one a minute. An observer on a lossy link costs slides about half a decibel.
 One who lacks AV1, and whose client is not `adaptive`, has no small encoding to fall back on, and so keeps cameras on VP8. [The journal](../permissions.md#what-an-observer-costs) has the runs.
+
+## Limits
+
+- A camera's packet waits 460 ms for its first send, or up to 950 ms behind a large keyframe, and a screen's waits 4 s. A keyframe that the link
+  cannot carry in that time never plays.
+- On an uplink of 800 kbit/s, slides stand still for about a second at each page. In VP8 a page takes longer, and the browser drops most frames while it turns sharp.
+- A subscription that would start within half a second of its sequence numbers' wrap waits for the wrap. If a
+  receiver still loses SRTP's rollover count, or a publisher restarts its numbering, that client is told to reconnect.
+  The relay takes the count for lost if a stream has wrapped, and the client's RTCP has never shown that it got any of it.
+- A video that a viewer is not sent costs its other viewers a keyframe every two minutes, unless one comes anyway. That keeps Firefox's decoder in step.
+  If the viewer's link carries none of these keyframes, and it cannot decode the video when that returns, it is told to reconnect.
+- A link that has grown is found by the next probe, so a picture can stay small for up to 8 s longer than it must. After repeated failures it stays small for up to 32 s.
+- A publisher may skip 8,000 sequence numbers, and earns three back with each packet. One that skips more is told to reconnect,
+  and none of it reaches its viewers.
+- Connections that share a link slow down together only if their relays' clocks agree to about a tenth of a second.

@@ -82,3 +82,15 @@ etcd's log has checksums, but its database has none, so each room and relay reco
 | are enough for a quorum, but elect no leader in 3 s, as when the link between them is cut | It copies the most complete disk. If a member is absent, that quorum first begins a new term. | As with no quorum. |
 | have no quorum, and all disks that answer are empty | It waits until every member runs, since an absent one may hold the rooms. If all are empty, they found a new store. | The same. |
 | have no quorum, and no store has most of the disks, or one disk is of a later store than the rest | It waits for you: see [a lost quorum](../../docs/backups.md#the-quorum-is-lost). | The same as in the row above. |
+
+## An external etcd
+
+With `--store-endpoints`, the nodes use an etcd of your own, 3.4 or later, under the key prefix `brightrelay/`.
+They compact its history every few minutes, so do not share it with a program that needs more. Guarding it against
+old disks is then up to you, and listing a very large number of rooms is slower. Some releases of etcd can answer a read from the past after a pause, so reads go through
+its log, and take as long as writes. The nodes go by the etcd cluster that most endpoints belong to, and take no answer from a member that was restored into a cluster of its own, or started with `--force-new-cluster`.
+They tell the latter by its list of members, so let them read that list. Running nodes follow it while members are replaced or removed one by one. A node that has missed the replacement of most members refuses the etcd, and says so.
+If etcd has authentication on, run `etcdctl user grant-role USER root` for the nodes' user. etcd 3.7 lets no other role compact, so its history would grow, and the log would say `the store was not swept` with `permission denied`.
+A node starts only if most of its endpoints answer, so keep `--store-endpoints` up to date.
+They exit if most endpoints show an etcd that was emptied, that has another cluster ID, or whose revision has gone
+back. A snapshot may show none of these, so **stop every node before you restore one**. Running lessons then reconnect, by the members and tokens of the snapshot.

@@ -245,7 +245,7 @@ func TestAlertsUseMetricsThatANodeServes(t *testing.T) {
 	if strings.Contains(served, "private-lesson") || strings.Contains(served, "pupil") {
 		t.Error("a metric names a room or a member")
 	}
-	for _, path := range []string{"../../../deploy/alerts.yaml", "../../../docs/monitoring.md"} {
+	for _, path := range []string{"../../../deploy/alerts.yaml", "../../../docs/monitoring.md", "../../../docs/metrics.md"} {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		for _, name := range regexp.MustCompile(`brightrelay_\w+`).FindAllString(string(text), -1) {
