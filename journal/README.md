@@ -260,6 +260,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tester on the clients and connectors, at 2ed203ca](testers-of-2ed203ca-clients.md)
 - [A model tester of the core, at 2ed203ca](testers-of-2ed203ca-core.md)
 - [A model tester on the operator's tools, at 2ed203ca](testers-of-2ed203ca-operator.md)
+- [A model tested the SDK's entries and a screen's sound](testers-of-react-and-shared-sound.md)
 - [A model tested effects, devices, the lobby and `sendBack`](testers-of-effects-and-lobby.md)
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)

@@ -13,7 +13,7 @@ A shared tab was silent. A connection's tracks were fixed by its first answer, a
 
 The client's `state` asks. The owner adds a seat that the client holds, and the standbys follow by the mirror. In Chromium the sound resumed 0.5 s after its relay was killed.
 With both members on `mobile15`, none of 15 s of a tone was concealed, at 138 kbit/s, and it resumed after 0.55 s.
-After a cold failover it needs a second offer, which was not timed. Neither the audit nor the checker of `bench` publishes it yet.
+After a cold failover it needs a second offer, which was not timed. [The audit publishes it](testers-of-react-and-shared-sound.md), and the checker of `bench` does not.
 
 The SDK of 0.6 throws on a roster with a source that it does not know, and a Go client of 0.6 takes it for a video. So only a client with `more_sources` is told of one.
 That word is all that other rooms pay: 13 bytes in a dial, and 20 for each guest in a mirror.

@@ -152,7 +152,7 @@ test("a lesson of Node.js, React Native and React", async (t) => {
       await react.tab?.shows(url.length > 0 ? "connected" : "idle");
     }
     await until("its camera", () => other.read(), ({ frames }) => frames.length > 2);
-    assert.equal((await react.read()).microphone, false, "the lock left it off, and only its owner switches it on");
+    assert.equal(await react.tab?.page.evaluate("lesson.me.audioMuted"), true, "the lock left it off, and only its owner switches it on");
     await react.call("lesson", "setMicrophone", true);
     await Promise.all([react.tab?.shows("First is heard"), plays(other, [{ ...react, id: second.id }])]);
     await react.tab?.page.evaluate("unmount()");
