@@ -7,6 +7,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -139,6 +141,26 @@ func TestARestoreEndsALessonUnderTheIDsThatItsFirstClusterUses(t *testing.T) {
 		if e.ID != restored[name].ID {
 			t.Errorf("%s came as %s and as %s", name, e.ID, restored[name].ID)
 		}
+	}
+}
+
+// Without that note, a store that returns to a snapshot could bill the lesson again.
+func TestABillIsOnItsSendersDiskWhenItArrives(t *testing.T) {
+	t.Parallel()
+	s, dir, onDisk := newSite(t), t.TempDir(), make(chan []byte, 8)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(string(must(io.ReadAll(r.Body))), "lesson.ended") {
+			saved, _ := os.ReadFile(filepath.Join(dir, "heartbeat")) // a missing one fails below
+			onDisk <- saved
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	n := s.start("first", "--webhook-url", receiver.URL, "--data-dir", dir)
+	tokens := makeRoom(t, n.api, "maths", "ann")
+	t.Cleanup(must(client.Join(t.Context(), client.Config{URLs: []string{n.url}, Token: tokens["ann"], Audio: true})).Close)
+	eventually(t, "end the lesson", func(ctx context.Context) error { return n.api.DeleteRoom(ctx, "maths") })
+	if saved := string(<-onDisk); !strings.Contains(saved, `"maths/`) {
+		t.Errorf("the disk has %q", saved)
 	}
 }
 
