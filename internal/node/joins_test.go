@@ -79,6 +79,16 @@ func TestANewcomerIsPassedOnToTheOwnerWhicheverNodesABalancerChooses(t *testing.
 	// A client needs a standby's own URL for its socket with that standby.
 	dial(t, standby.url, ticketed(tokens["cy"])).expectEnd(protocol.CodeElsewhere)
 
+	// Each may cost a read of the store, so one token gets only so many.
+	const passed, burst, perSecond = `cluster_events_total{event="dials_passed"}`, 20, 4
+	before, began, flooder := total(t, nodes, passed), time.Now(), balancedTo(second)
+	for range 10 * burst {
+		postWith(flooder, balancerURL, protocol.HelloPath, ticketed(tokens["cy"]))
+	}
+	if got := total(t, nodes, passed) - before; got > burst+perSecond*time.Since(began).Seconds() {
+		t.Errorf("%v requests of one member were passed on in %v", got, time.Since(began))
+	}
+
 	eventually(t, "remove Bob", func(ctx context.Context) error { return anyAPI.RemoveMember(ctx, "maths", "bob") })
 	s.expectEnd(protocol.CodeRemoved)
 	dialWith(t, balancedTo(standby), balancerURL, ticketed(tokens["bob"])).expectEnd(protocol.CodeRemoved)

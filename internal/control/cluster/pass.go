@@ -18,6 +18,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/signal"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/platform/h2conn"
+	"github.com/brightbay/brightrelay/internal/platform/perkey"
 	"github.com/brightbay/brightrelay/internal/platform/portmux"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -33,6 +34,8 @@ const (
 	passWithin = 200 * time.Millisecond
 	// mostPassed requests are under way at a node. Further dials are sent to the owner.
 	mostPassed = 256
+	// Each request may cost a read of the store, and its token may be a removed member's. A join makes eight at most.
+	passEvery, passBurst = time.Second / 4, 20
 )
 
 var passedDials = compat.Feature{Name: "passing a dial on", Since: 4}
@@ -40,6 +43,7 @@ var passedDials = compat.Feature{Name: "passing a dial on", Since: 4}
 // Passing passes a newcomer's WebSocket, ticket or hello on to the room's owner, or else has it served here.
 func (c *Cluster) Passing(here http.Handler) http.Handler {
 	var underWay atomic.Int64
+	members := perkey.NewLimiter[[3]string](passEvery, passBurst)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if underWay.Load() >= mostPassed || !c.hasTimeToPass() || c.config.Store.Version() < passedDials.Since {
 			here.ServeHTTP(w, r)
@@ -58,7 +62,7 @@ func (c *Cluster) Passing(here http.Handler) http.Handler {
 		}
 		var owner string
 		if refusal == nil {
-			owner = c.passesTo(r, join)
+			owner = c.passesTo(r, join, members)
 		}
 		if owner == "" {
 			serveHere()
@@ -82,12 +86,12 @@ func (c *Cluster) Passing(here http.Handler) http.Handler {
 
 // passesTo names the owner, if the dial is a stay's first and is better passed on.
 // A slow client makes more meanwhile, and each would replace the session of the one before.
-func (c *Cluster) passesTo(request *http.Request, join protocol.Join) (owner string) {
+func (c *Cluster) passesTo(request *http.Request, join protocol.Join, members *perkey.Limiter[[3]string]) (owner string) {
 	if join.Socket != 1 || join.Seen != (protocol.Seen{}) || join.Connection != "" || join.Prepared != "" {
 		return ""
 	}
 	claims, err := c.config.Keys.Tokens.Verify(join.Token, c.config.Clock.Now())
-	if err != nil {
+	if err != nil || !members.Allow([3]string{claims.Room, claims.Member, claims.Incarnation}) {
 		return ""
 	}
 	entrance, _ := url.Parse(c.config.ClusterURL) // the settings have been checked
