@@ -22,5 +22,5 @@ func TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays(t *testing.T) {
 		w.runUntil(20*time.Second, func() bool { return w.load[leader.name] == 0 })
 		waited = w.now - began
 	}
-	knownbug.Over(t, "rush-keeps-the-store-down", "the last lesson's wait", waited, resumeWithin, 7*time.Second)
+	knownbug.Over(t, "rush-keeps-the-store-down", "the last lesson's wait", waited, resumeWithin, 5*time.Second)
 }
