@@ -86,7 +86,7 @@ test("Firefox holds back no WebSocket for long", async (t) => {
       const [{ Dialler }, { Socket }] = await Promise.all([import(`${url}/sdk/connections/dialler.js`), import(`${url}/sdk/connections/socket.js`)]);
       const [dialler, node] = [new Dialler(), `${url.replace("http", "ws")}/a`];
       await dialler.learn([node]);
-      return () => new Promise((lost) => dialler.dial(new Socket(node, { token: "token", query: "" }, { lost })));
+      return () => new Promise((lost) => dialler.dial(new Socket(node, { token: "token", query: new URLSearchParams() }, { lost })));
     }, proxy.url);
     proxy.faults.a = "dead";
     for (let i = 0; i < 20; i++) {
