@@ -88,7 +88,7 @@ export class Tab {
    */
   static async open(browser, url, cores = Number(process.env.CORES ?? 2), scripts = []) {
     const context = await browser.createBrowserContext();
-    const tab = new Tab(await context.newPage());
+    const tab = new Tab(await context.newPage({ type: "window" }));
     for (const script of [recordConnections, ...scripts]) await tab.page.evaluateOnNewDocument(script);
     await tab.page.evaluateOnNewDocument((value) => void Object.defineProperty(navigator, "hardwareConcurrency", { value }), cores);
     await tab.page.goto(url);
