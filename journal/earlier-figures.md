@@ -354,3 +354,22 @@ One more round ran the last three at the same time, and gave 1.12 and 1.51.
 | Pairs on the SDK | 328 | 351 | 468 |
 | Classes on the SDK, with small tiles | 1,256 | 1,244 | 1,600 |
 | Pairs with 15% loss on both links | 217 | 227 | 315 |
+
+### Other relays, in the same browser
+
+These are from an earlier form of the harness, which had the same links and clips and could also drive each product's own SDK. They are means of three to five other seeds, on another machine.
+mediasoup 3.19.3 had one encoding and was steered by REMB, which suits it far better than its default. LiveKit 1.13.5 had its defaults.
+Brightrelay is version 0.3, on six seeds. Entries are frozen %; concealed audio %; PSNR in dB; large keyframes a minute.
+
+| cell | mediasoup | LiveKit | Brightrelay, AV1 | Brightrelay, VP8 |
+| --- | --- | --- | --- | --- |
+| `a`, the viewer's leg | 9.7; 6.5; 40.9; 0 | 20; 10; 39.8; 3 | 0.3; 0.2; 41.4; 3.2 | 0.4; 0.2; 39.4; 4.8 |
+| `b` | 12.5; 5.0; 40.6; 0 | 49; 12; 29.3; 17 | 1.0; 0.4; 41.1; 3.1 | 0.8; 0.4; 38.9; 4.5 |
+| `g`, the viewer's leg | 28; 14; 40.9; 0 | 20; 9.9; 38.9; 5 | 0.5; 0.3; 39.6; 10 | 0.5; 0.3; 37.9; 12 |
+| `g`, the publisher's leg | 37; 11; 40.5; 0.4 | 53; 6.1; 29.3; 15 | 0.5; 0.2; 42.3; 0 | 0.5; 0.3; 40.2; 0 |
+| `h` | 14.5; 5.4; 40.8; 0 | 33; 4.1; 33.4; 12 | 0; 0.1; 42.4; 0.4 | |
+| `e` | | 0; 0; 32.1; 0 | 0; 0; 40.3; 0 | 0; 0; 33.8; 1.0 |
+| `aslide` | | 42; 10; 33.7; 4 | 0; 0.2; 45.0; 0 | 3.4; 0.2; 41.1; 0.8 |
+
+Both were measured in VP8, so the last column is the like comparison. There Brightrelay freezes far less, and its picture is 0.3 to 3.0 dB less sharp than mediasoup's, which waits for every packet and stands still meanwhile.
+With AV1 it is sharper than that mediasoup in every cell but the viewer's leg of `g`, where it is 1.3 dB behind. Another relay that forwarded AV1 would gain from it too.

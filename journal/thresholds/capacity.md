@@ -100,3 +100,15 @@ A standby takes them if it has the capacity and keeps time. A strained standby t
 It is strained if it is past its limit, would pass 58%, was starved or long overloaded in the last minute, or did not keep time in the last 3 s.
 
 A relay keeps time if it has stood still for less than a fifth of the last half second. So when a quota or a busy host slows all relays alike, their rooms stay.
+
+## Connections
+
+Each TCP port has a share of the process's limit on open files, and a tenth stays free for everything else. When a port is full, a new connection
+takes the place of the oldest one that is not kept. If all are kept, the new one is closed. Sending bytes keeps no connection, so strangers displace only each other and idle ones. These are kept:
+
+- On `listen`: a request with the API key, a dial with a valid token (20 at once for a member), and a WebSocket that was admitted.
+- On TURN's ports: a connection with an allocation. One on `listen` counts as TURN's from its first byte of TURN.
+- On `peer-listen` and the store's port: a connection that has shown a certificate of the cluster.
+
+A relay in a cluster keeps half of its WebSockets for its own rooms, and refuses standbys' past the other half. A failover needs none.
+It admits lessons only while their members fit in that half, less the slack for a dead neighbour. Drains and evening out keep within it too.

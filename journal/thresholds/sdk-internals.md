@@ -22,3 +22,17 @@ It learns of a takeover from whichever of these comes first:
 | The new owner's keyframe request, in that connection's statistics | Within a second |
 
 In a visible page, a tick that comes late counts as 250 ms against the machine's time limits. So a page that is short of CPU does not blame its relay.
+
+## Capture
+
+A microphone sends 50 packets a second in speech, and about 5 in a pause, or 10 on a lossy path. The browser's encoder decides what is a pause, and may find none in a noisy room.
+
+A camera in AV1 keeps its full size until that has cost five seconds' worth of frames. The browser then lowers its resolution as usual.
+A camera of 180 lines or fewer has no smaller encoding. If two elements show one track, the larger decides its size.
+
+A page's own screen track gets the `contentHint` `detail` if it has none. While it gives no frames, its last one is repeated for latecomers.
+
+If the device under a page's own track is unplugged, that track goes off with a `deviceerror`. On a touch screen, the old camera is closed to make way for one that is busy,
+so the same happens if the new one still cannot be opened.
+
+A relay forwards no track that its publisher has switched off. If it has not confirmed a switch within a second, the SDK tells it again on a new socket.
