@@ -46,7 +46,7 @@ In Docker, pass `--ulimit nice=30`, because `--cap-add SYS_NICE` gives nothing t
 A crowd can then make a nearly full relay on a slow core pause some videos.
 
 A relay with little time to spare changes its rooms' standbys more slowly, and takes a returning neighbour back at that pace. One that is past its limit of 75%, pauses videos or uses 85% of its cores in all tells its peers,
-who then [bear its silence for longer](../../docs/cluster.md#of-the-owner).
+who then [bear its silence for longer](cluster.md#of-the-owner).
 
 ## When a shard is short of CPU
 
@@ -81,7 +81,7 @@ A relay is congested when three in five of its clients, and at least 16, report 
 One with 12 people or more is also congested while it loses half of its heartbeats, if most of its peers have too.
 Six in a hundred are enough if the loss came with more lessons and meets nearly all peers. If that goes on for 6 s with no queue, the relay takes it for a bad link. If it ends sooner with no queue, the relay takes it for a burst: always if most of its clients lost nothing meanwhile, and otherwise once a minute. Congestion holds for 5 s, and after such loss the relay rations its packets for a minute.
 
-- **It takes no new lesson.** That begins at once if its heartbeats show it too, and otherwise after 7 s if [other relays are overloaded as well](../../docs/cluster.md#of-the-owner). With no space elsewhere, newcomers get `unavailable`. They get `full` once its heartbeats have waited for 1 s in all, or a loss has ended that it does not take for a burst, or it has been closed for 15 s.
+- **It takes no new lesson.** That begins at once if its heartbeats show it too, and otherwise after 7 s if [other relays are overloaded as well](cluster.md#of-the-owner). With no space elsewhere, newcomers get `unavailable`. They get `full` once its heartbeats have waited for 1 s in all, or a loss has ended that it does not take for a burst, or it has been closed for 15 s.
 - **It sheds video while its heartbeats wait,** since the store's packets wait with them. It begins after 1 s, or at once behind a queue of 300 ms. Videos are back within 10 s of the queue's end.
 - **Its peers allow it 1.5 s of silence,** and count its pings as life.
 - **Afterwards it admits 85% of the load at which that began.** This limit doubles in 25 s, and is gone after a minute.
