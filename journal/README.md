@@ -251,6 +251,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Testing the fixes of messages' ages and of erasures](testers-of-fixes-ages-and-erasures.md)
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
 - [A model tested the node's reloading, input, mutes and queues](testers-of-73fedd69-node.md)
+- [A model tested the promises under succession](testers-of-succession.md)
 - [A model tested erasures as jobs](testers-of-erasures.md)
 - [A model tested rollbacks, erasures and parents' links](testers-of-rollbacks-and-erasures.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)

@@ -20,7 +20,7 @@ Finding the fault takes 1.1 s more. So the store alone missed the promise of 3 s
 It is used where an owner is dead, deaf or without the store, and is to lose every room of the pair. Drains, complaints and second standbys write each room, and so does a cluster below version 4.
 [The model](../tools/model/README.md#succession) checks it. The sweep deletes a succession once its owner has no older copy.
 
-**The handover is gone.** It raised the record's revision, which would undo a succession. One that release 0.6 has left is still read. So a takeover of one room that loses to a change pays for a second write again, which shows only on failing disks.
+**The handover is gone.** It raised the record's revision, which would undo a succession. One that release 0.6 has left is still read. So a takeover of one room that loses to a change pays for a second write again. It leaves [a claim](testers-of-succession.md#a-takeover-could-lose-for-ever), or it could lose for ever.
 
 ## Results
 

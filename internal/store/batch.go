@@ -149,9 +149,6 @@ func (b *batch) read(ctx context.Context, s *Store) error {
 // swap makes the writes if the room is as it was planned from, and otherwise reads it.
 func (r batchRoom) swap(readAt int64, guards []*pb.Compare, writes []*pb.RequestOp) *pb.TxnRequest {
 	swap := ifUnchanged(layout.Rooms+r.id, r.current.record, readAt, guards, writes)
-	if !r.read { // a guess may be the record without its handover
-		swap.Compare = append(swap.Compare, noHandover(r.id))
-	}
 	for _, key := range roomKeys(r.id) {
 		swap.Failure = append(swap.Failure, getOp(key))
 	}
@@ -194,6 +191,9 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 			results = append(results, Result{ID: r.id, Err: errTooManyWrites})
 		case err == nil && len(writes) > 0:
 			swap := r.swap(b.readAt, from.guards, writes)
+			if !from.handedOver && !e.yields && isTakeover(from.Room, changed) {
+				swap.Failure = slices.Insert(swap.Failure, 0, claimOp(r.id))
+			}
 			if space -= proto.Size(swap); space < 0 && len(swaps) > 0 {
 				postponed = append(postponed, r)
 				return true

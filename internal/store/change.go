@@ -70,6 +70,17 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	began := time.Now()
 	defer func() { s.changes.leave(time.Since(began), isOverdue(ctx)) }()
 
+	for yielded := time.Duration(0); ; yielded += yieldStep {
+		e.yields = yielded < yieldFor
+		if r, err := s.tryOne(ctx, known, e); !errors.Is(err, errClaimed) {
+			return r, err
+		}
+		time.Sleep(yieldStep)
+	}
+}
+
+func (s *Store) tryOne(ctx context.Context, known room.Room, e edit) (room.Room, error) {
+	id := known.ID
 	if known.Revision != 0 {
 		var results []Result
 		s.changeMany(ctx, []room.Room{known}, e, func(more []Result) { results = append(results, more...) })
@@ -115,12 +126,16 @@ type edit struct {
 	upsert bool
 	// deletes says that a record which isSpent is not kept.
 	deletes bool
+	// yields says that a room with a claim gives errClaimed.
+	yields bool
 }
 
 // planEdit returns the changed room and the writes that store it.
 func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []*pb.RequestOp, error) {
 	if !from.exists && !e.upsert {
 		return room.Room{}, nil, ErrNotFound
+	} else if from.claimed && e.yields {
+		return room.Room{}, nil, errClaimed
 	}
 	before, id := from.Room, from.ID
 	after := before.Clone()

@@ -35,9 +35,10 @@ type basis struct {
 	exists bool
 	// holders have a copy of the record.
 	holders []string
-	// guards hold while no succession has taken the room.
-	guards     []*pb.Compare
-	handedOver bool
+	// guards hold while no succession, handover or claim has come.
+	guards []*pb.Compare
+	// handedOver says that the record has a handover or a claim beside it.
+	handedOver, claimed bool
 }
 
 // basisOf gives a missing room as a new one with its recent calls.
@@ -51,6 +52,8 @@ func (s *Store) basisOf(ctx context.Context, id string, stored storedRoom) (basi
 		return basis{}, err
 	}
 	b := basis{Room: r, exists: true, holders: r.Relays(), handedOver: stored.handover != nil}
+	b.claimed = stored.handover.GetModRevision() > r.Revision
+	b.guards = []*pb.Compare{unwrittenSince(layout.Handovers+id, stored.handover.GetModRevision())}
 	if stored.predecessor != "" {
 		b.Revision, b.Predecessor = r.Revision+1, stored.predecessor
 		if !slices.Contains(b.holders, b.Predecessor) {
@@ -70,7 +73,7 @@ func (s *Store) succeed(ctx context.Context, b *basis, record room.Room, stored 
 		return nil
 	}
 	if b.Room, err = s.roomOf(ctx, record, stored); b.Predecessor == "" {
-		b.guards = []*pb.Compare{unwrittenSince(successionKey(record.Succession()), record.Revision)}
+		b.guards = append(b.guards, unwrittenSince(successionKey(record.Succession()), record.Revision))
 	}
 	return err
 }
@@ -90,5 +93,3 @@ func applyHandover(stored *mvccpb.KeyValue, r *room.Room) {
 	}
 	h.Apply(r)
 }
-
-func noHandover(id string) *pb.Compare { return unwrittenSince(layout.Handovers+id, 0) }

@@ -464,6 +464,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A bill waited for relays that were dead](dead-relays-hold-a-bill.md)
 - [A lesson that ended without a quorum is billed until its relay restarts](empty-room-billed-until-restart.md)
 - [Webhooks that failed held up all the others](failing-webhooks-hold-up-others.md)
+- [A gap of nearly 15 s splits a visit in three](gap-near-the-limit-splits-a-visit.md)
 - [A lesson that lost its relays was never billed](lesson-never-billed.md)
 - [Lessons were merged, split or invented](lessons-merged-split-or-invented.md)
 - [A lesson behind a long cut was billed for one minute](long-cut-loses-a-lesson.md)

@@ -11,7 +11,7 @@ import (
 const (
 	root      = "brightrelay/"
 	Rooms     = root + "rooms/"     // + room
-	Handovers = root + "handovers/" // + room; only release 0.6 writes them
+	Handovers = root + "handovers/" // + room; a claim, or a takeover of release 0.6
 	Calls     = root + "calls/"     // + room, while that is missing
 	Assigned  = root + "assigned/"  // + relay + "/" + room
 	Relays    = root + "relays/"    // + relay

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func (c *class) span(member string, from, until Millis) Span {
@@ -160,4 +162,26 @@ func TestALessonRemembersItsOwnersAfterTheirClientsHaveLeftThem(t *testing.T) {
 	if c.pass(20); len(c.room.Bookkeepers()) != 1 {
 		t.Errorf("after the lesson it has %q", c.room.Bookkeepers())
 	}
+}
+
+func TestAGapThatOnlyAFormerOwnerKnowsToBeShortIsNoVisitOfItsOwn(t *testing.T) {
+	c := newClass()
+	c.join("bob/1")
+	c.join("ann/1")
+	c.pass(100)
+	c.quiet("ann", 16)
+	c.pass(14)
+	c.addLate(c.span("ann", 0, 130)) // it heard her until 102
+	c.leave("ann/1")
+	c.leave("bob/1")
+	c.pass(60)
+	visits := strings.Count(c.events(), "[ann ")
+	if visits == 0 || visits > 3 {
+		t.Fatal(c.events())
+	}
+	knownbug.Expect(t, "gap-near-the-limit-splits-a-visit", func(t testing.TB) {
+		if visits > 1 {
+			t.Error(c.events())
+		}
+	})
 }
