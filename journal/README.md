@@ -266,3 +266,4 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)
+- [A model tested passed dials, lines and silent crowds](testers-of-passed-dials.md)
