@@ -77,10 +77,11 @@ async function cameraIn(mimeType) {
   publisher.accept([{ source: "camera", encodings: [{ mid: "0" }] }], () => /** @type {any} */ ({ sender }));
   await publisher.answered();
   let timestamp = 0;
-  /** @param {{seconds?: number, framesPerSecond?: number, targetBitrate?: number, uplinkBps?: number, heavyLoss?: boolean}} state */
-  return async ({ seconds = 1, framesPerSecond = 30, targetBitrate, uplinkBps = Infinity, heavyLoss }) => {
+  /** @param {{seconds?: number, framesPerSecond?: number, targetBitrate?: number, uplinkBps?: number, heavyLoss?: boolean, quantizer?: number, stats?: object}} state */
+  return async ({ seconds = 1, framesPerSecond = 30, targetBitrate, uplinkBps = Infinity, heavyLoss, quantizer = 0, stats }) => {
     for (const end = timestamp + 1000 * seconds; timestamp < end; timestamp += 250) {
-      publisher.observe([{ mid: "0", bytesSent: 1, timestamp, framesPerSecond, targetBitrate }]);
+      const framesEncoded = (framesPerSecond * timestamp) / 1000;
+      publisher.observe([{ mid: "0", bytesSent: 1, timestamp, framesPerSecond, targetBitrate, framesEncoded, qpSum: quantizer * framesEncoded, ...stats }]);
       await publisher.send({ devices: { ...NO_DEVICES, camera }, demand: new Demand(), sound: SOUNDS.plain, cameraBps: Infinity, uplinkBps, heavyLoss });
     }
     return { bps: parameters.encodings[0].maxBitrate, keepsLines: parameters.degradationPreference === "maintain-resolution" };
@@ -107,6 +108,14 @@ test("a camera in AV1 keeps its lines through a keyframe, but not at the lasting
   const starved = await cameraIn("video/AV1");
   assert.equal((await starved({ targetBitrate: 170_000, framesPerSecond: 22, seconds: 600 })).keepsLines, true, "at a low rate");
   assert.equal((await starved({ targetBitrate: 90_000, framesPerSecond: 10, seconds: 15 })).keepsLines, false, "at one that is too low");
+});
+
+test("a picture that has shrunk is not capped, unless the browser says that its CPU is the cause", async () => {
+  /** @type {(frameWidth: number, frameHeight: number, qualityLimitationReason?: string) => Promise<unknown>} */
+  const rate = async (frameWidth, frameHeight, qualityLimitationReason) =>
+    (await (await cameraIn("video/VP8"))({ seconds: 20, quantizer: 10, stats: { frameWidth, frameHeight, qualityLimitationReason } })).bps;
+  assert.deepEqual([await rate(1280, 720, "none"), await rate(960, 540, "cpu"), await rate(960, 540, "bandwidth")], [600_000, 600_000, VIDEO_BPS]);
+  assert.deepEqual([await rate(1280, 720), await rate(960, 540), await rate(540, 960)], [600_000, VIDEO_BPS, VIDEO_BPS], "Firefox gives no cause");
 });
 
 test("a mere cover in AV1 is thinner while the large encoding is held low", async () => {

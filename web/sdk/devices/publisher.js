@@ -14,7 +14,7 @@ import { platform } from "../platform.js";
 /** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean, video?: VideoSetting}} Output what to send to the owner */
 /**
  * @typedef {import("./quality-cap.js").Encoded & {mid: string, bytesSent: number, pliCount?: number, framesSent?: number, framesPerSecond?: number,
- *   targetBitrate?: number, qualityLimitationReason?: string}} Sent
+ *   targetBitrate?: number, qualityLimitationReason?: string, frameWidth?: number, frameHeight?: number}} Sent
  */
 /**
  * One encoding's m-line.
@@ -59,6 +59,8 @@ const THIN_COVER = { bps: 45_000, belowBps: 450_000, untilBps: 650_000 };
 const AT_THE_CAP = 0.8;
 /** Viewers say "half size" of a picture with so many lines. */
 const FULL_LINES = 720;
+/** An encoder may crop a picture to this share of its lines. One that scales it takes a quarter or more. */
+const CROPPED = 0.9;
 /** What browsers send at most. Safari before 2026 keeps its last cap when it is given none. */
 const ANY_FRAME_RATE = 60;
 /**
@@ -166,7 +168,7 @@ export class Publisher {
     const [camera, targetBps] = [this.#sent(line), frames.targetBitrate || Infinity];
     const halfSize = this.#output?.demand.halfSize && linesOf(camera) >= FULL_LINES;
     // A picture that has shrunk for want of rate has a fine quantizer, and under a cap would never grow again.
-    if (!camera || this.#thin || frames.qualityLimitationReason === "bandwidth") this.#cap.lift();
+    if (!camera || this.#thin || hasShrunk(frames, camera)) this.#cap.lift();
     else this.#cap.observe(frames, { codec: line.codec?.mimeType, setting: this.#output?.video, halfSize });
     const frameRate = camera?.getSettings().frameRate;
     if (!frameRate) return;
@@ -296,6 +298,15 @@ export class Publisher {
  */
 function needsOneTrack(camera) {
   return PROCESSES_TRACKS && !camera.getSettings().groupId;
+}
+
+/**
+ * Whether an encoder may have given up lines for want of rate. Firefox names no cause, so there any smaller picture counts.
+ * @param {Pick<Sent, "qualityLimitationReason" | "frameWidth" | "frameHeight">} frames
+ * @param {MediaStreamTrack} camera
+ */
+function hasShrunk({ qualityLimitationReason: cause, frameWidth = NaN, frameHeight = NaN }, camera) {
+  return cause ? cause === "bandwidth" : Math.min(frameWidth, frameHeight) < CROPPED * linesOf(camera);
 }
 
 /**
