@@ -32,3 +32,17 @@ test("a tile keeps its size between two pictures", () => {
   const sizes = [large, none, small, none, large].map(([picture, box]) => layOut(picture, box));
   assert.deepEqual(sizes, ["small", "small", "large", "large", "large"]);
 });
+
+test("a tile keeps its video through a glance at another tab, and only so long", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const element = Object.assign(new EventTarget(), { isConnected: true, ownerDocument: document, getAttribute: () => null });
+  const tile = new Tile(/** @type {any} */ (element), () => tile.size());
+  /** @type {(hidden: boolean, ms: number) => unknown} */
+  const after = (hidden, ms) => {
+    Object.assign(document, { hidden }).dispatchEvent(new Event("visibilitychange"));
+    now += ms;
+    return tile.size();
+  };
+  assert.deepEqual([after(true, 1900), after(false, 10), after(true, 1900), after(true, 200), after(false, 0)], ["large", "large", "large", "off", "large"]);
+});
