@@ -10,6 +10,8 @@ import (
 // peer and its network in it, and has that network's keeper hear it.
 func (p *Peer) LinkReport(now time.Duration) (report bottleneck.Report, due bool) {
 	report.Samples[bottleneck.Down], report.Samples[bottleneck.Up] = p.down.estimator.TakeSample(), p.up.estimator.TakeSample()
+	down := &report.Samples[bottleneck.Down]
+	down.Rate = max(0, down.Rate-p.down.allocator.FurtherSound())
 	before := p.reporter.Shares()
 	if report.Shares, due = p.reporter.Next(report.Samples); p.reporter.Shares() != before {
 		p.obeyShares(now)
@@ -25,6 +27,9 @@ func (p *Peer) OnVerdict(now time.Duration, verdict bottleneck.Verdict) {
 
 func (p *Peer) obeyShares(now time.Duration) {
 	shares := p.reporter.Shares()
+	if down := &shares[bottleneck.Down]; down.Rate > 0 {
+		down.Rate += p.down.allocator.FurtherSound() // No share slows sound, so a class would pay for its own with its pictures.
+	}
 	p.down.estimator.SetShare(now, shares[bottleneck.Down])
 	p.up.estimator.SetShare(now, shares[bottleneck.Up])
 	p.down.reconsider()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/report"
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
@@ -48,10 +50,10 @@ expect: {behind.late_audio: {max: 0.02}}`,
 	}
 }
 
-func TestRoomyLinksThatShareOnlyAnAddressKeepTheirRates(t *testing.T) {
+func TestLinksThatShareOnlyAnAddressKeepTheirRates(t *testing.T) {
 	t.Parallel()
-	rooms := func(address string) map[string]float64 {
-		report := simulate(t, browsers+fmt.Sprintf(`
+	rooms := func(address string) map[string]report.Calls {
+		return simulate(t, browsers+fmt.Sprintf(`
 duration: 25s
 warmup: 10s
 links: {thin: {loss: 0.02, burst: 15ms, delay: 20ms, down: 500kbps, up: 500kbps}}
@@ -61,17 +63,12 @@ rooms:
   - {name: good, count: 4, join_over: 8s, people: [{link: clean}, {link: wifi2%[1]s}]}
   - {name: lossy, count: 4, join_over: 8s, people: [{link: clean}, {link: mobile15%[1]s}]}
   - {name: thin, count: 4, join_over: 8s, people: [{link: clean}, {link: thin%[1]s}]}
-`, address), sim.Options{}).Report
-		kbps := map[string]float64{}
-		for _, name := range []string{"good", "lossy"} {
-			kbps[name] = report.Rooms[name].VideoKbps
-		}
-		return kbps
+`, address), sim.Options{}).Report.Rooms
 	}
 	apart := rooms("")
-	for name, kbps := range rooms(", address: school") {
-		if kbps < 0.95*apart[name] {
-			t.Errorf("%s links have %.0f kbit/s at the school's address, and %.0f at their own", name, kbps, apart[name])
+	for name, room := range rooms(", address: school") {
+		if name != "behind" && (room.VideoKbps < 0.95*apart[name].VideoKbps || room.LateFrames > 0.01) {
+			t.Errorf("%s links have %.0f kbit/s and %v late at the school's address, and %.0f at their own", name, room.VideoKbps, room.LateFrames, apart[name].VideoKbps)
 		}
 	}
 }
@@ -100,4 +97,37 @@ rooms:
   - {name: corner, count: 2, join_over: 6s, people: [{link: clean}, {link: corner, via: school}]}
 expect: {corner.late_frames: {max: 0.02}, corner.late_audio: {max: 0.01}, near.video_kbps: {min: 600}}
 `, nil)
+}
+
+func TestASchoolGetsItsPicturesBackSoonAfterADip(t *testing.T) {
+	t.Parallel()
+	play(t, browsers+`
+duration: 35s
+shared: {school: {down: 40Mbps, up: 40Mbps, queue: 80ms}}
+rooms: [{name: pairs, count: 12, people: [{link: clean}, {link: wifi2, via: school}]}]
+events: [{at: 1s, set_link: school, to: {down: 3Mbps, up: 3Mbps}, for: 5s}]
+expect: {pairs.longest_freeze_ms: {max: 14000}, pairs.video_kbps: {min: 450}}
+`, nil)
+}
+
+func TestAClassesSoundDoesNotComeOutOfItsShare(t *testing.T) {
+	t.Parallel()
+	play(t, browsers+`
+duration: 20s
+warmup: 15s
+shared: {school: {down: 12Mbps, up: 8Mbps, queue: 80ms}}
+rooms:
+  - {name: pairs, count: 10, join_over: 5s, people: [{link: clean}, {link: wifi2, via: school}]}
+  - {name: class, count: 4, join_over: 5s, people: [{link: clean}, {count: 5, link: clean, tiles: speaker}, {link: wifi2, via: school, tiles: speaker}]}
+expect: {class.late_frames: {max: 0.025}, pairs.late_frames: {max: 0.01}}
+`, nil)
+}
+
+func TestACrowdWithNoCommonNetworkKeepsItsFramesInTime(t *testing.T) {
+	t.Parallel()
+	file := browsers + "duration: 30s\nshared: {cell: {down: 8Mbps, up: 8Mbps, queue: 30ms}}\nrooms:\n"
+	for i := range 25 {
+		file += fmt.Sprintf("  - {name: r%d, start: %dms, people: [{link: clean}, {link: wifi2, via: cell, address: n%[1]d}]}\n", i, 400*i)
+	}
+	knownbug.Over(t, "crowd-with-no-network", "the share of late frames", simulate(t, file, sim.Options{}).Report.Total.LateFrames, 0.01, 0.6)
 }

@@ -279,3 +279,13 @@ func (a *Allocator) roomFor(c *Claim, next Rung) unit.Rate {
 	}
 	return room
 }
+
+// FurtherSound is the rate of the audio beyond one stream's.
+func (a *Allocator) FurtherSound() (rate unit.Rate) {
+	for _, c := range a.claims {
+		if top := c.view.Top; !top.video {
+			rate += top.Demand()
+		}
+	}
+	return max(0, rate-usualAudio)
+}

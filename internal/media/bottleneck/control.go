@@ -15,6 +15,8 @@ const (
 	cut, obeyed = 0.88, 5
 	// growth is a share's in a round. It has doubled after ramp rounds, and goes on rising.
 	growth, ramp = 0.003, 40
+	// Under what the link is known to carry, a share grows as it otherwise does after ripest ramps. Each new trouble leaves this much of that knowledge.
+	ripest, stillKnown = 4, 0.8
 	// bearsFor is for how many rounds a queue that cuts did not shorten is borne, before they are tried again.
 	bearsFor = 100
 	// leastShare carries sound, pictureShare also the least picture, and at ampleShare the link has room for all.
@@ -26,6 +28,7 @@ type load struct {
 	wait  time.Duration
 	loss  float64
 	total unit.Rate
+	peaks unit.Rate // the sum of the members' own
 	// mean is over the members, and busy over their bits, so that it leaves out those whose cameras are off.
 	mean, busy unit.Rate
 	members    int
@@ -44,6 +47,7 @@ type control struct {
 	sinceCut int       // rounds
 	cuts     int       // since the link was last calm
 	carried  unit.Rate // the most at any of those
+	known    unit.Rate // what the link is taken to carry with no queue
 	grown    int       // rounds since a cut, or since the link was last far from full
 	// vain says that the last cut was obeyed, and did not help. before is the share without it.
 	vain   bool
@@ -58,9 +62,10 @@ type control struct {
 func newControl(rate unit.Rate) control { return control{rate: rate, borneLoss: fullLoss} }
 
 // shareAt is a member's, by its rank from -1 to 1. Where not all pictures fit, equal shares would pause them all, and then resume them all into an overflow.
+// Large encodings would resume together too, so shares always differ a little.
 func (c *control) shareAt(rank float64) unit.Rate {
-	const spread = 0.8
-	return max(c.rate+max(0, min(c.rate, pictureShare-c.rate)).Times(spread*rank), leastShare)
+	const spread, leastSpread = 0.8, 0.15
+	return max(c.rate+max(c.rate.Times(leastSpread), min(c.rate, pictureShare-c.rate)).Times(spread*rank), leastShare)
 }
 
 // makeRoom leaves the sum of the shares the same with one more member. Only a full link takes pictures away.
@@ -88,6 +93,7 @@ func (c *control) steer(l load, past *signs) {
 	case c.rate == 0:
 		if c.lasts(l, past) { // Reports that a full uplink loses make what arrives look less than it is.
 			c.cutTo(max(l.mean, pictureShare), l)
+			c.known = l.peaks / 2 // They need not have come together.
 		}
 	case c.sinceCut >= obeyed:
 		c.backOff(l)
@@ -121,17 +127,21 @@ func (c *control) grow(l load) {
 		return
 	}
 	c.grown++
-	ripe := min(float64(c.grown)/ramp, 4)
+	ripe := min(float64(c.grown)/ramp, ripest)
 	if c.rate < pictureShare { // Each step resumes whole pictures.
 		ripe /= 2
 	}
 	if c.sinceCut > obeyed {
-		c.rate = max(c.rate, l.mean.Times(cut)) // That much is proven.
-		if l.total < c.carried.Times(cut*cut) { // Pictures have paused, or people have left.
+		c.known += max(0, l.total.Times(cut*cut)-c.known) / leastRounds // The burst after a stall proves little.
+		c.rate = max(c.rate, l.mean.Times(cut))                         // That much is proven.
+		if l.total < c.carried.Times(cut*cut) {                         // Pictures have paused, or people have left.
 			ripe, c.grown = 0, 0
 			if c.rate < max(c.carried/unit.Rate(l.members), pictureShare) { // More would be untested when they resume.
 				ripe = 2
 			}
+		}
+		if c.rate < c.known/unit.Rate(l.members) { // A dip has passed, or lost reports made a cut too deep.
+			ripe = ripest
 		}
 	}
 	if c.rate = c.rate.Times(1 + growth*(1+ripe*ripe)); c.rate > ampleShare {
@@ -182,7 +192,7 @@ func (c *control) cutTo(rate unit.Rate, l load) {
 		c.before = c.rate
 	}
 	if c.cuts == 0 {
-		c.carried = 0
+		c.carried, c.known = 0, c.known.Times(stillKnown)
 	}
 	c.atCut, c.sinceCut, c.grown, c.cuts, c.carried = l, 0, 0, c.cuts+1, max(c.carried, l.total)
 }

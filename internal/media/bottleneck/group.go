@@ -80,6 +80,7 @@ func (g *group) endRound(least int) {
 	l := load{wait: g.signs.wait(0), loss: g.signs.recentLoss(), members: len(g.members)}
 	var squares unit.Rate
 	for _, m := range g.members {
+		l.peaks += m.peak
 		if l.total, squares = l.total+m.sample.Rate, squares+m.sample.Rate*m.sample.Rate; m.confirmed() {
 			least--
 		}

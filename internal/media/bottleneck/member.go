@@ -1,11 +1,14 @@
 package bottleneck
 
+import "github.com/brightbay/brightrelay/internal/media/unit"
+
 // member is one direction of one person's link.
 type member struct {
 	sample Sample // the newest
 	signs  signs
-	rounds int     // how many of them are known
-	rank   float64 // see shareAt
+	rounds int       // how many of them are known
+	peak   unit.Rate // its highest rate, which fades within a census
+	rank   float64   // see shareAt
 
 	group *group
 	// credit rises in each round that agrees with the group, and falls in each that speaks against it.
@@ -42,6 +45,7 @@ func (m *member) hear(s Sample) Share {
 
 // endRound repeats the last sample if none has come.
 func (m *member) endRound() {
+	m.peak = max(m.sample.Rate, m.peak.Times(1-1.0/census))
 	m.rounds = min(m.rounds+1, window)
 	m.signs.push(float32(m.sample.Wait)/float32(waitNoise), float32(m.sample.loss()/lossNoise))
 }

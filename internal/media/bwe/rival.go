@@ -138,3 +138,5 @@ func (p *pairMeter) add(m *delayMeter, sent, arrived time.Duration, size int) {
 }
 
 func (p *pairMeter) rate() unit.Rate { return unit.RateOf(p.bytes, p.arriving+ms) }
+
+func (p *pairMeter) thin() bool { return p.bytes > 0 && p.rate() <= 2*leastFloor }

@@ -55,8 +55,9 @@ func (u *Uplink) TakeSample() bottleneck.Sample { return u.sampler.take(&u.recei
 func (e *Estimator) Upkeep() { e.arrived.Roll() }
 
 // SetShare takes the word of the link's group. One that lets go of a link has found it to be another's, or roomy again.
+// The estimate is then free, as far as the link's own rate is not known to be low.
 func (e *Estimator) SetShare(now time.Duration, share bottleneck.Share) {
-	if share.Rate == 0 && e.leavesToGroup() {
+	if share.Rate == 0 && e.leavesToGroup() && !e.rival.pairs.thin() {
 		e.limitedAt, e.limitedTo = 0, 0
 	}
 	e.share = share
@@ -66,7 +67,7 @@ func (e *Estimator) SetShare(now time.Duration, share bottleneck.Share) {
 // SetShare is the same for an uplink.
 func (u *Uplink) SetShare(now time.Duration, share bottleneck.Share) {
 	if share.Rate == 0 && u.leavesToGroup() {
-		u.raise(ample, byShare)
+		u.raise(min(ample, u.Link()), byShare)
 	}
 	u.share = share
 	u.holdToShare(now)

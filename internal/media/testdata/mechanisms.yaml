@@ -1295,7 +1295,25 @@
   text: "m.credit < -leastRounds || m.guest == 1"
   with: "false"
   package: internal/lab/edgecases
-  test: TestRoomyLinksThatShareOnlyAnAddress
+  test: TestLinksThatShareOnlyAnAddress
+- name: group-recovery
+  file: bottleneck/control.go
+  text: "ripe = ripest"
+  with: "_ = ripe"
+  package: internal/lab/edgecases
+  test: TestASchoolGetsItsPicturesBackSoonAfterADip
+- name: group-sound
+  file: shared.go
+  text: "down.Rate += p.down.allocator.FurtherSound()"
+  with: "_ = down"
+  package: internal/lab/edgecases
+  test: TestAClassesSoundDoesNotComeOutOfItsShare
+- name: group-release
+  file: bwe/share.go
+  text: "min(ample, u.Link())"
+  with: "ample"
+  package: internal/lab/edgecases
+  test: TestLinksThatShareOnlyAnAddress
 - name: group-proof
   file: bottleneck/group.go
   text: "len(g.members)}"
