@@ -50,10 +50,11 @@ expect: {behind.late_audio: {max: 0.02}}`,
 	}
 }
 
-func TestLinksThatShareOnlyAnAddressKeepTheirRates(t *testing.T) {
-	t.Parallel()
+// besideASchool plays links of three kinds, at the address of a tight school and then at their own.
+func besideASchool(t *testing.T, seed int) (together, apart map[string]report.Calls) {
 	rooms := func(address string) map[string]report.Calls {
 		return simulate(t, browsers+fmt.Sprintf(`
+seed: %[2]d
 duration: 25s
 warmup: 10s
 links: {thin: {loss: 0.02, burst: 15ms, delay: 20ms, down: 500kbps, up: 500kbps}}
@@ -63,14 +64,29 @@ rooms:
   - {name: good, count: 4, join_over: 8s, people: [{link: clean}, {link: wifi2%[1]s}]}
   - {name: lossy, count: 4, join_over: 8s, people: [{link: clean}, {link: mobile15%[1]s}]}
   - {name: thin, count: 4, join_over: 8s, people: [{link: clean}, {link: thin%[1]s}]}
-`, address), sim.Options{}).Report.Rooms
+`, address, seed), sim.Options{}).Report.Rooms
 	}
-	apart := rooms("")
-	for name, room := range rooms(", address: school") {
-		if name != "behind" && (room.VideoKbps < 0.95*apart[name].VideoKbps || room.LateFrames > 0.01) {
+	return rooms(", address: school"), rooms("")
+}
+
+func TestLinksThatShareOnlyAnAddressKeepTheirRates(t *testing.T) {
+	t.Parallel()
+	together, apart := besideASchool(t, 0)
+	for _, name := range []string{"good", "lossy", "thin"} {
+		if room := together[name]; room.VideoKbps < 0.95*apart[name].VideoKbps || room.LateFrames > 0.01 {
 			t.Errorf("%s links have %.0f kbit/s and %v late at the school's address, and %.0f at their own", name, room.VideoKbps, room.LateFrames, apart[name].VideoKbps)
 		}
 	}
+}
+
+func TestLossyLinksAtASchoolsAddressKeepTheirRatesOnEverySeed(t *testing.T) {
+	t.Parallel()
+	var lost float64
+	for seed := 700; seed < 720 && lost <= 0.05; seed++ {
+		together, apart := besideASchool(t, seed)
+		lost = 1 - together["lossy"].VideoKbps/apart["lossy"].VideoKbps
+	}
+	knownbug.Over(t, "groups-miss-on-some-seeds", "the share of the rate that is lost", lost, 0.05, 0.3)
 }
 
 func TestAGroupHoldsItsShareBesideDownloads(t *testing.T) {

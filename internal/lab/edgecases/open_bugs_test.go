@@ -58,6 +58,12 @@ rooms: [{name: class, count: 24, people: [{link: mobile15, screen: true}, {link:
 
 func TestHardLinksMeetTheirBoundsOnEverySeed(t *testing.T) {
 	for bug, c := range map[string]bugCase{
+		"groups-miss-on-some-seeds": {0.1, `
+duration: 60s
+warmup: 1s
+` + browsers + `shared: {school: {down: 8Mbps, up: 8Mbps, queue: 30ms}}
+rooms: [{name: pairs, count: 25, start: 0s, join_over: 20s, people: [{link: clean}, {link: wifi2, via: school}]}]
+expect: {pairs.late_frames: {max: 0.01}}`},
 		"fall-stops-the-picture": {1500, `
 duration: 10s
 warmup: 15s

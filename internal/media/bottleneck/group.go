@@ -16,8 +16,9 @@ type group struct {
 	signs   signs     // what they have in common
 	// sure says that they are most of their network's troubled people, and too many for chance to have brought together.
 	// Otherwise each must prove itself, for doubt times proofRounds.
-	sure  bool
-	doubt int
+	sure    bool
+	doubt   int
+	steered bool // for a round at least
 	control
 }
 
@@ -77,6 +78,7 @@ func (g *group) add(members ...*member) {
 
 // endRound steers the share, if at least so many members are confirmed.
 func (g *group) endRound(least int) {
+	g.steered = true
 	l := load{wait: g.signs.wait(0), loss: g.signs.recentLoss(), members: len(g.members)}
 	var squares unit.Rate
 	for _, m := range g.members {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
 // way is one direction of a network, whose members it sorts into groups.
@@ -22,7 +24,12 @@ func (w *way) restore(m *member, had Share) {
 	if i < 0 {
 		i, w.groups = len(w.groups), append(w.groups, newGroup(had.Group, had.Rate))
 	}
-	m.join(w.groups[i])
+	g := w.groups[i]
+	if !g.steered { // The members' shares are spread about the group's.
+		g.members = append(g.members, m)
+		g.rate += (had.Rate - g.rate) / unit.Rate(len(g.members))
+	}
+	m.join(g)
 	m.proven = true
 }
 

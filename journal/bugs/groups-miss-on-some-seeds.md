@@ -1,0 +1,11 @@
+# Groups miss their targets on some seeds
+
+**State:** open. A model [found it](../testers-of-shared-links.md) in `sim`.
+
+**A tight school with a short buffer** should have under 1% of its frames late. For 25 students on 8 Mbit/s and 30 ms, or 16 Mbit/s and 15 ms, about one seed in four has 1 to 3%.
+The link overflows for 2 s before its first share. Later, publishers that rested resume together into a share that nothing has tested.
+Setting the first share after 0.8 s of trouble, and not 1.2, took the second link from 0.9 to 0.7%, but gave two of eight strangers a share.
+
+**A link with 15% loss at such a school's address** should keep 95% of its rate. Three sets of six seeds gave 91, 97 and 98%. Why was not traced. Probably its loss passes for the school's, so that it is invited again.
+
+**Tests:** a case of `TestHardLinksMeetTheirBoundsOnEverySeed`, and `TestLossyLinksAtASchoolsAddressKeepTheirRatesOnEverySeed`, in `internal/lab/edgecases`. Both are expected to fail.
