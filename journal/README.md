@@ -265,5 +265,6 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested effects, devices, the lobby and `sendBack`](testers-of-effects-and-lobby.md)
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)
+- [A model tested shared links](testers-of-shared-links.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)
 - [A model tested passed dials, lines and silent crowds](testers-of-passed-dials.md)

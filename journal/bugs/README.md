@@ -352,6 +352,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A plain publisher on a thin, lossy uplink froze more once audio had no send time](untimed-audio-freezes-thin-uplink.md)
 - [A session that left a stalled TURN connection exceeded its budget](budget-after-leaving-turn.md)
 - [A crowd overloads a full link that has a short buffer](crowd-overloads-a-short-buffer.md)
+- [A crowd with no common network keeps its link full](crowd-with-no-network.md)
+- [Groups miss their targets on some seeds](groups-miss-on-some-seeds.md)
 - [Each fall in a lossless link's rate stops the picture](fall-stops-the-picture.md)
 - [A radio's heavy loss is taken for a full uplink](heavy-loss-taken-for-overload.md)
 - [A packet that came by a bond was resent late](late-resend-from-a-bond.md)

@@ -25,6 +25,24 @@ expect: {pairs.late_frames: {max: 0.01}, pairs.late_audio: {max: 0.01}, pairs.vi
 	}
 }
 
+const deepSchool = `
+duration: 20s
+media: {adapts: true, video: 600kbps}
+shared: {school: {down: 4800kbps, queue: 500ms}}
+rooms: [{name: behind, count: 24, join_over: 12s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
+expect: {behind.late_audio: {max: 0.02}}`
+
+// One seed in 100 shows this, so a change may draw its luck away.
+func TestAGroupDrainsADeepBufferOnAnUnluckySeed(t *testing.T) {
+	t.Parallel()
+	late := simulate(t, "seed: 42"+deepSchool, sim.Options{}).Report.Total.LateAudio
+	knownbug.Tolerate(t, "groups-miss-on-some-seeds", func(t testing.TB) {
+		if late > 0.02 {
+			t.Errorf("%v of the sound is late", late)
+		}
+	})
+}
+
 func TestAGroupKeepsItsLinksBufferFromFilling(t *testing.T) {
 	for name, file := range map[string]string{
 		"short": `
@@ -34,12 +52,7 @@ media: {client: sdk, adapts: true}
 shared: {school: {down: 16Mbps, queue: 15ms}}
 rooms: [{name: behind, count: 30, join_over: 2s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
 expect: {school.queue_drops: {max: 0.02}}`,
-		"deep": `
-duration: 20s
-media: {adapts: true, video: 600kbps}
-shared: {school: {down: 4800kbps, queue: 500ms}}
-rooms: [{name: behind, count: 24, join_over: 12s, people: [{link: clean}, {via: school, camera: false, microphone: false}]}]
-expect: {behind.late_audio: {max: 0.02}}`,
+		"deep": deepSchool,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
