@@ -21,6 +21,8 @@ Four rounds had 3,736 clients and 64 faults, on three to five nodes: kills, paus
 Two Chromium pages at 5% loss stayed through three kills and three pauses of their owner. The longest gap was 1.0 s. Four removals during those faults were acknowledged after 4.1 to 4.5 s, and no media followed. All six bills were within 1 s.
 Two more, on the SDK of 0.6, stayed through a rolling upgrade, the raise and three successions. Their longest gap was 1.3 s, and two removals and four bills were right.
 
+The audit played seeds 910700 to 910709 with five lessons, on the build with the claim. Nine passed. One was inconclusive, since a compiler filled its cores.
+
 ## A takeover could lose for ever
 
 The handover went with succession, and so did its test that a takeover needs one write. Nothing replaced that for takeovers of one room: complaints, second standbys, and clusters below version 4.
