@@ -13,3 +13,5 @@ A run is void for timing if any load generator falls over 50 ms behind at p99, a
 The first run left a smaller question, for nine relays and twelve generators: what does one relay spend at its full share, in packets, wake-ups and stolen time, and at what point does its tunnel fill?
 
 After a zone's loss, 26 relays need more packets than these machines carry. So question 3 is also asked of 120 relays of 4 cores, where the network is not the limit and the store and the takeovers are.
+
+Two later runs were far worse than the one before them, on hosts that took more time. Was that the hosts or the build? Only the same machines can say, so 21 relays and 37 generators play half of the rush with each build in turn.
