@@ -17,8 +17,8 @@ var moderatedKind = kind{size: 3, videoBPS: 100_000, moderated: true}
 // sharingKind is that of one more, in which a screen's sound is locked. In the others, chance often leaves nobody to send or hear one.
 var sharingKind = kind{size: 2, videoBPS: 100_000, moderated: true, sharing: true}
 
-// assistant is the member of each who has that role, where the cluster has it. Its client sends video all the same.
-const assistant = "m3"
+// assistant is one more member of each, where the cluster has that role. Its client sends video all the same.
+const assistant = "m4"
 
 // prepareModerated makes one for every three other lessons, unless the cluster's version has no permissions.
 func (s *school) prepareModerated() error {
@@ -32,10 +32,7 @@ func (s *school) prepareModerated() error {
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
 		l.plain = 2 * (number % 2)
-		l.saved = l.firstValues(s.moderation)
-		if cluster.Version >= 4 {
-			l.saved[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, NoScreen: true, Assistant: true}}
-		}
+		l.saved = l.moderatedValues(cluster.Version, s.moderation)
 		if err := s.addModerated(l); err != nil {
 			return err
 		}
@@ -46,6 +43,16 @@ func (s *school) prepareModerated() error {
 	return s.addModerated(&lesson{kind: sharingKind, room: s.prefix + "sharing", saved: map[string]record.Value{
 		record.BudgetKey: {Budget: record.DefaultBudget}, "m1": numberedName(1), "m2": numberedName(2),
 	}})
+}
+
+// moderatedValues puts the assistant beside the students, since its own camera is never freed.
+func (l *lesson) moderatedValues(version int, random *rand.Rand) map[string]record.Value {
+	values := l.firstValues(random)
+	if version >= 4 {
+		values[assistant] = numberedName(4)
+		values[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, NoScreen: true, Assistant: true}}
+	}
+	return values
 }
 
 func (s *school) addModerated(l *lesson) error {
