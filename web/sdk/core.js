@@ -262,6 +262,14 @@ export class LessonCore extends Emitter {
   }
 
   /**
+   * Takes the effects and the chosen devices of a Lesson that has ended, and switches nothing on. Call it before any device.
+   * @param {LessonCore<any, any>} former
+   */
+  inherit(former) {
+    this.#local.inherit(former.#local);
+  }
+
+  /**
    * Caps what the camera sends, before or after joining. `Infinity` lifts the cap.
    * @param {number} bitsPerSecond
    */

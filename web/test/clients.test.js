@@ -55,6 +55,39 @@ async function gets(client) {
   return { voices: grew.length, pictures: [...new Set(after.frames.map(({ of }) => of))].sort() };
 }
 
+/**
+ * Runs in the page. Sends red in place of the camera, which is green.
+ * @param {boolean} asEffect
+ */
+async function hideCamera(asEffect) {
+  const lesson = Reflect.get(window, "lesson");
+  function red() {
+    const canvas = document.createElement("canvas");
+    const context = Object.assign(canvas.getContext("2d") ?? {}, { fillStyle: "red" });
+    setInterval(() => /** @type {CanvasRenderingContext2D} */ (context).fillRect(0, 0, canvas.width, canvas.height), 50);
+    return canvas.captureStream().getVideoTracks()[0];
+  }
+  await lesson.setEffect("camera", asEffect ? red : null);
+  if (asEffect) return;
+  await lesson.setCamera(false);
+  await lesson.setCamera(red());
+}
+
+/** Runs in the page. Counts the red frames and the green ones of each who joins. */
+function countColours() {
+  const { colours } = Object.assign(window, { colours: /** @type {Record<string, object>} */ ({}) });
+  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext("2d"));
+  Reflect.get(window, "lesson").on("joined", (/** @type {{id: string, video: HTMLVideoElement}} */ { id, video }) => {
+    const counts = (colours[id] = { hidden: 0, bare: 0 });
+    video.requestVideoFrameCallback(function count() {
+      context.drawImage(video, 0, 0, 1, 1);
+      const [red, green] = context.getImageData(0, 0, 1, 1).data;
+      if (red !== green) counts[red > green ? "hidden" : "bare"]++;
+      video.requestVideoFrameCallback(count);
+    });
+  });
+}
+
 test("a lesson of Node.js, React Native and React", async (t) => {
   const directory = join(scratch, "cluster");
   mkdirSync(directory);
@@ -144,8 +177,8 @@ test("a lesson of Node.js, React Native and React", async (t) => {
     await react.tab?.shows("ended removed");
   });
 
-  await t.test("the React page starts another stay with another token, with its mute, and leaves when it is unmounted", async () => {
-    const { members: [first, second] } = await cluster.room({ name: "First" }, { name: "Second" });
+  await t.test("the React page starts another stay with another token, with its mute and its blur, and leaves when it is unmounted", async () => {
+    const { members: [first, second, third, fourth] } = await cluster.room({ name: "First" }, { name: "Second" }, { name: "Third" }, { name: "Fourth" });
     const other = await pageClient(t, browser, first);
     for (const url of [[], second.urls]) {
       await react.tab?.page.evaluate((ticket) => Reflect.get(window, "enter")(ticket), { url, token: second.token });
@@ -155,6 +188,14 @@ test("a lesson of Node.js, React Native and React", async (t) => {
     assert.equal(await react.tab?.page.evaluate("lesson.me.audioMuted"), true, "the lock left it off, and only its owner switches it on");
     await react.call("lesson", "setMicrophone", true);
     await Promise.all([react.tab?.shows("First is heard"), plays(other, [{ ...react, id: second.id }])]);
+
+    await other.tab?.page.evaluate(countColours);
+    for (const { member, asEffect } of [{ member: third, asEffect: true }, { member: fourth, asEffect: false }]) {
+      await react.tab?.page.evaluate(hideCamera, asEffect);
+      await react.tab?.page.evaluate((ticket) => Reflect.get(window, "enter")(ticket), { url: member.urls, token: member.token });
+      const seen = await until("its next stay's camera", async () => other.tab?.page.evaluate((id) => Reflect.get(window, "colours")[id], member.id), (counts) => counts?.hidden + counts?.bare > 5);
+      assert.equal(seen.bare, 0, `frames of the bare camera, behind ${asEffect ? "an effect" : "the page's track"}`);
+    }
     await react.tab?.page.evaluate("unmount()");
     await until("it to have left", () => other.read(), ({ people }) => people.length === 0);
   });

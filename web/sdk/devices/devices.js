@@ -99,6 +99,17 @@ export class Device {
     }
   }
 
+  /**
+   * Takes an earlier stay's choice, as after a mute, unless the page has made another here.
+   * @param {Device} former
+   */
+  inherit(former) {
+    if (this.#request > 0) return;
+    // The page's sound may have been made from the microphone that has closed, and nothing would show that.
+    this.#choice = this.#kind === "camera" ? former.#choice : { id: former.#choice.id };
+    this.#mask = former.#mask;
+  }
+
   /** From now on others would see and hear, so naming a device no longer switches it on. */
   joining() {
     this.#unset = false;
@@ -130,7 +141,7 @@ export class Device {
   /** Releases it for good. */
   close() {
     this.release();
-    this.#setMask(undefined);
+    this.#mask?.close();
   }
 
   /** @param {Source} source */

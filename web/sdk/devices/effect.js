@@ -38,6 +38,10 @@ export class EffectStage {
     return this.#input;
   }
 
+  get effect() {
+    return this.#effect;
+  }
+
   /** @param {Effect | null} effect */
   set(effect) {
     if (effect !== null && typeof effect !== "function") throw new TypeError(`an effect is a function or null, not ${effect}`);

@@ -70,6 +70,14 @@ export class LocalDevices {
     });
   }
 
+  /** @param {LocalDevices} former */
+  inherit(former) {
+    for (const kind of PUBLISHABLE) this.#effects[kind].set(former.#effects[kind].effect ?? this.#effects[kind].effect);
+    this.#devices.camera.inherit(former.#devices.camera);
+    this.#devices.microphone.inherit(former.#devices.microphone);
+    this.#changed();
+  }
+
   joining() {
     for (const kind of SOURCES) this.#devices[kind].joining();
     this.faults.notePermission();

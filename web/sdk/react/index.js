@@ -8,7 +8,7 @@ export { LessonError } from "../errors.js";
 /** @import { LessonCore, LessonState } from "../core.js" */
 /** @import { LessonError } from "../errors.js" */
 /** @import { Track } from "../index.js" */
-/** @typedef {Pick<LessonCore<any, any>, "state" | "me" | "people" | "recording" | "awaitsTutor" | "closes" | "on" | "join" | "leave" | "setCamera" | "setMicrophone">} AnyLesson */
+/** @typedef {Pick<LessonCore<any, any>, "state" | "me" | "people" | "recording" | "awaitsTutor" | "closes" | "on" | "join" | "leave" | "setCamera" | "setMicrophone" | "inherit">} AnyLesson */
 
 /**
  * @template {AnyLesson} L
@@ -56,7 +56,9 @@ export function useLesson({ url = [], token, forceTurn, camera, microphone, crea
   useEffect(() => {
     // One that waited for its token goes on, with the devices that were chosen meanwhile.
     if (held.current?.state !== "idle") {
-      const made = (held.current = create?.() ?? /** @type {L} */ (/** @type {AnyLesson} */ (new Lesson())));
+      const made = create?.() ?? /** @type {L} */ (/** @type {AnyLesson} */ (new Lesson()));
+      if (held.current) made.inherit(/** @type {any} */ (held.current));
+      held.current = made;
       made.on("ended", noting(made, "error"));
       made.on("deviceerror", noting(made, "deviceError"));
       setStay({ lesson: made });
