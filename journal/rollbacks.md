@@ -21,9 +21,9 @@ A store that is rebuilt from a backup has no heartbeats, so the same rule covers
 ## The last bills
 
 The rule above [billed twice](bugs/ended-just-before-a-snapshots-return.md) a lesson that was ended in the history's last 15 s. So a node notes each bill's room and end on its disk, before it sends it.
-The note goes once the disk has a heartbeat 17 s later, from when the rule above holds alone. A process writes the notes that it finds into their rooms before its first heartbeat, and lost history is not billed again up to there.
+The note goes once the disk has a heartbeat 17 s later, from when the rule above holds alone. A process writes the notes that it finds into their rooms before its first heartbeat, and lost history is not billed again up to there. A note [from after the return](bugs/later-note-hides-a-lost-lesson.md) does not count.
 
-It costs one small synced write before each bill, shared by bills that leave together. A disk that takes over a second is not waited for. A bill that was noted, and that the receiver had not taken by the stop, is lost like any other event of that history.
+It costs one small synced write before each bill, shared by bills that leave together. [A tester timed that](testers-of-noted-bills.md#the-wait-for-a-note). A disk that fails or takes over a second is not waited for, so [its bill can come twice](bugs/full-disk-bills-twice-after-a-snapshot.md). A bill that the receiver had not taken by the stop [is lost](bugs/undelivered-bill-lost-with-a-snapshot.md).
 
 | Design, on paper | Why not |
 | --- | --- |
@@ -50,7 +50,7 @@ My first rule went by the lesson's end alone. On paper that lost a whole lesson 
 
 - One more small write with each book, and one read for each node in 30 s. A relay's key is never deleted.
 - Time from the lost history that only a dead relay had heard is not billed. The other disks cannot tell it from time that was.
-- A visit that ended after the snapshot, in a lesson that still ran, is not billed: its span left the books once the store had it. A second model checked that against the code. It is true, but unlike the line above it is a choice.
+- A visit that ended after the snapshot, in a lesson that still ran, is not billed: its span left the books once the store had it. A second model checked that against the code. It is a choice, and so [an open bug](bugs/ended-visit-lost-with-a-snapshot.md).
   Books could keep such spans until their lesson is billed. Each relay that has lost the room would then have to keep asking the store about it, in every lesson, for the sake of an operator who has chosen to discard confirmed writes. That was not built.
 - If every disk that ran to the end is put back too, nothing shows the lost history. That is the twin, and [an assumption](../docs/promises.md#bills-recordings-and-reports).
 

@@ -192,12 +192,7 @@ func TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce(t *testing.
 				w.pass(1, false)
 			}
 			sender, sent := w.relay(w.stored.Owner), bills.take(w)
-			for _, e := range w.stored.Outbox.Events {
-				if e.Type == room.LessonEnded {
-					sender.keeper.addBill(w.stored.OutboxName(), e.At)
-					sender.beatOnDisk.Sent = maps.Clone(sender.keeper.sent)
-				}
-			}
+			sender.noteBills()
 			w.pass(stopAfter, false)
 			for _, r := range w.relays {
 				r.crash(true, 0)
@@ -212,7 +207,7 @@ func TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce(t *testing.
 				}
 				w.pass(150, false)
 			}
-			if sent < 20*time.Second-NoteEvery || bills.take(w) != sent { // a dead owner's book is that old at most
+			if sent < 20*time.Second-NoteEvery || sent < 20*time.Second && !ownerDies || bills.take(w) != sent { // a dead owner's book is that old at most
 				t.Errorf("the first bill had %v, and all are %v", sent, bills)
 			}
 			if left := sender.beatOnDisk.Sent; len(left) > 0 {

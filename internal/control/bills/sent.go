@@ -69,7 +69,7 @@ func (k *Keeper) retell(ctx context.Context) error {
 				if r.OutboxName() != outbox {
 					return store.ErrNotFound
 				}
-				r.Attendance.Sent = max(r.Attendance.Sent, b.Until)
+				r.NoteSent(b.Until)
 				return nil
 			})
 			if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrUnreadable) {

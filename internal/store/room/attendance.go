@@ -117,8 +117,8 @@ type Attendance struct {
 	Observed Millis `json:"observed,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
-	// Sent is how far a node's disk says that bills have gone out. It counts only for history that the store has lost.
-	Sent Millis `json:"sent,omitempty"`
+	// Sent are the ends of bills that nodes' disks say have gone out, in order. Each counts only for lost history that it is part of.
+	Sent []Millis `json:"sent,omitempty"`
 	// Owners are the running lesson's earlier ones that the record no longer names: see Bookkeepers.
 	Owners []string `json:"owners,omitempty"`
 	// Moved counts the running lesson's stays that are in pages.

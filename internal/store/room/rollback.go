@@ -26,11 +26,33 @@ func (b Rollback) billed(s Span, e Entry, lessons []Lesson) bool {
 		!slices.ContainsFunc(lessons, func(l Lesson) bool { return l.ID.Started <= s.Until && lasted(l.Until) })
 }
 
+// keptSent is ample, since only a node that restarts within seconds of a room's bill adds one.
+const keptSent = 16
+
+// NoteSent adds a bill's end to Attendance.Sent.
+func (r *Room) NoteSent(until Millis) {
+	sent := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Attendance.Sent, []Millis{until}))))
+	r.Attendance.Sent = sent[max(0, len(sent)-keptSent):]
+}
+
+// overBy is when the history had surely ended: by the first time that any relay noticed, unless that relay's clock was behind.
+func (b Rollback) overBy(all []Rollback) Millis {
+	first := b.Noticed
+	for _, other := range all {
+		if other.Noticed > b.Until {
+			first = min(first, other.Noticed)
+		}
+	}
+	return max(first, b.Until.add(LeaveAfter))
+}
+
 // withoutSent leaves out what lost history billed in its last moments, when a book that did not see that is still believed.
 func (r Room) withoutSent(parts []Span, lost []Rollback) []Span {
 	for _, b := range lost {
-		if until := min(r.Attendance.Sent, b.Noticed); b.From < until {
-			parts = slices.DeleteFunc(cut(parts, b.From, until), func(s Span) bool { return s.Until <= s.From.add(accuracy) })
+		for _, sent := range r.Attendance.Sent {
+			if until := min(sent, b.Noticed); b.From < until && sent <= b.overBy(lost) {
+				parts = slices.DeleteFunc(cut(parts, b.From, until), func(s Span) bool { return s.Until <= s.From.add(accuracy) })
+			}
 		}
 	}
 	return parts
