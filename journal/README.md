@@ -254,6 +254,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested the promises under succession](testers-of-succession.md)
 - [A model tested erasures as jobs](testers-of-erasures.md)
 - [A model tested rollbacks, erasures and parents' links](testers-of-rollbacks-and-erasures.md)
+- [A model tested the notes of bills](testers-of-noted-bills.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
 - [A model tested the books and the lessons' API](testers-of-books.md)
 - [Testing the fixes to failover](testers-of-fixes-failover.md)

@@ -486,6 +486,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A rebuild lost the time that the surviving disk's book had](rebuild-ignores-the-books.md)
 - [After a return to a snapshot, a dead relay's book billed time again](old-book-after-a-snapshot.md)
 - [A lesson that was ended just before a return to a snapshot was billed twice](ended-just-before-a-snapshots-return.md)
+- [The note of a later bill hid a lesson of the lost history](later-note-hides-a-lost-lesson.md)
+- [A bill that was not yet delivered is lost in a return to a snapshot](undelivered-bill-lost-with-a-snapshot.md)
+- [A visit that ended in a running lesson loses its time since the snapshot](ended-visit-lost-with-a-snapshot.md)
+- [A bill from a full or slow disk is repeated after a return to a snapshot](full-disk-bills-twice-after-a-snapshot.md)
 
 ## Lesson reports
 
