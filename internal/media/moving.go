@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
 	"github.com/brightbay/brightrelay/internal/media/bwe"
+	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -16,6 +17,8 @@ import (
 const (
 	// windowedFill is the part of a restless downlink that publishers are asked to fill. Video that waits lowers that, to leastFill of it.
 	windowedFill, leastFill = 0.7, 0.2
+	// windowGain is the most that a window lets through, over the media's rate. With none, frames wait on a link that has room.
+	windowGain = 1.2
 	// longestStall is the silence after which a restless link counts as down, like any other.
 	longestStall = 4 * time.Second
 )
@@ -37,11 +40,16 @@ func (d *downlink) followMotion(now time.Duration) {
 		c.setView(now, view, c.adaptive)
 	}
 	d.path.Windowed = d.peer.motion() == bwe.Restless && d.estimator.MayWindow() && d.path.Reports() && d.path.Overdue() < longestStall &&
-		slices.ContainsFunc(d.subscriptions, (*subscription).isCovered) && !slices.ContainsFunc(d.subscriptions, (*subscription).isUncovered)
+		slices.ContainsFunc(d.subscriptions, (*subscription).mayWait) && !slices.ContainsFunc(d.subscriptions, (*subscription).isUncovered)
 }
 
 func (sub *subscription) isCovered() bool {
 	return sub.stream.isLargeCamera() && sub.claim.view.Covered
+}
+
+// mayWait is false on a lower rung. A window that holds nothing back would only free the small encoding of its pace and its ladder.
+func (sub *subscription) mayWait() bool {
+	return sub.isCovered() && sub.claim.Rung() == allocate.Top
 }
 
 // isUncovered reports a screen or a small tile. It would pass the window, and needs the pace and the ladder to hold it back.
@@ -52,7 +60,16 @@ func (sub *subscription) isUncovered() bool {
 // awaitsWindow reports whether the subscription's packets, new or resent, must wait for the next report.
 func (sub *subscription) awaitsWindow() bool {
 	d := sub.down
-	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.estimator.Estimate(), d.estimator.EmptyRTT())
+	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.windowRate(), d.estimator.EmptyRTT())
+}
+
+// windowRate follows the media on a link that is much faster, whose own rate would let a second of video into its next fall.
+// A lossy link needs that room for repair.
+func (d *downlink) windowRate() unit.Rate {
+	if repair.Bursty(d.path.Down.Share()) {
+		return d.estimator.Estimate()
+	}
+	return min(d.estimator.Estimate(), d.peakDemand*windowGain)
 }
 
 // fill is the part of a short link that publishers are asked to fill.

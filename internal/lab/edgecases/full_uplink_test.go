@@ -89,6 +89,17 @@ rooms: [{name: pairs, count: 2, people: [{link: clean, camera: false}, {link: cl
 expect: {pairs.shown_low: {min: 0.1, max: 0.7}, pairs.late_frames: {max: 0.02}}`, nil)
 }
 
+func TestAnUplinkThatDipsComesBackToItsLargeCamera(t *testing.T) {
+	t.Parallel()
+	play(t, browsers+`
+seed: 23
+duration: 20s
+warmup: 8s
+links: {deep: `+dip(t, 500, 6)+`}
+rooms: [{name: pairs, count: 4, people: [{link: clean, camera: false}, {link: deep}]}]
+expect: {pairs.shown_low: {max: 0.25}, pairs.late_frames: {max: 0.16}, pairs.video_kbps: {min: 900}}`, nil)
+}
+
 // Without the worker, which withholds stale sound, the browser stays late long after the dip.
 func TestOneDipLeavesNoLastingDelay(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
 // wandering is a trace whose rate in the chosen directions is a random walk between 250 kbit/s and 6 Mbit/s.
@@ -79,4 +82,37 @@ warmup: 10s
 links: {radio: {delay: 20ms, buffer: 300000, trace: '`+trace+`'}}
 rooms: [{name: pairs, count: 4, people: [{link: clean}, {link: radio, camera: false}]}]
 expect: {pairs.late_audio: {max: 0.25}}`, nil)
+}
+
+// dipAndFall is a lesson on a downlink that dips for a second, and then falls for good.
+func dipAndFall(t *testing.T, fromKbps, toKbps, atMS int) string {
+	t.Helper()
+	trace := fmt.Appendf(nil, "0 %d 3000\n1000 300 3000\n2000 %[1]d 3000\n%d %d 3000\n30000 0 0\n", fromKbps, atMS, toKbps)
+	return browsers + `
+seed: 34
+duration: 25s
+warmup: 10s
+links: {radio: {delay: 20ms, buffer: 300000, trace: '` + traceFile(t, trace) + `'}}
+rooms: [{name: pairs, count: 4, people: [{link: clean}, {link: radio, camera: false}]}]
+`
+}
+
+// There is room for the sound and the small encoding, but not for the large one too.
+func TestALinkThatMovesAndThenStaysThinKeepsUp(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{220, 280} {
+		play(t, dipAndFall(t, 3000, kbps, 4000)+"expect: {pairs.late_audio: {max: 0.06}, pairs.late_frames: {max: 0.1}}", nil)
+	}
+}
+
+func TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue(t *testing.T) {
+	t.Parallel()
+	play(t, dipAndFall(t, 8000, 210, 6000)+"expect: {pairs.late_audio: {max: 0.11}, pairs.late_frames: {max: 0.3}}", nil)
+}
+
+// The bound is what the relay had before it gave such links a window.
+func TestALinkThatHasMovedLosesNoMoreSoundInAFall(t *testing.T) {
+	t.Parallel()
+	late := simulate(t, dipAndFall(t, 8000, 140, 6000), sim.Options{}).Report.Total.LateAudio
+	knownbug.Over(t, "second-fall-delays-sound", "the share of late audio", late, 0.075, 0.17)
 }

@@ -12,6 +12,8 @@ const (
 	movedWait, motionSpan = 100 * ms, 200 * ms
 	// It is restless if that was a convincingQueue, or as soon as the next begins within restlessWithin.
 	restlessWithin = 15 * time.Second
+	// thinAfter is how long a link may be full at under leastFloor, and still be in a dip.
+	thinAfter = time.Second
 	// restlessFill is the part of its usual limit that the publisher on such a link is given.
 	restlessFill = 0.5
 )
@@ -36,6 +38,7 @@ type motionMeter struct {
 	age     time.Duration // A shared link moves as its people join or change relays, and their group takes seconds to find.
 	longest time.Duration // wait since the last move
 	stuck   time.Duration // for how long packets have come through an unbearableQueue
+	thin    time.Duration // for how long it has been full at under leastFloor
 	carried unit.Rate     // the most in a span since the last move, fading
 
 	movedAt, restlessAt time.Duration // times of sending, or zero
@@ -50,13 +53,17 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 	if m.stuck += motionSpan; waited < unbearableQueue {
 		m.stuck = 0
 	}
+	carries := unit.RateOf(m.bytes, m.busy)
+	if m.thin += motionSpan; waited < congestedQueue || carries > leastFloor {
+		m.thin = 0
+	}
 	if m.slow && waited < congestedQueue { // A route that has grown looks the same until then.
 		if m.slow, m.movedAt = false, sent; m.longest > convincingQueue {
 			m.restlessAt = sent
 		}
 	}
 	m.age += m.span
-	if !m.slow && m.age > baseSpan && waited > movedWait && unit.RateOf(m.bytes, m.busy) < m.carried*backAt {
+	if !m.slow && m.age > baseSpan && waited > movedWait && carries < m.carried*backAt {
 		if within(restlessWithin, m.movedAt) || m.motion == Restless {
 			m.restlessAt = sent
 		}
@@ -90,8 +97,9 @@ func (c *controller) Motion() Motion {
 
 // MayWindow reports whether a window would keep the link's queue short. Behind a download's, it would never open.
 // And an unbearableQueue that lasts for as long again is made of what passes the window.
+// On a link that stays thin, the window's own queue would stand, and pass for a download's.
 func (e *Estimator) MayWindow() bool {
-	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.stuck < unbearableQueue
+	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.thin < thinAfter && e.delay.motion.stuck < unbearableQueue
 }
 
 // EmptyRTT is the round trip with no queue. It follows a route that has changed.
