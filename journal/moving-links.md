@@ -66,6 +66,8 @@ Following the trains is what pays for the cover and the margin. It is safe only 
 
 ## What failed
 
+The branches `variant/moving-link-rules` and `variant/moving-link-levels` have the two builds in which the rules were tried, each behind a switch.
+
 - **Every rule from the first move.** A link that swings between two rates every 10 s fell from 657 to 504 kbit/s. Its 10 s are steady, and the rules for a fall suit it better. Hence two levels.
 - **The window during a link's first long queue** had 2.3 and 4.1% late on the twelve, for 2.7 and 4.4. But a route that grows looks the same until the queue fails to drain, and some viewers were left on the small picture.
 - **Moves in a connection's first 10 s.** After a takeover, 18 viewers behind one link took each other's queue for a move, followed its trains, and offered it 1.7 times its rate.
@@ -77,7 +79,7 @@ Following the trains is what pays for the cover and the margin. It is safe only 
 
 ## What is worse, or still missed
 
-- That fall to 115 kbit/s still makes about twice as much sound late as before: 19% for 9.5, over 25 s.
+- [A fast link that has moved and then falls far](bugs/second-fall-delays-sound.md) still makes about twice as much sound late as before. [A later test](testers-of-moving-links.md) changed when the window ends and how large it is, and has newer figures.
 - On a made-up random walk between 250 kbit/s and 6 Mbit/s, the downlink's rate doubled and late frames fell from 4.3 to 0.7%, but late audio rose from 2.7 to 5.3%, and frozen time from 1.9 to 3.9%. The uplink's late frames fell from 10.6 to 1.5%, at half the rate.
 - `lossy` misses both targets narrowly. In its worst spells the link carries little more than the sound, and a repair behind that queue is past the age limit.
 - A link's first dip meets none of this, so the sound still takes about 5 s to recover from a single one. Concealment is over 6% in three of Chromium's four views.

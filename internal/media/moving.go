@@ -63,7 +63,7 @@ func (sub *subscription) awaitsWindow() bool {
 	return d.path.Windowed && sub.isCovered() && d.path.WindowFull(d.windowRate(), d.estimator.EmptyRTT())
 }
 
-// windowRate follows the media on a link that is much faster, whose own rate would let a second of video into its next fall.
+// windowRate follows the media on a link that is much faster, whose own rate would let far too much into its next fall.
 // A lossy link needs that room for repair.
 func (d *downlink) windowRate() unit.Rate {
 	if repair.Bursty(d.path.Down.Share()) {

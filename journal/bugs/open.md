@@ -51,6 +51,7 @@
 - [A picture can freeze for over 3 s with no fault](long-freeze-on-a-sound-relay.md), at up to 15% loss. That happens in a few audit rounds out of a hundred, and it recovers by itself.
 - [Slides at 15% loss freeze for about a second every two minutes](slides-freeze-under-loss.md), and more often just after a link turns lossy. They go on by themselves. †
 - [A lossless link's first sharp fall in rate](fall-stops-the-picture.md) stops the picture for 1 to 2 s.
+- [A fast link that has just dipped, and then falls under 300 kbit/s](second-fall-delays-sound.md), delays the sound for seconds longer than in a first fall.
 - [A tight school now and then has 3% of its frames late](groups-miss-on-some-seeds.md), or rarely a fifth of its sound. A lossy link at its address can lose a tenth of its rate.
 - [Behind a proxy at its connection limit](full-proxy-allows-one-connection.md), a student on a lossy link gets only one TURN connection, and their attempts at more delay other connections. Raise the limit. †
 - [A radio that loses over 30% from the start, or for over 15 s](heavy-loss-taken-for-overload.md), is taken for a full uplink. Its camera is then small for up to half of the time.

@@ -83,11 +83,11 @@ Both encodings share the viewer's bucket and estimate.
 
 A link has moved if it slowed down, built a queue of 100 ms, and cleared it. For 30 s, its cameras are covered. If that queue reached 150 ms, or it moves again within 15 s:
 
-- A large camera is sent only as far as a window of one round trip and report allows. Sound and the cover pass it, also through 4 s without feedback.
+- A large camera is sent only as far as a window of one round trip and report allows, at the estimate or, with no loss, at 1.2 times the media if that is less. Sound and the cover pass it, also through 4 s without feedback.
 - The estimate returns to the rate of packet trains within 500 ms, and publishers fill 0.7 of it.
 - An uplink is filled to half, and less while it has a queue or is silent.
 
-Links on TCP, in a group or under 10 s old are left out, and a download or an uncovered video ends the window. [The journal](../moving-links.md) has the gains.
+Links on TCP, in a group or under 10 s old are left out, and a download, an uncovered video, a lower rung, or a second of a full link under 400 kbit/s ends the window. [The journal](../moving-links.md) has the gains.
 
 ## The publisher's link
 
