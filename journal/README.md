@@ -173,6 +173,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Shards and Go's runtime](shards-and-the-runtime.md)
 - [How late a shard's ticks start](shard-lateness.md)
 - [Splitting the media core](media-packages.md)
+- [A cap by quality, hidden tabs, and the bill](quality-cap.md)
 
 ## Around a lesson
 
@@ -265,6 +266,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested the SDK's entries and a screen's sound](testers-of-react-and-shared-sound.md)
 - [A model tested effects, devices, the lobby and `sendBack`](testers-of-effects-and-lobby.md)
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
+- [A model tested the cap, hidden tabs and the bill](testers-of-quality-cap.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)
 - [A model tested shared links](testers-of-shared-links.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)

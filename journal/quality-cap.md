@@ -75,7 +75,7 @@ The third design against 0.6, with the same seeds, for 30 s a run. Entries are k
 - At 15% loss nothing is saved: AV1 is at 1 Mbit/s there already, and each keyframe lifts the cap.
 - On clean links the delay was 108 to 132 ms under `balanced`, and 111 to 154 under `best` at the same load.
 - VP8 took 1,250 kbit/s for 1,700, and lost 0.45 dB, on the first three clips. Those encoders were a little short of CPU.
-- Firefox 153 reports its quantizer, and follows the cap with no keyframe: 1,240 kbit/s in one run of the second design.
+- Firefox 153 reports its quantizer, and follows the cap with no keyframe: 1,240 kbit/s in one run of the second design. [A tester](testers-of-quality-cap.md) found that a picture which had shrunk there never grew again, and fixed that.
 - Not run: Safari, phones, hardware encoders, and the viewer's cells with two cameras or a class.
 
 ## Hidden tabs
