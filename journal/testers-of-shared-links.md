@@ -1,7 +1,7 @@
 # A model tested shared links
 
 The tester was a model that had not written [the groups](shared-links.md). It played about 30 shapes of link in `sim`, in about 900 runs, most of them beside the build before groups.
-The machine was busy throughout, and each run on real processes was made once.
+The machine was busy throughout, and runs on real processes were made once, unless a row says otherwise.
 
 ## Finds, in `sim`
 
@@ -34,6 +34,8 @@ The branches `variant/shared-link-recovery` and `variant/shared-link-cuts` have 
 | Beside two Cubic flows, on 5 Mbit/s and 200 ms | 0.7% froze. The picture was 504 ms behind. |
 | A rolling upgrade of three nodes from 0.6, and then a kill, under 20 Go clients | Every promise held. |
 | The same behind a kernel's queue of 9 Mbit/s and 70 ms each way | The uplink dropped 28% with 0.6, and nothing once all nodes were upgraded, but for 112 packets at the kill. The group used only about half of the link. `bench` cannot judge the promises there, since its taps do not see real loss, and it reported 267 old resends and one resume with no keyframe. |
+| `bench school` | It passed, with 2.2% of frames late through the kill. |
+| `storm` and `storm-far`, with a tenth of their rooms | Nothing was dropped. Recovery took 1.2 s, and 1.8 to 3.4 s in three runs, mostly over the bounds for the whole size. Before groups it took 1.5, and 1.6 to 5.3. The whole `storm` had no verdict on four cores. |
 
 ## The builder's changes to tests
 
