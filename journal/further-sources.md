@@ -32,4 +32,7 @@ It has the screen's permission, so the record is unchanged. It shares the screen
 `person.quality` is in the roster, and absent while it is good. A field in each `quality` message would come too late for `lost`, and cost bytes every 2 s.
 The relay already probes a quiet client every 300 ms, so 1.5 s without a reply is `lost`. Upkeep comes only every 2 s, so a silence of over 600 ms starts a timer, which a good link never does.
 The worst case is 2.7 s by a test in virtual time. Two cuts in Chromium showed after 1.9 and 2.0 s.
+A link stops being good with one sample, and any other change needs three in a row. A loss that is unknown shows as `unknown`.
+A new link still shows as good until its first sample, up to 2 s after it connects. Sending `good`, and taking its absence for unknown, was built and ends that, for one more roster in each stay.
+It was not kept: those rosters reshuffle the simulator, and seed 5/5 of `TestLoadEvensOutAfterARelayReturns` then still moved rooms at its limit of 28.4 s. Without them that run ends at 26.75 s. The balancer's slow end is to be fixed first.
 While a relay rations packets it probes only some rooms, so a client that neither gets nor sends media may then be shown as lost. That was not run.

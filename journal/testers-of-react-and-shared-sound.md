@@ -24,13 +24,14 @@ All are fixed.
 3. Detaching a voice's element undid the page's own `audio.muted`.
 4. The audit took an assistant's limits after a rebuild for its first ones. It called a mute that was rightly restored a violation (seed 703).
 5. The test of a redial after a sleep failed for 4 of 60 seeds of `Math.random`. It allowed 2 s for a pause whose jitter reaches 2.5 s. It now passes 150, and also wants no new socket.
+6. **A new stay of `useLesson` sent the bare camera in place of a blur,** whether that was an effect or the page's own track. The new Lesson now inherits both, and the chosen devices.
+   An `effect` option of the hook would have left a blur that is set from a click unprotected. A microphone's own track is not kept, since it may have gone silent with the former device.
+7. On `mobile15` a member's quality went from `fair` to `good` and back, and an unknown loss showed as `good`: see [the rule now](further-sources.md#quality).
 
 The audit's first version proved little: a relay that tied the sound to the microphone's lock passed two rounds. Nearly half of the members are plain clients, so often nobody could send or hear it.
 A lesson of two with no plain client now has its screen locked all through a round, and that relay failed in its first 3 s.
 
 ## Leads
 
-- A new stay of `useLesson` has no effect and no chosen device. A page that set its blur from a click then sends the bare camera. The manual says so.
-- On `mobile15` a member's quality went from `fair` to `good` and back, since each value rests on one sample of 2 s. A loss that is unknown shows as `good`.
 - `setScreen(canvasTrack, {audio: true})` during a shared tab would keep that tab's sound. That was read, and not run.
 - Not run: React Native itself, a native member's freezes, what a room without these costs, and AES-CM under the audit.

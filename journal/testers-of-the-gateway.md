@@ -27,7 +27,7 @@ The last, a watcher's stay that begins with the wrong role, seems to be put righ
 `TestAProgramResumesWithinThreeSeconds` had failed at 3.2 and 3.4 s, and was changed to allow gaps of 750 ms. In 54 resumes with random seeds, sound was back in 0.33 to 0.63 s.
 Gaps of up to 514 ms came as late as 8 s after the fault, so they are the link's, and the failover was not at fault. But a lasting stutter would have passed, so the test now counts the fourth second's frames.
 
-The audit's assistant took a student's place. Plain and full clients still have their cameras locked and freed, but half as often.
+The audit's assistant took a student's place, so cameras were locked and freed half as often. It is now a fourth member.
 
 ## A room with no assistant
 

@@ -12,7 +12,7 @@ const STRIP = { leastWidth: 88, mostRows: 3, gridHeightPerRow: 120 };
 /** Longer than a failover, and for a screen than Chromium takes to repeat a still one. */
 const STALLED_AFTER_MS = { camera: 3000, screen: 6000 };
 const LOOK_EVERY_MS = 500;
-const LINKS = { good: "", fair: "Weak connection", poor: "Poor connection", lost: "Connection lost" };
+const LINKS = { good: "", unknown: "", fair: "Weak connection", poor: "Poor connection", lost: "Connection lost" };
 
 /** One person's picture and name. */
 export class Tile {

@@ -1,6 +1,9 @@
 package lesson
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// lostAfter is longer than the gaps of a mobile link. A client that has nothing to report is probed several times in it.
@@ -13,10 +16,30 @@ const (
 	connectsWithin = 2 * time.Second
 )
 
+// levels are from the best to the worst.
+var levels = []string{"good", "unknown", "fair", "poor"}
+
 // standing is how rosters show a session's link.
 type standing struct {
 	quality string // see protocol.Person
 	watched bool   // between upkeeps
+	sampled bool
+	recent  [3]int // the last samples' places in levels
+	settled int    // likewise
+}
+
+// note takes a sample's level. A link stops being good at once. Any other change needs all recent samples, since loss comes in bursts.
+func (s *standing) note(level string) {
+	place := slices.Index(levels, level)
+	if !s.sampled {
+		s.sampled, s.recent = true, [3]int{place, place, place}
+	}
+	s.recent = [3]int{s.recent[1], s.recent[2], place}
+	if s.settled == 0 {
+		s.settled = place
+	} else {
+		s.settled = min(max(s.settled, slices.Min(s.recent[:])), slices.Max(s.recent[:]))
+	}
 }
 
 // reviewStanding follows each sample. A good link costs neither a timer nor a byte.
@@ -29,10 +52,10 @@ func (l *Lesson) reviewStanding(s *Session) {
 	if contact, carried := s.media.Contact(); carried {
 		silence, limit = contact.SinceAny, lostAfter
 	}
-	quality := s.level()
+	quality := levels[s.standing.settled]
 	if silence >= limit {
 		quality = "lost"
-	} else if quality != "fair" && quality != "poor" {
+	} else if quality == "good" {
 		quality = ""
 	}
 	if quality != s.standing.quality {

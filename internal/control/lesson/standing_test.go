@@ -58,6 +58,39 @@ func TestARosterIsSentForALinkOnlyWhenItsQualityChanges(t *testing.T) {
 	}
 }
 
+func TestALinkWhoseLossIsUnknownIsNotShownAsGood(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	peer := c.session.media.(*fakePeer)
+	peer.carried = true
+	for i, step := range []struct {
+		unreported uint64
+		lasts      time.Duration
+		want       string
+	}{{0, upkeepEvery + announceEvery, ""}, {1000, upkeepEvery, "unknown"}, {0, 3 * upkeepEvery, ""}} {
+		peer.stats.MediaBytes += step.unreported
+		p.a.wait(step.lasts)
+		if quality, _ := p.a.shownTo(c); quality != step.want {
+			t.Errorf("step %d shows as %q, want %q", i, quality, step.want)
+		}
+	}
+}
+
+func TestALinkWhoseLossComesInBurstsKeepsItsQuality(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	peer := c.session.media.(*fakePeer)
+	peer.carried = true
+	p.a.wait(upkeepEvery + announceEvery)
+	for i, loss := range []float64{0.15, 0.03, 0.18, 0.26, 0.04, 0.01, 0.12, 0.22, 0.31, 0.09} {
+		peer.stats.UplinkLoss = loss
+		p.a.wait(upkeepEvery)
+		if quality, _ := p.a.shownTo(c); quality != "fair" {
+			t.Errorf("sample %d, with a loss of %v, shows as %q", i, loss, quality)
+		}
+	}
+}
+
 func TestWhatAnOlderStandbyLacksIsRefusedUntilTheClusterHasIt(t *testing.T) {
 	for _, join := range []protocol.Join{{Tracks: "microphone", Features: protocol.Features{AESCM: true}}, {Tracks: track.Layout(track.ScreenAudio)}} {
 		for version, refused := range map[compat.Version]bool{3: true, 4: false} {

@@ -90,6 +90,7 @@ func (l *Lesson) sample(s *Session) {
 	l.noteAudience(s, &sample)
 	l.report(s, quality.Entry{Sample: &sample, MaxAgeMS: int(l.record.Budget.MaxAge.Milliseconds())})
 	s.sampled, s.sampledAt, s.playback = stats, now, quality.Playback{}
+	s.standing.note(s.level())
 }
 
 // sendQuality tells a client of its link's last sample, and of the others'.

@@ -176,7 +176,7 @@ type Person struct {
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
-	// Quality is that of their link: "fair", "poor" or "lost", and empty while it is good.
+	// Quality is that of their link: "fair", "poor", "lost" or "unknown", and empty while it is good.
 	Quality string `json:"quality,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`

@@ -21,7 +21,7 @@ import { Voice } from "./voice.js";
  * @property {boolean} videoMuted they send neither camera nor screen
  * @property {boolean} screen the video is a shared screen
  * @property {boolean} videoPaused the relay holds their video back, because your link is too slow
- * @property {"good" | "fair" | "poor" | "lost"} quality their link, as the relay measures it
+ * @property {"good" | "fair" | "poor" | "lost" | "unknown"} quality their link, as the relay measures it
  * @property {boolean} speaking always false for yourself
  */
 /**
