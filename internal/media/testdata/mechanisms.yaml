@@ -1346,7 +1346,7 @@
   test: TestALessonStaysLiveOnALinkWhoseRateMoves/^up$
 - name: window-ends
   file: bwe/motion.go
-  text: "&& e.delay.motion.stuck < unbearableQueue"
+  text: "&& e.delay.motion.thin < thinAfter && e.delay.motion.stuck < unbearableQueue"
   with: ""
   package: internal/lab/edgecases
   test: TestALinkThatFallsBelowTheCoverKeepsItsSound
@@ -1356,3 +1356,21 @@
   with: "darkAfter"
   package: internal/lab/edgecases
   test: TestAStallOfTheUplinkDoesNotStopThePictureComingDown
+- name: window-ends-when-thin
+  file: bwe/motion.go
+  text: "e.delay.motion.thin < thinAfter"
+  with: "true"
+  package: internal/lab/edgecases
+  test: TestALinkThatMovesAndThenStaysThinKeepsUp
+- name: window-needs-top-rung
+  file: moving.go
+  text: "sub.claim.Rung() == allocate.Top"
+  with: "true"
+  package: internal/lab/edgecases
+  test: TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue
+- name: window-follows-media
+  file: moving.go
+  text: "if repair.Bursty("
+  with: "if true || repair.Bursty("
+  package: internal/lab/edgecases
+  test: TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue
