@@ -268,6 +268,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [A model tested the cap, hidden tabs and the bill](testers-of-quality-cap.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)
+- [A model tested the rules for links that move](testers-of-moving-links.md)
 - [A model tested shared links](testers-of-shared-links.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)
 - [A model tested passed dials, lines and silent crowds](testers-of-passed-dials.md)
