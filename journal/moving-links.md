@@ -66,7 +66,7 @@ Following the trains is what pays for the cover and the margin. It is safe only 
 
 ## What failed
 
-The branches `variant/moving-link-rules` and `variant/moving-link-levels` have the two builds in which the rules were tried, each behind a switch.
+The patches [`moving-link-rules`](variants/moving-link-rules.patch) and [`moving-link-levels`](variants/moving-link-levels.patch) have the two builds in which the rules were tried, each behind a switch.
 
 - **Every rule from the first move.** A link that swings between two rates every 10 s fell from 657 to 504 kbit/s. Its 10 s are steady, and the rules for a fall suit it better. Hence two levels.
 - **The window during a link's first long queue** had 2.3 and 4.1% late on the twelve, for 2.7 and 4.4. But a route that grows looks the same until the queue fails to drain, and some viewers were left on the small picture.

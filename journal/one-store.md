@@ -35,7 +35,7 @@ All three members, over 9 s at about 1,250 lessons a second. They used 3.7 cores
 
 The applying thread was 79% busy, and is now 49%. That puts its limit near 2,500 a second. [The table](applying-thread.md) had been dropped as unproved, beside 400 relays' watches.
 A lesson still costs the members 8 ms in all, for about twelve calls, and 15% of that is system calls. So the next gain is from fewer calls, and not from etcd's settings.
-The watches gained no step, so they stay out: the branch `variant/watches-in-the-background` has them.
+The watches gained no step, so they stay out: the patch [`watches-in-the-background`](variants/watches-in-the-background.patch) has them.
 
 ## Decision
 

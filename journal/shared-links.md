@@ -63,7 +63,7 @@ or 55 kB a second from each of 40 relays, in 40 calls. That was not measured at 
 
 ## What failed, and my wrong guesses
 
-The branch `variant/shared-link-trials` has the earlier builds, with their settings as knobs. [A tester](testers-of-shared-links.md) later changed how a share comes back.
+The patch [`shared-link-trials`](variants/shared-link-trials.patch) has the earlier builds, with their settings as knobs. [A tester](testers-of-shared-links.md) later changed how a share comes back.
 
 - **Waits above the estimator's own least delay.** A queue that fills at once passes for a longer route there, and the group's wait fell from 66 to 4 ms while it lost half of its packets. Samples have a longer memory of their own.
 - **Waits that cannot be negative.** Someone who joins behind a full queue sees no wait as it drains, and was expelled just when it proved to belong. A sample now says how far the least delay fell. The group's wait is that of its nine oldest members.

@@ -20,7 +20,7 @@ The seeds of "Now" were not used for choosing, but those of the tests were: two 
 
 ## What failed
 
-The branches `variant/shared-link-recovery` and `variant/shared-link-cuts` have these.
+The patches [`shared-link-recovery`](variants/shared-link-recovery.patch) and [`shared-link-cuts`](variants/shared-link-cuts.patch) have these.
 
 - Cutting a share by as much as is lost made 25 students who join within 2 s later: 7.5% for 4.4%.
 - Judging an unused share by the last seconds' rate, and not the last round's, doubled the late frames on a link that shrinks.

@@ -14,7 +14,7 @@ On four seeds, the first link had 0.5% with two networks and 6% with five. At 16
 
 **Cause:** nothing proposes the group. Each member takes the others for a download, and holds its floor until half of its packets are lost.
 
-**What failed:** each rule that one estimator can follow costs homes with downloads more than they should pay. The branch `variant/shared-link-recovery` has them.
+**What failed:** each rule that one estimator can follow costs homes with downloads more than they should pay. The patch [`shared-link-recovery`](../variants/shared-link-recovery.patch) has them.
 To yield is to halve the estimate, and to neither grow nor probe for 3 s. The crowds are the three above, on four seeds, and the homes have four BBR downloads behind 50 ms, on one.
 
 | Rule | Crowds, late % | Homes on 10 and 3 Mbit/s, frozen % |

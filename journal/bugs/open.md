@@ -44,6 +44,7 @@
 - [If two clients of your own that do not send `first` join at once](older-joining-device-stays.md) as one member, the older may stay. Send it.
 - [On a lossy link behind a firewall that stops only the DTLS handshake](blocked-handshake-slows-a-join.md), a join takes about 7 s.
 - [A removed member whose WebSockets have all stalled](removed-member-sees-reconnecting.md) is sent the reason in three datagrams at once. If those are lost, they see `reconnecting` until a dial gets through.
+- [In an overload, a refusal as `full`](../where-the-time-goes.md#what-stands-in-the-way) takes from 7 s to a minute, and a lesson is now and then refused only in part. †
 
 ## Bugs in audio and video
 
@@ -61,6 +62,8 @@
 - [A lesson may not move near its lossy member](lessons-stay-far.md): 50 of 126 people stayed in another region. Give the room a region. †
 - [The SDK stays on TURN](stays-on-turn-after-throttling.md) after UDP is no longer throttled. Join again.
 - [Chromium's AV1 encoder can leave a block of a flat, drawn picture stale](av1-wrong-blocks.md) for a frame. Setting the track's `contentHint` to `detail` makes that rarer.
+- [A new link's `quality` is `good`](../further-sources.md) until its first sample, up to 2 s after it connects. †
+- [Slides can take 0.76 s to return](../testers-of-quality-cap.md) to a tab that was hidden. †
 
 ## Bugs in messages
 
