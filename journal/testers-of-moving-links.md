@@ -50,14 +50,21 @@ Shown late %; frozen %; concealed %; mouth to ear at p95, ms; dB. The targets ar
 | The six traces that the rules were not tuned on, `deep`, both views | With the rules | 1.1; 1.6; 2.9; 295; 38.8 |
 | The hardest LTE trace, `onedeep` | With the rules | **10.2; 13.1; 11.6**; 415; 36.8 |
 | | And the fixes | **10.9; 15.5; 11.1**; 400; 36.4 |
+| | And the fixes, with no sound withheld | **40; 11.8**; 2.7; **1,295**; 36.5 |
 | The hardest 3G trace, `onedeep` | With the rules | 2.3; **8.4; 8.5**; 410; **35.1** |
-| A dip, and then 260 kbit/s for good, `onedeep` | With the rules | **66; 6.3; 43**; 280; **31.9** |
+| That trace, `deep`, both views | And the fixes | 3.6; **8.3; 8.0**; 373; 37.3 |
+| A Wi-Fi trace, `deep`, both views | And the fixes | 1.0; 0.6; 3.4; 373; 39.2 |
+| Clean links, `f` | And the fixes | 0; 0; 0; 128; 41.5 |
+| A dip, and then 260 kbit/s for good, `onedeep` | Before the rules, another seed | **9.3; 60; 20; 580; 30.7** |
+| | With the rules | **66; 6.3; 43**; 280; **31.9** |
 | | And the fixes | **10.7; 55; 19.5**; 500; **29.5** |
 
-In that fall the picture was 1.5 s late at the median. With the fixes it is mostly paused, to leave the link to the sound.
+In that fall the picture was 1.5 s late at the median. With the fixes it stands still for half of the time, as before the rules.
 
 Release 0.6 [concealed 4.6 and 9.9%](quality-cap.md#other-links-and-browsers) on those two traces. So the loss on 3G is gone, and **the one on LTE stays**.
-Its likely cause is [withheld sound](stale-sound.md), which 0.6 played seconds late. That was not isolated here.
+Its cause is [withheld sound](stale-sound.md): played instead, it makes 40% of the frames late.
+
+Two runs were short of CPU and have no verdict: one of `f`, and the only one of a single dip. Four of the twelve traces were not run with `deep`, and none with `shallow`.
 
 ## The edited tests
 
