@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
@@ -100,7 +101,7 @@ func (r *relay) run(t *testing.T) {
 	var running sync.WaitGroup
 	running.Go(func() { r.Run(ctx) })
 	r.stop = func() { cancel(); running.Wait() }
-	t.Cleanup(r.stop)
+	t.Cleanup(func() { r.stop(); synctest.Wait() }) // a write that was left behind must land before its folder goes
 }
 
 // restart gives a killed relay a new process, on the same disk.
