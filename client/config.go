@@ -34,7 +34,7 @@ type Config struct {
 	// has one video: the screen while they share one, and else the camera. Programs written for
 	// one video would mix the two up. Set it if yours reads Packet.Stream: journal/tracks.md.
 	AllTracks bool
-	// MoreSources is AllTracks with each member's ScreenAudio too, and any source of a later release. Programs written
+	// MoreSources is AllTracks with each member's ScreenAudio and Document too, and any source of a later release. Programs written
 	// for one sound of each member would mix the two up. Set it if yours tells sounds apart by their Stream.
 	MoreSources bool
 	// NoVideo turns everyone's videos Off as they come, for a program that only listens.
@@ -45,8 +45,13 @@ type Config struct {
 	// client with OnPacket keeps the whole room on VP8, which is less sharp. Programs written for VP8 would
 	// misread AV1. Set it if yours reads Packet.Codec, or use OnFrame: journal/go-frames.md.
 	AllFormats bool
+	// PlaysH264 lets OnFrame and OnPacket get that codec, which older programs would misread. Without it, tablets spend
+	// more battery on VP8, and a WHIP source's picture is missing. Set it if yours decodes H264: journal/h264.md.
+	PlaysH264 bool
+	// H264 says that every video which this client writes is of that codec, and not VP8. It needs cluster version 4.
+	H264 bool
 	// VideoBitrate is the camera's full rate in bits a second, over all its encodings,
-	// and ScreenBitrate the screen's. They set the pace of sending.
+	// and ScreenBitrate the screen's, and the document's too. They set the pace of sending.
 	VideoBitrate, ScreenBitrate int
 
 	// OnFrame gets the others' pictures and sound, whole, repaired and in order. It implies AllTracks.
@@ -64,8 +69,8 @@ type Config struct {
 	OnBitrate func(bps int)
 	// OnTrackBitrate does the same for the camera and the screen.
 	OnTrackBitrate func(video Source, bps int)
-	// OnAudioBitrate gives the rate for the Opus encoder, which starts at 64,000. On a lossy path each packet
-	// also carries copies of earlier ones, in the bytes that this frees. An encoder that does not follow gets fewer.
+	// OnAudioBitrate gives the rate for the Opus encoder, which starts at 64,000. It is lower on a thin link, and on a lossy path,
+	// where each packet also carries copies of earlier ones. An encoder that does not follow gets fewer.
 	OnAudioBitrate func(bps int)
 	// OnPeople gets everyone who is connected, this client included, on each change. Only a tutor is shown others who wait.
 	OnPeople func([]Person)
@@ -130,7 +135,7 @@ func (s Status) String() string {
 type (
 	// Person is a connected member: Member, Name, Role, State, Tracks, Waiting, and what they are Denied.
 	Person = protocol.Person
-	// TrackState has the fields AudioMuted, VideoMuted, Screen and ScreenAudio.
+	// TrackState has the fields AudioMuted, VideoMuted, Screen, ScreenAudio and Document.
 	TrackState = protocol.State
 	// Quality has a Level ("good", "fair", "poor" or "unknown"), and the figures behind it.
 	Quality = protocol.Quality

@@ -119,6 +119,11 @@ func (c *connection) chooseTracks(offer *transport.Offer) {
 	// The relay refuses the rare clash, and the client tries again.
 	first := wire.RelaySSRC + 1 + rand.Uint32N(math.MaxUint32-wire.RelaySSRC-2*track.MaxStreams)
 	c.tracks = endpoint.NewTracks(track.NewLayout(sent...), first)
+	for i, t := range c.tracks {
+		if t.Source.Video() && c.client.config.H264 {
+			c.tracks[i].Codec = H264
+		}
+	}
 	taken := map[Source]int{}
 	for _, source := range mLines {
 		var encoding track.Encoding
@@ -210,8 +215,9 @@ func (c *connection) startMedia() {
 	_, records := client.network.(clienthooks.Recorder)
 	client.made++
 	c.endpoint = endpoint.New(endpoint.Config{
-		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, Records: records, AudioWait: client.config.AudioWait,
-		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
+		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, StampsSound: !conduct.Browser,
+		Records: records, AudioWait: client.config.AudioWait,
+		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen), DocumentBps: client.fullBitrate(Document),
 		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/paths"
@@ -33,7 +34,7 @@ func (c *Client) chooseCopies(report *protocol.Quality) {
 	}
 	was := c.copying.sound
 	own := linkOf(report.Recent, report.RTTMillis, report.UplinkEstimateBps)
-	if c.encodings(Camera)+c.encodings(Screen) == 0 {
+	if !slices.ContainsFunc(c.published, Source.Video) {
 		own.LimitBps = 0 // the estimate only follows a voice, and no picture competes with it
 	}
 	c.copying = copying{listeners: listeners, sound: was.Next(own, len(links), func(yield func(*paths.Listener, *paths.Link) bool) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -143,7 +144,7 @@ func (c *Client) goLive() {
 	if c.config.OnRelay != nil {
 		c.config.OnRelay(media.relay, c.epoch)
 	}
-	for _, video := range []Source{Camera, Screen} {
+	for _, video := range track.Videos {
 		if bps := media.endpoint.Target(video); bps > 0 {
 			c.setBitrate(video, bps)
 		}

@@ -125,6 +125,7 @@ func (c *Client) flushMessages() {
 	case c.live != nil && c.live.channel != nil:
 		owner = channelUplink{c.live.channel}
 	}
+	c.messages.Began = c.began
 	c.messages.Flush(c.now, owner)
 }
 

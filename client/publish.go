@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
@@ -19,19 +20,20 @@ const (
 	framePayload = 1178
 )
 
-// WriteVideo publishes one encoded VP8 frame of the camera. Its timestamp counts at 90 kHz.
+// WriteVideo publishes one encoded VP8 frame of the camera. Its timestamp counts at 90 kHz. With Config.H264
+// it is an access unit with start codes, and each IDR must come with its parameter sets.
 // Like all media, it is dropped while there is no connection.
 func (c *Client) WriteVideo(timestamp uint32, frame []byte) {
 	c.writeFrame(Stream{Track: Camera}, timestamp, frame)
 }
 
-// WriteVideoPacket publishes one VP8 RTP payload (RFC 7741), for callers that
+// WriteVideoPacket publishes one RTP payload (RFC 7741 or 6184), for callers that
 // split frames themselves. The marker is set on a frame's last packet.
 func (c *Client) WriteVideoPacket(timestamp uint32, marker bool, payload []byte) error {
 	return c.write(queued{stream: Stream{Track: Camera}, timestamp: timestamp, marker: marker}, payload)
 }
 
-// WriteStream is WriteVideo for any encoding of the camera or the screen.
+// WriteStream is WriteVideo for any encoding of the camera, the screen or the document.
 func (c *Client) WriteStream(stream Stream, timestamp uint32, frame []byte) error {
 	if err := c.checkVideo(stream); err != nil {
 		return err
@@ -40,7 +42,7 @@ func (c *Client) WriteStream(stream Stream, timestamp uint32, frame []byte) erro
 	return nil
 }
 
-// WriteStreamPacket is WriteVideoPacket for any encoding of the camera or the screen.
+// WriteStreamPacket is WriteVideoPacket for any encoding of the camera, the screen or the document.
 func (c *Client) WriteStreamPacket(stream Stream, timestamp uint32, marker bool, payload []byte) error {
 	if err := c.checkVideo(stream); err != nil {
 		return err
@@ -60,6 +62,9 @@ func (c *Client) writeFrame(stream Stream, timestamp uint32, frame []byte) {
 	o.mu.Lock()
 	if o.payloaders[stream] == nil {
 		o.payloaders[stream] = &codecs.VP8Payloader{EnablePictureID: true}
+		if c.config.H264 {
+			o.payloaders[stream] = &codecs.H264Payloader{DisableStapA: true} // or it keeps only the last PPS, and none without an SPS
+		}
 	}
 	payloads := o.payloaders[stream].Payload(framePayload, frame)
 	for i, payload := range payloads {
@@ -84,6 +89,25 @@ func (c *Client) WriteScreenAudio(timestamp uint32, level uint8, packet []byte) 
 	return c.write(queued{stream: Stream{Track: ScreenAudio}, timestamp: timestamp, level: level}, packet)
 }
 
+// SkipPackets says that so many packets of a stream were lost before they reached this client. It leaves a gap
+// in the numbers, of 100 at most, so that viewers and recorders know. A video must go on with a keyframe.
+func (c *Client) SkipPackets(stream Stream, count int) {
+	const mostSkipped = 100 // a longer gap tells no more, and receivers would ask for all of it
+	if count > 0 {
+		c.outgoing.mu.Lock()
+		defer c.outgoing.mu.Unlock()
+		c.outgoing.add(queued{stream: stream, skipped: uint8(min(count, mostSkipped))}, nil)
+	}
+}
+
+// SetCaptureTime says when a stream's frame with some timestamp was taken. Call it before each write if frames
+// reach you late or unevenly, so that sound and picture stay in step. Otherwise a frame counts as taken when it is written.
+func (c *Client) SetCaptureTime(stream Stream, timestamp uint32, at time.Time) {
+	c.outgoing.mu.Lock()
+	defer c.outgoing.mu.Unlock()
+	c.outgoing.add(queued{stream: stream, timestamp: timestamp, dates: true, captured: Now() - time.Since(at)}, nil)
+}
+
 func (c *Client) write(packet queued, payload []byte) error {
 	if len(payload) == 0 || len(payload) > MaxPayload {
 		return fmt.Errorf("a payload of %d bytes is not within 1 to %d", len(payload), MaxPayload)
@@ -95,6 +119,9 @@ func (c *Client) write(packet queued, payload []byte) error {
 	return nil
 }
 
+// TrackState returns what SetTrackState last said, less what a tutor has switched off since.
+func (c *Client) TrackState() TrackState { return c.outgoing.lastState() }
+
 // outgoing holds written media until the next Poll, in memory that it reuses.
 type outgoing struct {
 	waiting atomic.Bool
@@ -102,8 +129,8 @@ type outgoing struct {
 	mu         sync.Mutex
 	open       bool // there is a connection to send on
 	state      TrackState
-	onAt       [3]time.Duration                // when each of track.Sources was last switched on
-	payloaders map[Stream]*codecs.VP8Payloader // each numbers its own pictures
+	onAt       [len(track.Denials{})]time.Duration // when each of track.Sources was last switched on
+	payloaders map[Stream]rtp.Payloader            // each numbers its own pictures
 	packets    []queued
 	payloads   []byte
 }
@@ -112,6 +139,9 @@ type queued struct {
 	timestamp uint32
 	size      int
 	level     uint8
+	skipped   uint8 // numbers, in place of a packet
+	dates     bool  // it has captured, in place of a packet
+	captured  time.Duration
 	marker    bool
 	stream    Stream
 }
@@ -160,9 +190,14 @@ func (o *outgoing) drain(now time.Duration, to *endpoint.Endpoint) bool {
 	defer o.mu.Unlock()
 	rest := o.payloads
 	for _, packet := range o.packets {
-		if packet.stream.Track.Video() {
+		switch {
+		case packet.dates:
+			to.SetCaptureTime(packet.stream, packet.timestamp, packet.captured)
+		case packet.skipped > 0:
+			to.Skip(now, packet.stream, int(packet.skipped))
+		case packet.stream.Track.Video():
 			to.WriteVideo(now, packet.stream, packet.timestamp, packet.marker, rest[:packet.size])
-		} else {
+		default:
 			to.WriteSound(now, packet.stream.Track, packet.timestamp, packet.level, rest[:packet.size])
 		}
 		rest = rest[packet.size:]

@@ -73,7 +73,7 @@ type ticket struct {
 var errNoTickets = errors.New("the node gives no ticket")
 
 func (c *Client) requestTicket(s *socket) {
-	if isNewcomer := c.member == ""; isNewcomer && c.machine.ToldBusy() {
+	if resumes := c.member != "" && s.url == c.machine.Route().Owner.URL; !resumes && c.machine.ToldBusy() {
 		return
 	}
 	ctx, settle := context.WithCancel(s.ctx)

@@ -27,6 +27,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Steering and repairing the publisher's link](uplink.md)
 - [An uplink that answers loss, and its ladder](full-uplinks.md)
 - [Finding who shares a link](shared-links.md)
+- [One rule for an overloaded link, in both directions](overload.md)
+- [Finding a policer on an uplink](policers.md)
 - [Links whose rate moves](moving-links.md)
 - [Stale sound](stale-sound.md)
 - [A model tested traces, the uplink's cap and stale sound](links-tested.md)
@@ -56,6 +58,9 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [The browser SDK](browser-sdk.md)
 - [The SDK in an app](native-sdk.md)
 - [A tab's sound, and each link's quality](further-sources.md)
+- [The document camera](document-camera.md)
+- [A test call with no token](test-calls.md)
+- [The faults in the pages of 0.6](page-faults-of-0.6.md)
 - [Effects, devices that come and go, and what a page cannot know by itself](effects-and-devices.md)
 - [Distant copies of the sound](audio-copies.md)
 - [Redundant audio in Firefox](copies-in-firefox.md)
@@ -104,6 +109,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Rooms that moved with no fault](needless-moves.md)
 - [One rule for "clients reach another relay better"](one-reach-rule.md)
 - [A crowd that falls silent is probed a few rooms at a time](silent-crowds.md)
+- [A link that loses nothing gets fewer signs of life and probes](lulls.md)
+- [A watch never has the store replay a long history](resuming-a-watch.md)
 - [An election as soon as the leader's node is found dead](early-election.md)
 - [One busy room in a takeover](hot-room.md)
 - [Waiting for a quorum](waiting-for-a-quorum.md)
@@ -138,6 +145,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 
 - [Names, certificates and keys that change under a running process](reloading.md)
 - [Learning a relay's capacity](capacity.md)
+- [A setting for dedicated cores](dedicated-cores.md)
 - [Knowing that a lesson has begun](begun-lessons.md)
 - [Meeting a shortage of CPU in place](shedding-in-place.md)
 - [Why a survivor collapsed, and the cheaper harms before a pause](short-of-cpu.md)
@@ -147,10 +155,13 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Waiting is free](waiting-is-free.md)
 - [A room in three zones, and slow repairs](three-zones.md)
 - [Succession](succession.md)
+- [A read asks for its own succession alone](reads-beside-successions.md)
 - [The store apart, and monitors in an overload](store-apart.md)
 - [What one store carries, and cells](one-store.md)
 - [A model tested the line and the three zones](model-test-of-the-line.md)
 - [An overload that several relays share](common-overload.md)
+- [A relay takes people as fast as its delay allows](intake.md)
+- [A hitch is not a full network](hitches.md)
 - [A zone as the unit of failure](zones.md)
 - [Regions](regions.md)
 - [Relays that come and go](cluster-url.md)
@@ -185,13 +196,17 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Lesson reports](reports.md)
 - [Recording](recording.md)
 - [A recording is one lesson](one-lesson-one-recording.md)
+- [The export's speed](export-speed.md)
 - [One archive](one-archive.md)
 - [Links to videos](links.md)
 - [Erasures as jobs](erasures.md)
 - [The recorder learns who is being heard](unheard-members.md)
 - [Frames, AV1 and audio copies in the Go client](go-frames.md)
+- [Dating sound that comes late](late-sound.md)
 - [What the operator is shown](operator-figures.md)
 - [Permissions, the waiting room, observers and hours](permissions.md)
+- [H.264](h264.md)
+- [WHIP](whip.md)
 - [Programs in a lesson: a role, and a gateway](gateway.md)
 - [The example application, and a last check of these features](example.md)
 
@@ -216,6 +231,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [The builds behind the figures](figures-by-build.md)
 - [Figures of earlier versions](earlier-figures.md)
 - [Measuring against mediasoup and LiveKit](peers.md)
+- [The viewer's cells beside 0.6](viewer-beside-0.6.md)
 - [A newcomer's trial of the manual](newcomer-trial.md)
 - [What the fixes after version 0.5 cost](cost-of-correctness-fixes.md)
 - [A model tester of the core, at a952c4fe](testers-of-0.5-core.md)
@@ -253,10 +269,15 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Testing the fixes to archives and erasures](testers-of-fixes-archives.md)
 - [A model tested the node's reloading, input, mutes and queues](testers-of-73fedd69-node.md)
 - [A model tested the promises under succession](testers-of-succession.md)
+- [A model tested the reads beside successions](testers-of-reads-beside-successions.md)
+- [A model checked the promises from outside, on 7afc7e1c](testers-of-7afc7e1c-promises.md)
 - [A model tested erasures as jobs](testers-of-erasures.md)
 - [A model tested rollbacks, erasures and parents' links](testers-of-rollbacks-and-erasures.md)
 - [A model tested the notes of bills](testers-of-noted-bills.md)
+- [A model tested the ledger](testers-of-the-ledger.md)
+- [A model tested deleted rooms' bills, reads in a recovery, and messages](testers-of-remains-and-reloads.md)
 - [A test of the fixes to bills, restores and held calls](testers-of-fixes-bills.md)
+- [Wrong answers, checked again](rechecks-of-wrong-answers.md)
 - [A model tested the books and the lessons' API](testers-of-books.md)
 - [Testing the fixes to failover](testers-of-fixes-failover.md)
 - [Testing the fixes for late resends](testers-of-fixes-late-resends.md)
@@ -268,7 +289,18 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested lessons' recordings, links and the one archive](testers-of-one-archive.md)
 - [A model tested the cap, hidden tabs and the bill](testers-of-quality-cap.md)
 - [A model tested assistants and the gateway](testers-of-the-gateway.md)
+- [A model tested the document camera and the test call](testers-of-the-paper-and-the-test-call.md)
+- [A model tested WHIP and H.264](testers-of-whip.md)
+- [A model tested WHIP's dates and a program's mutes together](testers-of-sync.md)
+- [A model tested further sources, programs' dates and WHIP's sessions](testers-of-sources.md)
 - [A model tested the rules for links that move](testers-of-moving-links.md)
 - [A model tested shared links](testers-of-shared-links.md)
+- [A model tested the rule for an overload](testers-of-overload.md)
+- [A model tested the cap on trial, and sound on TURN](testers-of-links.md)
 - [An overload on twenty-one nodes](twenty-one-nodes.md)
 - [A model tested passed dials, lines and silent crowds](testers-of-passed-dials.md)
+- [A model tested the intake, lulls and takeovers that race changes](testers-of-the-intake.md)
+- [A model tested watches, deferred commands and dedicated cores](testers-of-watches.md)
+- [A model tested the rules for hitches](testers-of-hitches.md)
+- [A model reviewed the last fixes and changed tests](testers-of-the-last-fixes.md)
+- [A model made the last check of 0.7, on a4fe2285](last-check-of-0.7.md)

@@ -65,6 +65,42 @@ Four nodes ran Go clients for two minutes on four shared cores. A model's checke
 - **Naming `member.left` by the visit's place in the record** stopped working once visits leave it. A name from the member and the start then collided, where a late visit began at an empty one.
 - **On paper, merging a book's spans across short gaps before subtracting,** as 0.6 did. Every owner's book now passes through that code, so it would have billed each short stay in the waiting room.
 
+## Gaps near the limit
+
+Relays hear a member at moments up to 2.5 s apart. A tester's link was down for 14 to 14.4 s, and the owner failed just after it. The heir knew only an earlier packet, saw over 15 s, and ended the visit.
+The former owner's book then added an adjoining visit of a few seconds, or none if it had under 3 s more. Up to 11 s went unbilled.
+
+**The rule:** a gap between two of a member's visits in one lesson is judged on all books. If they leave no silence of over 15 s in it, and the member was not barred, all of it is late time.
+So a book keeps a span that has not ended for 17 s, since it may be the only proof. The model has a run of silences of 12 to 16 s beside cuts, with a standby that hears a check in each 2.5 s. Before the rule, 28 of 200 seeds left a short gap unbilled, and with it none of 1,000.
+
+The gap is a visit of its own, between two others, [unless the former owner's book is in the store in time](bugs/gap-in-a-failover.md). `member.left` must go out without the word of an owner that may be dead, and lengthening that visit later would bill twice whoever adds up those events.
+
+| Option | Why not |
+| --- | --- |
+| Wait 18 s after a failover | It bills absences of up to 18 s. |
+| Keep a span's gaps, and bill none | The same gap would cost more or less by whether a relay failed. |
+| Keep one visit until the former owner answers, and split it if that shows an absence | That owner may never answer, so it only narrows the case. `member.left` would wait as long. Not built. |
+| Join adjoining visits in the bill | The bill would differ from its `member.left` events. |
+
+My first rule looked only between two stored visits. One seed in 1,000 then had a late visit 8 s after a stored one. Seed 2,420 of the first model left 3.5 s unbilled after a late visit and before a stored one. [That side is now filled](testers-of-the-ledger.md#finds), unless an admission ends the gap.
+
+## A deleted room
+
+Late time is a book less the stored visits, so [a deletion lost it](bugs/late-time-of-a-deleted-room.md).
+
+**The rule:** a room's visits outlast it if some relay may have heard more. That is so if, in its last three days, a lesson had several owners or a visit's end was not seen.
+The write that deletes or replaces the room then stores its last 400 visits under `remains/`, for three days. A book of a room that is gone is judged against those by the same code, up to the deletion.
+
+| Option | Why not |
+| --- | --- |
+| Keep the visits in the record while a former owner is listed | One leaves that list on its clients' word, with its book unread. Then the record can go. |
+| Keep only how far each member was billed | It loses late time between two visits. |
+| Leave remains of every room | One more key for each lesson of an application that deletes its rooms, for three days. |
+| Recover from the ledgers | Every relay would hand in its disk for one room. |
+
+The model lost time in 41 of 150 runs, and now in none of 1,125. A relay that still has a span of a deleted room makes one more read of the store, which was not timed.
+Before cluster version 4, or with no webhook, nothing is left.
+
 ## Costs
 
 `BenchmarkBook` has a relay that owns 750 rooms and stands by for 1,500, with random IDs. One round took 13 ms in each 2 s, on a shared machine. The file has 239 KB, and the store's copy 81 KB.

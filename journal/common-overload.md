@@ -32,6 +32,8 @@ Their tunnels then held every packet for 3 to 4 s, for up to three minutes, whic
 So a relay that shares the overload is no longer a last choice. It counts as having half its cores while it is short, and 85% for a minute after. And a congested relay's rooms go, at the usual slow pace, to any relay that carries under three quarters as much.
 I had expected the starved machines to be the trouble, and looked at them first.
 
+[The intake](intake.md) has since replaced those shares of cores, and the load that a short relay stays under.
+
 ## In the simulator
 
 Twelve relays and 360 pairs, three seeds each. "Without" sets the three relays to 3,000.

@@ -73,3 +73,28 @@ on each page of history, so pages are now slices. The repair scan read the log f
 
 The core is flat: outside AES, prefetching and copies, no function has much over 1% of the relay's time. Only a rewrite with one dense block for each room could approach its roof, and that was not built.
 At 0.3 of the core's time it would give about 1.2 times. The larger gain is [the fast path](../docs/deploying.md#the-fast-path), which takes on the kernel's share.
+
+## Against f80b0d0b: 1.2 times was not reached either
+
+The relay is level with it. On a quiet EPYC machine, `fifth.yaml` on three cores gave 458, 504 and 473 streams a core by its own threads, in turn with 453, 497 and 470.
+Late frames were 0.049, 0.051 and 0.047%, against 0.076, 0.058 and 0.056, and an aim of 0.035. In `sim`, three seeds give both builds the same: 0.08, 0.03 and 0.02%. So a seed decides more than that gap.
+
+The new estimators add about 2% to a profile on one core. The largest part that is no packet's work is [reading the device's queue](bugs/resends-leave-late.md) before resends, at up to 9% with its wakes.
+
+| A reading every 2.5 ms, in two runs | µs of CPU | Context switches |
+| --- | --- | --- |
+| As it is | 274, 300 | 5 to 9 |
+| On a plain socket ([the patch](variants/queues-on-a-plain-socket.patch)) | 213, 217 | 5 |
+| And by a goroutine that lasts | 192, 194 | 4 to 5 |
+| And with no timer on the wait, which is not safe | 166, 167 | 4 |
+| On the shard's own thread, which the kernel's lock could then stall | 75, 82 | 0 |
+
+| Side by side on three cores each, three times | Streams a core, over the build before | Kept |
+| --- | --- | --- |
+| The plain socket, with [fewer wakes](join-cost.md#the-third-attempt-fewer-wakes) | 1.005, 1.005, 1.002 | Only the wakes, for joins |
+| And readings that count as fresh for 20 ms, not 1 | 1.06, 1.03, 1.07 | No |
+
+The machine was crowded by that, and four of the nine runs had no verdict. We expected 3% from the plain socket. Our guess is that three shards keep the one reader busy, so a cheaper reading only brings the next one sooner.
+
+The last row bounds what any change to the readings can gain. It had 1.6 to 4 times the late frames, since an old reading's allowance drops resends.
+Reading only when that allowance would drop one should mend this. But a queue that fills at once would then go unseen for 20 times as long, which weakens the promise on age, so it was not built.

@@ -51,3 +51,47 @@ All 126 scripts ran once, three at a time on five shared cores, and 112 were rig
 | `stale-etcd-read`, `unreadable-relay` | No verdict | `etcdctl` was not installed. |
 | `failover-floods-shared-link`, `storm-on-lossy-links` | No verdict | `bench` was inconclusive. |
 | `death-on-slow-cores`, `slow-cores-move-rooms` | No verdict | The machine was too busy. |
+
+## The scripts of overload, on 518e45d0
+
+Five scripts had been [wrong on 335e89cd](cost-of-correctness-fixes.md#the-scripts-on-335e89cd), and none was traced or compared with a release. They ran again with those of the faults that stop lessons, on four cores of a shared machine. No change to the product came of it.
+The shared uplink's script and all 14 of overload, resends, a failover's flood and the storm were right, once each.
+
+| Script | Figure |
+| --- | --- |
+| `uplink-collapse` | 4% dropped and 1.9% of frames late, against 68 and 43% reported for 0.6 |
+| `rush-keeps-the-store-down`, `starved-store-takes-nothing` | The longest silences were 2.8 and 0.7 s. |
+| `failover-floods-shared-link` | The worst resume took 1.49 s. |
+| `storm-on-lossy-links` | 117% of the link, where 120% is the bound |
+| Four of late resends | None of 4,955 was late. |
+
+Three of the five were right in every run, so their earlier failures stay unexplained: `full-network-stops-the-store` twice, `udp-blocked-newcomer` four times at 1.3 to 1.6 s, and `held-firewall-storm` once.
+
+### Two depend on the host
+
+Later the host withheld about half of the cores' time, though the scripts ask for idle cores. Four of overload were still right on 76593bc9, and these two were not. Each row is one run.
+
+| Case | Build | Time withheld | Result |
+| --- | --- | --- | --- |
+| `connection-limit-swallows-lessons` | 76593bc9 | 47% soon after | 76 of 300 got `full`. A second run had no verdict. |
+| The same with no limit on connections | 76593bc9 | 52% | 62 did not get in. |
+| With the limit | 0.6 | 48% | 122 did not get in. |
+| `rush-keeps-the-store-down` | 76593bc9 | 47% soon after | Silent for 71 s, and not well 40 s after the rush. In two more runs the first lessons did not all start. |
+| | 518e45d0 | 44% | Silent for 68 s, and not well either |
+| | 0.6 | 47% | Silent for 51 s, and well 24 s after the rush. It had no verdict, since the generator lagged. |
+
+The first fails without its trigger, so its refusals are for want of CPU. The limited relay held 22 people in the right run and in the wrong one.
+The second is [an open bug](bugs/rush-keeps-the-store-down.md#when-the-core-slows-further). The first suspect was the change to the store's reads between the two builds, but the earlier one failed as well.
+That start was then played alone, three times on each build in turn. All 80 people got in within 14 s in each of the five runs with up to 42% withheld. In none of the four with 46% or more did they, and each build had such a run.
+
+### Two are out of date
+
+| Script | Why it was wrong | A copy that allows for that |
+| --- | --- | --- |
+| `still-screen-resumes-late`, in 1 of 7 failovers | It takes any decoded frame for the new relay's first. A kept connection still counts those of earlier epochs, so a late keyframe passes for one that was not shown. A trace of 17 failovers found no frame that came before its reader. | It counts only new frames. In 18 failovers each was shown within 40 ms. Three resumes took 1.9 to 2.7 s: see [slides on lossy links](bugs/slides-on-lossy-links-resume-late.md). |
+| `held-storm`, with 707 messages "leaked" | All went to tutors. Since 7790128e an observer may write to tutors, which the script forbids. | It requires those messages, and still forbids an observer's media and messages to others. Right, over 9 faults and 18,744 deliveries. |
+
+## The scripts on 71988638
+
+Four ran at a time, on four cores each of a quiet host. All 19 scripts of this round's wrong answers and main faults were right, and so were the 12 of earlier overloads and faults.
+Of the earlier wrong answers, time allowed 40 of 89. Of those, 39 were right, and `restore-drops-attendance` [cannot run any more](rechecks-of-wrong-answers.md).

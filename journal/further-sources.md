@@ -25,7 +25,7 @@ It has the screen's permission, so the record is unchanged. It shares the screen
 1. In `internal/track`, add it to `Publishable`, and raise `MaxStreams`. If it has a permission of its own, add it to `Sources` and `AllSources`, and lengthen `Denials` and `Unlocks`.
 2. Give `protocol.State` a flag of its name, in `Sends` and `Without`.
 3. In the SDK, add it to `FURTHER` and `TrackSource`, and give it a device in `devices/local.js`. Seats, senders and offers follow those lists.
-4. A video also needs its share of the rate in `Publisher`, and its place in an export. A further m-line has one encoding, in VP8, and is not on demand.
+4. A video also goes in `track.Videos`, and needs its share of the rate in `Publisher` and `endpoint`, and its place in an export. A further m-line has one encoding, in VP8, and is not on demand.
 
 ## Quality
 
@@ -33,6 +33,7 @@ It has the screen's permission, so the record is unchanged. It shares the screen
 The relay already probes a quiet client every 300 ms, so 1.5 s without a reply is `lost`. Upkeep comes only every 2 s, so a silence of over 600 ms starts a timer, which a good link never does.
 The worst case is 2.7 s by a test in virtual time. Two cuts in Chromium showed after 1.9 and 2.0 s.
 A link stops being good with one sample, and any other change needs three in a row. A loss that is unknown shows as `unknown`.
-A new link still shows as good until its first sample, up to 2 s after it connects. Sending `good`, and taking its absence for unknown, was built and ends that, for one more roster in each stay.
-It was not kept: those rosters reshuffle the simulator, and seed 5/5 of `TestLoadEvensOutAfterARelayReturns` then still moved rooms at its limit of 28.4 s. Without them that run ends at 26.75 s. The balancer's slow end is to be fixed first.
+A roster says nothing of a link that has yet to be sampled. So the SDK takes its silence for `good` only 4.2 s after a join, a move or a `lost`. Until then it keeps what it knew, or `unknown`. That costs no byte.
+[Having the relay say `unknown`](variants/unknown-quality-in-rosters.patch) was built twice. It is exact, for one more roster in each stay and each failover.
+Those rosters reshuffle the simulator, and seed 5/5 of `TestLoadEvensOutAfterARelayReturns` then still moved rooms at its limit of 28.4 s, both times. Without them that run ends at 26.75 s. So the balancer's end is near its limit, which is not fixed.
 While a relay rations packets it probes only some rooms, so a client that neither gets nor sends media may then be shown as lost. That was not run.

@@ -79,7 +79,7 @@ The codec takes three quarters of the time: about 250 µs to encode and 2 × 90 
 - `--plain-http` and `--metrics-listen` are off for the reasons that [a node's are](switches.md).
 - The example's recognizer misheard "seven times six" even with no codec between, so its test asks for nine times five, which it heard at five offsets of five.
 
-WHIP is to be a second route of `Gateway.Handler`. `join` gives it the token, the limit, the trust and the shutdown.
+[WHIP](whip.md) is a second route of `Gateway.Handler`. `join` gives it the token, the limit, the trust and the shutdown.
 
 ## Copies from the Go client
 

@@ -83,5 +83,10 @@ Neither is large enough to time by itself: 3% fewer messages is about 1% of a re
 
 The hold also lowered the fairness of a thinned `crowd` to 0.89 on one seed of 20, where the worst had been 0.92. With no hold in a connection's first 3 s, the worst was 0.92 again.
 
-**Not tried.** The wait costs only as long as a run takes on the viewer's link. Where that link is ten times the media's rate, holding should be free, and
-would save a third of a pair's messages. The relay would first have to measure a downlink's own rate, as it does an uplink's. None of `capacity`'s links is that fast.
+## Fast links
+
+The wait costs only as long as a run takes on the viewer's link. So a link whose pairs of packets arrive at 16 Mbit/s is paced at that rate, and a frame's run leaves in one tick.
+In Chromium on 30 Mbit/s, the picture's median delay was 105 ms against 129, in one run of 15 s each. An earlier trial had gained 18 ms in three runs. `sim` shows no gain, so it is in the browser's buffer.
+
+Pairs pass a policer or a tiny buffer as fast. Comparing the loss of bursts with that of single packets left 1 to 2% of resends there, so any loss in a burst now ends it for 30 s. A lossy radio therefore never gets it.
+It starts after a call's first 10 s, in which a crowd is found. That also keeps it out of the test of a route that grows by 550 ms, which failed with it on its one seed. On 48 such viewers it cost 4 to 6% of the rate, and on 150 [as many failed without it](testers-of-overload.md#what-held).

@@ -49,6 +49,8 @@ Six new seeds of `school8` [keep its picture](../docs/performance.md#behind-a-sc
 Seeds differ by more than the rows do, so it stays at six. The one earlier run lies within that range, so no regression is shown.
 The student's picture took 34 and 40 keyframes a minute in the traced runs. Why its chain breaks so often is the next thing to trace.
 
+A bond that grew to six or fewer is [now refilled as soon as it wears](stale-sound.md#a-buffer-for-overtaken-frames), too.
+
 ## What went wrong: a crowd on a full uplink
 
 One run of `internal/lab/school` passed, and we took that for enough. Its uplink then failed 2 runs of 10. The rules that drain a crowd's queue applied only to bonds, and a queue that merely stands is no stall.

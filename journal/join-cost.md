@@ -113,6 +113,8 @@ A pair's two joins make 12 calls with 48 kB, where they had 63. `TestAJoinMakesF
 
 With both, a join would be at about 0.55 to 0.6. The rest is spread over a hundred functions.
 
+Neither has been built. After [the work on waiting](waiting-is-free.md#after-a-zones-loss), a join took 22.4, 22.6 and 23.0 ms, in turn with 27.1, 27.5 and 26.3 for f80b0d0b. That is 0.84, at 40 joins a second on four cores.
+
 **A wrong guess.** The first profile after the stream read 0.78, and the next 0.70, so the aim looked near. Their baseline was one run that the busy machine had slowed. The store's figure, which no change touched, shows such a run.
 
 ## What went
@@ -136,3 +138,26 @@ That is 110 lines of source and two durations. Splitting the SDK's `failover.js`
 | `dialler.js` | A socket still needs its WebSocket within 6 s. |
 | The aliases in `api/types.go` | Inlining them changed over 80 files, and saved about 20 lines. |
 | `Witness`'s own checks for a copy and a lapse | It times reports and `Comparison` times turns, and those differ once probes slow down. |
+
+## The third attempt: fewer wakes
+
+**Missed again: a join costs about 0.7 of f80b0d0b's.** On four cores of a quiet EPYC machine, at 40 joins a second, it took 19.4, 19.1 and 16.8 ms, in turn with 27.6, 25.3 and 26.0. Only 5% of that is this attempt's. The earlier 0.84 was from another machine.
+
+A trace of context switches showed shards waking three times as often in a rush as their ticks need. Most wakes were for commands that change nothing before the next tick, such as a new session, its views, or a standby's handshake.
+Those now wait for the tick, in their order (`Mailbox.Defer`). So do probes and values for a control channel, which leave up to a tick later. An owner's handshake and any call that waits for its answer still wake the shard.
+Side by side, that took 26.1, 24.5 and 21.9 ms, against 26.9, 26.8 and 22.9: **3 to 8%.**
+
+Nothing else that is small reaches 3%, so none of these was built. Shares are of `tools/joincost`'s profile, and of two relays' in the peak's rush on 40 machines.
+
+| Part | Tool, % | Peak, % | What could go |
+| --- | --- | --- | --- |
+| pion's handshake | 15 | 7 | See above |
+| TLS handshakes | 5.5 | 4.7 | Only with the first standby's socket |
+| The collector | 4 | 8 | More headroom would help only thinned media. Real history fills the heap, and sets the headroom. |
+| Growing stacks | 4 | 3 | About half, by a pool of goroutines. Those would outlive the `synctest` bubbles that start them. |
+| Reading records | 3 | | A fifth |
+| Compression; writing SDP | 1.8; 1.5 | 1.4; 0.8 | Perhaps half of each |
+| The cluster's periodic walks over rooms | 2 | 4.6 | No walk is over 2.2% |
+
+**A wrong guess.** We took the 67,000 context switches a second of a machine at the peak for the relay's. They follow its packets: 14,500 a second with almost none, and about one more for each packet sent. So most are probably the test network's tunnel, though no trace there divides them.
+Packets for a join were not reduced. The two large steps under "What stands in the way" remain.

@@ -39,7 +39,7 @@ I first tried to do without the relay's word, in the outline of Chromium's buffe
 A listener cannot tell the two kinds of link apart. Nor is there a middle way: a limit of 400 ms on TURN still concealed 12.4% of the tutor's view, and 74% was late.
 A limit that rises to the recent spells' own waits saved at most 1.3 points of concealment on the traces, and made 10 to 23% late. So the target of 6% concealed is still missed.
 
-**2. [A radio's fade was taken for a full uplink](bugs/heavy-loss-taken-for-overload.md).** On real processes in `bench`, ten lessons had 1,185 kbit/s in f80b0d0b, 725 before the fix and 1,197 after. Some of it stays open. One run in Chromium, with 50% loss for 4 s, did not show it.
+**2. [A radio's fade was taken for a full uplink](overload.md#the-rule-that-it-replaced).** On real processes in `bench`, ten lessons had 1,185 kbit/s in f80b0d0b, 725 before the fix and 1,197 after. Some of it stays open. One run in Chromium, with 50% loss for 4 s, did not show it.
 
 **3. Two times of a trace that were 1e-320 ms apart made `sim` panic.** They are refused now.
 

@@ -16,7 +16,7 @@ Only the last was built. The others were ruled out by reasoning.
 The relay's state is soft. After a move the senders post again, and recipients drop repeats by one number for each sending client. Nothing is made or sent until a room's first message.
 
 - **Who is waited for** is anyone heard in the last 20 s who has not said `leave`, and after a takeover anyone whom the record has as present in the 30 s before. Absence counts only while
-  somebody else is heard. Otherwise the first to return from a relay's pause would have messages confirmed that nobody got.
+  somebody else is heard. Otherwise the first to return from a relay's pause would have messages confirmed that nobody got. For a sender who follows late, it counts [from their own arrival](bugs/two-left-behind-lose-messages.md).
 - **A crashed tab makes 20 s of promises reject,** with its member's id. Resolving them would be quieter, but the relay cannot tell a crash from an outage of 21 s.
 - **The wait was first attendance's 15 s.** But a page takes up to 2.5 s to connect again, so in a model's test an outage of 14 s cost a Chromium tab all of its 887 messages.
 - **A refusal can be lost in a failover.** Say message 8 missed Bob, who then gets 9. The sender posts 8 again, Bob confirms it as a repeat, and the promise resolves wrongly.

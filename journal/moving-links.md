@@ -79,8 +79,57 @@ The patches [`moving-link-rules`](variants/moving-link-rules.patch) and [`moving
 
 ## What is worse, or still missed
 
-- [A fast link that has moved and then falls far](bugs/second-fall-delays-sound.md) still makes about twice as much sound late as before. [A later test](testers-of-moving-links.md) changed when the window ends and how large it is, and has newer figures.
+- A fast link that had moved and then fell far made about twice as much sound late as before, [until the sound got thinner](#thin-sound-and-more-margin-under-loss). [A later test](testers-of-moving-links.md) changed when the window ends and how large it is, and has newer figures.
 - On a made-up random walk between 250 kbit/s and 6 Mbit/s, the downlink's rate doubled and late frames fell from 4.3 to 0.7%, but late audio rose from 2.7 to 5.3%, and frozen time from 1.9 to 3.9%. The uplink's late frames fell from 10.6 to 1.5%, at half the rate.
 - `lossy` misses both targets narrowly. In its worst spells the link carries little more than the sound, and a repair behind that queue is past the age limit.
 - A link's first dip meets none of this, so the sound still takes about 5 s to recover from a single one. Concealment is over 6% in three of Chromium's four views.
 - TCP is left out, and stale sound on lossy TURN [is as it was](links-tested.md#finds).
+
+## Thin sound, and more margin under loss
+
+A later pass took up `lossy`, and the second fall. [`restless-link-trials`](variants/restless-link-trials.patch) has every trial behind a switch, on commit f56a07b1, with a log of one lesson.
+
+**The second fall.** The log showed 30 kB going into the link in the first 0.7 s, which no window can prevent. The harm was in the draining: sound of 91 kbit/s leaves 24 of a link of 115, so that took 10 s.
+Before the window, the first dip had simply left the publisher slow. A *first* fall to 115 kbit/s was worse than either, with 38% of the sound late. So the cure is in the sound's own rate, and not in the window:
+
+- While a downlink is under 330 kbit/s or an uplink under 200, and for 20 s after, microphones send 20 kbit/s with no copies, which is 47 on the wire. With loss they send 16 with one copy.
+- A restless link under 400 kbit/s with a queue of 150 ms is sent no video.
+
+Late audio %, in eight lessons each:
+
+| | 8,000 to 140 | 8,000 to 115 | 3,000 to 115 | 8,000 to 210 | A first fall to 115 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 13.0 | 26.9 | 12.1 | 9.0 | 37.9 |
+| Thin sound alone | 10.5 | 12.5 | 3.9 | 6.5 | 16.8 |
+| A window of 0.7 alone, which costs `deep` 49 kbit/s | 10.1 | 21.5 | 11.1 | 6.6 | 37.9 |
+| **Thin sound, and no video into a clogged link** | 6.9 | 10.3 | 4.7 | 4.1 | 16.8 |
+
+With 8% loss as well, a fall from 8,000 to 115 still has 38% late, as before, and one to 140 has 23% for 38.
+
+**`lossy`.** Most of its freezes are a cover that broke: behind a queue of 300 ms, word of a loss comes after the age limit. Points of late frames; points of frozen time; kbit/s. Under 0.15 is noise.
+
+| Rule | Change |
+| --- | --- |
+| A lossy link keeps 0.7 of its window and of both margins | −0.55; −0.75; −82 |
+| Thin sound | −0.2; −0.25; 0 |
+| No blind copies of sound or the large camera, no probes, no NACKs for sound into an uplink's queue, and the cover's NACKs repeated through it | Together −0.15; −0.2; +4. Each alone is noise. |
+| The window outlasts a thin spell twice as long | −0.1; −0.1; 0 |
+
+Late frames %; frozen %; kbit/s. Seed 5 had 4.6; 7.2; 796 on `lossy` before, and 2.6; 2.8; 923 on `deep`. With the last build and seed 41, which nothing was tuned on, `lossy` has **4.0; 6.1; 726** and `deep` 2.75; 2.8; 933.
+Four other seeds had 3.7 to 3.8 and 5.9 to 6.0 just before the uplink's threshold was lowered. So `lossy` sits on its targets of 4 and 6, with no room to spare.
+
+### What lost
+
+- **A window that never ends on a lossy link** gained 0.1 more of each. But a lasting fall to 210 kbit/s then had 25% of its sound late, for 7.
+- **The lower margins on every link** took `deep` to 840 kbit/s, under its target, for 0.15 points.
+- **Thin sound from 400 kbit/s** caught the link of `swing-av1`, whose late audio rose from 0.22 to 0.29%. From 330 on an uplink, it left room for more video behind a policer, and 2.8% of that was late, against a bound of 2.
+- **A move from 60 ms** gained 0.15 points, and cut `swing-av1` from 630 to 487 kbit/s.
+- **A least pace for the cover, with no hold in a silence,** gained nothing on the traces, and tripled the late sound of a fall to 210 kbit/s.
+- **Restless during the first long queue** gained 0.1 to 0.3 points of frozen time. It still cannot tell a longer route.
+- More copies of the cover, resting the large camera for an uplink's queue, no keyframe on a guess, and a longer wait for the cover's packets gained nothing.
+
+### Rules that went
+
+Each was taken out alone, and `swing-av1` was no worse: the limit on what an overflow may cut, and the backlog's part in the fill of a link's own bottleneck.
+So did "a second move within 15 s makes a link restless". It mostly caught one fall twice, and without it `swing-av1` has 655 kbit/s for 619, and the traces the same. That is three constants.
+Holding a fallen link's estimate to its measured rate gained nothing there either. But without it a crowd with no common network had 16% of its frames late, against a bound of 12, so it stays.

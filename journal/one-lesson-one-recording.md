@@ -18,6 +18,11 @@ The time between a member's visits is cut out, since the tutor may then be talki
 
 **A recorder can stay from one lesson into the next,** and hears of the new take only from a claim. Its old folder may then have the next child's first moments. Whoever first shows there after the next lesson has begun is left out.
 
+**A recorder's token names the lesson of its folder, and a relay lets it into no other.** A claim needs no store, so an owner that had been cut off offered a lesson that had ended at its heir. The token was good for the room, so the recorder joined the next lesson, replaced the right recorder, and stored 0.2 s of the next child under the first lesson's ID. A model tester saw that once, and 40 aimed runs did not repeat it.
+The relay used to take a recorder's lesson to be the one in which it joined. Now the store's record is compared with the token at each join, before anyone is replaced, and the owner's at each change, a takeover included. A recorder that dials again in a later lesson is refused by the same rule.
+Asking the store at each claim would leave the time between the claim and the join, and a check in the recorder would come after the replacement. A lesson keeps its ID through a failover, so its own recorder is never refused.
+A node of 0.6 neither writes nor reads the lesson in a token. A claim or a join there goes as before.
+
 **The picture is 1600 by 900, with cells by the most cameras at once.** Cameras take cells as intervals take colours, and microphones share the mixer's inputs in the same way.
 Laying out anew at each join would use the picture better, but each decoder scales to its cell, and would have to begin again from a keyframe that may be a minute old.
 1280 by 720 is cheaper, but leaves a shared screen less than the 1280 by 720 that it had.

@@ -44,9 +44,22 @@ The watches gained no step, so they stay out: the patch [`watches-in-the-backgro
 **Cells are not worth building for 40 relays.** On 40 machines the leader used 1.2 cores while 1,850 people a second got in, with no lessons ending. What gave way was the relays' networks.
 Cells are needed from about 2,500 joins a second, or 50 relays, for a margin of one half. These come first, since each is small:
 
-1. A change reads the restores' waits in a call of its own, twice a lesson. Read them in the write.
-2. Tokens for one room that are asked for together can share a read, as dials do.
-3. Tell the watches in the background.
+1. Let a node's writes of different rooms share a transaction, as its joins do. Five of a lesson's calls are writes.
+2. Let a room's first join read one member, since its write confirms the read.
+
+## Fewer calls
+
+A change now reads the restores' waits with its room, and compares them in its write. That saves two of a lesson's twelve calls. A token's read is a `Get`, which has three keys in place of four, and shares a call once two are under way.
+The method is as above, with three runs in turn. The two changes were measured together.
+
+| A change's p99 in ms, and failed calls | 1,488 a second | 1,700 | 1,942 | Members' ms a lesson, at 1,700 |
+| --- | --- | --- | --- | --- |
+| Before | 838, 129, 63; 114, 0, 0 | 612, 434, 167; 72, 59, 0 | 1,057, 791, 611; 326, 165, 28 | 8.9, 8.7, 7.9 |
+| **Fewer calls (kept)** | 62, 131, 59 | 163, 285, 409 | 457, 663, 1,364; 0, 0, 242 | 8.1, 7.8, 8.1 |
+| Also the watches in the background | 100, 209, 180 | 175, 275, 348 | 401, 1,156, 745; 0, 39, 0 | 7.7, 7.5, 7.4 |
+
+**The target is still missed.** At 1,700 no call failed, where two runs of three had, but no run was within 100 ms. The host withheld 1 to 11 CPU-seconds from the first row's runs, and 23 to 90 from each pair of the others, so the gain is not shown beyond the noise.
+The calls that went were the cheapest, since neither needed the quorum. The watches again gained no step. The benchmark's 40 relays are one process with one collector, and how much of the p99 is theirs is not known.
 
 ## A design for cells
 

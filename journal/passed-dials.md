@@ -38,6 +38,16 @@ Entries are ms: median, p90, worst.
 
 The tutor saw one of Chromium's students only after 3.2 s, and one of Firefox's after 6.2 s. We traced neither. The redirected joins had none over 3 s either, so these samples do not show that the tail is shorter.
 
+On a quiet machine of 32 cores, in turn with 0.6, with eight rooms and 200 joins a run:
+
+| Seed | 0.6: first picture | c21fa47a | Over 3 s |
+| --- | --- | --- | --- |
+| 8201 | 1478, 2021, 3397 | 1156, 1608, 2880 | 1, and now 0 |
+| 8202 | 1498, 2091, 2974 | 1050, 1598, 2987 | 0 |
+| 8203 | 1449, 2072, 2970 | 1104, 1718, 2339 | 0 |
+
+Those runs also showed newcomers whom the tutor did not see for up to 22 s. That was [a false group](shared-links.md), and is mended.
+
 **The p90 is missed.** A join through a balancer now takes what [one at the owner](tickets.md#figures) does, and that is the next limit. It is five round trips under loss, and then a keyframe. Only `prepare` removes those.
 
 **What failed.** Go's HTTP/2 client closes a request's body as soon as the server has finished. That body was the pipe into which the reply was still being copied, so each ticket was lost, while WebSockets worked.

@@ -53,3 +53,19 @@ adapted to that libsrtp. Newer mediasoup releases, Galene and Janus were not run
   no late frame. Two at 0dc5e5c, beside the test suite, had 20% and 1.9% late, with kernel drops. The docs therefore
   give the 946 streams that the peers carried, and not the better figure.
 - The peers' repair and storm rows were measured a day before Brightrelay's last ones.
+
+## This version in the viewer
+
+    node tools/viewer/play.js --video best --seeds 6001 --seconds 30 a b g aslide
+
+Each cell ran once, on four cores of a busy machine, where the viewer asks for eight. The encoders kept their frame rates. The peers were not run again: their figures are means of three to five runs of 50 s, from before version 0.3.
+
+| The student's view | Frozen %; concealed %; dB | Small, % of the time | Picture's delay, ms | mediasoup's | LiveKit's |
+| --- | --- | --- | --- | --- | --- |
+| `a` | 0.7; 0.1; 39.9 | 5 | 295 | 317 | 296 |
+| `b` | 0; 0.8; 39.6 | 5 | 361 | 469 | 277 |
+| `g` | 1.3; 0.2; 39.0 | 8 | 397 | 265 | 406 |
+| `aslide` | 0; 0.1; 45.0 | | 435 | | 417 |
+
+The tutor's view froze 2.6, 0 and 2.0% in the first three. The camera is 0.6 to 1.5 dB less sharp than in six seeds of version 0.3. [Earlier builds were no sharper](testers-of-overload.md#in-chromium) in such short runs, so that shows no regression, and rules none out.
+VP8 had no verdict. Its encoders made 19 to 23 frames a second on those cores, and fewer when the host then took half of their time. The cells `one15`, `oneboth`, `onefar` and `oneslide` need fewer cores.

@@ -30,6 +30,9 @@ A new page may not know the owner. So a node with no quorum reads the room from 
 | Carry the client's id across a reload, in `sessionStorage` | A page cannot tell a reload from a close, so it could never say `leave`. A duplicated tab would share the id. It would not serve the Go client. |
 | Keep the connection until it is replaced | It mends only link outages under 30 s, and the relay would have to keep its end as long. The rule above covers them with no change to the clients' timers. It would save one handshake. |
 
+Three open bugs are one kind: the member's client is off the list, or may be. [One left before `isolated`](bugs/early-outage-cannot-return.md), [one's `leave` was lost](bugs/reload-while-reconnecting-stays-out.md), and [one was dropped earlier](bugs/dropped-before-the-quorum.md).
+One rule for all would let such a member in, and give them media only with clients that are listed. It fails on paper: a removed member who is listed, and falsely says `switched`, gets their media after the acknowledgement. So they stay open until an owner has a lease.
+
 Our first guess was that reloads could not be made safe at all. What changed that was seeing that the new client need not be listed, as long as the old one stays so.
 
 ## The cost

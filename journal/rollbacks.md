@@ -2,60 +2,105 @@
 
 ## The problem
 
-A book keeps a span until a stored visit covers it. A store that returns to a snapshot has lost visits whose bills were sent. So a relay that was down meanwhile [billed them again](bugs/old-book-after-a-snapshot.md), under another ID.
-The same bytes must be billed if the store only went down, and that relay has the one disk that is left. So the book alone cannot decide.
+A store that returns to a snapshot has lost visits and bills. Some of those bills have reached the receiver, and some have not. The relays' disks still have books, which look the same in either case.
+
+Model testers showed three wrong answers on three nodes with an external etcd, and a fourth was known on paper:
+
+| Case | What happened |
+| --- | --- |
+| The receiver answered 503 from a lesson's end until the stop | No bill ever came. |
+| A student left after 15 s of a lesson that ran on, with the snapshot at 5 s | They were billed 4 s. |
+| The disks were full, or took 3 s to sync, when a bill left | It came again under another ID, with 12 s of its 13. |
+| A relay was cut off, served a lesson, and died | That time was never billed. |
+
+All came from one guess, which [the design before](#the-design-before) made: that lost history had sent the bill of every lesson that ended in it.
 
 ## The rule
 
-Lost history has sent the bill of every lesson that ended in it.
+**A disk forgets nothing that a snapshot may lack, and lost history is billed again from all disks, under its own IDs.** The receiver drops what it has had, so nobody needs to know what was delivered.
 
 | | |
 | --- | --- |
-| Noticing | While a relay has a book, it writes a heartbeat to the store, and notes on its disk the last that the store took. A store with an earlier one has lost the time between. |
-| Its end | Each relay's disk may show a later one. So late time from that period waits until every listed relay has started or is forgotten. The log names them. |
-| Late time | It is dropped if its lesson ended 15 s before the history did. It is billed if the lesson lasted to the end, or if its book then still saw it unbilled in the room's record. |
-| The next lesson | A book notes the number of the latest lesson that it saw. A record whose events have not reached that has gone back, so its running lesson is ended before the book can lengthen it. |
+| The ledger | A span leaves a book only for the relay's ledger, as the stored visit that covers it. The ledger also gets each lesson's number and metadata, and each bill before its first try. It is only appended to. |
+| Noticing | While a relay has a book, it writes a heartbeat to the store, and notes on its disk the last that the store took. An idle one notes the latest of the others, every 30 s. A store with an earlier one has gone back. So has one whose record lacks a lesson that a book saw. |
+| Suspending | From then on, any write takes a lesson that the snapshot has running out of its record, and sends nothing. Its people reconnect to a new lesson. |
+| Handing in | Each relay stores its ledger since the snapshot, and its last book, in 256 shares by room. Then its heartbeat says so. |
+| Recovering | Once every listed relay has, the sweep gives each room's entries to `Room.Recover`. That also works for a room that the snapshot does not have. |
 
-A store that is rebuilt from a backup has no heartbeats, so the same rule covers it.
+`Recover` has two cases. If a ledger or the store has a lesson's first bill, that is sent as it was, and any other time makes a further bill. If not, all of the lesson's time goes into one bill, under the ID that it would have had.
+So a bill that left a full disk is repeated under its own ID, and no further bill follows it.
 
-## The last bills
+A store that was rebuilt has another identity, and none of the rooms. It gets no ledger, since a restore ends the backup's lessons by itself.
 
-The rule above [billed twice](bugs/ended-just-before-a-snapshots-return.md) a lesson that was ended in the history's last 15 s. So a node notes each bill's room and end on its disk, before it sends it.
-The note goes once the disk has a heartbeat 17 s later, from when the rule above holds alone. A process writes the notes that it finds into their rooms before its first heartbeat, and lost history is not billed again up to there. A note [from after the return](bugs/later-note-hides-a-lost-lesson.md) does not count.
+## The assumption
 
-It costs one small synced write before each bill, shared by bills that leave together. [A tester timed that](testers-of-noted-bills.md#the-wait-for-a-note). A disk that fails or takes over a second is not waited for, so [its bill can come twice](bugs/full-disk-bills-twice-after-a-snapshot.md). A bill that the receiver had not taken by the stop [is lost](bugs/undelivered-bill-lost-with-a-snapshot.md).
+A node that starts first, with no file from after the snapshot, sees a power cut. So does every node, if whole machines have gone back.
+After a power cut, a lesson must be billed without the relays that stay down, and one that returns must add what only it heard. After a snapshot, the first bill passes for a repeat, and the addition may be time that the lost bill had. The bytes are the same.
 
-| Design, on paper | Why not |
-| --- | --- |
-| A window of 6 s for 15 | It is only narrower, and loses more lessons whose relays all died. |
-| Each book notes that its lesson ended | A kill within 2 s of the bill comes before the note, and an owner may let go of the room sooner. |
-| The notes ride in the heartbeat | Every node reads those, for good. A sender that starts first may not yet see that history was lost. |
-| Late time takes the lesson's own ID, now that books have its number | Only the first of several books could. The others would still send further bills. |
+Only suspending every lesson at every restart would close that. Each ordinary bill would then wait for the last dead relay, and each lesson and recording would be split. One disk that has a later heartbeat is enough, if its node starts first.
+
+[A tester](testers-of-the-ledger.md#the-assumption) checked this. It held only once idle relays noted heartbeats too, which takes them up to 40 s.
 
 ## Options
 
-Only the last was built.
-
 | Design | Why not |
 | --- | --- |
-| Note each bill's spans in the archive, and subtract them. | It is exact, but the default cluster has no archive, and every bill would wait for one. |
-| Keep billed spans on the relays' disks. | A book may return after weeks: about 4 MB a day on a full relay, by computation, with members' IDs that outlast their room. A late bill would have to ask every relay. |
-| Compare revisions. | They grow past the old ones after the start, and etcd can bump them in a restore. |
-| Send late time under the lesson's first ID. | The receiver drops it also when it is new. A lesson that began after the snapshot has no known ID. |
-| Heartbeats | |
+| Books keep each span until its bill is delivered | Delivery is known only to the sender, and one refused event would hold three days of spans in a file that is written every 2 s. It also drops the billed visits, which a dead relay's book must be held against. |
+| IDs alone, with no bills in the ledger | Nothing then shows what the first bill held, so time that only a dead relay heard is lost. |
+| Each relay puts its visits back by itself | The first would send the lesson's bill with a part of it, and the receiver keeps the first. |
+| Note each bill's spans in the archive | The default cluster has none, and every bill would wait for one. |
+| Compare revisions | They grow past the old ones after the start, and etcd can bump them in a restore. |
 
-My first rule went by the lesson's end alone. On paper that lost a whole lesson whose ending the store had been slow to write, so a book that was kept to the end is believed.
+## The design before
 
-## Costs and limits
-
-- One more small write with each book, and one read for each node in 30 s. A relay's key is never deleted.
-- Time from the lost history that only a dead relay had heard is not billed. The other disks cannot tell it from time that was.
-- A visit that ended after the snapshot, in a lesson that still ran, is not billed: its span left the books once the store had it. A second model checked that against the code. It is a choice, and so [an open bug](bugs/ended-visit-lost-with-a-snapshot.md).
-  Books could keep such spans until their lesson is billed. Each relay that has lost the room would then have to keep asking the store about it, in every lesson, for the sake of an operator who has chosen to discard confirmed writes. That was not built.
-- If every disk that ran to the end is put back too, nothing shows the lost history. That is the twin, and [an assumption](../docs/promises.md#bills-recordings-and-reports).
+It lasted until f56a07b1. Late time of the lost period was dropped, unless its lesson had lasted to that period's end, or its book had then still seen it unbilled.
+That [billed twice](bugs/ended-just-before-a-snapshots-return.md) a lesson that ended in the last 15 s, so senders noted each bill's end for 17 s, and wrote those notes into the rooms after a restart. A note from after the return then [hid a lesson](bugs/later-note-hides-a-lost-lesson.md), which took another rule. One more ended a lesson that a book had outrun.
+All of these are gone, with the guess at when the history ended.
 
 ## Evidence
 
-`TestAReturnToASnapshotBillsEachSecondOnce` has 16 cases: the snapshot before or in the lesson, a dead owner or standby, who starts first, and a lesson that was billed or still ran. Without the rule, 7 billed 42 to 47 s for 30.
+`TestAReturnToASnapshotBillsNoSecondTwiceAndLosesNoneThatADiskHas` adds a snapshot and a return to [the model's faults](books.md#the-model). Relays start up to 70 s apart, and the receiver refuses from some time on.
+One seed in eight has two returns, one has disks that fill, and one has disks that go back to times of their own. The last two owe nothing that no disk has. The judge sees only the first bill of each ID.
 
-A model ran three nodes once with each build, with eight lessons of Go clients. Four began after the snapshot, and two still ran when all nodes were killed. Before, five were billed 13 s too long. With the rule the six that had ended were right to the second, and the other two were 2 and 4 s short, against 1 s before. That was not traced: a book is saved every 2 s, and late pieces of up to 3 s are not billed.
+| Taken out | Wrong seeds of 200 | Scripted tests that fail |
+| --- | --- | --- |
+| Nothing | 0 | 0 |
+| Visits in the ledger | 50 | 1 |
+| Suspending | 19 | 4 |
+| Bills in the ledger | 1 | 1 |
+| The wait for every relay | 0, since the sweep takes a minute anyway | 3 |
+
+All of 3,000 seeds are right.
+
+The tester's rig then ran again on three processes, with three lessons in each case. Every lesson had one bill, under its own ID.
+
+| Case | Heard | Billed before | Billed now |
+| --- | --- | --- | --- |
+| The receiver refuses | 12 s | 0 | 12 s |
+| A student leaves a running lesson | 15 s | 4 s | 15 s |
+| Full disks | 13 s | 25 s | 13 s |
+| Syncs of 3 s | 15 s | Twice | 15 s |
+| Rooms that are younger than the snapshot: one ended, one deleted, one running | 12, 12 and 17 s | Not run | 12, 12 and 17 s, with their metadata |
+| The clients stay, and reconnect | 19 s, then 20 s | Not run | Two lessons, of 19 s and 18 to 20 s |
+| Rooms are deleted or made anew just after the return | 20 s | Not run | 20 s |
+
+## What failed
+
+- **The first build handed in only the book that outran a record,** and announced no loss. The snapshot's own books then made a further bill of 18 s. Such a book now counts as a heartbeat, which deleted that path.
+- **Pieces of up to 3 s were dropped, as for late time.** Two seeds in 3,000 lost 4 s that two relays had each heard half of. A first bill now takes them.
+- **Spans were taken once each.** A standby's is not believed past an end that an owner saw, so the order mattered, in one seed of 2,000.
+- **One seed in 3,000 billed 2 s twice, by a fault of late time itself.** A bar lasted until the next visit, and a late visit from before the bar counted as that. The inverted cut then doubled a span. It needs no snapshot: `TestALateVisitBeforeABarLeavesThatBarInForce` billed 6 s twice, and 8 s in the waiting room.
+- **Relays appended to shared books.** Forty of them would rewrite each forty times: 6 GB for a day, by computation. Each now writes its own, and one transaction drops a share.
+- **Two seeds in 6,000 billed twice when no disk had a later heartbeat.** That is the assumption, and the model now keeps to it.
+
+## Costs and limits
+
+- A lesson adds about ten small entries to its relays' ledgers. They stay for three days, as an undelivered event does. The day around a relay's death stays until it returns or is forgotten.
+- Members' IDs outlast their room by that long.
+- Each heartbeat reads the others first.
+- A bill waits for one synced append. `BenchmarkNoteBill` ran once on busy cores. At 810 bills a second its median is 1.7 ms, from 30 ms with the notes, and at 20 it is 1.3 ms.
+- After a return, the lost period's bills wait for every listed relay, and then up to a minute. All are sent again, with `lesson.started`, `member.left` and `report.ready` for those that are rebuilt. No `member.joined` is.
+- A relay that joined after the snapshot is not listed, so it is not awaited. If it starts late, its time comes as a further bill.
+- If all nodes stop within one heartbeat of the snapshot, 2 to 10 s, and no lesson has begun, that passes for a power cut.
+- A disk that takes no writes has no evidence. If its bill was delivered, time that only a dead relay heard is lost with the repeat.
+- One node recovered 10,000 lessons in 30 s, with 12 s of CPU. The peak's three days were not timed.

@@ -79,11 +79,65 @@ The patch [`shared-link-trials`](variants/shared-link-trials.patch) has the earl
 - **A member with a narrower link of its own** was raised to the share again after 3 s, and had 12% of its frames late. It now has to grow back by itself.
 - **Fast growth of an unused share.** Publishers that rested all resumed at a share that nothing had tested, into 42% of loss. It grows fast only up to what the link has carried.
 
+## Later changes
+
+Late frames in %, as the mean and the worst of twelve new seeds: 0.9 and 2.3 on 8 Mbit/s and 30 ms, and 0.6 and 0.8 on 16 Mbit/s and 15 ms.
+
+- A round with an overflow counts twice towards the first share. That took the second link from 0.9 to 0.5.
+- A group that was found in parts took the first part's rate for the link's, and left pictures paused for 20 s. One seed of a rush had 27% late, and now 8 at worst.
+- The first two cuts take at most 12% below a picture's share, since members now [cut for heavy loss themselves](overload.md).
+- A member with trouble of its own while the groups are calm must agree twice, and is not invited. Lossy and thin links at a school's address kept 97 and 96% of their rate, and keep 100 and 98.
+- Slower growth, an earlier sign of a full link and a wider spread of shares gained nothing beyond the seeds' spread.
+
+## A school on real processes
+
+`brightrelay bench school` puts 25 students of different lessons behind one link of 10 Mbit/s each way. Their rooms are on three relay processes, and the busiest is killed 10 s into the measured 30.
+These are three new seeds on four cores of a busy machine, which simulations shared. The late frames include the takeover. Each run moved 9 rooms, met its bounds and kept all five promises.
+
+| Seed | Late frames, % | Late sound, % | Resume: median, worst, ms | Dropped down, up, % | kbit/s of video |
+| --- | --- | --- | --- | --- | --- |
+| 71 | 1.2 | 0.4 | 875, 2,423 | 0.1, 2.0 | 199 |
+| 72 | 1.5 | 0.7 | 794, 2,538 | 0.5, 1.5 | 178 |
+| 73 | 1.8 | 0.6 | 603, 2,228 | 0.4, 2.3 | 177 |
+
+So frames miss the 1% that a school without a fault is held to. The worst resumes are within 0.5 s of the promise.
+
+## Radios at one address
+
+In 8 of 600 joins in Chromium, the tutor saw the student only after 3 s, and once after 22 s, though all else had come. All 16 people had one network, and 15% of loss on radios of their own.
+A log of the relay showed a tutor held to a share of 100 kbit/s, which paused the newcomer's picture. No probe is sent under a share, and it grows by 1.5% a second or little more. The worst joins themselves were not logged.
+
+There were two causes:
+
+- **A last sample was repeated without end,** for someone who had left or was sent nothing. One burst of loss then passed for a swamped link. A troubled sample now stands in for two rounds.
+- **A group that jitter had brought together was cut for its radios' loss.** Waits of 0 and 4 ms agree when videos start and stop together. Loss with no wait now counts only if the members have it in the same rounds, or it is beyond any radio's.
+
+This is `sim`, with thin video on `mobile15`. The first column counts a group's rounds with a share, in 40 seeds of 60 s in which eight lessons stay and 50 come and go. The others are late frames of 20 students, on four seeds.
+
+| Build | False shares | Behind a policer of 8 Mbit/s, % | Behind 16 Mbit/s and 5 ms, % |
+| --- | --- | --- | --- |
+| Before | 3,700 | 2.2 | 1.1 |
+| No repeats, which I took for the whole cause | 3,146 | | |
+| And loss counts if most members' losses move alike | 16 | 2.1, with half as much again frozen | 2.5 |
+| And loss counts if they lose in the same rounds (chosen) | 16 | 1.8 | 1.1 |
+
+A policer's loss is steady, so it has few moves to agree on. But when one member behind it loses, about 9 in 10 do. On radios it is 5 or 6.
+
+In Chromium on 32 quiet cores, c21fa47a and this build took turns at 160 joins, with each word of a downlink's share logged. None of these links is shared.
+
+| Seed | Shares: before, after | Joins in which only the student's picture took over 3 s | The worst wait for that picture, s |
+| --- | --- | --- | --- |
+| 8211 | 1,304, 0 | 3, 0 | 17.4, 3.2 |
+| 8212 | 139, 0 | 0, 0 | 2.4, 2.4 |
+| 8213 | 408, 0 | 0, 0 | 3.9, 2.7 |
+
+Three more runs of 200 joins each did not show the fault in the old build. Their worst waits were 4.6, 3.6 and 2.6 s before, and 2.4, 3.0 and 5.3 s after. In those over 3.1 s, the sound was late too.
+
 ## What is left
 
 - A school of 25 among 160 troubled strangers is found only after its link has collapsed. It had 9 to 12% of its frames late in its first 50 s, about as before. On one seed that was 21%, until a swamped group needed only a quarter of the proof.
-- People who share a link and no network are not found, and their floors keep it full. That is worse than with the trials. Giving the floors up at 30 or 38% of loss, for 3 or 10 s, left 28 to 30% late, and froze homes with BBR up to five times as much.
+- People who share a link and no network are not found, and [back off one by one](overload.md). Giving the floors up at 30 or 38% of loss, for 3 or 10 s, left 28 to 30% late, and froze homes with BBR up to five times as much.
 - Downloads that began at the same instant on identical links at one address do move alike, and can be grouped.
 - When a school's link halves, 2% of its frames are late, and 3% when 30 students join a thin uplink within 5 s.
-- Four BBR downloads in 50 ms of buffer on 3 Mbit/s still freeze 30% in `sim`.
+- Four BBR downloads in 50 ms of buffer on 3 Mbit/s still freeze 3 to 6% in `sim`.
 - A keeper's load is bounded only by the troubled people on its networks.

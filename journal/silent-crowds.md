@@ -16,7 +16,7 @@ Every probe that waits in a queue draws a reply later, so the link also meets a 
 | A standby slows down until it has a reply | It needs no grouping. But the proof assumes that both probe in step, and a lossy client's return would pass for its owner's fault. Not built. |
 | **Three rooms of an address at a time** | Nothing changes for a client who is alone, and the statistics of a proof stay as they are. |
 
-The others get two probes a second from each relay. They follow at once if one of the three is taken over, or if the relay hears fewer than a quarter of all its people.
+The others get two probes a second from each relay. Those that wait follow at once if one of the three is taken over, or if the relay hears fewer than a quarter of all its people.
 A room gives its place up after 1.5 s, so shut laptops behind a carrier's address hold nobody up. The owner counts a silence from the end of its wait, or it would slow down just as the standbys begin.
 
 ## Results
@@ -37,5 +37,18 @@ On real machines, a generator that was stopped for 1 s then received 42,000 pack
 
 **A tester's find.** At first only the owner probed those who waited, as in the table. A standby then learnt of a silence late, took a long outage for a short one, and did not wait for the client's new dial.
 Outages of 4, 5 and 7 s moved 6, 13 and 11 rooms of 45, where 0.6 moves none. The owner now reports each of those probes, and none moves. That adds four probes a second for each who waits (computed).
+
+## A crowd that keeps stalling
+
+On 40 machines, a generator whose host took a third of its time was still sent 100,000 packets a second in place of 30,000, for minutes. My guess at the cause: a takeover freed its whole address from the wait for 3 s, as long as anyone there was silent, and each relay moved one of its rooms about that often.
+A proof now frees only the rooms that share that silence. `stalling-crowd` with 150 pairs, once each, on a busy machine:
+
+| Probes a second to 100 people; 265 at rest | Before | After |
+| --- | --- | --- |
+| Stalls of up to 0.5 s | 2,230 | 2,040 |
+| Stalls of up to 1.5 s | 2,270 | 1,970 |
+
+That is small, since few rooms move there. Most of the rest are the three rooms that go first, which are a quarter of that crowd's at each relay, and the probes of gaps under 250 ms.
+A second rule could rest all but one room of an address whose last silence ended by itself. I did not build it: the probes are 4% of a real camera's bytes, so only thinned media would gain, and a flap would be found later.
 
 **Left.** Behind a full uplink, people come and go from the silence, and the runs of probes for lossy clients are not held back.

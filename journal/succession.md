@@ -14,17 +14,33 @@ Finding the fault takes 1.1 s more. So the store alone missed the promise of 3 s
 | The promoted room has the record's revision plus one. | Every reader works out the same number, though the key may be written again. No record of the room can have it. A client that has seen it does not pass for proof that the store went back. |
 | The same write puts a notice among the copies of each relay that those rooms name. | One watch then orders a succession after every change before it. If the notice is 100 ms late, the heir reads the rooms. |
 | None applies on top of another. | Readers need one look-up. A room that is not mended yet gets a write of its own if its heir dies. |
-| Each node follows all successions, and each read fetches the revision of the last one. | So a read knows that it lacks none, with no second call. |
+| Each node keeps a table of all successions, and each read fetches the revision of the last one. | So a read knows that it lacks none, with no second call. [While the table is behind](reads-beside-successions.md), it asks for its own. |
 | One write mends a room, at the pace of repairs: the owner, the former owner and the new standby. A change that waits for the former owner mends it at once. | Former owners used to go in one burst, after 3.5 s. |
 
 It is used where an owner is dead, deaf or without the store, and is to lose every room of the pair. Drains, complaints and second standbys write each room, and so does a cluster below version 4.
 [The model](../tools/model/README.md#succession) checks it. The sweep deletes a succession once its owner has no older copy.
 
-**The handover is gone.** It raised the record's revision, which would undo a succession. One that release 0.6 has left is still read. So a takeover of one room that loses to a change pays for a second write again. It leaves [a claim](testers-of-succession.md#a-takeover-could-lose-for-ever), or it could lose for ever.
+## A takeover that races a change
+
+A takeover of one room is a compare-and-swap, and a change may beat it. Release 0.6 then stored a **handover** beside the record, in the same transaction. Succession first did away with that, and put [a claim](testers-of-succession.md#a-takeover-could-lose-for-ever) in its place.
+That cost a second write, and promise 5 had to say so. The handover is now back and the claim is gone. It had two faults beside successions, and each has a rule.
+
+| Fault | Rule |
+| --- | --- |
+| It raised the record's revision, which would undo a succession. | It applies if it is no older than the record, and gives the room its own revision. It touches the record only in a store that has never had a succession, where 0.6 may run. |
+| If the standbys had changed places, the other one's succession would give one epoch two owners. No watch shows a handover. | It passes over whoever is ahead when it lands. That relay is then a former owner at the epoch that its succession gives it, so changes wait for it, whichever was stored first. |
+
+A handover that no longer fits its record alters nothing, and the next write deletes it. `Get` reads handovers too, since a failover's dial is now answered by it. A second write follows in the background, so that the watches show the move.
+The model's `HANDS_OVER` is safe, and `KEEPS_PLACE` breaks it. `TestATakeoverThatRacesChangesNeedsOneWrite` lets the heir write only once. The trial on slow disks with three callers was not run again, and the simulator's store still makes two writes.
+
+| Option | Why not |
+| --- | --- |
+| A key that changes only with the standbys, for the handover to compare | A further put in each placement, and still two writes when the standbys have changed |
+| Compare the last succession of all | In a zone's loss there is always a newer one. |
 
 ## Results
 
-`BenchmarkZone` has a real store that has lost one of three members, 30,000 rooms on 40 simulated relays, and 2,000 joins a second. These are three runs each, in turn, on 32 quiet EPYC cores.
+`BenchmarkZone` with `-reads 0 -spread 0` has a real store that has lost one of three members, 30,000 rooms on 40 simulated relays, and 2,000 joins a second. These are three runs each, in turn, on 32 quiet EPYC cores.
 
 | | The last of 10,500 takeovers | Joins' writes, p99 | Failed |
 | --- | --- | --- | --- |
@@ -55,6 +71,7 @@ That is 0.2 writes a room among its 124 to 162 rooms. The peak has 224 pairs for
 | The succession's revision for the room | A second succession of the pair would give it another, and readers would disagree. |
 | One key for each pair and relay, in the watched prefix | It leaves 30 times the keys to sweep. One notice for each relay is overwritten. |
 | Read all successions only when a read shows a new one | Built first. A store that is 1.3 s behind leaves no time for the second call, so the table was never filled, and 15 to 19 such reads failed in 2 s. |
+| Each node follows all successions with a watch | Built second. It costs the relays times the successions, and [helped to stop the store](reads-beside-successions.md) on 120 relays. |
 | No store call for any dial to a standby | Its welcome must not go to a removed member: [the audit](audit.md) found that. The word `searching` needs no call, and the welcome's read shares one with other rooms and writes nothing. It is 0.8 reads for each room in a zone's loss. |
 | No read before the write while most peers lack the store too | It saves one round after a leader's death. Among starved relays 10 of 30 seeds failed, against 7. |
 

@@ -6,6 +6,7 @@ or because it exists to measure. A comment beside each says what it gains and wh
 | Switch | Gain | Why it is off |
 | --- | --- | --- |
 | `--zone` | A standby in another zone outlives the loss of a whole one. | A node cannot find out what it shares with another. Guessing from addresses would be wrong behind a NAT. |
+| `--dedicated-cores` | [A fifth more lessons](dedicated-cores.md) on three relays. | On shared cores, resumes after a death can be late. |
 | `--plain-http` | One TLS layer and one certificate fewer. Not measured. | Tokens and the API key would cross the network in the clear. |
 | `--metrics-listen` | A scraper needs no key that can also delete lessons. | It is a port without authentication. |
 | `--pprof` | Profiles from a running relay. | Taking one costs the relay time. |

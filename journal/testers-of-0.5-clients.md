@@ -5,7 +5,7 @@ All runs used unchanged programs as separate processes, with real Chromium and F
 
 ## What it found
 
-- [What is said during a stall of the uplink is left out of the export](bugs/stalled-speech-not-exported.md)
+- [What is said during a stall of the uplink is left out of the export](late-sound.md)
 - [A recorder whose log is not read takes lessons and records none](bugs/recorder-waits-for-its-log.md)
 - [After the cache directory is cleared, a recorder has no spool](bugs/cleared-cache-loses-media.md)
 - [A room's export shows the people of a deleted room with the same ID](bugs/remade-room-exports-earlier-class.md)

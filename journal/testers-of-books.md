@@ -40,6 +40,6 @@ Eight faults were planted in `internal/store/room` and `internal/control/bills`.
 
 ## Leads with no time
 
-- By reading, a dead relay's book may also bill time again if a deleted room is restored while it still waits for that relay.
+- By reading, a dead relay's book may also bill time again if a deleted room is restored while it still waits for that relay. [It did](testers-of-the-ledger.md#finds).
 - After a restore from an ordinary backup, relays drop their books.
 - Wrong clocks, an external etcd, recorded lessons, and more than four nodes.

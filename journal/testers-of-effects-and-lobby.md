@@ -20,7 +20,7 @@ Twelve earlier scripts about devices, reports and clocks ran too, beside each ot
 
 ## Three limits that were none
 
-Each had left the bugs, and a design could close each: [sound that an export leaves out](bugs/recording-briefly-out-of-step.md#dropped-sound-and-breaks-that-no-gap-listed), [a lag before Chromium's encoder](bugs/slow-camera-dated-late.md#what-a-design-could-still-close), and [a live program's `Captured`](bugs/stalled-speech-not-exported.md).
+Each had left the bugs, and a design could close each: [sound that an export leaves out](bugs/recording-briefly-out-of-step.md#dropped-sound-and-breaks-that-no-gap-listed), [a lag before Chromium's encoder](bugs/slow-camera-dated-late.md#what-a-design-could-still-close), and [a live program's `Captured`](late-sound.md).
 They are bugs again, with tests that are expected to fail. Only a lag before a picture's first timestamp holds, as an assumption.
 
 ## The still screen's test

@@ -23,7 +23,7 @@ In `sim`, a dip of a second and then a lasting fall. Late audio %; late frames %
 | Fixes 1 and 2 | 1.1; 2 | 13.5; 26 | 22; 77 |
 | All three | not run | 8.7; 17 | 13; 77 |
 
-The last column [stays open](bugs/second-fall-delays-sound.md). The reported loss at 115 kbit/s, 19% for 9.5, is mostly luck in that scenario: three seeds had 9 to 20% before the rules, and 10 to 14% with them. From 8 Mbit/s it is real: 13.5% before, 27% after the fixes.
+The last column [was cured later](moving-links.md#thin-sound-and-more-margin-under-loss). The reported loss at 115 kbit/s, 19% for 9.5, is mostly luck in that scenario: three seeds had 9 to 20% before the rules, and 10 to 14% with them. From 8 Mbit/s it is real: 13.5% before, 27% after the fixes.
 
 On the twelve traces, with a seed that nothing was tuned on. Late frames %; late audio %; frozen %; kbit/s; time on the small picture %:
 

@@ -1,14 +1,14 @@
 # A model tested the notes of bills
 
-It did not write [them](rollbacks.md#the-last-bills). It ran b7ace648 as three separate processes with an external etcd, on four cores of a busy machine. Each run had three lessons of Go clients, and ended with a kill of all nodes and a return to a snapshot.
+It did not write [them](rollbacks.md#the-design-before). It ran b7ace648 as three separate processes with an external etcd, on four cores of a busy machine. Each run had three lessons of Go clients, and ended with a kill of all nodes and a return to a snapshot.
 
 | Case | Result |
 | --- | --- |
 | The kill comes as the bills arrive | Each is billed once. |
 | Syncs take 0.2 s | Each is billed once, 0.5 to 1 s after the end. Otherwise that takes 0.1 s. |
-| Syncs take 3 s, or the disks are full | The bills come after 1.1 s and 0.2 s, and [again after the return](bugs/full-disk-bills-twice-after-a-snapshot.md). Open. |
-| The receiver is down at the end | [No bill ever comes](bugs/undelivered-bill-lost-with-a-snapshot.md). Open. |
-| A student leaves a lesson that runs on | [Their time since the snapshot is lost](bugs/ended-visit-lost-with-a-snapshot.md). Open. |
+| Syncs take 3 s, or the disks are full | The bills come after 1.1 s and 0.2 s, and [again after the return](rollbacks.md#the-problem). Fixed since. |
+| The receiver is down at the end | [No bill ever comes](rollbacks.md#the-problem). Fixed since. |
+| A student leaves a lesson that runs on | [Their time since the snapshot is lost](rollbacks.md#the-problem). Fixed since. |
 | After the return, a node restarts just after a room's next bill | [The lesson before was never billed](bugs/later-note-hides-a-lost-lesson.md). Fixed. |
 
 ## The wait for a note

@@ -39,7 +39,7 @@ So the sibling's ceiling is now 5 s, from 7. Of the two seeds that still fail, o
 
 ## Leads
 
-- Each passed join still begins a connection to the owner, and drops it at the welcome. Once, after a leave within a second, the tutor saw the student join again. That dial had probably landed late.
+- Each passed join still begins a connection to the owner, and drops it at the welcome. Once, after a leave within a second, the tutor saw the student join again. That dial [had landed late](rechecks-of-wrong-answers.md).
 - A first dial that is passed, and a second at the owner's own URL, can still cross on a slow link.
 - A full cluster told the last of 600 people so only after 7 s, with three nodes on one core.
 - In one rush a person got in whose partner was refused as `full`. A refusal is kept for 15 s, and a line can last longer.

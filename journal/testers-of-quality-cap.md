@@ -9,7 +9,7 @@ Its pictures were new: a film from a hand-held phone, a dim and noisy portrait, 
 | --- | --- | --- |
 | A Firefox camera in VP8 that had shrunk to 540 lines stayed there, for all 42 s under `thrifty`. Under `best` it had 720 again after about 22 s. | The cap is lifted for a shrunken picture, but only Chromium says `qualityLimitationReason`. The cap held the quantizer at 43, which is too coarse for the browser to scale up. | Fixed: where no cause is named, any smaller picture lifts the cap. It was back after about 16 s. A Firefox that is short of CPU now saves nothing. |
 | The sizing page's mix has 4.32 streams a lesson, not 4.23. | Arithmetic. | It says 30 machines, not 29. Its other sums are right. |
-| The reports of a lesson's two halves had 100.7% of its bytes. | A sample on the border is in both. | The manual says so. |
+| The reports of a lesson's two halves had 100.7% of its bytes. | A sample on the border is in both. | [Each now has its share](rechecks-of-wrong-answers.md). |
 
 ## What held
 
@@ -23,7 +23,7 @@ Its pictures were new: a film from a hand-held phone, a dim and noisy portrait, 
 
 ## The return of a hidden tab
 
-From being shown to the first painted frame, at 720p. The tutor's link was `clean`, and the target is 700 ms. **Slides miss it now and then.**
+From being shown to the first painted frame, at 720p. The tutor's link was `clean`, and the target is 700 ms. **Slides missed it now and then.**
 
 | | The student's link | ms |
 | --- | --- | --- |
@@ -35,6 +35,9 @@ From being shown to the first painted frame, at 720p. The tutor's link was `clea
 | The same, Firefox | `clean` | 675, **758** |
 
 The first frame was always the new slide.
+
+That frame waited out the screen's buffer of 180 to 400 ms, though there was no picture to keep steady. A screen that is off now has no buffer until its next frame, and regrows it as after a failover.
+By `web/test/slides.bench.js`, with a moving screen of 270 lines, six returns each: Chromium on `mobile15` took 522 to 620 ms, and now 231 to 265. Firefox on `clean` took 413 to 516, and now 253 to 363. The slides of 720p above were not run again.
 
 ## Leads
 

@@ -18,7 +18,7 @@ It did not write them. It ran b272ed46 as separate processes, on four cores of a
 
 | How it showed | Cause | Outcome |
 | --- | --- | --- |
-| A snapshot was taken 6 s before the next lesson began in the same room, and put back during that. The receiver got no bill for it, in eight rooms of eight. Without the snapshot it did. | The book's spans continued the snapshot's open visits. So they were billed under the first lesson's ID, which passed for a repeat. | [Fixed](rollbacks.md#the-rule). All four rooms then had a bill of its own, 2 to 3 s short. |
+| A snapshot was taken 6 s before the next lesson began in the same room, and put back during that. The receiver got no bill for it, in eight rooms of eight. Without the snapshot it did. | The book's spans continued the snapshot's open visits. So they were billed under the first lesson's ID, which passed for a repeat. | [Fixed](rollbacks.md#the-design-before). All four rooms then had a bill of its own, 2 to 3 s short. |
 | A room was erased in mid-lesson, during the upgrade. The next 23 s were gone too, up to the recorder's upgrade. The manual says that they are recorded. | A recorder of 0.6 goes on in a folder that the job voids. | That one case is refused. Cutting the folder by time would bring back the dated rules. |
 | Lessons that were ended 5 s before all nodes stopped were billed twice. | A book was believed if it reached the last 15 s. | [Fixed](bugs/ended-just-before-a-snapshots-return.md). |
 | A student left 5 s after the snapshot, in a lesson that ran until the stop. Those 5 s were not billed. | A book drops a span once the store has its visit. | The assumption now says so. |

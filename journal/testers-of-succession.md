@@ -34,7 +34,7 @@ A node that hears from the store sooner than the standby then wins every round. 
 | The owner is killed at version 3; 0.15 s | 0.7 to 1.7 (13) | 1.3 to 2.7 (11) | 0.7 to 2.8 (11) |
 | The same at version 4, by succession | | 0.7 to 1.7 (9) | |
 
-A takeover that loses now leaves a **claim** in the same transaction. It voids the writes in flight, and the API's changes wait up to 1.25 s for the second try. It alters no room, so the model needs no new case. Release 0.6 ignores and deletes it, as a handover that is out of date.
+The claim has since [given way to a handover](succession.md#a-takeover-that-races-a-change). A takeover that lost left a **claim** in the same transaction. It voids the writes in flight, and the API's changes wait up to 1.25 s for the second try. It alters no room, so the model needs no new case. Release 0.6 ignores and deletes it, as a handover that is out of date.
 
 | Option | Why not |
 | --- | --- |
@@ -45,7 +45,7 @@ A takeover that loses now leaves a **claim** in the same transaction. It voids t
 
 | Change | Verdict |
 | --- | --- |
-| A takeover needs no second write | Weaker, as above. `claim_test.go` now bounds it at two. |
+| A takeover needs no second write | Weaker, as above. `handover_test.go` bounds it at one again. |
 | A handover takes no room that has moved; deleting an unreadable room | As strict. |
 | A saturated owner's death is found in 0.9 s | Weaker, by design: about 1.1 s with searches, and 1.5 s without. |
 | The simulated store passes messages through members that have hitches | More lenient. Its open bug now needs up to 60 seeds to show, not 8. No real run checked that. |

@@ -100,3 +100,47 @@ Two outside scripts had each been wrong once on crowded cores. On four cores of 
 
 On the 40 machines `/metrics` often took over 2 s. By the code, a scrape's new connection waited in the same two pacers as the crowd's, since nothing shows what it is for until after TLS.
 An address that has lately asked for metrics or health now passes both, twice a second. That has a test in virtual time, and was not tried under a real overload. A scrape still takes the planner's lock, and needs a processor.
+
+## After a zone's loss
+
+**Problem.** On 120 relays, 20,000 people who waited made 11,000 dials a second, and the store's writes fell from 1,300 to 350 a second. That run's samples, read again beside the code, show five things.
+
+| Seen | Cause |
+| --- | --- |
+| 43,000 dials waited for about 20,000 people. | A client that had dialled three nodes before any said `queued` stayed in all three lines. |
+| 8,000 redirects a second, of which under a fifth were told `queued`. | Their owners were slow to accept, and so could not say it. The client gave the owner 2 s, and meanwhile searched. After three tries it told the first standby so, and **told it again every 500 ms for ever,** since a redirect reset that node's pause. |
+| The two members took 1,600 of those, and held up to 3,800 dials each. | A search went round all of a token's URLs. |
+| 14,000 to 20,000 requests for tickets a second, for 15 s | Only a newcomer stopped asking once told `queued`. Each search of a client that was failing over had six more TLS handshakes. |
+| No write at all from 4 to 7 s after the loss, with the leader's etcd at three cores | Not profiled. Each waiting dial read four keys, again after each failure, and calls were hedged. |
+
+The guess that each dial made a quorum read of its own was wrong: they already rode on the line's calls. They cost keys and handshakes, and not calls.
+
+**Decision.**
+
+- **A client waits in one line:** its owner's, or else the first that it joined.
+- **One pause governs every dial that only asks where the room is.** After two needless redirects, or six for a client with a connection, it doubles from 2 to 8 s. Each failed try of the owner still gets one beside it.
+- **An owner that refuses while other nodes answer gets that pause too.** In a later run on 40 relays, one that was too choked to reach the store refused each dial after 2.5 s, and got the next at once: 700 a second.
+- **While a node answers, only it and the standbys are asked.** So the member's URL is dialled only when the others fail.
+- **A newcomer who has been told that the cluster is busy gives its owner 5 s.** Only a client that resumes at its owner then asks for tickets.
+- **A standby repeats a route from its own copy,** to a newcomer who has that epoch already. It raises no revision and lets nobody in, so the model needs no new step.
+- **A node that is left to the store never says `queued`.** It redirects after a shared read, and places a new room only while fewer than 16 wait there.
+- **A failover shares nothing with joins:** not its room's party, the door's pacer, the turns, or the members' refusals. At a node that is not the owner it reads outside the line.
+- **`Store.Get` shares calls.** Two go at once, and the rest share the next, within 50 ms.
+
+| Dials for each person; mean wait | Before | Now |
+| --- | --- | --- |
+| In virtual time: one node of six has half of the rooms, and takes 4 s to accept | 9.6 | 4.7 |
+| `tools/rush -nodes 12 -zones 3 -kill 7s -door 2500ms -rate 25 -unit 9ms` | 9.6; 4.0 s | 5.7; 2.1 s |
+| Its reads and writes for each person; worst resume | 2.1, 1.25; 2.5 s | 1.3, 0.92; 2.8 s |
+| `tools/rush`, with a store at 60% and no fault | 2.1; 0.56 s | 2.2; 0.68 s |
+
+Each ran once, on four cores of a busy machine, and two dials are the least. The rig's store is external, so the members' rule has only a unit test. The changes were not measured one by one, except as follows.
+
+| Tried | What happened |
+| --- | --- |
+| Every dial that needs only a read leaves the line | The store at 60% got 0.98 reads a person in place of 0.64, and the mean wait rose to 1.3 s. A read that rides on a join's call is free, and one beside it is not. |
+| Forgetting the node that answers when a search ends | A route ends the search for 500 ms, so it was forgotten at once. With that, and with 2 s for every try, the rig gave 8.4 dials and 4.3 s. |
+| A cache of redirects at every node | Rejected on paper. A client that asks seldom, and roommates who ask elsewhere, would hardly ever hit it. |
+
+**What is left.** A newcomer whose first node is slow to accept has been told nothing, and asks for up to 12 tickets. That was 16,000 requests a second in a later rush on 40 relays. It cannot tell that from loss, for which tickets exist.
+While the store has no quorum, a client still dials its owner every 2 s. A room that rests for capacity is read again each second.

@@ -13,6 +13,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/bills"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 // incompleteSuffix names the file that takes the other rooms when a record cannot be read.
@@ -70,6 +71,8 @@ func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
 		page, err := c.readPage(all.Next)
 		if err != nil {
 			return all, err
+		} else if page.Version < compat.Floor {
+			return all, fmt.Errorf("%s was not written: the node runs release 0.5 or earlier, which leaves out bills: give --url an upgraded node", c.File)
 		}
 		all.Origin, all.Next = page.Origin, page.Next
 		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)

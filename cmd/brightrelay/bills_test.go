@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -161,6 +162,18 @@ func TestARoomKeepsItsRunWhenThePagesShrink(t *testing.T) {
 				t.Fatalf("room %d would count as kept", small.done)
 			}
 		}
+	}
+}
+
+// A node that is started with the binary of 0.5 by mistake answers for some seconds, and leaves out attendance.
+func TestAnAnswerOfRelease05ReplacesNoBackup(t *testing.T) {
+	captureOutput(t)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"rooms": []}`) }))
+	defer node.Close()
+	path := filepath.Join(t.TempDir(), "rooms.json")
+	err := (&backupCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: outputFile(path)}).Run()
+	if files, _ := filepath.Glob(path + "*"); !strings.Contains(fmt.Sprint(err), "0.5 or earlier") || len(files) > 0 {
+		t.Errorf("it wrote %q, %v", files, err)
 	}
 }
 

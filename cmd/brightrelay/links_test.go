@@ -33,7 +33,7 @@ func anchors(path string) (all []string) {
 func TestEveryLinkOfTheManualLeadsSomewhere(t *testing.T) {
 	links := 0
 	must(t, filepath.WalkDir("../..", func(page string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && slices.Contains([]string{"node_modules", "journal", "dist", ".git"}, entry.Name()) {
+		if err == nil && entry.IsDir() && slices.Contains([]string{"node_modules", "journal", "bin", "dist", ".git"}, entry.Name()) {
 			return filepath.SkipDir
 		}
 		if filepath.Ext(page) != ".md" {

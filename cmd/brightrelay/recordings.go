@@ -60,6 +60,9 @@ func (w whichLesson) read(a archive.Archive, id, member string, take func(number
 	} else if w.Last && member != "" {
 		none = fmt.Errorf("%w of the member %q in the room %s", recording.ErrNoRecording, member, id)
 	}
+	if w == (whichLesson{}) {
+		return readAll(ctx, a, id, none, take)
+	}
 	lessons, err := w.candidates(ctx, a, id)
 	if err != nil {
 		return err
@@ -78,10 +81,25 @@ func (w whichLesson) read(a archive.Archive, id, member string, take func(number
 		} else if err != nil {
 			return err
 		}
-		if take(number, r); w != (whichLesson{}) {
-			return nil
+		take(number, r)
+		return nil
+	}
+	return none
+}
+
+func readAll(ctx context.Context, a archive.Archive, id string, none error, take func(number int, r recording.Recording)) error {
+	lessons, err := recording.Lessons(ctx, a, id)
+	if err != nil {
+		return err
+	}
+	number := 0
+	for r, err := range recording.ReadEach(ctx, a, lessons) {
+		if number++; err == nil {
+			take(number, r)
+			none = nil
+		} else if !errors.Is(err, recording.ErrNoRecording) {
+			return err
 		}
-		none = nil
 	}
 	return none
 }
@@ -98,12 +116,12 @@ func (w whichLesson) candidates(ctx context.Context, a archive.Archive, id strin
 		}, err
 	}
 	all, err := recording.Lessons(ctx, a, id)
-	if err == nil && w.Number != nil && len(all) > 0 && (*w.Number < 1 || *w.Number > len(all)) {
+	if err == nil && len(all) > 0 && (*w.Number < 1 || *w.Number > len(all)) {
 		err = fmt.Errorf("--number must be from 1 to %d", len(all))
 	}
 	return func(yield func(int, recording.Lesson) bool) {
 		for i, lesson := range all {
-			if (w.Number == nil || *w.Number == i+1) && !yield(i+1, lesson) {
+			if *w.Number == i+1 && !yield(i+1, lesson) {
 				return
 			}
 		}

@@ -17,6 +17,10 @@ import (
 
 // behindLink joins a member through a gateway of their own, whose way to the relays is an emulated link.
 func (s *school) behindLink(t *testing.T, gates, room, member, link string) *program {
+	return s.withGateway(t, "--url", strings.Join(s.urlsBehind(t, gates, room, member, link), ",")).join(t, room, member)
+}
+
+func (s *school) urlsBehind(t *testing.T, gates, room, member, link string) []string {
 	g, err := gate.New(gate.Member{Directory: gates, Room: room, ID: member}, scenario.BuiltinLinks()[link], uint64(len(member)))
 	must(t, err)
 	t.Cleanup(func() { _ = g.Close() })
@@ -26,7 +30,7 @@ func (s *school) behindLink(t *testing.T, gates, room, member, link string) *pro
 	}
 	urls, err := g.URLs(s.URLs())
 	must(t, err)
-	return s.withGateway(t, "--url", strings.Join(urls, ",")).join(t, room, member)
+	return urls
 }
 
 func (s *school) ownerWithStandby(t *testing.T, room string) *harness.Node {
@@ -39,16 +43,18 @@ func (s *school) ownerWithStandby(t *testing.T, room string) *harness.Node {
 	return nil
 }
 
+var strikes = map[string]func(*school, *harness.Node){
+	"killed": func(_ *school, n *harness.Node) { n.Kill() },
+	"paused": func(_ *school, n *harness.Node) { n.Pause() },
+	"cut off": func(s *school, n *harness.Node) {
+		s.Cut(slices.Concat(n.Routes(append(n.Peers(), harness.Clients)...))...)
+	},
+}
+
 // The assistant's link loses 15% each way.
 func TestAProgramResumesWithinThreeSeconds(t *testing.T) {
 	timed.Test(t)
-	for name, strike := range map[string]func(*school, *harness.Node){
-		"killed": func(_ *school, n *harness.Node) { n.Kill() },
-		"paused": func(_ *school, n *harness.Node) { n.Pause() },
-		"cut off": func(s *school, n *harness.Node) {
-			s.Cut(slices.Concat(n.Routes(append(n.Peers(), harness.Clients)...))...)
-		},
-	} {
+	for name, strike := range strikes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			gates := t.TempDir()

@@ -207,7 +207,9 @@ func (d *downlink) sendRepairs(now time.Duration, repairs []repair.Due, upTo tim
 		case repair.Lost:
 			d.resend(now, sub, seq, reserve, counter.ResentLost)
 		case repair.Insurance:
-			d.resend(now, sub, seq, reserve, counter.ResentBlind)
+			if !sub.forgoesInsurance() {
+				d.resend(now, sub, seq, reserve, counter.ResentBlind)
+			}
 		case repair.None:
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-// An uplink's ladder: while it is jammed, its camera's viewers take the small encoding, and the large one
+// A full link's ladder: while an uplink is jammed, its camera's viewers take the small encoding, and the large one
 // rests. A lower limit alone is too slow, and leaves keyframes as large. journal/full-uplinks.md has the gains.
 const (
 	// Under leastForLarge, what sound and the small encoding leave of a full link is not worth the large one's keyframes.
@@ -49,4 +49,22 @@ func (s *stream) jams(now time.Duration) bool {
 	u := s.up
 	jammed := u.estimator.Overloaded() || now < u.jam.until && !u.needs.Has(s.id, s.rank())
 	return jammed && s.isLargeCamera() && slices.ContainsFunc(u.videos, func(other *stream) bool { return other.small && other.id == s.id })
+}
+
+// watchJam keeps an overloaded downlink on its small encodings.
+func (d *downlink) watchJam(now time.Duration) {
+	if !d.estimator.HeldBack() || d.estimator.Estimate() >= leastForLarge {
+		return
+	}
+	for _, c := range d.claims {
+		if c.viewed() && c.Allowed() != allocate.Paused {
+			c.HoldAt(now, allocate.Low)
+			c.Follow(now)
+		}
+	}
+}
+
+// crowded reports a link whose other users would lose what this one's insurance takes. A download overloads only a short buffer.
+func (d *downlink) crowded() bool {
+	return d.estimator.SharedLinkFull() || d.estimator.HeldBack() && d.repair.Far()
 }

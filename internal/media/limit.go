@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // VideoLimit is how far a relay that is short of CPU has lowered a room's videos. Audio always flows.
@@ -15,7 +14,7 @@ const (
 	AllVideo      VideoLimit = iota
 	SmallStudents            // students' cameras are small
 	SmallCameras             // all cameras are
-	TutorVideo               // and students' are paused, which leaves the tutor's and any screen
+	TutorVideo               // and students' are paused, which leaves the tutor's and any screen or document
 	NoVideo
 )
 
@@ -31,7 +30,7 @@ func (l VideoLimit) ceiling(of *stream) allocate.Rung {
 	switch tutor := of.source.Tutor(); {
 	case l == NoVideo:
 		return allocate.Paused
-	case of.id == track.Screen || l == AllVideo || l == SmallStudents && tutor:
+	case of.id.Detailed() || l == AllVideo || l == SmallStudents && tutor:
 		return allocate.Top
 	case l == TutorVideo && !tutor:
 		return allocate.Paused

@@ -2,8 +2,6 @@ package media
 
 import (
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // A relay's work goes by packets. These are the shares of each kind of stream in the 220
@@ -43,7 +41,7 @@ func (s *stream) addLoads(now time.Duration, loads *Loads) {
 	weight := largeLoad
 	if s.small {
 		weight = smallLoad
-	} else if s.id == track.Screen {
+	} else if s.id.Detailed() {
 		weight = max(screenLoad, largeLoad*s.source.ShareOfUsual())
 	}
 	for limit := range NoVideo {

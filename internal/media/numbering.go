@@ -78,7 +78,9 @@ func (p *Peer) announce(now time.Duration) {
 	if first := p.announceAt == p.joinedAt; first || !heard {
 		p.sendRTCP(now, p.beginCompound([]wire.Reception{wire.Announcement(microphone, p.config.Epoch)}))
 	}
-	if p.announceAt = now + p.room.core.spaced(announceEvery); heard || now-p.joinedAt > announceFor {
+	// Under rationing the gaps double, so that a lost packet or two cost a resume little.
+	gap := min(max(now-p.joinedAt, announceEvery), p.room.core.spaced(announceEvery))
+	if p.announceAt = now + gap; heard || now-p.joinedAt > announceFor {
 		p.announceAt = 0
 	}
 }

@@ -22,6 +22,7 @@ type orders struct {
 	until   time.Duration
 	pace    unit.Rate
 	probing bool // the pace is to be filled, with padding if need be
+	clogged bool // no video is sent
 	gathers bool // the link is good enough for a run to wait
 }
 
@@ -40,7 +41,11 @@ func (d *downlink) renewOrders(now time.Duration) {
 		until:   d.estimator.NextChange(now),
 		pace:    d.pace(now),
 		probing: d.estimator.Probing(now),
+		clogged: d.estimator.Clogged(now),
 		gathers: d.path.Down.Expected() < gatherLoss && !d.path.Gentle() && !d.estimator.LimitedLately(now),
+	}
+	if d.orders.gathers && d.path.Reports() && !d.orders.probing && !d.estimator.Warned(now) {
+		d.orders.pace = max(d.orders.pace, d.estimator.FramePace(now))
 	}
 }
 
@@ -48,6 +53,9 @@ func (d *downlink) pace(now time.Duration) unit.Rate {
 	pace := d.estimator.Pace()
 	if d.path.Windowed { // Each frame is then a train that measures the link.
 		pace *= bwe.PublisherPace
+	}
+	if d.repair.CarriesSmall {
+		pace = max(pace, d.estimator.PaceBesideNewRival(now))
 	}
 	switch {
 	case d.estimator.Warned(now):

@@ -66,8 +66,8 @@ type PeerConfig struct {
 	UnreportedAudio bool
 	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
 	ReportsOnRequest bool
-	// PlaysAV1 is set if it accepted that codec, which a video may have in place of its track's own.
-	PlaysAV1 bool
+	// These are set if it takes that codec, which a video may have in place of its track's own.
+	PlaysAV1, PlaysH264 bool
 	// LacksRED is set if it is offered no redundant audio.
 	LacksRED bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.
@@ -231,7 +231,7 @@ func (p *Peer) tick(now time.Duration) {
 	if now >= p.up.dueAt {
 		p.up.sendRequests(now)
 	}
-	if now-p.down.sentAt > p.down.core.spaced(signOfLifeAfter) {
+	if p.needsSignOfLife(now) {
 		p.sendRTCP(now, p.beginCompound(nil))
 	}
 }

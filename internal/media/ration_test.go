@@ -22,3 +22,12 @@ func TestARationedRelayInsuresNothingAndSendsFewSignsOfLife(t *testing.T) {
 		}
 	}
 }
+
+func TestARationedRelayRepeatsItsFirstAnnouncementsSoon(t *testing.T) {
+	p, newcomer := newPair(t, DefaultBudget), &rtcpCounter{}
+	p.core.SetRationed(true)
+	p.room.Join(p.now, PeerConfig{Epoch: 2, Output: newcomer})
+	if p.play(200 * time.Millisecond); newcomer.packets < 4 {
+		t.Errorf("%d RTCP packets", newcomer.packets)
+	}
+}

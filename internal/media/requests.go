@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
+	"github.com/brightbay/brightrelay/internal/media/bwe"
 	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/media/repair"
 	"github.com/brightbay/brightrelay/internal/media/unit"
@@ -20,11 +21,12 @@ func (u *uplink) sendRequests(now time.Duration) {
 	publisher := repair.Publisher{
 		RTT: u.link.RTT(), Loss: max(u.link.Down.Expected(), u.link.Up.Share()),
 		Queue: u.estimator.Queue(), LastWait: u.estimator.LastWait(), Rate: u.estimator.Link(),
-		KnowsRTT: u.peer.reports.echoed,
+		KnowsRTT: u.peer.reports.echoed, Overloaded: u.peer.down.estimator.HeldBack(),
 	}
 	for _, s := range u.streams {
 		publisher.MaxAge, publisher.Video = s.askFor(), s.video
 		publisher.Unwelcome = drowning || s.floods(now) || s.queues() || s.jams(now)
+		publisher.Vital = s.small && u.estimator.Motion() == bwe.Restless
 		brokenAt := s.brokenAt
 		s.dropOpeningBacklog(now)
 		s.dropFallenBacklog(now)
@@ -35,7 +37,7 @@ func (u *uplink) sendRequests(now time.Duration) {
 		packet = u.appendNACK(now, packet, s, requests)
 	}
 	for _, s := range u.videos {
-		hasRoom := !u.estimator.Overflows() || s.small && u.estimator.Fallen(now)
+		hasRoom := !u.estimator.Overflows() && !publisher.Overloaded || s.small && u.estimator.Fallen(now)
 		if repair.Bursty(u.link.Up.Expected()) && hasRoom && !s.source.Withheld() && !drowning {
 			packet = u.appendNACK(now, packet, s, s.tail(u.core.listenedUntil(now)))
 		}

@@ -232,7 +232,6 @@ func (s *stream) fill(now time.Duration, seq int64) {
 // giveUp takes a packet that was asked for until the age limit.
 func (s *stream) giveUp(now time.Duration, seq int64) {
 	s.up.core.count(counter.UplinkUnrepaired)
-	s.up.estimator.OnUnrepaired()
 	s.abandon(now, seq)
 }
 

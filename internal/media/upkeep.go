@@ -90,6 +90,7 @@ func (d *downlink) link() allocate.Link {
 }
 
 func (d *downlink) allocate(now time.Duration) {
+	d.watchJam(now)
 	link := d.link()
 	if d.allocator.Shed(now, link) {
 		d.measureDemand(now)
@@ -100,7 +101,8 @@ func (d *downlink) allocate(now time.Duration) {
 	}
 	d.allocator.ShareOut(link.Usable, d.fill())
 	d.repair.SendMargin = d.core.sendMargin
-	d.repair.Short, d.repair.Thrifty = d.allocator.Short(), d.core.thrifty || d.core.rationed || d.estimator.SharedLinkFull()
+	d.repair.Short, d.repair.Contested = d.allocator.Short(), d.estimator.Contested()
+	d.repair.Thrifty = d.core.thrifty || d.core.rationed || d.crowded()
 }
 
 // raiseOrProbe raises a video if there is room for it, and otherwise looks for some. proven says that a probe has just passed.
@@ -114,7 +116,7 @@ func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 	case needed > 0 && d.path.Overdue() <= 0 && d.estimator.ProbeFor(now, needed*link.Estimate/link.Usable):
 		d.allocator.OnProbe(now)
 		d.dueAt = 0
-	case d.allocator.Short() && d.path.Overdue() <= 0 && d.estimator.ProbeForReturn(now):
+	case d.allocator.Short() && !d.path.Windowed && d.path.Overdue() <= 0 && d.estimator.ProbeForReturn(now):
 		d.dueAt = 0
 	}
 }

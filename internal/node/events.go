@@ -38,8 +38,8 @@ func (n *node) prepareEvents() (err error) {
 }
 
 func (n *node) noteBill(ctx context.Context, e webhook.Event) {
-	if e.Type == string(room.LessonEnded) {
-		n.cluster.NoteBill(ctx, e.Outbox, e.Timestamp)
+	if bill, isBill := e.Source.(room.Batch); isBill {
+		n.cluster.NoteBill(ctx, bill)
 	}
 }
 

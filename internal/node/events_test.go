@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"maps"
@@ -19,6 +20,7 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // application takes webhooks once it has been given their key, and is down until then.
@@ -147,11 +149,10 @@ func TestARestoreEndsALessonUnderTheIDsThatItsFirstClusterUses(t *testing.T) {
 // Without that note, a store that returns to a snapshot could bill the lesson again.
 func TestABillIsOnItsSendersDiskWhenItArrives(t *testing.T) {
 	t.Parallel()
-	s, dir, onDisk := newSite(t), t.TempDir(), make(chan []byte, 8)
+	s, dir, onDisk := newSite(t), t.TempDir(), make(chan []room.Batch, 8)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if strings.Contains(string(must(io.ReadAll(r.Body))), "lesson.ended") {
-			saved, _ := os.ReadFile(filepath.Join(dir, "heartbeat")) // a missing one fails below
-			onDisk <- saved
+			onDisk <- billsInLedger(dir)
 		}
 	}))
 	t.Cleanup(receiver.Close)
@@ -159,9 +160,22 @@ func TestABillIsOnItsSendersDiskWhenItArrives(t *testing.T) {
 	tokens := makeRoom(t, n.api, "maths", "ann")
 	t.Cleanup(must(client.Join(t.Context(), client.Config{URLs: []string{n.url}, Token: tokens["ann"], Audio: true})).Close)
 	eventually(t, "end the lesson", func(ctx context.Context) error { return n.api.DeleteRoom(ctx, "maths") })
-	if saved := string(<-onDisk); !strings.Contains(saved, `"maths/`) {
-		t.Errorf("the disk has %q", saved)
+	if saved := <-onDisk; len(saved) != 1 || saved[0].Room != "maths" || len(saved[0].Events[0].Stays) != 1 {
+		t.Errorf("the disk has %+v", saved)
 	}
+}
+
+func billsInLedger(dir string) (sent []room.Batch) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "ledger", "*"))) {
+		for word := range strings.FieldsSeq(string(must(os.ReadFile(path)))) {
+			packed, _ := base64.StdEncoding.DecodeString(word)
+			b, _ := room.DecodeBook(packed) // every other word is a time
+			for _, e := range b {
+				sent = append(sent, e.Bills...)
+			}
+		}
+	}
+	return sent
 }
 
 func TestATutorEndsALessonAndTheSameTokensStartTheNext(t *testing.T) {

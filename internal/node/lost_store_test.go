@@ -30,7 +30,7 @@ func (s *site) awaitBook(after time.Time) {
 	eventually(s.t, "store a book", func(ctx context.Context) error {
 		names, err := records.Books(ctx)
 		for name := range names {
-			if b, _ := records.Book(ctx, name); heardUntil(b).After(after) {
+			if b, _, _ := records.Book(ctx, name); heardUntil(b).After(after) {
 				return nil
 			}
 		}

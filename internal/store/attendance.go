@@ -45,7 +45,8 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 		writes = append(writes, pageOp(after.ID, number, page))
 	}
 	writes = append(writes, batchOps(after.Outbox.Restored)...)
-	a.NewPages, a.Mended, after.Outbox.Restored = nil, nil, room.Batch{}
+	writes = append(writes, s.remainsOps(before, a.Remains)...)
+	a.NewPages, a.Mended, a.Remains, after.Outbox.Restored = nil, nil, nil, room.Batch{}
 	return append(writes, batchOps(after.Spill(before, s.delivered))...)
 }
 
@@ -53,8 +54,7 @@ func (s *Store) track(before, after *room.Room) (writes []*pb.RequestOp) {
 func (s *Store) trackDeletion(ctx context.Context, r room.Room) ([]*pb.RequestOp, error) {
 	gone := r.Clone()
 	failed := s.consult(ctx, &gone, &r)
-	gone.Close()
-	gone.Release()
+	gone.Delete()
 	writes := s.track(&r, &gone)
 	if gone.Attendance.Pages > 0 { // etcd refuses to put and delete one key at once
 		writes = slices.DeleteFunc(writes, func(op *pb.RequestOp) bool {

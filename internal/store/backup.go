@@ -26,6 +26,8 @@ const (
 	inErasures = "//"
 	// inJobs begins one that is past those too.
 	inJobs = "///"
+	// inRemains begins one in what deleted rooms have left, which is read just before the jobs.
+	inRemains = "////"
 )
 
 // reader reads a running store, or the disk of a stopped member.
@@ -57,6 +59,7 @@ type Backup struct {
 func (s *Store) Backup(ctx context.Context, next string, revision int64) (Backup, error) {
 	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision}
 	b.books = func() (shelf, error) { return s.sharedShelf(ctx, layout.Books, b.revision, backupsBooksKeptFor) }
+	b.events, b.named = s.delivered != nil, s.Version() >= room.Lessons.Since
 	err := b.fill(ctx, backupPageBytes)
 	if err == nil {
 		b.Origin, err = s.Origin(ctx, b.revision)
@@ -71,6 +74,8 @@ type backupReading struct {
 	revision int64
 	books    func() (shelf, error) // all, at that revision
 	space    atomic.Int64          // in bytes
+	// These are as in room.Known.
+	events, named bool
 }
 
 func (b *backupReading) fill(ctx context.Context, bytes int64) error {
@@ -79,6 +84,8 @@ func (b *backupReading) fill(ctx context.Context, bytes int64) error {
 	for step := 2 * RoomsAtOnce; ; step = min(2*step, longestStep) { // a few rooms may fill the page
 		add := b.addRooms
 		switch {
+		case strings.HasPrefix(b.Next, inRemains):
+			add = b.addRemains
 		case strings.HasPrefix(b.Next, inJobs):
 			add = b.addJobs
 		case strings.HasPrefix(b.Next, inErasures):
@@ -115,6 +122,7 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 		reads.Go(func() error {
 			pages, err := b.pages(ctx, r, nil, b.revision)
 			known := room.Known{Entries: books.of(r), Pulse: books.pulse, Stays: room.StaysIn(pages), Damaged: err != nil || r.Restoring.Done > 0}
+			known.Events, known.Named = b.events, b.named
 			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
 				lacking[i], err = true, nil
 			}
@@ -183,7 +191,7 @@ func (b *backupReading) addErasures(ctx context.Context, limit int) error {
 		return err
 	}
 	b.Archives, unreadable = decodeAll(found.Kvs, decodeJSON[room.Archive], b.note)
-	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), inJobs
+	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), inRemains
 	return nil
 }
 

@@ -133,14 +133,14 @@ func (s *Store) newBatch(known []room.Room) *batch {
 func (b *batch) read(ctx context.Context, s *Store) error {
 	var keys []string
 	for _, r := range b.rooms {
-		keys = append(keys, roomKeys(r.id)...)
+		keys = append(keys, ownKeys(r.id)...)
 	}
-	current, readAt, err := readKeys(ctx, keys, s.transact)
+	current, readAt, err := readKeys(ctx, append(keys, layout.LastSuccession), s.transact)
 	if err != nil {
 		return err
 	}
-	for i := range b.rooms {
-		b.rooms[i].current, b.rooms[i].read = storedRoomOf(current[i*len(keys)/len(b.rooms):], readAt), true
+	for i, own := range slices.Collect(slices.Chunk(current[:len(keys)], len(keys)/len(b.rooms))) {
+		b.rooms[i].current, b.rooms[i].read = storedRoomOf(append(own, current[len(keys)]), readAt), true
 	}
 	b.readAt = readAt
 	return nil
@@ -153,6 +153,17 @@ func (r batchRoom) swap(readAt int64, guards []*pb.Compare, writes []*pb.Request
 		swap.Failure = append(swap.Failure, getOp(key))
 	}
 	return swap
+}
+
+func (r batchRoom) handedOver() (_ room.Room, moved bool) {
+	if r.current.record == nil || r.current.handover == nil {
+		return room.Room{}, false
+	}
+	record, err := decodeRoomOf(r.id, r.current.record)
+	if err != nil {
+		return room.Room{}, false
+	}
+	return handedOver(record, r.current.handover)
 }
 
 // fail ends the batch.
@@ -191,8 +202,8 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 			results = append(results, Result{ID: r.id, Err: errTooManyWrites})
 		case err == nil && len(writes) > 0:
 			swap := r.swap(b.readAt, from.guards, writes)
-			if !from.handedOver && !e.yields && isTakeover(from.Room, changed) {
-				swap.Failure = slices.Insert(swap.Failure, 0, claimOp(r.id))
+			if e.promotes && !from.handedOver && changed.Owner != from.Owner {
+				swap.Failure = slices.Insert(swap.Failure, 0, handoverOp(from.Room, changed))
 			}
 			if space -= proto.Size(swap); space < 0 && len(swaps) > 0 {
 				postponed = append(postponed, r)
@@ -218,7 +229,11 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 				results = append(results, planned[i])
 			} else {
 				s.counters.conflicts.Add(1)
-				b.rooms = append(b.rooms, batchRoom{planned[i].ID, storedRoomOf(outcome.current, revision), true})
+				lost := batchRoom{planned[i].ID, storedRoomOf(outcome.current, revision), true}
+				b.rooms = append(b.rooms, lost) // after a handover too, so that the watches show it
+				if r, moved := lost.handedOver(); moved && e.promotes {
+					results = append(results, Result{ID: r.ID, Room: r})
+				}
 			}
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +18,17 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
+
+// LostBooks begins the names of the books that gather what disks have of lost history. Only room.Recover may read them.
+const LostBooks = "~lost/"
+
+// lostShares part the rooms, so that a disk's part of each fits a value of the store.
+const lostShares = 256
+
+// LostShareOf is how the names of the books with a room's lost history begin.
+func LostShareOf(id string) string {
+	return fmt.Sprintf("%s%02x/", LostBooks, crc32.ChecksumIEEE([]byte(id))%lostShares)
+}
 
 const (
 	// booksKeptFor lets all the rooms of a dead relay share a read of its book.
@@ -64,6 +78,16 @@ func (s *Store) WriteBook(ctx context.Context, name string, revision int64, b ro
 	return firstIn(done.Responses[len(done.Responses)-1]).GetModRevision(), done.Succeeded, nil
 }
 
+// DropBooks deletes those whose names have a prefix, all at once, unless one is later than a revision.
+func (s *Store) DropBooks(ctx context.Context, prefix string, revision int64) error {
+	from := layout.Books + prefix
+	unchanged := unwrittenSince(from, revision)
+	unchanged.RangeEnd = prefixEnd(from)
+	drop := []*pb.RequestOp{deleteRangeOp(from, string(unchanged.RangeEnd)), putOp(layout.Barrier, nil)} // the put is as in dropRange
+	_, err := s.transact(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: drop})
+	return err
+}
+
 // Books returns the revision of each book, by name.
 func (s *Store) Books(ctx context.Context) (map[string]int64, error) {
 	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Books), RangeEnd: prefixEnd(layout.Books), KeysOnly: true})
@@ -74,14 +98,14 @@ func (s *Store) Books(ctx context.Context) (map[string]int64, error) {
 	return revisions, err
 }
 
-// Book returns one, which is empty if it is missing or damaged.
-func (s *Store) Book(ctx context.Context, name string) (room.Book, error) {
+// Book returns one and its revision. It is empty if it is missing or damaged.
+func (s *Store) Book(ctx context.Context, name string) (b room.Book, revision int64, _ error) {
 	found, err := s.read(ctx, &pb.RangeRequest{Key: []byte(layout.Books + name)})
-	books, _ := decodeAll(found.GetKvs(), decodeBook, s.noteUnreadable)
-	if len(books) == 0 {
-		return nil, err
+	for _, kv := range found.GetKvs() {
+		books, _ := decodeAll([]*mvccpb.KeyValue{kv}, decodeBook, s.noteUnreadable)
+		b, revision = slices.Concat(books...), kv.ModRevision
 	}
-	return books[0], err
+	return b, revision, err
 }
 
 // shelf has some books' entries by room, and the pulse. It never changes.
@@ -123,7 +147,8 @@ func (from reader) shelf(ctx context.Context, prefix string, revision int64) (sh
 		if page, err = from.pageAfter(ctx, prefix, page.last, step, revision); err != nil {
 			return s, err
 		}
-		books, _ := decodeAll(page.Kvs, decodeBook, from.note)
+		isLost := func(kv *mvccpb.KeyValue) bool { return strings.HasPrefix(string(kv.Key), layout.Books+LostBooks) }
+		books, _ := decodeAll(slices.DeleteFunc(page.Kvs, isLost), decodeBook, from.note)
 		for _, b := range books {
 			for _, e := range b {
 				s.entries[e.Room] = append(s.entries[e.Room], e)

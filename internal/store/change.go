@@ -70,17 +70,6 @@ func (s *Store) changeOne(ctx context.Context, known room.Room, e edit) (room.Ro
 	began := time.Now()
 	defer func() { s.changes.leave(time.Since(began), isOverdue(ctx)) }()
 
-	for yielded := time.Duration(0); ; yielded += yieldStep {
-		e.yields = yielded < yieldFor
-		if r, err := s.tryOne(ctx, known, e); !errors.Is(err, errClaimed) {
-			return r, err
-		}
-		time.Sleep(yieldStep)
-	}
-}
-
-func (s *Store) tryOne(ctx context.Context, known room.Room, e edit) (room.Room, error) {
-	id := known.ID
 	if known.Revision != 0 {
 		var results []Result
 		s.changeMany(ctx, []room.Room{known}, e, func(more []Result) { results = append(results, more...) })
@@ -126,23 +115,24 @@ type edit struct {
 	upsert bool
 	// deletes says that a record which isSpent is not kept.
 	deletes bool
-	// yields says that a room with a claim gives errClaimed.
-	yields bool
+	// promotes says that a write which loses is stored as a handover.
+	promotes bool
 }
 
 // planEdit returns the changed room and the writes that store it.
 func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []*pb.RequestOp, error) {
 	if !from.exists && !e.upsert {
 		return room.Room{}, nil, ErrNotFound
-	} else if from.claimed && e.yields {
-		return room.Room{}, nil, errClaimed
 	}
 	before, id := from.Room, from.ID
 	after := before.Clone()
 	after.Outbox.On = after.Outbox.On || s.delivered != nil
 	after.Outbox.LessonReports = after.Outbox.On
-	after.Attendance.Named = after.Attendance.Named || s.Version() >= room.Lessons.Since
+	if s.Version() >= room.Lessons.Since {
+		after.Attendance.NameLessons()
+	}
 	evidenceFailed := s.consult(ctx, &after, &before)
+	s.suspendLost(&after)
 	if err := e.change(&after); errors.Is(err, ErrNotFound) && !from.exists {
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
@@ -161,7 +151,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []
 			return before, nil, err
 		}
 	}
-	if e.deletes && from.exists && isSpent(after) {
+	if e.deletes && from.exists && isSpent(after) && after.Attendance.Suspended == nil {
 		writes, err := deleteOps(after, from)
 		last, failure := s.trackDeletion(ctx, before)
 		if err := cmp.Or(err, failure); err != nil {

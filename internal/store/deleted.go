@@ -13,14 +13,14 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Delete removes a room's record if it exists and passes the test.
+// Delete removes a room's record if it exists and passes the test. One whose lesson awaits its bill from lost history stays.
 func (s *Store) Delete(ctx context.Context, id string, test func(room.Room) bool) error {
 	_, err := s.swapGuarded(ctx, roomKeys(id), func(current []*mvccpb.KeyValue, readAt int64) ([]*pb.Compare, []*pb.RequestOp, error) {
 		if current[0] == nil {
 			return nil, nil, nil
 		}
 		from, err := s.basisOf(ctx, id, storedRoomOf(current, readAt))
-		if err != nil || !test(from.Room) {
+		if err != nil || !test(from.Room) || s.awaitsRecovery(from.Room) {
 			return nil, nil, err
 		}
 		writes, err := deleteOps(from.Room, from)
@@ -82,17 +82,26 @@ func recall(fresh *room.Room, stored *mvccpb.KeyValue) error {
 
 // dropCalls deletes those that have not been written since a revision.
 func (s *Store) dropCalls(ctx context.Context, since int64) error {
+	return s.dropEach(ctx, layout.Calls, func(revision int64) bool { return revision <= since })
+}
+
+// dropEach deletes the keys with a prefix whose last write is old.
+func (s *Store) dropEach(ctx context.Context, prefix string, isOld func(revision int64) bool) error {
 	const step = 100
-	for from := layout.Calls; ; {
-		page, err := s.read(ctx, &pb.RangeRequest{Key: []byte(from), RangeEnd: prefixEnd(layout.Calls), Limit: step, KeysOnly: true})
+	for from := prefix; ; {
+		page, err := s.read(ctx, &pb.RangeRequest{Key: []byte(from), RangeEnd: prefixEnd(prefix), Limit: step, KeysOnly: true})
 		if err != nil || len(page.Kvs) == 0 {
 			return err
 		}
 		writes := []*pb.RequestOp{putOp(layout.Barrier, nil)} // as in dropReceipts
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
-			from = key + "\x00"
-			writes = append(writes, txnOp(&pb.TxnRequest{Compare: []*pb.Compare{unwrittenSince(key, since)}, Success: []*pb.RequestOp{deleteOp(key)}}))
+			if from = key + "\x00"; isOld(kv.ModRevision) {
+				writes = append(writes, txnOp(&pb.TxnRequest{Compare: []*pb.Compare{unwrittenSince(key, kv.ModRevision)}, Success: []*pb.RequestOp{deleteOp(key)}}))
+			}
+		}
+		if len(writes) == 1 {
+			continue
 		}
 		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
 			return err

@@ -3,10 +3,14 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
@@ -73,5 +77,37 @@ func TestClosingARoomDeletesItAtOnceUnlessARelayMayCarryIt(t *testing.T) {
 		expect("once it is closed", id == "empty")
 		must(t, s.DeleteClosed(ctx, closed))
 		expect("in the end", true)
+	}
+}
+
+func TestOnlyARoomInDoubtLeavesRemainsAndThoseGoInTime(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	ctx := t.Context()
+	registerUpgraded(t, s, "n0")
+	must(t, s.RaiseVersion(ctx, compat.Newest))
+	for id, former := range map[string][]room.Former{"calm": nil, "moved": {{Relay: "n1"}}} {
+		patiently(t, func() (room.Room, error) {
+			return s.Upsert(ctx, id, func(r *room.Room) error {
+				r.Members, r.Owner, r.Former, r.Outbox.On = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "1"}}, "n0", former, true
+				r.AddClients([]string{"ann/1"})
+				return nil
+			})
+		})
+		patiently(t, func() (room.Room, error) {
+			return s.Update(ctx, id, func(r *room.Room) error {
+				r.Observe(room.Presence{Hearing: room.Hearing{Watched: []room.Span{{Until: math.MaxInt64}}}}, time.Now())
+				return nil
+			})
+		})
+		patiently(t, func() (any, error) { return nil, s.Delete(ctx, id, func(room.Room) bool { return true }) })
+	}
+	for i, age := range []time.Duration{room.RemainsLast - time.Hour, room.RemainsLast} {
+		s.SetAge(age)
+		must(t, s.Sweep(ctx))
+		left, err := raw.kv.Range(ctx, &pb.RangeRequest{Key: []byte("brightrelay/remains/"), RangeEnd: []byte("brightrelay/remains0")})
+		if err != nil || len(left.Kvs) != 1-i {
+			t.Errorf("after %v it has %v, %v", age, left, err)
+		}
 	}
 }

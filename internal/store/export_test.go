@@ -12,6 +12,18 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
+// These are the watch's own.
+const MostReplayed, ProgressWithin = mostReplayed, progressWithin
+
+// TablePause is the least time between a node's reads of all successions.
+const TablePause = tablePause
+
+// HasTable reports whether a node's table of successions has that of a revision.
+func (s *Store) HasTable(revision int64) bool {
+	table := s.successions.table.Load()
+	return table != nil && table.last >= revision
+}
+
 // Sweep does at once what takes two sweep intervals.
 func (s *Store) Sweep(ctx context.Context) (err error) {
 	mark := int64(-1)
@@ -54,4 +66,17 @@ func (s *Store) PutEndedTake(ctx context.Context, id string, take room.Take) err
 	value, _ := json.Marshal(take)
 	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(takeKey(id, take.Started), value)}})
 	return err
+}
+
+// SetLatency has the node believe that answers take so long.
+func (s *Store) SetLatency(mean time.Duration) { s.latency.Store(int64(mean)) }
+
+// ReadsUnderWay counts the calls that read rooms, and the rooms that wait for the next.
+func (s *Store) ReadsUnderWay() (calls, waiting int) {
+	s.reads.mu.Lock()
+	defer s.reads.mu.Unlock()
+	if s.reads.next != nil {
+		waiting = len(s.reads.next.rooms)
+	}
+	return s.reads.underWay, waiting
 }

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (
@@ -179,7 +181,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 				s.counters.unavailable.Add(1)
 				return none, errOverloaded
 			}
-		case <-at(plan.when()):
+		case <-wait.After(time.Until(plan.when())):
 			// Answers may have slowed since the last copy left. In a rush, one more of every change would double the queue.
 			// Other calls wait likewise, unless the copy may have gone to a leader that has died.
 			if usual := plan.sentAt.Add(s.lateAnswer()); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || !s.mayLackLeader(plan.sentAt)) {
@@ -200,16 +202,6 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		}
 	}
 	return none, ErrUnavailable
-}
-
-// at needs no timer for a time that has come. Under synctest, Go's race detector crashes if several threads run such timers at once.
-func at(due time.Time) <-chan time.Time {
-	if wait := time.Until(due); wait > 0 {
-		return time.After(wait)
-	}
-	now := make(chan time.Time)
-	close(now)
-	return now
 }
 
 // final returns the error to give up with, or nil if another try may succeed.

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,6 +39,8 @@ type front struct {
 	beforeWrite func(*pb.TxnRequest) error
 	// afterWrite runs once a write has succeeded. Its error replaces the answer.
 	afterWrite func(*pb.TxnRequest) error
+	// afterRead runs before the answer to a transaction that only reads is passed on.
+	afterRead func(*pb.TxnRequest, *pb.TxnResponse)
 	// staleAt, unless zero, is the revision at which reads without a quorum are answered.
 	staleAt atomic.Int64
 	// staleOnceAt is staleAt for the next read of a room, whatever its kind.
@@ -88,6 +91,14 @@ func (f *front) MemberList(ctx context.Context, request *pb.MemberListRequest) (
 }
 
 func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	response, err := f.passOn(ctx, request)
+	if err == nil && f.afterRead != nil && !slices.ContainsFunc(request.Success, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }) {
+		f.afterRead(request, response)
+	}
+	return response, err
+}
+
+func (f *front) passOn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	isWrite := len(request.Compare) > 1 // every write compares the label, and only labelling compares nothing else
 	if isWrite && f.beforeWrite != nil {
 		if err := f.beforeWrite(request); err != nil {
@@ -98,8 +109,11 @@ func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespons
 		f.lastDrop.Store(request)
 	}
 	read := request.Success[0].GetRequestRange()
-	if read.GetSerializable() {
-		read.Revision = f.staleAt.Load()
+	if at := f.staleAt.Load(); read.GetSerializable() {
+		if at != 0 && read.Revision > at {
+			return nil, rpctypes.ErrGRPCFutureRev
+		}
+		read.Revision = cmp.Or(read.Revision, at)
 	} else if bytes.Contains(read.GetKey(), []byte("/rooms/")) {
 		read.Revision = f.staleOnceAt.Swap(0)
 	}

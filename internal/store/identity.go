@@ -252,18 +252,24 @@ func labelIn(response *pb.TxnResponse) (found label) {
 
 // checkEndpoint returns nil if a member belongs to the known store.
 func (s *Store) checkEndpoint(ctx context.Context, kv pb.KVClient) error {
+	_, err := s.revisionAt(ctx, kv)
+	return err
+}
+
+// revisionAt returns how far such a member has got.
+func (s *Store) revisionAt(ctx context.Context, kv pb.KVClient) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	known, err := s.knownSource(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// In a transaction, since etcd's proxy answers a plain read from its cache.
 	read := getOp(layout.Label)
 	read.GetRequestRange().Serializable = true
 	found, err := kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{read}})
 	if err != nil || s.sourceOf(labelIn(found), found.Header) == known {
-		return err
+		return found.GetHeader().GetRevision(), err
 	}
-	return s.doubt()
+	return 0, s.doubt()
 }

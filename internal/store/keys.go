@@ -32,6 +32,12 @@ func prefixOp(prefix string) *pb.RequestOp {
 	return op
 }
 
+// keysOnly has a member answer a read from its index.
+func keysOnly(read *pb.RequestOp) *pb.RequestOp {
+	read.GetRequestRange().KeysOnly = true
+	return read
+}
+
 // putOp takes a JSON object, or nil.
 func putOp(key string, value []byte) *pb.RequestOp {
 	if value != nil {

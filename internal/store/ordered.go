@@ -135,12 +135,15 @@ func (s *Store) readOneMember(ctx context.Context, request *pb.TxnRequest) (*pb.
 		op.GetRequestRange().Serializable = true
 	}
 	floor := s.latest.Load()
-	response, err := s.sendLabelled(ctx, request, func() int64 { return 0 }, false) // a member that lags is no cause for doubt
+	response, err := s.sendLabelled(ctx, request, noFloor, false)
 	if err == nil && response.Header.Revision < floor {
 		return nil, ErrUnavailable
 	}
 	return response, err
 }
+
+// noFloor is for a read without the quorum, where a member that lags is no cause for doubt.
+func noFloor() int64 { return 0 }
 
 // Answering reports whether a quorum has answered within CallTimeout. The latest
 // revision is then recent enough to name a receipt, which is swept by its name.

@@ -108,6 +108,14 @@ func (s *Store) Waits(ctx context.Context) ([]Wait, error) {
 	return decodeWaits(found[0], s.noteUnreadable).open(), nil
 }
 
+// WaitsSince is Waits as of a change's revision, or later. That seldom needs a call.
+func (s *Store) WaitsSince(ctx context.Context, revision int64) ([]Wait, error) {
+	if revision != 0 && s.reads.noWaitAt.Load() >= revision {
+		return nil, nil
+	}
+	return s.Waits(ctx)
+}
+
 func (w waits) open() (open []Wait) {
 	var names []string
 	for _, key := range w.Awaited {

@@ -1,9 +1,14 @@
 package store_test
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/checksum"
@@ -144,5 +149,31 @@ func TestABackupAwaitsARelayWhoseEntryCannotBeRead(t *testing.T) {
 	origin := patiently(t, func() (store.Origin, error) { return c.Stores[0].Origin(t.Context(), 1) })
 	if !slices.Equal(origin.Relays, []string{store.UnknownRelays}) {
 		t.Errorf("a node of cluster version 1 would await %v", origin.Relays)
+	}
+}
+
+func TestAChangeKnowsOfEveryEarlierWaitAndNeedsNoCallIfThereIsNone(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	var restores atomic.Bool
+	f := &front{beforeWrite: func(request *pb.TxnRequest) error {
+		if strings.Contains(request.String(), layout.Rooms) && restores.Swap(false) { // between the change's read and its write
+			beginRestore(t, c.Stores[0], store.Origin{Store: "earlier", Revision: 1}, "")
+		}
+		return nil
+	}}
+	s := external(t, f.serve(t, c))
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	eventually(t, "a change that needs no call", func() bool {
+		waits, err := s.WaitsSince(gone, put(t, s, "room", "", "").Revision)
+		return err == nil && len(waits) == 0
+	})
+	restores.Store(true)
+	for range 2 {
+		changed := put(t, s, "room", "", "")
+		if waits := patiently(t, func() ([]store.Wait, error) { return s.WaitsSince(t.Context(), changed.Revision) }); len(waits) != 1 {
+			t.Errorf("the waits are %v", waits)
+		}
 	}
 }

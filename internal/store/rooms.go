@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,19 +13,36 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Get returns a room, which may be Closed, or ErrNotFound.
+// Get returns a room, which may be Closed, or ErrNotFound. Calls that come together share a read.
 func (s *Store) Get(ctx context.Context, id string) (room.Room, error) {
-	found, readAt, err := readKeys(ctx, []string{layout.Rooms + id, layout.LastSuccession}, s.transact)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	stored, err := s.readRoom(ctx, id)
 	if err != nil {
 		return room.Room{}, err
-	} else if found[0] == nil {
+	} else if stored.record == nil {
 		return room.Room{}, ErrNotFound
 	}
-	record, err := decodeRoomOf(id, found[0])
+	record, err := decodeRoomOf(id, stored.record)
 	if err != nil {
 		return room.Room{}, err
 	}
-	return s.roomOf(ctx, record, storedRoom{lastSuccession: found[1], readAt: readAt})
+	if r, moved := handedOver(record, stored.handover); moved {
+		return r, nil
+	}
+	return s.roomOf(ctx, record, stored)
+}
+
+// UpdateSeldom is Update for a change that mostly alters nothing, and says whether it has. Such calls share a read.
+func (s *Store) UpdateSeldom(ctx context.Context, id string, change func(*room.Room) (altered bool, err error)) (room.Room, error) {
+	r, err := s.Get(ctx, id)
+	if err != nil {
+		return r, err
+	}
+	if altered, err := change(new(r.Clone())); err != nil || !altered {
+		return r, err
+	}
+	return s.UpdateFrom(ctx, r, func(r *room.Room) error { _, err := change(r); return err })
 }
 
 // Page is a run of rooms in the order of their IDs, Closed ones included.
@@ -89,12 +105,12 @@ func (s *Store) Assigned(ctx context.Context, relay string) ([]room.Room, error)
 // WatchAssigned follows the rooms that name a relay until ctx ends, through any
 // outage. It calls apply from one goroutine, in order of revision.
 func (s *Store) WatchAssigned(ctx context.Context, relay string, apply func(Batch[room.Room])) {
-	var following sync.WaitGroup
-	defer following.Wait()
-	following.Go(func() { s.followSuccessions(ctx) })
 	records := newInheritable()
 	read := func(ctx context.Context, _ string) (*pb.RangeResponse, error) { return s.readAssigned(ctx, relay) }
-	watchAfter(ctx, s, read, assignedTo(relay), decodeAssignment, func(batch Batch[assignment]) { apply(records.rooms(batch)) })
+	watchAfter(ctx, s, read, assignedTo(relay), decodeAssignment, func(batch Batch[assignment]) {
+		s.successions.notice(batch)
+		apply(records.rooms(batch))
+	})
 }
 
 func assignedTo(relay string) string { return layout.Assigned + relay + "/" }

@@ -32,8 +32,9 @@ func Salvage(ctx context.Context, dir string, heard ...room.Entry) (Backup, erro
 		latest, _ := decodeAll(found.Responses[0].GetResponseRange().Kvs, decodeRoom, ignore)
 		registry, waits := found.Responses[2].GetResponseRange().Kvs, decodeWaits(firstIn(found.Responses[3]), ignore).open()
 		b.reader = reader{disk.Range, ignore}
+		b.events, b.named = true, firstIn(found.Responses[1]) != nil // a disk does not say whether anyone takes events
 		books, err := b.shelf(ctx, layout.Books, 0)
-		if firstIn(found.Responses[1]) == nil && len(books.entries) == 0 { // an earlier release's, which may have no pulse either
+		if !b.named && len(books.entries) == 0 { // an earlier release's, which may have no pulse either
 			books.pulse = max(books.pulse, lastRan(latest))
 		}
 		for _, e := range heard {

@@ -81,8 +81,9 @@ type Store struct {
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
 	latest            atomic.Int64 // the highest revision in any answer
 	version           atomic.Int64 // the cluster's
+	lostUntil         atomic.Int64 // the latest room.Rollback's
 	shelves           sync.Map     // see sharedShelf
-	successions       atomic.Pointer[successions]
+	successions       knownSuccessions
 	ages              atomic.Pointer[seenAges]
 	identity          atomic.Pointer[identity]
 	membership        atomic.Pointer[membership] // of an external etcd, as it was last known
@@ -99,6 +100,7 @@ type Store struct {
 	changes           *window
 	outage            outage
 	turns             turns
+	reads             sharedReads
 	receipts          receipts
 	failed            chan error
 	log               *slog.Logger
@@ -127,12 +129,13 @@ func Open(c Config) (*Store, error) {
 		opened:     time.Now(),
 		changes:    newWindow(len(c.External) > 0),
 		identified: make(chan struct{}), doubts: make(chan struct{}, 1),
-		roster:  strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
-		outage:  outage{began: make(chan struct{}, 1)},
-		failed:  make(chan error, 1),
-		log:     cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		warning: rate.Sometimes{Interval: warnEvery},
-		stop:    stop,
+		successions: knownSuccessions{tableWanted: make(chan struct{}, 1)},
+		roster:      strings.Join(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(c.External), maps.Keys(c.Members)))), ","),
+		outage:      outage{began: make(chan struct{}, 1)},
+		failed:      make(chan error, 1),
+		log:         cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
+		warning:     rate.Sometimes{Interval: warnEvery},
+		stop:        stop,
 
 		unreadableWarning: rate.Sometimes{Interval: warnEvery},
 		quotaBytes:        cmp.Or(c.QuotaBytes, member.QuotaBytes),
@@ -147,6 +150,7 @@ func Open(c Config) (*Store, error) {
 	s.background.Go(func() { s.keepIdentified(ctx, c.HoldAlone) })
 	s.background.Go(func() { s.keepSweeping(ctx) })
 	s.background.Go(func() { s.keepScouting(ctx) })
+	s.background.Go(func() { s.keepTable(ctx) })
 	if s.isExternal() {
 		for _, e := range s.endpoints {
 			s.background.Go(func() { s.followMembership(ctx, e) })

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -19,10 +18,14 @@ type storedRoom struct {
 	// readAt is zero for a caller's guess, which has only a record, and the room's Predecessor.
 	readAt      int64
 	predecessor string
+	// successions, unless nil, are as of readAt, and include the record's own.
+	successions *successions
 }
 
-func roomKeys(id string) []string {
-	return []string{layout.Rooms + id, layout.Handovers + id, layout.Calls + id, layout.LastSuccession}
+func roomKeys(id string) []string { return append(ownKeys(id), layout.LastSuccession) }
+
+func ownKeys(id string) []string {
+	return []string{layout.Rooms + id, layout.Handovers + id, layout.Calls + id}
 }
 
 func storedRoomOf(values []*mvccpb.KeyValue, readAt int64) storedRoom {
@@ -35,10 +38,10 @@ type basis struct {
 	exists bool
 	// holders have a copy of the record.
 	holders []string
-	// guards hold while no succession, handover or claim has come.
+	// guards hold while no succession or handover has come.
 	guards []*pb.Compare
-	// handedOver says that the record has a handover or a claim beside it.
-	handedOver, claimed bool
+	// handedOver says that the record has a handover beside it, which may not fit.
+	handedOver bool
 }
 
 // basisOf gives a missing room as a new one with its recent calls.
@@ -52,7 +55,6 @@ func (s *Store) basisOf(ctx context.Context, id string, stored storedRoom) (basi
 		return basis{}, err
 	}
 	b := basis{Room: r, exists: true, holders: r.Relays(), handedOver: stored.handover != nil}
-	b.claimed = stored.handover.GetModRevision() > r.Revision
 	b.guards = []*pb.Compare{unwrittenSince(layout.Handovers+id, stored.handover.GetModRevision())}
 	if stored.predecessor != "" {
 		b.Revision, b.Predecessor = r.Revision+1, stored.predecessor
@@ -61,9 +63,7 @@ func (s *Store) basisOf(ctx context.Context, id string, stored storedRoom) (basi
 		}
 		return b, nil
 	}
-	if stored.handover.GetModRevision() == r.Revision {
-		applyHandover(stored.handover, &b.Room)
-	}
+	b.Room, _ = handedOver(r, stored.handover)
 	return b, s.succeed(ctx, &b, r, stored)
 }
 
@@ -76,20 +76,4 @@ func (s *Store) succeed(ctx context.Context, b *basis, record room.Room, stored 
 		b.guards = append(b.guards, unwrittenSince(successionKey(record.Succession()), record.Revision))
 	}
 	return err
-}
-
-// Release 0.6 stored a takeover that had lost its compare-and-swap beside the record, as a handover of the same revision.
-// Every write starts from that, and deletes it.
-
-// applyHandover takes a stored handover, or nil.
-func applyHandover(stored *mvccpb.KeyValue, r *room.Room) {
-	if stored == nil {
-		return
-	}
-	var h room.Handover
-	if unmarshal(stored, func(value []byte) error { return json.Unmarshal(value, &h) }) != nil {
-		r.Release() // whichever standby it named is then a former owner
-		return
-	}
-	h.Apply(r)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 
@@ -73,57 +72,13 @@ func (all *successions) roomOf(record room.Room) room.Room {
 	return record
 }
 
-func allSuccessionsOp() *pb.RequestOp {
-	op := prefixOp(layout.Successions)
-	op.GetRequestRange().KeysOnly = true
-	return op
-}
+func allSuccessionsOp() *pb.RequestOp { return keysOnly(prefixOp(layout.Successions)) }
 
 func (from reader) successions(ctx context.Context, revision int64) (*successions, error) {
 	request := allSuccessionsOp().GetRequestRange()
 	request.Revision = revision
 	found, err := from.read(ctx, request)
 	return successionsIn(found.GetKvs()), err
-}
-
-// roomOf gives the room of a record that has been read. It reads the successions only if this node may lack the record's own.
-func (s *Store) roomOf(ctx context.Context, record room.Room, stored storedRoom) (room.Room, error) {
-	last := stored.lastSuccession.GetModRevision()
-	if last < record.Revision || record.Standby == "" {
-		return record, nil
-	}
-	all := s.successions.Load()
-	if all == nil || all.last < last || all.at[record.Succession()] > last {
-		var err error
-		if all, err = s.reader().successions(ctx, stored.readAt); err != nil {
-			return room.Room{}, err
-		}
-		s.keepSuccessions(all)
-	}
-	return all.roomOf(record), nil
-}
-
-func (s *Store) keepSuccessions(all *successions) {
-	for kept := s.successions.Load(); (kept == nil || kept.last < all.last) && !s.successions.CompareAndSwap(kept, all); {
-		kept = s.successions.Load()
-	}
-}
-
-// followSuccessions saves a relay's calls that second read, for which a slow store would leave them no time.
-func (s *Store) followSuccessions(ctx context.Context) {
-	keys := map[string]*mvccpb.KeyValue{}
-	watch(ctx, s, layout.Successions, func(kv *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return kv, nil }, func(batch Batch[*mvccpb.KeyValue]) {
-		if batch.Reset {
-			clear(keys)
-		}
-		for _, pair := range batch.Gone {
-			delete(keys, layout.Successions+pair)
-		}
-		for _, kv := range batch.Put {
-			keys[string(kv.Key)] = kv
-		}
-		s.keepSuccessions(successionsIn(slices.Collect(maps.Values(keys))))
-	})
 }
 
 // assignment is an event of a relay's watch: a record, or else a succession at the record's Revision.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -57,10 +58,17 @@ func (s *Store) swapGuarded(ctx context.Context, keys []string, plan guardedPlan
 
 // swapHopefully is swapGuarded for a plan that nearly always writes. Its first try reads what one
 // member holds, which saves asking the quorum: if that was out of date, the commit fails.
+// It reads and compares the restores' waits too, which saves its acknowledgement a call.
 func (s *Store) swapHopefully(ctx context.Context, keys []string, plan guardedPlan) (int64, error) {
-	if current, readAt, err := readKeys(ctx, keys, s.readOneMember); err == nil {
-		if guards, writes, err := plan(current, readAt); err == nil && len(writes) > 0 {
-			if revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, guards, writes), readAt); err != nil || outcome.won {
+	if current, readAt, err := readKeys(ctx, append(slices.Clip(keys), layout.LeftOut), s.readOneMember); err == nil {
+		if guards, writes, err := plan(current[:len(keys)], readAt); err == nil && len(writes) > 0 {
+			waits := current[len(keys)]
+			guards = append(guards, unwrittenSince(layout.LeftOut, waits.GetModRevision()))
+			revision, outcome, err := s.commit(ctx, ifUnchanged(keys[0], current[0], readAt, guards, writes), readAt)
+			if outcome.won && len(decodeWaits(waits, s.noteUnreadable).Awaited) == 0 {
+				raise(&s.reads.noWaitAt, revision)
+			}
+			if err != nil || outcome.won {
 				return revision, err
 			}
 		}
@@ -129,10 +137,11 @@ type outcome struct {
 	current []*mvccpb.KeyValue
 }
 
-// commitEach is commit for swaps that win or lose each by itself. Each must read its key first if it fails.
+// commitEach is commit for swaps that win or lose each by itself. Each must read its key first if it fails, and then its handover.
 // Only the first copy of the transaction tries them, and that one writes the receipt whatever they do.
 func (s *Store) commitEach(ctx context.Context, swaps []*pb.TxnRequest, readAt int64) (revision int64, _ []outcome, _ error) {
-	if len(swaps) == 1 { // nesting costs etcd's applying thread a fifth more
+	// Nesting costs etcd's applying thread a fifth more. Without it, a late copy would make a loser's writes.
+	if len(swaps) == 1 && !slices.ContainsFunc(swaps[0].Failure, isWrite) {
 		revision, only, err := s.commit(ctx, swaps[0], readAt)
 		if err != nil {
 			return 0, nil, err
@@ -189,7 +198,7 @@ func (s *Store) outcomesAt(ctx context.Context, swaps []*pb.TxnRequest, revision
 	outcomes := make([]outcome, len(swaps))
 	for i, answer := range response.Responses {
 		found := foundIn(answer.GetResponseTxn())
-		outcomes[i] = outcome{found[0].GetModRevision() == revision, found}
+		outcomes[i] = outcome{found[0].GetModRevision() == revision && found[1].GetModRevision() != revision, found}
 	}
 	return revision, outcomes, nil
 }

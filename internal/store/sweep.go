@@ -50,7 +50,7 @@ func (s *Store) sweep(ctx context.Context, seen int64) (int64, error) {
 		return mark, err
 	}
 	if mark > 0 {
-		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.dropTakes(ctx), s.dropSuccessions(ctx, mark), s.compact(ctx, mark)); err != nil {
+		if err := errors.Join(s.dropReceipts(ctx, mark), s.dropCalls(ctx, mark), s.dropTakes(ctx), s.dropRemains(ctx), s.dropSuccessions(ctx, mark), s.compact(ctx, mark)); err != nil {
 			s.log.Warn("the store was not swept", "error", err)
 		}
 	}

@@ -21,7 +21,14 @@ const (
 	// progressInterval keeps a quiet watch's revision ahead of compaction, so
 	// that it can resume after a break without reading everything again.
 	progressInterval = sweepInterval / 3
+	// mostReplayed is about a second of the peak's revisions. To resume a watch, etcd reads every key's history
+	// since then, and applies no write meanwhile. See journal/resuming-a-watch.md.
+	mostReplayed = 2000
+	// progressWithin is how long a stream that is to resume waits for the others to say how far they are.
+	progressWithin = time.Second
 )
+
+var errFarBehind = errors.New("the watch is too far behind to resume")
 
 // Batch is one step of a watch: all that happened up to Revision.
 type Batch[T any] struct {
@@ -47,7 +54,7 @@ func watchAfter[T any](ctx context.Context, s *Store, read func(context.Context,
 			continue
 		}
 		s.counters.resets.Add(1)
-		w := &watcher[T]{store: s, prefix: prefix, decode: decode, apply: apply}
+		w := &watcher[T]{store: s, prefix: prefix, decode: decode, apply: apply, progressWanted: make(chan struct{})}
 		events := make([]*mvccpb.Event, len(snapshot.Kvs))
 		for i, kv := range snapshot.Kvs {
 			events[i] = &mvccpb.Event{Kv: kv}
@@ -63,9 +70,11 @@ type watcher[T any] struct {
 	decode decoder[T]
 	apply  func(Batch[T])
 	seen   atomic.Int64 // everything up to this revision has been applied
+
+	progressWanted chan struct{} // any stream that can ask for progress takes it
 }
 
-// follow returns when ctx ends, or when the store has dropped or damaged history that is needed.
+// follow returns when ctx ends, or when the history that is needed is long, dropped or damaged.
 func (w *watcher[T]) follow(ctx context.Context) {
 	var streams sync.WaitGroup
 	defer streams.Wait()
@@ -80,10 +89,13 @@ func (w *watcher[T]) follow(ctx context.Context) {
 	}
 	for range len(endpoints)/2 + 1 {
 		streams.Go(func() {
-			for ; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
+			for open := w.stream; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
 				e := <-unwatched
-				_ = w.stream(ctx, e, responses)
+				if errors.Is(open(ctx, e, responses), errFarBehind) {
+					cancel()
+				}
 				unwatched <- e
+				open = w.resume
 			}
 		})
 	}
@@ -101,6 +113,25 @@ func (w *watcher[T]) follow(ctx context.Context) {
 }
 
 func isBad(event *mvccpb.Event) bool { return verify(event.Kv) != nil }
+
+// resume is stream after a break. A quiet watch only seems far behind, which a stream that still works can show.
+func (w *watcher[T]) resume(ctx context.Context, e *endpoint, responses chan<- *pb.WatchResponse) error {
+	revision, err := w.store.revisionAt(ctx, w.store.kvOf(e))
+	if err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(progressWithin); revision-w.seen.Load() > mostReplayed; wait.Sleep(ctx, rewatchPause) {
+		if time.Now().After(giveUp) {
+			return errFarBehind
+		}
+		select {
+		case w.progressWanted <- struct{}{}:
+		default: // no stream can report progress
+			return errFarBehind
+		}
+	}
+	return w.stream(ctx, e, responses)
+}
 
 // stream passes on one member's responses, which have no gaps, until it fails.
 func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *pb.WatchResponse) error {
@@ -122,7 +153,7 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 		return err
 	}
 	if e.name != "" { // older external etcds may report progress ahead of their events
-		go askForProgress(ctx, stream)
+		go w.askForProgress(ctx, stream)
 	}
 	for {
 		response, err := stream.Recv()
@@ -139,9 +170,18 @@ func (w *watcher[T]) stream(ctx context.Context, e *endpoint, responses chan<- *
 	}
 }
 
-func askForProgress(ctx context.Context, stream pb.Watch_WatchClient) {
+func (w *watcher[T]) askForProgress(ctx context.Context, stream pb.Watch_WatchClient) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for wait.Sleep(ctx, progressInterval) && stream.Send(request) == nil {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.progressWanted:
+		case <-time.After(progressInterval):
+		}
+		if stream.Send(request) != nil {
+			return
+		}
 	}
 }
 

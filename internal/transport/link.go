@@ -29,6 +29,7 @@ type link struct {
 	copies      int
 	singleUntil time.Time // before then, there are no copies
 	workers     *Workers
+	stay        *stay // or nil
 	readBy      *deadline.Deadline
 	giveBack    atomic.Pointer[func()]
 	records     atomic.Int64 // that pion has written
@@ -77,7 +78,7 @@ func (l *link) WriteTo(datagram []byte, _ net.Addr) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
+	if (l.stay == nil || l.stay.allows(records)) && l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
 		datagram = bytes.Clone(datagram)
 		l.send(datagram)
 		for i := 1; i < l.copies && !time.Now().Before(l.singleUntil); i++ {

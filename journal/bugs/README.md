@@ -269,6 +269,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Capacity and overload
 
+- [A short pause among full networks moves lessons to where they do not fit](short-pause-among-full-networks.md)
 - [A starved relay called the cluster full](full-from-a-starved-relay.md)
 - [An empty room kept its relays for as long as the application changed it](empty-room-keeps-relays.md)
 - [A class that had once borrowed video did so for the rest of its lesson](borrower-for-good.md)
@@ -337,7 +338,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A route that became long and jittery passed for a queue](longer-route.md)
 - [A viewer who lost the first packets at a wrap could never decrypt the stream](lost-rollover.md)
 - [A paused video never returned to a viewer who was sent no sound](paused-for-good.md)
-- [A policer on an uplink is never found](policed-uplink.md)
 - [Heavy reordering counted as loss in Chromium](reordering-counts-as-loss.md)
 - [Links that both lose and reorder froze more than before](reordering-with-loss.md)
 - [A resend left late when the thread lost its processor before the system call](resend-late-on-crowded-cores.md)
@@ -352,10 +352,13 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A plain publisher on a thin, lossy uplink froze more once audio had no send time](untimed-audio-freezes-thin-uplink.md)
 - [A session that left a stalled TURN connection exceeded its budget](budget-after-leaving-turn.md)
 - [A crowd overloads a full link that has a short buffer](crowd-overloads-a-short-buffer.md)
-- [A crowd with no common network keeps its link full](crowd-with-no-network.md)
+- [A policer that passes single packets freezes the picture](policed-uplink.md)
+- [A voice behind a thin, lossy policer is late](voice-behind-a-policer.md)
+- [A lossy bond sometimes ends its session](lossy-bond-ends-the-session.md)
+- [Scattered loss on an uplink is taken for a crowd](scattered-loss-taken-for-a-crowd.md)
+- [A crowd with no common network is late while it gathers](crowd-with-no-network.md)
 - [Groups miss their targets on some seeds](groups-miss-on-some-seeds.md)
 - [Each fall in a lossless link's rate stops the picture](fall-stops-the-picture.md)
-- [A radio's heavy loss is taken for a full uplink](heavy-loss-taken-for-overload.md)
 - [A packet that came by a bond was resent late](late-resend-from-a-bond.md)
 - [The control channel sends more into an outage than it first did](more-control-traffic-in-an-outage.md)
 - [NACKs that came during a pause were not counted](nacks-uncounted-in-a-pause.md)
@@ -393,6 +396,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Devices, muting and audio
 
+- [Sound once stopped for 3.8 s with no known fault](untraced-gap-in-sound.md)
 - [A page's own blur can come back frozen on a machine with no idle CPU](own-blur-frozen-on-a-busy-page.md)
 - [After a lock, a filtered microphone shows as on and is silent](filtered-microphone-silent-after-lock.md)
 - [Sound stayed paused after its element was moved](audio-stays-paused.md)
@@ -475,6 +479,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A stop of the cluster ended a visit as exact](stop-ends-a-visit-as-exact.md)
 - [A visit that was not yet stored was dropped, or hid the lesson before it](unstored-visits-dropped.md)
 - [Time on a relay that had no store was not billed](cut-off-time-is-not-billed.md)
+- [The raise to version 4 could bill a wait that 0.6 had stored](raise-bills-a-wait.md)
 - [In an upgrade, an event was repeated with another body](event-has-two-bodies.md)
 - [An absence during a store outage is billed if the relay restarts](absence-in-an-outage-is-billed.md)
 - [A lesson that had outlasted a store outage was billed too short when its relays died](newcomer-cuts-an-outlasted-lesson.md)
@@ -487,9 +492,14 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [After a return to a snapshot, a dead relay's book billed time again](old-book-after-a-snapshot.md)
 - [A lesson that was ended just before a return to a snapshot was billed twice](ended-just-before-a-snapshots-return.md)
 - [The note of a later bill hid a lesson of the lost history](later-note-hides-a-lost-lesson.md)
-- [A bill that was not yet delivered is lost in a return to a snapshot](undelivered-bill-lost-with-a-snapshot.md)
-- [A visit that ended in a running lesson loses its time since the snapshot](ended-visit-lost-with-a-snapshot.md)
-- [A bill from a full or slow disk is repeated after a return to a snapshot](full-disk-bills-twice-after-a-snapshot.md)
+- [Two visits of one member had the same start](two-visits-with-one-start.md)
+- [A gap of nearly 15 s in a failover can split a visit in three](gap-in-a-failover.md)
+- [After a rebuild, a finished lesson's late time was in no bill](rebuild-leaves-late-time-unbilled.md)
+- [After a restore, late time can be billed twice or never](backup-groups-late-time-differently.md)
+- [A room that is made again can bill its former lesson once more](remade-room-bills-the-former-lesson.md)
+- [A reload during a short stop of all nodes splits the lesson](reload-in-a-short-stop-splits-a-lesson.md)
+- [A room's deletion lost the time that only an absent relay had heard](late-time-of-a-deleted-room.md)
+- [While a recovery waited, reads of attendance left out its visits](reads-during-a-recovery.md)
 
 ## Lesson reports
 
@@ -516,13 +526,13 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 
 ## Messages and recordings
 
+- [Two members who were left with a former owner lost each other's confirmed messages](two-left-behind-lose-messages.md)
 - [A Go member's last slide is listed as lost, and is blank in the export](last-slide-exported-blank.md)
 - [A paused recorder's old roster blanks what its successor recorded](paused-recorder-spoils-export.md)
 - [A spool that is copied brings back an erased recording](copied-spool-undoes-erasure.md)
 - [A room's export shows the people of a deleted room with the same ID](remade-room-exports-earlier-class.md)
 - [After the cache directory is cleared, a recorder has no spool](cleared-cache-loses-media.md)
 - [A recorder whose log is not read takes lessons and records none](recorder-waits-for-its-log.md)
-- [What is said during a stall of the uplink is left out of the export](stalled-speech-not-exported.md)
 - [Many messages can cost sound on a thin link](messages-on-thin-links.md)
 - [With all cameras off, messages can stay slow](messages-without-video.md)
 - [A paused recorder's gap is put down to the network](paused-recorder-gap-cause.md)
@@ -584,6 +594,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An erasure succeeds and leaves files in the original of a cloned archive](cloned-archive-hides-its-original.md)
 - [An export onto a disk that fills was cut short, and exited 0](export-on-a-full-disk.md)
 - [An export ended with 15 s of black](export-outlasts-its-lesson.md)
+- [A WHIP source that is behind is misdated after a failover, or beyond 10 s](late-source-misdated.md)
+- [A Go program that writes unevenly can be misdated](uneven-program-misdated.md)
 - [A lone node keeps recordings and reports too long](lone-node-keeps-too-long.md)
 - [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)
 - [With a relative `archive`, an adoption has no effect](relative-archive-cannot-adopt.md)
@@ -595,6 +607,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A student who joined while the recorder was paused was listed as absent](paused-recorder-lists-absence.md)
 - [A take that lies in two archives is announced for only one](split-take-has-one-event.md)
 - [A recorder filled an archive that erasures did not know of](unlisted-archive-is-recorded-to.md)
+- [A relay that had been cut off had the next lesson recorded as the one before](stale-claim-records-the-next-lesson.md)
+- [A repeat of `recording.ready` can have a later `timestamp`](recording-ready-repeats-with-a-later-time.md)
 - [Erasures failed after a change of volume, and the advice did not help](former-volume-cannot-be-forgotten.md)
 - [Two miscounts of attendance, seen only in virtual time](two-miscounts-in-virtual-time.md)
 

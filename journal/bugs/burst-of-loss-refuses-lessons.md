@@ -1,6 +1,6 @@
 # A short burst of loss makes a sound cluster refuse lessons
 
-**State.** Fixed for any number of bursts between the relays. Open for a second within a minute that meets most of their clients too. No release had it.
+**State.** Fixed for any number of bursts between the relays. Open for bursts that keep coming and meet most of their clients too. No release had it.
 
 **Found by.** A model, testing the fix for [full networks with short queues](full-network-moves-rooms.md).
 
@@ -8,13 +8,15 @@
 
 **Cause.** Loss that ended under rationing counted as proof of a full network. A burst ends by itself. Each relay then admitted only 85% of the load that it already had.
 
-**Fix.** Loss that ends with no queue seen is taken for a burst, and the relay admits lessons again. A full network overflows again, and the second time within a minute is proof.
-It also drops media. So that proof holds only if at least half of the relay's clients missed a packet meanwhile.
+**Fix.** Loss that ends with no queue seen proves nothing, however often it comes. If most clients lose packets too, it adds to the relay's [strain](../intake.md), which slows its intake and fades.
+A full network with no queue overflows again at each pace, so its strain stays high, and after 8 s of that it is believed.
 
-**Cost.** A full network with no queue at all overflows once more before it refuses a crowd. Joins still wait while a burst lasts. Where half of the clients lose packets anyway, they cannot speak against a full network.
+**Cost.** Such a network says `full` later than one with a queue. Joins still wait while a burst lasts. One of 5 s held some for 9 s.
 
-**Test.** `TestABurstOfLossRefusesNobody` and `TestASecondBurstOfLossRefusesNobody` in `internal/control/cluster/sim`, and `TestAPeerIsLosingForTwoSecondsAfterItHasMissedAPacket` in `internal/media`.
-`TestASecondBurstOfLossThatMeetsTheClientsTooRefusesNobody` is expected to fail.
+**What stays open.** Bursts that meet the clients too, and keep coming for a third of the time, pass for a full network. On five real nodes, four of 2 s in 14 s refused 6 newcomers of 120, at a tenth of the capacity.
 
-**What failed.** Two rules for what is left, on paper. Demanding a queue would cure it, but a network that drops its excess with no queue would then never be found full.
-Having since carried more than at the first overflow proves nothing, since the relay rations its packets for 5 s after it.
+**Test.** `TestABurstOfLossRefusesNobody`, the two of a second burst, `TestAnyNumberOfBurstsBetweenRelaysRefusesNobody` and `TestNetworksWithNoQueueRefuseACrowdInTime` in `internal/control/cluster/sim`.
+`TestManyBurstsOfLossThatMeetTheClientsTooRefuseNobody` is expected to fail.
+
+**What failed.** Taking the second overflow within a minute as proof, if half of the clients had lost packets too. A burst that met the clients as well then refused up to 16 lessons.
+Demanding a queue would have cured that, but a network that drops its excess at once would never be found full.

@@ -9,7 +9,7 @@
 **Cause:** the dead relay's book has the lesson, and it is believed if it reaches to within 15 s of the end of the lost history. A lesson that is left takes that long to end, but one that is ended is billed at once.
 No relay had to die for it: if all were killed within 2 s of the bill, every disk still had the lesson.
 
-**Fix:** a node [notes each bill on its disk before it sends it](../rollbacks.md#the-last-bills).
+**Fix:** a node [notes each bill on its disk before it sends it](../rollbacks.md#the-design-before).
 
 **Test:** `TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce` in `internal/control/bills` has 32 cases, of which 13 fail without the notes.
 

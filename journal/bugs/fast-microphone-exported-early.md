@@ -2,7 +2,7 @@
 
 **State:** fixed. No release had it.
 
-**Found by:** a model tester, in the fix of [stalled speech](stalled-speech-not-exported.md), with made-up segments.
+**Found by:** a model tester, in the fix of [stalled speech](../late-sound.md), with made-up segments.
 
 **How it showed:** unbroken sound from a clock that ran 1% fast was moved 600 ms early.
 

@@ -11,7 +11,7 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 
 **Fix.** A relay times its heartbeats. A queue that stands towards nearly all peers, and that its clients report too, is its own.
 
-- It takes no new lesson, and afterwards only 85% of that load. The limit rises slowly at first.
+- It takes no new lesson, and afterwards only 85% of that load. The limit rises slowly at first. [The intake](../intake.md) has since replaced that.
 - It sheds video in proportion to the queue, so the store's packets get through.
 - A congested peer, or one whose last pong was late, gets 1.5 s of silence. A late pong's testimony counts only after as long. A congested relay's pings say that it works, and go out in a rotating order.
 - A short queue shows only as loss. A relay with 12 people or more bears silence longer the more heartbeats it loses itself, and is congested once it and most of its peers have lost half.
@@ -22,7 +22,7 @@ Those that cannot still admitted every lesson, and lost 8 to 22 rooms as `dead`.
 
 **Test.** `full_network_test.go` in `internal/control/cluster/sim` has a dip, a death during congestion, and a crowd with the loss of the leader's zone. Also `network_test.go` in `plan`, and `TestAStandingQueueCostsVideoByItsLengthAndAllComesBack`. The test of a newcomer's early answer went with that code, in 7e5db73d.
 
-**Cost.** A real death during congestion is found after 1.5 s, in place of 0.3. After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
+**Cost.** A real death during congestion is found after 1.5 s, in place of 0.3, [if heartbeats meet the queue](../hitches.md). After a dip, videos take up to 10 s to return, and the relay grows past its earlier load only some 17 s later. The cut overshoots, so older lessons lose video too.
 A cluster whose links all lose 30% at random takes no more lessons once its relays have 12 people each. Milder loss that begins on all links while lessons come delays those by 6 s, and a burst of it that soon ends passes for a dip.
 A latecomer who dials a relay without their room may need a second round of dials.
 
@@ -39,4 +39,5 @@ Putting newcomers off made that rarer, but in one run the store still took no ch
 With queues of 20 ms, one run of three still had one person of 100 silent for 3.3 s. The simulator shows neither of these, since it has no TCP and no bursts. A crowd of three times the lessons within 2 s silenced none there, and one of twice as many cost the store 1.2 s at most.
 Real nodes show them in about one run of three, which takes 80 s and four idle cores, so they have no test.
 With those queues, the first 300 ms of a sudden dip passed for one relay's death in one seed of four. A policer with no queue at all, whose loss outlasts the rationing, is excused until that has doubled.
+Since the intake, the simulated crowd with a zone's loss behind queues of 1 s misses the 3 s in one seed of twelve: `-sim.seed 5`.
 None of this has run on 40 machines. On [twenty-one nodes of one machine](../twenty-one-nodes.md), a zone's loss [stalled the store for far longer](full-links-stall-the-log.md).

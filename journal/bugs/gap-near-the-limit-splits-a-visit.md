@@ -1,6 +1,6 @@
 # A gap of nearly 15 s splits a visit in three
 
-**State:** open.
+**State:** fixed. The gap is billed whole, as a visit of its own.
 
 **Found by:** [a model tester](../testers-of-succession.md), in three of its first four rounds of faults on real nodes.
 
@@ -8,6 +8,6 @@
 
 **Cause:** relays hear a member at different moments, up to 2.5 s apart. Twice the owner failed just after the link did, so its heir knew only an earlier packet. Once a standby heard the return first. The owner thus saw over 15 s, and ended the visit. Another relay's book then showed a shorter gap, and a visit that has ended never changes.
 
-**Test:** `TestAGapThatOnlyAFormerOwnerKnowsToBeShortIsNoVisitOfItsOwn` in `internal/store/room` is expected to fail.
+**Fix:** [a gap is judged on all books](../books.md#gaps-near-the-limit).
 
-**Options,** on paper: waiting 18 s after a failover would bill absences of up to 18 s. Books that keep a span's gaps would leave two visits, and bill none of the gap.
+**Test:** `TestAGapThatOnlyAnotherBookShowsToBeShortIsBilledWhole` in `internal/store/room`, and `TestAGapThatAnyBookShowsToBeShortIsBilled` in `internal/control/bills`.

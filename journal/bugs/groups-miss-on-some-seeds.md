@@ -2,7 +2,7 @@
 
 **State:** open. A model [found it](../testers-of-shared-links.md) in `sim`.
 
-**A tight school with a short buffer** should have under 1% of its frames late. For 25 students on 8 Mbit/s and 30 ms, or 16 Mbit/s and 15 ms, about one seed in four has 1 to 3.5%.
+**A tight school with a short buffer** should have under 1% of its frames late. For 25 students on 8 Mbit/s and 30 ms, some seeds have up to 2.5%. On 16 Mbit/s and 15 ms, none of 24 has missed since [the later changes](../shared-links.md#later-changes).
 The link overflows for 2 s before its first share. Later, publishers that rested resume together into a share that nothing has tested.
 Setting the first share after 0.8 s of trouble, and not 1.2, took the second link from 0.9 to 0.7%, but gave two of eight strangers a share.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed. No release had it.
 
-**Found by:** a model tester, in the fix of [stalled speech](stalled-speech-not-exported.md), in virtual time.
+**Found by:** a model tester, in the fix of [stalled speech](../late-sound.md), in virtual time.
 
 **How it showed:** if a publisher's timestamps stood still in a mute, `OnFrame` got no sound for 300 ms, even in the middle of a sentence. While an uplink slowly caught up, it got none for 4 s. If the track ended meanwhile, 5 s of sound that had arrived were never delivered.
 

@@ -1,6 +1,6 @@
 # A recording's sound and picture are briefly out of step
 
-**State:** open, and [narrowed again](#exact-cameras-and-a-report-that-outlived-a-slip). First it went from the last 2 to 4 s of a stream to its last second. Sound that slips in a stall is fixed for Chromium, and open for publishers whose audio has no capture times.
+**State:** open for a canvas's pictures, and for a device that is far short of CPU. Sound that slips in a stall is [fixed for Chromium](#the-slip-that-nobody-told-of), and open for publishers whose audio has no capture times.
 
 **Found by:** a model tester, in one of six runs of `web/test/recording.test.js` on four cores of a busy machine.
 
@@ -133,3 +133,46 @@ Those runs were not made in turn, and their load differed. `TestSoundThatSaysWhe
 
 **So it stays open.** In some misses only the first 10 to 20 ms of a beep is early: a packet that spans a stall has one capture time for both sides of it. In others a whole beep still is, which was not traced. A listener also cannot know a stale report before the first capture time, for up to a second.
 The ceiling in `web/test/recording.test.js` is one flash in four.
+
+## The slip that nobody told of
+
+I stopped the whole browser for 0.2 s again and again, traced every packet of sound, and compared each beep with the page's own clock. All four misses of 81 were whole beeps, early by the stall, that began 60 to 230 ms after it. I read three of their traces.
+
+**Cause:** the stall had come in a pause of speech. The first packets after it had no capture time, and no number was missing. By that, Chromium had put the slip's time on a frame that DTX then left out, and counted it as sent. The next came up to a second later, and we put the slip there.
+So "each slip is told within two packets" holds only in unbroken sound. A lost packet does the same. Sender reports had no part in it.
+
+**Change:** a capture time says how much has slipped, and arrivals say where (`internal/client/endpoint/untold.go`). A break is a pause or a missing packet. If every packet since one has come over 40 ms later than before, a recorder holds them for the next capture time, and puts the slip at that break.
+After a single word none may come for long. So after 1.2 s, what the member's video has not been delayed by counts as a slip.
+
+| Flashes over 80 ms out, with two pages and 24 stops | Before | After |
+| --- | --- | --- |
+| Clean links | 11 of 133 | 2 of 133 |
+| `mobile15` | 17 of 134 | 1 of 134 |
+
+That is one run each, in turn, on four busy cores, with [this test](../variants/stopped-browser.patch). The two on clean links were asked for 3 and 8 ms before a stop, and are late by it, so they probably did sound only afterwards. The third was a flash that never showed.
+
+**Cost:** if the recorder dies in such a wait, it loses up to 2 s more of that sound. A live program does not wait, so its `Captured` is still early for that second.
+
+**Test:** `TestARecorderDatesSpeechAfterASlipThatNobodyToldOf`. Four of its seven cases failed before. The others are queues, one of which my first version took for a slip, since it forgot the video's usual delay after 2 s.
+
+**What failed for a canvas:** I tried to give its frames a capture time, so that Chromium would estimate nothing. Passing them through a `MediaStreamTrackProcessor` and a generator left `captureTime` undefined in Chromium 156. So did stamping them by the machine's monotonic clock, which a camera's frames have.
+Not tried: an encoded transform sees both a frame's own timestamp and its RTP timestamp, and could send their difference. That puts a worker in every picture's way.
+
+## The leap can be repeated, and its cure is worse
+
+**Cause,** as far as a page can see it: Chromium averages how late a canvas's frames reach it, and starts anew if one is 300 ms off. It then moves its stamps back for good, so that none lies in the future.
+In Chromium 156, one frame that came 340 ms after its timestamp, and a next that came 70 ms after, left all later stamps 134 ms early, in two runs of two.
+
+**Tried:** make it start anew on purpose, by adding a second to the frames' timestamps. At every frame or every tenth, the same two frames then left no error.
+But a frame at which it starts anew is stamped when it reaches Chromium, however late that is. These are four tracks in one page, beside 12, 24 and 48 busy processes on its one core, for a minute each:
+
+| It starts anew | Frames over 80 ms out, of about 790 | The worst |
+| --- | --- | --- |
+| Never, as today | 5 | 324 ms |
+| At every frame | 63 | 380 ms |
+| At every tenth | 28 | 341 ms |
+| For 500 ms after the page has stalled | 74 | 372 ms |
+
+No leap came by itself in those runs. At every frame, the track also gave its rate as 1 a second, by which the SDK judges an encoder. So none landed. [The patch](../variants/canvas-stamps-start-anew.patch) has the measurement.
+An encoded frame's metadata had no timestamp of its picture there, through `createEncodedStreams`. So the transform that was not tried above may have nothing to send.
+Nothing new was tried for sound outside Chromium.

@@ -35,3 +35,8 @@ While the shortage is shared, a halting owner keeps its rooms for 2.5 s unless i
 **Cost.** Among starved relays, a real death waits for its clients' word, which takes 1 s in place of 0.75.
 
 **What failed.** The store was the first suspect again. The times of each node's takeovers showed that it was not.
+
+## When the core slows further
+
+**Open, with no test.** While the host also withheld nearly half of that core, [running lessons were silent for about 70 s](../earlier-bugs-again.md#two-depend-on-the-host), and had not all come back 40 s after the crowd left. 0.6 was silent for 51 s on such a host, and then recovered.
+In one run 334 newcomers had been let in, most of them before the host slowed, and then none of the first 80 people heard anything. In another only 36 had. Relays lost each other's heartbeats, and rooms went on moving as `dead`. It was not traced further.

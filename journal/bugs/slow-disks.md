@@ -15,5 +15,3 @@
 **Cost:** none.
 
 **What failed:** [takeovers that do not wait for the store](../claims.md) were the real attempt. They resumed in 0.4 s on slow disks, and let a relay act against an acknowledged change, so they were taken out. [The early election](../early-election.md) took out the waits that are not syncs.
-
-**Beside changes:** a takeover of one room that loses to a change [needs a second write](../testers-of-succession.md#a-takeover-could-lose-for-ever). With syncs of 0.2 s and three callers who never rest, one of eight took 4.4 s. That one is not traced.

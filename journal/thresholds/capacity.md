@@ -79,12 +79,12 @@ Meanwhile the relay takes no new lessons.
 
 A relay is congested when three in five of its clients, and at least 16, report a queue of 100 ms. A third of them, and at least six, are enough if its heartbeats to nearly all peers wait as long.
 One with 12 people or more is also congested while it loses half of its heartbeats, if most of its peers have too.
-Six in a hundred are enough if the loss came with more lessons and meets nearly all peers. If that goes on for 6 s with no queue, the relay takes it for a bad link. If it ends sooner with no queue, the relay takes it for a burst: always if most of its clients lost nothing meanwhile, and otherwise once a minute. Congestion holds for 5 s, and after such loss the relay rations its packets for a minute.
+Six in a hundred are enough if the loss came with more lessons and meets nearly all peers. If that goes on for 6 s with no queue, the relay takes it for a bad link. If it ends sooner with no queue, the relay takes it for a burst, which adds [strain](../intake.md) only if most of its clients lost packets too. Congestion holds for 5 s, and after such loss the relay rations its packets for a minute.
 
-- **It takes no new lesson.** That begins at once if its heartbeats show it too, and otherwise after 7 s if [other relays are overloaded as well](cluster.md#of-the-owner). With no space elsewhere, newcomers get `unavailable`. They get `full` once its heartbeats have waited for 1 s in all, or a loss has ended that it does not take for a burst, or it has been closed for 15 s.
-- **It sheds video while its heartbeats wait,** since the store's packets wait with them. It begins after 1 s, or at once behind a queue of 300 ms. Videos are back within 10 s of the queue's end.
+- **It takes no new lesson.** That begins at once if its heartbeats show it too, or three in five of 16 places or more. Otherwise it begins after 7 s if [other relays are overloaded as well](cluster.md#of-the-owner), unless half of its clients' places have no queue. A place is a public /24, a /48, or a private address.
+- **It sheds video while its own queue stands,** since the store's packets wait in it. It begins after 1 s, or at once behind a queue of 300 ms. Videos are back within 10 s of the queue's end. Once it is spent, a rise of over a tenth in its load is shed too, and comes back likewise.
 - **Its peers allow it 1.5 s of silence,** and count its pings as life.
-- **Afterwards it admits 85% of the load at which that began.** This limit doubles in 25 s, and is gone after a minute.
+- **Afterwards its strain sets [the pace of new lessons](../intake.md#the-rule).**
 
 ## When load moves a room
 

@@ -13,17 +13,19 @@ commas() { local IFS=,; echo "$*"; }
 on() { DIR=/run/relay$1 GOMAXPROCS=2 ip netns exec "relay$1" taskset -c "$(cores_of "$1")" "$rig/peak" "$2" "10.9.$1.2" "${@:3}"; }
 get() { curl -fsm 2 --cacert $KEYS/ca.crt -H "Authorization: Bearer $(head -1 $KEYS/api.key)" "https://10.9.$1.2:7440/$2"; }
 
+add_machine() { # its name, and N
+	ip netns add "$1"
+	ip link add "to$2" type veth peer name eth0 netns "$1"
+	printf '%s\n' "link set to$2 up" "addr add 10.9.$2.1/24 dev to$2" | ip -batch -
+	printf '%s\n' "link set lo up" "link set eth0 up" "addr add 10.9.$2.2/24 dev eth0" "route add default via 10.9.$2.1" | ip -n "$1" -batch -
+}
+
 start_relays() { # how many
 	RELAYS=$(seq -s ' ' -f 10.9.%g.2 "$1")
 	ip link set lo up
 	sysctl -qw net.ipv4.ip_forward=1
 	"$BRIGHTRELAY" keys $KEYS --host "${RELAYS// /,}" >/dev/null
-	for n in $(seq "$1"); do
-		ip netns add "relay$n"
-		ip link add "to$n" type veth peer name eth0 netns "relay$n"
-		printf '%s\n' "link set to$n up" "addr add 10.9.$n.1/24 dev to$n" | ip -batch -
-		printf '%s\n' "link set lo up" "link set eth0 up" "addr add 10.9.$n.2/24 dev eth0" "route add default via 10.9.$n.1" | ip -n "relay$n" -batch -
-	done
+	for n in $(seq "$1"); do add_machine "relay$n" "$n"; done
 	for n in $(seq "$1"); do on "$n" relay; done
 	for n in $(seq "$1"); do
 		until get "$n" readyz >/dev/null; do

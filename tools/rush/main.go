@@ -31,13 +31,13 @@ import (
 )
 
 type options struct {
-	relays, clients string
-	nodes, rate     int
-	seed            uint64
-	apart, verbose  bool
-	lasts, until    time.Duration
-	unit, stall     time.Duration
-	kill            time.Duration
+	relays, clients    string
+	nodes, rate, zones int
+	seed               uint64
+	apart, verbose     bool
+	lasts, until       time.Duration
+	unit, stall, door  time.Duration
+	kill               time.Duration
 }
 
 func main() {
@@ -45,6 +45,8 @@ func main() {
 	flag.StringVar(&o.relays, "relays", "bin/brightrelay", "the relays' program")
 	flag.StringVar(&o.clients, "clients", "", "the program whose bench plays the people, if it is another")
 	flag.IntVar(&o.nodes, "nodes", 6, "how many relays")
+	flag.IntVar(&o.zones, "zones", 0, "how many zones they are in; a kill then takes a whole one")
+	flag.DurationVar(&o.door, "door", 0, "how long every third relay keeps a new connection waiting, as behind a full network")
 	flag.IntVar(&o.rate, "rate", 30, "people a second")
 	flag.Uint64Var(&o.seed, "seed", 9, "of the arrivals")
 	flag.BoolVar(&o.apart, "apart", false, "a room's people come one by one")
@@ -93,10 +95,10 @@ func play(ctx context.Context, o options) (r result, err error) {
 		return r, err
 	}
 	defer store.Close()
-	var front front
+	front := front{door: o.door}
 	defer front.close()
 	cluster, err := harness.Start(ctx, harness.Config{
-		Binary: o.relays, Nodes: o.nodes, Dir: dir, ExternalStore: store.address, Front: front.add, Args: []string{"--shards=1"},
+		Binary: o.relays, Nodes: o.nodes, Zones: o.zones, Dir: dir, ExternalStore: store.address, Front: front.add, Args: []string{"--shards=1"},
 	})
 	if err != nil {
 		return r, err
@@ -158,7 +160,9 @@ func (r *result) watch(ctx context.Context, o options, cluster *harness.Cluster,
 	for at, end := sampleEvery, o.until; at <= end; at += sampleEvery {
 		time.Sleep(time.Until(began.Add(at)))
 		if at == o.kill {
-			cluster.Nodes[o.nodes/2].Kill()
+			for _, n := range cluster.Nodes[o.nodes/2].Zone() {
+				n.Kill()
+			}
 		}
 		sums, err := scrape(ctx, cluster)
 		if err != nil {
@@ -218,17 +222,24 @@ func scrape(ctx context.Context, cluster *harness.Cluster) (map[string]float64, 
 // front counts what clients ask of the relays, whichever release those are.
 type front struct {
 	servers        []*httptest.Server
+	door           time.Duration
 	dials, tickets atomic.Int64
 }
 
 func (f *front) add(relay netip.AddrPort) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: relay.String()})
 	proxy.ErrorLog, proxy.FlushInterval = log.New(io.Discard, "", 0), -1 // clients give dials up
+	var door time.Duration
+	if len(f.servers)%3 == 2 {
+		door = f.door
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == protocol.Path && r.Method == http.MethodGet {
 			f.dials.Add(1)
+			time.Sleep(door)
 		} else if r.URL.Path == protocol.TicketPath {
 			f.tickets.Add(1)
+			time.Sleep(door)
 		}
 		proxy.ServeHTTP(w, r)
 	}))

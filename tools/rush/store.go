@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/url"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,9 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
-	"github.com/brightbay/brightrelay/internal/store/member"
+	"github.com/brightbay/brightrelay/internal/store/layout"
 )
 
 // What a key costs, in calls.
@@ -68,7 +69,7 @@ func (s *slowStore) intercept(ctx context.Context, request any, _ *grpc.UnarySer
 		switch price++; {
 		case writes:
 			s.writes.Add(1)
-		case metadata.ValueFromIncomingContext(ctx, member.RefusableHeader) != nil:
+		case slices.ContainsFunc(txn.Success, readsRoom):
 			s.reads.Add(1)
 		default:
 			price = 0 // a small cluster has far too many probes for its size
@@ -76,6 +77,10 @@ func (s *slowStore) intercept(ctx context.Context, request any, _ *grpc.UnarySer
 		time.Sleep(time.Until(s.charge(time.Duration(price * float64(unit)))))
 	}
 	return handle(ctx, request)
+}
+
+func readsRoom(op *pb.RequestOp) bool {
+	return strings.HasPrefix(string(op.GetRequestRange().GetKey()), layout.Rooms)
 }
 
 func keysOf(txn *pb.TxnRequest) (price float64, writes bool) {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { pictureFigures } from "./figures.js";
-import { soundDelays } from "./sound.js";
+import { matchedSeconds, soundDelays } from "./sound.js";
 
 /**
  * The figures of 10 s of a clip at 10 frames a second, which is shown 100 ms after its capture.
@@ -56,7 +56,7 @@ function delaysOf(delayAt) {
     samples: [{ stats: [{ kind: "audio", who: 0, trackIdentifier: "played" }] }],
     levels: { played: times.map((at) => [at, loudness(at - (delayAt(at) ?? NaN)) || 0]) },
   };
-  return soundDelays(/** @type {any} */ ({ from: { at: 6000 }, to: { at: 10_000 }, seats: [speaker, listener] }), 1, 0);
+  return matchedSeconds(/** @type {any} */ ({ from: { at: 6000 }, to: { at: 10_000 }, seats: [speaker, listener] }), 1, 0).map(({ delay }) => delay);
 }
 
 test("the sound's delay is found for each second", () => {
@@ -65,4 +65,24 @@ test("the sound's delay is found for each second", () => {
 
 test("sound that is not heard has no delay", () => {
   assert.deepEqual(delaysOf((at) => (at < 7000 ? 300 : undefined)), [300]);
+});
+
+/** Statistics of so many half seconds, in which each frame waits 40 ms. @param {number} length */
+const buffering = (length) => Array.from({ length }, (_, i) => ({
+  at: 500 * i, stats: [{ type: "inbound-rtp", kind: "audio", who: 0, ssrc: 7, jitterBufferDelay: 40 * i, jitterBufferEmittedCount: 1000 * i }],
+}));
+
+test("sound that matches no second is timed by its frames", () => {
+  // The worker holds the third second's frames 700 ms longer, and leaves one out. The timestamps wrap.
+  const sound = Array.from({ length: 150 }, (_, i) => ({ ssrc: 7, timestamp: (960 * i - 9600) >>> 0, passedAt: i === 120 ? undefined : 20 * i + (i < 100 ? 0 : 700) }));
+  const delays = soundDelays(/** @type {any} */ ({ from: { at: 0 }, to: { at: 4000 }, seats: [{}, { samples: buffering(10), sound }] }), 1, 0, [{ at: 0, delay: 120 }]);
+  assert.deepEqual(delays, [...Array(100).fill(120), ...Array(49).fill(820)]);
+});
+
+test("a speaker's clock that falls behind is no delay", () => {
+  // Their machine stalls for 1 s after 10 s.
+  const sound = Array.from({ length: 1000 }, (_, i) => ({ ssrc: 7, timestamp: 960 * i, passedAt: 20 * i + (i < 500 ? 0 : 1000) }));
+  const matched = [2000, 5000, 8000, 13_000, 16_000, 19_000].map((at) => ({ at, delay: 120 }));
+  const delays = soundDelays(/** @type {any} */ ({ from: { at: 0 }, to: { at: 22_000 }, seats: [{}, { samples: buffering(50), sound }] }), 1, 0, matched);
+  assert.deepEqual(delays, Array(1000).fill(120));
 });

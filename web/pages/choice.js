@@ -1,6 +1,9 @@
 import { load, save } from "./saved.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
+/** @import { Permission } from "../sdk/protocol.js" */
+
+const SETTERS = /** @type {const} */ ({ microphone: "setMicrophone", camera: "setCamera", document: "setDocument" });
 
 /** What the person has chosen for a device. The buttons, the lists and the next load of the page go by this, and not by what is open. */
 export class Choice extends EventTarget {
@@ -15,7 +18,7 @@ export class Choice extends EventTarget {
 
   /**
    * @param {Lesson} lesson
-   * @param {"microphone" | "camera" | "screen"} device
+   * @param {Permission} device
    * @param {(error: unknown) => void} report
    */
   constructor(lesson, device, report) {
@@ -31,14 +34,14 @@ export class Choice extends EventTarget {
   }
 
   /**
-   * Does what they chose before a reload. A first visit starts with the device on.
+   * Does what they chose before a reload. A first visit starts with the device on. A paper is shown only at a press of its button.
    * @param {Promise<unknown>} ready until then it is only shown as starting
    */
   async resume(ready) {
     const { on, id } = load(this.#device, { on: true, id: "" }, { on: false, id: "" });
     this.#ask(false); // or the id would switch it on
     this.pick(id);
-    if (!on) return;
+    if (!on || this.#device === "document") return;
     this.on = true;
     this.#calls++;
     this.#tell();
@@ -67,7 +70,7 @@ export class Choice extends EventTarget {
   async #ask(source, undo) {
     const lesson = this.#lesson;
     this.#calls++;
-    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source);
+    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[SETTERS[this.#device]](source);
     this.#tell();
     try {
       await asked;

@@ -1,9 +1,11 @@
 import { LessonError } from "../sdk/index.js";
+import { isDetailed } from "../sdk/sources.js";
 import { Choice } from "./choice.js";
 import { element, find, percent, rate } from "./dom.js";
-import { deviceProblem } from "./messages.js";
+import { deviceName, deviceProblem } from "./messages.js";
 
 /** @import { Lesson, Quality } from "../sdk/index.js" */
+/** @import { Permission } from "../sdk/protocol.js" */
 
 /** Two reports are overdue by then. */
 const QUALITY_LASTS_MS = 5000;
@@ -33,7 +35,7 @@ export function showProblem(about, text) {
 function showDeviceProblem(error) {
   if (!(error instanceof LessonError)) throw error;
   if (error.code === "ended") return;
-  const [device, problem] = error.code.split("_");
+  const [device, problem] = error.code.split(/_(?=[^_]*$)/);
   // The browser's refusal, the system's and a closed picker have one name. Only Chromium's words tell them apart.
   const refused = problem === "denied" && /system/i.test(String(error.cause));
   if (error.code === "screen_denied" && !refused && navigator.userAgent.includes("Chrome/")) return;
@@ -65,8 +67,10 @@ export function setUpControls(lesson, overlay, observes) {
   const microphone = toggle(lesson, "microphone", ["Mute", "Unmute"]);
   const camera = toggle(lesson, "camera", ["Stop video", "Start video"]);
   toggle(lesson, "screen", ["Stop sharing", "Share"]);
+  const paper = toggle(lesson, "document", ["Hide paper", "Paper"]);
+  paper.resume(observes);
 
-  const lists = [list(lesson, "camera", camera), list(lesson, "microphone", microphone)];
+  const lists = [list(lesson, "camera", camera), list(lesson, "document", paper), list(lesson, "microphone", microphone)];
   find("#open-settings", HTMLElement).addEventListener("click", async () => {
     const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
     for (const fill of lists) fill(devices);
@@ -113,25 +117,28 @@ function setUpOverlay(lesson, open) {
 
 /**
  * @param {Lesson} lesson
- * @param {"microphone" | "camera" | "screen"} device
+ * @param {Permission} device
  * @param {[string, string]} labels while on, and while off
  */
 function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
   const choice = new Choice(lesson, device, showDeviceProblem);
   let wasLive = false;
+  let stopped = false; // by the last lock
   const show = () => {
     if (lesson.devices[device] && !wasLive) showProblem(device, ""); // it may come back by itself
+    if (device === "screen" && !choice.on) showProblem("screen_audio", "");
     wasLive = Boolean(lesson.devices[device]);
     const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
     if (observes) showProblem(device, "");
-    else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);
-    else if (!allowed && !button.disabled) showProblem(device, device === "screen" && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
+    else if (allowed && button.disabled) showProblem(device, device === "document" && !stopped ? "" : `You may use your ${deviceName(device)} again. It stays off until you press its button.`);
+    else if (!allowed && !button.disabled) showProblem(device, isDetailed(device) && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
+    if (!button.disabled) stopped = choice.on;
     button.disabled = !allowed;
     button.hidden = observes || (device === "screen" && !navigator.mediaDevices?.getDisplayMedia);
     find("span", HTMLElement, button).textContent = allowed ? labels[choice.on ? 0 : 1] : "Locked";
     find("small", HTMLElement, button).hidden = !choice.starting;
-    if (device === "screen") button.classList.toggle("is-on", choice.on);
+    if (isDetailed(device)) button.classList.toggle("is-on", choice.on);
     else button.classList.toggle("is-off", !choice.on);
   };
   button.addEventListener("click", () => {
@@ -146,7 +153,7 @@ function toggle(lesson, device, labels) {
 /**
  * Wires a list of devices. It shows the one in use, or while none is, the one that was picked.
  * @param {Lesson} lesson
- * @param {"microphone" | "camera"} device
+ * @param {Exclude<Permission, "screen">} device
  * @param {Choice} choice
  * @returns {(devices: MediaDeviceInfo[]) => void} fills it
  */
@@ -161,7 +168,7 @@ function list(lesson, device, choice) {
   choice.addEventListener("change", show);
   return (devices) => {
     // Ids are hidden until the device is allowed.
-    const named = devices.filter(({ kind, deviceId }) => deviceId && kind === (device === "camera" ? "videoinput" : "audioinput"));
+    const named = devices.filter(({ kind, deviceId }) => deviceId && kind === (device === "microphone" ? "audioinput" : "videoinput"));
     select.replaceChildren(...named.map(({ deviceId, label }) => element("option", { value: deviceId }, label)));
     select.append(element("option", { value: "", hidden: true }, "The default"));
     show();

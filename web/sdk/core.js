@@ -1,12 +1,13 @@
 import { RelayClock } from "./connections/clock.js";
 import { Preparation } from "./connections/preparation.js";
-import { JOIN_TIMEOUT_MS, Relays } from "./connections/relays.js";
+import { JOIN_TIMEOUT_MS } from "./connections/dials.js";
+import { Relays } from "./connections/relays.js";
 import { LocalDevices } from "./devices/local.js";
 import { SMALL } from "./devices/publisher.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./people/people.js";
-import { isToken } from "./protocol.js";
+import { isToken, SOURCES } from "./protocol.js";
 import { TutorCalls } from "./tutor.js";
 
 /** @import { Source } from "./devices/devices.js" */
@@ -58,7 +59,7 @@ import { TutorCalls } from "./tutor.js";
  * @template {Seat} S
  * @typedef {object} Host
  * @property {new (self: boolean, emit: Emit, refresh: () => void) => S} Seat
- * @property {Promise<void>} [ready] a dial waits for it, since that says what we can do
+ * @property {Promise<unknown>} [ready] a dial waits for it, since that says what we can do
  * @property {(devices: Devices) => Devices} [outgoing] the tracks to publish in place of the devices' own
  * @property {(seats: S[]) => {faults: string[], measures: boolean}} [watch] how they play, for the lesson's report
  * @property {(microphones: RTCRtpReceiver[]) => Promise<object | undefined>} [playback] what it has counted since the last call
@@ -251,6 +252,14 @@ export class LessonCore extends Emitter {
   }
 
   /**
+   * Shows a paper through a second camera, beside the first. `true` takes the one last chosen, or else one that faces away.
+   * @param {Source<MediaTrack>} source
+   */
+  setDocument(source) {
+    return this.#set("document", source);
+  }
+
+  /**
    * Sends what `effect` makes of a device's track, and never that track itself. It is called again after each mute, lock and
    * change of device, until `null` ends it. If it fails, the device goes off.
    * @param {TrackSource} source
@@ -300,8 +309,9 @@ export class LessonCore extends Emitter {
    * @param {{only?: Permission}} [options] changes that source alone, and leaves the others as they are by then
    */
   async allow(id, sources, { only } = {}) {
-    if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera and screen");
-    await this.#tutorCalls.make("PATCH", id, { may_publish: [...sources] }, only === undefined ? "" : `?${new URLSearchParams({ only })}`);
+    if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera, screen and document");
+    const named = sources.filter((source) => only === undefined || source === only || !SOURCES.includes(source)); // a node refuses one that it lacks
+    await this.#tutorCalls.make("PATCH", id, { may_publish: named }, only === undefined ? "" : `?${new URLSearchParams({ only })}`);
   }
 
   /**

@@ -8,7 +8,7 @@ import { Upright } from "./devices/upright.js";
 import { LessonError } from "./errors.js";
 import { CameraStamps } from "./devices/stamps.js";
 import { keepsClockRunning } from "./devices/sound-sender.js";
-import { PROCESSES_TRACKS } from "./abilities.js";
+import { askAboutEncoders, PROCESSES_TRACKS } from "./abilities.js";
 import { runOn } from "./platform.js";
 import { timeArrivals } from "./rendering/cover.js";
 import { ElementSeat } from "./rendering/element-seat.js";
@@ -55,12 +55,13 @@ function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
   runOn({ page: { isComputer, blank: () => new Blank(), peakOf, watchPicture, timeArrivals } });
   const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(), new Upright(publish), new CameraStamps()];
+  const uprightPaper = new Upright(publish);
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {
     Seat: ElementSeat,
-    ready: startWorker(),
+    ready: Promise.all([startWorker(), askAboutEncoders()]),
     outgoing(devices) {
-      const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera) });
+      const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera), document: uprightPaper.replace(devices.document) });
       if (PROCESSES_TRACKS) stamps.follow(sent.camera);
       return sent;
     },

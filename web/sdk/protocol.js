@@ -2,20 +2,20 @@
 
 export const PROTOCOL = "brightrelay.v1";
 /** Those that have a permission of their own. sources.js has them all. */
-export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen"]);
+export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen", "document"]);
 export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
-/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, screen_audio?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
+/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, screen_audio?: boolean, document?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} Permission */
 /** @typedef {Permission | "screen_audio"} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean, buffer_ms?: number, half_size?: boolean}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean, half_size?: boolean}} Need */
-/** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
+/** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean, unplayable?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], may_add?: TrackSource[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string, video?: VideoSetting}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */

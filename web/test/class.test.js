@@ -37,7 +37,7 @@ async function crowd() {
   part("grid").replaceChildren();
   const grid = new Grid(part("grid"));
   for (let i = 0; i < 5; i++) {
-    const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" } };
+    const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" }, document: {} };
     grid.add(new Tile({ name: "Someone", screen: i === 0, video: document.createElement("video"), tracks }));
   }
   const boxes = (/** @type {string} */ selector) => [...document.querySelectorAll(selector)].map((one) => one.getBoundingClientRect());
@@ -182,6 +182,18 @@ test("a class", async (t) => {
     await focusIsOn(tutor, "#people ul");
   });
 
+  await t.test("a reload keeps one's chat, and a leave does not", async () => {
+    const chat = () => second.page.$eval("#chat ol", ({ textContent }) => textContent);
+    await press(second, "#open-chat");
+    await second.page.keyboard.type("<b>page 4\n");
+    await until("the line to be sent", () => second.page.$("#chat .own:not(.sending)"));
+    await rejoin(second);
+    assert.equal(await chat(), "You<b>page 4");
+    await press(second, "#leave");
+    await rejoin(second);
+    assert.equal(await chat(), "");
+  });
+
   await t.test("a student goes on typing while the tutor is away", async () => {
     await cluster.api("PUT", `rooms/${id}`, { needs_tutor: true });
     await press(first, "#open-chat");
@@ -299,6 +311,24 @@ test("a class", async (t) => {
     }
     for (const tab of tabs) await tab.shows("This lesson has ended");
     await closeWithoutErrors(tabs);
+  });
+
+  await t.test("a notice covers neither Join nor the word of a recording in a phone's lobby", async () => {
+    const tab = await Tab.lobby(browser, api, members[1], [withoutDevices]);
+    for (const [width, height] of [[640, 320], [568, 320], [844, 390]]) {
+      await tab.page.setViewport({ width, height });
+      const covered = await tab.page.evaluate(() => {
+        const part = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+        part("#notice span").textContent = "Your browser is blocking the camera and microphone. Allow it next to the address bar, then press its button below.";
+        part("#notice").hidden = part("#will-record").hidden = false;
+        return ["#join", "#will-record"].filter((selector) => {
+          const box = part(selector).getBoundingClientRect();
+          return box.top < part("#notice").getBoundingClientRect().bottom || box.bottom > innerHeight;
+        });
+      });
+      assert.deepEqual(covered, [], `${width}×${height}`);
+    }
+    await closeWithoutErrors([tab]);
   });
 
   await t.test("a phone has room for the lesson beside the signs and the chat", async () => {

@@ -17,6 +17,22 @@ const [LATE_MS, GROWN_BUFFER_MS] = [1500, 1000];
 const MOST_MOVES = 3;
 
 /**
+ * Runs in a page. Its worker then passes late sound on, as Firefox's does on TURN. If it caught up no buffer would grow,
+ * and if it withheld that sound, one would grow only on a machine that never stalls.
+ */
+function passLateSound() {
+  Reflect.deleteProperty(RTCRtpReceiver.prototype, "createEncodedStreams");
+  window.RTCRtpScriptTransform = new Proxy(RTCRtpScriptTransform, {
+    construct(Transform, [worker, options, ports]) {
+      if (!options?.sound) return new Transform(worker, options, ports);
+      const { port1, port2 } = new MessageChannel();
+      port1.postMessage(true); // as keepStaleSound does
+      return new Transform(worker, { ...options, sound: port2 }, [port2]);
+    },
+  });
+}
+
+/**
  * Runs in a page, and joins.
  * @param {{urls: string[], token: string}} member
  */
@@ -74,6 +90,7 @@ test("a lesson whose sound was late moves away, and back", async (t) => {
   const { id, members } = await cluster.room({}, {});
   const tabs = await Promise.all(browsers.map(async (browser, i) => {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`); // it only lends its origin
+    await tab.page.evaluate(passLateSound);
     await tab.page.evaluate(join, { urls: members[i].urls, token: members[i].token });
     return tab;
   }));

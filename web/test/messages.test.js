@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { Lane } from "../sdk/connections/lane.js";
 import { Endpoint } from "../sdk/messages/endpoint.js";
 import { Pace } from "../sdk/messages/pace.js";
-import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, RECEIPT, REPOST, RESUME, write } from "../sdk/messages/wire.js";
+import { AGES, AUDIENCE, DELIVERY, OUTCOME, OWN_AGE, POST, RECEIPT, REPOST, RESUME, write } from "../sdk/messages/wire.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
@@ -38,6 +38,19 @@ test("a message that breaks a rule is refused at once, and is not sent", async (
   pending.push(assert.rejects(endpoint.send("x"), { code: "ended" }));
   endpoint.close();
   await Promise.all(pending);
+});
+
+test("a page tells its own age before it confirms an outcome of no message, even on a full link", () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  let refusals = 1;
+  const link = { send: (/** @type {Uint8Array} */ value) => refusals-- <= 0 && uplink.send(value) };
+  endpoint.receive(link, 3, write(OUTCOME, 3, 7, 0, "", []));
+  endpoint.receive(link, 3, write(OUTCOME, 3, 8, 1, "", []));
+  endpoint.flush();
+  state.now = 900;
+  endpoint.flush();
+  endpoint.flush();
+  assert.deepEqual(state.sent, [write(OWN_AGE, 3, 7, 901), write(RECEIPT, 3, 8, 7)]);
 });
 
 test("a page drops repeats, cancelled values and a former owner's, and posts again when it is asked", async () => {

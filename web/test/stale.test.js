@@ -1,4 +1,4 @@
-// Which of a voice's frames are kept from the browser's buffer.
+// Which of a voice's frames are kept from the buffer of a browser that cannot catch up.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

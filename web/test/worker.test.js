@@ -73,7 +73,11 @@ async function callItself(addition) {
   } });
 }
 
-test("the worker keeps each transform while its connection needs it", async (t) => {
+/**
+ * An empty page that can import the SDK's modules.
+ * @param {import("node:test").TestContext} t
+ */
+async function barePage(t) {
   const server = createServer(async ({ url = "" }, response) => {
     if (url.startsWith("/sdk/")) response.setHeader("Content-Type", "text/javascript").end(await readFile(join(WEB, url)));
     else response.setHeader("Content-Type", "text/html").end();
@@ -82,6 +86,11 @@ test("the worker keeps each transform while its connection needs it", async (t) 
   await once(server, "listening");
   const page = await (await browserFor(t, chromium({ args: ["--js-flags=--expose-gc"] }))).newPage();
   await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}/`);
+  return page;
+}
+
+test("the worker keeps each transform while its connection needs it", async (t) => {
+  const page = await barePage(t);
   await page.evaluate(callItself, String(collectAfterEachTransform));
   const call = (/** @type {string} */ name) => page.evaluate((name) => Reflect.get(window, "remote")[name](), name);
 
@@ -89,6 +98,41 @@ test("the worker keeps each transform while its connection needs it", async (t) 
   assert.equal((await until("a collection", () => call("transformers"), ({ made }) => made === 2)).kept, 2);
   await call("close");
   await until("the receiver's to be let go", () => call("transformers"), ({ kept }) => kept < 2);
+});
+
+/** Runs in a page, and sends itself sound by a way that grows a second longer after 20 frames. */
+async function callItselfLate() {
+  const helper = await import(`${location.origin}/sdk/worker.js`);
+  const { filterSound } = await import(`${location.origin}/sdk/rendering/redundancy.js`);
+  helper.startWorker();
+  while (!helper.worker) await new Promise((resolve) => setTimeout(resolve, 20));
+  const peers = [new RTCPeerConnection(), new RTCPeerConnection()];
+  peers.forEach((peer, i) => (peer.onicecandidate = ({ candidate }) => candidate && peers[1 - i].addIceCandidate(candidate)));
+  const [from, to] = peers;
+  const microphone = from.addTrack((await navigator.mediaDevices.getUserMedia({ audio: true })).getAudioTracks()[0]);
+  const { readable, writable } = Reflect.get(microphone, "createEncodedStreams").call(microphone);
+  const writer = writable.getWriter();
+  let frames = 0;
+  readable.pipeTo(new WritableStream({ write: (frame) => void setTimeout(() => writer.write(frame), ++frames > 20 ? 1000 : 0) }));
+  const element = new Audio();
+  to.ontrack = ({ track, receiver }) => {
+    filterSound(receiver);
+    Object.assign(element, { srcObject: new MediaStream([track]), autoplay: true });
+  };
+  await from.setLocalDescription();
+  await to.setRemoteDescription(/** @type {RTCSessionDescription} */ (from.localDescription));
+  await to.setLocalDescription();
+  await from.setRemoteDescription(/** @type {RTCSessionDescription} */ (to.localDescription));
+  Object.assign(window, { remote: { peers, element, readable, sound: async () => [...(await to.getStats()).values()].find(({ type }) => type === "inbound-rtp") ?? {} } });
+}
+
+test("Chromium plays sound under new timestamps, and sizes no buffer for its delay", async (t) => {
+  const page = await barePage(t);
+  await page.evaluate(callItselfLate);
+  const sound = () => page.evaluate(() => Reflect.get(window, "remote").sound());
+  const stats = await until("two seconds of sound", sound, ({ jitterBufferEmittedCount }) => jitterBufferEmittedCount > 2 * 48_000);
+  // The worker lets no lateness of over 300 ms show, however the machine stalls.
+  assert.ok(stats.jitterBufferMinimumDelay / stats.jitterBufferEmittedCount < 0.36, JSON.stringify(stats));
 });
 
 /** Runs before the classroom. The page's title shows which kinds of frame have passed a receiver's transform. */

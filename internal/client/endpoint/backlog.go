@@ -13,20 +13,22 @@ import (
 const leastBacklog = plausibleLag / 2
 
 // patience bounds the wait of sound that is catching up, which it is while it gains leastLeap in each period.
-type patience struct{ period, longest time.Duration }
+// A program's writes may also halt meanwhile.
+type patience struct{ period, halt, longest time.Duration }
 
 func (e *Endpoint) patience() patience {
 	if e.config.Records {
-		return patience{300 * time.Millisecond, 10 * time.Second}
+		return patience{300 * time.Millisecond, 2 * time.Second, 10 * time.Second}
 	}
-	return patience{60 * time.Millisecond, audioWait} // a listener would hear more
+	return patience{60 * time.Millisecond, audioWait, audioWait} // a listener would hear more
 }
 
-// pathDelay measures a video's way here by its send times. Sound has none, but may have capture times.
+// pathDelay measures a stream's way here by its send times. A browser's sound has none, but may have capture times.
 type pathDelay struct {
 	least        least         // arrival less send time
 	usual, level least         // the same, over the periods of a captureClock's transit and level
-	backlog      time.Duration // how long the newest packet was held, or zero if under leastBacklog
+	held         time.Duration // how long the newest packet was
+	backlog      time.Duration // the same, or zero if under leastBacklog
 	clearAt      time.Duration // when the last backlog has left the clocks' short memories
 }
 
@@ -35,7 +37,8 @@ func (d *pathDelay) add(now time.Duration, sendTime uint32) {
 	d.least.add(now, delay, reportMemory)
 	d.usual.add(now, delay, arrivalMemory)
 	d.level.add(now, delay, levelPeriod)
-	if d.backlog = delay - d.least.value(); d.backlog < leastBacklog {
+	d.held = delay - d.least.value()
+	if d.backlog = d.held; d.backlog < leastBacklog {
 		d.backlog = 0
 	} else {
 		d.clearAt = now + slipMemory
@@ -56,14 +59,25 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 		} else {
 			c.vouched.add(now, now-elapsed)
 		}
+		e.settleUntold(now, s)
 	}
 	c.encoder.timed = c.encoder.timed || extensions.HasTiming
 	c.encoder.add(now, time.Duration(extensions.EncodingMs)*time.Millisecond)
 	before, backlog := c.transit, e.backlog(now, s)
+	stamped := !s.video && extensions.HasAbsSendTime
+	if stamped {
+		backlog = s.frames.path.held
+	}
+	if stamped && newest {
+		c.followMutes(now, &s.frames.path, p.Timestamp, e.patience())
+	}
 	if c.onPacket(now, backlog, p.Timestamp, rate); c.catchUp.lasts(now) { // a video may explain the leap only now
 		c.transit.add(now, max(c.catchUp.from, now-c.elapsed-backlog), arrivalMemory)
 	}
-	if before.known && !s.frames.path.least.known {
+	if stamped && newest {
+		c.followSendTimes(now, now-c.elapsed-backlog)
+	}
+	if before.known && len(c.slips.mute.steps) == 0 && (stamped || !s.frames.path.least.known) {
 		c.catchUp.follow(now, before.value(), c.transit.value(), e.patience())
 		if limit := c.vouched.leaptAt + e.patience().longest; e.config.Records && c.vouched.doubted && now < limit { // the next report is worth the wait
 			if !c.catchUp.lasts(now) {
@@ -71,6 +85,14 @@ func (e *Endpoint) clockPacket(now time.Duration, s *incoming, p *Packet, newest
 			}
 			c.catchUp.until = min(now+plausibleLag, limit)
 		}
+	}
+}
+
+// followSendTimes takes a sound's transit less the network's share. If that leaps, the publisher was muted or stalled, and earlier transits say nothing.
+func (c *captureClock) followSendTimes(now, transit time.Duration) {
+	if transit-c.transit.value() > plausibleLag {
+		c.transit = least{}
+		c.transit.add(now, transit, arrivalMemory)
 	}
 }
 
@@ -108,7 +130,7 @@ func (c *catchUp) follow(now, before, transit time.Duration, p patience) {
 
 func (c *catchUp) lasts(now time.Duration) bool { return now < c.until }
 
-// Flush delivers the sound that waits to be dated, when no more will come.
+// Flush delivers the frames that wait to be dated, when no more will come.
 func (e *Endpoint) Flush() {
 	for _, s := range e.streams {
 		e.endCatchUp(s)
@@ -116,8 +138,19 @@ func (e *Endpoint) Flush() {
 }
 
 func (e *Endpoint) endCatchUp(s *incoming) {
-	if s.frames != nil && s.frames.clock.catchUp.lasts(s.lastPacketAt) {
-		s.frames.clock.catchUp = catchUp{}
-		e.releaseAudio(s.lastPacketAt, s)
+	if s.frames != nil && e.undated(s.lastPacketAt, s) {
+		s.frames.clock.catchUp, s.frames.clock.slips.untold, s.frames.behind.until = catchUp{}, untold{}, s.lastPacketAt
+	}
+	e.release(s.lastPacketAt, s)
+}
+
+// release delivers the frames that no longer wait.
+func (e *Endpoint) release(now time.Duration, s *incoming) {
+	switch {
+	case s.frames == nil:
+	case s.video:
+		e.releasePictures(now, s)
+	default:
+		e.releaseAudio(now, s)
 	}
 }

@@ -111,24 +111,24 @@ func (c *captureClock) rise() time.Duration { return c.lately.value() - c.transi
 
 func (c *captureClock) onReport(now time.Duration, report wire.SenderReport) {
 	c.report = report
-	c.offset.add(now, now-fromNTP(report.NTP), reportMemory)
-}
-
-func fromNTP(ntp uint64) time.Duration {
-	return time.Duration(ntp>>32)*time.Second + time.Duration(ntp&(1<<32-1)*uint64(time.Second)>>32)
+	c.offset.add(now, now-wire.FromNTP(report.NTP), reportMemory)
 }
 
 // captured never goes back.
 func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	c, lag := &s.frames.clock, e.lag(s)
-	if s.name.Track == track.Camera && s.lastPacketAt >= s.frames.path.clearAt { // in a backlog, arrivals say nothing
+	if _, believes := e.believesReports(s, lag); believes {
+		c.doubted = 0
+	} else if s.name.Track == track.Camera && s.lastPacketAt >= s.frames.path.clearAt { // in a backlog, arrivals say nothing
 		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
 		// believed only as far as its arrivals allow, beside those of the sound.
 		var sound, slip time.Duration
 		for _, other := range e.streams {
-			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory && !other.frames.clock.catchUp.lasts(s.lastPacketAt) {
+			if !other.video && sharesClock(s, other) && s.lastPacketAt-other.lastPacketAt < arrivalMemory && !other.frames.clock.catchUp.lasts(s.lastPacketAt) && !lateByItself(other) {
 				// A queue delays pictures at least as much. Sound that is later by itself has lost samples in a stall.
-				sound, slip = e.lag(other), other.frames.clock.rise()-c.rise()
+				if sound = e.lag(other); !e.awaitsTime(s.lastPacketAt, other) {
+					slip = other.frames.clock.rise() - c.rise()
+				}
 			}
 		}
 		believed := lag
@@ -139,6 +139,12 @@ func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	}
 	c.last = max(c.last, c.arrival(timestamp)-lag+c.doubted)
 	return c.last
+}
+
+// lateByItself reports whether a sound is a program's steady one. If that is late, it was written late, which says nothing of the camera.
+func lateByItself(sound *incoming) bool {
+	c := &sound.frames.clock
+	return sound.frames.path.least.known && !c.slips.known && c.said != nil && c.said().SteadySound
 }
 
 // stampsEarly reports whether Chromium may have estimated a camera's timestamps. It alone sends video-timing, or capture times with its sound.
@@ -187,15 +193,21 @@ func (c *captureClock) elapsedAt(timestamp uint32) time.Duration {
 	return c.elapsed + c.since(timestamp, c.timestamp) + c.slips.at(timestamp) - c.slips.at(c.timestamp-1)
 }
 
+// reportedOrigin is the last report's time, less its elapsed.
+func (c *captureClock) reportedOrigin() time.Duration {
+	return wire.FromNTP(c.report.NTP) - c.elapsedAt(c.report.Timestamp)
+}
+
 // reportedTransit is when the last report's instant would have come, less its time by the publisher's clock.
 func (c *captureClock) reportedTransit() time.Duration {
-	origin := fromNTP(c.report.NTP) - c.elapsedAt(c.report.Timestamp)
+	origin := c.reportedOrigin()
 	return c.transit.value() - origin - c.slips.missedBy(origin)
 }
 
 // leastOffset goes by the quickest packet if every report was slower, as the first few may be. Frames would else be dated after they came.
+// A program's sound is left out, since a report that it makes in a stall has that effect too.
 func (c *captureClock) leastOffset() time.Duration {
-	if c.rate != 0 {
+	if c.rate != 0 && !c.slips.mute.stamped {
 		if sooner := c.offset.value() - c.reportedTransit(); sooner > 0 && sooner < plausibleLag {
 			return c.offset.value() - sooner
 		}
@@ -207,8 +219,17 @@ func sharesClock(s, other *incoming) bool {
 	return other.frames != nil && other.frames.publisher == s.frames.publisher
 }
 
-// lag is how much earlier than their arrival a stream's reports put its frames, or zero if that is not known.
+// lag is reportedLag, or zero if that cannot be true.
 func (e *Endpoint) lag(s *incoming) time.Duration {
+	lag := e.reportedLag(s)
+	if _, believes := e.believesReports(s, lag); (believes || lag.Abs() < plausibleLag) && (lag > 0 || !s.frames.clock.slips.mute.stamped) {
+		return lag
+	}
+	return 0
+}
+
+// reportedLag is how much earlier than their arrival a stream's reports put its frames, or zero if that is not known.
+func (e *Endpoint) reportedLag(s *incoming) time.Duration {
 	c := &s.frames.clock
 	if !c.offset.known || c.rate == 0 {
 		return 0
@@ -221,10 +242,7 @@ func (e *Endpoint) lag(s *incoming) time.Duration {
 			}
 		}
 	}
-	if lag := c.reportedTransit() - offset; lag.Abs() < plausibleLag {
-		return lag
-	}
-	return 0
+	return c.reportedTransit() - offset
 }
 
 // least is the least sample of the last one or two periods. All streams' periods begin together, so that a queue shows in them at once.

@@ -40,8 +40,9 @@ func opusTicks(d time.Duration) uint32 { return wire.Ticks(d, codec.Opus.ClockRa
 
 // repeatsPause reports whether an empty frame in a pause is worth a packet.
 func (c *copier) repeatsPause(timestamp uint32) bool {
-	return c.red && slices.ContainsFunc(c.sound.Distances(), func(d time.Duration) bool {
-		return leastPauseRepeat <= d && d <= mostPauseRepeat && timestamp-c.pausedAt == opusTicks(d)
+	distances, paused := c.sound.Distances(), timestamp-c.pausedAt
+	return c.red && slices.ContainsFunc(distances, func(d time.Duration) bool {
+		return leastPauseRepeat <= d && d <= mostPauseRepeat && (paused == opusTicks(d) || len(distances) == 1 && paused == opusTicks(2*d))
 	})
 }
 

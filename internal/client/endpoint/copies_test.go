@@ -70,3 +70,17 @@ func TestAResendKeepsItsFormatAndAPauseBringsTheLastCopies(t *testing.T) {
 		t.Errorf("%v was resent as %v", first, again)
 	}
 }
+
+func TestAPauseIsRepeatedAtLeastTwiceWithEverySoundThatHasCopies(t *testing.T) {
+	for _, sound := range []paths.Sound{paths.Lean, paths.Full, paths.Dense, paths.Sparse} {
+		r := newRig(t, endpoint.Config{})
+		r.SetCopies(true, sound)
+		for n := range uint32(15) {
+			r.WriteAudio(r.now, 960*n, 30, []byte{0xf8})
+			r.wait(20 * ms)
+		}
+		if len(r.rtp) < 3 {
+			t.Errorf("with copies at %v, a pause has %d packets", sound.Distances(), len(r.rtp))
+		}
+	}
+}

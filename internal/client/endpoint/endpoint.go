@@ -39,7 +39,7 @@ type Config struct {
 	Output  Output
 	Encoder Encoder // may be nil if no video is published
 	// The full rates of the videos' payloads, which set the pace.
-	CameraBps, ScreenBps int
+	CameraBps, ScreenBps, DocumentBps int
 	// Browser follows Chromium in what a stock client need not: it sends most frames
 	// as one burst, and reports on a muted video only once a second.
 	Browser bool
@@ -47,6 +47,8 @@ type Config struct {
 	ReportsOnRequest bool
 	// ProbesTail is for a source that does not repeat a still picture, as a browser does.
 	ProbesTail bool
+	// StampsSound sends sound with send times, as video is. A browser cannot, since it would change them in a resend.
+	StampsSound bool
 	// Records says that nobody waits for the frames, so sound may take seconds to be dated.
 	Records bool
 	// AudioWait, unless zero, is how long assembled sound waits behind a gap.
@@ -116,7 +118,7 @@ func New(config Config) *Endpoint {
 	for _, t := range config.Tracks {
 		e.publish(t)
 	}
-	e.rate.init(config.CameraBps, config.ScreenBps)
+	e.rate.init(config.CameraBps, config.ScreenBps, config.DocumentBps)
 	return e
 }
 

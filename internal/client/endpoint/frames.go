@@ -44,6 +44,7 @@ type framer struct {
 	depacketizer rtp.Depacketizer // nil between pictures
 	held         map[int64]Packet // video that waits behind a gap
 	audio        audioQueue
+	behind       behind
 }
 
 // Assemble also delivers a viewed track as frames. Tracks with the same publisher are put on one clock.
@@ -133,6 +134,9 @@ func (e *Endpoint) takeVideo(s *incoming, n int64, p *Packet) {
 		f.depacketizer = c.NewDepacketizer()
 		f.next.Codec, f.next.Timestamp, f.next.Data = c.Name, p.Timestamp, f.next.Data[:0]
 	}
+	if f.next.Codec == track.H264 && codec.H264.StartsKeyframe(p.Payload) { // behind a delimiter or an SEI
+		f.next.Keyframe = true
+	}
 	part, err := f.depacketizer.Unmarshal(p.Payload)
 	if err != nil || len(f.next.Data) > maxFrame {
 		e.stats.Malformed++
@@ -141,23 +145,25 @@ func (e *Endpoint) takeVideo(s *incoming, n int64, p *Packet) {
 	}
 	if f.next.Data = append(f.next.Data, part...); p.Marker {
 		f.depacketizer = nil
-		e.deliverFrame(s)
+		e.queuePicture(s)
 	}
 }
 
-func (e *Endpoint) deliverFrame(s *incoming) {
+func (e *Endpoint) deliverFrame(s *incoming, frame *Frame) {
 	f := s.frames
 	// Publishers tie a packet of sound to the clock as they send it, when its last sample has been taken.
-	timestamp := f.next.Timestamp
+	timestamp := frame.Timestamp
 	if !s.video {
-		timestamp -= uint32(codec.OpusSamples(f.next.Data))
+		timestamp -= uint32(codec.OpusSamples(frame.Data))
 	}
-	f.next.Stream, f.next.SSRC, f.next.Captured = s.name, s.ssrc, e.captured(s, timestamp)
-	f.next.Correction = e.correction(s, timestamp)
+	frame.Stream, frame.SSRC, frame.Captured = s.name, s.ssrc, e.captured(s, timestamp)
+	frame.Correction = e.correction(s, timestamp)
 	skipped := f.clock.slips.at(timestamp)
-	f.next.Skipped, f.skipped = skipped-f.skipped, skipped
-	f.deliver(&f.next)
-	f.next.Follows = true
+	frame.Skipped, f.skipped = skipped-f.skipped, skipped
+	if f.clock.slips.mute.stamped && frame.Skipped > plausibleLag { // the program had nothing to say
+		frame.Skipped = 0
+	}
+	f.deliver(frame)
 }
 
 // audioWait is how long sound waits behind a gap: the relay's age limit, and a long round trip.
@@ -168,7 +174,7 @@ type audioQueue struct {
 	next    int64  // the number to deliver
 	end     uint32 // the timestamp that follows the last frame delivered
 	started bool
-	waiting []heldAudio // behind a gap or for a catchUp, by number
+	waiting []heldAudio // behind a gap or to be dated, by number
 	copies  []heldAudio // that may fill it
 }
 
@@ -192,7 +198,7 @@ func (e *Endpoint) takeAudio(now time.Duration, s *incoming, n int64, p *Packet)
 	if p.PayloadType == codec.Opus.REDPayloadType {
 		frame.data, copies = codec.SplitRED(copies, p.Payload)
 	}
-	if n == q.next && !s.frames.clock.catchUp.lasts(now) {
+	if n == q.next && !e.undated(now, s) {
 		e.deliverAudio(s, frame)
 	} else {
 		frame.data = bytes.Clone(frame.data)
@@ -215,7 +221,7 @@ func (q *audioQueue) keepCopy(timestamp uint32, data []byte) {
 // releaseAudio delivers what no longer waits. A copy has no number, so it is placed by its timestamp.
 func (e *Endpoint) releaseAudio(now time.Duration, s *incoming) {
 	q := &s.frames.audio
-	if s.frames.clock.catchUp.lasts(now) && len(q.waiting) < Window {
+	if e.undated(now, s) && len(q.waiting) < Window {
 		return
 	}
 	for len(q.waiting) > 0 {
@@ -258,5 +264,6 @@ func (e *Endpoint) deliverAudio(s *incoming, h heldAudio) {
 	}
 	f.audio.end = h.timestamp + uint32(codec.OpusSamples(h.data))
 	f.next.Codec, f.next.Keyframe, f.next.Timestamp, f.next.Data = track.Opus, true, h.timestamp, h.data
-	e.deliverFrame(s)
+	e.deliverFrame(s, &f.next)
+	f.next.Follows = true
 }

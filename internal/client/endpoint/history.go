@@ -1,9 +1,11 @@
 package endpoint
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
@@ -24,14 +26,29 @@ type outgoing struct {
 	packets, octets uint32
 	lastTimestamp   uint32
 	lastWritten     time.Duration
+	dated           instant // by SetCaptureTime
+	reported        instant // by the last sender report
 	reportDue       time.Duration
 	confirmed       int64 // the number after the highest that the relay has reported
 
 	silentUntil time.Duration // in a pause in speech, when its next packet may go
 }
 
+// instant ties a stream's timestamps to the Endpoint's clock.
+type instant struct {
+	known     bool
+	timestamp uint32
+	at        time.Duration
+}
+
+// timestampAt goes by the last write, unless the caller knows better.
+func (o *outgoing) timestampAt(at time.Duration) uint32 {
+	from := cmp.Or(o.dated, instant{true, o.lastTimestamp, o.lastWritten})
+	return from.timestamp + wire.Ticks(at-from.at, o.codec.ClockRate)
+}
+
 type sentPacket struct {
-	payload             []byte
+	payload             []byte        // empty for a number that was skipped
 	sentAt              time.Duration // or, until then, when it was queued
 	resentAt            time.Duration
 	timestamp           uint32

@@ -61,7 +61,7 @@ func (e *Endpoint) historyTime(o *outgoing, n int64) time.Duration {
 	return keep
 }
 
-// WriteVideo queues one VP8 packet of at most MaxPayload bytes, for Tick to send.
+// WriteVideo queues one packet of at most MaxPayload bytes, for Tick to send.
 func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32, marker bool, payload []byte) {
 	if p := e.store(now, e.outgoingOf(stream), timestamp, payload); p != nil {
 		p.marker = marker
@@ -90,9 +90,6 @@ func (e *Endpoint) WriteSound(now time.Duration, source track.Source, timestamp 
 	if o.copier.red && len(payload) > 0 {
 		payload = o.copier.wrap(timestamp, payload)
 	}
-	if !e.config.Browser && int32(o.lastTimestamp+wire.Ticks(now-o.lastWritten-leastBacklog, o.codec.ClockRate)-timestamp) > 0 {
-		o.reportDue = min(o.reportDue, now) // the timestamps have stood still, and a recorder waits to hear that
-	}
 	if p := e.store(now, o, timestamp, payload); p != nil {
 		p.level, p.marker = level, o.silentUntil != 0 && !silence // the start of a talkspurt (RFC 3551)
 		p.red = o.copier.red
@@ -108,6 +105,21 @@ func (e *Endpoint) WriteSound(now time.Duration, source track.Source, timestamp 
 	}
 }
 
+// Skip leaves some of a stream's numbers unused, for packets that were lost before they came here.
+func (e *Endpoint) Skip(now time.Duration, stream Stream, count int) {
+	o := e.outgoingOf(stream)
+	if o == nil || o.packets == 0 {
+		return
+	}
+	timestamp, written := o.lastTimestamp, o.lastWritten
+	for range count {
+		if o.store(now, e.historyTime(o, o.oldest), timestamp, nil) != nil && !o.video() {
+			o.unsent++
+		}
+	}
+	o.lastWritten = written
+}
+
 // SentAfter reports whether a stream has sent a packet after the one with a number.
 func (e *Endpoint) SentAfter(stream Stream, seq uint16) bool {
 	o := e.outgoingOf(stream)
@@ -118,7 +130,9 @@ func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {
 	n := o.unsent
 	p := o.packet(n)
 	o.unsent++
-	p.sentAt = now
+	if p.sentAt = now; len(p.payload) == 0 {
+		return 0
+	}
 	o.packets++
 	o.octets += uint32(len(p.payload))
 	e.sendPlain(o, n)
@@ -139,10 +153,13 @@ func (e *Endpoint) header(o *outgoing, n int64, sendTime time.Duration) []byte {
 	header := wire.AppendRTPHeader(e.scratch[:0], wire.RTP{
 		Marker: p.marker, PayloadType: payloadType, Seq: uint16(n), Timestamp: p.timestamp, SSRC: o.SSRC,
 	})
-	if o.video() {
-		return wire.AppendAbsSendTime(header, sendTime)
+	if o.video() || e.config.StampsSound {
+		header = wire.AppendAbsSendTime(header, sendTime)
 	}
-	return wire.AppendAudioLevel(header, p.level)
+	if !o.video() {
+		header = wire.AppendAudioLevel(header, p.level)
+	}
+	return header
 }
 
 func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
@@ -158,6 +175,7 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 			continue
 		}
 		switch p := o.packet(n); {
+		case len(p.payload) == 0:
 		case p.queued || p.resentAt != 0 && now-p.resentAt < cmp.Or(e.sendRTT, e.stats.RTT)+resendMargin:
 			e.stats.NACKedTooSoon++
 		case !o.video():
@@ -176,7 +194,7 @@ func (e *Endpoint) probeTail(now time.Duration, o *outgoing) {
 	if !e.config.ProbesTail || !o.video() || last < o.oldest || o.unsent < o.next || o.confirmed == o.unsent {
 		return
 	}
-	if p := o.packet(last); !p.queued && now-max(p.sentAt, p.resentAt) >= tailProbeEvery {
+	if p := o.packet(last); !p.queued && len(p.payload) > 0 && now-max(p.sentAt, p.resentAt) >= tailProbeEvery {
 		e.queueResend(o, last)
 	}
 }

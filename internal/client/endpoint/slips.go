@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
+	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 type slips struct {
 	total  time.Duration
 	recent []slip
+	untold untold
+	mute   mute
 
 	known  bool
 	origin time.Duration // a capture time, less its packet's elapsed
@@ -36,6 +39,11 @@ type slip struct {
 	by   time.Duration
 }
 
+func (s *slips) add(from uint32, by time.Duration) {
+	s.recent = append(s.recent[max(0, len(s.recent)+1-mostSlips):], slip{from, by})
+	s.total += by
+}
+
 // at is the time left out before a timestamp.
 func (s *slips) at(timestamp uint32) time.Duration {
 	total := s.total
@@ -50,7 +58,7 @@ func (s *slips) at(timestamp uint32) time.Duration {
 // missedBy is how much has slipped since a report's pairing was made. The relay moves the last one on to the present, and so past any slip.
 // That shows as an origin before that of the capture times, as if sound were sent before it was taken.
 func (s *slips) missedBy(origin time.Duration) time.Duration {
-	if missed := s.origin - origin; s.known && missed > leastSlip && missed < plausibleLag {
+	if missed := s.origin - origin; missed > leastSlip && (s.known && missed < plausibleLag || s.mute.unreported) {
 		return missed
 	}
 	return 0
@@ -62,21 +70,26 @@ func (c *captureClock) followSlips(now time.Duration, p *Packet, captureTime uin
 	if c.rate != 0 {
 		elapsed = c.elapsedAt(p.Timestamp)
 	}
+	// A frame is dated by its first sample, a packet's length before its timestamp.
+	from := p.Timestamp - uint32(codec.Opus.ClockRate/50)
+	if s.known {
+		s.untold.follow(now, now-elapsed, c, p.Seq != s.seq+1 || int32(from-c.timestamp) > 0)
+	}
 	if captureTime != 0 {
-		by := fromNTP(captureTime) - elapsed - s.origin
+		by := wire.FromNTP(captureTime) - elapsed - s.origin
 		switch {
 		case !s.known || by < -mostLeap || by > now-elapsed-c.transit.value()+mostLeap: // it is of another clock
 			s.known, s.sure, s.origin = true, false, s.origin+by
 		case by.Abs() >= leastSlip:
-			// A frame is dated by its first sample, a packet's length before its timestamp.
-			from := p.Timestamp - uint32(codec.Opus.ClockRate/50)
-			s.recent = append(s.recent[max(0, len(s.recent)+1-mostSlips):], slip{from, by})
-			s.total, elapsed = s.total+by, elapsed+by
+			if rest := s.explain(by); rest != 0 {
+				s.add(from, rest)
+			}
+			elapsed += by
 			fallthrough
 		default:
 			s.sure = true
 		}
-		s.told = elapsed
+		s.told, s.untold.breaks = elapsed, s.untold.breaks[:0]
 	} else if elapsed-s.told > capturesWithin || p.Seq != s.seq+1 && now-elapsed-s.transit > leastBacklog { // the missing packet may have told of a mute
 		s.sure = false
 	}

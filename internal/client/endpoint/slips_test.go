@@ -1,9 +1,11 @@
 package endpoint_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
@@ -94,6 +96,63 @@ func TestSoundThatSaysWhenItWasTakenIsInStepThroughASlip(t *testing.T) {
 		for n := range 700 {
 			if sounds[n].Abs() > 15*ms || pictures[n].Abs() > 15*ms {
 				t.Errorf("%s: at step %d the sound is %v late, and the picture %v", name, n, sounds[n], pictures[n])
+				break
+			}
+		}
+	}
+}
+
+// Chromium puts a slip's capture time on the next frame, though a pause may leave that out. It then says nothing for a second.
+func TestARecorderDatesSpeechAfterASlipThatNobodyToldOf(t *testing.T) {
+	const pauseFrom, speechFrom, by = 300, 315, 200 * ms
+	for name, c := range map[string]struct {
+		slips, queue        []int // the steps at which each begins
+		speechUntil, toldAt int
+		lost                bool // in place of a pause
+	}{
+		"in a pause":                      {slips: []int{305}, speechUntil: 700, toldAt: 355},
+		"in a lost packet":                {slips: []int{speechFrom - 1}, speechUntil: 700, toldAt: 364, lost: true},
+		"before a single word":            {slips: []int{305}, speechUntil: 330, toldAt: 600},
+		"and another that is told of":     {slips: []int{305, 340}, speechUntil: 700, toldAt: 340},
+		"a queue, and no slip":            {queue: []int{305}, speechUntil: 700, toldAt: 355},
+		"a queue before a single word":    {queue: []int{305}, speechUntil: 330, toldAt: 600},
+		"an old queue, and a told of one": {queue: []int{260}, slips: []int{340}, speechUntil: 700, toldAt: 340},
+	} {
+		r, got := assemblingAs(t, endpoint.Config{Records: true})
+		sum := func(steps []int, n int) time.Duration {
+			begun, _ := slices.BinarySearch(steps, n+1)
+			return time.Duration(begun) * by
+		}
+		taken, seq := map[[2]uint32]time.Duration{}, uint16(0)
+		for n := range 700 {
+			stamped := time.Second + time.Duration(n)*20*ms
+			at := stamped + sum(c.slips, n)
+			r.wait(at + sum(c.queue, n) - r.now)
+			sound := wire.RTP{PayloadType: 111, SSRC: other.Audio, Seq: seq, Timestamp: wire.Ticks(stamped, 48_000)}
+			picture := wire.RTP{PayloadType: 96, SSRC: other.Video, Seq: uint16(n), Timestamp: wire.Ticks(at, 90_000), Marker: true}
+			taken[[2]uint32{sound.SSRC, sound.Timestamp}], taken[[2]uint32{picture.SSRC, picture.Timestamp}] = at-20*ms, at
+			if header := wire.AppendRTPHeader(nil, sound); n < pauseFrom || c.lost || n >= speechFrom && n < c.speechUntil || n%20 == 0 {
+				if n < pauseFrom && n%50 == 0 || n >= c.toldAt && (n-c.toldAt)%50 == 0 {
+					header = withCaptureTime(header, at)
+				}
+				if seq++; !c.lost || n != c.slips[0] {
+					r.ReceiveRTP(r.now, append(header, opusFrame(n)...))
+				}
+			}
+			r.ReceiveRTP(r.now, append(wire.AppendAbsSendTime(wire.AppendRTPHeader(nil, picture), at), keyStart...))
+			for _, h := range []wire.RTP{sound, picture} {
+				if n%250 == 10 {
+					r.ReceiveRTCP(r.now, wire.AppendSenderReport(nil, wire.SenderReport{SSRC: h.SSRC, NTP: wire.NTP(at), Timestamp: h.Timestamp}))
+				}
+			}
+		}
+		if r.Flush(); len(*got) < 700+int(seq)-1 {
+			t.Errorf("%s: %d frames came", name, len(*got))
+		}
+		for _, f := range *got {
+			at := taken[[2]uint32{f.SSRC, f.Timestamp}]
+			if late := f.Captured - at; late.Abs() > 15*ms {
+				t.Errorf("%s: the %s of %v is dated %v late", name, f.Stream.Track, at, late)
 				break
 			}
 		}

@@ -45,7 +45,7 @@ func (e *Endpoint) vouch(now time.Duration, s *incoming, report wire.SenderRepor
 		return
 	}
 	d, elapsed := &c.vouched, c.elapsedAt(report.Timestamp)
-	origin, wasDoubted := fromNTP(report.NTP)-elapsed, d.doubted
+	origin, wasDoubted := wire.FromNTP(report.NTP)-elapsed, d.doubted
 	if !d.reported || (origin-d.origin).Abs() > sameOrigin {
 		if d.doubted || d.reported && d.steady && d.backlog() > 0 { // they stood still, so earlier transits say nothing
 			c.transit = least{}

@@ -43,8 +43,9 @@ type Machine struct {
 
 	ownerlessSince time.Duration // when the owner last changed, or lost a socket or a connection
 	nextSearch     time.Duration
-	busyAnswers    int // `unavailable`s since the last welcome
-	redirects      int // `elsewhere`s in this search, since the owner last changed
+	busyAnswers    int    // `unavailable`s since the last welcome
+	redirects      int    // `elsewhere`s in this search, since the owner last changed
+	guide          string // the URL that gave the last `elsewhere`, unless it has failed since
 	busyUntil      time.Duration
 	wasLost        bool
 	tries          tries

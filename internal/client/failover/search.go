@@ -14,7 +14,10 @@ const (
 	// takeoverWithin is how long a relay that has a socket gets to announce a takeover.
 	takeoverWithin = time.Second
 	// After enoughRedirects to one owner, a search has outlasted any takeover. That relay is slow, and so are thousands of its clients.
-	enoughRedirects = 6
+	// A client with no connection has nothing to resume, and needs fewer.
+	enoughRedirects, enoughForNewcomer = 6, 2
+	// The pause between the dials of such a search doubles between these.
+	firstWait, longestWait = 2 * time.Second, 8 * time.Second
 	// busyHolds is how long a client goes by the word that the cluster is busy.
 	busyHolds = 10 * time.Second
 	// enoughTries at the owner rule out bad luck: with 15% loss, a few dials in a thousand stall for seconds.
@@ -58,7 +61,11 @@ func (m *Machine) searchFirst(url string) {
 
 // pause has jitter, so that a dead relay's thousands of clients do not come back in step.
 func (m *Machine) pause(failures int) time.Duration {
-	return time.Duration(float64(doubled(firstPause, failures, longestPause)) * (0.75 + m.random()/2))
+	return m.jittered(doubled(firstPause, failures, longestPause))
+}
+
+func (m *Machine) jittered(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * (0.75 + m.random()/2))
 }
 
 // backOff counts the pause from the dial, so that a socket which lasted is dialled again at once.
@@ -128,10 +135,37 @@ func (m *Machine) noteLost(lost bool) {
 }
 
 func (m *Machine) forgetRedirects() {
-	if m.redirects >= enoughRedirects {
-		m.nextSearch = m.now
-	}
+	m.endWait()
 	m.redirects = 0
+}
+
+// needlessRedirects is negative until a search has become a wait for a slow owner.
+func (m *Machine) needlessRedirects() int {
+	if len(m.connections) == 0 {
+		return m.redirects - enoughForNewcomer
+	}
+	return m.redirects - enoughRedirects
+}
+
+// searchPause follows each dial that asks where the room is.
+func (m *Machine) searchPause() time.Duration {
+	if m.needlessRedirects() < 0 {
+		return searchEvery
+	}
+	return m.jittered(doubled(firstWait, m.needlessRedirects(), longestWait))
+}
+
+// endWait lets a search that has slowed down make its next dial at once.
+func (m *Machine) endWait() {
+	if m.needlessRedirects() < 0 {
+		return
+	}
+	m.nextSearch = m.now
+	for _, n := range m.nodes {
+		if n.failures == 0 {
+			n.due = min(n.due, m.now)
+		}
+	}
 }
 
 // search asks the next of the other nodes for its route.
@@ -144,21 +178,39 @@ func (m *Machine) search() {
 	if m.now < m.nextSearch && (crowded || m.route.Owner.ID != "" || len(m.sockets) > 0) {
 		return
 	}
+	// While one node answers, only it and the standbys are asked. A token's other URLs may be the store's.
+	asked := m.socketAt(m.guide)
+	guided := m.guide != "" && (asked == nil || m.now-asked.dialledAt < searchEvery)
 	for _, n := range m.nodes {
-		if n.url != m.route.Owner.URL && m.socketWith(m.relayAt(n.url)) == nil && m.dial(n.url) {
-			if m.nextSearch = m.now + searchEvery; crowded {
-				m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2
-			} else if m.redirects >= enoughRedirects {
-				m.nextSearch = m.now + m.pause(m.redirects)
-			}
-			return
+		relay := m.relayAt(n.url)
+		if n.url == m.route.Owner.URL || m.socketWith(relay) != nil || guided && relay == "" && n.url != m.guide || !m.dial(n.url) {
+			continue
+		}
+		if crowded {
+			m.nextSearch = m.now + m.pause(m.busyAnswers-1)*3/2
+		} else {
+			m.nextSearch = m.now + m.searchPause()
+		}
+		return
+	}
+}
+
+// keepOneLine leaves a client with no connection in one line: the owner's, or else the first that it joined.
+func (m *Machine) keepOneLine() {
+	lines := slices.DeleteFunc(slices.Clone(m.sockets), func(s *socket) bool { return !m.inLine(s) })
+	kept := lines[max(0, slices.IndexFunc(lines, func(s *socket) bool { return s.url == m.route.Owner.URL }))]
+	for _, s := range lines {
+		if s != kept {
+			m.hangUp(s, "")
 		}
 	}
 }
 
+func (m *Machine) inLine(s *socket) bool { return s.relay == "" && m.now < s.queuedUntil }
+
 // queued reports whether a dial waits in a node's line. A client with a connection is failing over, and is never held back.
 func (m *Machine) queued() bool {
-	return len(m.connections) == 0 && slices.ContainsFunc(m.sockets, func(s *socket) bool { return s.relay == "" && m.now < s.queuedUntil })
+	return len(m.connections) == 0 && slices.ContainsFunc(m.sockets, m.inLine)
 }
 
 // ToldBusy reports whether a node has lately said `queued` or `unavailable`. A slow dial is then more likely load than loss.
@@ -173,9 +225,8 @@ func (m *Machine) noteAnswer(s *socket) {
 }
 
 func (m *Machine) noteFailedTry() {
-	if m.tries.failed++; m.redirects >= enoughRedirects {
-		m.nextSearch = m.now // each try needs one beside it to be fair
-	}
+	m.tries.failed++
+	m.endWait() // each try needs a dial beside it to be fair
 	if m.ownerWorks() {
 		m.tries.fair = 0
 	} else {

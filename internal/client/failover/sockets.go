@@ -69,6 +69,9 @@ func (m *Machine) onSocket(s *socket, event Event) {
 		m.refused(s, event.Code, event.Final)
 	case Queued:
 		s.queuedUntil, m.busyUntil = m.now+protocol.QueuedHolds, m.now+busyHolds
+		if m.queued() {
+			m.keepOneLine()
+		}
 	case Isolated:
 		m.isolatedEpoch, m.isolatedAt = s.epoch, m.now
 		if m.socketWith(m.firstStandby().ID) == nil {
@@ -126,12 +129,16 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 	c := m.connectionWith(relay)
 	ends := s.relay != "" || code == protocol.CodeElsewhere && c != nil && !c.kept
 	if code == protocol.CodeElsewhere && relay != m.route.Owner.ID {
-		m.redirects++
 		n := m.node(s.url)
-		n.failures, n.due = 0, s.dialledAt+searchEvery // it has done what it was asked
+		n.failures, n.due = 0, s.dialledAt+m.searchPause() // it has done what it was asked
+		m.redirects, m.guide = m.redirects+1, s.url
 		m.hangUp(s, "")
 	} else {
 		m.lose(s, "")
+	}
+	// The other nodes have the store, so this owner alone is in trouble. Its crowd's handshakes would keep it so.
+	if code == protocol.CodeUnavailable && s.url == m.route.Owner.URL && m.needlessRedirects() >= 0 {
+		m.node(s.url).due = m.now + m.searchPause()
 	}
 	if c = m.connectionWith(relay); c != nil && ends {
 		m.giveUp(c, "")
@@ -165,7 +172,8 @@ func (m *Machine) hangUpWelcomed() {
 func (m *Machine) awaitsRoute(s *socket) bool { return m.assumed || s.epoch < m.route.Epoch }
 
 func (m *Machine) welcomeTime(s *socket) time.Duration {
-	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries {
+	// A newcomer to a busy cluster may be waiting to be accepted, and a new dial would begin that wait again.
+	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries || m.ToldBusy() && len(m.connections) == 0 {
 		return welcomeWithin
 	}
 	return min(max(quickTry, 2*m.othersTook), welcomeWithin)
@@ -188,7 +196,9 @@ func (m *Machine) fellSilent(s *socket) bool {
 
 // lose closes a socket that the client would have liked to keep.
 func (m *Machine) lose(s *socket, reason Reason) {
-	m.backOff(s)
+	if m.backOff(s); s.url == m.guide {
+		m.guide = ""
+	}
 	m.hangUp(s, reason)
 	if s.url == m.route.Owner.URL && !s.answered {
 		m.noteFailedTry()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -21,12 +22,20 @@ var ErrStaysUnknown = &Error{Code: CodeUnavailable, Message: "the room is moving
 
 var errRestoring = &Error{Code: CodeUnavailable, Message: "a restore has brought back only part of this room's attendance; if it has stopped, run it again"}
 
+func errRecovering(awaited []string) error {
+	when := "in a minute or two"
+	if len(awaited) > 0 {
+		when = "once these relays have started or are forgotten: " + strings.Join(awaited, ", ")
+	}
+	return &Error{Code: CodeUnavailable, Message: "the store has gone back, and the visits of that time return " + when}
+}
+
 func (s *server) attendance(r *http.Request) (any, error) {
 	from, until, err := endsOf(r)
 	if err != nil {
 		return nil, err
 	}
-	stays, err := s.stays(r.Context(), r.PathValue("room"), func([]room.Stay) store.Enough { return store.Since(from) })
+	stays, err := s.stays(r.Context(), r.PathValue("room"), from, until, func([]room.Stay) store.Enough { return store.Since(from) })
 	return apiclient.AttendanceOf(r.PathValue("room"), room.Within(stays, from, until)), err
 }
 
@@ -51,16 +60,17 @@ func endsOf(r *http.Request) (from, until room.Millis, _ error) {
 }
 
 // stays returns a room's last ones in order, and waits out a move. Given those in the record, enough says how many more to read.
-func (s *server) stays(ctx context.Context, id string, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
+// The caller needs all those between two times, of which until may be zero.
+func (s *server) stays(ctx context.Context, id string, from, until room.Millis, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
 	for began := time.Now(); ; {
-		stays, err := s.readStays(ctx, id, enough)
+		stays, err := s.readStays(ctx, id, from, until, enough)
 		if !errors.Is(err, ErrStaysUnknown) || time.Since(began) > moveWithin || !wait.Sleep(ctx, moveWithin/30) {
 			return stays, err
 		}
 	}
 }
 
-func (s *server) readStays(ctx context.Context, id string, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
+func (s *server) readStays(ctx context.Context, id string, from, until room.Millis, enough func(latest []room.Stay) store.Enough) ([]room.Stay, error) {
 	record, err := s.Store.Get(ctx, id)
 	switch {
 	case err != nil:
@@ -69,6 +79,9 @@ func (s *server) readStays(ctx context.Context, id string, enough func(latest []
 		return nil, store.ErrNotFound
 	case record.Restoring.Done > 0:
 		return nil, errRestoring
+	}
+	if lacks, awaited, err := s.Store.LacksVisits(ctx, record, from, until); err != nil || lacks {
+		return nil, cmp.Or(err, errRecovering(awaited))
 	}
 	latest, err := s.Cluster.Stays(ctx, record)
 	if err != nil {

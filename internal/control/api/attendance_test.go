@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/lab/timed"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -110,4 +113,59 @@ func TestAReadOfAttendanceWaitsOutAMoveAndNeverGuesses(t *testing.T) {
 	if _, err := r.Attendance(t.Context(), "a"); err == nil || !strings.Contains(err.Error(), ErrStaysUnknown.Message) {
 		t.Errorf("it answers %v", err)
 	}
+}
+
+// The store has gone back by an hour. A lesson ran in room a at the snapshot, and room b may have had one since.
+func TestVisitsThatARecoveryMayBringBackAreNotLeftOutInSilence(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	s, hoursAgo := r.stores.Stores[0], func(n int) room.Millis { return room.MillisOf(time.Now().Add(-time.Duration(n) * time.Hour)) }
+	r.raiseToNewest()
+	r.runningLesson("a")
+	r.lesson("b")
+	teach(t, s, "b", 1)
+	must(t, errOf(s.Update(ctx, "a", func(record *room.Room) error {
+		at := hoursAgo(2)
+		record.Attendance.Started, record.Attendance.Stays = at, []room.Stay{{Member: "tutor", From: at, Until: at, Opened: at}}
+		return nil
+	})))
+	lost := room.Rollback{From: hoursAgo(1), Until: hoursAgo(0), Noticed: hoursAgo(0)}
+	answer := func(at room.Millis) {
+		all, err := s.Heartbeats(ctx)
+		must(t, err)
+		must(t, s.WriteHeartbeat(ctx, room.Heartbeat{Relay: "n0", Rollbacks: []room.Rollback{lost}, Answered: at, Revision: all["n0"].Revision}))
+	}
+	expect := func(id string, status int, text string) {
+		t.Helper()
+		r.expect("GET /v1/rooms/"+id+"/attendance", "", status, text)
+		r.expect("GET /v1/rooms/"+id+"/lessons", "", status, text)
+	}
+
+	answer(0)
+	expect("a", http.StatusServiceUnavailable, "forgotten: n0")
+	expect("b", http.StatusServiceUnavailable, "forgotten: n0")
+	r.expect("GET /v1/lessons/"+lessonOn("b", 0), "", http.StatusOK, "")
+	r.expect("GET /v1/rooms/a/attendance?until="+hoursAgo(3).Time().Format(time.RFC3339), "", http.StatusOK, "")
+
+	share := store.LostShareOf("b")
+	revision, _, err := s.WriteBook(ctx, share+"1", 0, room.Book{{Room: "b"}})
+	must(t, err)
+	answer(lost.Noticed)
+	expect("a", http.StatusServiceUnavailable, "in a minute")
+	expect("b", http.StatusServiceUnavailable, "in a minute")
+
+	must(t, s.DropBooks(ctx, share, revision))
+	must(t, errOf(s.Update(ctx, "a", func(record *room.Room) error { record.PutBack(nil); return nil })))
+	expect("a", http.StatusOK, "")
+	expect("b", http.StatusOK, "")
+
+	list := func(name string, started time.Time) {
+		must(t, errOf(s.UpdateRelay(ctx, name, func(entry *store.Relay) error {
+			entry.Started, entry.Supports.Version = started, compat.Newest
+			return nil
+		})))
+	}
+	list("added", lost.Noticed.Time().Add(time.Second))
+	expect("b", http.StatusOK, "")
+	list("down", lost.From.Time())
+	expect("b", http.StatusServiceUnavailable, "down")
 }

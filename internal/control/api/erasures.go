@@ -111,7 +111,7 @@ func (s *server) timeOf(ctx context.Context, id room.LessonID) (from, until room
 	record, err := s.Store.Get(ctx, id.Room)
 	var stays []room.Stay
 	if err == nil {
-		stays, err = s.stays(ctx, id.Room, func([]room.Stay) store.Enough { return store.Since(from) })
+		stays, err = s.stays(ctx, id.Room, id.Started, id.Started, func([]room.Stay) store.Enough { return store.Since(from) })
 	}
 	if err != nil && asError(err).Code == CodeUnavailable && !errors.Is(err, store.ErrUnreadable) {
 		return 0, 0, err

@@ -42,7 +42,7 @@ func (s *server) listLessons(r *http.Request) (any, error) {
 		return slices.DeleteFunc(room.LessonsOf(id, stays), func(l room.Lesson) bool { return l.ID.Started < from || l.ID.Started >= until })
 	}
 	var more bool
-	stays, err := s.stays(r.Context(), id, func(latest []room.Stay) store.Enough {
+	stays, err := s.stays(r.Context(), id, from, until, func(latest []room.Stay) store.Enough {
 		more = false
 		return func(read []room.Page, rest room.Millis) bool {
 			whole := rest + room.Millis(room.LeaveAfter.Milliseconds()) + 1 // no unread visit is of a lesson that starts then
@@ -76,7 +76,7 @@ func (s *server) getLesson(r *http.Request) (any, error) {
 }
 
 func (s *server) findLesson(ctx context.Context, id room.LessonID) (room.Lesson, error) {
-	stays, err := s.stays(ctx, id.Room, func([]room.Stay) store.Enough { return store.Since(id.Started) })
+	stays, err := s.stays(ctx, id.Room, id.Started, id.Started, func([]room.Stay) store.Enough { return store.Since(id.Started) })
 	for _, l := range room.LessonsOf(id.Room, stays) {
 		if l.ID == id {
 			return l, nil

@@ -25,7 +25,7 @@ func (s *server) awaitApplied(ctx context.Context, record room.Room) error {
 		defer cancel()
 	}
 	earlier := make(chan error, 1)
-	go func() { earlier <- s.awaitEarlierStores(ctx) }()
+	go func() { earlier <- s.awaitEarlierStores(ctx, record.Revision) }()
 	if pending := JoinPending(s.awaitRoomsRelays(ctx, record), <-earlier); pending != nil {
 		return pending
 	}
@@ -46,13 +46,13 @@ func (s *server) awaitRoomsRelays(ctx context.Context, record room.Room) error {
 	return nil
 }
 
-// awaitEarlierStores waits for the relays of an earlier store, which may carry any room.
-func (s *server) awaitEarlierStores(ctx context.Context) error {
+// awaitEarlierStores waits for the relays of an earlier store, which may carry any room. The revision is a change's own, or zero.
+func (s *server) awaitEarlierStores(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
 	var awaited []string
 	for {
-		if waits, err := s.Store.Waits(ctx); err == nil && len(waits) == 0 {
+		if waits, err := s.Store.WaitsSince(ctx, revision); err == nil && len(waits) == 0 {
 			return nil
 		} else if err == nil {
 			awaited = namesOf(waits)

@@ -47,12 +47,13 @@ func (s *server) claimLessons(r *http.Request) (any, error) {
 	claims.Erasure = s.Reports.Counter()
 	for _, record := range rooms {
 		m, _ := record.Member(room.RecorderID)
-		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})
+		lesson := int64(record.Attendance.Started) // a relay that was cut off may be wrong, so the token binds the recorder to it
+		signed, err := s.SignToken(r.Context(), token.Claims{Room: record.ID, Member: m.ID, Incarnation: m.Incarnation, Lesson: lesson, Expires: s.Clock.Foremost().Add(DefaultTokenTTL)})
 		if err != nil {
 			return nil, err
 		}
 		claims.Lessons = append(claims.Lessons, apiclient.Claim{
-			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Lesson: int64(record.Attendance.Started),
+			Room: record.ID, Created: record.Created.UnixMilli(), Take: int64(record.Take.Running()), Lesson: lesson,
 			Token: signed, URLs: s.Cluster.JoinURLs(record),
 		})
 	}

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-func applyRoomChange(c roomBody, record *room.Room) error {
+func applyRoomChange(c roomBody, record *room.Room, version compat.Version) error {
 	if err := applyBudgetChange(c.Budget, &record.Budget); err != nil {
 		return within("budget", err)
 	}
@@ -40,7 +41,7 @@ func applyRoomChange(c roomBody, record *room.Room) error {
 		if indexOf(m.ID) != i {
 			return invalid(field+".id", "is listed twice")
 		}
-		if err := applyMember(m, record); err != nil {
+		if err := applyMember(m, record, version); err != nil {
 			return within(field, err)
 		}
 	}
@@ -72,7 +73,7 @@ func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
-		members[i] = memberOf(m)
+		members[i] = s.memberOf(m)
 		members[i].Version = versionOf(record, m).String()
 	}
 	return Room{

@@ -217,7 +217,7 @@ func (s *server) awaitRestored(r *http.Request, rooms []room.Room) *Error {
 	for i, record := range rooms {
 		applying.Go(func() { waits[i] = s.awaitRoomsRelays(r.Context(), record) })
 	}
-	waits[len(rooms)] = s.awaitEarlierStores(r.Context())
+	waits[len(rooms)] = s.awaitEarlierStores(r.Context(), 0)
 	applying.Wait()
 	return JoinPending(waits...)
 }

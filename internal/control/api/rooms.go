@@ -99,7 +99,7 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 			record.Reopen(s.Clock.Now())
 		}
 		before := record.Clone()
-		if err := applyRoomChange(change, record); err != nil {
+		if err := applyRoomChange(change, record, s.Store.Version()); err != nil {
 			return err
 		}
 		if s.touch(record); change.Members == nil || isNew {
@@ -183,7 +183,7 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	record, err := s.update(r, func(record *room.Room) error {
 		before := record.Clone()
 		_, existed = record.Member(id)
-		if err := applyMember(m, record); err != nil {
+		if err := applyMember(m, record, s.Store.Version()); err != nil {
 			return err
 		}
 		return cmp.Or(refuseIfStale(m, false, before, *record, s.Clock.Now()), record.CheckSize())
@@ -227,20 +227,21 @@ func (s *server) makeToken(r *http.Request) (any, error) {
 	}
 	expires := s.Clock.Foremost().UTC().Add(ttl + time.Second).Truncate(time.Second) // a JWT counts whole seconds
 	var m room.Member
-	record, err := s.Store.Update(r.Context(), r.PathValue("room"), func(record *room.Room) error {
+	record, err := s.Store.UpdateSeldom(r.Context(), r.PathValue("room"), func(record *room.Room) (altered bool, _ error) {
 		var ok bool
 		if m, ok = record.Member(r.PathValue("member")); !ok {
-			return room.ErrNoMember
+			return false, room.ErrNoMember
 		}
 		// The room must not expire before its lesson. For a short token, it is enough
 		// that most of its time is left, so tokens at the start of a lesson cost no write.
 		if s.Clock.Now().Sub(record.Used) > cmp.Or(s.RoomExpiry/10, noteUseEvery) {
 			s.touch(record)
+			altered = true
 		}
 		if ttl > DefaultTokenTTL && expires.After(record.Booked) {
-			record.Booked = expires
+			record.Booked, altered = expires, true
 		}
-		return nil
+		return altered, nil
 	})
 	if err != nil {
 		return nil, err
@@ -301,7 +302,7 @@ func (s *server) changeExisting(r *http.Request, change store.Change, adds ...Me
 		return change(record)
 	}, adds...)
 	if errors.Is(err, store.ErrNotFound) {
-		return record, true, cmp.Or(s.awaitEarlierStores(r.Context()), err)
+		return record, true, cmp.Or(s.awaitEarlierStores(r.Context(), 0), err)
 	}
 	if err == nil {
 		err = s.awaitApplied(r.Context(), record)

@@ -21,20 +21,27 @@ const (
 // save includes the rooms for which the relay stands by. It may get them after a restart, and their owners may have no disk.
 func (k *Keeper) save() {
 	b := k.book(func(*entry) bool { return true })
-	if k.config.Dir == "" || len(b) == 0 && !k.onDisk {
-		k.toDisk.end()
-		return
-	}
 	k.toDisk.begin()
-	if err := durable.WritePrivate(filepath.Join(k.config.Dir, bookFile), b.Encode()); err != nil {
+	err := k.writeLedger() // first, since it has what the book no longer does
+	if err = errors.Join(err, k.saveBook(b)); err != nil {
 		k.diskWarning.Do(func() { k.config.Log.Warn("the book of attendance is not on disk", "error", err) })
 		return
 	}
-	k.onDisk = len(b) > 0
 	k.toDisk.end()
+}
+
+func (k *Keeper) saveBook(b room.Book) error {
+	if k.config.Dir == "" || len(b) == 0 && !k.onDisk {
+		return nil
+	}
+	if err := durable.WritePrivate(filepath.Join(k.config.Dir, bookFile), b.Encode()); err != nil {
+		return err
+	}
+	k.onDisk = len(b) > 0
 	for _, name := range []string{unbilledFile, pulseFile} {
 		_ = os.Remove(filepath.Join(k.config.Dir, name)) // reading it again would bill nothing twice
 	}
+	return nil
 }
 
 // recall returns what the process before has saved.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,10 +32,14 @@ const (
 // Store is what a Keeper needs of store.Store.
 type Store interface {
 	Update(ctx context.Context, id string, change store.Change) (room.Room, error)
+	AddLateToDeleted(ctx context.Context, e room.Entry) error
 	WriteBook(ctx context.Context, name string, revision int64, b room.Book) (_ int64, written bool, _ error)
 	Books(ctx context.Context) (map[string]int64, error)
-	Book(ctx context.Context, name string) (room.Book, error)
+	Book(ctx context.Context, name string) (_ room.Book, revision int64, _ error)
+	AddToBacklog(ctx context.Context, b room.Batch) error
 	WriteHeartbeat(ctx context.Context, h room.Heartbeat) error
+	DropBooks(ctx context.Context, prefix string, revision int64) error
+	Identity() string
 	Heartbeats(ctx context.Context) (room.Heartbeats, error)
 	Relays(ctx context.Context) ([]store.Relay, error)
 }
@@ -62,14 +67,17 @@ type Config struct {
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	config Config
-	onDisk bool             // for save alone
-	stored storedAt         // for store alone
-	swept  map[string]int64 // for sweep alone: the books' revisions at its last round
+	config    Config
+	onDisk    bool             // for save alone
+	savedBeat room.Millis      // likewise
+	stored    storedAt         // for store alone
+	handing   handing          // likewise
+	swept     map[string]int64 // for sweep alone: the books' revisions at its last round
 
-	saved         savedHeartbeat // for saveHeartbeat alone
-	heartbeatDue  chan struct{}
-	ringHeartbeat func()
+	ledger     ledger // nil with no disk
+	writing    sync.Mutex
+	ledgerDue  chan struct{}
+	ringLedger func()
 	// owesBeat says that the store may have billed since the last heartbeat.
 	owesBeat atomic.Bool
 
@@ -80,13 +88,12 @@ type Keeper struct {
 	mu      sync.Mutex
 	entries map[string][]*entry // by room
 	noted   room.Millis         // when the last note began
-	// beat is the last that the store took. Until compared, it is the disk's.
-	beat     room.Heartbeat
-	compared bool
-	lost     []room.Rollback // as known then
-	// sent has the latest bills, by outbox, and untold those of the process before that their rooms do not have yet.
-	sent, untold map[string]sentBill
-	nextSave     chan struct{} // closed once a save of the heartbeat that has yet to begin is over
+	// beat is the last that the store took, from this process or the one before.
+	beat room.Heartbeat
+	// owesDisk says that the store may have gone back, so that what was recalled may have been billed.
+	owesDisk  bool
+	unwritten room.Book     // to the ledger
+	nextWrite chan struct{} // closed once a write of the ledger that has yet to begin is over
 }
 
 // lag times a copy of the book from the first try that has not ended well. So it shows one that hangs too.
@@ -124,6 +131,8 @@ type entry struct {
 	recalled bool
 	// held says that the relay still follows the room, so that a span may be growing.
 	held bool
+	// labelled is the last lesson and metadata that went to the ledger.
+	labelled room.Begun
 	// urgent says that the relay has lost the room, and has time of it that no stay will cover.
 	urgent bool
 }
@@ -131,8 +140,10 @@ type entry struct {
 // New returns a Keeper with the book that the process before has left on disk.
 func New(config Config) *Keeper {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	k := &Keeper{config: config, entries: map[string][]*entry{}, sent: map[string]sentBill{}, heartbeatDue: make(chan struct{}, 1), nextSave: make(chan struct{})}
-	k.ringHeartbeat = mailbox.Ring(k.heartbeatDue)
+	k := &Keeper{config: config, entries: map[string][]*entry{}, ledgerDue: make(chan struct{}, 1), nextWrite: make(chan struct{}), owesDisk: true}
+	if k.ringLedger = mailbox.Ring(k.ledgerDue); config.Dir != "" {
+		k.ledger = ledgerFiles(filepath.Join(config.Dir, ledgerDir))
+	}
 	k.diskWarning.Interval, k.storeWarning.Interval, k.waitWarning.Interval = time.Minute, time.Minute, time.Minute
 	k.recallHeartbeat()
 	k.owesBeat.Store(true)
@@ -145,9 +156,10 @@ func New(config Config) *Keeper {
 
 // Start must come before the relay writes any room, once it holds their records.
 func (k *Keeper) Start(ctx context.Context) {
+	k.noteOutrun()
 	k.note()
-	k.endOutrunLessons(ctx)
-	k.store(ctx) // whoever ends those visits meanwhile should know what the disk does
+	k.beatIfOwed(ctx) // first, since it may hand in what was recalled
+	k.store(ctx)      // whoever ends those visits meanwhile should know what the disk does
 }
 
 // Run keeps the book until ctx ends.
@@ -158,14 +170,14 @@ func (k *Keeper) Run(ctx context.Context) {
 	tasks.Go(func() {
 		for range toSave {
 			k.save()
-			k.ringHeartbeat()
+			k.saveHeartbeat()
 		}
 	})
 	tasks.Go(func() {
 		for {
 			select {
-			case <-k.heartbeatDue:
-				k.saveHeartbeat()
+			case <-k.ledgerDue:
+				k.writeBills()
 			case <-ctx.Done():
 				return
 			}
@@ -223,18 +235,18 @@ func (k *Keeper) note() {
 		k.take(r, heard, now)
 		for _, e := range k.entries[r.ID] {
 			if e.IsOf(r) {
-				if followed[e], e.held = true, true; hasStore && !e.recalled {
-					e.Checked, e.Lesson = now, max(e.Lesson, r.Outbox.Lesson)
+				if followed[e], e.held = true, true; !e.recalled {
+					k.label(e, r, now)
 				}
 				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
-				e.count(e.review(r, now) && hasStore)
+				e.count(k.review(e, r, now) && hasStore)
 			}
 		}
 		k.mu.Unlock()
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.noted = began; len(k.entries)+len(k.sent) > 0 {
+	if k.noted = began; len(k.entries) > 0 || k.beat.HasBook {
 		k.owesBeat.Store(true)
 	}
 	for id, entries := range k.entries {
@@ -247,6 +259,21 @@ func (k *Keeper) note() {
 		if k.entries[id] = slices.DeleteFunc(entries, func(e *entry) bool { return len(e.Spans) == 0 && (!e.held || e.recalled) }); len(k.entries[id]) == 0 {
 			delete(k.entries, id)
 		}
+	}
+}
+
+// label notes a record's running lesson, and tells the ledger of its metadata. It needs mu held.
+func (k *Keeper) label(e *entry, r room.Room, now room.Millis) {
+	running := r.Running()
+	if running.Started == 0 {
+		return
+	}
+	if !slices.Contains(e.Lessons, running) {
+		e.Lessons = append(e.Lessons, running)
+	}
+	if running.Metadata = r.Metadata; running != e.labelled {
+		e.labelled, running.Seen = running, now
+		k.record(room.Entry{Room: e.Room, Identity: e.Identity, Lessons: []room.Begun{running}})
 	}
 }
 
@@ -288,7 +315,7 @@ func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
 	for _, e := range k.entries[r.ID] {
 		if e.IsOf(r) {
 			spans, late := r.Unbilled(e.Entry) // a billed one must not join the next
-			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return e.recalled && slices.Contains(late, s) && k.doubts(s) })
+			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return e.recalled && slices.Contains(late, s) && k.owesDisk })
 			present.Hearing.Merge(room.Hearing{Spans: spans, Watched: e.Watched})
 		}
 	}

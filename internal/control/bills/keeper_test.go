@@ -146,6 +146,8 @@ func (*fickleStore) WriteHeartbeat(context.Context, room.Heartbeat) error { retu
 
 func (*fickleStore) Heartbeats(context.Context) (room.Heartbeats, error) { return nil, nil }
 
+func (*fickleStore) Identity() string { return "" }
+
 func (*fickleStore) Relays(context.Context) ([]store.Relay, error) { return nil, nil }
 
 func TestABookThatCannotBeWrittenShowsForHowLong(t *testing.T) {

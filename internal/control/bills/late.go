@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,10 +23,14 @@ const (
 	sweepEvery = 30 * time.Second
 )
 
-// review drops the spans that a record settles, and reports whether any of the others is late.
-func (e *entry) review(r room.Room, now room.Millis) bool {
+// review drops the spans that a record settles, and reports whether any of the others is late. It needs mu held.
+func (k *Keeper) review(e *entry, r room.Room, now room.Millis) bool {
 	spans, late := r.Unbilled(e.Entry)
-	e.settle(e.Spans, spans)
+	earlier := e.Before(r.Attendance.Reopened) // only the deleted room's remains can settle those
+	spans, late = append(spans, earlier...), append(late, earlier...)
+	if gone := overBy(now, without(e.Spans, spans)); len(gone) > 0 {
+		k.settle(e, verdict{gone: gone, stays: r.Covering(e.Entry, gone)})
+	}
 	return slices.ContainsFunc(late, func(s room.Span) bool { return !e.grows(s, now) })
 }
 
@@ -34,21 +39,51 @@ func (e *entry) grows(s room.Span, now room.Millis) bool {
 	return e.held && !e.urgent && !s.Ended && now.Time().Sub(s.Until.Time()) <= room.LeaveAfter
 }
 
-// settle drops the spans that were judged, except those to keep and those that have grown since.
-func (e *entry) settle(judged, keep []room.Span) {
-	e.Keep(slices.DeleteFunc(slices.Clone(e.Spans), func(s room.Span) bool {
-		isIt := func(other room.Span) bool {
+// overBy drops the spans whose members may yet return in time. Each may then be the only proof that the gap was short.
+func overBy(now room.Millis, spans []room.Span) []room.Span {
+	return slices.DeleteFunc(spans, func(s room.Span) bool { return !s.Ended && now.Time().Sub(s.Until.Time()) <= room.LeaveAfter+NoteEvery })
+}
+
+// verdict is the store's on some spans.
+type verdict struct {
+	// gone need not be offered again.
+	gone []room.Span
+	// stays are the visits that settle those, unless their room is gone.
+	stays    []room.Stay
+	roomless bool
+}
+
+// without returns the spans that are not among some others, or have grown since.
+func without(spans, others []room.Span) []room.Span {
+	return slices.DeleteFunc(slices.Clone(spans), func(s room.Span) bool {
+		return slices.ContainsFunc(others, func(other room.Span) bool {
 			return other.Member == s.Member && other.From == s.From && other.Until == s.Until
-		}
-		if !slices.ContainsFunc(judged, isIt) || slices.ContainsFunc(keep, isIt) {
-			return false
-		}
+		})
+	})
+}
+
+// settle moves an entry's judged spans to the ledger. It needs mu held.
+func (k *Keeper) settle(e *entry, v verdict) {
+	k.recordVerdict(e.Entry, v)
+	rest := without(e.Spans, v.gone)
+	for _, s := range without(e.Spans, rest) {
 		if e.settled == nil {
 			e.settled = map[string]room.Millis{}
 		}
 		e.settled[s.Member] = max(e.settled[s.Member], s.Until)
-		return true
-	}))
+	}
+	e.Keep(rest)
+}
+
+// recordVerdict needs mu held.
+func (k *Keeper) recordVerdict(e room.Entry, v verdict) {
+	kept := room.Entry{Room: e.Room, Identity: e.Identity, Lessons: slices.Clone(e.Lessons), Stays: v.stays}
+	if v.roomless {
+		kept.Spans, kept.Owned = v.gone, slices.Clone(e.Owned)
+	}
+	if len(kept.Stays)+len(kept.Spans) > 0 {
+		k.record(kept)
+	}
 }
 
 // count follows each note. Only an unbroken time with the store counts, since the owner needs it too.
@@ -58,14 +93,14 @@ func (e *entry) count(isLate bool) {
 	}
 }
 
-// BillLate offers the store what is due. It must come before the relay leaves its rooms' lists of former owners, since a deleted room goes with the last of those.
+// BillLate offers the store what is due.
 func (k *Keeper) BillLate(ctx context.Context) {
 	now := room.MillisOf(k.config.Now())
 	var due []*entry
 	var offers room.Book
 	k.mu.Lock()
 	for e := range k.all {
-		if e.urgent || e.wait <= 0 && len(due) < offersAtOnce {
+		if (!e.recalled || !k.owesDisk) && (e.urgent || e.wait <= 0 && len(due) < offersAtOnce) {
 			offer := e.Clone()
 			offer.Spans = slices.DeleteFunc(offer.Spans, func(s room.Span) bool { return e.grows(s, now) })
 			due, offers = append(due, e), append(offers, offer)
@@ -74,25 +109,16 @@ func (k *Keeper) BillLate(ctx context.Context) {
 	k.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
-	k.offer(ctx, offers, func(i int, undecided []room.Span) {
-		k.mu.Lock()
-		defer k.mu.Unlock()
+	k.offer(ctx, offers, func(i int, v verdict) {
 		e := due[i]
-		e.settle(offers[i].Spans, undecided)
+		v.gone = overBy(now, v.gone)
+		k.settle(e, v)
 		e.urgent, e.wait, e.pause = false, e.pause, min(2*e.pause, longestPause)
 	})
 }
 
-// offer bills some entries, and calls done for each that the store has judged. Those of one room go in turn, since their writes would conflict.
-func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, undecided []room.Span)) {
-	if len(entries) == 0 {
-		return
-	}
-	lost, err := k.rollbacks(ctx)
-	if err != nil {
-		return
-	}
-	defer k.owesBeat.Store(true)
+// offer bills some entries, and calls done, with mu held, for each that the store has judged. Those of one room go in turn, since their writes would conflict.
+func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, v verdict)) {
 	byRoom := map[string][]int{}
 	for i, e := range entries {
 		byRoom[e.Room] = append(byRoom[e.Room], i)
@@ -102,9 +128,10 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	for _, places := range byRoom {
 		calls.Go(func() error {
 			for _, i := range places {
-				if undecided, judged := k.bill(ctx, entries[i], lost); judged {
-					k.warnOfWait(lost, undecided)
-					done(i, undecided)
+				if v, err := k.bill(ctx, entries[i]); err == nil {
+					k.mu.Lock()
+					done(i, v)
+					k.mu.Unlock()
 				}
 			}
 			return nil
@@ -113,47 +140,81 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	_ = calls.Wait()
 }
 
-func (k *Keeper) bill(ctx context.Context, e room.Entry, lost []room.Rollback) (undecided []room.Span, judged bool) {
+func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
+	var reopened room.Millis
 	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
 		if !e.IsOf(*r) {
 			return store.ErrNotFound
 		}
-		undecided = r.AddLate(e, lost...)
+		gone := without(e.Spans, r.AddLate(e))
+		v, reopened = verdict{gone: gone, stays: r.Covering(e, gone)}, r.Attendance.Reopened
 		return nil
 	})
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return nil, true
+		return verdict{gone: slices.Clone(e.Spans), roomless: true}, k.config.Store.AddLateToDeleted(ctx, e)
 	case errors.Is(err, store.ErrUnreadable): // that record is repaired or deleted in time
-		return e.Spans, true
+		return verdict{}, nil
+	case err == nil && len(e.Before(reopened)) > 0:
+		return v, k.config.Store.AddLateToDeleted(ctx, e)
 	}
-	return undecided, err == nil
+	return v, err
 }
 
 // sweep bills what remains in the books that nobody keeps, and deletes each once it is empty.
 // It needs no verdict on their processes: a live one has lost nothing, since only what is stored leaves a book.
 func (k *Keeper) sweep(ctx context.Context) {
-	_, _ = k.rollbacks(ctx) // one may await this relay, which is idle
+	awaited, lost, err := k.awaited(ctx)
 	before := k.swept
-	if k.swept = nil; !k.config.Sweeps(ctx) {
+	if k.swept = nil; err != nil || !k.config.Sweeps(ctx) {
 		return
 	}
-	k.swept, _ = k.config.Store.Books(ctx)                   // the next round is as good
+	if k.swept, err = k.config.Store.Books(ctx); err != nil {
+		k.swept = nil
+	}
+	hasLost := false
 	for _, name := range slices.Sorted(maps.Keys(k.swept)) { // in order, so that a seed's run repeats
-		revision := k.swept[name]
-		if before[name] != revision {
-			continue
-		}
-		b, err := k.config.Store.Book(ctx, name)
-		if err != nil {
+		if strings.HasPrefix(name, store.LostBooks) {
+			hasLost = true
+		} else if before[name] == k.swept[name] && k.sweepBook(ctx, name, lost) != nil {
 			return
 		}
-		rest, spans := slices.Clone(b), countSpans(b)
-		k.offer(ctx, b, func(i int, undecided []room.Span) { rest[i].Spans = undecided })
-		if left := countSpans(rest); left < spans || left == 0 {
-			_, _, _ = k.config.Store.WriteBook(ctx, name, revision, slices.DeleteFunc(rest, func(e room.Entry) bool { return len(e.Spans) == 0 }))
+	}
+	if hasLost && len(awaited) > 0 {
+		k.waitWarning.Do(func() {
+			k.config.Log.Warn("the store has gone back, so the bills of that time wait until these relays start or are forgotten", "relays", awaited)
+		})
+	} else if hasLost && before != nil { // so the snapshot's own books have been seen twice
+		listed, _ := k.config.Store.Books(ctx) // with those that this round has handed in
+		k.recoverShares(ctx, listed)
+	}
+}
+
+// sweepBook hands in the entries from before the store went back, and offers the others.
+func (k *Keeper) sweepBook(ctx context.Context, name string, lost room.Rollback) error {
+	b, revision, err := k.config.Store.Book(ctx, name)
+	if err != nil || revision != k.swept[name] {
+		return err
+	}
+	var old, rest room.Book
+	for _, e := range b {
+		if len(e.Spans) > 0 && e.Spans[0].From < lost.Until {
+			old = append(old, e)
+		} else {
+			rest = append(rest, e)
 		}
 	}
+	if err := k.handIn(ctx, byShare(old)); err != nil {
+		return err
+	}
+	k.offer(ctx, slices.Clone(rest), func(i int, v verdict) {
+		k.recordVerdict(rest[i], v)
+		rest[i].Spans = without(rest[i].Spans, v.gone)
+	})
+	if left := countSpans(rest); left < countSpans(b) || left == 0 {
+		_, _, _ = k.config.Store.WriteBook(ctx, name, revision, slices.DeleteFunc(rest, func(e room.Entry) bool { return len(e.Spans) == 0 }))
+	}
+	return nil
 }
 
 func countSpans(b room.Book) (n int) {

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -20,12 +20,6 @@ const (
 	keptRollbacks = 16
 )
 
-// savedHeartbeat is the file's content.
-type savedHeartbeat struct {
-	room.Heartbeat
-	Sent map[string]sentBill `json:"sent,omitempty"` // by outbox
-}
-
 // recallHeartbeat reads the last one that the store took from the process before.
 func (k *Keeper) recallHeartbeat() {
 	if k.config.Dir == "" {
@@ -33,26 +27,19 @@ func (k *Keeper) recallHeartbeat() {
 	}
 	data, err := os.ReadFile(filepath.Join(k.config.Dir, heartbeatFile))
 	if err == nil {
-		err = json.Unmarshal(data, &k.saved)
+		err = json.Unmarshal(data, &k.beat)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.config.Log.Warn("this disk cannot show whether the store has gone back", "error", err)
 	}
-	k.resume(k.saved)
-}
-
-func (k *Keeper) resume(from savedHeartbeat) {
-	k.beat, k.untold = from.Heartbeat, maps.Clone(from.Sent)
-	maps.Copy(k.sent, from.Sent)
+	k.savedBeat = k.beat.At
 }
 
 func (k *Keeper) saveHeartbeat() {
 	k.mu.Lock()
-	h := savedHeartbeat{room.Heartbeat{Relay: k.beat.Relay, At: k.beat.At}, maps.Clone(k.sent)}
-	defer close(k.nextSave)
-	k.nextSave = make(chan struct{})
+	h := room.Heartbeat{Relay: k.beat.Relay, At: k.beat.At, Store: k.beat.Store}
 	k.mu.Unlock()
-	if k.config.Dir == "" || h.At == k.saved.At && maps.Equal(h.Sent, k.saved.Sent) {
+	if k.config.Dir == "" || h.At == k.savedBeat {
 		return
 	}
 	data, _ := json.Marshal(h) // it has only plain fields
@@ -60,99 +47,120 @@ func (k *Keeper) saveHeartbeat() {
 		k.diskWarning.Do(func() { k.config.Log.Warn("the book of attendance is not on disk", "error", err) })
 		return
 	}
-	k.saved = h
+	k.savedBeat = h.At
 }
 
 func (k *Keeper) beatIfOwed(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callWithin)
-	defer cancel()
 	if k.config.HasStore() && k.owesBeat.Swap(false) && k.heartbeat(ctx) != nil {
 		k.owesBeat.Store(true) // the book's own write warns
 	}
 }
 
-// heartbeat writes one. A process's first also says what history the store has lost.
+// heartbeat writes one. Before that it hands in the disk, if the store has gone back.
 func (k *Keeper) heartbeat(ctx context.Context) error {
-	k.mu.Lock()
-	last, compared := k.beat, k.compared
-	k.mu.Unlock()
-	now := room.MillisOf(k.config.Now())
-	next := room.Heartbeat{Relay: k.config.Relay, At: max(now, last.At+1), Rollbacks: last.Rollbacks}
-	var all room.Heartbeats
-	if !compared {
-		err := k.retell(ctx)
-		if err != nil {
-			return err
-		}
-		if all, err = k.config.Store.Heartbeats(ctx); err != nil {
-			return err
-		}
-		next.Rollbacks = all[next.Relay].Rollbacks
-		if lost, isNews := all.Lost(last, now); isNews {
-			k.config.Log.Warn("the store has lost history, whose lessons will not be billed again", "from", lost.From.Time(), "until", lost.Until.Time())
-			next.Rollbacks = slices.Concat(next.Rollbacks[max(0, len(next.Rollbacks)+1-keptRollbacks):], []room.Rollback{lost})
-		}
+	all, err := k.compare(ctx)
+	if err != nil {
+		return err
 	}
+	next := all[k.config.Relay]
+	if lost := all.Since(next.Answered); lost.Noticed != 0 {
+		if err := k.handInDisk(ctx, lost); err != nil {
+			return err
+		}
+		next.Answered = lost.Noticed
+	}
+	now := room.MillisOf(k.config.Now())
+	k.mu.Lock()
+	k.owesDisk = false
+	next.Relay, next.At, next.HasBook = k.config.Relay, max(now, k.beat.At+1, next.At+1), len(k.entries) > 0
+	k.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
 	if err := k.config.Store.WriteHeartbeat(ctx, next); err != nil {
 		return err
 	}
+	next.Store = k.config.Store.Identity()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.beat, k.compared = next, true; !compared {
-		k.lost = slices.Concat(all.Rollbacks(), next.Rollbacks)
-	}
-	k.forgetBills()
+	k.beat = next
 	return nil
 }
 
-// rollbacks reads them, with the relays that each awaits. It answers one that awaits this relay.
-func (k *Keeper) rollbacks(ctx context.Context) ([]room.Rollback, error) {
+// HasCompared reports whether the store has been told of any lost history that this disk shows.
+func (k *Keeper) HasCompared() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.owesDisk
+}
+
+// compare returns the store's heartbeats. If they lack the disk's last, it first tells the other nodes so.
+func (k *Keeper) compare(ctx context.Context) (room.Heartbeats, error) {
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	all, err := k.config.Store.Heartbeats(ctx)
+	if err != nil {
+		return nil, err
+	}
 	k.mu.Lock()
 	last := k.beat
 	k.mu.Unlock()
-	all, err := k.config.Store.Heartbeats(ctx)
-	lost := all.Rollbacks()
-	if own, isNews := all.Lost(last, room.MillisOf(k.config.Now())); isNews { // which it has yet to write
-		lost = append(lost, own)
+	lost, isNews := all.Lost(last, room.MillisOf(k.config.Now()))
+	if !isNews || last.Store != k.config.Store.Identity() {
+		return all, nil
 	}
-	if len(lost) == 0 {
+	k.config.Log.Warn("the store has lost history, which will be billed from the relays' disks", "from", lost.From.Time(), "until", lost.Until.Time())
+	own := all[k.config.Relay]
+	own.Relay, own.Rollbacks = k.config.Relay, slices.Concat(own.Rollbacks[max(0, len(own.Rollbacks)+1-keptRollbacks):], []room.Rollback{lost})
+	if err := k.config.Store.WriteHeartbeat(ctx, own); err != nil {
 		return nil, err
 	}
-	relays, err := k.config.Store.Relays(ctx)
-	for i, b := range lost {
-		for _, relay := range relays {
-			if all[relay.Name].At > b.Until {
-				continue
-			}
-			if lost[i].Awaited = append(lost[i].Awaited, relay.Name); relay.Name == k.config.Relay {
-				k.owesBeat.Store(true)
+	return k.config.Store.Heartbeats(ctx)
+}
+
+// awaited names the relays that have yet to hand in their disks. It also does this relay's part: it answers, or else prunes its ledger.
+func (k *Keeper) awaited(ctx context.Context) (_ []string, lost room.Rollback, _ error) {
+	all, err := k.config.Store.Heartbeats(ctx)
+	k.witness(all)
+	if lost = all.Since(0); err != nil || lost.Noticed == 0 && len(k.oldHours()) == 0 {
+		return nil, lost, err
+	}
+	var listed []store.Relay
+	if listed, err = k.config.Store.Relays(ctx); err != nil {
+		return nil, lost, err
+	}
+	k.mu.Lock()
+	owes := k.owesDisk || all[k.config.Relay].Answered < lost.Noticed
+	k.mu.Unlock()
+	if owes {
+		k.owesBeat.Store(true)
+	} else {
+		k.pruneLedger(all, listed)
+	}
+	return store.Unanswered(all, listed), lost, nil
+}
+
+// witness has an idle relay note another's heartbeat as its own last. It writes none, and may yet be the first to start after a return.
+func (k *Keeper) witness(all room.Heartbeats) {
+	now, identity := room.MillisOf(k.config.Now()), k.config.Store.Identity()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, h := range all {
+		if !k.owesDisk && !k.beat.HasBook && k.beat.At < h.At && h.At <= now {
+			k.beat = room.Heartbeat{Relay: h.Relay, At: h.At, Store: identity}
+		}
+	}
+}
+
+// noteOutrun is for a store that has lost too little for the heartbeats to show. A lesson that a book saw in it counts as one.
+func (k *Keeper) noteOutrun() {
+	held, identity := k.config.Rooms(), k.config.Store.Identity()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, r := range held {
+		for _, e := range k.entries[r.ID] {
+			if seen := e.Outruns(r); seen > k.beat.At {
+				k.beat = room.Heartbeat{Relay: k.config.Relay, At: seen, Store: identity}
 			}
 		}
 	}
-	return lost, err
-}
-
-// endOutrunLessons must come before the book can lengthen them. Its spans stay in it, and are offered again.
-func (k *Keeper) endOutrunLessons(ctx context.Context) {
-	held := map[string]room.Room{}
-	for _, r := range k.config.Rooms() {
-		held[r.ID] = r
-	}
-	k.offer(ctx, k.book(func(e *entry) bool { return e.Outruns(held[e.Room]) }), func(int, []room.Span) {})
-}
-
-// warnOfWait names the relays for which some spans wait.
-func (k *Keeper) warnOfWait(lost []room.Rollback, spans []room.Span) {
-	for _, b := range lost {
-		if len(b.Awaited) > 0 && slices.ContainsFunc(spans, b.Concerns) {
-			k.waitWarning.Do(func() {
-				k.config.Log.Warn("the store has gone back, so late bills wait until these relays start or are forgotten", "relays", b.Awaited)
-			})
-		}
-	}
-}
-
-// doubts reports whether only AddLate may judge a span of an earlier process. It needs mu held.
-func (k *Keeper) doubts(s room.Span) bool {
-	return !k.compared && k.beat.At != 0 || slices.ContainsFunc(k.lost, func(b room.Rollback) bool { return b.Concerns(s) })
 }

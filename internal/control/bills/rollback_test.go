@@ -1,12 +1,10 @@
 package bills
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -23,8 +21,10 @@ func (w *world) pass(seconds int, there bool) {
 		}
 		w.act(ann, there)
 		for _, r := range w.relays {
-			if r.keeper != nil {
+			if r.hasStore() {
 				r.follow()
+			}
+			if r.keeper != nil {
 				r.upkeep(int(w.now.Sub(w.start)/tick), 4)
 			}
 		}
@@ -33,27 +33,106 @@ func (w *world) pass(seconds int, there bool) {
 
 // snapshot returns what puts the store back.
 func (w *world) snapshot() (restore func()) {
-	stored, pages, books, revisions, heartbeats := w.stored.Clone(), slices.Clone(w.pages), maps.Clone(w.books), maps.Clone(w.revisions), maps.Clone(w.heartbeats)
-	return func() {
-		w.stored, w.pages, w.books, w.revisions, w.heartbeats = stored, pages, books, revisions, heartbeats
+	then := &world{stored: w.stored, pages: w.pages, books: w.books, revisions: w.revisions, heartbeats: w.heartbeats, backlog: w.backlog, delivered: w.delivered}
+	then.copyStore(then)
+	return func() { w.copyStore(then) }
+}
+
+func (w *world) copyStore(from *world) {
+	w.stored, w.pages, w.backlog = from.stored.Clone(), slices.Clone(from.pages), slices.Clone(from.backlog)
+	w.books, w.revisions, w.heartbeats, w.delivered = maps.Clone(from.books), maps.Clone(from.revisions), maps.Clone(from.heartbeats), maps.Clone(from.delivered)
+}
+
+// stopAll kills the relays, and puts the store back. A minute passes, and the receiver is well again.
+func (w *world) stopAll(restore func()) {
+	for _, r := range w.relays {
+		if r.keeper != nil {
+			r.crash(true, 0)
+		}
+		r.disk.full = false
+	}
+	restore()
+	for _, p := range w.pupils {
+		p.client, p.at = "", nil
+	}
+	w.now = w.now.Add(time.Minute)
+	w.receiverBackAt = w.now
+}
+
+// restart boots some relays, and gives them time to bill.
+func (w *world) restart(relays ...*relay) {
+	for _, r := range relays {
+		r.boot()
+	}
+	w.pass(150, false)
+}
+
+// restartApart lets one relay start long before or after the others.
+func (w *world) restartApart(one *relay, first bool) {
+	order := [][]*relay{slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == one }), {one}}
+	if first {
+		slices.Reverse(order)
+	}
+	w.restart(order[0]...)
+	w.restart(order[1]...)
+}
+
+// total adds up a member's bills as an application does, which drops one whose ID it has had.
+func (w *world) total(member string) (total time.Duration) {
+	billed, _ := w.receivedStays()
+	return lengthOf(member, billed)
+}
+
+func lengthOf(member string, stays []room.Stay) (total time.Duration) {
+	for _, s := range stays {
+		if s.Member == member {
+			total += s.Until.Time().Sub(s.From.Time())
+		}
+	}
+	return total
+}
+
+// expect checks Ann's bills and her attendance, and that nothing is left to bill.
+func (w *world) expect(least, most time.Duration) {
+	w.Helper()
+	kept := lengthOf("ann", append(room.StaysIn(w.pages), w.stored.Attendance.Stays...))
+	if total := w.total("ann"); total < least || total > most || !w.gone && (kept < least || kept > most) {
+		w.Errorf("it has billed %v and stored %v, for %v to %v: %+v", total, kept, least, most, w.received)
+	}
+	if err := w.judge(w.receivedStays()); err != nil {
+		w.Error(err)
 	}
 }
 
-// receiver adds up bills as an application does, which drops one whose ID it has had.
-type receiver map[string]time.Duration
+// inALesson is 20 s into one of Ann's. The snapshot is from before it, or from its fifth second.
+func inALesson(t *testing.T, seed int, snapshotInIt bool) (w *world, restore func()) {
+	w = newWorld(t, uint64(seed))
+	for _, r := range w.relays {
+		r.boot()
+	}
+	w.pass(5, false)
+	restore = w.snapshot()
+	if w.pass(5, true); snapshotInIt {
+		restore = w.snapshot()
+	}
+	w.pass(15, true)
+	return w, restore
+}
 
-func (r receiver) take(w *world) (total time.Duration) {
-	for _, e := range w.stored.Outbox.Events {
-		if id := cmp.Or(e.Name, fmt.Sprint(e.Number)); e.Type == room.LessonEnded && r[id] == 0 {
-			for _, s := range e.Stays {
-				r[id] += s.Until.Time().Sub(s.From.Time())
-			}
-		}
+// kill takes down the room's owner, or its standby.
+func (w *world) kill(owner bool) *relay {
+	dead := w.relay(w.stored.Standby)
+	if owner {
+		dead = w.relay(w.stored.Owner)
 	}
-	for length := range maps.Values(r) {
-		total += length
-	}
-	return total
+	dead.crash(true, 0)
+	return dead
+}
+
+// end is the tutor's call. It returns once the bill has been tried.
+func (w *world) end() {
+	w.edit((*room.Room).EndLesson)
+	w.pass(3, false)
 }
 
 // The lesson lasts 30 s. One of its relays dies at 20 s, and stays down until the store has returned to a snapshot.
@@ -61,177 +140,191 @@ func TestAReturnToASnapshotBillsEachSecondOnce(t *testing.T) {
 	for i := range 1 << 4 {
 		inLesson, ownerDies, deadFirst, billedBefore := i&1 != 0, i&2 != 0, i&4 != 0, i&8 != 0
 		t.Run(fmt.Sprintf("snapshot in the lesson %v, owner dies %v and starts first %v, billed before %v", inLesson, ownerDies, deadFirst, billedBefore), func(t *testing.T) {
-			w, bills := newWorld(t, uint64(i)), receiver{}
-			for _, r := range w.relays {
-				r.boot()
-			}
-			w.pass(5, false)
-			restore := w.snapshot()
-			if w.pass(5, true); inLesson {
-				restore = w.snapshot()
-			}
-			w.pass(15, true)
-			dead := w.relay(w.stored.Standby)
-			if ownerDies {
-				dead = w.relay(w.stored.Owner)
-			}
-			dead.crash(true, 0)
+			w, restore := inALesson(t, i, inLesson)
+			dead := w.kill(ownerDies)
 			if w.pass(10, true); billedBefore {
 				w.pass(20, false)
 			}
-			if sent := bills.take(w); sent > 0 != billedBefore {
+			if sent := w.total("ann"); sent > 0 != billedBefore {
 				t.Fatalf("it has billed %v", sent)
 			}
-			others := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == dead })
-			for _, r := range others {
-				r.crash(true, 0)
-			}
-			restore()
-			w.pupils[0].client, w.pupils[0].at, w.now = "", nil, w.now.Add(time.Minute)
-			order := [][]*relay{others, {dead}}
-			if deadFirst {
-				slices.Reverse(order)
-			}
-			for _, some := range order {
-				for _, r := range some {
-					r.boot()
-				}
-				w.pass(150, false)
-			}
-			if total := bills.take(w); total < 26*time.Second || total > 30*time.Second {
-				t.Errorf("it has billed %v", bills)
-			}
-			for _, r := range w.relays {
-				if left := r.keeper.book(func(*entry) bool { return true }); len(left) > 0 {
-					t.Errorf("%s still has %+v", r.name, left)
-				}
-			}
+			w.stopAll(restore)
+			w.restartApart(dead, deadFirst)
+			w.expect(26*time.Second, 30*time.Second)
 		})
 	}
 }
 
 // The old book has the same spans as above, but here the store never knew of them.
 func TestABookThatOutlastsTheStoreAndTheOtherDisksIsBilled(t *testing.T) {
-	w := newWorld(t, 0)
-	for _, r := range w.relays {
-		r.boot()
-	}
-	w.pass(5, true)
-	restore := w.snapshot()
-	w.pass(15, true)
+	w, restore := inALesson(t, 0, true)
 	for _, r := range w.relays {
 		r.crash(r.name == w.stored.Standby, 0)
 	}
-	restore()
-	w.pupils[0].client, w.pupils[0].at, w.now = "", nil, w.now.Add(time.Minute)
-	for _, r := range w.relays {
-		r.boot()
-	}
-	w.pass(150, false)
-	if total := (receiver{}).take(w); total < 17*time.Second || total > 20*time.Second {
-		t.Errorf("it has billed %v", total)
-	}
+	w.stopAll(restore)
+	w.restart(w.relays...)
+	w.expect(17*time.Second, 20*time.Second)
 }
 
 // The snapshot has a lesson that is then ended and billed. The next begins at once, and runs until all nodes stop.
 func TestALessonThatBeganJustAfterASnapshotIsNotBilledUnderTheOneBefore(t *testing.T) {
-	for seed := range uint64(6) {
-		w, bills := newWorld(t, seed), receiver{}
-		for _, r := range w.relays {
-			r.boot()
-		}
-		w.pass(10, true)
+	for seed := range 12 {
+		w, _ := inALesson(t, seed/2, false)
 		restore := w.snapshot()
-		w.edit((*room.Room).EndLesson)
-		w.pass(3, false)
-		first := bills.take(w)
-		clear(w.heard)
+		w.end()
+		first, began := w.total("ann"), len(w.heard["ann"])
 		w.pass(30, true)
-		heard := w.now.Sub(w.heard["ann"][0].Time())
+		heard := w.now.Sub(w.heard["ann"][began].Time())
+		w.stopAll(restore)
 		for _, r := range w.relays {
-			r.crash(true, 0)
+			if seed%2 == 1 { // only the books show the loss
+				r.disk.beat = room.Heartbeat{}
+			}
 		}
-		restore()
-		w.pupils[0].client, w.pupils[0].at, w.now = "", nil, w.now.Add(time.Minute)
-		for _, r := range w.relays {
-			r.boot()
+		w.restart(w.relays...)
+		if second := w.total("ann") - first; first == 0 || second < heard-NoteEvery || second > heard {
+			t.Errorf("seed %d: it has billed %+v, and the second lesson lasted %v", seed, w.received, heard)
 		}
-		w.pass(150, false)
-		if second := bills.take(w) - first; first == 0 || second < heard-NoteEvery || second > heard {
-			t.Errorf("seed %d: it has billed %v, and the second lesson lasted %v", seed, bills, heard)
-		}
-		if i := slices.IndexFunc(w.stored.Outbox.Events, func(e room.Event) bool { return e.Further }); i >= 0 {
-			t.Errorf("seed %d: it is billed as part of the first: %+v", seed, w.stored.Outbox.Events[i])
+		for _, bill := range w.received {
+			if bill.Events[0].Further {
+				t.Errorf("seed %d: it is billed as part of the first: %+v", seed, bill)
+			}
 		}
 	}
 }
 
 // A relay dies 5 s before the tutor ends the lesson. Another sends the bill, and all are killed up to 45 s later.
 func TestALessonThatWasEndedJustBeforeAReturnToASnapshotIsBilledOnce(t *testing.T) {
-	for i := range 1 << 5 {
-		inLesson, ownerDies, senderFirst, stopAfter := i&1 != 0, i&2 != 0, i&4 != 0, []int{0, 5, 18, 45}[i>>3]
-		t.Run(fmt.Sprintf("snapshot in the lesson %v, owner dies %v, sender starts first %v, stop after %d s", inLesson, ownerDies, senderFirst, stopAfter), func(t *testing.T) {
-			w, bills := newWorld(t, uint64(i)), receiver{}
-			for _, r := range w.relays {
-				r.boot()
+	for i := range 1 << 6 {
+		inLesson, ownerDies, senderFirst, refused, stopAfter := i&1 != 0, i&2 != 0, i&4 != 0, i&8 != 0, []int{0, 5, 18, 45}[i>>4]
+		name := fmt.Sprintf("snapshot in the lesson %v, owner dies %v, sender starts first %v, refused %v, stop after %d s", inLesson, ownerDies, senderFirst, refused, stopAfter)
+		t.Run(name, func(t *testing.T) {
+			w, restore := inALesson(t, i, inLesson)
+			if w.kill(ownerDies); refused {
+				w.receiverBackAt = w.now.Add(time.Hour)
 			}
-			w.pass(5, false)
-			restore := w.snapshot()
-			if w.pass(5, true); inLesson {
-				restore = w.snapshot()
-			}
-			w.pass(15, true)
-			dead := w.relay(w.stored.Standby)
-			if ownerDies {
-				dead = w.relay(w.stored.Owner)
-			}
-			dead.crash(true, 0)
+			heard := w.now.Sub(w.heard["ann"][0].Time())
 			w.pass(5, true)
 			w.edit((*room.Room).EndLesson)
-			for bills.take(w) == 0 {
+			for w.stored.Attendance.Started != 0 {
 				w.pass(1, false)
 			}
-			sender, sent := w.relay(w.stored.Owner), bills.take(w)
-			sender.noteBills()
-			w.pass(stopAfter, false)
-			for _, r := range w.relays {
-				r.crash(true, 0)
+			w.pass(1+stopAfter, false)
+			sender, sent := w.relay(w.stored.Owner), lengthOf("ann", w.stored.Attendance.Stays)
+			if sent < heard-NoteEvery || sent < heard && !ownerDies || len(w.received) == 0 != refused { // a dead owner's book is that old at most
+				t.Fatalf("the bill had %v, and the receiver has %+v", sent, w.received)
 			}
-			restore()
-			w.now = w.now.Add(time.Minute)
-			for _, first := range []bool{true, false} {
-				for _, r := range w.relays {
-					if (r == sender) == (first == senderFirst) {
-						r.boot()
-					}
-				}
-				w.pass(150, false)
-			}
-			if sent < 20*time.Second-NoteEvery || sent < 20*time.Second && !ownerDies || bills.take(w) != sent { // a dead owner's book is that old at most
-				t.Errorf("the first bill had %v, and all are %v", sent, bills)
-			}
-			if left := sender.beatOnDisk.Sent; len(left) > 0 {
-				t.Errorf("the disk still has %v", left)
-			}
+			w.stopAll(restore)
+			w.restartApart(sender, senderFirst)
+			w.expect(sent, sent)
 		})
 	}
 }
 
-func TestABillWaitsForItsNoteButNotForAFrozenDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := Config{
-			Dir: t.TempDir(), Now: time.Now, Rooms: func() []room.Room { return nil },
-			HasStore: func() bool { return false }, Relays: func() int { return 1 },
+// The first lesson runs until the stop, and its bill waits for a relay. Meanwhile the next is billed, and its sender restarts.
+func TestABillAfterAReturnToASnapshotHidesNoLostLesson(t *testing.T) {
+	w, restore := inALesson(t, 0, false)
+	w.stopAll(restore)
+	w.restart(w.relays[:2]...)
+	w.pass(10, true)
+	w.end()
+	second, sender := w.total("ann"), w.relay(w.stored.Owner)
+	if second == 0 || second > 10*time.Second {
+		t.Fatalf("it has billed %v before the last relay started", second)
+	}
+	sender.crash(true, 0)
+	w.restart(sender)
+	w.restart(w.relays[2])
+	w.expect(second+16*time.Second, second+20*time.Second)
+}
+
+// The disks take nothing from just before the lesson's end, or return to that time with the store.
+func TestABillThatNoDiskHasIsNotRepeatedAfterAReturnToASnapshot(t *testing.T) {
+	for _, inLesson := range []bool{false, true} {
+		w, restore := inALesson(t, 0, inLesson)
+		for _, r := range w.relays {
+			r.disk.full = true
 		}
-		k, began := New(config), time.Now()
-		if k.NoteBill(t.Context(), "art/1", began); time.Since(began) != noteWithin { // nothing saves yet
-			t.Errorf("it waited for %v", time.Since(began))
+		w.end()
+		sent := w.total("ann")
+		w.stopAll(restore)
+		if w.restart(w.relays...); sent == 0 || w.total("ann") != sent || len(w.received) != 1 {
+			t.Errorf("the first bill had %v, and all are %+v", sent, w.received)
 		}
-		go k.Run(t.Context())
-		now := time.Now()
-		k.NoteBill(t.Context(), "maths/1", now)
-		if got := New(config).untold["maths/1"]; got.Until != room.MillisOf(now) || time.Since(now) > 0 {
-			t.Errorf("after %v, the next process finds %+v", time.Since(now), got)
+	}
+}
+
+// Ann leaves for good 25 s into a lesson that Bob keeps running until the stop.
+func TestAVisitThatEndedInARunningLessonOutlastsAReturnToASnapshot(t *testing.T) {
+	for _, inLesson := range []bool{false, true} {
+		w, restore := inALesson(t, 0, inLesson)
+		bob := w.pupils[1]
+		for second := range 45 {
+			bob.client, bob.changeAt = bob.id+"/1", w.now.Add(time.Hour)
+			w.act(bob, true)
+			w.pass(1, second < 5)
 		}
-	})
+		w.stopAll(restore)
+		w.restart(w.relays...)
+		if w.expect(21*time.Second, 25*time.Second); w.total("bob") < 35*time.Second || len(w.received) != 1 {
+			t.Errorf("it has billed %+v", w.received)
+		}
+	}
+}
+
+// The owner is cut off, serves Ann for 20 s more, and dies. The others bill the lesson without that time.
+func TestTimeThatOnlyADeadRelayHeardOutlastsAReturnToASnapshot(t *testing.T) {
+	for i := range 1 << 3 {
+		inLesson, deadFirst, gone := i&1 != 0, i&2 != 0, i&4 != 0
+		w, restore := inALesson(t, i, inLesson && !gone)
+		dead, ann := w.relay(w.stored.Owner), w.pupils[0]
+		dead.healsAt, ann.client, ann.at = w.now.Add(time.Hour), "", nil
+		for range 20 {
+			dead.hear(ann)
+			w.pass(1, false)
+		}
+		dead.crash(true, 0)
+		if w.pass(20, false); w.total("ann") == 0 || w.total("ann") > 20*time.Second {
+			t.Fatalf("it has billed %+v", w.received)
+		}
+		w.stopAll(restore)
+		dead.healsAt, w.gone = w.now, gone
+		w.restartApart(dead, deadFirst)
+		w.expect(34*time.Second, 40*time.Second)
+	}
+}
+
+// The room, or only its booking, is younger than the snapshot. Its lesson runs until the stop, or has a bill that was refused.
+func TestABillOfLostHistoryHasItsOwnIDAndMetadata(t *testing.T) {
+	for i := range 1 << 2 {
+		ended, gone := i&1 != 0, i&2 != 0
+		w, restore := inALesson(t, i, false)
+		w.edit(func(r *room.Room) { r.Metadata = `{"booking":2}` })
+		w.pass(4, true)
+		id := fmt.Sprint(w.stored.Outbox.Lesson, "_end")
+		if w.receiverBackAt = w.now.Add(time.Hour); ended {
+			w.end()
+		}
+		w.stopAll(restore)
+		w.gone = gone
+		w.restart(w.relays...)
+		if w.expect(20*time.Second, 24*time.Second); w.received[id].Metadata != `{"booking":2}` {
+			t.Errorf("%s is not among %+v", id, w.received)
+		}
+	}
+}
+
+// The lesson's bill is refused until the stop. A relay that had no part in it starts first, and gets the room's next lesson.
+func TestARelayThatWasIdleSeesAReturnToASnapshot(t *testing.T) {
+	w, restore := inALesson(t, 0, true)
+	w.pass(40, true)
+	w.receiverBackAt = w.now.Add(time.Hour)
+	w.end()
+	idle := w.relays[slices.IndexFunc(w.relays, func(r *relay) bool { return len(r.disk.lines) == 0 })]
+	w.stopAll(restore)
+	idle.boot()
+	w.pass(10, true)
+	w.end()
+	w.restart(slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == idle })...)
+	w.expect(64*time.Second, 70*time.Second)
 }

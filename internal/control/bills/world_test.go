@@ -31,7 +31,23 @@ type world struct {
 	books       map[string]room.Book
 	revisions   map[string]int64
 	heartbeats  room.Heartbeats
+	backlog     []room.Batch
+	remains     []*room.Remains
 	storeBackAt time.Time
+	// gone says that the store has no such room.
+	gone bool
+
+	// received has the first bill of each ID, and delivered those that the store's history has seen taken.
+	received       map[string]room.Batch
+	delivered      map[string]bool
+	receiverBackAt time.Time
+
+	// keepsDisks spares those in crashes, and calm leaves all faults to the script.
+	keepsDisks, calm bool
+	// checksEvery, unless zero, is how often a standby hears a member, in milliseconds.
+	checksEvery room.Millis
+	// barred has the members who have been sent to wait.
+	barred map[string]bool
 
 	relays []*relay
 	pupils []*pupil
@@ -48,9 +64,9 @@ type relay struct {
 	record         room.Room
 	hearing        room.Hearing
 	served         map[string][]room.Millis // by this process
-	disk           room.Book
-	beatOnDisk     savedHeartbeat
-	saved, inStore room.Millis // when its book last got there
+	disk           disk
+	tried          map[string]bool // the bills, by this process
+	saved, inStore room.Millis     // when its book last got there
 	listened       room.Millis
 }
 
@@ -65,6 +81,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	start := time.Unix(1_900_000_000, 0)
 	w := &world{
 		T: t, random: rand.New(rand.NewPCG(seed, 2)), start: start, now: start, stored: room.New("maths", start),
+		received: map[string]room.Batch{}, delivered: map[string]bool{}, barred: map[string]bool{},
 		heartbeats: room.Heartbeats{}, books: map[string]room.Book{}, revisions: map[string]int64{}, heard: map[string][]room.Millis{}, owed: map[string][]room.Millis{},
 	}
 	for _, id := range []string{"ann", "bob"} {
@@ -101,11 +118,15 @@ func (w *world) write(change store.Change) error {
 	}
 	after.Outbox.On, after.Attendance.Named = true, true
 	after.Consult(known)
+	after.Suspend(w.heartbeats.Since(0).Until, w.ms())
 	if err := change(&after); err != nil {
 		return err
 	}
 	after.Track(&before, w.now)
-	w.pages, after.Attendance.NewPages = append(w.pages, after.Attendance.NewPages...), nil
+	w.pages, after.Attendance.NewPages = append(slices.Clip(w.pages[:after.Attendance.Pages-len(after.Attendance.NewPages)]), after.Attendance.NewPages...), nil
+	if after.Attendance.Remains != nil {
+		w.remains, after.Attendance.Remains = append(w.remains, after.Attendance.Remains), nil
+	}
 	w.stored = after
 	w.stored.Revision++
 	return nil
@@ -121,49 +142,11 @@ func (r *relay) hasStore() bool {
 
 func (r *relay) owns() bool { return r.keeper != nil && r.record.Owner == r.name }
 
-func (r *relay) Update(_ context.Context, _ string, change store.Change) (room.Room, error) {
-	if !r.hasStore() {
-		return room.Room{}, store.ErrUnavailable
-	}
-	return room.Room{}, r.write(change)
-}
-
-func (r *relay) WriteBook(_ context.Context, name string, revision int64, b room.Book) (int64, bool, error) {
-	if r.revisions[name] > revision {
-		return r.revisions[name], false, nil
-	}
-	if r.books[name], r.revisions[name] = b, int64(r.ms()); len(b) == 0 {
-		delete(r.books, name)
-		delete(r.revisions, name)
-	}
-	return r.revisions[name], true, nil
-}
-
-func (r *relay) Books(context.Context) (map[string]int64, error) { return maps.Clone(r.revisions), nil }
-
-func (r *relay) Book(_ context.Context, name string) (room.Book, error) { return r.books[name], nil }
-
-func (r *relay) WriteHeartbeat(_ context.Context, h room.Heartbeat) error {
-	r.heartbeats[h.Relay] = h
-	return nil
-}
-
-func (r *relay) Heartbeats(context.Context) (room.Heartbeats, error) {
-	return maps.Clone(r.heartbeats), nil
-}
-
-func (r *relay) Relays(context.Context) (listed []store.Relay, _ error) {
-	for _, each := range r.relays {
-		listed = append(listed, store.Relay{Name: each.name})
-	}
-	return listed, nil
-}
-
 func (r *relay) boot() {
 	dir := ""
-	if len(r.disk) > 0 {
+	if len(r.disk.book) > 0 {
 		dir = r.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, bookFile), r.disk.Encode(), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, bookFile), r.disk.book.Encode(), 0o600); err != nil {
 			r.Fatal(err)
 		}
 	}
@@ -176,7 +159,7 @@ func (r *relay) boot() {
 			return slices.DeleteFunc([]room.Room{r.record}, func(held room.Room) bool { return !slices.Contains(held.Relays(), r.name) })
 		},
 	})
-	r.keeper.resume(r.beatOnDisk)
+	r.keeper.beat, r.keeper.ledger, r.tried = r.disk.beat, &r.disk, map[string]bool{}
 	r.keeper.Start(r.Context())
 }
 
@@ -185,7 +168,7 @@ func (r *relay) crash(keepsDisk bool, away time.Duration) {
 	safe := r.inStore
 	if keepsDisk {
 		safe = r.saved
-	} else if r.disk, r.beatOnDisk = nil, (savedHeartbeat{}); safe < room.MillisOf(r.started) { // what it had recalled is lost too
+	} else if r.disk = (disk{}); safe < room.MillisOf(r.started) { // what it had recalled is lost too
 		clear(r.owed)
 	}
 	r.owe(safe)
@@ -211,6 +194,9 @@ func (r *relay) follow() {
 			r.end(p)
 		}
 	}
+	if !r.record.IsSame(r.stored) {
+		r.hearing = room.Hearing{}
+	}
 	r.record = r.stored.Clone()
 }
 
@@ -228,7 +214,8 @@ func (r *relay) end(p *pupil) {
 
 func (r *relay) hear(p *pupil) {
 	if r.keeper != nil && r.record.HasLetIn(p.id) {
-		r.hearing.Hear(room.Span{Member: p.id, Role: room.Student, From: r.ms(), Until: r.ms(), Listened: r.ms()})
+		member, _ := r.record.Member(p.id)
+		r.hearing.Hear(room.Span{Member: p.id, Role: member.Role, From: r.ms(), Until: r.ms(), Listened: r.ms()})
 		if r.heard[p.id] = append(r.heard[p.id], r.ms()); r.owns() && r.stored.HasLetIn(p.id) {
 			r.served[p.id] = append(r.served[p.id], r.ms())
 		}
@@ -257,8 +244,9 @@ func (r *relay) upkeep(step, storeEvery int) {
 	r.hearing.DropStored(r.record.Attendance)
 	if step%4 == 0 {
 		r.keeper.note()
-		r.disk, r.saved = r.keeper.book(func(*entry) bool { return true }), r.ms()
-		r.beatOnDisk = savedHeartbeat{r.keeper.beat, maps.Clone(r.keeper.sent)}
+		if !r.disk.full && r.keeper.writeLedger() == nil {
+			r.disk.book, r.disk.beat, r.saved = r.keeper.book(func(*entry) bool { return true }), r.keeper.beat, r.ms()
+		}
 	}
 	if !r.hasStore() {
 		return
@@ -269,7 +257,9 @@ func (r *relay) upkeep(step, storeEvery int) {
 	}
 	if step%int(sweepEvery/tick) == 0 {
 		r.keeper.sweep(r.Context())
+		r.keeper.Resume(r.Context(), []room.Room{r.stored})
 	}
+	r.sendBills()
 	r.keeper.BillLate(r.Context())
 	present, isFormer := r.presence(), func(f room.Former) bool { return f.Relay == r.name }
 	if r.owns() && r.stored.Owner == r.name && (!slices.Equal(r.stored.Clients, present.Clients) || r.stored.NeedsObserving(present, r.now)) {
@@ -292,7 +282,7 @@ func (w *world) disturb() {
 	if w.random.IntN(2) == 0 && w.stored.Owner != "" {
 		r = w.relay(w.stored.Owner)
 	}
-	keepsDisk, away := w.random.IntN(3) > 0, w.gap()
+	keepsDisk, away := w.random.IntN(3) > 0 || w.keepsDisks, w.gap()
 	switch dice := w.random.IntN(400); {
 	case r.keeper == nil:
 	case dice < 4:
@@ -314,7 +304,7 @@ func (w *world) disturb() {
 	case dice < 13 && r.hasStore():
 		w.note("waiting", p.id, w.stored.HasLetIn(p.id))
 		member, _ := w.stored.Member(p.id)
-		member.Waiting = !member.Waiting
+		member.Waiting, w.barred[p.id] = !member.Waiting, true
 		w.edit(func(rec *room.Room) { _ = rec.PutMember(member) })
 	}
 }
@@ -329,7 +319,7 @@ func (w *world) lead() {
 		w.note("takeover", standby.name)
 		before := w.stored.Attendance
 		w.edit(func(r *room.Room) { r.Promote(standby.name, r.Epoch+1) })
-		if len(w.stored.Clients) > 0 && fmt.Sprint(before) != fmt.Sprint(w.stored.Attendance) {
+		if len(w.stored.Clients) > 0 && before.Suspended == w.stored.Attendance.Suspended && fmt.Sprint(before) != fmt.Sprint(w.stored.Attendance) {
 			w.Errorf("a takeover has changed %+v to %+v", before, w.stored.Attendance)
 		}
 	} else if owner.hasStore() && !standby.hasStore() {
@@ -399,18 +389,21 @@ func (w *world) act(p *pupil, mayCome bool) {
 	}
 	if p.at != nil {
 		p.at.hear(p)
-		if standby := w.relay(p.at.record.Standby); standby.record.Owner == p.at.name && p.at.record.HasLetIn(p.id) {
+		if standby := w.relay(p.at.record.Standby); standby.record.Owner == p.at.name && p.at.record.HasLetIn(p.id) && w.ms()%max(w.checksEvery, 1) == 0 {
 			standby.hear(p)
 		}
 	}
 }
 
-// play has five minutes of faults, and then lets everything settle.
-func (w *world) play(storeEvery int) {
+// play has five minutes of faults, and then lets everything settle. Each step begins with the script's, if there is one.
+func (w *world) play(storeEvery int, script func(step int)) {
 	const faulty, all = int(5 * time.Minute / tick), int(10 * time.Minute / tick)
 	for step := range all {
 		w.now = w.now.Add(tick)
-		if step < faulty {
+		if script != nil {
+			script(step)
+		}
+		if step < faulty && !w.calm {
 			w.disturb()
 		}
 		w.lead()

@@ -16,8 +16,12 @@ const (
 	sentOver = time.Second
 	// Rationing gets rationsFor to clear a queue, unless that is urgentQueue: two of those in a row nearly depose the store's leader.
 	rationsFor, urgentQueue = time.Second, 300 * time.Millisecond
-	// Behind such a queue a relay gives up queueCut of its traffic in each second, and in proportion behind others. It takes back queueRefill.
-	queueCut, queueRefill = 0.5, 0.1
+	// Behind such a queue a relay gives up queueCut of its traffic in each second, and in proportion behind others.
+	queueCut = 0.5
+	// It takes back firstRefill in each second, and half as much each time that the queue returns within returnsWithin of having it all.
+	firstRefill, slowestRefill, returnsWithin = 0.4, 0.1, 2 * time.Second
+	// What the same lessons want varies by this share.
+	wantedVaries = 0.1
 	// headerBytes are those of UDP, IPv4 and Ethernet.
 	headerBytes = 8 + 20 + 38
 )
@@ -52,12 +56,16 @@ type Valve struct {
 	Network
 	// Queue is the one that the traffic keeps standing, if any.
 	Queue time.Duration
+	// Brimful says that the present traffic has lately filled the network.
+	Brimful bool
 
-	queuedFor     time.Duration // without a break
-	givenUp       float64       // for that, as a share of what is wanted
-	carried, sent float64       // means
-	allowed       float64       // in streams, by the bandwidth
-	at            time.Duration
+	queuedFor             time.Duration // without a break
+	givenUp               float64       // for that, as a share of what is wanted
+	refill                float64
+	doubtedFor            time.Duration // what is left of returnsWithin
+	wanted, carried, sent float64       // means
+	allowed               float64       // in streams, by the bandwidth
+	at                    time.Duration
 }
 
 // Opening takes the traffic of all shards, and returns the share of what is wanted that each may send.
@@ -78,17 +86,40 @@ func (v *Valve) Opening(now time.Duration, t Traffic) float64 {
 	if v.Streams > 0 { // so little more lowers every rate a little, which does less harm than a pause
 		most = min(most, float64(v.Streams+Unevenness(v.Streams)))
 	}
+	v.followGrowth(elapsed, t.Wanted)
 	if v.followQueue(elapsed); t.Wanted <= most {
 		return 1 - v.givenUp
 	}
 	return min(most/t.Wanted, 1-v.givenUp)
 }
 
+// followGrowth gives up what a dead neighbour's lessons add to a brimful network, and leaves it to the refill.
+// Sent at once, it would make a long queue before any heartbeat had shown one, and the remaining takeovers would wait behind that.
+func (v *Valve) followGrowth(elapsed time.Duration, wanted float64) {
+	approach(&v.wanted, wanted, elapsed, sentOver)
+	if usual := (1 + wantedVaries) * v.wanted; v.Brimful && wanted > usual {
+		if v.givenUp == 0 && v.doubtedFor <= 0 {
+			v.refill = firstRefill
+		}
+		v.givenUp, v.wanted = 1-(1-v.givenUp)*usual/wanted, wanted/(1+wantedVaries)
+	}
+}
+
 func (v *Valve) followQueue(elapsed time.Duration) {
 	if v.Queue == 0 {
-		v.queuedFor, v.givenUp = 0, max(0, v.givenUp-queueRefill*elapsed.Seconds())
-	} else if v.queuedFor += elapsed; v.queuedFor > rationsFor || v.Queue >= urgentQueue || v.givenUp > 0 {
-		v.givenUp = min(1, v.givenUp+queueCut*elapsed.Seconds()*float64(v.Queue)/float64(urgentQueue))
+		if v.givenUp == 0 {
+			v.doubtedFor -= elapsed
+		}
+		v.queuedFor, v.givenUp = 0, max(0, v.givenUp-v.refill*elapsed.Seconds())
+		return
+	}
+	if v.queuedFor == 0 {
+		if v.refill = max(v.refill/2, slowestRefill); v.doubtedFor <= 0 {
+			v.refill = firstRefill
+		}
+	}
+	if v.queuedFor += elapsed; v.queuedFor > rationsFor || v.Queue >= urgentQueue || v.givenUp > 0 {
+		v.givenUp, v.doubtedFor = min(1, v.givenUp+queueCut*elapsed.Seconds()*float64(v.Queue)/float64(urgentQueue)), returnsWithin
 	}
 }
 

@@ -87,6 +87,10 @@ func TestAStandingQueueCostsVideoByItsLengthAndAllComesBack(t *testing.T) {
 		{150 * time.Millisecond, 1100 * time.Millisecond, 0.7, 0.8},
 		{0, 3 * time.Second, 1, 1},
 		{time.Second, 700 * time.Millisecond, 0, 0},
+		{0, 1250 * time.Millisecond, 0.45, 0.55},
+		{time.Second, 700 * time.Millisecond, 0, 0},
+		{0, 2500 * time.Millisecond, 0.45, 0.55},
+		{time.Second, 700 * time.Millisecond, 0, 0},
 		{0, 5 * time.Second, 0.45, 0.55},
 		{0, 6 * time.Second, 1, 1},
 	} {
@@ -97,6 +101,24 @@ func TestAStandingQueueCostsVideoByItsLengthAndAllComesBack(t *testing.T) {
 		}
 		if opening < step.least || opening > step.most {
 			t.Errorf("%+v: %.2f may be sent", step, opening)
+		}
+	}
+}
+
+func TestABrimfulNetworkGivesADeadNeighboursLessonsTheirVideoByDegrees(t *testing.T) {
+	for brimful, most := range map[bool]float64{false: 175, true: 115} {
+		v := Valve{Brimful: brimful}
+		var now time.Duration
+		sent := func(wanted float64, after time.Duration) (streams float64) {
+			for end := now + after; now < end; now += 25 * time.Millisecond {
+				streams = wanted * v.Opening(now, Traffic{Wanted: wanted})
+			}
+			return streams
+		}
+		sent(100, 10*time.Second)
+		varied, first, later := sent(105, Window), sent(175, 25*time.Millisecond), sent(175, 2*time.Second)
+		if varied != 105 || first > most || first < most-10 || later != 175 {
+			t.Errorf("with brimful = %v, it sends %.0f streams of 105, then %.0f of 175, and %.0f in the end", brimful, varied, first, later)
 		}
 	}
 }

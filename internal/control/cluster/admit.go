@@ -23,8 +23,8 @@ const leastCrowd = 16
 
 var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
 
-// Admit implements signal.Directory. It always asks the store, so a relay that
-// has lost the room without knowing it lets nobody new in.
+// Admit implements signal.Directory. It lets nobody in without asking the store, since
+// this relay may have lost the room without knowing it.
 //
 // Invariant: an owner stores a client before it lets that client in, so a successor knows whom to wait for.
 func (c *Cluster) Admit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error) {
@@ -46,7 +46,14 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 			return room.Room{}, route, store.ErrUnavailable
 		}
 	}
-	r, err := c.wait(ctx, j, c.rank(j))
+	if r, route, ok := c.repeatRoute(j); ok {
+		return r, route, nil
+	}
+	rank := c.rank(j)
+	r, err := c.lookUp(ctx, j, rank)
+	if errors.Is(err, errForLine) {
+		r, err = c.wait(ctx, j, rank)
+	}
 	if err == nil && c.orphaned(ctx, r) {
 		c.count("orphans_claimed", 1)
 		j.orphan = r
@@ -70,19 +77,23 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 	return r, route, nil
 }
 
-// Holds implements signal.Directory. A client that is failing over must go on searching, which one that names a connection does all the same.
-func (c *Cluster) Holds(join protocol.Join) bool {
-	if c.hasCrowd() {
-		return (!join.Seen.Welcomed() || join.Connection != "") && ask(c, (*plan.Planner).HoldsCrowd)
+// Holds implements signal.Directory. A client that is failing over must go on searching until it has
+// found the owner, which one that names a connection does all the same.
+func (c *Cluster) Holds(roomID string, join protocol.Join) bool {
+	switch {
+	case c.sendsOn(roomID):
+		return false
+	case c.hasCrowd():
+		return (!join.Seen.Welcomed() || join.Connection != "" || c.owns(roomID)) && ask(c, (*plan.Planner).HoldsCrowd)
 	}
 	return !join.Seen.Welcomed() && ask(c, (*plan.Planner).ExpectsStore)
 }
 
 // hasCrowd reports whether so many wait here that refusing them would add to the cluster's trouble.
-func (c *Cluster) hasCrowd() bool { return c.line.Len() >= leastCrowd }
+func (c *Cluster) hasCrowd() bool { return c.Waiting() >= leastCrowd }
 
-// Waiting counts the dials in line.
-func (c *Cluster) Waiting() int { return c.line.Len() }
+// Waiting counts the dials that wait for the store.
+func (c *Cluster) Waiting() int { return c.line.Len() + int(c.lookingUp.Load()) }
 
 // peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.
 func (c *Cluster) peek(ctx context.Context, id string) room.Room {

@@ -30,9 +30,7 @@ func (c *Cluster) newKeeper() *bills.Keeper {
 }
 
 // NoteBill is bills.Keeper's.
-func (c *Cluster) NoteBill(ctx context.Context, outbox string, until time.Time) {
-	c.bills.NoteBill(ctx, outbox, until)
-}
+func (c *Cluster) NoteBill(ctx context.Context, bill room.Batch) { c.bills.NoteBill(ctx, bill) }
 
 func (c *Cluster) presence(id string) room.Presence { return c.config.Hub.Presence(id) }
 
@@ -45,7 +43,7 @@ func (c *Cluster) noteLoss(next room.Room) {
 
 // observes reports whether a presence speaks for a record. An owner with no lesson has the zero presence, and nobody there.
 func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
-	return r.Owner == c.name && (present.Epoch == r.Epoch || present.Epoch == 0)
+	return r.Owner == c.name && (present.Of == r.Instance() && present.Epoch == r.Epoch || present.Epoch == 0)
 }
 
 // observeBeforeJoin lets a join go on with a stay that an outage of the store has kept out of the record.
@@ -84,6 +82,9 @@ type staysRequest struct {
 
 // Stays implements api.Cluster. Only the owner knows them, so it goes by the books only once all of the room's relays are dead.
 func (c *Cluster) Stays(ctx context.Context, r room.Room) ([]room.Stay, error) {
+	if !c.bills.HasCompared() { // or the caller would take a snapshot's visits for all
+		return nil, api.ErrStaysUnknown
+	}
 	request := staysRequest{addressee{r.Owner}, record{r, r.Revision}}
 	if r.Owner == c.name {
 		return c.onStays(request)
@@ -136,6 +137,7 @@ func (c *Cluster) awaitBill(ctx context.Context, r room.Room) {
 
 // endStranded ends the lessons among some rooms that no owner will end. Dead remembers the verdicts on relays.
 func (c *Cluster) endStranded(ctx context.Context, rooms []room.Room, dead map[string]bool) {
+	c.bills.Resume(ctx, rooms)
 	isAlive := func(relay string) bool {
 		if _, judged := dead[relay]; !judged {
 			dead[relay] = c.orphaned(ctx, room.Room{Owner: relay})

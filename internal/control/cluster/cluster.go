@@ -79,6 +79,7 @@ type Cluster struct {
 	peerHTTP   *http.Client
 	mirrors    callstream.Client
 	line       *line.Line[*joiner]
+	lookingUp  atomic.Int64 // dials
 	readiness  *latest.Reading[readiness]
 	applying   roomLocks
 	departures departures

@@ -25,8 +25,6 @@ const (
 	// mostFailures of its own calls end a dial's wait, since a store that answers probes may still take no write.
 	// In a crowd it then rests for longer, and waits on.
 	mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, time.Second
-	// chokedAwaited outlasts a rush whose own handshakes fill the networks.
-	chokedAwaited = 30 * time.Second
 )
 
 // joiner is a client that asks to be let into a room.
@@ -83,7 +81,11 @@ func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (answered bool) {
 		known, byRoom[party.Room], full[party.Room] = append(known, c.ownedRecord(party.Room)), party, new(bool)
 	}
 	var failed atomic.Bool
-	c.config.Store.UpdateJoined(context.Background(), known, func(r *room.Room) error {
+	update := c.config.Store.UpdateJoined
+	if parties[0].Passes { // a member that is overloaded refuses the others
+		update = c.config.Store.UpdateKnown
+	}
+	update(context.Background(), known, func(r *room.Room) error {
 		err := c.join(byRoom[r.ID].Dials, r)
 		if *full[r.ID] = errors.Is(err, plan.ErrFull); *full[r.ID] {
 			return nil // the refusal is stored
@@ -143,6 +145,9 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	if r.Owner == c.name && !slices.ContainsFunc(party, needsWrite) {
 		return nil
 	}
+	if len(r.Clients) == 0 && plan.WasRefused(*r, c.config.Clock.Now(), time.Since(party[0].cameAt)) {
+		return plan.ErrFull
+	}
 	c.observeBeforeJoin(r)
 	before := r.Clone()
 	for _, j := range party {
@@ -152,9 +157,6 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	err := ask(c, func(p *plan.Planner, now time.Duration) error {
 		return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
 	})
-	if errors.Is(err, plan.ErrChoked) && c.hasCrowd() && c.config.Store.Busy() && time.Since(party[0].cameAt) < chokedAwaited {
-		return plan.ErrUndecided
-	}
 	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.started) {
 		r.EndStoppedLesson(before, c.presence(r.ID), clients, c.started, c.config.Clock.Now())
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -36,7 +37,7 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (
 	unlock := c.applying.lock(m.Room) // the hub learns of a record before the planner does
 	c.with(func(p *plan.Planner, now time.Duration) {
 		r, usable = p.Room(m.Room)
-		usable = usable && (p.Peers.Verdict(now, standby) == detect.Alive || p.Peers.Unknown(now, standby))
+		usable = usable && p.MayCall(now, standby, lesson.MirrorWithin, m.CanWait)
 	})
 	unlock()
 	switch {
@@ -50,6 +51,7 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (
 
 func (c *Cluster) onMirror(asked mirrorRequest) (lesson.Hosted, error) {
 	asked.Mirror.Revision = asked.Record.Revision
+	asked.Mirror.Of = cmp.Or(asked.Mirror.Of, asked.Record.room().Instance()) // release 0.6 names none
 	return c.host(asked.Mirror, func() (room.Room, error) { return asked.Record.room(), nil })
 }
 

@@ -24,6 +24,8 @@ type Standing struct {
 	// ZoneWithTheStore, unless empty, holds most of the store's members.
 	ZoneWithTheStore string
 	RelaysNeeded     int
+	// Strain is as in a report.
+	Strain float64
 	// These say for how long the book of attendance has not been written.
 	BookNotOnDisk, BookNotInStore time.Duration
 }
@@ -35,7 +37,7 @@ func (c *Cluster) Standing() Standing {
 		return Standing{
 			BookNotOnDisk: notOnDisk, BookNotInStore: notInStore,
 			Exposure: p.Exposure(), Joined: c.hasJoined(), HearsNoPeer: len(p.Relays()) > 1 && len(p.LivePeers(now)) == 0,
-			Lossy: p.Lossy(now), ZoneWithTheStore: p.ZoneWithTheStore(), RelaysNeeded: p.RelaysNeeded(),
+			Lossy: p.Lossy(now), ZoneWithTheStore: p.ZoneWithTheStore(), RelaysNeeded: p.RelaysNeeded(), Strain: p.Report(now).Strain,
 		}
 	})
 }

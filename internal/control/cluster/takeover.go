@@ -86,7 +86,7 @@ func (c *Cluster) writeTakeovers(ctx context.Context, known []room.Room) {
 	}
 	var applying sync.WaitGroup
 	defer applying.Wait()
-	c.config.Store.UpdateKnown(ctx, known, take, func(results []store.Result) {
+	c.config.Store.TakeOver(ctx, known, take, func(results []store.Result) {
 		for _, result := range results {
 			applying.Go(func() {
 				if result.Err == nil {

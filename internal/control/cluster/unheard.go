@@ -34,11 +34,11 @@ type stamp struct {
 func (c *Cluster) reportUnheard(context.Context) {
 	rationed := ask(c, (*plan.Planner).RationsPackets)
 	if was := c.config.Engine.SetRationed(rationed); rationed && !was {
-		c.config.Log.Warn("this relay's network is full, and other relays are overloaded too, so it rations packets: add relays, or lower --capacity")
+		c.config.Log.Warn("this relay's network is full, so it rations packets: add relays, or lower --capacity")
 	}
-	c.config.Engine.SetQueue(ask(c, (*plan.Planner).OwnQueue))
+	c.config.Engine.SetQueue(ask(c, (*plan.Planner).OwnQueue), ask(c, (*plan.Planner).Brimful))
 	heartbeats := reach.Heartbeats{Queued: ask(c, (*plan.Planner).HeartbeatsQueue), Dropped: ask(c, (*plan.Planner).HeartbeatsDrop)}
-	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), rationed, heartbeats)
+	unheard, counts := c.config.Hub.Unheard(ask(c, (*plan.Planner).KeepsUp), ask(c, (*plan.Planner).RationsProbes), heartbeats)
 	c.reportFaint(counts)
 	shares := ask(c, func(p *plan.Planner, now time.Duration) room.ByRelay[[]string] {
 		return p.Unheard(now, unheard)

@@ -33,10 +33,14 @@ func newClass(t *testing.T, rules room.Rules, present ...string) *class {
 // enter joins a member who plays every format, unless they wait.
 func (c *class) enter(id string) {
 	member, _ := c.stored.Member(id)
+	c.enterWith(id, protocol.Features{RED: !member.Waiting, AV1: !member.Waiting, Messages: true})
+}
+
+func (c *class) enterWith(id string, features protocol.Features) {
+	member, _ := c.stored.Member(id)
 	ch := c.channel("laptop", time.Minute)
 	ch.Claims.Member, ch.Claims.Incarnation, ch.Join.Tracks = id, member.Incarnation, track.Plain
-	ch.Join.Features.RED, ch.Join.Features.AV1 = !member.Waiting, !member.Waiting
-	ch.Join.Features.Messages = true
+	ch.Join.Features = features
 	c.channels[id] = ch
 	c.a.Join(ch)
 	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })
@@ -88,7 +92,7 @@ func TestAMuteBindsOnBothRelaysWhateverTheClientSays(t *testing.T) {
 		t.Errorf("the owner has %+v, and Bob is shown %+v", peerOf(c.a, "ann").access, ann)
 	}
 	c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: true}})
-	if got := peerOf(c.a, "ann").access.Denied; got != track.AllSources {
+	if got := peerOf(c.a, "ann").access.Denied; got != denied|track.SetOf(track.Camera) {
 		t.Errorf("with a screen in her camera's place, only %v is denied", got.List())
 	}
 	if c.enter("ann"); peerOf(c.a, "ann").access.Denied != denied {
@@ -254,7 +258,7 @@ func TestARemovedMemberIsToldWhyWhileTheirConnectionIsOpen(t *testing.T) {
 			told = end.Reason.Code == protocol.CodeRemoved && !peer.closed
 		}
 	}
-	if c.write(func(r *room.Room) { r.RemoveMember("ann") }); !told || !peer.closed {
-		t.Errorf("told in time: %v, and closed: %v", told, peer.closed)
+	if c.write(func(r *room.Room) { r.RemoveMember("ann") }); !told || !peer.closed || !peer.final {
+		t.Errorf("told in time: %v, closed: %v, and for good: %v", told, peer.closed, peer.final)
 	}
 }

@@ -19,6 +19,7 @@ type hearing struct {
 
 	since time.Time            // the start of this tenure
 	last  map[string]time.Time // each member's latest packet in it, even while they waited
+	first map[string]time.Time // and the first that was noted
 	found []room.Stay          // those that were open at its start, since a new lesson takes them out of the record
 
 	recorder recordersView
@@ -46,9 +47,11 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 		ago = 0
 	}
 	if h.last == nil {
-		h.last = map[string]time.Time{}
+		h.last, h.first = map[string]time.Time{}, map[string]time.Time{}
 	}
-	h.last[s.member()] = l.now.Add(-ago)
+	if h.last[s.member()] = l.now.Add(-ago); h.first[s.member()].IsZero() && ago <= l.since(h.since) {
+		h.first[s.member()] = h.last[s.member()]
+	}
 	if waits || ago > l.since(s.waitedAt) {
 		return
 	}
@@ -103,13 +106,17 @@ func (l *Lesson) Heard() room.Hearing {
 	return l.hearing.Clone()
 }
 
+// hearsAlone reports whether someone is here whom no standby hears.
+func (l *Lesson) hearsAlone() bool {
+	return slices.ContainsFunc(l.sessions, func(s *Session) bool { return !s.mirrored() && l.record.HasLetIn(s.member()) })
+}
+
 // reviewHearing tells the standbys who has come or gone, since the store may be unable to.
 func (l *Lesson) reviewHearing() {
 	h := &l.hearing
 	l.listen()
 	h.DropStored(l.record.Attendance)
-	heardOnlyHere := slices.ContainsFunc(l.sessions, func(s *Session) bool { return !s.mirrored() && l.record.HasLetIn(s.member()) })
-	due := h.ChangedBetween(h.mirrored, h.listened) || heardOnlyHere && h.listened.Time().Sub(h.mirrored.Time()) > mirrorHearingEvery
+	due := h.ChangedBetween(h.mirrored, h.listened) || l.hearsAlone() && h.listened.Time().Sub(h.mirrored.Time()) > mirrorHearingEvery
 	if due && l.owned() {
 		l.mirror()
 	}

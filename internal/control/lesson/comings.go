@@ -16,6 +16,7 @@ const clocksDiffer = 500 * time.Millisecond
 type coming struct {
 	message.Coming
 	client string
+	joined time.Time // unless zero, when that client made its first join, at this relay
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -23,7 +24,7 @@ func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, 
 // noteClient does nothing for a client that only connects again.
 func (l *Lesson) noteClient(member, client string, came message.Coming) {
 	if known := l.comings[member]; known.client != client {
-		l.comings[member] = coming{message.Coming{Earliest: later(known.Earliest, came.Earliest), Latest: later(known.Latest, came.Latest)}, client}
+		l.comings[member] = coming{message.Coming{Earliest: later(known.Earliest, came.Earliest), Latest: later(known.Latest, came.Latest)}, client, came.Earliest}
 	}
 }
 

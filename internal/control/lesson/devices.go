@@ -155,6 +155,7 @@ func (l *Lesson) leave(s *Session) {
 
 func (l *Lesson) releaseDevice(member, client string) {
 	delete(l.expectedTutors, client)
+	l.left[client] = l.now
 	if device := l.device(member); l.owned() && device.Client == client {
 		l.devices[member] = device.Leave(client)
 	}

@@ -119,3 +119,30 @@ func TestADialFromBeforeAWelcomeReplacesNoSessionThatHasTakenIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADialThatLandsAfterItsClientHasLeftBringsNobodyBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		client           string
+		inFlight, enters bool
+	}{
+		"it comes after the leave":      {client: "laptop"},
+		"the store admits it only then": {client: "laptop", inFlight: true},
+		"the page was reloaded":         {client: "reloaded", enters: true},
+	} {
+		p := newPair(t)
+		welcomed, late := p.join("laptop", 0), p.channel(c.client, time.Second)
+		late.Join.Seen.First = true
+		if c.inFlight {
+			p.a.Join(late)
+		}
+		p.a.Receive(welcomed, protocol.Message{Type: protocol.TypeLeave})
+		if c.inFlight {
+			p.a.Admitted(late, Admission{Record: p.a.record})
+		} else {
+			p.admit(late)
+		}
+		if isBack := p.a.sessionOf(late.Claims.Member) != nil; isBack != c.enters {
+			t.Errorf("%s: its verdict is %q", name, p.a.verdict(late))
+		}
+	}
+}

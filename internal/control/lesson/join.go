@@ -25,6 +25,7 @@ var (
 	errElsewhere = protocol.NewError(protocol.CodeElsewhere, "another relay serves this room")
 	errMoving    = protocol.NewError(protocol.CodeReconnect, "the room moved during the join")
 	errOutrun    = protocol.NewError(protocol.CodeReconnect, "an earlier dial of this client has been welcomed")
+	errLeft      = protocol.NewError(protocol.CodeReconnect, "this client has left, and a new stay needs a new one")
 )
 
 // dial is the state of a channel that is neither accepted nor refused yet.
@@ -43,7 +44,7 @@ type Admission struct {
 // Admissible says why a client may neither join nor be sent a route, if that is so.
 func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
 	_, refusal := membership(record, claims)
-	if refusal == nil && record.EndedFor(seen.AmongDevices()) {
+	if refusal == nil && (record.EndedFor(seen.AmongDevices()) || !fitsLesson(record, claims)) {
 		return errEnded
 	}
 	if refusal == nil && record.IsReplaced(client, seen.AmongDevices()) {
@@ -84,7 +85,7 @@ func (l *Lesson) Resume(c *Channel) bool {
 
 // Join starts a new session, if the store says that the room is here. An Accept or a Refuse follows.
 func (l *Lesson) Join(c *Channel) {
-	if refusal := cmp.Or(l.lacksFor(c.Join), l.limitJoins(c.Claims)); refusal != nil {
+	if refusal := cmp.Or(l.lacksFor(c.Join), l.limitJoins(c.Claims), l.outlived(c)); refusal != nil {
 		l.refuse(c, refusal)
 		return
 	}
@@ -148,9 +149,11 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	s.features.Channel = c.Join.Socket != 0
 	refusal := errMoving // the record may have changed since it was read
-	if l.isOutrun(c) {
+	if late := l.outlived(c); late != nil {
+		refusal = late
+	} else if l.isOutrun(c) {
 		refusal = errOutrun
-	} else if l.owned() && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
+	} else if l.owned() && fitsLesson(l.record, c.Claims) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {
@@ -165,7 +168,9 @@ func (l *Lesson) enter(c *Channel) {
 	if !slices.Contains(l.record.Clients, s.client) {
 		s.unlisted, s.revision = true, c.Join.Seen.Revision
 	}
-	if device := l.device(s.member()); c.Join.Seen.AmongDevices() == 0 && (device.Client != s.client || !device.Confirmed) {
+	// One whom an owner welcomed without the store has seen an epoch, but no revision.
+	isNew := c.Join.Seen.First || c.Join.Seen == protocol.Seen{}
+	if device := l.device(s.member()); isNew && (device.Client != s.client || !device.Confirmed) {
 		l.noteClient(s.member(), s.client, message.Coming{Earliest: l.now, Latest: l.now})
 	} else {
 		l.noteClient(s.member(), s.client, message.Coming{Latest: s.began})
@@ -185,6 +190,14 @@ func (l *Lesson) enter(c *Channel) {
 func (l *Lesson) isOutrun(c *Channel) bool {
 	s := l.sessionOf(c.Claims.Member)
 	return c.Join.Seen.First && s != nil && s.client == c.Client() && s.welcomed && s.channel != nil
+}
+
+// outlived refuses a dial that lands after its client has left for good.
+func (l *Lesson) outlived(c *Channel) *protocol.Error {
+	if _, hasLeft := l.left[c.Client()]; hasLeft {
+		return errLeft
+	}
+	return nil
 }
 
 // openFor opens a joiner's session, on its prepared connection if it has one.

@@ -69,6 +69,7 @@ type Lesson struct {
 
 	joins      map[string]time.Time   // by member and incarnation: see limitJoins
 	departures map[string][]departure // by client
+	left       map[string]time.Time   // likewise, for as long as a dial may be under way
 	// These are by member.
 	devices      map[string]room.Device // those that the record may lack
 	complaints   map[string]complaint
@@ -92,6 +93,7 @@ type Lesson struct {
 	hearing                hearing
 	withoutRED, withoutAV1 formatBar
 	vp8                    vp8Demand
+	withoutH264            h264Bar
 	announcement           announcement
 	deafness               deafness
 	steppedDown            uint64 // the epoch for which this relay last did
@@ -111,6 +113,7 @@ func New(config Config, now time.Time) *Lesson {
 		config: config, began: now, now: now, busyAt: now, keepaliveAt: now,
 		joins:        map[string]time.Time{},
 		departures:   map[string][]departure{},
+		left:         map[string]time.Time{},
 		comings:      map[string]coming{},
 		devices:      map[string]room.Device{},
 		complaints:   map[string]complaint{},

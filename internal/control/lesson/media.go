@@ -45,6 +45,7 @@ type Peer interface {
 	Probe()
 	SendMessageValue([]byte)
 	CancelMessageValues(prefix []byte)
+	MarkFinal()
 	Close()
 
 	Contact() (contact reach.Contact, carriedMedia bool)

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (l *Lesson) ReceiveMessageValue(s *Session, value []byte) {
 		rules := messageRules{l}
 		l.exchange = &message.Exchange{
 			Epoch: l.record.Epoch, Began: l.hearing.since, Rules: rules, Undecided: rules.undecided, Suspended: rules.suspended,
-			Count: l.countMessage, Audiences: l.audiences,
+			MayFollow: rules.mayFollow, Count: l.countMessage, Audiences: l.audiences,
 		}
 		l.updateMessages()
 	}
@@ -111,10 +112,7 @@ func (l *Lesson) partyOf(s *Session) message.Party {
 // isGone reports whether others have been heard without a member for so long that messages no longer wait for them.
 // Their absence began no earlier than heard.
 func (l *Lesson) isGone(member string, heard time.Time) bool {
-	// The last owner may still have been waiting for them, and its senders post those messages again.
-	lately := l.config.TimeOfDay().Add(-l.since(l.hearing.since) - message.Lifetime)
-	wasThere := func(s room.Stay) bool { return s.Member == member && (!s.Final || s.Until.Time().After(lately)) }
-	if l.hearing.since.After(heard) && (slices.ContainsFunc(l.record.Attendance.Stays, wasThere) || slices.ContainsFunc(l.hearing.found, wasThere)) {
+	if l.hearing.since.After(heard) && l.wasAwaited(member, l.tookOver()) {
 		heard = l.hearing.since // they may be on their way from the last owner
 	}
 	if last := l.hearing.last[member]; last.After(heard) {
@@ -126,7 +124,35 @@ func (l *Lesson) isGone(member string, heard time.Time) bool {
 	})
 }
 
+// tookOver is the time of day at which this tenure began.
+func (l *Lesson) tookOver() time.Time { return l.config.TimeOfDay().Add(-l.since(l.hearing.since)) }
+
+// wasAwaited reports whether an owner may still have been waiting for a member at a time of day. Its senders post those messages again.
+func (l *Lesson) wasAwaited(member string, at time.Time) bool {
+	wasThere := func(s room.Stay) bool {
+		return s.Member == member && (!s.Final || s.Until.Time().After(at.Add(-message.Lifetime)))
+	}
+	return slices.ContainsFunc(l.record.Attendance.Stays, wasThere) || slices.ContainsFunc(l.hearing.found, wasThere)
+}
+
 type messageRules struct{ *Lesson }
+
+// mayFollow counts an absence only from the sender's own arrival. Until then the two may have gone on together at a former owner.
+func (r messageRules) mayFollow(from, to string) bool {
+	if !r.comings[from].joined.Before(r.hearing.since) {
+		return false // the sender came here first
+	}
+	tookOver := r.tookOver()
+	parted := tookOver // when the record lost sight of the sender
+	for _, s := range r.record.Attendance.Stays {
+		if s.Member == from && s.From.Time().Before(tookOver) {
+			if parted = tookOver; s.Final && s.Until.Time().Before(tookOver) {
+				parted = s.Until.Time()
+			}
+		}
+	}
+	return r.wasAwaited(to, parted) && !r.isGone(to, cmp.Or(r.hearing.first[from], r.now))
+}
 
 func (r messageRules) Refusal(id string) message.Code {
 	if member, exists := r.record.Member(id); !exists || member.Waiting || member.Role == room.Recorder {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/message"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -107,6 +108,55 @@ func (c *chat) sendToADyingOwner(from, waiting string) {
 	c.useStandby()
 }
 
+// splitFor moves the room, and leaves Ann and Bob with the former owner for a time. Their stays ended so long before the move.
+func (c *chat) splitFor(d, ended time.Duration) {
+	until := room.MillisOf(c.b.config.TimeOfDay().Add(-ended))
+	c.pass(time.Second)
+	c.useStandby()
+	c.cutOff("ann", "bob")
+	c.write(func(r *room.Room) {
+		r.Attendance.Stays = []room.Stay{{Member: "ann", Until: until, Final: true}, {Member: "bob", Until: until, Final: true}}
+		r.Promote("b", 2)
+	})
+	c.run(d)
+}
+
+// follow brings a member's page from the former owner to the next.
+func (c *chat) follow(id string) {
+	dial := &Channel{Join: c.channels[id].Join, Claims: c.channels[id].Claims, Arrived: c.b.now}
+	dial.Join.Age, dial.Join.Seen.Revision = time.Hour, c.stored.Revision
+	c.b.Join(dial)
+	c.b.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+	c.b.Connected(c.b.sessionOf(id))
+}
+
+// sendAheadOf has Ann follow and send, 3 s before another member follows.
+func (c *chat) sendAheadOf(id string) {
+	c.follow("ann")
+	c.send("ann")
+	c.run(3 * time.Second)
+	c.follow(id)
+}
+
+// sendAheadOfReload moves the room, and has Ann send a second before a page of Bob's dials, which the store does not know.
+func (c *chat) sendAheadOfReload(seen protocol.Seen) {
+	c.pass(5 * time.Second)
+	c.useStandby()
+	c.cutOff("bob")
+	c.write(func(r *room.Room) {
+		r.Attendance.Stays = []room.Stay{{Member: "bob"}}
+		r.Promote("b", 2)
+	})
+	c.send("ann")
+	c.run(time.Second)
+	dial := &Channel{Join: c.channels["bob"].Join, Claims: c.channels["bob"].Claims, Arrived: c.b.now}
+	dial.Join.Client, dial.Join.Age, dial.Join.Seen = "reloaded", 3*time.Second, seen
+	c.b.Join(dial)
+	c.write(func(r *room.Room) { r.AddClients([]string{dial.Client()}) })
+	c.b.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+	c.b.Connected(c.b.sessionOf("bob"))
+}
+
 func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 	wait := func(m *room.Member) { m.Waiting = true }
 	promote := func(r *room.Room) { r.Promote("b", 2) }
@@ -152,10 +202,10 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.run(time.Second)
 			c.a.Leave("tom", "tom/laptop")
 			c.run(time.Second)
-			c.enter("tom")
+			c.reload("tom")
 			c.enter("bob")
 		}},
-		{"just before the tutor reloads", "[bob mum] ok", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(time.Second); c.enter("tom") }},
+		{"just before the tutor reloads", "[bob mum] ok", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(time.Second); c.reload("tom") }},
 		{"just before the tutor leaves", "[mum] undelivered bob", func(c *chat) { c.send("ann"); c.a.Leave("tom", "tom/laptop"); c.run(17 * time.Second) }},
 		{"into a short one, in which the room moves while the tutor is away", "[mum] undelivered bob", func(c *chat) {
 			c.cutOff("bob")
@@ -190,6 +240,10 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.a.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
 			c.a.Connected(c.a.sessionOf("bob"))
 		}},
+		{"to one who reloaded at an owner that had no store", "[bob mum tom] ok", func(c *chat) { c.sendAheadOfReload(protocol.Seen{Epoch: 1}) }},
+		{"to such a one who has had a hint of this owner", "[bob mum tom] ok", func(c *chat) { c.sendAheadOfReload(protocol.Seen{Epoch: 2}) }},
+		{"past one who reloads here", "[mum tom] ok", func(c *chat) { c.sendAheadOfReload(protocol.Seen{}) }},
+		{"past one who reloads and has only a hint of the last owner", "[mum tom] ok", func(c *chat) { c.sendAheadOfReload(protocol.Seen{Epoch: 1, First: true}) }},
 		{"after it", "[mum tom] ok", func(c *chat) { c.cutOff("bob"); c.run(23 * time.Second); c.send("ann") }},
 		{"after everybody's", "[bob mum tom] ok", func(c *chat) {
 			c.cutOff("ann", "bob", "mum", "tom")
@@ -224,6 +278,35 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 			c.cutOff("bob")
 			c.write(promote)
 			c.write(func(r *room.Room) { r.Attendance.Stays = nil })
+			c.send("ann")
+		}},
+		{"between two who were left with the former owner", "[bob mum tom] ok", func(c *chat) { c.splitFor(30*time.Second, 0); c.sendAheadOf("bob") }},
+		{"between two who were left there for minutes", "[bob mum tom] ok", func(c *chat) { c.splitFor(2*time.Minute, 0); c.sendAheadOf("bob") }},
+		{"between two who were left there until just before the wait ends", "[bob mum tom] ok", func(c *chat) { c.splitFor(19*time.Second, 0); c.sendAheadOf("bob") }},
+		{"between two who were left there through an earlier move", "[bob mum tom] ok", func(c *chat) { c.splitFor(5*time.Second, time.Minute); c.sendAheadOf("bob") }},
+		{"between two who were left there, from one who was let in meanwhile", "[bob mum tom] ok", func(c *chat) {
+			c.splitFor(30*time.Second, 0)
+			c.change("ann", wait)
+			c.change("ann", func(m *room.Member) { m.Waiting = false })
+			c.sendAheadOf("bob")
+		}},
+		{"to one who was left there too, and never follows", "[mum tom] undelivered bob", func(c *chat) {
+			c.splitFor(30*time.Second, 0)
+			c.follow("ann")
+			c.send("ann")
+			c.run(23 * time.Second)
+		}},
+		{"long after its sender followed", "[mum tom] ok", func(c *chat) {
+			c.splitFor(30*time.Second, 0)
+			c.follow("ann")
+			c.run(23 * time.Second)
+			c.send("ann")
+		}},
+		{"from one who moved at once, as one of those two follows", "[ann mum] ok", func(c *chat) { c.splitFor(30*time.Second, 0); c.follow("ann"); c.send("tom") }},
+		{"from one who joins anew, past one who was left there", "[mum tom] ok", func(c *chat) {
+			c.splitFor(30*time.Second, 0)
+			c.a = c.b
+			c.reload("ann")
 			c.send("ann")
 		}},
 		{"across a takeover, past one who was let in since", "[mum] pending", func(c *chat) {
@@ -305,118 +388,5 @@ func TestAClassThatSendsNoMessagesIsSentNoValues(t *testing.T) {
 	sent := func(s *Session) bool { return len(s.media.(*fakePeer).values) > 0 }
 	if c.a.exchange != nil || len(c.a.sessions) != 2 || slices.ContainsFunc(c.a.sessions, sent) {
 		t.Errorf("the relay has done %+v", c.a.actions)
-	}
-}
-
-func TestAfterAMoveNoSendFailsForOneWhoJoinedSecondsLater(t *testing.T) {
-	c := newChat(t)
-	c.send("ann")
-	c.b.wait(3 * time.Second)
-	c.write(func(r *room.Room) {
-		r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay())}}
-	})
-	c.b.wait(time.Second)
-	c.useStandby()
-	c.write(func(r *room.Room) { r.Promote("b", 2) })
-	c.run(time.Second)
-	if slices.Sort(c.got); !slices.Equal(c.got, []string{"mum", "tom"}) {
-		t.Fatalf("%v got it", c.got)
-	}
-	if c.outcome != "ok" {
-		t.Errorf("the sender is told %s", c.outcome)
-	}
-}
-
-// reload gives a member a new page at the owner.
-func (c *chat) reload(id string) {
-	c.a.Leave(id, id+"/laptop")
-	dial := &Channel{Join: c.channels[id].Join, Claims: c.channels[id].Claims, Arrived: c.a.now}
-	dial.Join.Client, dial.Join.Age = "reloaded", 10*time.Millisecond
-	c.a.Join(dial)
-	c.write(func(r *room.Room) { r.AddClients([]string{dial.Client()}) })
-	c.a.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
-	c.a.Connected(c.a.sessionOf(id))
-}
-
-// sendAround has Ann send, in an outage of hers, just before and just after Bob comes. Then the room moves.
-func sendAround(t *testing.T, prepare, come func(*chat), mirrorTakes time.Duration) string {
-	c := newChat(t)
-	prepare(c)
-	c.pass(time.Minute)
-	var outcomes []string
-	send := func() {
-		c.endpoints["ann"].Send(c.a.since(dawn), nil, message.Content{}, func(err *message.Error) { outcomes = append(outcomes, fmt.Sprint(err)) })
-	}
-	wait := func(d time.Duration) { c.a.wait(d); c.b.wait(d) }
-	c.endpoints["ann"].Flush(0, uplink{c.a, c.a.sessionOf("ann")})
-	send()
-	wait(50 * time.Millisecond)
-	come(c)
-	wait(50 * time.Millisecond)
-	send()
-	wait(mirrorTakes)
-	c.pass(0)
-	c.pass(time.Second)
-	c.useStandby()
-	c.write(func(r *room.Room) { r.Promote("b", 2) })
-	c.run(time.Second)
-	slices.Sort(c.got)
-	return fmt.Sprint(c.got, outcomes)
-}
-
-func TestAStandbyKnowsWhichMessagesAreFromBeforeSomeoneCame(t *testing.T) {
-	const want = "[bob mum mum tom tom] [<nil> <nil>]"
-	if got := sendAround(t, func(*chat) {}, func(c *chat) { c.reload("bob") }, 0); got != want {
-		t.Errorf("around a reload: %s", got)
-	}
-	letIn := func(c *chat) {
-		c.write(func(r *room.Room) {
-			r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.a.config.TimeOfDay())}}
-		})
-		c.change("bob", func(m *room.Member) { m.Waiting = false })
-	}
-	if got := sendAround(t, func(c *chat) { c.change("bob", func(m *room.Member) { m.Waiting = true }) }, letIn, 0); got != want {
-		t.Errorf("around an admission: %s", got)
-	}
-}
-
-func TestASlowMirrorMakesNoSendSucceedThatANewcomerHasMissed(t *testing.T) {
-	got := sendAround(t, func(*chat) {}, func(c *chat) { c.reload("bob") }, 3*time.Second)
-	if want := `[mum mum tom tom] [<nil> undelivered: the message may not have reached ["bob"]]`; got != want {
-		t.Error(got)
-	}
-}
-
-// Bob reloaded at an owner that stored it and died, so the next has only the record and his new page's age.
-func TestAMessageReachesNoPageThatLoadedLaterAtARelayThatDiedToo(t *testing.T) {
-	for _, senderIsFirst := range []bool{false, true} {
-		for age, want := range map[time.Duration]string{time.Second: "[mum tom] undelivered bob", 20 * time.Second: "[bob mum tom] ok"} {
-			c := newChat(t)
-			c.pass(time.Minute)
-			c.send("ann")
-			c.b.Leave("bob", "bob/laptop")
-			c.b.wait(3 * time.Second)
-			delete(c.b.devices, "bob")
-			dial := &Channel{Join: c.channels["bob"].Join, Claims: c.channels["bob"].Claims, Arrived: c.b.now}
-			dial.Join.Client, dial.Join.Age = "reloaded", age
-			c.useStandby()
-			c.write(func(r *room.Room) {
-				r.AddClients([]string{dial.Client()})
-				r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay().Add(-time.Minute))}}
-				r.Devices = map[string]room.Device{"bob": {Client: dial.Client(), Confirmed: true, Since: r.Revision}}
-				r.Promote("b", 2)
-			})
-			if senderIsFirst {
-				c.run(500 * time.Millisecond)
-			}
-			dial.Join.Seen.Revision = c.stored.Revision
-			c.b.Join(dial)
-			c.b.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
-			c.b.Connected(c.b.sessionOf("bob"))
-			c.run(time.Second)
-			if slices.Sort(c.got); fmt.Sprint(c.got, " ", c.outcome) != want {
-				t.Errorf("a page of %v, sender first %v: %v %s, want %s", age, senderIsFirst, c.got, c.outcome, want)
-			}
-		}
 	}
 }

@@ -33,6 +33,7 @@ type mirroring struct {
 type standby struct {
 	name     string
 	stale    bool // it must be called again
+	news     bool // for more than a repeat, or an estimate
 	warm     bool // by its last reply, every client is connected
 	retrying bool
 	pause    time.Duration
@@ -65,14 +66,18 @@ type call struct {
 }
 
 // Remirror tells the standbys of the room's clients again, if this relay owns it.
-func (l *Lesson) Remirror() {
+func (l *Lesson) Remirror() { l.remirror(true) }
+
+func (l *Lesson) remirror(news bool) {
 	// Standbys that have been told of some clients must also learn that they have left.
 	if l.owned() && (len(l.mirroring.standbys) > 0 || slices.ContainsFunc(l.sessions, (*Session).mirrored)) {
-		l.mirror()
+		l.mirrorWith(news)
 	}
 }
 
-func (l *Lesson) mirror() {
+func (l *Lesson) mirror() { l.mirrorWith(true) }
+
+func (l *Lesson) mirrorWith(news bool) {
 	m := &l.mirroring
 	m.standbys = slices.DeleteFunc(m.standbys, func(s *standby) bool { return !l.record.Serves(s.name) })
 	for _, name := range l.record.Standbys() {
@@ -80,7 +85,9 @@ func (l *Lesson) mirror() {
 		if i < 0 {
 			i, m.standbys = len(m.standbys), append(m.standbys, &standby{name: name})
 		}
-		m.standbys[i].stale, m.standbys[i].pause = true, 0
+		if m.standbys[i].stale = true; news {
+			m.standbys[i].news, m.standbys[i].pause = true, 0
+		}
 	}
 	l.startMirror()
 }
@@ -89,7 +96,7 @@ func (l *Lesson) mirror() {
 func (l *Lesson) mirrorUplink(s *Session, bps int) {
 	if bps = media.ThinUplink(bps); s.mirrored() && estimatesDiffer(bps, s.uplinkBps) {
 		s.uplinkBps = bps
-		l.Remirror()
+		l.remirror(false)
 	}
 }
 
@@ -97,7 +104,7 @@ func (l *Lesson) mirrorUplink(s *Session, bps int) {
 func (l *Lesson) mirrorDownlink(s *Session, link media.Downlink) {
 	if s.mirrored() && (estimatesDiffer(link.Bps, s.downlink.Bps) || !slices.Equal(link.Held, s.downlink.Held)) {
 		s.downlink = link
-		l.Remirror()
+		l.remirror(false)
 	}
 }
 
@@ -136,12 +143,15 @@ func (l *Lesson) beginRound() {
 			r.offers = append(r.offers, &heldOffer{s.channel, offer})
 		}
 	}
+	l.listen()
+	forBills := l.hearing.ChangedBetween(l.hearing.mirrored, l.hearing.listened) || l.hearsAlone()
 	for _, standby := range m.standbys {
 		if standby.stale {
 			mirror := l.mirrorFor(standby.name, r.offers)
 			present := version{l.record.Epoch, l.record.Revision}
 			mirror.Comings, mirror.Revision, mirror.HasRecord = l.comingsFor(standby), present.revision, standby.has == present
-			standby.stale, r.calls = false, append(r.calls, call{standby, len(mirror.Guests), present})
+			mirror.CanWait = !standby.news && !forBills && !slices.ContainsFunc(mirror.Guests, func(g Guest) bool { return g.Answer != "" || g.Reopen })
+			standby.stale, standby.news, r.calls = false, false, append(r.calls, call{standby, len(mirror.Guests), present})
 			l.emit(CallStandby{standby.name, mirror})
 		}
 	}
@@ -186,8 +196,8 @@ func (l *Lesson) endRoundIfDone() {
 func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 	l.mirroring.serial++
 	allowed := l.allowedFormats()
-	m := Mirror{Room: l.config.Room, Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
-	m.Tutors, m.KeptAV1 = l.presentTutors(), l.keptAV1(allowed)
+	m := Mirror{Room: l.config.Room, Of: l.record.Instance(), Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
+	m.Tutors, m.KeptAV1, m.NoH264 = l.presentTutors(), l.keptAV1(allowed), l.barredH264()
 	m.Hearing, m.Audiences = l.Heard(), l.knownAudiences()
 	l.hearing.mirrored = l.hearing.listened
 	for _, s := range l.sessions {

@@ -23,23 +23,16 @@ func TestOfTwoEarlierClientsInTheirFirstJoinTheYoungerIsAdmitted(t *testing.T) {
 	})
 }
 
-func TestNoSendFailsForOneWhoReloadedAtAnOwnerThatToldNoStandby(t *testing.T) {
+func TestNoSendFailsForOneWhoWasLetInJustAsTheOwnerFailed(t *testing.T) {
 	c := newChat(t)
-	c.pass(time.Minute)
-	c.send("ann")
-	c.b.wait(3 * time.Second)
-	c.reload("bob")
-	c.b.Leave("bob", "bob/laptop")
-	c.b.wait(time.Second)
-	c.useStandby()
+	c.sendToADyingOwner("ann", "bob")
+	c.write(func(r *room.Room) {
+		r.Attendance.Stays = []room.Stay{{Member: "bob", From: room.MillisOf(c.b.config.TimeOfDay().Add(-900 * time.Millisecond))}}
+	})
+	c.change("bob", func(m *room.Member) { m.Waiting = false })
 	c.write(func(r *room.Room) { r.Promote("b", 2) })
-	dial := &Channel{Join: c.channels["bob"].Join, Claims: c.channels["bob"].Claims, Arrived: c.b.now}
-	dial.Join.Client, dial.Join.Age, dial.Join.Seen.Revision = "reloaded", time.Second, c.stored.Revision
-	c.b.Join(dial)
-	c.b.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
-	c.b.Connected(c.b.sessionOf("bob"))
 	c.run(time.Second)
-	if slices.Sort(c.got); c.b.sessionOf("bob").client != dial.Client() || !slices.Equal(c.got, []string{"mum", "tom"}) {
+	if slices.Sort(c.got); !slices.Equal(c.got, []string{"mum", "tom"}) {
 		t.Fatalf("%v got it", c.got)
 	}
 	knownbug.Expect(t, "newcomer-is-named-undelivered", func(t testing.TB) {

@@ -115,7 +115,7 @@ func (l *Lesson) forgetTenure() {
 	clear(l.reservations)
 	clear(l.dropouts)
 	l.forgetHeeds()
-	l.hearing.since, l.hearing.last, l.deafness = l.now, nil, deafness{}
+	l.hearing.since, l.hearing.last, l.hearing.first, l.deafness = l.now, nil, nil, deafness{}
 	l.hearing.found = slices.DeleteFunc(slices.Clone(l.record.Attendance.Stays), func(s room.Stay) bool { return !s.Open() })
 	for _, s := range l.sessions {
 		s.evidence.media, s.evidence.newConnection = reach.Witness{}, reach.Comparison{}

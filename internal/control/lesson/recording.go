@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -44,9 +45,16 @@ func (l *Lesson) mayRecord(from, to room.Member) bool {
 	return s != nil && s.state.Told
 }
 
+// fitsLesson keeps a recorder out of any lesson but the one that names its files. See journal/one-lesson-one-recording.md.
+func fitsLesson(record room.Room, claims token.Claims) bool {
+	return claims.Lesson == 0 || room.Millis(claims.Lesson) == record.Attendance.Started
+}
+
 // outstays reports whether a recorder is still there when the room's next lesson begins. That would reach the files of the one before, where its erasure does not look.
 func (l *Lesson) outstays(s *Session, old room.Room) bool {
-	if s.member() != room.RecorderID || s.role != Active { // a standby's record may lag
+	if s.claims.Lesson != 0 && l.owned() { // also as it takes over
+		s.lesson = room.Millis(s.claims.Lesson)
+	} else if s.member() != room.RecorderID || s.role != Active { // a standby's record may lag
 		return false
 	}
 	s.lesson = cmp.Or(s.lesson, old.Attendance.Started)

@@ -76,6 +76,49 @@ func TestARecorderGetsNothingOfTheLessonAfterItsOwn(t *testing.T) {
 	}
 }
 
+// dialAsRecorder is a recorder whose claim named a lesson. The store has listed its client.
+func (c *class) dialAsRecorder(client string, lesson int64) *Channel {
+	member, _ := c.stored.Member(room.RecorderID)
+	ch := c.channel(client, time.Minute)
+	ch.Claims.Member, ch.Claims.Incarnation, ch.Claims.Lesson = member.ID, member.Incarnation, lesson
+	c.a.Join(ch)
+	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })
+	return ch
+}
+
+func TestARecorderEntersOnlyTheLessonOfItsToken(t *testing.T) {
+	for _, running := range []room.Millis{5, 0, 9, 3} {
+		c := newClass(t, room.Rules{Record: true}, "ann")
+		c.write(func(r *room.Room) { r.Attendance.Started = 5 })
+		ch := c.dialAsRecorder("laptop", 5)
+		admission := Admission{Record: c.stored.Clone(), Route: c.route()}
+		c.write(func(r *room.Room) { r.Attendance.Started = running }) // before the store's answer comes
+		c.a.Admitted(ch, admission)
+		refusal := Admissible(c.stored, ch.Claims, ch.Client(), protocol.Seen{})
+		if entered := c.a.sessionOf(room.RecorderID) != nil; entered != (running == 5) || entered != (refusal == nil) {
+			t.Errorf("in the lesson %d, it has entered: %t, and the store says %v", running, entered, refusal)
+		}
+	}
+}
+
+func TestAnHeirKeepsARecorderOnlyForTheLessonOfItsToken(t *testing.T) {
+	for _, running := range []room.Millis{5, 9} {
+		c := newClass(t, room.Rules{Record: true}, "ann")
+		c.write(func(r *room.Room) { r.Attendance.Started = 5 })
+		c.a.Admitted(c.dialAsRecorder("laptop", 5), Admission{Record: c.stored.Clone(), Route: c.route()})
+		c.a.Connected(c.a.sessionOf(room.RecorderID))
+		if c.mirror(); c.b.sessionOf(room.RecorderID) == nil {
+			t.Fatal("the standby has no recorder")
+		}
+		c.write(func(r *room.Room) {
+			r.Owner, r.Standby, r.Epoch, r.Attendance.Started = r.Standby, r.Owner, r.Epoch+1, running
+		})
+		if stays := c.b.sessionOf(room.RecorderID) != nil; stays != (running == 5) || c.b.sessionOf("ann") == nil {
+			t.Errorf("in the lesson %d, the recorder stays: %t", running, stays)
+		}
+	}
+}
+
 func TestTheRecordersRosterSaysWhoIsNotBeingHeard(t *testing.T) {
 	c := newClass(t, room.Rules{Record: true}, "ann", "bob")
 	c.pass(4 * time.Second)

@@ -127,6 +127,7 @@ func (m *fakeMedia) carries() int {
 }
 
 type fakePeer struct {
+	final     bool
 	contact   reach.Contact
 	carried   bool
 	closed    bool
@@ -153,6 +154,7 @@ func (p *fakePeer) Connect(_ *transport.Answer, _, _ []track.Track) error {
 }
 
 func (p *fakePeer) Close()                           { p.closed = true }
+func (p *fakePeer) MarkFinal()                       { p.final = true }
 func (p *fakePeer) Announce(epoch uint64)            { p.announced = epoch }
 func (p *fakePeer) Downlink() (media.Downlink, bool) { return p.downlink, true }
 func (p *fakePeer) SetAccess(access media.Access)    { p.access = access }

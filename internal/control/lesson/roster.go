@@ -40,6 +40,8 @@ func (l *Lesson) sendRosterTo(s *Session) {
 		if person.Member == s.member() {
 			roster.People[i].Denied |= l.remind(s, person.Denied)
 			roster.People[i].LeftOn = s.unheeded &^ track.SetOf(negotiate.SwitchedOff(s.state)...)
+			s.mayAdd = l.addable(s)
+			roster.People[i].MayAdd = s.mayAdd
 		}
 	}
 	if s.member() == room.RecorderID {
@@ -80,6 +82,7 @@ func (s *Session) describe(member room.Member, to *Session, reaches bool) protoc
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
 	person.Tracks = to.party.Shown(person.Tracks)
+	s.hideUnplayable(&person, to)
 	person.State.Denials, person.State.Faults, person.State.Measures = track.Denials{}, 0, false
 	return person
 }
@@ -128,8 +131,8 @@ func (l *Lesson) announce() {
 		for _, s := range l.sessions {
 			allowed := s.state.Without(s.access.Denied)
 			s.party.SetScreen(s.party.Screen().After(allowed.Screen))
-			if further := negotiate.FurtherOn(allowed); further != 0 && l.lacks(furtherSources) == nil {
-				s.party.AddSources(further)
+			if further := negotiate.FurtherOn(allowed); further != 0 {
+				s.party.AddSources(further & l.addable(s))
 			}
 		}
 	}

@@ -78,6 +78,7 @@ type Session struct {
 	media       Peer
 	access      media.Access    // that its media has
 	unheeded    track.SourceSet // see denials.go
+	mayAdd      track.SourceSet // as its last roster said
 	party       *negotiate.Party
 	negotiation negotiation
 	state       protocol.State
@@ -222,6 +223,7 @@ func (l *Lesson) close(s *Session, reason *protocol.Error) {
 	l.settleJoin(s)
 	if reason != nil && reason.Final { // the control channel may be the only way left, and it ends with the media
 		l.hangUp(s, reason)
+		s.media.MarkFinal()
 	}
 	s.media.Close()
 	l.emit(RoleChanged{SessionID: s.id, Peer: s.media, From: s.role, To: NoRole, Reason: reason})

@@ -20,11 +20,14 @@ const repliesWithin = time.Second
 
 // Mirror is an owner's list of the clients for whom a standby should keep sessions.
 type Mirror struct {
-	Room  string `json:"room"`
-	Epoch uint64 `json:"epoch"`
+	Room  string        `json:"room"`
+	Of    room.Instance `json:"of,omitzero"`
+	Epoch uint64        `json:"epoch"`
 	// Revision is that of the owner's record, which the standby must have first. HasRecord says that it has had it.
 	Revision  int64 `json:"revision,omitempty"`
 	HasRecord bool  `json:"-"`
+	// CanWait says that it only repeats a call, or brings an estimate. Another follows if it fails.
+	CanWait bool `json:"-"`
 	// Serial orders the lists of one Run of the lesson on the owner.
 	Run    uint64  `json:"run"`
 	Serial uint64  `json:"serial"`
@@ -34,6 +37,8 @@ type Mirror struct {
 	NoAV1 bool `json:"no_av1,omitempty"`
 	// KeptAV1 has, by member, the encodings that NoAV1 does not apply to.
 	KeptAV1 map[string]track.Needs `json:"kept_av1,omitempty"`
+	// NoH264 lists the members whose cameras must do without that codec.
+	NoH264 []string `json:"no_h264,omitempty"`
 	// Tutors count as present. It is nil unless the room needs one.
 	Tutors []string `json:"tutors,omitzero"`
 	// Hearing lets the standby bill what the owner has not stored.
@@ -93,7 +98,7 @@ type hosting struct {
 }
 
 var (
-	errStaleMirror = errors.New("the room has moved, or a later list has come")
+	errStaleMirror = errors.New("the room has moved or been made again, or a later list has come")
 	errNoPath      = protocol.NewError(protocol.CodeReconnect, "this connection does not answer")
 	errNoGuest     = protocol.NewError(protocol.CodeReconnect, "the owner has no such session any more")
 )
@@ -106,12 +111,13 @@ func (l *Lesson) Expect() (revision int64) {
 
 // Host keeps sessions for an owner's clients.
 func (l *Lesson) Host(m Mirror) (Hosted, error) {
-	if !l.StandsBy() || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
+	if !l.StandsBy() || m.Of != l.record.Instance() || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
 		return Hosted{}, errStaleMirror
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
 	l.withoutRED.onOwner, l.withoutAV1.onOwner, l.vp8.keptOnOwner = m.NoRED, m.NoAV1, m.KeptAV1
+	l.withoutH264.onOwner = m.NoH264
 	l.hearing.Merge(m.Hearing)
 	l.reviewFormats()
 	l.followTutors(m.Tutors)
@@ -173,10 +179,14 @@ func (l *Lesson) hostGuest(guest Guest) {
 	l.followOwner(s, ownersSession{guest.Connection, l.record.Epoch})
 }
 
-// learnFeatures adds those that no offer depends on. A session that began with an older owner's Mirror lacks the ones which that did not know.
+// learnFeatures adds those that no earlier offer depends on. A session that began with an older owner's Mirror lacks the ones which that did not know.
 func (s *Session) learnFeatures(said protocol.Features) {
 	s.features.Messages = s.features.Messages || said.Messages
 	s.features.SaysAll = s.features.SaysAll || said.SaysAll
+	if said.MoreSources {
+		s.features.MoreSources = true
+		s.party.KnowsFurther()
+	}
 }
 
 // ownersSession names a guest's session on the owner.

@@ -120,10 +120,7 @@ func (l *Lesson) otherLinks(s *Session) map[string]protocol.OtherLink {
 	links := map[string]protocol.OtherLink{}
 	for _, other := range l.sessions {
 		link := protocol.OtherLink{Recent: other.recent, RTTMillis: other.sampled.RTT.Milliseconds(), TURN: other.tunnelled()}
-		if other.sampled.Short {
-			link.LimitBps = other.sampled.EstimateBps
-		}
-		link.SmallOffset = other.smallOffset
+		link.LimitBps, link.SmallOffset = other.sampled.LimitBps, other.smallOffset
 		isAssistant := other.access.Watcher && l.memberOf(other).Role == room.Assistant
 		if isAssistant {
 			link.Recent.Down, link.LimitBps = 0, 0

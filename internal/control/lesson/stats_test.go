@@ -39,6 +39,23 @@ func TestLossThatNoReportCoversIsUnknownAndNeverGood(t *testing.T) {
 	}
 }
 
+// A link is short for a moment as it starts. The others would take its estimate for a thin link's, and lower their sound for 20 s.
+func TestOthersAreToldOfNoLimitThatALinkHasNotShown(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	c.session.features.Adaptive = true
+	c.session.media.(*fakePeer).stats.Down.All = 1
+	other := &p.a.put("zoe", mirrored).sampled
+	other.Short, other.EstimateBps = true, 214_000
+	for _, other.LimitBps = range []int{0, other.EstimateBps} {
+		p.a.wait(upkeepEvery)
+		told := p.a.sent(c, protocol.TypeQuality)
+		if got := told[len(told)-1].Quality.Others["zoe"].LimitBps; got != other.LimitBps {
+			t.Errorf("told of %d bit/s, want %d", got, other.LimitBps)
+		}
+	}
+}
+
 func TestAClientIsToldWhoseLinkIsThroughTURN(t *testing.T) {
 	p := newPair(t)
 	c := p.connect()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 const (
@@ -41,6 +42,7 @@ func (l *Lesson) upkeep() {
 	}
 	l.reviewHearing()
 	l.reviewFormats()
+	l.reviewAddable()
 	l.measureLinks()
 	l.reviewTutors()
 	l.enforceHours()
@@ -60,6 +62,7 @@ func (l *Lesson) forgetLapsed() {
 	}
 	maps.DeleteFunc(l.complaints, func(_ string, c complaint) bool { return l.since(c.at) > complaintLasts })
 	maps.DeleteFunc(l.joins, func(_ string, fullAt time.Time) bool { return !fullAt.After(l.now) })
+	maps.DeleteFunc(l.left, func(_ string, at time.Time) bool { return l.now.Sub(at) > room.LeaveAfter })
 }
 
 // renewToken keeps a connected member's token valid, so that it outlasts any fault, and any rotation of the key.

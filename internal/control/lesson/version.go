@@ -11,7 +11,7 @@ import (
 // An older standby could not take over a client that uses these.
 var (
 	aesCM          = compat.Feature{Name: "AES-CM", Since: 4}
-	furtherSources = compat.Feature{Name: "a screen's sound", Since: 4}
+	furtherSources = compat.Feature{Name: "a screen's sound or a document", Since: 4}
 )
 
 // lacks refuses a feature that the cluster's version does not have.
@@ -25,11 +25,33 @@ func (l *Lesson) lacks(feature compat.Feature) *protocol.Error {
 	return nil
 }
 
+// addable returns the further sources that a session can be given an m-line for.
+func (l *Lesson) addable(s *Session) (sources track.SourceSet) {
+	if !s.features.MoreSources || l.lacks(furtherSources) != nil {
+		return 0
+	}
+	for _, source := range track.Publishable {
+		if source.Further() {
+			sources |= track.SetOf(source)
+		}
+	}
+	return sources
+}
+
+// reviewAddable tells clients what a raise of the cluster's version lets them send.
+func (l *Lesson) reviewAddable() {
+	if slices.ContainsFunc(l.sessions, func(s *Session) bool { return s.channel != nil && s.mayAdd != l.addable(s) }) {
+		l.announceSoon(rosterDue | offersDue)
+	}
+}
+
 // lacksFor refuses a dial that needs such a feature.
 func (l *Lesson) lacksFor(join protocol.Join) *protocol.Error {
 	switch {
 	case join.Features.AESCM:
 		return l.lacks(aesCM)
+	case join.Features.H264Only:
+		return l.lacks(h264)
 	case slices.ContainsFunc(join.Tracks.Sources(), track.Source.Further):
 		return l.lacks(furtherSources)
 	}

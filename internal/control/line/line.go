@@ -27,7 +27,7 @@ var ErrFull = errors.New("this relay has too many joins waiting")
 type Rank int
 
 const (
-	// Passing is for a client that is failing over. It waits for no other room.
+	// Passing is for a client that is failing over. It waits for no other dial, even one of its own room.
 	Passing Rank = iota
 	// Riding is for a dial that will most likely need only a read. It goes with the next call, and takes no place.
 	Riding
@@ -42,15 +42,20 @@ type Line[D any] struct {
 	call func([]*Party[D]) (answered bool)
 
 	mu      sync.Mutex
-	rooms   map[string]*place[D]
+	rooms   map[placeKey]*place[D]
 	dials   [First + 1]int // by rank
 	passing int            // calls under way
 	window  window
 }
 
-// place is a room's.
+// placeKey gives a room one place for the dials that pass, and one for the others.
+type placeKey struct {
+	room   string
+	passes bool
+}
+
 type place[D any] struct {
-	room           string
+	placeKey
 	since, emptyAt time.Time
 	waiting        []*dial[D]
 	// busy says that a party is at the store, or rests. Those who come meanwhile form the next.
@@ -68,6 +73,8 @@ type dial[D any] struct {
 type Party[D any] struct {
 	Room  string
 	Dials []D // the oldest first
+	// Passes says that they are Passing. So are all of its call's, or none.
+	Passes bool
 
 	line  *Line[D]
 	place *place[D]
@@ -76,7 +83,7 @@ type Party[D any] struct {
 
 // New returns a line whose call asks the store, and ends each party with Done or Again.
 func New[D any](call func([]*Party[D]) (answered bool)) *Line[D] {
-	return &Line[D]{call: call, rooms: map[string]*place[D]{}, window: window{size: firstSize}}
+	return &Line[D]{call: call, rooms: map[placeKey]*place[D]{}, window: window{size: firstSize}}
 }
 
 // Wait returns nil once the dial's party is Done. If ctx ends first the dial leaves the line, though a call may still have it.
@@ -87,10 +94,11 @@ func (l *Line[D]) Wait(ctx context.Context, room string, rank Rank, value D) err
 		l.mu.Unlock()
 		return ErrFull
 	}
-	at := l.rooms[room]
+	key := placeKey{room, rank == Passing}
+	at := l.rooms[key]
 	if at == nil || at.lapsed() {
-		at = &place[D]{room: room, since: time.Now()}
-		l.rooms[room] = at
+		at = &place[D]{placeKey: key, since: time.Now()}
+		l.rooms[key] = at
 	}
 	l.dials[rank]++
 	at.waiting = append(at.waiting, d)
@@ -138,7 +146,7 @@ func (p *Party[D]) Done() {
 		close(d.served)
 	}
 	if p.place.busy = false; len(p.place.waiting) == 0 {
-		delete(p.line.rooms, p.Room)
+		delete(p.line.rooms, p.place.placeKey)
 	} else {
 		p.line.advance()
 	}
@@ -162,9 +170,9 @@ func (l *Line[D]) advance() {
 		return
 	}
 	var ready [First + 1][]*place[D]
-	for room, at := range l.rooms {
+	for key, at := range l.rooms {
 		if at.lapsed() {
-			delete(l.rooms, room)
+			delete(l.rooms, key)
 		} else if !at.busy && len(at.waiting) > 0 {
 			rank := slices.MinFunc(at.waiting, func(a, b *dial[D]) int { return cmp.Compare(a.rank, b.rank) }).rank
 			ready[rank] = append(ready[rank], at)
@@ -190,7 +198,7 @@ func (l *Line[D]) advance() {
 func (l *Line[D]) begin(places []*place[D], end func(answered bool)) {
 	var parties []*Party[D]
 	for _, at := range places {
-		p := &Party[D]{Room: at.room, line: l, place: at, dials: at.waiting}
+		p := &Party[D]{Room: at.room, Passes: at.passes, line: l, place: at, dials: at.waiting}
 		for _, d := range p.dials {
 			p.Dials = append(p.Dials, d.value)
 		}

@@ -88,7 +88,7 @@ func TestTheLineGoesByRankAndThenInOrderAndAFailoverPassesIt(t *testing.T) {
 		if err := d.Wait(t.Context(), "e", Passing, "e2"); err != nil || time.Since(began) != d.takes {
 			t.Errorf("a failover took %v: %v", time.Since(began), err)
 		}
-		d.expect(t, "z1", "e1+e2", "c1 d1", "b1+b2", "a1")
+		d.expect(t, "z1", "e2", "c1 d1", "b1+b2", "a1", "e1")
 	})
 }
 
@@ -158,6 +158,18 @@ func TestAPartyThatRestsIsJoinedByItsRoommatesAndHoldsUpNobody(t *testing.T) {
 			d.dial(t.Context(), First, name)
 		}
 		d.expect(t, "b1", "a1+a2")
+	})
+}
+
+func TestAFailoverDoesNotWaitForARoommateWhoJoins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(time.Second)
+		d.dial(t.Context(), Owned, "a1")
+		began := time.Now()
+		if err := d.Wait(t.Context(), "a", Passing, "a2"); err != nil || time.Since(began) != d.takes {
+			t.Errorf("it took %v: %v", time.Since(began), err)
+		}
+		d.expect(t, "a1", "a2")
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 // rush is tools/rush in virtual time: the real lines and the clients' real machines, before a model of the store with that rig's prices.
@@ -18,6 +19,8 @@ type rush struct {
 	unit, stall time.Duration
 	apart       bool
 	deaf        bool // the clients do not know `queued`, as those of 0.6
+	// door is how long node 0 takes to accept a dial, as behind a full network.
+	door time.Duration
 
 	lines []*Line[*owner]
 	busy  sync.WaitGroup
@@ -103,7 +106,9 @@ func relayOf(node int) protocol.Relay {
 
 // serve is a node's part in a dial.
 func (r *rush) serve(client context.Context, node int, room string, routed bool, say func(failover.Event)) {
-	r.count(&r.dials)
+	if r.count(&r.dials); node == 0 && !wait.Sleep(client, r.door) {
+		return
+	}
 	ctx, stop := Hold(client, func() bool { say(failover.Event{Kind: failover.Queued}); return true })
 	rank, found := First, &owner{}
 	if at := r.record(room).owner; at != nil && at.node == node {
@@ -179,7 +184,9 @@ func (r *rush) join(room int) {
 
 // play brings pairs, and returns how many people got in.
 func (r *rush) play() (in int) {
-	r.rooms = map[string]record{}
+	if r.rooms == nil {
+		r.rooms = map[string]record{}
+	}
 	for node := range rushNodes {
 		r.lines = append(r.lines, New(func(parties []*Party[*owner]) bool { return r.call(node, parties) }))
 	}
@@ -227,4 +234,18 @@ func TestARushOnASlowStoreCostsOnlyWaiting(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One node of six has half of the rooms, and takes 4 s to accept a dial.
+func TestWaitingForASlowOwnerCostsFewDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rush{unit: 11700 * time.Microsecond, door: 4 * time.Second, rooms: map[string]record{}}
+		for room := 0; room < rushRate*int(rushLasts/time.Second)/2; room += 2 {
+			r.rooms[fmt.Sprint(room+1)] = record{&owner{0}, 1}
+		}
+		people := float64(r.play())
+		if dials := float64(r.dials) / people; r.refusals > 0 || dials > 5 {
+			t.Errorf("%d refusals, and %.2f dials for each person", r.refusals, dials)
+		}
+	})
 }

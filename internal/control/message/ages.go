@@ -21,7 +21,7 @@ const (
 type Coming struct {
 	// What was sent before Earliest is not for the client.
 	Earliest time.Time
-	// What was sent from then until Latest may be. The client does not get it, and the sender is told so.
+	// What was sent from then until Latest may be. The client does not get it. The sender is told so, unless the client proves younger.
 	Latest time.Time
 }
 
@@ -77,9 +77,53 @@ func (x *Exchange) takeAges(from *mailbox, r *reader) {
 
 // withhold takes back what may be from before a client came: one sender's, or with nil everyone's.
 func (x *Exchange) withhold(box, from *mailbox) {
-	box.drop(func(p *post) bool { return (from == nil || p.from == from) && p.mayPredate(box) }, func(p *post) {
-		x.pass(p, box.Member, p.named || !p.sentBefore(box.Came.Earliest))
+	box.each(func(it *item) {
+		if p := it.post; p != nil && (from == nil || p.from == from) && p.mayPredate(box) {
+			it.withheld = true
+		}
 	})
+	x.settleWithheld(box)
+}
+
+// settleWithheld waits for a client's own age before it names them to a sender. The age in its dial may have been late by any time.
+func (x *Exchange) settleWithheld(box *mailbox) {
+	box.each(func(it *item) {
+		p := it.post
+		if p == nil || !it.withheld {
+			return
+		}
+		if earlier := p.sentBefore(box.Came.Earliest); earlier || p.named || box.hasAnswered {
+			it.post = nil
+			x.pass(p, box.Member, p.named || !earlier)
+		}
+	})
+}
+
+// ownAge returns the value that answers a nudge.
+func (e *Endpoint) ownAge(now time.Duration) []byte {
+	return writer{kindOwnAge}.number(e.epoch).number(e.nudge).number(uint64(max(0, now-e.Began)/time.Millisecond) + 1)
+}
+
+// takeOwnAge counts back from the nudge, so a delay makes the client look older, never younger.
+func (x *Exchange) takeOwnAge(box *mailbox, r *reader) {
+	epoch, number, ms := r.number(), r.number(), r.number()
+	i := slices.IndexFunc(box.flight, func(it *item) bool { return it.nudge && it.number == number })
+	if r.short || epoch != x.Epoch || i < 0 || ms > uint64((2*Lifetime).Milliseconds()) {
+		return
+	}
+	box.began = box.flight[i].sent.Add(-time.Duration(ms) * time.Millisecond)
+	box.Came = box.Came.notBefore(box.began)
+}
+
+// notBefore narrows the doubt, and rules out nothing more.
+func (c Coming) notBefore(t time.Time) Coming {
+	if t.After(c.Latest) {
+		t = c.Latest
+	}
+	if t.After(c.Earliest) {
+		c.Earliest = t
+	}
+	return c
 }
 
 // mayPredate reports whether a message whose audience is not noted may be from before a client came.

@@ -16,6 +16,8 @@ type Uplink interface {
 type Endpoint struct {
 	// OnMessage gets each message once. Its Data is part of the value that Receive was given.
 	OnMessage func(from string, content Content)
+	// Began is no later than the client's first dial.
+	Began time.Duration
 
 	pending      []pending // by seq
 	pendingBytes int
@@ -30,6 +32,7 @@ type Endpoint struct {
 	received map[stream]arrival // the last
 	receipt  []uint64           // the numbers that are due, the last first
 	sentBy   Uplink             // to which they are due
+	nudge    uint64             // the one of them that asks for the client's own age, or zero
 }
 
 type pending struct {
@@ -70,7 +73,10 @@ func (e *Endpoint) Send(now time.Duration, to []string, content Content, done fu
 // Flush sends what is due. The owner is the uplink to the relay that carries the lesson, or nil.
 func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	e.expire(now)
-	if e.receipt != nil && e.sentBy.Send(writer{kindReceipt}.number(e.epoch).numbers(e.receipt)) {
+	if e.nudge != 0 && e.sentBy.Send(e.ownAge(now)) {
+		e.nudge = 0
+	}
+	if e.receipt != nil && e.nudge == 0 && e.sentBy.Send(writer{kindReceipt}.number(e.epoch).numbers(e.receipt)) {
 		e.receipt, e.sentBy = nil, nil
 	}
 	if owner != e.uplink {
@@ -128,7 +134,9 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 		if failure.Code == "" {
 			failure = nil
 		}
-		take = func() { e.settle(seq, failure) }
+		if take = func() { e.settle(seq, failure) }; seq == 0 {
+			take = func() { e.nudge = number }
+		}
 	case kindRepost:
 		take = func() { e.posted, e.resumed = 0, false }
 	case kindAudience:
@@ -140,7 +148,7 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 		return
 	}
 	if sentAt != e.epoch || number != 0 && from != e.sentBy {
-		e.receipt = nil
+		e.receipt, e.nudge = nil, 0
 	}
 	if e.epoch = sentAt; number != 0 {
 		e.receipt, e.sentBy = slices.Insert(e.receipt, 0, number), from

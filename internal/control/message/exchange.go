@@ -46,6 +46,8 @@ type Exchange struct {
 	Undecided func(from, to string) bool
 	// Suspended, unless nil, reports that the Rules keep one from another only for now. Messages from before wait for suspendedFor.
 	Suspended func(from, to string) bool
+	// MayFollow, unless nil, reports that one who is Gone may be on their way from where the sender has just been. Such messages wait.
+	MayFollow func(from, to string) bool
 	// Isolated says that the room may have moved without this relay's knowing.
 	Isolated bool
 	// Audiences are by the sending Party.Client. Start it with the last owner's.
@@ -131,7 +133,7 @@ func (x *Exchange) review(box *mailbox) {
 			box.drop(func(p *post) bool { return p.from.Member == from && p.expires.Sub(x.now) < Lifetime-suspendedFor }, func(p *post) { x.pass(p, box.Member, true) })
 			continue
 		}
-		awaited := refusal == "" && reaches && !box.Gone && !box.deaf()
+		awaited := refusal == "" && reaches && !x.gone(from, box) && !box.deaf()
 		if awaited && !box.overdue() {
 			continue
 		}
@@ -145,6 +147,10 @@ func (x *Exchange) review(box *mailbox) {
 		box.askedBy, box.nudgeDue = box.Link, true
 		box.Link.Send(Repost(x.Epoch)) // which draws a resume
 	}
+}
+
+func (x *Exchange) gone(from string, to *mailbox) bool {
+	return to.Gone && (x.MayFollow == nil || !x.MayFollow(from, to.Member))
 }
 
 func (x *Exchange) undecided(from, to string) bool {
@@ -186,12 +192,17 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 		}
 	case kindReceipt:
 		if epoch, numbers := r.number(), r.numbers(window/valueCost+1); epoch == x.Epoch && numbers != nil {
-			box.confirm(numbers, now, func(it *item) { x.confirmed(box, it) })
+			hadAnswered := box.hasAnswered
+			if box.confirm(numbers, now, func(it *item) { x.confirmed(box, it) }); box.hasAnswered != hadAnswered {
+				x.settleWithheld(box)
+			}
 		}
 	case kindResume:
 		x.resume(box, &r)
 	case kindAges:
 		x.takeAges(box, &r)
+	case kindOwnAge:
+		x.takeOwnAge(box, &r)
 	}
 	x.flush()
 	return nil
@@ -247,7 +258,7 @@ func (x *Exchange) accept(p *post, to []string) {
 		if box != from {
 			cameLater := p.seq <= audience.after(box.client) || p.sentBefore(box.Came.Earliest)
 			reaches := x.Rules.MayReach(from.Member, box.Member) || p.noted && x.suspended(from.Member, box.Member)
-			if isNamed != p.named || box.Gone && !box.Listed || !reaches || cameLater {
+			if isNamed != p.named || !box.Listed && x.gone(from.Member, box) || !reaches || cameLater {
 				continue
 			}
 			x.address(p, box)
@@ -264,11 +275,11 @@ func (x *Exchange) accept(p *post, to []string) {
 func (x *Exchange) address(p *post, box *mailbox) {
 	switch from := p.from.Member; {
 	case box.hasHad(p):
-	case box.Gone, box.deaf(), p.mayPredate(box):
+	case x.gone(from, box), box.deaf(), p.mayPredate(box) && (p.named || box.hasAnswered):
 		p.miss(box.Member)
 	default:
 		p.awaited++
-		box.add(from, &item{post: p}).held = x.undecided(from, box.Member) || x.suspended(from, box.Member)
+		box.add(from, &item{post: p, withheld: p.mayPredate(box)}).held = x.undecided(from, box.Member) || x.suspended(from, box.Member)
 	}
 }
 
@@ -318,7 +329,7 @@ func (x *Exchange) settle(p *post, code Code) {
 func (x *Exchange) flush() {
 	for _, box := range x.mailboxes {
 		for it := box.next(); it != nil; it = box.next() {
-			x.numbered++
+			x.numbered, it.sent = x.numbered+1, x.now
 			box.send(it, x.Epoch, x.numbered)
 		}
 	}

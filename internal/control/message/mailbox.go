@@ -56,6 +56,9 @@ type mailbox struct {
 	nudgeDue   bool              // see next
 	unanswered time.Duration     // for how long it has been heard while it owed a receipt, up to counted
 	counted    time.Time
+	// hasAnswered says that it has confirmed a nudge, and so has told its own age if it can. By that, it began no earlier than began.
+	hasAnswered bool
+	began       time.Time
 }
 
 // queue is what waits from one sender.
@@ -72,12 +75,15 @@ type item struct {
 	outcome []byte
 	expires time.Time // of an outcome
 	number  uint64
+	sent    time.Time
 	cost    int
 	onLink  string // the sender of a delivery that the link may still be sending, even if it is dropped
 	nudge   bool
 	again   *item // takes the place of one that was suspended in flight
 	// holed says that a later delivery was cancelled with this one. If only that arrived, the client takes this one for a repeat.
 	holed bool
+	// withheld says that it may be from before the client came. Later ones wait until its sender knows whether that is a miss.
+	withheld bool
 }
 
 func (it *item) sender() string {
@@ -104,6 +110,7 @@ func (b *mailbox) follow(party Party, now time.Time) {
 		b.asks, b.asked, b.undated = 0, time.Time{}, nil
 	}
 	b.Party = party
+	b.Came = b.Came.notBefore(b.began)
 }
 
 func (b *mailbox) add(from string, it *item) *queue {
@@ -141,6 +148,9 @@ func (b *mailbox) holdsBackFrom(recipient string) bool {
 
 // next takes an item of the sender who has had the fewest bytes, so that one who floods delays the others little.
 func (b *mailbox) next() *item {
+	if b.Link != nil && !b.nudged() && slices.ContainsFunc(b.queues, (*queue).awaitsAge) {
+		b.nudgeDue = true
+	}
 	// Cancelled values draw no receipt. An empty outcome does, and it must not wait for the window that they fill.
 	if b.nudgeDue && !b.nudged() {
 		b.nudgeDue = false
@@ -154,7 +164,7 @@ func (b *mailbox) next() *item {
 		for len(q.items) > 0 && !q.items[0].live() {
 			q.items = deleteEarly(q.items, 0)
 		}
-		if len(q.items) == 0 || q.held || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
+		if len(q.items) == 0 || q.held || q.awaitsAge() || q.from != outcomes && q.items[0].post.from.holdsBackFrom(b.Member) {
 			continue
 		}
 		if q.items[0].holed && b.nudged() { // the resume must be from before it is sent again
@@ -174,6 +184,11 @@ func (b *mailbox) next() *item {
 	b.served = max(b.served, best.served)
 	best.items, best.served = deleteEarly(best.items, 0), best.served+it.cost
 	return it
+}
+
+func (q *queue) awaitsAge() bool {
+	i := slices.IndexFunc(q.items, (*item).live)
+	return i >= 0 && q.items[i].withheld
 }
 
 func (b *mailbox) nudged() bool {
@@ -198,7 +213,7 @@ func deliveryFrom(member string, capacity int) writer {
 func (b *mailbox) confirm(numbers []uint64, now time.Time, confirmed func(*item)) {
 	for len(b.flight) > 0 && b.flight[0].number <= numbers[0] {
 		it := b.flight[0]
-		b.unanswered, b.counted = 0, now
+		b.unanswered, b.counted, b.hasAnswered = 0, now, b.hasAnswered || it.nudge
 		b.flight, b.flightCost, it.outcome = deleteEarly(b.flight, 0), b.flightCost-it.cost, nil
 		if it.again != nil && slices.Contains(numbers, it.number) {
 			it = it.again

@@ -19,7 +19,7 @@ type page struct {
 	member, client string
 	up, down       *pipe
 	link           Downlink // unless nil, what a relay has of down
-	old            bool     // it sends no resume and no ages, as version 0.5
+	old            bool     // it sends no resume and no ages of either kind, as version 0.5
 	stalled        bool
 	waited         bool
 	came           Coming
@@ -133,7 +133,7 @@ func (s *school) run(d time.Duration) {
 			}
 			p.Flush(s.now, up{p.up})
 			for _, value := range p.up.take(1000) {
-				if p.old && (value[0] == kindResume || value[0] == kindAges) {
+				if p.old && (value[0] == kindResume || value[0] == kindAges || value[0] == kindOwnAge) {
 					continue
 				}
 				if err := s.x.Receive(time.Time{}.Add(s.now), p.member, value); err != nil {
@@ -370,5 +370,39 @@ func TestASenderIsToldOfOneWhoMayHaveComeBeforeItsMessage(t *testing.T) {
 	s.update()
 	if s.run(time.Second); l.failure == nil || !slices.Equal(l.failure.Members, []string{"m2"}) {
 		t.Errorf("the message is %+v", l)
+	}
+}
+
+// A relay knows only that a page had begun by now. That was a second after the message, or a second before.
+func TestAPagesOwnAgeSparesASenderOnlyWhatThePageWasNotOwed(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		began, trip time.Duration
+		old, named  bool
+	}{
+		{name: "a later page", began: time.Second},
+		{name: "an earlier page", began: -time.Second, named: true},
+		{name: "an earlier page whose answer is slow", began: -time.Second, trip: 5 * time.Second, named: true},
+		{name: "a later page that cannot answer", began: time.Second, old: true, named: true},
+	} {
+		s, l := lastMoment(t, false)
+		s.load(3)
+		p := s.pages[3]
+		p.Began, p.old, p.stalled = s.now+test.began, test.old, true
+		s.now += 2 * time.Second
+		s.update()
+		p.came.Earliest = time.Time{}
+		s.update()
+		s.now += ageStep
+		next := s.send(s.pages[0], 1)
+		s.run(10 * step)
+		for _, value := range p.down.take(1000) {
+			p.Receive(s.now, up{p.up}, 0, value)
+		}
+		p.Flush(s.now, up{p.up})
+		s.now, p.stalled = s.now+test.trip, false
+		if s.run(time.Second); !l.settled || (l.failure != nil) != test.named || next.failure != nil || !slices.Equal(p.got, []*letter{next}) {
+			t.Errorf("%s got %d messages, of %+v and %+v", test.name, len(p.got), l, next)
+		}
 	}
 }

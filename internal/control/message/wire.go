@@ -94,6 +94,7 @@ const (
 	kindAudience
 	kindResume
 	kindAges
+	kindOwnAge
 )
 
 var errMalformed = errors.New("a malformed value on the lane of messages")

@@ -13,6 +13,9 @@ import (
 // Further returns the sources that have been added to the party's layout.
 func (p *Party) Further() track.SourceSet { return p.further }
 
+// KnowsFurther adds that feature, for the offers to come.
+func (p *Party) KnowsFurther() { p.config.Features.MoreSources = true }
+
 // AddSources offers an m-line for each of some further sources that has none.
 func (p *Party) AddSources(sources track.SourceSet) {
 	if sources &^= p.further; sources != 0 && p.config.Features.MoreSources {

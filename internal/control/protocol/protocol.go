@@ -174,6 +174,8 @@ type Person struct {
 	Unlocked track.Unlocks `json:"unlocked,omitzero"`
 	// LeftOn, in the viewer's own entry, is what it has said is on, and the relay blocks for a count that it has not repeated.
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
+	// MayAdd, in the viewer's own entry, is the further sources for which this relay would add an m-line. No other can be sent.
+	MayAdd track.SourceSet `json:"may_add,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
 	// Quality is that of their link: "fair", "poor", "lost" or "unknown", and empty while it is good.
@@ -189,8 +191,9 @@ type State struct {
 	AudioMuted bool `json:"audio_muted"`
 	VideoMuted bool `json:"video_muted"`
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
-	// ScreenAudio says that that track is sending. A connection that has no m-line for it is offered one.
+	// ScreenAudio and Document say that that track is sending. A connection that has no m-line for it is offered one.
 	ScreenAudio bool `json:"screen_audio,omitempty"`
+	Document    bool `json:"document,omitempty"`
 	// SmallCamera says that the camera's picture is no larger than its small encoding's.
 	SmallCamera bool `json:"small_camera,omitempty"`
 	// ExactCamera says that the camera's timestamps are its device's capture times.

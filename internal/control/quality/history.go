@@ -96,6 +96,21 @@ func (s Sample) Since(at time.Time) Sample {
 	return s
 }
 
+// Until returns what Since leaves of the sample, so that the two add up.
+func (s Sample) Until(at time.Time) Sample {
+	if !at.Before(s.Time) {
+		return s
+	}
+	rest := s.Since(at)
+	later := rest.Sent.Causes()
+	for i, bytes := range s.Sent.Causes() {
+		*bytes -= *later[i]
+	}
+	s.Time, s.DurationMS, s.Resends, s.SilentMS = at, s.DurationMS-rest.DurationMS, s.Resends-rest.Resends, min(s.SilentMS, s.DurationMS-rest.DurationMS)
+	s.Refusals, s.KeyframeRequests, s.Playback = 0, 0, Playback{ConcealedMS: s.ConcealedMS - rest.ConcealedMS}
+	return s
+}
+
 func (s Sample) period() Period { return Period{s.Start(), s.Time} }
 
 // History holds a whole lesson in bounded memory: the last minute sample by

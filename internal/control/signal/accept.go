@@ -64,7 +64,13 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	c.channel.Claims = known
 	c.beginReading() // to see if it goes
 	_, stop := line.Hold(c.present, c.tellQueued)
-	done, passed := h.door.pass(c.present, known.Room, h.find(known.Room) != nil || dial.Join.Seen.Welcomed())
+	var passed bool
+	done := func() {}
+	if dial.Join.Seen.Welcomed() {
+		passed = h.door.resuming.Wait(c.present) == nil
+	} else {
+		done, passed = h.door.pass(c.present, known.Room, h.find(known.Room) != nil)
+	}
 	defer done()
 	if stop(); !passed {
 		return h.accept(c, errGaveUp)

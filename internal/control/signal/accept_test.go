@@ -21,7 +21,7 @@ func TestNoTokenIsJudgedBeforeThePeersHaveVotedOnTheTime(t *testing.T) {
 
 type holdingDirectory struct{ Directory }
 
-func (holdingDirectory) Holds(protocol.Join) bool { return true }
+func (holdingDirectory) Holds(string, protocol.Join) bool { return true }
 
 func TestADialThatWaitsForAProcessorIsToldSoUntilItsClientGoes(t *testing.T) {
 	keys, err := pki.Generate(t.TempDir())

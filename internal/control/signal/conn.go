@@ -115,7 +115,7 @@ func (c *conn) decide(r *runner, refusal *protocol.Error) {
 
 // tellQueued reports whether it has told the client to wait here.
 func (c *conn) tellQueued() bool {
-	if !c.hub.Directory.Holds(c.channel.Join) {
+	if !c.hub.Directory.Holds(c.channel.Claims.Room, c.channel.Join) {
 		return false
 	}
 	if !c.queued.Swap(true) {
@@ -145,7 +145,11 @@ func (c *conn) takeTurn(ctx context.Context) error {
 	if c.turn.Load() != nil {
 		return nil
 	}
-	turn, ok := c.hub.turns.take(ctx)
+	turns := c.hub.turns
+	if c.channel.Join.Seen.Welcomed() {
+		turns = c.hub.resumeTurns
+	}
+	turn, ok := turns.take(ctx)
 	if !ok {
 		return line.ErrFull
 	}

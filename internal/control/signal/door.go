@@ -19,8 +19,8 @@ type pacer interface {
 
 // door holds dials back until media leaves time for them.
 type door struct {
-	newLessons, running, refused, leaving pacer
-	dials                                 perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
+	newLessons, running, resuming, refused, leaving pacer
+	dials                                           perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
 
 	mu      sync.Mutex
 	parties map[string]*party // by room

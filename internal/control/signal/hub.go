@@ -67,7 +67,7 @@ type Directory interface {
 	// Readmit is Admit for a client that has its session, and so need not be stored again.
 	Readmit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
 	// Holds reports whether a dial does better to wait here than to try another node.
-	Holds(protocol.Join) bool
+	Holds(roomID string, join protocol.Join) bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
 	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route
 	// Complained says that a room's Presence has a complaint.
@@ -89,17 +89,21 @@ type Hub struct {
 
 	config Config
 	door   door
-	turns  turns
+	// A client that is failing over waits for no newcomer's turn.
+	turns, resumeTurns turns
 
 	newBonds, leaves *perkey.Limiter[dialler]
 
-	connections atomic.Int64 // open channels that have not been refused
-	closed      atomic.Bool
-	signalled   moment
-	congestion  reach.Congestion // belongs to Unheard
-	crowds      reach.Crowds     // likewise
-	congested   atomic.Bool
-	spared      atomic.Bool
+	connections  atomic.Int64 // open channels that have not been refused
+	closed       atomic.Bool
+	signalled    moment
+	congestion   reach.Congestion // belongs to Unheard
+	crowds       reach.Crowds     // likewise
+	congested    atomic.Bool
+	confined     atomic.Bool
+	brief        atomic.Bool
+	spared       atomic.Bool
+	queuedPlaces atomic.Uint64
 
 	// mu is never held while a runner's lock is taken.
 	mu       sync.Mutex
@@ -124,9 +128,9 @@ func NewHub(config Config) *Hub {
 		counters["refused_"+string(code)], counters["ended_"+string(code)] = 0, 0
 	}
 	h := &Hub{
-		config: config, turns: turns{make(chan struct{}, turnsPerCore*shard.Cores()), config.Engine.Crowded},
+		config: config, turns: newTurns(config.Engine), resumeTurns: newTurns(config.Engine),
 		door: door{
-			newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice),
+			newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), resuming: config.Engine.NewPacer(shard.DialPrice),
 			refused: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice),
 		},
 		runners: map[string]*runner{}, active: map[*peer]struct{}{}, bonds: map[bondKey]*bond{}, counters: counters,

@@ -2,6 +2,7 @@ package signal
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -54,7 +55,7 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 		if !carried {
 			continue
 		}
-		if h.congestion.Add(contact); rationed && !reach.Monitored(now, p.runner.room) {
+		if h.congestion.Add(contact, p.address.As16()); rationed && !reach.Monitored(now, p.runner.room) {
 			continue
 		}
 		turn := p.watch(now, contact, keepsUp, &h.crowds)
@@ -73,15 +74,27 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 	h.crowds.EndTurn(now)
 	h.congestion.AddHeartbeats(heartbeats)
 	h.spared.Store(h.congestion.Spared())
+	h.queuedPlaces.Store(math.Float64bits(h.congestion.QueuedPlaces()))
 	h.congested.Store(h.congestion.EndTurn(now))
+	h.confined.Store(h.congestion.Confined())
+	h.brief.Store(h.congestion.Brief())
 	return unheard, lossy
 }
 
 // Congested reports whether the relay's network was full at the last call of Unheard.
 func (h *Hub) Congested() bool { return h.congested.Load() }
 
+// Confined reports whether that may have been a school's, as in reach.Congestion.
+func (h *Hub) Confined() bool { return h.confined.Load() }
+
+// Brief reports whether it may have been a hitch.
+func (h *Hub) Brief() bool { return h.brief.Load() }
+
 // Spared reports whether most clients were getting every packet then.
 func (h *Hub) Spared() bool { return h.spared.Load() }
+
+// QueuedPlaces is what reach.Congestion said of those then.
+func (h *Hub) QueuedPlaces() float64 { return math.Float64frombits(h.queuedPlaces.Load()) }
 
 // warmAfter prepares the cache for the peers that follow the first. Each is cold, and a relay has thousands.
 func warmAfter(peers []*peer) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 )
 
 const (
@@ -23,6 +25,10 @@ type turns struct {
 	taken chan struct{}
 	// crowded reports whether joins are waiting for the processors.
 	crowded func() bool
+}
+
+func newTurns(engine *shard.Engine) turns {
+	return turns{make(chan struct{}, turnsPerCore*shard.Cores()), engine.Crowded}
 }
 
 // turn is one join's.

@@ -33,12 +33,15 @@ var (
 type Claims struct {
 	Room, Member, Incarnation string
 	Expires                   time.Time
+	// Lesson, unless zero, is the start of the only lesson that it is for. A recorder's has the one that names its files.
+	Lesson int64 `json:",omitempty"`
 }
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
 	Room        string `json:"room"`
 	Incarnation string `json:"inc"`
+	Lesson      int64  `json:"lesson,omitempty"`
 }
 
 // Keyring signs with its first key and accepts all of them, so that keys can be
@@ -109,6 +112,7 @@ func (k *Keyring) Sign(c Claims) (string, error) {
 		},
 		Room:        c.Room,
 		Incarnation: c.Incarnation,
+		Lesson:      c.Lesson,
 	})
 	t.Header["kid"] = k.signingID
 	return t.SignedString(k.keys[k.signingID])
@@ -154,7 +158,7 @@ func (k *Keyring) read(text string) genuine {
 	if err != nil || c.ExpiresAt == nil || !slices.Contains(c.Audience, audience) {
 		return genuine{}
 	}
-	t := genuine{digest: digest, claims: Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time}}
+	t := genuine{digest: digest, claims: Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time, Lesson: c.Lesson}}
 	if t.keyID, _ = parsed.Header["kid"].(string); c.NotBefore != nil {
 		t.notBefore = c.NotBefore.Time
 	}

@@ -26,7 +26,9 @@ type Config struct {
 	FastPath []string
 	// Network bounds what all shards send together.
 	Network capacity.Network
-	Logger  *slog.Logger
+	// DedicatedCores says that nothing else takes time from them.
+	DedicatedCores bool
+	Logger         *slog.Logger
 }
 
 // RoomConfig describes a room on this relay.

@@ -35,6 +35,7 @@ const (
 type controlChannel struct {
 	*channel.Channel
 	busy          bool // it is among the shard's busyChannels
+	final         bool // see MarkFinal
 	allowance     rates.Allowance
 	gatherUntil   time.Duration // lessons' messages wait until then
 	rationedUntil time.Duration // signalling waits until then
@@ -51,7 +52,7 @@ type earlyValue struct {
 // SendValue queues a value on the control channel, also before the session is connected. It keeps the slice, and does not wait.
 // The value is lost if the connection has no channel, if that is full, or if it ends first.
 func (s *Session) SendValue(lane channel.Lane, value []byte) {
-	s.shard.commands.Post(func() { s.queueValue(lane, value) })
+	s.shard.commands.Defer(func() { s.queueValue(lane, value) })
 }
 
 // HasChannel reports whether the connection has a control channel that has not ended. It is settled before Connected.
@@ -198,6 +199,9 @@ func (s *Session) sendLastValues() {
 		last := bytes.Clone(s.channel.Poll(now, channel.Control, s.shard.outbox.Buffer()))
 		for range lastCopies {
 			s.sendOnChannel(append(s.shard.outbox.Buffer(), last...))
+		}
+		if s.channel.final && s.leg == nil && len(last) > 0 {
+			s.shard.farewells.add(now, s.path.Current(), last)
 		}
 	}
 }

@@ -3,11 +3,9 @@ package shard
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/channel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
@@ -78,12 +76,9 @@ func TestTheLastValueOutlivesTwoLostDatagrams(t *testing.T) { awaitTheLastValue(
 
 func TestTheLastValueOutlivesABurstOfLoss(t *testing.T) {
 	r, c := closeWithAValue(t, 10)
-	closed := udp.Now()
-	r.until("a second to pass", func() bool { return udp.Now()-closed > time.Second })
-	knownbug.Expect(t, "removed-member-sees-reconnecting", func(t testing.TB) {
-		if len(c.values) != 2 {
-			t.Error("the reason never came")
-		}
+	r.until("the last value", func() bool {
+		_ = c.channel.Send(channel.Control, []byte("still here"))
+		return len(c.values) == 2
 	})
 }
 
@@ -99,6 +94,7 @@ func closeWithAValue(t *testing.T, lost int) (*rig, *client) {
 	r.until("the first value", func() bool { return len(c.values) == 1 })
 	c.channelLoses = lost
 	c.session.SendValue(channel.Control, []byte("removed"))
+	c.session.MarkFinal()
 	c.session.Close()
 	return r, c
 }

@@ -37,7 +37,7 @@ func (s *Session) connect() {
 		} else {
 			s.inLine = true
 			// The line has a lock, for which a shard must not wait.
-			go s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Post(s.leaveLine) }})
+			go s.shard.engine.standbys.enqueue(waiter{begin: func() { s.shard.commands.Defer(s.leaveLine) }})
 		}
 	}
 }
@@ -69,6 +69,10 @@ func (s *shard) startHandshakes() {
 
 func (s *Session) startHandshake() {
 	commands, answer := &s.shard.commands, cmp.Or(s.answer, &transport.Answer{Channel: true})
+	post := commands.Post
+	if s.room.media == nil { // nobody waits for a standby
+		post = commands.Defer
+	}
 	s.handshake = transport.StartHandshake(transport.HandshakeConfig{
 		Identity: s.shard.engine.identity,
 		Peer:     answer.Fingerprint,
@@ -77,8 +81,8 @@ func (s *Session) startHandshake() {
 		Channel:  answer.Channel,
 		AllowsCM: s.config.AllowsCM,
 		Workers:  s.shard.engine.workers,
-		Send:     func(datagram []byte) { commands.Post(func() { s.sendFlight(datagram) }) },
-		Done:     func(keys transport.Keys, err error) { commands.Post(func() { s.handshakeDone(keys, err) }) },
+		Send:     func(datagram []byte) { post(func() { s.sendFlight(datagram) }) },
+		Done:     func(keys transport.Keys, err error) { commands.Defer(func() { s.handshakeDone(keys, err) }) },
 	})
 }
 

@@ -18,7 +18,7 @@ type LinkReport struct {
 func (e *Engine) SampleLinks(ctx context.Context) (reports []LinkReport) {
 	answers, asked := make(chan []LinkReport, len(e.shards)), 0
 	for _, s := range e.shards {
-		if s.shared.sessions.Load() > 0 && s.commands.Post(func() { answers <- s.sampleLinks() }) {
+		if s.shared.sessions.Load() > 0 && s.commands.Defer(func() { answers <- s.sampleLinks() }) {
 			asked++
 		}
 	}

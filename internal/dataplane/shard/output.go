@@ -56,6 +56,9 @@ func (s *Session) unsent(size int) {
 type output struct{ *Session }
 
 func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
+	if o.lulled {
+		o.endLull()
+	}
 	packet := o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index)
 	if o.dropClosedLeg(); o.leg != nil {
 		if packet = o.stamp(packet, expires); packet == nil {

@@ -22,7 +22,7 @@ const (
 
 // Contact says when a session's path last worked both ways. Reading it never waits for the shard.
 type Contact struct {
-	// SinceFeedback is the time since the client reported a packet as received, or since its media began.
+	// SinceFeedback is the time since the client reported a packet as received, or since its media began. It leaves out a lull: see media.Peer.Lull.
 	SinceFeedback time.Duration
 	// SinceAny also counts the replies to probes.
 	SinceAny time.Duration
@@ -41,13 +41,36 @@ type Contact struct {
 
 // Contact describes the session's path, and says whether it has carried media.
 func (s *Session) Contact() (Contact, bool) {
-	fedBack, replied := time.Duration(s.fedBack.Load()), time.Duration(s.replied.Load())
 	now := udp.Now()
+	fedBack, replied := min(now, time.Duration(s.fedBack.Load())), time.Duration(s.replied.Load())
 	return Contact{
 		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
 		Replies: s.replies.Load(), RoundTrip: time.Duration(s.roundTripMS.Load()) * time.Millisecond, Tunnelled: s.tunnelled.Load(),
 		Queued: s.queued.Load(), Losing: s.losing.Load(),
 	}, fedBack != 0
+}
+
+// noteFeedback follows the client's RTCP.
+func (s *Session) noteFeedback(arrival time.Duration) {
+	at := s.peer.LastFeedback()
+	if at <= s.reportedAt {
+		return
+	}
+	lull := s.peer.Lull(arrival)
+	s.reportedAt, s.lulled = at, lull > 0
+	s.fedBack.Store(int64(at + lull))
+	if queued := s.peer.Queued(); queued != s.queued.Load() {
+		s.queued.Store(queued)
+	}
+	if losing := s.peer.Losing(arrival); losing != s.losing.Load() {
+		s.losing.Store(losing)
+	}
+}
+
+// endLull counts the client's silence from a packet that it should report.
+func (s *Session) endLull() {
+	s.lulled = false
+	s.fedBack.Store(min(s.fedBack.Load(), int64(udp.Now())))
 }
 
 // SinceMedia is the time since the client's last SRTP or SRTCP, or since the session was opened. A firewall may pass checks alone.
@@ -73,7 +96,7 @@ func (s *Session) Delivery(take func(media.Delivery, netip.Addr)) {
 }
 
 // Probe sends a connected client an ICE check, without waiting.
-func (s *Session) Probe() { s.shard.commands.Post(s.probe) }
+func (s *Session) Probe() { s.shard.commands.Defer(s.probe) }
 
 // ProbeAfter is Probe in the first tick after a delay.
 func (s *Session) ProbeAfter(delay time.Duration) { s.shard.chores.after(delay, s.probe) }

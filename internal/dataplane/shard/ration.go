@@ -17,10 +17,11 @@ const (
 func (e *Engine) SetRationed(rationed bool) (was bool) { return e.rationed.Swap(rationed) }
 
 // SetQueue says for how long the relay's media holds up its packets to other nodes. It gives up more video for as long as that lasts.
-func (e *Engine) SetQueue(queue time.Duration) {
+// Brimful is as in capacity.Valve.
+func (e *Engine) SetQueue(queue time.Duration, brimful bool) {
 	e.estimating.Lock()
 	defer e.estimating.Unlock()
-	e.valve.Queue = queue
+	e.valve.Queue, e.valve.Brimful = queue, brimful
 }
 
 // ration holds when a session last sent a flight and a reply while the network was full.

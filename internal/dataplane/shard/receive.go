@@ -90,6 +90,7 @@ func (s *shard) handle(p *udp.Packet, place *arrival, now time.Duration) {
 		case session == nil:
 			s.count(DroppedUnknownSender)
 			s.followStray(p, kind)
+			s.repeatFarewell(p)
 		case kind == transport.DTLS:
 			session.handleDTLS(p)
 		default:
@@ -138,6 +139,7 @@ func (s *shard) handleCheck(p *udp.Packet, mapped netip.AddrPort) {
 	session := s.byUfrag[string(ufrag)]
 	if session == nil {
 		s.count(DroppedUnknownSender)
+		s.repeatFarewell(p)
 		return
 	}
 	role := s.responder.Role()
@@ -253,15 +255,7 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:
 		s.peer.ReceiveRTCP(p.Arrival, packet)
-		if at := int64(s.peer.LastFeedback()); at > s.fedBack.Load() {
-			s.fedBack.Store(at)
-			if queued := s.peer.Queued(); queued != s.queued.Load() {
-				s.queued.Store(queued)
-			}
-			if losing := s.peer.Losing(p.Arrival); losing != s.losing.Load() {
-				s.losing.Store(losing)
-			}
-		}
+		s.noteFeedback(p.Arrival)
 	}
 }
 

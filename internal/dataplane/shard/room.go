@@ -43,7 +43,7 @@ func newRoom(s *shard, config RoomConfig) *Room {
 	r.reweigh()
 	s.shared.rooms.Add(1)
 	if !config.Standby {
-		s.commands.Post(r.activate)
+		s.commands.Defer(r.activate)
 	}
 	return r
 }
@@ -151,7 +151,7 @@ func (r *Room) OpenSession(config SessionConfig) (*Session, error) {
 	s := &Session{shard: r.shard, room: r, config: config, ice: transport.NewCredentials(), opened: udp.Now(), weightless: config.Prepared}
 	_, _ = rand.Read(s.probeKey[:]) // it never fails
 	// Nothing can reach the session before its offer, so this need not wait.
-	if r.closed || !r.shard.commands.Post(s.open) {
+	if r.closed || !r.shard.commands.Defer(s.open) {
 		return nil, ErrClosed
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *Session) bool { return s.ended.Load() })

@@ -42,7 +42,9 @@ type Session struct {
 	legAt     netip.AddrPort
 	mediaAt   atomic.Int64 // its last authentic SRTP or SRTCP
 	handshake *transport.Handshake
+	lulled    bool // fedBack has a lull added
 
+	reportedAt         time.Duration   // when fedBack has none
 	srtp               srtpState       // the memory of sender and receiver
 	legs               []*tunnel.Leg   // all that it has had
 	channel            *controlChannel // nil unless it is connected, and has asked for one
@@ -135,11 +137,11 @@ func (s *Session) SetTutor(tutor bool) {
 
 // SetLinks gives the media.PeerConfig's UplinkBps and Downlink, for when the session's media starts.
 func (s *Session) SetLinks(uplinkBps int, downlink media.Downlink) {
-	s.shard.call(func() { s.uplinkBps, s.downlink = uplinkBps, downlink })
+	s.shard.commands.Defer(func() { s.uplinkBps, s.downlink = uplinkBps, downlink })
 }
 
 // Announce has the client told of an epoch when the session's media starts. It does not wait.
-func (s *Session) Announce(epoch uint64) { s.shard.commands.Post(func() { s.epoch = epoch }) }
+func (s *Session) Announce(epoch uint64) { s.shard.commands.Defer(func() { s.epoch = epoch }) }
 
 // Downlink is the peer's, and is not known while it carries no media.
 func (s *Session) Downlink() (link media.Downlink, known bool) {
@@ -203,12 +205,13 @@ func (s *Session) join() {
 	if s.phase != connected || s.room.media == nil {
 		return
 	}
-	s.fedBack.Store(int64(udp.Now()))
+	s.reportedAt, s.lulled = udp.Now(), false
+	s.fedBack.Store(int64(s.reportedAt))
 	peer := s.room.media.Join(udp.Now(), media.PeerConfig{
 		ID: s.config.ID, Tutor: s.config.Tutor, Records: s.config.Records, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
 		Numbering: s.numbering, Epoch: s.epoch,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
-		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
+		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, PlaysH264: !s.answer.LacksH264, LacksRED: s.answer.LacksRED,
 	})
 	if s.keys.Send.CM {
 		peer.UseCM()

@@ -64,6 +64,7 @@ type shard struct {
 
 	handshakes      int // running, and not yet done
 	awaitsHandshake []*Session
+	farewells       farewells
 	busyChannels    []*Session // those whose control channel has something to send or repeat
 	channelsDue     time.Duration
 
@@ -136,7 +137,7 @@ func (s *shard) run() {
 }
 
 // sleep waits for the next tick. With no media to carry there are no ticks, and
-// it waits for a packet instead. A command ends either wait.
+// it waits for a packet instead. A command ends either wait, but a deferred one only the second.
 func (s *shard) sleep() {
 	until, wakeOn := max(s.nextTick, s.restsUntil), (*udp.Conn)(nil)
 	if len(s.active) == 0 {
@@ -149,7 +150,8 @@ func (s *shard) sleep() {
 		s.shared.pressure.Store(0)
 	}
 	end := start
-	if start < until {
+	// A wake costs more than most commands do, so those that only the next tick needs wait for it.
+	if s.commands.Polled.Store(len(s.active) > 0); start < until && (len(s.active) > 0 || !s.commands.Pending()) {
 		s.waiter.Wait(until, wakeOn)
 		end = udp.Now()
 		s.slept += end - start

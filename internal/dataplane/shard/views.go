@@ -10,7 +10,7 @@ import (
 // SetViews lists every encoding that the client has agreed to receive, without waiting.
 // Each starts once its publisher carries media here.
 func (s *Session) SetViews(views []track.View) {
-	s.shard.commands.Post(func() {
+	s.shard.commands.Defer(func() {
 		now := udp.Now()
 		for _, old := range s.views {
 			if s.peer != nil && !slices.ContainsFunc(views, func(v track.View) bool { return v.SSRC == old.SSRC }) {
@@ -26,7 +26,7 @@ func (s *Session) SetViews(views []track.View) {
 
 // SetOff lists the client's own tracks that it has switched off, without waiting.
 func (s *Session) SetOff(off []track.Source) {
-	s.shard.commands.Post(func() {
+	s.shard.commands.Defer(func() {
 		if s.off = off; s.peer != nil {
 			s.peer.SetOff(udp.Now(), off)
 		}

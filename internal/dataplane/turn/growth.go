@@ -24,6 +24,8 @@ const (
 type growth struct {
 	stalls           [stallsToGrow]time.Duration // the latest last
 	rest, restsUntil time.Duration
+	size             int  // at the last stall
+	grown            bool // since it was last asked
 }
 
 // stalled takes a stall of a bond with so many connections, and reports whether to ask now.
@@ -32,15 +34,15 @@ func (g *growth) stalled(now time.Duration, size int) bool {
 		copy(g.stalls[:], g.stalls[1:])
 		g.stalls[stallsToGrow-1] = now
 	}
-	if size > bondSize/2 {
+	if g.grown && size < g.size || size > bondSize/2 {
 		g.rest, g.restsUntil = 0, 0 // the client can open more, so those that are cut for late resends are soon replaced
-		return false
 	}
-	if g.stalls[0] == 0 || now-g.stalls[0] > stallsWithin || now < g.restsUntil {
+	g.grown, g.size = g.grown || size > g.size && size >= leastToSpread, size
+	if size > bondSize/2 || g.stalls[0] == 0 || now-g.stalls[0] > stallsWithin || now < g.restsUntil {
 		return false
 	}
 	g.rest = min(max(firstRest, restGrowth*g.rest), longestRest)
-	g.restsUntil = now + g.rest
+	g.restsUntil, g.grown = now+g.rest, false
 	return true
 }
 

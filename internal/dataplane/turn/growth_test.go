@@ -39,3 +39,13 @@ func TestABondThatGrewIsRefilledWithoutARest(t *testing.T) {
 		}
 	}
 }
+
+// At 15% loss, many of the connections that are asked for come too late.
+func TestABondThatGrewOnlyALittleIsRefilledOnceItWears(t *testing.T) {
+	var g growth
+	for i, size := range []int{1, 1, 1, 4, 4, 3, 3, 2, 2} {
+		if asked := g.stalled(time.Duration(i+1)*time.Second, size); asked != (i == 2 || i == 5) {
+			t.Errorf("at stall %d, with %d connections, asked is %v", i, size, asked)
+		}
+	}
+}

@@ -55,6 +55,11 @@ func NTP(t time.Duration) uint64 {
 	return uint64(t/time.Second)<<32 | uint64(t%time.Second)<<32/uint64(time.Second)
 }
 
+// FromNTP undoes NTP.
+func FromNTP(ntp uint64) time.Duration {
+	return time.Duration(ntp>>32)*time.Second + time.Duration(ntp&(1<<32-1)*uint64(time.Second)>>32)
+}
+
 // ShortNTP is the middle 32 bits of an NTP time.
 func ShortNTP(ntp uint64) uint32 { return uint32(ntp >> 16) }
 

@@ -156,15 +156,18 @@ func (d *Dispatcher) done(name string, number uint64) {
 	d.settle(eventID{name, number})
 }
 
+// render gives a bill its room.Batch as Source.
 func render(roomID, outbox, metadata string, e room.Event) webhook.Event {
 	data := apiclient.EventData{Room: roomID, Lesson: apiclient.LessonIDOf(roomID, e.Lesson), Member: e.Member, Location: e.Location, Missing: e.Missing, Further: e.Further}
 	data.Metadata = json.RawMessage(metadata)
 	if e.Started != 0 {
 		data.Started = e.Started.Time()
 	}
+	var source any
 	switch {
 	case e.Type == room.LessonEnded:
 		data.Attendance = new(apiclient.AttendanceOf(roomID, e.Stays))
+		source = room.Batch{Room: roomID, Outbox: outbox, Events: []room.Event{e}, Metadata: metadata}
 	case e.Type == room.ReportReady:
 		if data.Location = apiclient.ReportPath(roomID, quality.Around(e.Started.Time(), e.At.Time())); e.Lesson != 0 {
 			data.Location += "&lesson=" + data.Lesson
@@ -175,5 +178,5 @@ func render(roomID, outbox, metadata string, e room.Event) webhook.Event {
 		data.Stay = new(apiclient.StayOf(roomID, e.Stays[0]))
 	}
 	encoded, _ := json.Marshal(data) // it has only plain fields
-	return webhook.Event{Outbox: outbox, Number: e.Number, Name: e.Name, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}
+	return webhook.Event{Outbox: outbox, Number: e.Number, Name: e.Name, Source: source, Type: string(e.Type), Timestamp: e.At.Time(), Data: encoded}
 }

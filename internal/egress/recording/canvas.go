@@ -1,18 +1,13 @@
 package recording
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"image"
 	"io"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -20,6 +15,9 @@ const (
 	// holdMS is how long a picture stays while the next ones are lost.
 	holdMS = 5000
 )
+
+// pictureBytes is the canvas in yuv420p.
+var pictureBytes = canvasSize.X * canvasSize.Y * 3 / 2
 
 // canvas lays the videos out. Each stretch of one format has an ffmpeg of its own to decode it: in one filter graph,
 // a change of size would restart every filter, and a change of codec is not possible at all.
@@ -36,7 +34,8 @@ type tile struct {
 	stays   []stay      // of a camera, to come
 	pieces  [][]Segment // to come, each of one format and with no frame missing
 	decoder *decoder
-	picture []byte // in yuv420p
+	coming  *decoder // of the first of those, once that is near
+	picture []byte   // in yuv420p
 	shown   bool
 }
 
@@ -59,18 +58,22 @@ func newCanvas(e *Exporter, r Cut) *canvas {
 	return c
 }
 
-// paint writes each picture of the recording. Screens that are shown at once form a grid within their area.
+// paint writes each picture of the recording. Screens and documents that are shown at once form a grid within their area.
 func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 	defer func() {
 		for _, t := range c.tiles {
-			_ = t.stop() // what it has yet to read is past the end
+			_, _ = t.decoder.stop(), t.coming.stop() // what they have yet to read is past the end
 		}
 	}()
 	const black, grey = 16, 128
-	luma := canvasSize.X * canvasSize.Y
+	luma := pictureBytes * 2 / 3
 	blank := append(slices.Repeat([]byte{black}, luma), slices.Repeat([]byte{grey}, luma/2)...)
-	picture := make([]byte, len(blank))
-	for n := range c.cut.LengthMS()*framesPerSecond/1000 + 1 {
+	picture := make([]byte, pictureBytes)
+	reel, err := newReel(w, c.cut.LengthMS()*framesPerSecond/1000+1)
+	if err != nil {
+		return cmp.Or(ctx.Err(), errFFmpegEnded)
+	}
+	for n := range reel.length {
 		copy(picture, blank)
 		at := c.cut.toRecording(timeOf(n))
 		var screens []*tile
@@ -79,7 +82,7 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 			case err != nil:
 				return err
 			case !t.shown || covers(t.hidden, at):
-			case t.Source == track.Screen:
+			case t.Source.Detailed():
 				screens = append(screens, t)
 			case t.seat(at):
 				c.draw(picture, t, 0, 1)
@@ -88,7 +91,7 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 		for cell, t := range screens {
 			c.draw(picture, t, cell, columnsFor(len(screens)))
 		}
-		if _, err := w.Write(picture); err != nil {
+		if picture, err = reel.add(n, picture); err != nil {
 			return cmp.Or(ctx.Err(), errFFmpegEnded)
 		}
 		if c.Progress != nil {
@@ -103,21 +106,25 @@ func pictureAt(ms int64) int64   { return (ms*framesPerSecond + 500) / 1000 }
 
 // advance brings a tile to the nth picture.
 func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
-	for len(t.pieces) > 0 && pictureAt(t.pieces[0][0].From) <= n {
-		if err := t.stop(); err != nil {
-			return err
-		}
-		if t.picture == nil {
-			t.picture = make([]byte, t.area.Dx()*t.area.Dy()*3/2)
-		}
+	for len(t.pieces) > 0 && pictureAt(t.pieces[0][0].From-startAheadMS) <= n {
 		var err error
-		if t.decoder, err = c.decode(ctx, t.pieces[0], t.Corrections, t.area.Size()); err != nil {
+		if t.coming == nil {
+			if t.coming, err = c.decode(ctx, t); err != nil {
+				return err
+			}
+		}
+		if t.coming.next > n {
+			break
+		}
+		err, t.decoder, t.coming, t.pieces = t.decoder.stop(), t.coming, nil, t.pieces[1:]
+		if err != nil {
 			return err
 		}
-		t.pieces = t.pieces[1:]
 	}
 	for d := t.decoder; t.decoder != nil && d.next <= n; d.next++ {
-		if _, err := io.ReadFull(d.pictures, t.picture); err == nil {
+		if picture, ok := <-d.pictures; ok {
+			d.spare <- t.picture
+			t.picture = picture
 			t.shown = true
 			continue
 		}
@@ -172,72 +179,4 @@ func shrink(row, from []byte, stride, by int) {
 		}
 		row[x] = byte(sum / (by * by))
 	}
-}
-
-// decoder gives one piece's pictures, at the canvas's rate and its tile's size.
-type decoder struct {
-	*process
-	pictures io.Reader
-	next     int64 // the number of the next one
-	cancel   context.CancelFunc
-	fed      chan error // of reading the archive
-}
-
-func (c *canvas) decode(ctx context.Context, piece []Segment, corrections []Correction, size image.Point) (*decoder, error) {
-	d := &decoder{next: pictureAt(piece[0].From), fed: make(chan error, 1)}
-	ctx, d.cancel = context.WithCancel(ctx)
-	// Its clock begins a picture early, since WebM has no time below zero.
-	origin := timeOf(d.next) - timeOf(1)
-	d.process = c.ffmpeg(ctx, strings.Fields(fmt.Sprintf("-copyts -threads 2 -probesize 32 -f webm -i pipe:0 -vf "+
-		"tpad=stop_mode=clone:stop=1,fps=%[1]d:start_time=%[4]f:eof_action=pass,scale=%[2]d:%[3]d:force_original_aspect_ratio=decrease:force_divisible_by=2,"+
-		"pad=%[2]d:%[3]d:-1:-1 -pix_fmt yuv420p -f rawvideo pipe:1", framesPerSecond, size.X, size.Y, 1.0/framesPerSecond))...)
-	input, err := d.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	if d.pictures, err = d.StdoutPipe(); err != nil {
-		return nil, err
-	}
-	if err := d.Start(); err != nil {
-		return nil, err
-	}
-	go func() {
-		defer input.Close()
-		w := bufio.NewWriterSize(input, 64<<10)
-		err := c.eachSegment(ctx, piece, func(s Segment, private []byte, frames []frame) error {
-			if s.File == piece[0].File {
-				_ = header{s.Format, private}.write(w, 0) // the flush tells
-			}
-			for i := range frames {
-				for _, correction := range corrections {
-					frames[i].at = correction.apply(frames[i].at)
-				}
-				frames[i].at = max(0, frames[i].at-origin)
-			}
-			if writeFrames(w, frames) != nil || w.Flush() != nil {
-				return errFFmpegEnded
-			}
-			return nil
-		})
-		if errors.Is(err, errFFmpegEnded) {
-			err = nil
-		}
-		d.fed <- err
-	}()
-	return d, nil
-}
-
-// stop ends a tile's decoder early. It fails if the archive did, and so cut the piece short.
-func (t *tile) stop() error {
-	d := t.decoder
-	if d == nil {
-		return nil
-	}
-	t.decoder = nil
-	d.cancel()
-	_ = d.wait() // it was killed
-	if err := <-d.fed; !errors.Is(err, context.Canceled) {
-		return err
-	}
-	return nil
 }

@@ -240,17 +240,22 @@ func fillRoom(t testing.TB, a archive.Archive, lessons int, lastMS int64) (last 
 		if i == int64(lessons)-1 {
 			length = lastMS
 		}
-		last = newScriptOf(t, a, at(from).UnixMilli(), at(from).UnixMilli(), 1, from, ann, sending("bob", track.Microphone, track.Camera))
-		for ms := from; ms < from+length; ms += 2000 {
-			for _, member := range []string{"ann", "bob"} {
-				last.sound(member, ms, min(ms+2000, from+length), ms > from)
-				last.video(member, ms, min(ms+2000, from+length), ms > from)
-			}
-			last.run(min(ms+2000, from+length))
-		}
-		last.finish(from + length)
+		last = fillLesson(t, a, from, length)
 	}
 	return last
+}
+
+func fillLesson(t testing.TB, a archive.Archive, from, length int64) *script {
+	s := newScriptOf(t, a, at(from).UnixMilli(), at(from).UnixMilli(), 1, from, ann, sending("bob", track.Microphone, track.Camera))
+	for ms := from; ms < from+length; ms += 2000 {
+		for _, member := range []string{"ann", "bob"} {
+			s.sound(member, ms, min(ms+2000, from+length), ms > from)
+			s.video(member, ms, min(ms+2000, from+length), ms > from)
+		}
+		s.run(min(ms+2000, from+length))
+	}
+	s.finish(from + length)
+	return s
 }
 
 func readLatest(t testing.TB, a archive.Archive) Recording {

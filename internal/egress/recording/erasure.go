@@ -113,20 +113,23 @@ func (f folder) purge(ctx context.Context, a archive.Archive, jobs room.Jobs) er
 	for seen, changed := map[string]bool{}, len(jobs) > 0; changed; {
 		files, err := a.Files(archive.WithHidden(ctx), f.name)
 		changed = false
+		var purges errgroup.Group
+		purges.SetLimit(readers / 2) // with those of other folders, it leaves running lessons half of an archive's turns
 		for _, file := range files {
 			first, _, isTrack := strings.Cut(strings.TrimPrefix(file.Name, f.name), "/")
-			var failed error
-			switch {
-			case seen[first] || isTrack && !jobs.Take(archive.Unescape(first)):
+			if seen[first] || isTrack && !jobs.Take(archive.Unescape(first)) {
 				continue
-			case isTrack:
-				_, failed = a.Remove(ctx, f.name+first+"/")
-			default:
-				failed = f.purgeNotes(ctx, a, file.Name, jobs)
 			}
-			seen[first], changed, err = true, true, cmp.Or(err, failed)
+			seen[first], changed = true, true
+			purges.Go(func() error {
+				if !isTrack {
+					return f.purgeNotes(ctx, a, file.Name, jobs)
+				}
+				_, err := a.Remove(ctx, f.name+first+"/")
+				return err
+			})
 		}
-		if err != nil {
+		if err := cmp.Or(err, purges.Wait()); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -29,6 +30,7 @@ func (w *world) erase(j room.Job) room.Job {
 func (w *world) wantWaiting(j room.Job, after time.Duration, want ...room.HolderKind) {
 	w.t.Helper()
 	time.Sleep(after)
+	synctest.Wait() // a round may be due at this very instant
 	var got []room.HolderKind
 	for _, h := range w.registry.Waiting(j) {
 		got = append(got, h.Kind)

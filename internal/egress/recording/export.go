@@ -19,9 +19,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/tether"
 )
 
-// encoders are ffmpeg's arguments, by the file's extension.
+// encoders are ffmpeg's arguments, by the file's extension. x264 gets its quickest search, with the tools that cost little and keep
+// the file small. A fixed quantiser needs no look ahead. See journal/export-speed.md.
 var encoders = map[string]string{
-	".mp4":  "-c:v libx264 -preset veryfast -c:a aac -b:a 128k -movflags +faststart",
+	".mp4": "-c:v libx264 -preset ultrafast -qp 25 -x264-params cabac=1:deblock=0,0:8x8dct=1:subme=1:bframes=3:b-adapt=0:b-pyramid=0 " +
+		"-c:a aac -aac_coder fast -b:a 128k -movflags +faststart",
 	".webm": "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -row-mt 1 -crf 32 -b:v 0 -c:a libopus",
 }
 
@@ -79,7 +81,7 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	canvas := newCanvas(e, r)
-	args := strings.Fields(fmt.Sprintf("-max_error_rate 1 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i pipe:0", canvasSize.X, canvasSize.Y, framesPerSecond))
+	args := strings.Fields("-max_error_rate 1 -f ivf -i pipe:0")
 	sounds := ""
 	for i, lane := range soundLanes(r.Tracks) {
 		paths, err := e.saveSound(ctx, lane, r, filepath.Join(dir, fmt.Sprint("sound", i)))
@@ -93,12 +95,13 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	if sounds != "" {
 		args = append(args, "-filter_complex", fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:attack=1[sound]", sounds, strings.Count(sounds, "[")), "-map", "[sound]")
 	}
-	encoder := e.ffmpeg(ctx, slices.Concat(args, []string{"-map", "0:v"}, output)...)
+	encoder := e.ffmpeg(ctx, slices.Concat(args, strings.Fields("-map 0:v -fps_mode vfr"), output)...)
 	encoder.Dir = dir
 	pictures, err := encoder.StdinPipe()
 	if err != nil {
 		return err
 	}
+	widen(pictures.(*os.File))
 	if err := encoder.Start(); err != nil {
 		return err
 	}
@@ -157,36 +160,27 @@ func (t *tail) Write(data []byte) (int, error) {
 
 // eachSegment gives the frames of each in turn, on the recording's clock. It reads ahead.
 func (e *Exporter) eachSegment(ctx context.Context, segments []Segment, take func(s Segment, private []byte, frames []frame) error) error {
-	type read struct {
+	type file struct {
+		Segment
 		private []byte
 		frames  []frame
-		err     error
 	}
-	var ahead []chan read
-	for i, segment := range segments {
-		for _, next := range segments[i+len(ahead) : min(len(segments), i+readers)] {
-			done := make(chan read, 1)
-			ahead = append(ahead, done)
-			go func() {
-				data, err := e.Archive.Read(ctx, next.File)
-				if err != nil {
-					done <- read{err: err}
-				} else if private, frames, err := readFile(data); err != nil {
-					done <- read{err: damaged(next.File, err)}
-				} else {
-					done <- read{private, frames, nil}
-				}
-			}()
+	for f, err := range readAhead(segments, readers, func(s Segment) (f file, err error) {
+		data, err := e.Archive.Read(ctx, s.File)
+		if f.Segment = s; err != nil {
+			return f, err
+		} else if f.private, f.frames, err = readFile(data); err != nil {
+			return f, damaged(s.File, err)
 		}
-		got := <-ahead[0]
-		ahead = ahead[1:]
-		for j := range got.frames {
-			got.frames[j].at += segment.From
-		}
-		if err := cmp.Or(got.err, ctx.Err()); err != nil {
+		return f, nil
+	}) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := take(segment, got.private, got.frames); err != nil {
+		for i := range f.frames {
+			f.frames[i].at += f.From
+		}
+		if err := take(f.Segment, f.private, f.frames); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -190,21 +191,25 @@ func TestAnExportWhoseLastWritesFailLeavesNoFile(t *testing.T) {
 	}
 }
 
-// BenchmarkExport exports five minutes of two cameras of 1280 by 720 at 1.5 Mbit/s, with a loss in each every 10 s.
-func BenchmarkExport(b *testing.B) {
-	const lengthMS, runMS = 300_000, 10_000
-	a := must(archive.Open(b.TempDir()))
-	video, sound := encodeVideo(b, track.VP8, "testsrc2=s=1280x720:r=30:d=10", "-b:v 1500k"), encodeSound(b, "sine=d=10")
-	s := newScript(b, a, 0, ann, sending("bob", track.Microphone, track.Camera))
-	for from := int64(0); from < lengthMS; from += runMS {
-		for _, member := range []string{"ann", "bob"} {
-			s.send(member, track.Camera, track.VP8, from, pictureMS, false, video)
-			s.send(member, track.Microphone, track.Opus, from, 20, true, sound[:runMS/20])
-		}
-	}
-	s.finish(lengthMS)
-	for b.Loop() {
-		e := Exporter{Archive: a, FFmpeg: "ffmpeg", Undecodable: func(err error) { b.Error(err) }}
-		check(b, e.Export(b.Context(), recordings(a)[0].Whole(), filepath.Join(b.TempDir(), "lesson.mp4")))
+func TestAnExportLeavesOutPicturesThatRepeatAndKeepsItsLength(t *testing.T) {
+	a := newArchive(t)
+	e, s := exporter(t, a), newScript(t, a, 0, sending("bob", track.Screen))
+	slides := encodeVideo(t, track.VP8, flashing("160x90", 1))
+	s.send("bob", track.Screen, track.VP8, 0, 1, false, slides[:12])
+	s.send("bob", track.Screen, track.VP8, 2100, 1, true, slides[12:])
+	s.finish(4000)
+	for _, e.FFmpeg = range []string{"ffmpeg", "ffmpeg-whip"} { // the oldest and the newest that CI has
+		t.Run(e.FFmpeg, func(t *testing.T) {
+			archivetest.Need(t, e.FFmpeg)
+			file := filepath.Join(t.TempDir(), "lesson.mp4")
+			check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
+			wantPicture(t, file, 800, 450, "dim", 0, "bright", 2100)
+			var start, length float64
+			var pictures int
+			probed := must(exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=start_time,duration,nb_frames", "-of", "csv=p=0", file).Output())
+			if must(fmt.Sscanf(string(probed), "%f,%f,%d", &start, &length, &pictures)); start != 0 || math.Abs(length-4) > 0.04 || pictures > 40 {
+				t.Errorf("it has %d pictures, for %v s from %v s on", pictures, length, start)
+			}
+		})
 	}
 }

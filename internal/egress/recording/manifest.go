@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"regexp"
 	"slices"
@@ -96,8 +97,7 @@ func (s *stretch) pauseSince(recorded int64) Span {
 func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest, error) {
 	manifest := Manifest{Room: room, Recordings: []Recording{}}
 	lessons, err := Lessons(ctx, a, room)
-	for _, lesson := range lessons {
-		r, err := lesson.Read(ctx, a)
+	for r, err := range ReadEach(ctx, a, lessons) {
 		if err == nil {
 			manifest.Recordings = append(manifest.Recordings, r)
 		} else if !errors.Is(err, ErrNoRecording) {
@@ -105,6 +105,11 @@ func ReadManifest(ctx context.Context, a archive.Archive, room string) (Manifest
 		}
 	}
 	return manifest, err
+}
+
+// ReadEach gives what Read does for each lesson, in their order.
+func ReadEach(ctx context.Context, a archive.Archive, lessons []Lesson) iter.Seq2[Recording, error] {
+	return readAhead(lessons, readers, func(l Lesson) (Recording, error) { return l.Read(ctx, a) })
 }
 
 // ErrNoRecording says that a lesson's recorders stored nobody.

@@ -78,7 +78,7 @@ func lesson(t testing.TB, cluster *harness.Cluster, room string, video []frame, 
 	return Config{Room: room, URLs: cluster.URLs(), Token: must(node.Token(ctx, room, "recorder", 0)).Token}
 }
 
-func await(t *testing.T, what string, holds func() bool) {
+func await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > patience {

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -98,4 +99,43 @@ func TestARelayOffersALessonWhoseRecorderIsThereForAnEarlierTake(t *testing.T) {
 	await(t, "a second offer", offeredAgain)
 	recorder, limit = "one", 0
 	await(t, "an offer to that recorder, though it is full", offeredAgain)
+}
+
+func TestAClaimOfAnEarlierLessonStoresNothingOfTheNext(t *testing.T) {
+	ctx, a, cluster := t.Context(), &memory{files: map[string][]byte{}}, harnesstest.Start(t, 1, "--shards=1")
+	node := cluster.Nodes[0].API()
+	join := func(member string) {
+		var token string
+		await(t, "a room and a token", func() bool {
+			_, unstored := node.PutRoom(ctx, "maths", api.RoomChange{Members: []api.Member{{ID: "ann"}, {ID: "ben"}}, Record: new(true)})
+			grant, err := node.Token(ctx, "maths", member, 0)
+			token = grant.Token
+			return unstored == nil && err == nil
+		})
+		t.Cleanup(must(client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: token, Audio: true})).Close)
+	}
+	claimAfter := func(earlier apiclient.Claim) (claim apiclient.Claim) {
+		await(t, "an offer", func() bool {
+			if claims, _ := node.ClaimLessons(ctx, "", 1); len(claims.Lessons) > 0 {
+				claim = claims.Lessons[0]
+			}
+			return claim.Lesson > earlier.Lesson
+		})
+		return claim
+	}
+	join("ann")
+	stale := claimAfter(apiclient.Claim{})
+	check(t, node.EndLesson(ctx, "maths"))
+	join("ben")
+	claimAfter(stale)
+
+	recording, stop := context.WithCancel(ctx)
+	defer stop()
+	stats, err := Record(recording, Config{
+		Room: "maths", URLs: stale.URLs, Token: stale.Token, Spool: must(archive.NewSpool(a, t.TempDir(), 1<<20, nil)),
+		Told: func(p client.Person) bool { t.Errorf("it was shown %s", p.Member); stop(); return true },
+	})
+	if stats.Files > 0 || err == nil || !strings.Contains(err.Error(), "the lesson was ended") {
+		t.Errorf("it stored %d files, and ended with %v", stats.Files, err)
+	}
 }

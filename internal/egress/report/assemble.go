@@ -95,6 +95,10 @@ func assemble(files map[string][]byte, period quality.Period, wanted selection, 
 	members = []quality.Member{}
 	maxAgeMS, heard, certain := 0, map[string]time.Time{}, map[string]bool{}
 	dropPoorerCopies(parts)
+	borders := period
+	if len(parts) > 0 && parts[0].From.Equal(period.From) { // a listed lesson begins with its first entry, which may be the end of a sample
+		borders.From = period.From.Add(-lessonGap)
+	}
 	for _, p := range parts {
 		if p.keepOnly(period); p.Lesson == 0 && wanted.lesson != 0 {
 			p.keepOnly(wanted.period)
@@ -114,7 +118,10 @@ func assemble(files map[string][]byte, period quality.Period, wanted selection, 
 		if dropOutdated(&m); wanted.lesson != 0 && !certain[m.ID] {
 			dropOtherLessons(&m, wanted.period.Lesson(), heard[m.ID])
 		}
-		members[i].Samples, members[i].Events = distinctSamples(m.Samples), m.Events
+		if m.Samples = distinctSamples(m.Samples); wanted.lesson == 0 && !wanted.period.From.IsZero() {
+			m.Samples = cutTo(borders, m.Samples)
+		}
+		members[i] = m
 	}
 	members = slices.DeleteFunc(members, func(m quality.Member) bool { return len(m.Samples)+len(m.Events) == 0 })
 	// Tutors come first, then students, then observers and assistants.
@@ -124,6 +131,17 @@ func assemble(files map[string][]byte, period quality.Period, wanted selection, 
 		members[i].Samples = quality.Thin(m.Samples, maxSamples)
 	}
 	return members, unreadable
+}
+
+// cutTo leaves a period its share of the samples on its borders, so that adjoining reports add up.
+func cutTo(period quality.Period, samples []quality.Sample) []quality.Sample {
+	samples = slices.DeleteFunc(samples, func(s quality.Sample) bool {
+		return s.DurationMS > 0 && (!s.Time.After(period.From) || !s.Start().Before(period.Until))
+	})
+	for i, s := range samples {
+		samples[i] = s.Until(period.Until).Since(period.From)
+	}
+	return samples
 }
 
 // dropPoorerCopies drops the samples of version 0.5 that another part has in full. A partner of that version left out the fields that it did not know.

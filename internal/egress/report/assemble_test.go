@@ -64,3 +64,28 @@ func TestACopyByVersion05HidesNoTimeInTheWaitingRoom(t *testing.T) {
 		t.Error(m.Diagnosis)
 	}
 }
+
+func TestTheReportsOfAdjoiningPeriodsAddUp(t *testing.T) {
+	began := time.Unix(1_900_000_000, 0).UTC()
+	whole, m := quality.Period{From: began, Until: began.Add(20 * time.Second)}, quality.Member{Person: ann}
+	for _, at := range []time.Time{began.Add(10 * time.Second), whole.Until} {
+		m.Samples = append(m.Samples, quality.Sample{
+			Time: at, DurationMS: 10_000, Relay: "a", Resends: 7, Sent: quality.Sent{Camera: 1001, Audio: 13}, Playback: quality.Playback{Freezes: 1, FrozenMS: 300, ConcealedMS: 99},
+		})
+	}
+	files := map[string][]byte{"a": (&part{Version: formatVersion, Period: whole, Members: []quality.Member{m}}).encode()}
+	totalsOf := func(periods ...quality.Period) (sum quality.Totals) {
+		for _, period := range periods {
+			members, _ := assemble(files, period, selection{period: period}, Erased{})
+			some := members[0].Totals
+			sum.Seconds, sum.Resends, sum.Sent, sum.Playback = sum.Seconds+some.Seconds, sum.Resends+some.Resends, sum.Sent.Plus(some.Sent), sum.Plus(some.Playback)
+		}
+		return sum
+	}
+	for _, seconds := range []int{3, 10, 17} {
+		border := began.Add(time.Duration(seconds) * time.Second)
+		if got := totalsOf(quality.Period{From: began, Until: border}, quality.Period{From: border, Until: whole.Until}); got != totalsOf(whole) {
+			t.Errorf("parted at %d s they have %+v, for %+v", seconds, got, totalsOf(whole))
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 )
 
 // noisySample varies each field about as a real link does, since the size of a file depends on that.
@@ -31,7 +32,7 @@ func steppedPair(b *testing.B, rooms, members int, lossy float64) (one, two *rel
 	one, two = &relay{}, &relay{}
 	one.others, two.others = []*relay{two, two}, []*relay{one, one}
 	for name, r := range map[string]*relay{"one": one, "two": two} {
-		r.install(Config{Relay: name, Disk: directory(b), DiskBytes: 1e10, Keep: day, Now: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler)}, nil)
+		r.install(Config{Relay: name, Disk: directory(b), DiskBytes: 1e10, Keep: day, Now: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler)}, &archivetest.Registry{})
 	}
 	return one, two, func() {
 		now = now.Add(time.Second)

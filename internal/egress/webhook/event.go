@@ -22,6 +22,8 @@ type Event struct {
 	Name string `json:"-"`
 	// Kept is how long it is known to have waited before it is offered, by monotonic clocks.
 	Kept time.Duration `json:"-"`
+	// Source is for Config.Sending.
+	Source any `json:"-"`
 
 	Type      string          `json:"type"`
 	Timestamp time.Time       `json:"timestamp"`

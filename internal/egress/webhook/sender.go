@@ -44,7 +44,7 @@ type Config struct {
 
 	// The rest is optional.
 	CurrentSecrets func() []string              // replaces Secrets for each request
-	Sending        func(context.Context, Event) // comes before each request, with no Data
+	Sending        func(context.Context, Event) // comes before an event's first request, with no Data
 	Transport      http.RoundTripper
 	Now            func() time.Time // the time of day
 	Log            *slog.Logger
@@ -232,7 +232,7 @@ func (s *Sender) next() (d *delivery, wait time.Duration) {
 }
 
 func (s *Sender) try(ctx context.Context, d *delivery) {
-	if s.config.Sending != nil {
+	if s.config.Sending != nil && d.tries == 0 {
 		s.config.Sending(ctx, d.event)
 	}
 	result := s.post(ctx, d.event.ID(), d.body)

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// uplinkMemory is twice the oldest resend that can be appealed, so that none of its origins is forgotten.
-	uplinkMemory = 10 * time.Second
+	// A lesson's published packets are remembered for uplinkMemory, and the last leastUplinked however old, which is minutes of thin media.
+	uplinkMemory, leastUplinked = 10 * time.Second, 1 << 13
 	// witnessPatience allows for every load generator asking at once.
 	witnessPatience = time.Minute
 )
@@ -32,9 +32,10 @@ type plea interface {
 // appeals holds a lesson's resends that were too old, and its streams that began without a
 // keyframe. The network can only add to an age, so all other resends were in time.
 type appeals struct {
-	uplink []uplinked // oldest first
-	open   []*appeal
-	starts []*startAppeal
+	uplink     []uplinked    // oldest first
+	remembered time.Duration // it has every packet from then on
+	open       []*appeal
+	starts     []*startAppeal
 	// inspecting is what a tap is showing the checker, for lodge.
 	inspecting inspected
 }
@@ -61,8 +62,8 @@ type appeal struct {
 }
 
 func (a *appeals) arrived(at time.Duration, number check.Number, datagram []byte, keyframe bool) {
-	for len(a.uplink) > 0 && at-a.uplink[0].at > uplinkMemory {
-		a.uplink = a.uplink[1:]
+	for len(a.uplink) > leastUplinked && at-a.uplink[0].at > uplinkMemory {
+		a.uplink, a.remembered = a.uplink[1:], a.uplink[0].at+1
 	}
 	a.uplink = append(a.uplink, uplinked{number, at, witness.MarkOf(datagram), keyframe})
 }
@@ -71,8 +72,11 @@ func (a *appeals) mark() uint64 { return uint64(witness.MarkOf(a.inspecting.data
 
 func (a *appeals) lodge(late check.LateResend) {
 	lodged := &appeal{LateResend: late, relay: a.inspecting.relay, resend: witness.MarkOf(a.inspecting.datagram)}
-	for _, u := range a.uplink {
-		if late.Age < uplinkMemory/2 && u.SSRC == late.SSRC && int16(u.Seq-late.Seq) >= 0 {
+	for _, u := range slices.Backward(a.uplink) {
+		if u.at < late.Origin || late.Origin < a.remembered {
+			break
+		}
+		if u.SSRC == late.SSRC && int16(u.Seq-late.Seq) >= 0 {
 			lodged.origins = append(lodged.origins, u.mark)
 		}
 	}

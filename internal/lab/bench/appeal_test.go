@@ -39,11 +39,30 @@ func TestOnlyAWitnessWhoSawItLeaveInTimeClearsALateResend(t *testing.T) {
 		a.arrived(0, check.Number{SSRC: 7, Seq: 0}, datagram(after), false)
 		a.arrived(0, check.Number{SSRC: 8, Seq: 65535}, datagram(other), false)
 		a.inspecting.datagram = datagram(resend)
-		a.lodge(check.LateResend{Number: check.Number{SSRC: 7, Seq: 65535}, Age: 600 * ms, Limit: 400 * ms})
+		a.lodge(check.LateResend{Number: check.Number{SSRC: 7, Seq: 65535}, Origin: 0, Limit: 400 * ms})
 		a.open[0].hear(c.seen)
 		var age report.Promise
 		if a.judge(&age); age.Violations != c.violations {
 			t.Errorf("%s: %d violations, want %d", name, age.Violations, c.violations)
+		}
+	}
+}
+
+func TestAResendThatTheNetworkHeldForLongIsClearedOnlyIfItsOriginsAreRemembered(t *testing.T) {
+	const every, resend = 200 * time.Millisecond, 1 << 40
+	for packets, violations := range map[int]uint64{300: 0, leastUplinked + 300: 1} {
+		var a appeals
+		testimony := seen{resend: once(every)}
+		for i := range packets {
+			a.arrived(time.Duration(i)*every, check.Number{SSRC: 7, Seq: uint16(i)}, datagram(uint64(i)), false)
+			testimony[witness.Mark(i)] = once(0)
+		}
+		a.inspecting.datagram = datagram(resend)
+		a.lodge(check.LateResend{Number: check.Number{SSRC: 7}, Origin: 0, Limit: 2 * every})
+		a.open[0].hear(testimony)
+		var age report.Promise
+		if a.judge(&age); age.Violations != violations {
+			t.Errorf("after %d packets: %d violations, want %d", packets, age.Violations, violations)
 		}
 	}
 }

@@ -193,7 +193,7 @@ func (r *run) joinInStep(ctx context.Context, start time.Duration) error {
 	var longest time.Duration
 	for _, rooms := range r.scenario.Rooms {
 		if !rooms.Late {
-			longest = max(longest, rooms.JoinOver)
+			longest = max(longest, rooms.JoinOver+rooms.ArriveOver)
 		}
 	}
 	origin := start - r.scenario.Warmup - joinAllowance - longest
@@ -204,15 +204,23 @@ func (r *run) joinInStep(ctx context.Context, start time.Duration) error {
 	return ctx.Err()
 }
 
-// admit starts the early or the late lessons, each at its time.
+// admit starts the people of the early or the late lessons, each at their time.
 func (r *run) admit(ctx context.Context, origin time.Duration, late bool) {
-	lessons := slices.DeleteFunc(slices.Clone(r.lessons), func(l *lesson) bool { return l.Rooms.Late != late })
-	slices.SortStableFunc(lessons, func(a, b *lesson) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
-	for _, l := range lessons {
-		if late && l.JoinAt >= r.scenario.Duration || !sleepUntil(ctx, origin+l.JoinAt) {
+	var people []*person
+	for _, l := range r.lessons {
+		for _, p := range l.people {
+			if l.Rooms.Late == late && l.People[p.seat].Start == 0 {
+				people = append(people, p)
+			}
+		}
+	}
+	due := func(p *person) time.Duration { return p.lesson.JoinAt + p.lesson.People[p.seat].After }
+	slices.SortStableFunc(people, func(a, b *person) int { return cmp.Compare(due(a), due(b)) })
+	for _, p := range people {
+		if late && due(p) >= r.scenario.Duration || !sleepUntil(ctx, origin+due(p)) {
 			return
 		}
-		l.worker.mail.Post(l.join)
+		p.arrive()
 	}
 }
 
@@ -223,7 +231,7 @@ func (r *run) admitLatecomers(ctx context.Context, start time.Duration) {
 			if after := l.People[p.seat].Start; after > 0 {
 				r.background.Go(func() {
 					if sleepUntil(ctx, start+after) {
-						l.worker.mail.Post(func() { p.join(l.worker.now) })
+						p.arrive()
 					}
 				})
 			}

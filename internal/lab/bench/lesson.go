@@ -64,14 +64,6 @@ func (l *lesson) created(budget media.Budget) {
 	}
 }
 
-func (l *lesson) join() {
-	for _, p := range l.people {
-		if l.People[p.seat].Start == 0 {
-			p.join(l.worker.now)
-		}
-	}
-}
-
 func (l *lesson) named(member string) *person {
 	for _, p := range l.people {
 		if p.member == member {

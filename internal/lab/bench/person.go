@@ -53,6 +53,12 @@ type person struct {
 
 func (p *person) String() string { return fmt.Sprintf("room %s, %s", p.lesson.Name, p.member) }
 
+// arrive is join from any goroutine.
+func (p *person) arrive() {
+	w := p.lesson.worker
+	w.mail.Post(func() { p.join(w.now) })
+}
+
 func (p *person) join(now time.Duration) {
 	if p.left {
 		return
@@ -61,7 +67,7 @@ func (p *person) join(now time.Duration) {
 	p.down, p.up = p.access.NewPipesWith(&l.worker.thread.buffers)
 	p.joinedAt, p.leaveAt = now, standin.Never
 	if l.Rooms.Stay > 0 {
-		p.leaveAt = now + l.Rooms.Stay
+		p.leaveAt = now + l.Rooms.Stay - l.People[p.seat].After
 	}
 	p.standin.Join(now)
 	p.connect()

@@ -280,6 +280,16 @@ func TestARepairedPacketAgesFromTheOneThatShowedTheGap(t *testing.T) {
 	}
 }
 
+func TestAThinStreamIsJudgedHoweverLongTheNetworkHoldsIt(t *testing.T) {
+	const every, packets = 200 * time.Millisecond, 1500
+	c := newCall(roomy)
+	for seq := range uint16(packets) {
+		c.tutor.Arrived(time.Duration(seq)*every, marshal(published(seq, oneByteProfile)))
+	}
+	c.student.Sent(packets*every, relayed(published(0, oneByteProfile)), 1000)
+	c.expect(t, 0, 0, 0)
+}
+
 func TestLongStreamsWrapInBoundedMemoryWithoutAllocating(t *testing.T) {
 	c := newCall(roomy)
 	arrived, sent := marshal(published(0, oneByteProfile)), relayed(published(0, oneByteProfile))

@@ -38,7 +38,8 @@ type Number struct {
 // LateResend is a resend that was too old by the times that the Room was given.
 type LateResend struct {
 	Number
-	Age, Limit  time.Duration
+	Origin      time.Duration // from which its age runs
+	Limit       time.Duration
 	Description string
 }
 
@@ -211,7 +212,7 @@ func (m *Member) Sent(at time.Duration, plain []byte, size int) Kind {
 	if age := at - rec.origin; age > budget.MaxAge {
 		description := m.describe(at, p, "resent at the age of %v, over %v", age, budget.MaxAge)
 		if m.room.OnLate != nil {
-			m.room.OnLate(LateResend{Number{p.ssrc, p.seq}, age, budget.MaxAge, description})
+			m.room.OnLate(LateResend{Number{p.ssrc, p.seq}, rec.origin, budget.MaxAge, description})
 		} else {
 			promises.Age.Violate("%s", description)
 		}
@@ -243,7 +244,7 @@ func (m *Member) identify(at time.Duration, plain []byte) (packet, *record, Kind
 	}
 	rec := from.stream.find(p.seq)
 	if rec == nil {
-		m.violate(identical, at, p, "no such packet reached the relay in the last %v", memory)
+		m.violate(identical, at, p, "no such packet reached the relay among its stream's last %d, or in the last %v", keptRecords, memory)
 		return p, nil, Unknown
 	}
 	fingerprint := p.withoutTransportSeq().fingerprint()

@@ -10,7 +10,8 @@ const (
 	// limit, and the pause of a relay that had a batch ready to send.
 	memory = 10 * time.Second
 
-	minRecords = 256
+	// keptRecords are remembered however old. That is minutes of thin media, which a full network can hold for so long.
+	minRecords, keptRecords = 256, 2048
 	// maxRecords is the most that 16-bit numbers can tell apart.
 	maxRecords = 1 << 15
 	// firstCycle keeps extended numbers above zero, which marks an empty record.
@@ -71,7 +72,7 @@ func (s *stream) arrived(at time.Duration, seq uint16, fingerprint uint64) {
 // claim frees the slot for a number, in a larger ring if its record is still needed.
 func (s *stream) claim(at time.Duration, number int64) *record {
 	for old := s.slot(number); old.number != 0; old = s.slot(number) {
-		if at-old.origin > memory || len(s.records) == maxRecords {
+		if at-old.origin > memory && len(s.records) >= keptRecords || len(s.records) == maxRecords {
 			delete(s.versions, old.number)
 			break
 		}

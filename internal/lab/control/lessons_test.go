@@ -90,7 +90,7 @@ func (l *lessons) run(ctx context.Context, i int, due time.Time) {
 			r.Calls.Note(room.Call{ID: rand.Text()[:12], Sent: r.Used}, r.Used)
 			return edit(r)
 		})
-		_, waitsErr := node.Waits(ctx)
+		_, waitsErr := node.WaitsSince(ctx, changed.Revision)
 		return changed, cmp.Or(err, waitsErr)
 	}
 	tend := func(edit func(*room.Room)) {
@@ -121,7 +121,7 @@ func (l *lessons) run(ctx context.Context, i int, due time.Time) {
 		var tokens errgroup.Group
 		for range members {
 			tokens.Go(func() error {
-				_, err := node.Update(ctx, id, func(*room.Room) error { return nil })
+				_, err := node.UpdateSeldom(ctx, id, func(*room.Room) (bool, error) { return false, nil })
 				return err
 			})
 		}

@@ -59,24 +59,27 @@ func (s *timings) print(b *testing.B, what string) {
 	}
 }
 
-// atRate starts calls on schedule whether or not earlier ones have ended, and times
-// each from when it was due. So a stall counts against every call that it delays.
+// paced starts n calls evenly over a span, whether or not earlier ones have ended, and waits for all.
+func paced(n int, span time.Duration, call func(i int, due time.Time)) {
+	var calls sync.WaitGroup
+	for i, began := 0, time.Now(); i < n; i++ {
+		due := began.Add(span / time.Duration(n) * time.Duration(i))
+		time.Sleep(time.Until(due))
+		calls.Go(func() { call(i, due) })
+	}
+	calls.Wait()
+}
+
+// atRate times each call from when it was due. So a stall counts against every call that it delays.
 func atRate(b *testing.B, what string, n int, call func(i int) error) {
 	var all timings
 	const periodSeconds = 20
 	periods := make([]timings, (n-1) / *rate / periodSeconds + 1)
-	var calls sync.WaitGroup
-	began := time.Now()
-	for i := range n {
-		due := began.Add(time.Duration(i) * time.Second / time.Duration(*rate))
-		time.Sleep(time.Until(due))
-		calls.Go(func() {
-			err := call(i)
-			all.add(time.Since(due), err)
-			periods[i / *rate / periodSeconds].add(time.Since(due), nil)
-		})
-	}
-	calls.Wait()
+	paced(n, time.Duration(n)*time.Second/time.Duration(*rate), func(i int, due time.Time) {
+		err := call(i)
+		all.add(time.Since(due), err)
+		periods[i / *rate / periodSeconds].add(time.Since(due), nil)
+	})
 	for i := range periods {
 		if testing.Verbose() {
 			periods[i].print(b, fmt.Sprintf("  from %d s", i*periodSeconds))

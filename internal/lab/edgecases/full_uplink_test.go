@@ -100,7 +100,7 @@ rooms: [{name: pairs, count: 4, people: [{link: clean, camera: false}, {link: de
 expect: {pairs.shown_low: {max: 0.25}, pairs.late_frames: {max: 0.16}, pairs.video_kbps: {min: 900}}`, nil)
 }
 
-// Without the worker, which withholds stale sound, the browser stays late long after the dip.
+// Without the worker, which catches up with stale sound, the browser stays late long after the dip.
 func TestOneDipLeavesNoLastingDelay(t *testing.T) {
 	t.Parallel()
 	play(t, browsers+`

@@ -2,6 +2,7 @@ package edgecases
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
@@ -94,10 +95,22 @@ func TestLinksThatShareOnlyAnAddressKeepTheirRates(t *testing.T) {
 
 func TestLossyLinksAtASchoolsAddressKeepTheirRatesOnEverySeed(t *testing.T) {
 	t.Parallel()
-	var lost float64
-	for seed := 700; seed < 720 && lost <= 0.05; seed++ {
+	lostOn := func(t *testing.T, seed int) float64 {
 		together, apart := besideASchool(t, seed)
-		lost = 1 - together["lossy"].VideoKbps/apart["lossy"].VideoKbps
+		return 1 - together["lossy"].VideoKbps/apart["lossy"].VideoKbps
+	}
+	var shares [20]float64
+	t.Run("seeds", func(t *testing.T) {
+		for i := range shares {
+			t.Run(fmt.Sprint(700+i), func(t *testing.T) {
+				t.Parallel()
+				shares[i] = lostOn(t, 700+i)
+			})
+		}
+	})
+	lost := slices.Max(shares[:])
+	for seed := 724; seed < 764 && lost <= 0.05; seed++ { // About one seed in 20 shows it, so those may all pass.
+		lost = lostOn(t, seed)
 	}
 	knownbug.Over(t, "groups-miss-on-some-seeds", "the share of the rate that is lost", lost, 0.05, 0.3)
 }
@@ -154,9 +167,6 @@ expect: {class.late_frames: {max: 0.025}, pairs.late_frames: {max: 0.01}}
 
 func TestACrowdWithNoCommonNetworkKeepsItsFramesInTime(t *testing.T) {
 	t.Parallel()
-	file := browsers + "duration: 30s\nshared: {cell: {down: 8Mbps, up: 8Mbps, queue: 30ms}}\nrooms:\n"
-	for i := range 25 {
-		file += fmt.Sprintf("  - {name: r%d, start: %dms, people: [{link: clean}, {link: wifi2, via: cell, address: n%[1]d}]}\n", i, 400*i)
-	}
-	knownbug.Over(t, "crowd-with-no-network", "the share of late frames", simulate(t, file, sim.Options{}).Report.Total.LateFrames, 0.01, 0.6)
+	file := strangers("down: 8Mbps, up: 8Mbps, queue: 30ms")
+	knownbug.Over(t, "crowd-with-no-network", "the share of late frames", simulate(t, file, sim.Options{}).Report.Total.LateFrames, 0.01, 0.2)
 }

@@ -7,9 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
 // wandering is a trace whose rate in the chosen directions is a random walk between 250 kbit/s and 6 Mbit/s.
@@ -81,7 +78,7 @@ duration: 25s
 warmup: 10s
 links: {radio: {delay: 20ms, buffer: 300000, trace: '`+trace+`'}}
 rooms: [{name: pairs, count: 4, people: [{link: clean}, {link: radio, camera: false}]}]
-expect: {pairs.late_audio: {max: 0.25}}`, nil)
+expect: {pairs.late_audio: {max: 0.06}}`, nil)
 }
 
 // dipAndFall is a lesson on a downlink that dips for a second, and then falls for good.
@@ -110,9 +107,9 @@ func TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue(t *testing.T) {
 	play(t, dipAndFall(t, 8000, 210, 6000)+"expect: {pairs.late_audio: {max: 0.11}, pairs.late_frames: {max: 0.3}}", nil)
 }
 
-// The bound is what the relay had before it gave such links a window.
+// The bounds are what the relay had before it gave such links a window.
 func TestALinkThatHasMovedLosesNoMoreSoundInAFall(t *testing.T) {
 	t.Parallel()
-	late := simulate(t, dipAndFall(t, 8000, 140, 6000), sim.Options{}).Report.Total.LateAudio
-	knownbug.Over(t, "second-fall-delays-sound", "the share of late audio", late, 0.075, 0.17)
+	play(t, dipAndFall(t, 8000, 140, 6000)+"expect: {pairs.late_audio: {max: 0.075}}", nil)
+	play(t, dipAndFall(t, 8000, 115, 6000)+"expect: {pairs.late_audio: {max: 0.135}}", nil)
 }

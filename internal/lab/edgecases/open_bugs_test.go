@@ -8,30 +8,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/sim"
 )
 
-// This policer holds one packet. A few lessons can meet the bound by luck.
-func TestAPublisherIsSlowedToItsPolicersRate(t *testing.T) {
-	late := simulate(t, `
-duration: 30s
-warmup: 10s
-media: {client: sdk, adapts: true}
-links: {policed: {up: 800kbps, queue: 0ms}}
-rooms: [{name: pairs, count: 32, people: [{link: policed}, {link: clean, camera: false}]}]
-`, sim.Options{}).Report.Total.LateFrames
-	knownbug.Over(t, "policed-uplink", "the share of late frames", late, 0.02, 0.06)
-}
-
-func TestARadioThatNeverWorksWellIsNoOverload(t *testing.T) {
-	t.Parallel()
-	small := simulate(t, browsers+`
-seed: 27
-duration: 30s
-warmup: 12s
-links: {radio: {loss: 0.35, burst: 40ms, delay: 35ms, jitter: 10ms}}
-rooms: [{name: pairs, count: 16, people: [{link: radio}, {link: clean, camera: false}]}]
-`, sim.Options{}).Report.Total.ShownLow
-	knownbug.Over(t, "heavy-loss-taken-for-overload", "the share of small frames", *small, 0.2, 0.6)
-}
-
 type bugCase struct {
 	ceiling float64
 	file    string

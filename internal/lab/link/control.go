@@ -19,8 +19,8 @@ const (
 type control interface {
 	// allows is how many packets may be in flight, and the least time between two.
 	allows(now time.Duration) (window int, gap time.Duration)
-	// learn takes a packet's fate, and the packets delivered so far.
-	learn(now time.Duration, p flowPacket, delivered int)
+	// learn takes a packet's fate, the packets delivered so far, and those still in flight.
+	learn(now time.Duration, p flowPacket, delivered, flying int)
 }
 
 func newControl(kind scenario.Control, flow int) control {
@@ -59,7 +59,7 @@ func (c *lossBased) follow(now time.Duration, p flowPacket, keeps, growth float6
 
 type reno struct{ lossBased }
 
-func (r *reno) learn(now time.Duration, p flowPacket, _ int) { r.follow(now, p, 0.5, 1/r.window) }
+func (r *reno) learn(now time.Duration, p flowPacket, _, _ int) { r.follow(now, p, 0.5, 1/r.window) }
 
 // cubic follows RFC 9438, without HyStart.
 type cubic struct {
@@ -67,7 +67,7 @@ type cubic struct {
 	top, friendly float64 // the window before the last cut, and what Reno's rate would need
 }
 
-func (c *cubic) learn(now time.Duration, p flowPacket, _ int) {
+func (c *cubic) learn(now time.Duration, p flowPacket, _, _ int) {
 	const scale, keeps = 0.4, 0.7
 	before := c.window
 	t := (now - c.cutAt).Seconds() - math.Cbrt(c.top*(1-keeps)/scale)
@@ -78,7 +78,7 @@ func (c *cubic) learn(now time.Duration, p flowPacket, _ int) {
 	}
 }
 
-// bbr is an outline of BBR's first version. It paces at the best recent rate of delivery, and ignores loss.
+// bbr is an outline of BBR's first version. It paces at the best recent rate of delivery. For a round after a loss, it sends only as many packets as arrive.
 type bbr struct {
 	rates             [10]float64 // the best of each recent round, in packets a second
 	round, roundEnds  int
@@ -87,6 +87,8 @@ type bbr struct {
 	phaseAt           time.Duration
 	leastRTT, leastAt time.Duration
 	drainsUntil       time.Duration
+	lostAt            time.Duration
+	conserved         int // the window of that round, or zero
 }
 
 const (
@@ -109,14 +111,24 @@ func (b *bbr) allows(now time.Duration) (int, time.Duration) {
 		paceGain, windowGain = bbrStartGain, bbrStartGain
 	}
 	window := min(int(windowGain*rate*b.leastRTT.Seconds())+bbrHeadroom, maxWindow)
+	if b.conserved > 0 {
+		window = min(window, b.conserved)
+	}
 	if now < b.drainsUntil {
 		window = bbrLeastWindow
 	}
 	return window, time.Duration(float64(time.Second) / (paceGain * rate))
 }
 
-func (b *bbr) learn(now time.Duration, p flowPacket, delivered int) {
+func (b *bbr) learn(now time.Duration, p flowPacket, delivered, flying int) {
+	if p.sentAt > b.lostAt {
+		b.conserved = 0
+	}
 	if !p.delivered {
+		if b.conserved == 0 {
+			b.lostAt = now
+		}
+		b.conserved = max(flying, 1)
 		return
 	}
 	rtt := now - p.sentAt

@@ -58,7 +58,7 @@ func (f *competingFlow) next() time.Duration {
 		if f.now = at; packet.delivered {
 			f.confirmed++
 		}
-		f.control.learn(f.now, packet, f.confirmed)
+		f.control.learn(f.now, packet, f.confirmed, f.inFlight.Len())
 	}
 }
 

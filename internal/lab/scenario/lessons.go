@@ -24,6 +24,7 @@ type Person struct {
 	Seat
 	Index   int // among all of the scenario's people
 	Tutor   bool
+	After   time.Duration // its lesson's JoinAt
 	Nominal Nominal
 }
 
@@ -64,7 +65,7 @@ func (s *Scenario) Lessons() []Lesson {
 			for j, seat := range rooms.Seats {
 				own := rooms.Media.wireBpsOf(seat)
 				lesson.People = append(lesson.People, Person{
-					Seat: seat, Index: people, Tutor: j == 0,
+					Seat: seat, Index: people, Tutor: j == 0, After: rooms.ArriveOver * time.Duration(j) / time.Duration(len(rooms.Seats)-1),
 					Nominal: Nominal{SubscribedBps: everyone - own, PublishedBps: own, OnePersonBps: rooms.Media.WireBps()},
 				})
 				people++

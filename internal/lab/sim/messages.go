@@ -42,9 +42,7 @@ func (l *lesson) reportLinks() {
 			last := c.sampled
 			c.sampled = c.peer.Stats()
 			links[seat] = &standin.Link{DownLoss: c.sampled.Down.LossSince(last.Down), UpLoss: c.sampled.Up.LossSince(last.Up), RTT: c.sampled.RTT}
-			if c.sampled.Short {
-				links[seat].LimitBps = c.sampled.EstimateBps
-			}
+			links[seat].LimitBps = c.sampled.LimitBps
 		}
 	}
 	for seat, p := range l.people {

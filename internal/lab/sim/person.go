@@ -72,7 +72,7 @@ func (p *person) signal() {
 	if l.now >= l.open.To {
 		p.leave()
 	}
-	if p.left || p.Start > 0 && l.now < l.run.measured.From+p.Start {
+	if p.left || l.now < l.open.From+p.After || p.Start > 0 && l.now < l.run.measured.From+p.Start {
 		return
 	}
 	if !p.joined {

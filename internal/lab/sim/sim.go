@@ -95,7 +95,7 @@ func Run(s *scenario.Scenario, options Options) (*Result, error) {
 	for _, plan := range plans {
 		for _, p := range plan.People {
 			if !plan.Rooms.Late && p.Start == 0 {
-				joined = max(joined, runStart+plan.JoinAt+joinRoundTrips*r.roundTrip(p))
+				joined = max(joined, runStart+plan.JoinAt+p.After+joinRoundTrips*r.roundTrip(p))
 			}
 		}
 	}

@@ -17,11 +17,10 @@ const (
 	pipeline = 55 * time.Millisecond
 )
 
-// The rules of web/sdk/worker/stale.js, but for a clock that pauses.
+// The rules of web/sdk/worker/catch-up.js, but that a rush is left out as it comes.
 const (
-	staleAfter, staleMemory = 300 * time.Millisecond, 2200 * time.Millisecond
-	drainsBy, drainsWithin  = 150 * time.Millisecond, 500 * time.Millisecond
-	drainsFor, floorCreep   = 2 * staleMemory, 0.02
+	spellBeyond, spellMost, spellOver = 110 * time.Millisecond, 300 * time.Millisecond, time.Second
+	mostAhead                         = 40 * time.Millisecond
 )
 
 // soundBuffer says how long a browser holds a picture back for the sound that goes with it.
@@ -34,19 +33,18 @@ type soundBuffer struct {
 	newest, heardAt     time.Duration // the newest packet's send time, and the arrival of the last that was played
 	playout, pictureLag time.Duration // from a send
 
-	passed, slowest runningMin // the second of negated delays
-	floor, staleAt  time.Duration
+	shift, slippedAt time.Duration // by which the worker makes timestamps later, and when it last grew
 }
 
-// take takes a packet, and the least buffer that the page asks for. It reports whether a worker withholds it.
+// take takes a packet, and the least buffer that the page asks for. It reports whether a worker leaves it out.
 func (b *soundBuffer) take(now, sent, least time.Duration, worker bool) (withheld bool) {
 	if sent < b.newest { // A resend sizes nothing.
 		return false
 	}
-	delay, step := now-sent, sent-b.newest
-	if b.newest = sent; worker && b.stale(now, delay, step) {
+	if b.newest = sent; worker && b.restamp(now, sent, least) {
 		return true
 	}
+	delay := now - sent - b.shift
 	b.quickest.add(sent, delay)
 	quickest := b.quickest.since(sent - soundMemory)
 	if now-b.sampledAt > soundSample {
@@ -56,24 +54,29 @@ func (b *soundBuffer) take(now, sent, least time.Duration, worker bool) (withhel
 	elapsed := float64(min(now-b.heardAt, soundSample))
 	b.playout = max(b.playout-time.Duration(catchUp*elapsed), delay, quickest+max(b.target, least))
 	most := time.Duration(lipSync * elapsed)
-	b.pictureLag += min(max(b.playout-b.pictureLag, -most), most)
+	b.pictureLag += min(max(b.playout+b.shift-b.pictureLag, -most), most)
 	b.heardAt = now
 	return false
 }
 
-func (b *soundBuffer) stale(now, delay, step time.Duration) bool {
-	sent := now - delay
-	b.floor = min(delay, b.floor+time.Duration(floorCreep*float64(step)))
-	b.slowest.add(now, -delay)
-	falls := -b.slowest.since(now-drainsWithin)-delay > drainsBy
-	if delay-b.passed.since(sent-staleMemory) > staleAfter {
-		b.staleAt = sent
-		return true
+// restamp changes the shift so that a packet looks on time, and reports whether that takes its place.
+func (b *soundBuffer) restamp(now, sent, least time.Duration) (leftOut bool) {
+	quickest := b.quickest.since(sent - soundMemory)
+	if quickest == Never {
+		return false
 	}
-	if falls && sent-b.staleAt < drainsFor && delay-b.floor > staleAfter {
-		return true
+	late, room := now-sent-b.shift-quickest, max(b.target-soundBucket, soundBucket, least)
+	tolerated := max(min(b.target+spellBeyond, spellMost), least+2*soundBucket)
+	if now-b.slippedAt < spellOver {
+		tolerated = room
 	}
-	b.passed.add(sent, delay)
+	switch {
+	case late > tolerated:
+		b.shift, b.slippedAt, b.longest = b.shift+late-room, now, max(b.longest, tolerated)
+	case late < 0 && b.shift > mostAhead:
+		b.shift += late
+		return -late > soundBucket/2
+	}
 	return false
 }
 

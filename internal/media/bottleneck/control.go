@@ -32,6 +32,8 @@ type load struct {
 	// mean is over the members, and busy over their bits, so that it leaves out those whose cameras are off.
 	mean, busy unit.Rate
 	members    int
+	// together says that the members have lately lost packets in the same rounds.
+	together bool
 }
 
 // control finds the share at which a group leaves its link no queue.
@@ -48,6 +50,7 @@ type control struct {
 	cuts     int       // since the link was last calm
 	carried  unit.Rate // the most at any of those
 	known    unit.Rate // what the link is taken to carry with no queue
+	members  int       // in the last round
 	grown    int       // rounds since a cut, or since the link was last far from full
 	// vain says that the last cut was obeyed, and did not help. before is the share without it.
 	vain   bool
@@ -86,8 +89,12 @@ func (c *control) steer(l load, past *signs) {
 	if c.borneFor--; c.borneFor < 0 {
 		c.borneWait = 0
 	}
+	if c.rate > 0 && l.members > c.members { // The first to be found had only their part of the link.
+		c.known = max(c.known, l.peaks/2)
+	}
+	c.members = l.members
 	c.deep = c.deep || l.wait > 2*fullWait && c.rate > 0 && c.cuts == 0
-	switch c.full = l.wait > c.borneWait+min(max(c.buffer/2, fullWait/3), fullWait) || l.loss > c.mostLoss(l); {
+	switch c.full = l.wait > c.borneWait+min(max(c.buffer/2, fullWait/3), fullWait) || l.loss > c.mostLoss(l, l.wait); {
 	case !c.full:
 		c.grow(l)
 	case c.rate == 0:
@@ -100,9 +107,14 @@ func (c *control) steer(l load, past *signs) {
 	}
 }
 
-// mostLoss allows for chance, which is large in a small group on lossy radios.
-func (c *control) mostLoss(l load) float64 {
-	most := c.borneLoss + max(fullLoss, math.Sqrt(c.borneLoss/float64(l.members)))
+// mostLoss allows for chance, which is large in a small group on lossy radios. Loss that comes
+// with no wait, and to each member at other times, is their radios' and no share would end it.
+func (c *control) mostLoss(l load, wait time.Duration) float64 {
+	borne := c.borneLoss
+	if wait <= fullWait/3 && !l.together {
+		borne = max(borne, meter.WorstChance)
+	}
+	most := borne + max(fullLoss, math.Sqrt(borne/float64(l.members)))
 	if c.deep {
 		return max(most, meter.WorstChance)
 	}
@@ -113,7 +125,10 @@ func (c *control) mostLoss(l load) float64 {
 func (c *control) lasts(l load, past *signs) bool {
 	full := 0
 	for ago := range window {
-		if past.wait(ago) > fullWait || past.loss(ago) > c.mostLoss(l) {
+		if past.wait(ago) > fullWait || past.loss(ago) > c.mostLoss(l, past.wait(ago)) {
+			full++
+		}
+		if past.loss(ago) > meter.WorstChance/2 && past.wait(ago) > fullWait/3 { // An overflow counts twice.
 			full++
 		}
 	}
@@ -160,6 +175,9 @@ func (c *control) backOff(l load) {
 		return
 	}
 	to := min(c.rate.Times(cut), max(l.busy.Times(1/cut), c.rate/2))
+	if c.cuts < obeyed/2 { // The members cut for heavy loss themselves, and a picture that pauses takes seconds to return.
+		to = max(to, min(c.rate, pictureShare).Times(cut))
+	}
 	if c.drains(l) {
 		to = c.rate
 	}

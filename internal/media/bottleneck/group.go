@@ -62,7 +62,7 @@ func (g *group) expels(m *member) bool {
 // recruit takes in those who agree with the group, and returns the others.
 func (g *group) recruit(loose []*member) []*member {
 	return slices.DeleteFunc(loose, func(m *member) bool {
-		if g.fits(m) {
+		if g.fits(m) && (!m.restless() || m.signs.agreeTwice(&g.signs, m.rounds)) {
 			g.add(m)
 		}
 		return m.group != nil
@@ -79,7 +79,7 @@ func (g *group) add(members ...*member) {
 // endRound steers the share, if at least so many members are confirmed.
 func (g *group) endRound(least int) {
 	g.steered = true
-	l := load{wait: g.signs.wait(0), loss: g.signs.recentLoss(), members: len(g.members)}
+	l := load{wait: g.signs.wait(0), loss: g.signs.recentLoss(), together: loseTogether(g.members), members: len(g.members)}
 	var squares unit.Rate
 	for _, m := range g.members {
 		l.peaks += m.peak

@@ -82,6 +82,41 @@ func TestThousandsOfStrangersOnOneNetworkAreNotGrouped(t *testing.T) {
 	}
 }
 
+func TestALastBurstOfLossIsNoSwampedLinkOnceNothingIsSent(t *testing.T) {
+	c := newCrowd(16)
+	most := c.play(census*3, func(i int) Sample {
+		switch last := census + i; {
+		case c.round < last:
+			return Sample{Lost: 1, Sent: 20, Rate: leastShare}
+		case c.round == last:
+			return Sample{Lost: 8, Sent: 20, Rate: leastShare}
+		}
+		return Sample{Rate: leastShare}
+	})
+	if most > 0 {
+		t.Errorf("%d had a share", most)
+	}
+}
+
+// jitter is a wait that all have in common, and that is too short for a queue.
+func (c *crowd) jitter() time.Duration { return time.Duration(c.round/leastRounds%2) * 4 * ms }
+
+func TestLossWithNoQueueGivesAShareOnlyIfAllHaveItTogether(t *testing.T) {
+	for _, people := range []int{8, 16, 60} {
+		random, radios, policed := rand.New(rand.NewPCG(1, 2)), newCrowd(people), newCrowd(people)
+		if most := radios.play(300, func(int) Sample {
+			return Sample{Wait: radios.jitter(), Lost: random.IntN(2) * random.IntN(21), Sent: 40, Rate: unit.Mbps}
+		}); most > 0 {
+			t.Errorf("%d of %d on radios had a share", most, people)
+		}
+		if most := policed.play(census*2, func(int) Sample {
+			return Sample{Wait: policed.jitter(), Lost: 3 + random.IntN(5), Sent: 40, Rate: unit.Mbps}
+		}); most < people {
+			t.Errorf("%d of %d behind a policer had a share", most, people)
+		}
+	}
+}
+
 func TestTwoSchoolsAmongStrangersGetAGroupEach(t *testing.T) {
 	const school, people = 25, 500
 	c, others := newCrowd(people), strangers(people)

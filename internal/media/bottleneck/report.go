@@ -71,7 +71,7 @@ type Reporter struct {
 func (r *Reporter) Next(samples [directions]Sample) (shares [directions]Share, due bool) {
 	r.quiet, r.calm = r.quiet+1, r.calm+1
 	for _, s := range samples {
-		if s.Wait > fullWait/2 || s.loss() > fullLoss {
+		if s.troubled() {
 			r.calm = 0
 		}
 	}
@@ -90,5 +90,7 @@ func (r *Reporter) OnVerdict(v Verdict) { r.verdict, r.answered, r.unanswered = 
 
 // Shares are those in force.
 func (r *Reporter) Shares() [directions]Share { return r.verdict.Shares }
+
+func (s Sample) troubled() bool { return s.Wait > fullWait/2 || s.loss() > fullLoss }
 
 func (s Sample) loss() float64 { return float64(s.Lost) / float64(max(s.Sent, 1)) }

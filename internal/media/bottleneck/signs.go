@@ -136,6 +136,26 @@ func commonLoss(members []*member, ago int) (mean float32) {
 	return mean
 }
 
+// loseTogether reports that when one member has lately lost packets, most of the others have too.
+// That is 9 in 10 behind a policer or a short buffer, and 5 or 6 on the worst radios.
+func loseTogether(members []*member) bool {
+	const most = 0.7
+	var all, shared float32
+	for ago := range window / 2 {
+		var loss, losers, heard float32
+		for _, m := range members {
+			if ago < m.rounds {
+				heard++
+			}
+			if own := m.signs.losses[ago]; own > 0 {
+				loss, losers = loss+own, losers+1
+			}
+		}
+		all, shared = all+loss, shared+loss*(losers-1)/max(heard-1, 1)
+	}
+	return shared > most*all
+}
+
 // firstSorted fills values from the first members that were there so many rounds ago.
 func firstSorted(values []float32, members []*member, ago int, value func(*signs) float32) []float32 {
 	for _, m := range members {

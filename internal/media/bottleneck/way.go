@@ -47,18 +47,22 @@ func (w *way) invite(g *group) {
 	for _, m := range w.members {
 		waits, loss := m.signs.wait(0) > fullWait, m.signs.recentLoss() > max(fullLoss, g.signs.recentLoss()/4)
 		alike := waits && g.signs.wait(0) > fullWait || loss && g.signs.recentLoss() > fullLoss
-		if !m.confirmed() && alike {
+		if !m.confirmed() && alike && !m.restless() {
 			m.visit(g)
 		}
 	}
 }
 
 func (w *way) endRound(random *rand.Rand) {
+	calm := len(w.groups) > 0
 	for _, g := range w.groups {
-		g.members = g.members[:0]
+		g.members, calm = g.members[:0], calm && g.signs.recentLoss() < fullLoss && g.signs.wait(0) < fullWait/3
 	}
 	var loose []*member
 	for _, m := range w.members {
+		if calm {
+			m.noteOwnTrouble()
+		}
 		if m.endRound(); m.group != nil {
 			m.group.members = append(m.group.members, m)
 		} else if m.troubled() {

@@ -35,6 +35,7 @@ type controller struct {
 	tolerated time.Duration // the queue that is no congestion
 	delay     delayMeter
 	sampler   sampler
+	overload  overload
 	share     bottleneck.Share
 	// narrowerAt is when the link had a queue or loss that its group had not. It is zero once the estimate is back at the share.
 	narrowerAt time.Duration

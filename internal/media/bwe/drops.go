@@ -17,10 +17,8 @@ const (
 	stressedExcess = 0.04
 	// dropSigmas makes a false alarm rare at sixteen reports a second.
 	dropSigmas = 4
-	// leastOverload is a sender too small to be the cause of heavy loss. A queue can still slow it.
+	// leastOverload carries sound and a small encoding, with their repair.
 	leastOverload = 300 * unit.Kbps
-	// deliveredMemory is the time over which the delivered rate fades by half.
-	deliveredMemory = 300 * ms
 )
 
 // dropMeter spots a policer, a shallow buffer or a full queue: all drop packets
@@ -28,32 +26,16 @@ const (
 // or into a queue, while a bad radio link drops any. Only the first loss of a
 // run counts, so a burst is one piece of evidence.
 type dropMeter struct {
-	stressed, calm, overall meter.Average
+	stressed, calm meter.Average
 	// What was sent before the last cut says nothing of the present pace.
 	cutAt time.Duration
-
-	deliveredBytes        int
-	deliveredFrom, lastAt time.Duration
 }
 
 // add takes the fate of a send. follows says that the one before it arrived.
 func (m *dropMeter) add(s *feedback.Send, arrived, follows, queued bool) {
-	if s.At < m.cutAt {
+	if s.At < m.cutAt || !follows {
 		return
 	}
-	if m.deliveredFrom == 0 {
-		m.deliveredFrom = s.At
-	}
-	if span := m.lastAt - m.deliveredFrom; span > 2*deliveredMemory {
-		m.deliveredBytes, m.deliveredFrom = m.deliveredBytes/2, m.lastAt-span/2
-	}
-	if m.lastAt = s.At; arrived {
-		m.deliveredBytes += int(s.Size)
-	}
-	if !follows {
-		return
-	}
-	m.overall.Count(!arrived, overallMemory)
 	tally := &m.calm
 	if s.Is(feedback.Rushed) || queued {
 		tally = &m.stressed
@@ -68,13 +50,12 @@ func (m *dropMeter) add(s *feedback.Send, arrived, follows, queued bool) {
 
 // limit reports whether the pace is what loses packets, and the rate to back off
 // from. The evidence then starts afresh.
-func (m *dropMeter) limit(now time.Duration, pace, least unit.Rate, queued bool) (unit.Rate, bool) {
-	overloaded := m.overall.Exceeds(meter.WorstChance, dropSigmas)
-	if !overloaded && !m.stressLoses() {
+func (m *dropMeter) limit(now time.Duration, pace, delivered unit.Rate, queued bool) (unit.Rate, bool) {
+	if !m.stressLoses() {
 		return 0, false
 	}
-	if span := m.lastAt - m.deliveredFrom; (overloaded || queued) && span > 0 {
-		pace = min(pace, max(unit.RateOf(m.deliveredBytes, span), least))
+	if queued {
+		pace = min(pace, delivered)
 	}
 	*m = dropMeter{cutAt: now}
 	return pace, true

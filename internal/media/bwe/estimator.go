@@ -3,6 +3,7 @@
 package bwe
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -39,6 +40,7 @@ type Estimator struct {
 	drops   dropMeter
 	rival   rival
 	prober  prober
+	pairs   pairMeter  // which outlast the rival's
 	trains  trainMeter // only while windowed
 	fall    fall
 	route   route
@@ -48,7 +50,9 @@ type Estimator struct {
 	roundTrip  minimum
 
 	warnedUntil time.Duration
+	rushLostAt  time.Duration // the last loss of a packet that left close behind others
 
+	missed   int // packets since the last arrival
 	overfill overfill
 	repeated float64 // by TCP
 
@@ -86,7 +90,14 @@ func (e *Estimator) floor() unit.Rate {
 	if e.share.Rate > 0 && (e.narrowerAt == 0 || e.delay.ordered) {
 		return 0
 	}
-	return e.rival.least(e.updatedAt)
+	return min(e.rival.least(e.updatedAt), cmp.Or(e.overload.cap, ample))
+}
+
+// Contested reports a rival, or the queue that may become one: on a link that is much wider than the estimate.
+func (e *Estimator) Contested() bool { return e.HasRival() || e.outnumbered() }
+
+func (e *Estimator) outnumbered() bool {
+	return e.floor() != 0 && e.rival.pairs.rate() > e.estimate*wideGain && !e.fillsAlone()
 }
 
 // OnReported makes an Estimator a feedback.Observer.
@@ -102,6 +113,7 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 	}
 	if arrival.Received {
 		e.rival.pairs.add(&e.delay, s.At, arrival.At, int(s.Size))
+		e.pairs.add(&e.delay, s.At, arrival.At, int(s.Size))
 		e.delay.add(s.At, arrival.At, int(s.Size), follows)
 		e.sampler.addWait(&e.delay)
 		if e.windowed {
@@ -112,9 +124,15 @@ func (e *Estimator) OnReported(s *feedback.Send, arrival wire.Arrival, follows b
 		}
 	}
 	if arrival.Received || e.overtakes {
-		e.sampler.count(0, 1)
+		if e.sampler.count(0, 1); s.At > e.overload.foundAt {
+			e.overload.count(e.missed, e.delay.queue)
+		}
+		e.missed = 0
 	} else {
 		e.sampler.count(1, 0)
+		if e.missed++; s.Is(feedback.Rushed) {
+			e.rushLostAt = s.At
+		}
 	}
 	if !s.Is(feedback.Probe) {
 		e.drops.add(s, arrival.Received, follows, e.delay.queue > congestedQueue)
@@ -135,6 +153,15 @@ func (e *Estimator) Pace() unit.Rate {
 		return e.sharedPace()
 	}
 	return max(e.pace(), min(e.estimate, e.floor())*rivalPace)
+}
+
+// PaceBesideNewRival is zero unless others have just filled a steady link. What the publisher
+// made before it heard of that has their queue ahead, and no time to wait in the relay as well.
+func (e *Estimator) PaceBesideNewRival(now time.Duration) unit.Rate {
+	if !e.outnumbered() || e.HeldBack() || !e.fall.wasSteady(now) && !e.fall.recent(now) {
+		return 0
+	}
+	return e.estimate * rivalPace
 }
 
 // Sender is the state of the sending side as a report comes.
@@ -169,19 +196,15 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 	}
 	elapsed := e.observe(now)
 	e.rival.observe(now, elapsed, &e.delay, e.estimate, sender.Paused)
-	if e.fall.steady() {
+	if e.fall.steady() && !e.Capped() {
 		e.rival.chance = min(sender.Loss, meter.WorstChance)
 	}
 	e.raise(e.floor(), byFloor)
-	least := leastOverload
-	if e.rival.swamped(now) || e.share.Rate > 0 {
-		least = minEstimate
-	}
-	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), least, e.delay.queue > congestedQueue); found {
+	if to, found := e.drops.limit(now, min(e.estimate, demand*maxGain), max(e.arrived.Rate(), leastOverload), e.delay.queue > congestedQueue); found {
 		e.rival.yield(to * lossBackoff)
 		e.limit(now, to*lossBackoff, byLoss)
 	}
-	if e.congested && overflowing > 0 && overflowing < e.estimate*overflowCut {
+	if e.congested && overflowing > 0 && overflowing < e.estimate {
 		e.followOverflow(now, overflowing)
 	} else {
 		e.steer(now, elapsed, sender)
@@ -193,6 +216,7 @@ func (e *Estimator) Update(now time.Duration, sender Sender) {
 		e.limit(now, to, byOverfill)
 	}
 	e.raise(e.floor(), byFloor)
+	e.watchOverload(now, elapsed, sender)
 	e.fall.observe(now, e.estimate, demand, e.congested || e.rival.loses(overflowLoss))
 	e.settleWarning(now)
 	e.holdToShare(now)

@@ -18,8 +18,6 @@ const (
 	aftermath = 2 * time.Second
 	// floodLasts is how long a publisher takes to hear of its new limit, and to send what it had encoded by then.
 	floodLasts = 500 * ms
-	// overflowCut is the most that is left of an estimate that an overflow cuts. Above it, the queue's own rules are enough.
-	overflowCut = 0.6
 	// A queue of up to noisyQueue leaves measuredShare of the rate to which the link fell.
 	noisyQueue, measuredShare = 80 * ms, 0.93
 	// The link is back at backAt of its old rate.
@@ -28,8 +26,6 @@ const (
 	returnProbe, returnGap = 25 * ms, 500 * ms
 	// After ownProbes have come no faster than ownGain times the estimate, the bottleneck is this sender's own.
 	ownProbes, ownGain = 3, 1.5
-	// Nobody else needs room to grow there, so all of it is filled, less what clears a backlog of up to mostBacklog in a second.
-	mostBacklog = 300 * ms
 )
 
 // fall remembers the rate that a link had before it suddenly shrank. A mobile link
@@ -168,10 +164,10 @@ func (e *Estimator) ProbeForReturn(now time.Duration) (started bool) {
 	return true
 }
 
-// Fill is the part of a short link that publishers are asked to fill, while video waits so long in the relay.
-func (e *Estimator) Fill(backlog time.Duration) unit.Rate {
+// Fill is the part of a short link that publishers are asked to fill. On its own bottleneck, nobody else needs room to grow.
+func (e *Estimator) Fill() unit.Rate {
 	if e.fall.down() && e.fall.held >= ownProbes {
-		return unit.Rate(1 - min(backlog, mostBacklog).Seconds())
+		return 1
 	}
 	return FillShare
 }

@@ -9,9 +9,8 @@ import (
 // journal/moving-links.md has what each rule here gains.
 const (
 	// A link has moved if a packet has waited movedWait, while it carried under backAt of what it did, and that queue has gone. Both rates are of a motionSpan.
+	// It is restless if that was a convincingQueue, and stays so for as long as it moves.
 	movedWait, motionSpan = 100 * ms, 200 * ms
-	// It is restless if that was a convincingQueue, or as soon as the next begins within restlessWithin.
-	restlessWithin = 15 * time.Second
 	// thinAfter is how long a link may be full at under leastFloor, and still be in a dip.
 	thinAfter = time.Second
 	// restlessFill is the part of its usual limit that the publisher on such a link is given.
@@ -64,7 +63,7 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 	}
 	m.age += m.span
 	if !m.slow && m.age > baseSpan && waited > movedWait && carries < m.carried*backAt {
-		if within(restlessWithin, m.movedAt) || m.motion == Restless {
+		if m.motion == Restless {
 			m.restlessAt = sent
 		}
 		m.slow, m.carried, m.longest = true, 0, 0
@@ -98,8 +97,19 @@ func (c *controller) Motion() Motion {
 // MayWindow reports whether a window would keep the link's queue short. Behind a download's, it would never open.
 // And an unbearableQueue that lasts for as long again is made of what passes the window.
 // On a link that stays thin, the window's own queue would stand, and pass for a download's.
-func (e *Estimator) MayWindow() bool {
-	return e.ownsQueue() && e.rival.floor == 0 && e.delay.motion.thin < thinAfter && e.delay.motion.stuck < unbearableQueue
+// A lossy link's cover would break at the ladder's pace, so there both may last twice as long.
+func (e *Estimator) MayWindow(lossy bool) bool {
+	thin, stuck := e.delay.motion.thin, e.delay.motion.stuck
+	if lossy {
+		thin, stuck = thin/2, stuck/2
+	}
+	return e.ownsQueue() && e.rival.floor == 0 && thin < thinAfter && stuck < unbearableQueue
+}
+
+// Clogged reports a restless link that is thin, and whose own queue would make any video late. Beside video, it would take seconds to drain.
+// Without sound no report would follow, so that holds only for as long as the queue is.
+func (e *Estimator) Clogged(now time.Duration) bool {
+	return e.delay.queue > max(convincingQueue, now-e.updatedAt) && e.estimate < leastFloor && e.Motion() == Restless && !e.HasRival()
 }
 
 // EmptyRTT is the round trip with no queue. It follows a route that has changed.
@@ -118,11 +128,12 @@ func (e *Estimator) followLink(elapsed time.Duration) bool {
 
 // WithMargin lowers the limit of a restless uplink, whose video would otherwise have its usual rate. The relay can put no window
 // before that queue. So the limit also falls with the queue, and with each moment that the link has been silent.
-func (u *Uplink) WithMargin(limit, usual unit.Rate, silent time.Duration) unit.Rate {
+// spared is the part of the link that its repair leaves.
+func (u *Uplink) WithMargin(limit, usual, spared unit.Rate, silent time.Duration) unit.Rate {
 	if u.Motion() != Restless {
 		return limit
 	}
-	limit *= restlessFill
+	limit *= restlessFill * spared
 	if waited := u.delay.queue + silent - uplinkQueue; waited > 0 {
 		limit = min(limit, usual).Times(1 - float64(waited)/float64(unbearableQueue))
 	}

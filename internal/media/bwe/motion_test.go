@@ -19,7 +19,8 @@ func TestOnlyALinkThatSlowsDownHasMoved(t *testing.T) {
 	}{
 		"a small link that is overfilled": {[]spell{{11 * time.Second, 600, 500}, {2 * time.Second, 600, 1500}, {5 * time.Second, 600, 100}, {time.Second, 600, 1500}}, Steady},
 		"one short queue":                 {[]spell{calm, sag, {time.Second, 850, 850}, calm}, Moved},
-		"two":                             {[]spell{calm, sag, {time.Second, 850, 850}, calm, sag, {time.Second, 850, 850}}, Restless},
+		"two":                             {[]spell{calm, sag, {time.Second, 850, 850}, calm, sag, {time.Second, 850, 850}}, Moved},
+		"a short one after a long one":    {[]spell{calm, dip, calm, calm, sag, {time.Second, 850, 850}, calm}, Restless},
 		"one long queue":                  {[]spell{calm, dip, calm}, Restless},
 		"long ago":                        {[]spell{calm, dip, {limitMemory + 8*time.Second, 3000, 1500}}, Steady},
 	} {
@@ -37,5 +38,14 @@ func TestOnlyALinkThatSlowsDownHasMoved(t *testing.T) {
 		if m.motion != c.want {
 			t.Errorf("%s: the motion is %d, and not %d", name, m.motion, c.want)
 		}
+	}
+}
+
+// With no sound and no video, nothing would be reported.
+func TestALinkIsCloggedOnlyForAsLongAsItsQueue(t *testing.T) {
+	var e Estimator
+	e.estimate, e.updatedAt, e.delay.queue, e.delay.motion.motion = minEstimate, time.Minute, time.Second, Restless
+	if soon, later := e.Clogged(time.Minute+900*ms), e.Clogged(time.Minute+1100*ms); !soon || later {
+		t.Errorf("clogged within that time: %v, and after it: %v", soon, later)
 	}
 }

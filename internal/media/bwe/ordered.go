@@ -18,8 +18,8 @@ const (
 	// A full link with a shallow buffer makes stall after stall, with a moment between them. So what most packets
 	// wait beyond usualMedian is a queue too. That median moves by one part in medianSlope of the time.
 	usualMedian, medianSlope = 30 * ms, 10
-	// The mean wait is of about meanMemory packets, of which none counts for more than longestInMean.
-	meanMemory, longestInMean = 64, time.Second
+	// No packet counts for more than longestInMean in the mean wait.
+	longestInMean = time.Second
 	// stallJump is more than jitter or a queue adds from one packet to the next.
 	stallJump = 80 * ms
 
@@ -31,8 +31,8 @@ const (
 	recursWithin = 10 * time.Second
 	// leastUnderLoss leaves a picture. With less, TCP's own timeouts make most of the delay.
 	leastUnderLoss = 350 * unit.Kbps
-	// The ceiling rises by ceilingGrowth a second, and is lifted after ceilingLasts without a backlog.
-	ceilingGrowth, ceilingLasts = 25 * unit.Kbps, 30 * time.Second
+	// The ceiling rises by ceilingGrowth a second, and is lifted after limitMemory without a backlog.
+	ceilingGrowth = 25 * unit.Kbps
 	// On several connections a backlog is mostly a few of them stalled, and soon over.
 	spreadCeilingGrowth = 150 * unit.Kbps
 )
@@ -73,14 +73,14 @@ func (u *Uplink) overtaken(sent, now time.Duration) bool {
 	wait := m.last + (now - m.lastArrival) - (sent - m.lastSent)
 	overtaken := sent < m.lastSent && now-m.lastArrival < longestInMean // or its sender's clock has gone back
 	m.stalled = m.stalled || wait > m.last+stallJump
-	u.lateness.mean += (min(max(wait, 0), longestInMean) - u.lateness.mean) / meanMemory
-	u.lateness.overtaken.Count(overtaken, meanMemory)
+	u.lateness.mean += (min(max(wait, 0), longestInMean) - u.lateness.mean) / overallMemory
+	u.lateness.overtaken.Count(overtaken, overallMemory)
 	return overtaken
 }
 
 func (u *Uplink) capOverfill(now time.Duration) {
 	// One loss makes several packets late, so no share of them is beyond a radio.
-	loss := min(u.lateness.overtaken.Mean, collapseLoss)
+	loss := min(u.lateness.overtaken.Mean, swampedLoss)
 	if to, holds := u.lateness.overfill.observe(now, unit.Upkeep, u.delay.standing, loss, u.estimate); holds {
 		u.limit(now, to, byOverfill)
 	}
@@ -121,7 +121,7 @@ type ceiling struct {
 // lower returns the estimate under the ceiling. wait is the newest packet's, and received the recent rate.
 func (c *ceiling) lower(now, wait time.Duration, estimate, received, growth unit.Rate) unit.Rate {
 	since := now - c.cutAt
-	if c.cutTo > 0 && since < ceilingLasts {
+	if c.cutTo > 0 && since < limitMemory {
 		estimate = min(estimate, c.cutTo+growth.Times(since.Seconds()))
 	}
 	if !c.applies || wait <= longBacklog || now-c.seenAt < backlogCutEvery {

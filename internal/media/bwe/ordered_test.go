@@ -58,7 +58,7 @@ func TestAPublisherOnTCPStaysLowAfterTwoBacklogsAndThenReturns(t *testing.T) {
 	if send(5*time.Second, 0); u.Estimate() > 1200*unit.Kbps {
 		t.Errorf("5 s after the second the limit is %v", u.Estimate())
 	}
-	if send(ceilingLasts, 0); u.Estimate() < 2*unit.Mbps {
+	if send(limitMemory, 0); u.Estimate() < 2*unit.Mbps {
 		t.Errorf("long after it the limit is %v", u.Estimate())
 	}
 }

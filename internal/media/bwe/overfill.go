@@ -11,34 +11,26 @@ import (
 const (
 	// Loss of over overfillLoss is a full buffer's if there is a standing queue.
 	overfillLoss = 0.02
-	// collapseLoss is more than a radio's, with the needless repeats that its lost acknowledgements cause.
-	collapseLoss = 0.35
 	// The cap falls by overfillCut times the loss each second.
 	overfillCut = 2.5
 	// On a link that is known to be full, any such loss counts as fullLoss. Smaller cuts would leave a shallow buffer half full.
 	fullLoss = 0.15
-	// It rises by overfillEven a second, and by a share of itself that reaches overfillGrowth after overfillRamp.
-	overfillEven, overfillGrowth, overfillRamp = 10 * unit.Kbps, 0.3, 20 * time.Second
 )
 
 // overfill caps a sender on TCP whose link's buffer overflows. TCP repeats all that is dropped, so
 // the overload feeds itself. Delay does not show it if the buffer is shallow, or was full from the start.
-type overfill struct {
-	cap   unit.Rate // zero while there is none
-	cutAt time.Duration
-}
+type overfill struct{ rateCap }
 
 // observe takes whether a queue stands, and the share of packets lost. It returns the cap, and whether the estimate is above it.
 func (o *overfill) observe(now, elapsed time.Duration, standing bool, loss float64, estimate unit.Rate) (unit.Rate, bool) {
 	switch {
-	case loss > collapseLoss || loss > overfillLoss && standing:
-		cut := overfillCut * min(loss, collapseLoss) * elapsed.Seconds()
+	case loss > swampedLoss || loss > overfillLoss && standing:
+		cut := overfillCut * min(loss, swampedLoss) * elapsed.Seconds()
 		o.cap, o.cutAt = max(min(cmp.Or(o.cap, estimate), estimate).Times(1-cut), leastOverload), now
 	case o.cap > 2*estimate:
 		o.cap = 0
-	case o.cap > 0:
-		ripe := min(1, float64(now-o.cutAt)/float64(overfillRamp))
-		o.cap += (o.cap.Times(overfillGrowth*ripe*ripe) + overfillEven).Times(elapsed.Seconds())
+	default:
+		o.relax(now, elapsed)
 	}
 	return o.cap, o.cap > 0 && estimate > o.cap
 }

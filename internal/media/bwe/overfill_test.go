@@ -36,7 +36,7 @@ func TestTCPsRepeatsLowerTheEstimateOnlyIfTheyAreAFullBuffers(t *testing.T) {
 		if got := send(6*time.Second, c.wait, c.repeated); c.full && got > demand/4 || !c.full && got < demand {
 			t.Errorf("%s leaves an estimate of %v", name, got)
 		}
-		if got := send(overfillRamp, 0, 0); got < demand {
+		if got := send(capRamp, 0, 0); got < demand {
 			t.Errorf("long after %s, the estimate is %v", name, got)
 		}
 	}

@@ -1,143 +1,187 @@
 package bwe
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/meter"
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
-// journal/full-uplinks.md has the measurements behind these.
+// journal/overload.md has the measurements behind these.
 const (
-	// Loss is judged over lossSpans of spanUpkeeps each. One burst or outage shows in only one or two.
-	lossSpans, spanUpkeeps = 4, 5
-	// A buffer overflows if the packets behind droppingQueue lose more than the link does by chance, by droppedShare of all.
-	droppingQueue, droppedShare = 8 * ms, 0.08
-	// leastCalm packets with no queue show that chance. Each span keeps calmMemory of them.
-	leastCalm, calmMemory = 50, 0.95
-	// A queue that was full from the start passes for the link's own delay. But it leaves unrepairedShare missing, which a radio does not.
-	unrepairedShare = 0.01
-	// A radio that fades also loses packets with no queue, fadeShare as often at least. Sending less mends nothing then.
-	// That there is no queue is known for fadeSpans after the link last worked, if one packet in fadeCalm has none.
-	fadeShare, fadeSpans, fadeCalm = 0.7, 30, 3
-	// Each span of overload leaves overloadCut of what arrived.
-	overloadCut = 0.7
-	// The cap rises by overloadEven a second, and by a share of itself that reaches overloadGrowth after overfillRamp.
-	overloadEven, overloadGrowth = 20 * unit.Kbps, 0.5
+	// A sender may lose borneRate beyond its link's chance, so a small one bears a larger share and a crowd settles evenly.
+	borneRate = 18 * unit.Kbps
+	// hiddenLoss is the most that passes for chance. Whoever joins behind a full queue takes it for the link's own delay.
+	hiddenLoss = 0.2
+	// A queue drops packets one by one, and a radio in runs. Loss is scattered if it makes scatteredShare of the gaps that dice would.
+	scatteredShare = 0.7
+	// An overload is overloadSigmas beyond what is borne, and leaves overloadCut of what arrived.
+	overloadSigmas, overloadCut = 2, 0.7
+	// No download or radio causes swampedLoss. A crowd does, whose link has no room for everybody's picture.
+	swampedLoss = 0.35
+	// Pairs of packets pass a policer at policedGain times its rate, or more.
+	policedGain = 7
 )
 
-// proof is what shows an overload.
-type proof struct {
-	spans   int     // that overflow
-	longest int     // the most of one run of losses that counts as drops
-	heavy   float64 // the loss of every span, where no queue shows
-}
-
-// A radio's bursts must not pass for an overload. A link that has had one is believed sooner.
-var firstProof, laterProof = proof{spans: 3, longest: 2, heavy: 0.3}, proof{spans: 2, longest: 100, heavy: 0.2}
-
-// overload caps an uplink whose buffer overflows. If others keep it full, its delay does not grow,
-// and each drop brings resends that cause more.
+// overload caps a sender whose packets a full buffer or a policer drops, in either direction. If others keep the
+// buffer full, its delay does not grow, and each drop brings resends that cause more.
 type overload struct {
-	spans   [lossSpans]lossSpan // the newest first
-	upkeeps int
-	chance  meter.Average
-	known   int // for how many more spans the link's delay with no queue is
-	present bool
-	cap     unit.Rate // zero while there is none
-	cutAt   time.Duration
+	rateCap
+	losses               // since foundAt
+	calm   meter.Average // the gaps that no queue explains
+	queued meter.Average // the arrivals that met one
+
+	age              time.Duration
+	beganAt, foundAt time.Duration // the first and the last of some overloads in a row
+	heavyAt          time.Duration // the last sight of gaps beyond hiddenLoss
+	workedAt         time.Duration // and of few calm ones, which shows that the link's own delay is known
 }
 
-// lossSpan counts first sends.
-type lossSpan struct {
-	lost, all        int32
-	calmLost, calm   int32 // of those, with no queue
-	dropped, givenUp int32
-}
-
-func (s lossSpan) loses(share float64) bool { return float64(s.lost) > share*float64(s.all) }
-
-func (o *overload) proof() proof {
-	if o.cap > 0 {
-		return laterProof
+// count takes an arrival, and how many packets were lost just before it.
+func (o *overload) count(skipped int, queue time.Duration) {
+	if o.queued.Count(queue > standingWait, meter.LeastPackets); queue <= standingWait {
+		o.calm.Count(skipped > 0, overallMemory)
 	}
-	return firstProof
+	o.losses.count(skipped, overallMemory)
+}
+
+func (o *overload) forget() { o.losses = losses{} }
+
+func (o *overload) seesQueue() bool { return 2*o.queued.Mean > 1 }
+
+func (o *overload) queueless() bool { return o.queued.Mean < meter.WorstChance }
+
+func lately(now, at time.Duration) bool { return at != 0 && now-at < recursWithin }
+
+// chance is the loss that is not held against the sender.
+func (o *overload) chance(now time.Duration) float64 {
+	switch {
+	case o.cap > 0 && lately(now, o.heavyAt):
+		return 0
+	case o.cap == 0 && o.seesQueue(): // A download drops that much as it fills a buffer.
+		return min(o.calm.Mean, hiddenLoss) + stressedExcess
+	case o.cap == 0 && o.age < recursWithin: // Each second of a newcomer's full rate is a whole crowd's loss.
+		return min(o.calm.Mean, meter.WorstChance)
+	}
+	return min(o.calm.Mean, hiddenLoss)
+}
+
+// present reports more loss than a sender of this rate bears. A policer drops in runs too, and with no queue.
+func (o *overload) present(now time.Duration, rate unit.Rate, policed bool) bool {
+	borne := max(float64(borneRate/max(rate, minEstimate)), stressedExcess)
+	if policed {
+		return o.gaps.Exceeds(borne, overloadSigmas)
+	}
+	return o.scattered() && o.gaps.Exceeds(o.chance(now)+borne, overloadSigmas)
+}
+
+// lasts rules out the start of a download, and the fade of a radio that has just worked.
+func (o *overload) lasts(now time.Duration) bool {
+	if now-o.foundAt > calmAfter {
+		o.beganAt = now
+	}
+	if o.seesQueue() {
+		return now-o.beganAt > obeyedAfter
+	}
+	return !lately(now, o.workedAt)
+}
+
+// observe takes the rate that gets through, and reports a heavy overload. Only a swamped link is capped under least.
+func (o *overload) observe(now, elapsed time.Duration, rate, least unit.Rate, policed bool) (heavy bool) {
+	if o.age += elapsed; o.calm.Weight >= overallMemory && o.calm.Mean < meter.WorstChance/2 {
+		o.workedAt = now
+	}
+	if heavy = o.gaps.Exceeds(hiddenLoss+stressedExcess, overloadSigmas); heavy {
+		o.heavyAt = now
+	}
+	if !o.present(now, rate, policed) {
+		if o.relax(now, elapsed); o.cap > ample {
+			o.cap = 0
+		} else if o.cap > 0 && o.cap < least && o.gaps.Mean < meter.WorstChance { // The picture has paused.
+			o.cap += evenGrowth.Times(elapsed.Seconds())
+		}
+		return false
+	}
+	if now-o.foundAt < floodLasts {
+		return false
+	}
+	if rate *= overloadCut; heavy && !policed {
+		rate = min(rate, leastOverload)
+	}
+	if o.cap > 0 && o.gaps.Exceeds(swampedLoss, overloadSigmas) {
+		least = minEstimate
+	}
+	if o.cap > 0 || policed || o.lasts(now) {
+		o.cap, o.cutAt = max(rate, min(least, cmp.Or(o.cap, least))), now
+	}
+	o.foundAt = now
+	o.forget()
+	return heavy
+}
+
+// Capped reports whether an overload still limits the estimate.
+func (c *controller) Capped() bool { return c.overload.cap > 0 }
+
+// HeldBack reports an estimate that is near that cap.
+func (c *controller) HeldBack() bool {
+	return c.Capped() && c.overload.cap < 2*c.estimate && !c.leavesToGroup()
+}
+
+// fillsAlone reports that what arrives is most of what the link carries.
+func (e *Estimator) fillsAlone() bool {
+	return e.rival.pairs.rate()*overloadCut < e.arrived.Rate()
+}
+
+// seemsPoliced reports a fast link with no queue, whose loss then ends at the rate that arrives.
+// A cap would take the large picture, and few probes that could bring it back pass a policer.
+func (e *Estimator) seemsPoliced() bool {
+	arrived := e.arrived.Rate()
+	return !e.Capped() && e.overload.queueless() && arrived > leastFloor && e.pairs.rate() > arrived*policedGain
+}
+
+// watchOverload holds the estimate and the floor under the cap.
+func (e *Estimator) watchOverload(now, elapsed time.Duration, sender Sender) {
+	o, arrived := &e.overload, e.arrived.Rate()
+	if e.arrived.Rolled() < meter.Spans/2 { // Its rate is not known yet.
+		return
+	}
+	// Sound alone has nothing to give up but its repair, and its packets are too far apart to show a radio's runs.
+	if !e.Capped() && sender.Demand < leastOverload && !sender.Slowed && !sender.Paused {
+		return
+	}
+	alone := !e.Capped() && e.fillsAlone() && o.seesQueue()
+	if alone {
+		arrived = max(arrived, e.rival.pairs.rate()*lossBackoff)
+	}
+	policed := e.seemsPoliced()
+	if o.observe(now, elapsed, min(e.estimate, arrived), leastOverload, false) {
+		e.limit(now, min(e.estimate, max(arrived, leastOverload, e.floor())), byLoss)
+	}
+	switch {
+	case alone || !e.Capped(): // The rules for a queue answer one's own.
+		o.cap = 0
+	case policed:
+		o.cap = 0
+		e.limit(now, min(e.estimate, arrived)*lossBackoff, byLoss)
+	case e.share.Rate > 0 && !e.share.Full && now-o.cutAt > obeyedAfter: // The group has answered it.
+		o.cap, e.narrowerAt = 0, 0
+	case e.estimate > o.cap:
+		e.rival.yield(o.cap)
+		e.limit(now, o.cap, byLoss)
+	}
 }
 
 // OnFirstSend takes a stream's newest packet, and how many were skipped before it. Call it before OnPacket.
 func (u *Uplink) OnFirstSend(skipped int) {
 	u.sampler.count(skipped, 1)
 	u.delay.missed = u.delay.missed || skipped > 0
-	s, lost := &u.overload.spans[0], int32(skipped)
-	if s.lost, s.all = s.lost+lost, s.all+lost+1; u.delay.queue > droppingQueue {
-		s.dropped += int32(min(skipped, u.overload.proof().longest))
-	} else {
-		s.calmLost, s.calm = s.calmLost+lost, s.calm+lost+1
-	}
+	u.overload.count(skipped, u.delay.queue)
+	u.trial.count(skipped, u.Capped())
 }
-
-// OnUnrepaired takes a packet that was asked for in vain.
-func (u *Uplink) OnUnrepaired() { u.overload.spans[0].givenUp++ }
 
 // Overloaded reports whether the link's buffer is overflowing.
-func (u *Uplink) Overloaded() bool { return u.overload.present }
-
-// Capped reports whether an overload still limits the estimate.
-func (u *Uplink) Capped() bool { return u.overload.cap > 0 }
-
-// endSpan judges the spans, and begins a new one.
-func (o *overload) endSpan() {
-	if s := o.spans[0]; s.calm > 0 {
-		o.chance.Fade(calmMemory)
-		o.chance.Add(float64(s.calmLost)/float64(s.calm), float64(s.calm))
-	}
-	sum := o.sum()
-	if o.known--; sum.calm >= leastCalm && !sum.loses(meter.WorstChance) {
-		o.known = fadeSpans
-	}
-	o.present = (o.overflows() || o.defeatsRepair()) && !o.fades(sum)
-	copy(o.spans[1:], o.spans[:])
-	o.spans[0] = lossSpan{}
-}
-
-func (o *overload) overflows() bool {
-	chance := meter.WorstChance
-	if o.chance.Weight >= leastCalm {
-		chance = min(chance, o.chance.Mean)
-	}
-	spans := 0
-	for _, s := range o.spans {
-		if float64(s.dropped)-chance*float64(s.all-s.calm) > droppedShare*float64(s.all) {
-			spans++
-		} else if spans == 0 { // It is over.
-			return false
-		}
-	}
-	return spans >= o.proof().spans
-}
-
-func (o *overload) defeatsRepair() bool {
-	var all, givenUp int32
-	for _, s := range o.spans {
-		if !s.loses(o.proof().heavy) {
-			return false
-		}
-		all, givenUp = all+s.all, givenUp+s.givenUp
-	}
-	return float64(givenUp) > unrepairedShare*float64(all)
-}
-
-func (o *overload) sum() (sum lossSpan) {
-	for _, s := range o.spans {
-		sum.lost, sum.all, sum.calmLost, sum.calm = sum.lost+s.lost, sum.all+s.all, sum.calmLost+s.calmLost, sum.calm+s.calm
-	}
-	return sum
-}
-
-// fades reports a radio's loss, on a link that was seen to work with the delay that it still has.
-func (o *overload) fades(s lossSpan) bool {
-	return o.cap == 0 && o.known > 0 && fadeCalm*s.calm > s.all && float64(s.calmLost)/float64(s.calm) > fadeShare*float64(s.lost)/float64(s.all)
-}
+func (u *Uplink) Overloaded() bool { return u.Capped() && u.updatedAt-u.overload.cutAt < obeyedAfter }
 
 // overflowsByItself reports drops that the rules for a queue and a fall answer, with no cap to outlast them:
 // of what was made for an earlier rate, or of a large frame on a link that this publisher fills alone.
@@ -148,25 +192,20 @@ func (u *Uplink) overflowsByItself(now time.Duration) bool {
 // WatchOverload holds the estimate under the cap, and to its share. Call it after each Upkeep.
 func (u *Uplink) WatchOverload(now time.Duration) {
 	o := &u.overload
-	if u.overflowsByItself(now) {
-		o.spans = [lossSpans]lossSpan{}
+	queueless := o.queueless()                                                    // A crowd's arrivals are even too, but a policer makes no queue.
+	slowing := u.cutBy == byPolicer && queueless && now-u.limitedAt < obeyedAfter // The policer's rate is enough, unless its bucket is small.
+	if u.overflowsByItself(now) || slowing {
+		o.forget()
 	}
-	if u.policer.rate != 0 || o.spans[0].loses(policedLoss) && o.spans[1].loses(policedLoss) && arrivesEvenly(&u.received) {
-		o.known = 0 // A policer drops with no queue too.
+	elapsed, policed := unit.Upkeep, u.policer.rate != 0 || now < u.policer.restUntil && queueless
+	if !policed { // The cap rises twice as fast, since a large camera waits for it.
+		elapsed *= 2
 	}
-	if o.upkeeps++; o.upkeeps%spanUpkeeps == 0 {
-		if o.endSpan(); o.present {
-			o.cap, o.cutAt = max(min(u.estimate, u.received.Rate())*overloadCut, minEstimate), now
-		}
-	}
-	switch since := now - o.cutAt; {
-	case o.cap > ample:
+	if u.trial.clears(now, u.sampler.leastDelay(), u.Capped(), queueless && !policed) {
 		o.cap = 0
-	case o.cap > 0 && since > obeyedAfter:
-		ripe := min(1, float64(since)/float64(overfillRamp))
-		o.cap += (overloadEven + o.cap.Times(overloadGrowth*ripe*ripe)).Times(unit.Upkeep.Seconds())
+		o.forget()
 	}
-	if o.cap > 0 {
+	if o.observe(now, elapsed, min(u.estimate, u.received.Rate()), minEstimate, policed); u.Capped() {
 		u.set(min(u.estimate, o.cap), byLoss)
 	}
 	u.holdToShare(now)

@@ -8,7 +8,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/media/unit"
 )
 
-// journal/bugs/policed-uplink.md has the measurements behind these.
+// journal/policers.md has the measurements behind these.
 const (
 	// A policer is suspected after a second of policedLoss with no queue, in which the bytes that
 	// arrived kept within evenWithin of a constant rate. What a radio lets through varies far more.
@@ -16,11 +16,8 @@ const (
 	evenWithin  = 1500
 	// While repairs take under lateRepair, no frame is late, and a limit would only cost sharpness.
 	lateRepair = 250 * ms
-	// The publisher has policerTrial to slow down. If that does not halve the loss, the limit goes, and stays away for policerRest.
+	// The publisher has policerTrial to slow down. If that does not halve the loss, the limit goes, and stays away for limitMemory.
 	policerTrial = 3 * time.Second
-	policerRest  = 30 * time.Second
-	// Once it is confirmed, overrunLoss more than at the end of that trial shows the estimate to have crept past its rate.
-	overrunLoss = 0.04
 	// It is forgotten when liftedAt times its rate arrives, which is more than its bucket lends.
 	liftedAt = 1.3
 )
@@ -49,7 +46,7 @@ func (u *Uplink) WatchPolicer(now time.Duration, total meter.Counts, repairAge t
 	case now < p.trialUntil:
 	case p.trialUntil != 0:
 		if loss > p.loss/2 {
-			p.rate, p.restUntil = 0, now+policerRest
+			p.rate, p.restUntil = 0, now+limitMemory
 			u.set(p.before, byPolicer)
 		}
 		p.trialUntil, p.loss = 0, loss
@@ -59,7 +56,7 @@ func (u *Uplink) WatchPolicer(now time.Duration, total meter.Counts, repairAge t
 		u.limit(now, min(u.estimate, arrived), byPolicer)
 	case arrived > p.rate*liftedAt:
 		p.rate = 0
-	case loss > p.loss+overrunLoss && u.estimate > p.rate && p.rate > 0:
+	case loss > p.loss+stressedExcess && u.estimate > p.rate && p.rate > 0: // The estimate has crept past its rate.
 		p.rate = max(p.rate, arrived)
 		u.limit(now, min(u.estimate, p.rate), byPolicer)
 	}

@@ -15,8 +15,7 @@ const (
 	// It holds at once, as far as pairs of packets show the link to carry wideGain times as much.
 	leastFloor, wideGain = 400 * unit.Kbps, 2.5
 	// A short buffer may show no queue, but runs of loss that are overflowLoss above the link's own.
-	// No download causes swampedLoss. A crowd does, whose members are on networks that nothing connects.
-	overflowLoss, swampedLoss = 0.08, 0.5
+	overflowLoss = 0.08
 	// rivalPace is the pace over the floor. The publisher keeps to the floor, and a frame that has a full queue ahead has no time to wait here.
 	rivalPace = 2
 	// clearWeight is how much time without a queue counts against time with one. A download's
@@ -43,14 +42,13 @@ const (
 // so the estimate gets a floor, which only loss lowers.
 type rival struct {
 	floor unit.Rate // zero if there is no rival
-	// wide says that the link is too wide for the leastFloor to be what fills it. Not even loss takes that floor away.
+	// wide says that the link is too wide for the leastFloor to be what fills it. Only an overload takes that floor away.
 	wide bool
 
-	most      unit.Rate     // the highest floor, from the estimate when the trouble began
-	lasted    time.Duration // by how much the queue has been there more than not
-	queuedAt  time.Duration // the last sight of a queue
-	seenAt    time.Duration // the last sight of one that lasted
-	swampedAt time.Duration // the last sight of swampedLoss
+	most     unit.Rate     // the highest floor, from the estimate when the trouble began
+	lasted   time.Duration // by how much the queue has been there more than not
+	queuedAt time.Duration // the last sight of a queue
+	seenAt   time.Duration // the last sight of one that lasted
 
 	pairs  pairMeter
 	runs   meter.Average // of loss
@@ -62,12 +60,9 @@ func (r *rival) loses(more float64) bool { return r.runs.Mean > r.chance+more }
 
 // observe follows a report that came so long after the last.
 func (r *rival) observe(now, elapsed time.Duration, delay *delayMeter, estimate unit.Rate, paused bool) {
-	if r.runs.Exceeds(swampedLoss, 1) {
-		r.swampedAt = now
-	}
 	queue := delay.queue
-	r.wide = r.pairs.rate() > 2*leastFloor && !delay.ordered && queue < unbearableQueue && !r.swamped(now)
-	if now-r.seenAt > rivalMemory || r.swamped(now) {
+	r.wide = r.pairs.rate() > 2*leastFloor && !delay.ordered && queue < unbearableQueue
+	if now-r.seenAt > rivalMemory {
 		r.floor = 0
 	}
 	if queue <= congestedQueue && !(r.wide && r.loses(overflowLoss)) {
@@ -83,7 +78,7 @@ func (r *rival) observe(now, elapsed time.Duration, delay *delayMeter, estimate 
 		r.most = max(estimate*rivalShare, leastFloor)
 	}
 	r.queuedAt, r.lasted = now, min(r.lasted+elapsed, rivalAfter)
-	if queue > unbearableQueue || r.swamped(now) {
+	if queue > unbearableQueue {
 		r.lasted = 0
 	}
 	switch {
@@ -95,8 +90,6 @@ func (r *rival) observe(now, elapsed time.Duration, delay *delayMeter, estimate 
 		r.seenAt = now
 	}
 }
-
-func (r *rival) swamped(now time.Duration) bool { return now-r.swampedAt < calmAfter }
 
 // least is the floor in force.
 func (r *rival) least(now time.Duration) unit.Rate {

@@ -33,8 +33,10 @@ func (s *sampler) addWait(m *delayMeter) {
 	s.timed++
 }
 
+func (s *sampler) leastDelay() time.Duration { return min(s.base.current, s.base.previous) }
+
 func (s *sampler) take(arrived *meter.Rate) bottleneck.Sample {
-	least := min(s.base.current, s.base.previous)
+	least := s.leastDelay()
 	sample := bottleneck.Sample{
 		Wait: max(0, s.delays/time.Duration(max(s.timed, 1))+s.least-least), Fell: max(0, s.least-least), Lost: s.lost, Sent: s.lost + s.received,
 	}

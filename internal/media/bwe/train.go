@@ -14,8 +14,6 @@ const (
 	trainSpan = 100 * ms
 	// longestOnWire is a full packet's time on a link of 100 kbit/s. A longer gap is a stall.
 	longestOnWire = 100 * ms
-	// trainExpiry is how long a rate is believed with no new evidence.
-	trainExpiry = 30 * time.Second
 )
 
 // trainMeter measures a link's own rate, whatever the media's. A sender's frames leave in bursts,
@@ -56,7 +54,7 @@ func (m *trainMeter) restart(rate unit.Rate) {
 
 // rate is zero while it is unknown.
 func (m *trainMeter) rate(now time.Duration) unit.Rate {
-	if m.train.bytes < leastTrain || m.train.arriving <= 0 || now-m.measuredAt > trainExpiry {
+	if m.train.bytes < leastTrain || m.train.arriving <= 0 || now-m.measuredAt > limitMemory {
 		return 0
 	}
 	return unit.RateOf(m.train.bytes, m.train.arriving)

@@ -53,7 +53,7 @@ type Uplink struct {
 	fullAt   time.Duration // the last arrival that had waited for uplinkQueue
 	trains   trainMeter
 	policer  policer
-	overload overload
+	trial    trial
 	ceiling  ceiling
 	lateness lateness
 	link     unit.Rate // as the trains or a policer showed it at the last Upkeep, or zero

@@ -143,6 +143,9 @@ func (p *Path) ConfirmedAt() time.Duration { return p.confirmedAt }
 // Patience is how long word of a packet takes when no report is lost.
 func (p *Path) Patience() time.Duration { return p.RTT() + p.reportGap + reportJitterSlack }
 
+// AllReported says whether reports have covered every send.
+func (p *Path) AllReported() bool { return p.unreported == p.sends.End() }
+
 // ProbeUnreported says whether reports have yet to cover the last probe. On a far link they may not have reached its start.
 func (p *Path) ProbeUnreported() bool { return p.unreported < p.probeEnd }
 

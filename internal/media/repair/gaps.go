@@ -43,7 +43,9 @@ type Publisher struct {
 	Loss        float64       // in the worse direction
 	Rate        unit.Rate     // the link's own
 	Video       bool
+	Vital       bool // the stream is a restless link's cover, whose few resends are worth any queue
 	Unwelcome   bool // resends would push other packets out of the link, or the relay's socket
+	Overloaded  bool // the way to it is, and requests add to that
 	KnowsRTT    bool // a report has let it measure its round trip
 }
 
@@ -59,7 +61,7 @@ func (p Publisher) repeat(missing int) time.Duration {
 	if p.Rate.BytesIn(p.LastWait) > crowdedPackets*usualPacket {
 		repeat = max(repeat, 2*p.LastWait)
 	}
-	if !p.KnowsRTT { // It would answer every repeat, and hold up its keyframe with the copies.
+	if !p.KnowsRTT || p.Overloaded { // Without its round trip, it would answer every repeat, and hold up its keyframe with the copies.
 		repeat = max(repeat, blindSpacing)
 	}
 	return repeat

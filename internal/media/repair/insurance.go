@@ -89,10 +89,13 @@ func (l *Link) weighOdds(mediaBytes uint64) {
 	}
 }
 
-// hasFewTries reports a lossy link that is far, or whose stalls use up the time for repair.
+// Far reports a round trip that leaves time for few tries.
+func (l *Link) Far() bool { return farTries*l.path.RTT() > l.budget.MaxAge }
+
+// hasFewTries reports a far link that is lossy or may overflow, or one whose stalls use up the time for repair.
 func (l *Link) hasFewTries() bool {
 	loss := l.path.Down.Share()
-	return loss > farLoss && farTries*l.path.RTT() > l.budget.MaxAge && !l.Short || l.path.Windowed && Bursty(loss)
+	return l.Far() && (loss > farLoss && !l.Short || l.Contested) || l.path.Windowed && Bursty(loss)
 }
 
 // risk is the chance that the subscriber lacks a packet, on the word so far.
@@ -136,7 +139,7 @@ func (t *Track) accepted() float64 {
 // quietUntil is the time before which a packet needs no insurance, whatever its age, or zero.
 func (t *Track) quietUntil(sentAt time.Duration, untroubled bool) time.Duration {
 	l, video := t.link, t.stream.Video
-	bridges := l.Fallen && t.stream.Small // It is all that the viewer has until the publisher has slowed down.
+	bridges := (l.Fallen || l.Contested) && t.stream.Small // It is all that the viewer has while the large one overflows.
 	if !t.reported() || l.path.Ordered || l.Thrifty || l.path.Dark() || l.Short && l.Congested && !bridges {
 		return unit.Never
 	}

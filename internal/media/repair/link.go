@@ -26,8 +26,9 @@ type Conditions struct {
 	Congested    bool
 	Fallen       bool // the link has just shrunk to under half of its rate
 	CarriesSmall bool // a small encoding is being sent
+	Contested    bool // others keep its queue full
 	Short        bool // the link is too small for its media
-	Thrifty      bool // the relay is short of CPU
+	Thrifty      bool // the relay or the link has no room for precautions
 }
 
 // Link is what the tracks of one subscriber share. It only reads what it is given, but for

@@ -433,11 +433,29 @@
   package: internal/media/bwe
   test: TestAFewSmallFramesThatBarelyQueueDoNotPassForASlowLink
 - name: overload
-  file: bwe/drops.go
-  text: "m.overall.Exceeds(meter.WorstChance"
-  with: "false && m.overall.Exceeds(meter.WorstChance"
-  package: scenarios
-  test: TestUntunedLinks/^policer-small$
+  file: bwe/overload.go
+  text: "case e.estimate > o.cap:"
+  with: "case false:"
+  package: internal/lab/edgecases
+  test: TestACrowdWithNoCommonNetworkBacksOff
+- name: rival-covers
+  file: moving.go
+  text: " || c.down.repair.Contested"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestADownloadThatFillsADeepBufferHardlyStopsThePicture
+- name: whole-frames
+  file: bwe/fast.go
+  text: "return framePace"
+  with: "return 0"
+  package: internal/lab/edgecases
+  test: TestFramesLeaveWholeOnlyOnLinksThatAreKnownToBeFast
+- name: whole-frames-policed
+  file: bwe/fast.go
+  text: "e.rushLostAt != 0 &&"
+  with: "false &&"
+  package: internal/lab/edgecases
+  test: TestFramesLeaveWholeOnlyOnLinksThatAreKnownToBeFast
 - name: policer
   file: bwe/drops.go
   text: "stressedExcess = 0.04"
@@ -1178,8 +1196,8 @@
   test: TestALargeCamerasLossesAreNotAskedForWhileItFloodsAFallenUplink
 - name: fall-insures-cover
   file: repair/insurance.go
-  text: "bridges := l.Fallen &&"
-  with: "bridges := false &&"
+  text: "bridges := (l.Fallen ||"
+  with: "bridges := (false ||"
   package: internal/media/repair
   test: TestOnlyTheSmallEncodingStaysInsuredThroughAFall
 - name: fall-warns-downlink
@@ -1236,24 +1254,48 @@
   with: "policedLoss = 1"
   package: internal/lab/edgecases
   test: TestAPublisherFollowsAPolicerThatPassesWholeFrames
-- name: up-overflows
+- name: up-overload
   file: bwe/overload.go
-  text: "o.overflows() ||"
-  with: "false && o.overflows() ||"
+  text: "u.overload.count(skipped, u.delay.queue)"
+  with: ""
   package: internal/lab/edgecases
-  test: TestASharedUplinkDoesNotCollapseUnderItsResends/short-buffer
-- name: up-defeats-repair
+  test: TestACrowdWithNoCommonNetworkBacksOff
+- name: up-policed-overload
   file: bwe/overload.go
-  text: "|| o.defeatsRepair()"
-  with: "|| false && o.defeatsRepair()"
+  text: "u.policer.rate != 0 || now < u.policer.restUntil"
+  with: "false"
   package: internal/lab/edgecases
-  test: TestASharedUplinkDoesNotCollapseUnderItsResends/always-full
+  test: TestAPlainClientFollowsItsPolicer
+- name: overload-is-scattered
+  file: bwe/overload.go
+  text: "scatteredShare = 0.7"
+  with: "scatteredShare = 0"
+  package: internal/media/bwe
+  test: TestOnlyScatteredLossIsAnOverload
+- name: trial-of-a-cap
+  file: bwe/overload.go
+  text: "if u.trial.clears("
+  with: "if false && u.trial.clears("
+  package: internal/lab/edgecases
+  test: TestAnUplinkWhoseScatteredLossIsRepairedKeepsTheLargePicture
+- name: no-cap-on-sound-alone
+  file: bwe/overload.go
+  text: "sender.Demand < leastOverload"
+  with: "sender.Demand < 0"
+  package: internal/lab/edgecases
+  test: TestANearUplinkThatLosesHalfInBurstsSeldomFreezes
+- name: policer-is-no-crowd
+  file: bwe/overload.go
+  text: "case policed:"
+  with: "case false && policed:"
+  package: internal/lab/edgecases
+  test: TestAViewerBehindAPolicerKeepsTheLargePicture
 - name: up-own-overflow
   file: bwe/overload.go
   text: "|| !u.Capped() &&"
   with: "|| false && !u.Capped() &&"
   package: internal/lab/edgecases
-  test: TestARadiosLossIsNoOverload
+  test: TestAJammedUplinkSendsOnlyItsSmallCameraAndThenBothAgain
 - name: up-ladder
   file: jam.go
   text: "s.id == track.Camera &&"
@@ -1266,12 +1308,12 @@
   with: "if false && u.overflowsByItself(now)"
   package: scenarios
   test: TestEveryScenarioThatNeedsNoClusterMeetsItsBounds/^swing-av1$
-- name: up-fade-is-no-overload
+- name: fade-is-no-overload
   file: bwe/overload.go
-  text: "!o.fades(sum)"
-  with: "(true || !o.fades(sum))"
+  text: "return !lately(now, o.workedAt)"
+  with: "return true"
   package: internal/lab/edgecases
-  test: TestARadiosFadeIsNoOverload
+  test: TestRepairsWorkAgainWithinASecondOfHeavyLoss
 - name: group-trust
   file: bottleneck/way.go
   text: "g.sure && 3*len(g.members)"
@@ -1320,6 +1362,18 @@
   with: "len(g.members)}\n\tg.sure = true"
   package: internal/media/bottleneck
   test: TestThousandsOfStrangers
+- name: group-silent
+  file: bottleneck/member.go
+  text: "m.age > repeats &&"
+  with: "false &&"
+  package: internal/media/bottleneck
+  test: TestALastBurstOfLossIsNoSwampedLink
+- name: group-loses-together
+  file: bottleneck/control.go
+  text: "&& !l.together"
+  with: "&& false"
+  package: internal/media/bottleneck
+  test: TestLossWithNoQueueGivesAShareOnly
 - name: group-restore
   file: bottleneck/keeper.go
   text: "case r.Shares[d].Rate > 0 &&"
@@ -1346,7 +1400,7 @@
   test: TestALessonStaysLiveOnALinkWhoseRateMoves/^up$
 - name: window-ends
   file: bwe/motion.go
-  text: "&& e.delay.motion.thin < thinAfter && e.delay.motion.stuck < unbearableQueue"
+  text: "&& thin < thinAfter && stuck < unbearableQueue"
   with: ""
   package: internal/lab/edgecases
   test: TestALinkThatFallsBelowTheCoverKeepsItsSound
@@ -1358,7 +1412,7 @@
   test: TestAStallOfTheUplinkDoesNotStopThePictureComingDown
 - name: window-ends-when-thin
   file: bwe/motion.go
-  text: "e.delay.motion.thin < thinAfter"
+  text: "thin < thinAfter"
   with: "true"
   package: internal/lab/edgecases
   test: TestALinkThatMovesAndThenStaysThinKeepsUp
@@ -1370,7 +1424,13 @@
   test: TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue
 - name: window-follows-media
   file: moving.go
-  text: "if repair.Bursty("
-  with: "if true || repair.Bursty("
+  text: "min(d.estimator.Estimate(), d.peakDemand*windowGain)"
+  with: "d.estimator.Estimate()"
   package: internal/lab/edgecases
-  test: TestAFastLinkThatMovesAndThenFallsSoonClearsItsQueue
+  test: TestALinkThatHasMovedLosesNoMoreSoundInAFall
+- name: clogged
+  file: moving.go
+  text: "d.orders.clogged &&"
+  with: "false &&"
+  package: internal/lab/edgecases
+  test: TestALinkThatHasMovedLosesNoMoreSoundInAFall

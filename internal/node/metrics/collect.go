@@ -187,6 +187,7 @@ func (s sink) standing(standing cluster.Standing) {
 	s.flag("lossy", "Whether this relay loses many heartbeats to every other zone.", standing.Lossy)
 	s.flag("store_majority_in_one_zone", "Whether one of several zones holds most of the store's members.", standing.ZoneWithTheStore != "")
 	s.gauge("relays_needed", "Relays that the cluster needs for its present lessons, with slack and headroom.", float64(standing.RelaysNeeded))
+	s.gauge("intake_strain", "How often this relay's own delay has halved the pace at which it takes new lessons, from 0 to 6.", standing.Strain)
 	const unwritten, since = "book_unwritten_seconds", "For how long the disk, or a store that has a quorum, has not taken this relay's book of attendance."
 	s.gauge(unwritten, since, standing.BookNotOnDisk.Seconds(), "to", "disk")
 	s.gauge(unwritten, since, standing.BookNotInStore.Seconds(), "to", "store")

@@ -12,11 +12,14 @@ import (
 // a poster: one that wakes a shard loses its processor to it there and then. An empty Mailbox costs one atomic read.
 type Mailbox struct {
 	// Wake, if set, is called when there is work again. It must not block or post.
-	Wake   func()
+	Wake func()
+	// Polled says that Run comes soon with no Wake. Whoever clears it must then look at Pending.
+	Polled atomic.Bool
 	newest atomic.Pointer[letter]
 
 	mu     sync.Mutex // keeps posts, and so wakes, from following Close
 	closed bool
+	woken  bool // for the work that waits
 }
 
 type letter struct {
@@ -48,7 +51,12 @@ func (m *Mailbox) RunOnDemand() {
 }
 
 // Post queues work, unless the mailbox is closed.
-func (m *Mailbox) Post(work func()) bool {
+func (m *Mailbox) Post(work func()) bool { return m.post(work, true) }
+
+// Defer is Post for work that can wait until the mailbox is polled. It keeps its place in the order.
+func (m *Mailbox) Defer(work func()) bool { return m.post(work, false) }
+
+func (m *Mailbox) post(work func(), urgent bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
@@ -59,7 +67,8 @@ func (m *Mailbox) Post(work func()) bool {
 		before, posted.next = nil, nil
 		m.newest.Store(posted)
 	}
-	if before == nil && m.Wake != nil {
+	if m.woken = m.woken && before != nil; !m.woken && m.Wake != nil && (urgent || !m.Polled.Load()) {
+		m.woken = true
 		m.Wake()
 	}
 	return true

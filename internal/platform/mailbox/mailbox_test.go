@@ -62,3 +62,26 @@ func TestNoWorkOrWakeIsLostAmongManyPosters(t *testing.T) {
 	}
 	posting.Wait()
 }
+
+func TestDeferredWorkWakesOnlyAMailboxThatIsNotPolled(t *testing.T) {
+	var done []int
+	wakes := 0
+	m := Mailbox{Wake: func() { wakes++ }}
+	for i, step := range []struct {
+		polled bool
+		post   func(func()) bool
+		wakes  int
+	}{{true, m.Defer, 0}, {true, m.Defer, 0}, {true, m.Post, 1}, {true, m.Post, 1}, {true, nil, 1}, {false, m.Defer, 2}, {false, m.Post, 2}} {
+		if m.Polled.Store(step.polled); step.post == nil {
+			m.Run()
+		} else {
+			step.post(func() { done = append(done, i) })
+		}
+		if wakes != step.wakes {
+			t.Errorf("step %d: %d wakes, want %d", i, wakes, step.wakes)
+		}
+	}
+	if m.Run(); !slices.Equal(done, []int{0, 1, 2, 3, 5, 6}) {
+		t.Errorf("ran %v", done)
+	}
+}

@@ -11,7 +11,7 @@ import (
 const (
 	root      = "brightrelay/"
 	Rooms     = root + "rooms/"     // + room
-	Handovers = root + "handovers/" // + room; a claim, or a takeover of release 0.6
+	Handovers = root + "handovers/" // + room; a takeover that lost its compare-and-swap
 	Calls     = root + "calls/"     // + room, while that is missing
 	Assigned  = root + "assigned/"  // + relay + "/" + room
 	Relays    = root + "relays/"    // + relay
@@ -25,6 +25,8 @@ const (
 	// Attendance holds the lessons before a room's last, and Backlog the events that no room's owner will deliver.
 	Attendance = root + "attendance/" // + room + "/" + page
 	Backlog    = root + "backlog/"    // + first event's number + "/" + outbox
+	// Remains holds the last visits of a deleted room, of which some relay may have heard more.
+	Remains = root + "remains/" // + room + "/" + identity + "/" + time
 	// Takes holds the ends of recordings that have yet to be announced, and Archives the archives that have been used.
 	Takes    = root + "takes/"    // + start + "/" + room
 	Archives = root + "archives/" // + hash + "/" + use

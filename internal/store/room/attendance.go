@@ -61,6 +61,8 @@ type Stay struct {
 	// Cut is when the member ceased to count, and Back when they did so again, if that was within LeaveAfter. Unlike Barred, they outlast Final.
 	Cut  Millis `json:"cut,omitempty"`
 	Back Millis `json:"back,omitempty"`
+	// Admitted says that it began as its member came to count, or may have, so that the time before it was no gap.
+	Admitted bool `json:"admitted,omitempty"`
 	// Recorded says that the room had Record set at some time in it.
 	Recorded bool `json:"recorded,omitempty"`
 	// Bill is the Name of its LessonEnded, and Further is that event's: see BillsAgain. A stay that left the record in mid-lesson has neither.
@@ -82,6 +84,15 @@ func (s Stay) name() string {
 }
 
 func (s Stay) empty() bool { return s.Until == s.From }
+
+// after moves its start past that of an empty one among some others. A member and a start are all that pairs a visit's events.
+func (s Stay) after(others []Stay) Stay {
+	for slices.ContainsFunc(others, func(other Stay) bool { return other.Member == s.Member && other.From == s.From && other.empty() }) {
+		s.From++
+	}
+	s.Until = max(s.Until, s.From)
+	return s
+}
 
 // due is the latest time at which a packet continues the stay.
 func (s Stay) due() Millis {
@@ -115,10 +126,16 @@ type Attendance struct {
 	Named bool `json:"named,omitempty"`
 	// Observed is when the owner last stored what it knew.
 	Observed Millis `json:"observed,omitempty"`
+	// Admitted is when someone was last let in between lessons, where only their packet begins a stay.
+	Admitted Millis `json:"admitted,omitempty"`
+	// Reopened is when the record ceased to be a deleted room's. That one's visits went with it, so no earlier time is billed late.
+	Reopened Millis `json:"reopened,omitempty"`
+	// Doubted is the last time at which some relay may have heard more than was billed.
+	Doubted Millis `json:"doubted,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
-	// Sent are the ends of bills that nodes' disks say have gone out, in order. Each counts only for lost history that it is part of.
-	Sent []Millis `json:"sent,omitempty"`
+	// Suspended is the lesson that ran at a snapshot, until Recover has billed it. No change alters it in place.
+	Suspended *Entry `json:"suspended,omitempty"`
 	// Owners are the running lesson's earlier ones that the record no longer names: see Bookkeepers.
 	Owners []string `json:"owners,omitempty"`
 	// Moved counts the running lesson's stays that are in pages.
@@ -131,10 +148,13 @@ type Attendance struct {
 	NewPages []Page `json:"-"`
 	// Mended are the pages that a restore has corrected, by number. The store writes them likewise.
 	Mended map[int]Page `json:"-"`
+	// Remains, unless nil, are of the room that the change in hand has deleted or replaced. The store writes them likewise.
+	Remains *Remains `json:"-"`
 	// Earlier counts the leading Stays that a backup has taken from pages.
 	Earlier int `json:"earlier,omitempty"`
 
 	restored []Stay   // by the change in hand
+	deleted  bool     // likewise
 	evidence Evidence // see Consult
 }
 
@@ -157,6 +177,16 @@ func (a Attendance) Lesson() Millis {
 	return 0
 }
 
+// NameLessons sets Named. Release 0.6 may have written a lesson that is running, and keeps no sign of a wait. So any of its stays may follow one.
+func (a *Attendance) NameLessons() {
+	if !a.Named && a.Started != 0 {
+		for i := range a.Stays {
+			a.Stays[i].Admitted = true
+		}
+	}
+	a.Named = true
+}
+
 func (a Attendance) isFull() bool { return a.Moved+len(a.Stays) >= MaxStays }
 
 // begin stores a new stay. An observer has one only during a lesson.
@@ -165,11 +195,16 @@ func (r *Room) begin(s Stay) {
 	if s.Role.Watches() && (a.Started == 0 || a.isFull()) {
 		return
 	}
-	if a.Started != 0 && a.isFull() {
+	if s.From <= a.Paged {
+		earlier, _ := a.earlier(s.From)
+		s = s.after(earlier)
+	}
+	if s = s.after(a.Stays); a.Started != 0 && a.isFull() {
 		r.endLesson(s.From)
 	}
 	r.startLesson(s.From)
 	s.Lesson, s.Recorded = a.Lesson(), r.Record
+	s.Admitted = s.Admitted || a.Admitted.add(-accuracy) <= s.From && s.From <= a.Admitted.add(LeaveAfter)
 	a.Stays = append(a.Stays, s)
 	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member, Lesson: s.Lesson})
 }
@@ -196,7 +231,7 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	ended, anyLeft, anyStays := a.Started, false, false
 	for i, s := range a.Stays {
 		if !s.Final && isOver(s) {
-			r.finish(i, "")
+			r.finish(i)
 			anyLeft = true
 		} else if s.holdsLesson() {
 			anyStays = anyStays || s.From < before
@@ -212,17 +247,20 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	for i, s := range a.Stays {
 		if !s.Final && s.Role.Watches() && s.From < before {
 			a.Stays[i].Until, a.Stays[i].Opened = max(s.From, min(s.Until, ended)), 0
-			r.finish(i, "")
+			r.finish(i)
 		}
 	}
 	r.endLesson(ended)
 }
 
-func (r *Room) finish(i int, suffix string) {
+func (r *Room) finish(i int) {
 	s := &r.Attendance.Stays[i]
 	s.Due, s.Barred, s.Final, s.Lesson = 0, 0, true, r.Attendance.Lesson()
 	s.Estimated, s.EndHeard, s.Unseen = s.Estimated || s.Unseen, s.EndHeard && !s.Unseen, false
-	name := s.name() + suffix
+	if s.Estimated {
+		r.Attendance.Doubted = max(r.Attendance.Doubted, s.Until)
+	}
+	name := s.name()
 	if !r.Attendance.Named { // as release 0.6 would, where no stay leaves its place
 		name = fmt.Sprint(i, "_", s.From)
 	}

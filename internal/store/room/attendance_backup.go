@@ -12,6 +12,8 @@ type Known struct {
 	Stays   []Stay
 	// Damaged says that some of the pages' Stays are missing.
 	Damaged bool
+	// Events and Named are what a change would set Outbox.On and Attendance.Named to. Between lessons, a record has neither.
+	Events, Named bool
 }
 
 // Books implements Evidence.
@@ -38,8 +40,9 @@ func (r Room) ForBackup(known Known) Room {
 		}
 		a.Stays[i] = extended
 	}
-	for _, e := range known.Entries {
-		r.AddLate(e)
+	r.addLateToBackup(known)
+	if a.Suspended != nil {
+		r.PutBack(toRestore(a.Suspended.Stays))
 	}
 	earlier, running := slices.Concat(known.Stays, StaysIn(a.NewPages)), a.moved()
 	if len(running) > 0 {
@@ -50,6 +53,18 @@ func (r Room) ForBackup(known Known) Room {
 		r.Outbox.SavedAs = r.OutboxName()
 	}
 	return r
+}
+
+// addLateToBackup bills as the store would, so that both use the same IDs.
+func (r *Room) addLateToBackup(known Known) {
+	on, named := r.Outbox.On, r.Attendance.Named
+	if r.Attendance.Started == 0 {
+		r.Outbox.On, r.Attendance.Named = on || known.Events, named || known.Named
+	}
+	for _, e := range known.Entries {
+		r.AddLate(e)
+	}
+	r.Outbox.On, r.Attendance.Named = on, named
 }
 
 // toRestore ends the stays that were open at the backup.

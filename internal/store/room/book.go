@@ -22,15 +22,27 @@ type Entry struct {
 	Hearing
 	// Owned has the times in which the relay owned the room. At any other it may have missed that a member ceased to count.
 	Owned []Span `json:"owned,omitempty"`
-	// Checked is when the relay last held it against the room's record, and had the store.
-	Checked Millis `json:"checked,omitempty"`
-	// Lesson is the latest Outbox.Lesson that it saw there.
-	Lesson uint64 `json:"lesson,omitempty"`
+	// Lessons are those that it saw running, in order.
+	Lessons []Begun `json:"lessons,omitempty"`
+
+	// Only a ledger has the rest: the visits for which spans left the book, and the bills that the node tried to send, one in each Batch.
+	Stays []Stay  `json:"stays,omitempty"`
+	Bills []Batch `json:"bills,omitempty"`
+	// Since is from when that ledger was handed in.
+	Since Millis `json:"since,omitempty"`
 }
 
 // IsOf is false for another room that has had the same ID.
 func (e Entry) IsOf(r Room) bool {
 	return e.Room == r.ID && r.IsSame(Room{Identity: e.Identity, Created: e.Created})
+}
+
+// Before returns its spans that began before a time.
+func (e Entry) Before(at Millis) []Span {
+	if i := slices.IndexFunc(e.Spans, func(s Span) bool { return s.From >= at }); i >= 0 {
+		return e.Spans[:i]
+	}
+	return e.Spans
 }
 
 // Own adds a time in which the relay owned the room.
@@ -44,11 +56,14 @@ func (e *Entry) Keep(spans []Span) {
 	}
 	isOld := func(s Span) bool { return s.Until.add(LeaveAfter) < first }
 	e.Spans, e.Watched, e.Owned = spans, slices.DeleteFunc(e.Watched, isOld), slices.DeleteFunc(e.Owned, isOld)
+	for len(e.Lessons) > 1 && e.Lessons[1].Started <= first {
+		e.Lessons = e.Lessons[1:]
+	}
 }
 
 // Clone returns a copy that shares no memory with e.
 func (e Entry) Clone() Entry {
-	e.Hearing, e.Owned = e.Hearing.Clone(), slices.Clone(e.Owned)
+	e.Hearing, e.Owned, e.Lessons = e.Hearing.Clone(), slices.Clone(e.Owned), slices.Clone(e.Lessons)
 	return e
 }
 

@@ -18,7 +18,7 @@ const (
 // Observe adds to the attendance what the owner knows. The presence must be newer than the record, and than at.
 func (r *Room) Observe(p Presence, at time.Time) {
 	a, stays := &r.Attendance, r.review(p, at)
-	if slices.ContainsFunc(stays, func(s Stay) bool { return s.Unseen }) {
+	if slices.ContainsFunc(stays, func(s Stay) bool { return s.Unseen || r.mayHaveLaterPacket(s, p.Hearing, MillisOf(at)) }) {
 		p.Hearing = r.withBooks(p.Hearing, MillisOf(at))
 		stays = r.review(p, at)
 	}
@@ -27,6 +27,11 @@ func (r *Room) Observe(p Presence, at time.Time) {
 		a.Observed = MillisOf(at)
 	}
 	a.Lost = 0
+}
+
+// mayHaveLaterPacket reports whether an earlier owner may show that a gap is shorter than it seems. A standby hears only some of a member's packets.
+func (r *Room) mayHaveLaterPacket(s Stay, h Hearing, now Millis) bool {
+	return !s.Final && !s.Open() && len(h.unwatched(s.Until, min(now, s.Until.add(believedFor)))) > 0 && len(r.Bookkeepers()) > 1
 }
 
 // StaysAt returns the record's stays as Observe would leave them, with those that it would move to a page.
@@ -195,9 +200,10 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	return s, from == span.From || (goesOn || part.Until > part.From.add(accuracy)) && (whole || !span.Ended) && r.counts(span.Member, at)
 }
 
-// watchersStay is stayFrom for an observer or an assistant who is there during a lesson. Their stay begins no earlier than that.
+// watchersStay is stayFrom for an observer or an assistant who is there during a lesson. Their stay begins no earlier than that,
+// nor in the time of the pages, which may have it already.
 func (r *Room) watchersStay(span, part Span, role Role, p Presence, at time.Time) (Stay, bool) {
-	a, from := r.Attendance, max(part.From, r.Attendance.Started)
+	a, from := r.Attendance, max(part.From, r.Attendance.Started, r.Attendance.Paged)
 	isThere := part.Until == span.Until && !span.Ended && part.Until > from && hasClient(p.Clients, span.Member) && r.counts(span.Member, at)
 	return Stay{Member: span.Member, Role: role, From: from, Until: from, Opened: from}, isThere && a.Started != 0 && !a.isFull()
 }

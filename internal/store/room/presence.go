@@ -2,6 +2,7 @@ package room
 
 // Presence is what a relay knows of a room's clients, beside the record.
 type Presence struct {
+	Of    Instance
 	Epoch uint64
 	// Clients are connected or being admitted. They are sorted.
 	Clients []string

@@ -1,87 +1,35 @@
 package room
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// checkedWithin spans a book's last note, and the stop of a cluster's nodes.
-const checkedWithin = 2 * accuracy
-
-// Rollback is history that the store had and has lost, as by a return to a snapshot. It sent the bills of the lessons that ended in it.
-// See journal/rollbacks.md.
+// Rollback is history that the store had and has lost, as by a return to a snapshot. See journal/rollbacks.md.
 type Rollback struct {
-	From  Millis `json:"from"`
+	// From is the latest heartbeat that it kept.
+	From Millis `json:"from"`
+	// Until is one that it lost, so a lesson that it has running since before then may have been billed.
 	Until Millis `json:"until"`
-	// Noticed is after the return.
+	// Noticed is after the return, and after that of any earlier Rollback.
 	Noticed Millis `json:"noticed"`
-	// Awaited names the relays that have not started since. Their disks may show a later Until.
-	Awaited []string `json:"-"`
-}
-
-// Concerns reports whether the lost history may have billed a span.
-func (b Rollback) Concerns(s Span) bool { return s.Until > b.From && s.From < b.Noticed }
-
-// billed reports whether it did. It had no time to, if the span's lesson lasted to its end, or the book then still saw the span unbilled.
-func (b Rollback) billed(s Span, e Entry, lessons []Lesson) bool {
-	lasted := func(until Millis) bool { return until.add(LeaveAfter) >= b.Until }
-	return b.Concerns(s) && !lasted(s.Until) && e.Checked.add(checkedWithin) < b.Until &&
-		!slices.ContainsFunc(lessons, func(l Lesson) bool { return l.ID.Started <= s.Until && lasted(l.Until) })
-}
-
-// keptSent is ample, since only a node that restarts within seconds of a room's bill adds one.
-const keptSent = 16
-
-// NoteSent adds a bill's end to Attendance.Sent.
-func (r *Room) NoteSent(until Millis) {
-	sent := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Attendance.Sent, []Millis{until}))))
-	r.Attendance.Sent = sent[max(0, len(sent)-keptSent):]
-}
-
-// overBy is when the history had surely ended: by the first time that any relay noticed, unless that relay's clock was behind.
-func (b Rollback) overBy(all []Rollback) Millis {
-	first := b.Noticed
-	for _, other := range all {
-		if other.Noticed > b.Until {
-			first = min(first, other.Noticed)
-		}
-	}
-	return max(first, b.Until.add(LeaveAfter))
-}
-
-// withoutSent leaves out what lost history billed in its last moments, when a book that did not see that is still believed.
-func (r Room) withoutSent(parts []Span, lost []Rollback) []Span {
-	for _, b := range lost {
-		for _, sent := range r.Attendance.Sent {
-			if until := min(sent, b.Noticed); b.From < until && sent <= b.overBy(lost) {
-				parts = slices.DeleteFunc(cut(parts, b.From, until), func(s Span) bool { return s.Until <= s.From.add(accuracy) })
-			}
-		}
-	}
-	return parts
-}
-
-// Outruns reports whether the entry has seen a lesson after the one that the record has running. Only a store that has gone back has such a record.
-func (e Entry) Outruns(r Room) bool { return r.Outbox.Lesson != 0 && r.Outbox.Last < e.Lesson }
-
-// endOutrunLesson keeps the later lesson's time out of a bill that has been sent, and whose repeat will be dropped.
-func (r *Room) endOutrunLesson(e Entry) {
-	if !e.Outruns(*r) {
-		return
-	}
-	a, next := &r.Attendance, Millis(e.Lesson)
-	for i, s := range a.Stays {
-		if !s.Final {
-			a.Stays[i].Barred = min(orNever(s.Barred), next)
-		}
-	}
-	a.Stays = r.closed(func(Stay) bool { return true }, next.Time())
-	r.settleAll()
 }
 
 // Heartbeat is what a relay keeps writing to the store while it bills. Its disk notes the last one, so a store that has an earlier one has gone back.
 type Heartbeat struct {
 	Relay string `json:"relay"`
 	At    Millis `json:"at"`
-	// Rollbacks are those that this relay has noticed.
+	// Store is that one's identity, on a disk. A store that was rebuilt has lost no history, since it has none of its rooms.
+	Store string `json:"store,omitempty"`
+	// HasBook says that its disk may have spans that no stored visit covers.
+	HasBook bool `json:"has_book,omitempty"`
+	// Rollbacks are those that this relay has noticed. Answered is the Noticed of the last, of any relay, for which it has handed in its disk.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
+	Answered  Millis     `json:"answered,omitempty"`
+
+	// These are the store's. A damaged one has nothing else.
+	Revision int64 `json:"-"`
+	Damaged  bool  `json:"-"`
 }
 
 // Heartbeats are the store's, by relay.
@@ -89,25 +37,84 @@ type Heartbeats map[string]Heartbeat
 
 // Lost returns the history that a disk's last heartbeat shows the store to have lost, unless that is known.
 func (all Heartbeats) Lost(onDisk Heartbeat, now Millis) (_ Rollback, isNews bool) {
-	lost := Rollback{Until: onDisk.At, Noticed: max(now, onDisk.At)}
-	isNews = all[onDisk.Relay].At < onDisk.At
+	lost, stored := Rollback{Until: min(now, onDisk.At), Noticed: max(now, onDisk.At)}, all[onDisk.Relay] // a clock that was ahead must suspend no lesson to come
 	for _, h := range all {
 		if h.At <= lost.Until {
 			lost.From = max(lost.From, h.At)
 		}
-		for _, known := range h.Rollbacks {
-			if known.From < lost.Until {
-				lost.From, isNews = max(lost.From, known.From), isNews && known.Until < lost.Until
-			}
-		}
 	}
-	return lost, isNews
+	return lost, !stored.Damaged && max(stored.At, all.Since(0).Noticed) < onDisk.At
 }
 
-// Rollbacks lists all that were noticed.
-func (all Heartbeats) Rollbacks() (found []Rollback) {
+// Since returns one Rollback that spans all that were noticed after a time. It is zero if there are none.
+func (all Heartbeats) Since(noticed Millis) (whole Rollback) {
 	for _, h := range all {
-		found = append(found, h.Rollbacks...)
+		for _, b := range h.Rollbacks {
+			if b.Noticed <= noticed {
+				continue
+			} else if whole.Noticed == 0 || b.From < whole.From {
+				whole.From = b.From
+			}
+			whole.Until, whole.Noticed = max(whole.Until, b.Until), max(whole.Noticed, b.Noticed)
+		}
 	}
-	return found
+	return whole
+}
+
+// Begun is a lesson as a relay saw it running.
+type Begun struct {
+	Started Millis `json:"started"`
+	// Number is its Outbox.Lesson, after which its bill is named.
+	Number uint64 `json:"n,omitempty"`
+	Named  bool   `json:"named,omitempty"`
+	// Metadata is the room's when it was Seen. A book has neither, since it is written so often.
+	Metadata string `json:"metadata,omitempty"`
+	Seen     Millis `json:"seen,omitempty"`
+}
+
+// Running returns the record's lesson, which is zero between two.
+func (r Room) Running() Begun {
+	return Begun{Started: r.Attendance.Started, Number: r.Outbox.Lesson, Named: r.Attendance.Named}
+}
+
+func (e Entry) lastLesson() (last Begun) {
+	for _, l := range e.Lessons {
+		last = l
+	}
+	return last
+}
+
+// Outruns returns the start of a lesson that the entry has seen and the record has not reached, or zero. Only a store that has gone back has such a record.
+func (e Entry) Outruns(r Room) Millis {
+	if last := e.lastLesson(); e.IsOf(r) && r.Outbox.Last < last.Number {
+		return last.Started
+	}
+	return 0
+}
+
+// Suspend takes a lesson that began before a time out of the record, and sends nothing. Lost history may have billed it, and only Recover can tell.
+func (r *Room) Suspend(before, now Millis) {
+	a := &r.Attendance
+	if a.Started == 0 || a.Started >= before {
+		return
+	}
+	earlier := cmp.Or(a.Suspended, &Entry{})
+	a.Suspended = &Entry{
+		Room: r.ID, Identity: r.Identity, Created: r.Created,
+		Lessons: slices.Concat(earlier.Lessons, []Begun{r.Running()}), Stays: slices.Concat(earlier.Stays, a.moved(), a.Stays),
+	}
+	a.Stays, a.Started, a.Moved, a.Observed, r.Outbox.Lesson = a.finished(), 0, 0, max(a.Observed, now), 0
+}
+
+// Covering returns the stored visits that some of an entry's spans touch.
+func (r Room) Covering(e Entry, spans []Span) []Stay {
+	stays := slices.Clone(r.Attendance.Stays)
+	e.Spans = spans
+	if _, late := r.Unbilled(e); len(late) > 0 {
+		earlier, _ := r.Attendance.earlier(late[0].From.add(-LeaveAfter))
+		stays = append(earlier, stays...)
+	}
+	return slices.DeleteFunc(stays, func(s Stay) bool {
+		return !slices.ContainsFunc(spans, func(span Span) bool { return span.Member == s.Member && span.From <= s.Until && s.From <= span.Until })
+	})
 }

@@ -90,9 +90,15 @@ func (r Room) Succession() Succession {
 func (r Room) Succeeded() Room {
 	next := r.Clone()
 	next.Promote(r.Standby, r.Epoch+1)
-	next.trackOwners(&r)
-	next.Predecessor, next.Revision = r.Owner, r.Revision+1
-	return next
+	next.Predecessor = r.Owner
+	return next.MovedFrom(r, r.Revision+1)
+}
+
+// MovedFrom completes a move that is stored beside a record, as the write of a record would.
+func (r Room) MovedFrom(record Room, revision int64) Room {
+	r.trackOwners(&record)
+	r.Revision = revision
+	return r
 }
 
 // Mend is the change that only writes a succession into the record, as any other change does too.

@@ -56,7 +56,8 @@ func (r *Room) TrackTake(before *Room, at time.Time) (ended Take) {
 // endOfTake is now, unless the last of that lesson's members has gone earlier.
 func (r *Room) endOfTake(lesson Millis, at time.Time) (end Millis) {
 	a := r.Attendance
-	if a.Started == lesson && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() }) {
+	isSuspended := a.Suspended != nil && a.Suspended.lastLesson().Started == lesson // it may have run until the store went back
+	if isSuspended || a.Started == lesson && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() }) {
 		return MillisOf(at)
 	}
 	for _, s := range append(StaysIn(a.NewPages), a.Stays...) {

@@ -44,9 +44,11 @@ func (r *Room) Track(before *Room, at time.Time) {
 	if !a.AnyoneThere() {
 		a.Lost = 0
 	}
-	if restored := a.restored; reopened && a.Pages+len(a.Stays)+len(restored) > 0 {
-		*a = Attendance{Observed: now} // the owner may still remember the earlier room
-		a.addRestored(restored)
+	if r.trackDoubt(before, now); reopened || a.deleted {
+		a.Remains = r.remains(before, now)
+	}
+	if reopened {
+		a.beginAnew(before.Closed, now)
 	}
 	for _, watchers := range []bool{false, true} { // the class first, whose lesson those join
 		for _, client := range r.Clients {
@@ -68,6 +70,17 @@ func (r *Room) Track(before *Room, at time.Time) {
 	r.trackMetadata(before, now)
 	r.moveFinished()
 	a.evidence = nil
+}
+
+// beginAnew drops the earlier room's visits, and takes any that are being restored.
+func (a *Attendance) beginAnew(wasClosed bool, now Millis) {
+	if restored := a.restored; a.Pages+len(a.Stays)+len(restored) > 0 {
+		*a = Attendance{Observed: now, Suspended: a.Suspended, Remains: a.Remains} // the owner may still remember the earlier room
+		a.addRestored(restored)
+	}
+	if wasClosed {
+		a.Reopened = now
+	}
 }
 
 // NoteStranded is for a room that has no live relay. In time that ends its lesson. Its events go to the backlog.
@@ -96,10 +109,19 @@ func (r Room) closed(which func(Stay) bool, at time.Time) []Stay {
 	return stays
 }
 
-// IsSame reports whether two records are of one room, and not only of one ID.
-func (r Room) IsSame(other Room) bool {
-	return r.Identity == other.Identity && r.Created.Equal(other.Created)
+// Instance tells a room from the others that have had its ID. An epoch cannot: a new record counts from 1 again, and Reopen keeps it.
+//
+// Invariant: what a relay has heard names its Instance, and counts for no other.
+type Instance struct {
+	Identity string `json:"identity"`
+	Created  Millis `json:"created"`
 }
+
+// Instance is the same for all of a room's records.
+func (r Room) Instance() Instance { return Instance{r.Identity, MillisOf(r.Created)} }
+
+// IsSame reports whether two records are of one room, and not only of one ID.
+func (r Room) IsSame(other Room) bool { return r.Instance() == other.Instance() }
 
 // releasedSince reports whether the room has been without an owner, if only within one change.
 func (r *Room) releasedSince(before *Room) bool {
@@ -170,7 +192,8 @@ func (r *Room) trackAdmission(member string, now Millis) {
 	a := &r.Attendance
 	if !slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() || now <= s.Until.add(LeaveAfter) }) {
 		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or an owner of release 0.6 would mark the stay as an estimate
+		a.Admitted = now
 	} else if a.current(member, now) == nil {
-		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now, Due: now.add(accuracy)})
+		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now, Due: now.add(accuracy), Admitted: true})
 	}
 }

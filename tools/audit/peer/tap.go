@@ -51,7 +51,7 @@ type tap struct {
 	early   map[int][]byte
 	// inStep has the SSRCs of which pion has been given a packet that it can decrypt.
 	inStep map[uint32]bool
-	// shared has the SSRCs of screens' sounds, our own too.
+	// shared has the SSRCs of screens' sounds and documents, our own too.
 	shared map[uint32]bool
 }
 
@@ -228,7 +228,7 @@ func (t *tap) open(datagram []byte, ours bool) (_ record.Packet, number uint16) 
 		return garbled, 0
 	}
 	var packet record.Packet
-	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || t.offered[ssrcOf(plain)] {
+	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || codec == h264 || t.offered[ssrcOf(plain)] {
 		packet = t.codecs.describe(plain)
 	} else {
 		t.early[len(t.log.Received)] = slices.Clone(plain)
@@ -269,7 +269,7 @@ func (t *tap) played(ssrc uint32, kind record.Kind) {
 	t.playing.Store(true)
 	t.edit(func() {
 		if t.shared[ssrc] {
-			kind = record.ScreenAudio
+			kind = map[record.Kind]record.Kind{record.Audio: record.ScreenAudio, record.Video: record.Document}[kind]
 		}
 		t.log.Played = append(t.log.Played, record.Play{At: t.recorder.Now(), SSRC: ssrc, Kind: kind})
 	})

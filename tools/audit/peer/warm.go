@@ -242,9 +242,12 @@ func (c *warm) keepStandbys(owner *session) bool {
 func (c *warm) open(url string) {
 	query, id := "standbys=1", ""
 	if c.Habits.Plain {
-		query += "&plays=messages"
+		query += "&plays=messages,h264"
 	} else {
-		query += "&tracks=microphone,camera&features=messages,more_sources"
+		query += "&tracks=microphone,camera&features=messages,more_sources,h264"
+	}
+	if c.Habits.H264 {
+		query += ",h264_only"
 	}
 	if held := c.connections[c.relayAt[url]]; held != nil {
 		id = held.id

@@ -8,7 +8,7 @@ const levels = {};
  * @param {string} name
  */
 async function measure(sound, name) {
-  levels[name] = [];
+  levels[name] ??= []; // A reconnect announces the track again.
   for await (const chunk of sound) {
     const at = Math.round(performance.timeOrigin + performance.now());
     const samples = new Float32Array(chunk.numberOfFrames);

@@ -198,7 +198,9 @@ export class Connection {
 
   /** Whether ICE has begun and has had no answer. */
   get pathless() {
-    return this.#negotiated && ["new", "checking", "failed"].includes(this.#peer.iceConnectionState);
+    const state = this.#peer.iceConnectionState;
+    // A Firefox that may use no UDP fails before its answer is ready.
+    return state === "failed" || (this.#negotiated && ["new", "checking"].includes(state));
   }
 
   /** Whether ICE has found a path, and DTLS has yet to finish. */

@@ -19,6 +19,11 @@ const WAIT_FOR_DISTANCE = { nearMs: 110, most: 1.4 };
 const [VOICE_BPS, PICTURE_BPS] = [150_000, 525_000];
 /** One that has lacked that room needs so much more. Its estimate wavers, and each return to full copies would overfill it. */
 const REGAIN_BPS = 125_000;
+/**
+ * On a slower link, plain sound leaves too little to drain a queue. Such a link mostly dips again, so that is kept in mind for some reports.
+ * An uplink's estimate is lower for the same link, and dips for a policer too.
+ */
+const THIN = { downBps: 330_000, upBps: 200_000, reports: 10 };
 
 const lossToSound = (loss = 0, rttMs = 0) => loss * Math.min(DISTANCE.most, Math.max(1, (rttMs / DISTANCE.nearMs) ** 2));
 const lossToWait = (loss = 0, rttMs = 0) => loss * Math.min(WAIT_FOR_DISTANCE.most, Math.max(1, rttMs / WAIT_FOR_DISTANCE.nearMs));
@@ -48,7 +53,8 @@ class Path {
 export class Paths {
   /**
    * By member: the way to them as it bears on the sound, the worse of its two links, the way from them, and that way's typical link.
-   * @type {Map<string, Record<"to" | "worseLink" | "from" | "voice", Path>>}
+   * The way to them counts as thin for `thinFor` more reports.
+   * @type {Map<string, Record<"to" | "worseLink" | "from" | "voice", Path> & {thinFor: number}>}
    */
   #members = new Map();
   #short = false;
@@ -59,12 +65,15 @@ export class Paths {
 
   /** @param {LinkReport} report */
   update({ recent = {}, others = {}, uplink_estimate_bps: up, rtt_ms, turn }) {
+    const sent = this.sound;
     this.#tunnelled = Object.keys(others).filter((member) => turn || others[member].turn);
     for (const member of Object.keys(others)) {
-      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path(), voice: new Path() });
+      if (!this.#members.has(member)) this.#members.set(member, { to: new Path(), worseLink: new Path(), from: new Path(), voice: new Path(), thinFor: 0 });
     }
-    for (const [member, { to, worseLink, from, voice }] of this.#members) {
-      const theirs = Object.hasOwn(others, member) ? others[member] : undefined;
+    for (const [member, ways] of this.#members) {
+      const [{ to, worseLink, from, voice }, theirs] = [ways, Object.hasOwn(others, member) ? others[member] : undefined];
+      const thin = (up || Infinity) < THIN.upBps || (theirs?.limit_bps || Infinity) < THIN.downBps;
+      ways.thinFor = thin ? THIN.reports : ways.thinFor - 1;
       worseLink.update(theirs && Math.max(recent.up ?? 0, theirs.recent?.down ?? 0));
       to.update(theirs && lossToSound(recent.up, rtt_ms), lossToSound(theirs?.recent?.down, theirs?.rtt_ms));
       const [first, second] = [lossToWait(theirs?.recent?.up, theirs?.rtt_ms), theirs ? lossToWait(recent.down, rtt_ms) : 0];
@@ -74,7 +83,7 @@ export class Paths {
     }
     this.uplinkBps = up || Infinity;
     const links = Object.values(others);
-    const besideBps = PICTURE_BPS + (this.sound === SOUNDS.lean ? REGAIN_BPS : 0);
+    const besideBps = PICTURE_BPS + (sent === SOUNDS.lean || sent === SOUNDS.sparse ? REGAIN_BPS : 0);
     const lacks = (/** @type {number | undefined} */ bps, /** @type {number} */ voices) => (bps || Infinity) < besideBps + voices * VOICE_BPS;
     this.#short = lacks(up, 1) || links.some(({ limit_bps }) => lacks(limit_bps, links.length));
   }
@@ -82,11 +91,18 @@ export class Paths {
   /** How to send the microphone. Copies must not add to a loss that comes from a full link. */
   get sound() {
     const members = [...this.#members.values()];
-    if (!members.some(({ to }) => to.loss)) return SOUNDS.plain;
+    const lossy = members.some(({ to }) => to.loss);
+    if (!platform.native && members.some(({ thinFor }) => thinFor > 0)) return lossy ? SOUNDS.sparse : SOUNDS.thin;
+    if (!lossy) return SOUNDS.plain;
     // libwebrtc's own RED has every recent frame, so only the least rate fits, and no short link.
     if (platform.native) return this.#short ? SOUNDS.plain : SOUNDS.dense;
     if (this.#short) return SOUNDS.lean;
     return this.heavyLoss ? SOUNDS.dense : SOUNDS.full;
+  }
+
+  /** Whether the way to anyone whom we send to loses packets. */
+  get lossy() {
+    return [...this.#members.values()].some(({ worseLink }) => worseLink.loss > 0);
   }
 
   /** Whether our own link loses heavily, or that of someone whom we send to. */

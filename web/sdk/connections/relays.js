@@ -1,10 +1,9 @@
-import { Age } from "./age.js";
 import { Answers } from "./answers.js";
 import { MESSAGES } from "./channel.js";
 import { Connection } from "./connection.js";
 import { Demand } from "../devices/demand.js";
 import { Diagnosis } from "./diagnosis.js";
-import { Dialler } from "./dialler.js";
+import { Dials, JOIN_TIMEOUT_MS } from "./dials.js";
 import { eventOf } from "./events.js";
 import { Failover } from "./failover.js";
 import { Messages } from "../messages/messages.js";
@@ -13,8 +12,7 @@ import { Paths } from "./paths.js";
 import { platform } from "../platform.js";
 import { baseURL, SOURCES } from "../protocol.js";
 import { NO_DEVICES, VIDEO_BPS, stateOf } from "../devices/publisher.js";
-import { newClientID, queryOf } from "./query.js";
-import { Socket } from "./socket.js";
+import { newClientID } from "./query.js";
 import { Stalls, startTicker } from "./ticker.js";
 import { Transport } from "./transport.js";
 import { PROCESSES_TRACKS } from "../abilities.js";
@@ -23,6 +21,7 @@ import { worker } from "../worker.js";
 /** @import { Action, Event } from "./failover/state.js" */
 /** @import { Failure, LinkReport, Message, Offer, Relay, View } from "../protocol.js" */
 /** @import { Preparation } from "./preparation.js" */
+/** @import { Socket } from "./socket.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 
 /** Browsers cache their statistics for 50 ms, and the owner sends something every 100 ms. */
@@ -31,10 +30,6 @@ const TICK_MS = 100;
 const READ_STANDBYS_EVERY_MS = 250;
 /** While nobody sends media, a silence costs nothing, and a busy relay's signs of life are few. */
 const IDLE_SILENCE_MS = 2000;
-/** Long enough to fall back to TURN on a lossy link. */
-export const JOIN_TIMEOUT_MS = 20_000;
-/** A relay says `queued` once a second. A join's wait in line is not held against it, up to two minutes in all. */
-const [QUEUED_EVERY_MS, LONGEST_IN_LINE_MS] = [1000, 100_000];
 
 /**
  * @typedef {object} RelayHooks
@@ -65,7 +60,6 @@ export class Relays {
   #devices = NO_DEVICES;
   #cameraBps = VIDEO_BPS;
   #demand = new Demand();
-  #dialler = new Dialler();
   /** @type {View[]} */
   #views = [];
   #toldOfRecording = false;
@@ -83,15 +77,10 @@ export class Relays {
     inUse: (socket) => this.#sockets.get(socket.url) === socket,
     answered: () => this.#hooks.changed(),
   });
-  /** @type {string} */
-  #client;
   /** @type {Preparation | undefined} until the first connection is opened */
   #preparation;
-  #age = new Age();
   #stalls = new Stalls();
-  #dials = 0;
-  #inLineMs = 0;
-  #queuedAt = -Infinity;
+  #dials;
   #flowing = false;
   /** Media has flowed in this stay. */
   #joined = false;
@@ -101,8 +90,6 @@ export class Relays {
   #routed = [];
   #standbysDue = 0;
   #machine;
-  #keeps = false;
-  #token;
   #hooks;
   #transport;
   #network = new Network();
@@ -116,11 +103,11 @@ export class Relays {
    */
   constructor({ urls, token, forceTurn, preparation }, hooks) {
     this.#machine = new Failover(performance.now(), [...(preparation?.connection ? [preparation.url] : []), ...urls.map(baseURL)], Math.random);
-    [this.#preparation, this.#client] = [preparation, preparation?.client ?? newClientID()];
-    this.#token = token;
+    this.#preparation = preparation;
+    this.#dials = new Dials(preparation?.client ?? newClientID(), token);
     this.#hooks = hooks;
     this.messages.pace.onBusy = () => this.owner?.publish(this.#output);
-    this.#transport = new Transport(forceTurn, () => this.#startOver(), () => this.#token);
+    this.#transport = new Transport(forceTurn, () => this.#startOver(), () => this.#dials.token);
     this.#diagnosis = new Diagnosis(urls.map(baseURL));
   }
 
@@ -134,7 +121,7 @@ export class Relays {
 
   /** For calls of the HTTP API, once a relay has welcomed us. */
   get standing() {
-    return this.#room ? { urls: this.#routed.map(({ url }) => url.replace(/^ws/, "http")), token: this.#token, room: this.#room } : undefined;
+    return this.#room ? { urls: this.#routed.map(({ url }) => url.replace(/^ws/, "http")), token: this.#dials.token, room: this.#room } : undefined;
   }
 
   /** Why the join has not succeeded. */
@@ -144,7 +131,7 @@ export class Relays {
 
   /** The time that a join gets on top of JOIN_TIMEOUT_MS. One that gave up in line would only start again at its end. */
   get excusedMs() {
-    return this.#answeringMs + Math.min(this.#inLineMs, LONGEST_IN_LINE_MS);
+    return this.#answeringMs + this.#dials.excusedMs;
   }
 
   /** How long this device's own work on offers has held up its connections. That says nothing of a relay or the way to it. */
@@ -154,8 +141,8 @@ export class Relays {
 
   start() {
     // Any browser with either has the statistics that show an announced epoch. Firefox needs the worker to rest its microphone.
-    this.#keeps = !platform.native && (PROCESSES_TRACKS || Boolean(worker));
-    if (this.#keeps) this.#machine.keepConnections();
+    this.#dials.keeps = !platform.native && (PROCESSES_TRACKS || Boolean(worker));
+    if (this.#dials.keeps) this.#machine.keepConnections();
     this.#step({ kind: "tick" });
     this.#network.listen();
     this.#stopTicker = startTicker(() => this.#tick(), TICK_MS);
@@ -202,23 +189,8 @@ export class Relays {
     this.#transport.close();
     this.messages.close();
     for (const connection of this.#connections.values()) connection.stopMedia(); // `leave` promises that we have stopped publishing
-    // An owner that has no store lets us back in after a reload, but only if no other node knows that we left.
-    const { isolatedEpoch: epoch, ownerURL } = this.#machine;
-    // Firefox closes a page's sockets as soon as the next page is asked for, long before `pagehide`.
-    const open = [...this.#sockets.values()].filter(({ open }) => open);
-    const [owner, ...standbys] = this.#routed;
-    const untold = open.length === 0 && owner ? [epoch ? ownerURL : owner.url] : [];
-    // The owner may die before it has stored the word.
-    if (!epoch && !open.some(({ relay }) => relay && relay !== owner?.id)) untold.push(...standbys.map(({ url }) => url));
-    for (const url of untold) {
-      // A browser whose user has turned beacons off has no such method.
-      globalThis.navigator?.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.#token);
-    }
-    for (const socket of this.#sockets.values()) {
-      if (!epoch) socket.send({ type: "leave" });
-      else if (socket.relay && socket.relay === this.owner?.relay) socket.send({ type: "leave", epoch });
-      socket.close();
-    }
+    const { isolatedEpoch: epoch, ownerURL: url } = this.#machine;
+    this.#dials.leave([...this.#sockets.values()], this.#routed, { epoch, url, relay: this.owner?.relay });
     for (const connection of this.#connections.values()) connection.close();
     this.#connections.clear();
     this.#sockets.clear();
@@ -226,9 +198,9 @@ export class Relays {
   }
 
   get #output() {
-    const { sound, uplinkBps, heavyLoss } = this.paths;
+    const { sound, uplinkBps, heavyLoss, lossy } = this.paths;
     const cameraBps = Math.min(this.#cameraBps, this.messages.pace.cameraBps(performance.now()));
-    return { devices: this.#devices, cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss, video: this.owner?.lesson?.video };
+    return { devices: this.#devices, cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss, lossy, video: this.owner?.lesson?.video };
   }
 
   /** Brings every relay that has welcomed us up to date. */
@@ -242,13 +214,12 @@ export class Relays {
 
   #tick() {
     const now = performance.now();
-    this.#age.advance();
+    this.#dials.tick();
     this.#stalls.tick(now - this.#answeringMs);
     const all = now >= this.#standbysDue;
     if (all) this.#standbysDue = now + READ_STANDBYS_EVERY_MS;
     for (const connection of this.#connections.values()) if (all || connection === this.owner || connection.straying) connection.read();
     for (const socket of this.#sockets.values()) socket.showWork(now);
-    this.#dialler.tick();
     for (const { url, stalled } of [...this.#sockets.values()]) if (stalled) this.#step({ kind: "disconnected", url });
     this.#step({ kind: "tick" });
     this.#chooseTransport();
@@ -342,27 +313,24 @@ export class Relays {
 
   /** @param {Action & {kind: "dial"}} action */
   #dial({ url, connection, unreached }) {
-    const [age, keeps, id] = [String(this.#age.ms), this.#keeps ? "1" : "", String(++this.#dials)];
-    const { seen } = this.#machine;
+    const [{ seen }, { age }] = [this.#machine, this.#dials];
     // Timers stand still in a sleep. With no route to show, a woken device would replace one that has joined meanwhile.
     // An owner without its store gives no revision even to a page that has joined, and then only a sleep counts.
-    if ((!seen || seen.endsWith(".0")) && (this.#joined ? this.#age.sleptMs : this.#age.ms - this.excusedMs) > JOIN_TIMEOUT_MS) {
+    if ((!seen || seen.endsWith(".0")) && (this.#joined ? age.sleptMs : age.ms - this.excusedMs) > JOIN_TIMEOUT_MS) {
       return this.#hooks.refused(this.failure);
     }
     const prepared = url === this.#preparation?.url ? this.#preparation.connection : undefined;
-    const first = seen && !this.#room && this.#age.ms < JOIN_TIMEOUT_MS ? "1" : "";
-    const query = queryOf({ client: this.#client, age, keeps, socket: id, connection, prepared: prepared?.id, unreached, seen, first });
     try {
-      const socket = new Socket(url, { token: this.#token, query }, {
+      const socket = this.#dials.dial(url, { seen, connection, unreached, prepared: prepared?.id }, {
         message: (message) => this.#receive(socket, message),
         lost: (cause) => this.#report({ kind: "disconnected", url }, cause),
       });
-      this.#dialler.dial(socket);
       this.#sockets.set(url, socket);
       if (prepared) socket.usePrepared(prepared);
       // A connection's channel carries the dial once it is up, but a kept one's relay may have restarted.
       const carrier = this.#connectionAt(url);
-      if (!carrier?.up || (carrier.kept && url === this.#machine.ownerURL)) socket.requestTicket(this.#dialler.tickets);
+      const toOwner = url === this.#machine.ownerURL;
+      if (!carrier?.up || (carrier.kept && toOwner)) this.#dials.requestTicket(socket, toOwner);
     } catch (error) {
       // The browser forbids the URL. At the start that is the caller's mistake, and later the dial just times out.
       if (!this.#stopTicker) throw error;
@@ -456,9 +424,7 @@ export class Relays {
   #receive(socket, message) {
     this.#diagnosis.socketSpoke();
     if (message.type === "error") this.#lastFailure = message.error.message;
-    // Only a WebSocket's word counts, since some networks pass nothing but tickets.
-    const busy = message.type === "queued" || (message.type === "error" && message.error.code === "unavailable");
-    if (message.type === "welcome" || (busy && !this.member && socket.open)) this.#dialler.tickets.noteBusy(busy);
+    this.#dials.hear(socket, message);
     const event = eventOf(socket.url, message);
     if (event.kind === "route") this.#routed = [event.route.owner, ...event.route.standbys];
     this.#step(event, /** @type {InHand} */ (message));
@@ -473,11 +439,7 @@ export class Relays {
    * @param {Message} message
    */
   #take(socket, message) {
-    if (message.type === "token") this.#hooks.token((this.#token = message.token));
-    if (message.type === "queued") {
-      const now = performance.now();
-      [this.#inLineMs, this.#queuedAt] = [this.#inLineMs + Math.min(now - this.#queuedAt, QUEUED_EVERY_MS), now];
-    }
+    if (message.type === "token") this.#hooks.token((this.#dials.token = message.token));
     if (message.type === "welcome") socket.relay = message.relay;
     const connection = this.#connections.get(socket.relay ?? "");
     if (!connection) return;
@@ -485,6 +447,7 @@ export class Relays {
     switch (message.type) {
       case "welcome":
         [this.member, this.#room] = [message.member, message.room];
+        this.#dials.noteWelcome();
         this.#hooks.time?.(message.time);
         connection.paused.clear(); // a `resumed` may have gone down with the last socket
         this.#tell();
@@ -508,7 +471,7 @@ export class Relays {
         break;
       case "quality":
         if (connection !== this.owner) break;
-        this.#dialler.learn(this.#routed.map(({ url }) => url)); // not before, so that it slows no join
+        this.#dials.learn(this.#routed); // not before, so that it slows no join
         this.paths.update(message.quality);
         this.messages.pace.follow(performance.now(), message.quality, connection.bytes.sent);
         this.#demand.settle();

@@ -109,10 +109,10 @@ export class Socket {
 
   /**
    * Has the dial posted too, if it is slow.
-   * @param {import("./ticket.js").TicketAllowance} allowance
+   * @param {() => boolean} mayAsk
    */
-  requestTicket(allowance) {
-    this.ticket = new Ticket(this, this.#credentials, allowance);
+  requestTicket(mayAsk) {
+    this.ticket = new Ticket(this, this.#credentials, mayAsk);
   }
 
   /** @param {Message[]} messages the socket's first */

@@ -3,6 +3,7 @@
 // The answer to that offer then goes ahead of the socket, as a hello. See journal/tickets.md.
 
 import { Envelopes } from "./envelopes.js";
+import { BUSY_HOLDS_MS } from "./failover/pauses.js";
 import { versionOf } from "./lines.js";
 
 /** @import { Envelope } from "./envelopes.js" */
@@ -18,8 +19,6 @@ const OPEN_SOCKET_TURNS = 4;
 const MOST_REQUESTS = 6;
 /** A crowd that keeps dialling a slow cluster must not multiply its load. So a client makes so many requests, and then one now and then. */
 const [REQUEST_BURST, REQUEST_EVERY_MS] = [2 * MOST_REQUESTS, 2000];
-/** How long a newcomer who has been told that the cluster is busy takes a slow dial for that, and not for loss. */
-const BUSY_HOLDS_MS = 10_000;
 /** The relay has the dial, and is busy. */
 const HELD = 202;
 
@@ -46,8 +45,9 @@ export class TicketAllowance {
     this.#busyUntil = busy ? performance.now() + BUSY_HOLDS_MS : 0;
   }
 
-  take() {
-    if (performance.now() < this.#busyUntil) return false;
+  /** @param {boolean} resumes whether it is a dial to the owner, by a client that has been welcomed */
+  take(resumes) {
+    if (!resumes && performance.now() < this.#busyUntil) return false;
     const owedMs = Math.max(0, this.#fullAt - performance.now()) + REQUEST_EVERY_MS;
     const allowed = owedMs <= REQUEST_BURST * REQUEST_EVERY_MS;
     if (allowed) this.#fullAt = performance.now() + owedMs;
@@ -67,15 +67,15 @@ export class Ticket {
   /**
    * @param {Socket} socket
    * @param {Credentials} credentials
-   * @param {TicketAllowance} allowance
+   * @param {() => boolean} mayAsk
    */
-  constructor(socket, credentials, allowance) {
+  constructor(socket, credentials, mayAsk) {
     this.#socket = socket;
     this.#credentials = credentials;
     let openFor = 0;
     this.#timer = setInterval(() => {
       if (socket.open && this.#requests === 0 && openFor++ < OPEN_SOCKET_TURNS) return;
-      if (this.#requests < MOST_REQUESTS && allowance.take()) this.#ask();
+      if (this.#requests < MOST_REQUESTS && mayAsk()) this.#ask();
     }, ASK_EVERY_MS);
     socket.closed.addEventListener("abort", () => this.settle());
   }

@@ -9,7 +9,7 @@ export const RED_PAYLOAD_TYPE = 63;
  * @typedef {{opusBps: number, distancesMs: number[]}} Sound each packet also has the frames from so long before
  */
 
-/** @type {Record<"plain" | "lean" | "full" | "dense", Sound>} */
+/** @type {Record<"plain" | "lean" | "full" | "dense" | "thin" | "sparse", Sound>} */
 export const SOUNDS = {
   /** What relays are sized for. */
   plain: { opusBps: 64_000, distancesMs: [] },
@@ -19,4 +19,8 @@ export const SOUNDS = {
   full: { opusBps: 24_000, distancesMs: [40, 100, 140] },
   /** Nearly the same bytes in more copies, for heavy loss, under which a listener waits 190 ms or more. More bytes would cost the picture. */
   dense: { opusBps: 16_000, distancesMs: [20, 40, 80, 120, 140, 180] },
+  /** Half the bytes of `plain` on the wire, for a link that has little room for anything else. See journal/moving-links.md. */
+  thin: { opusBps: 20_000, distancesMs: [] },
+  /** Two thirds of them, for such a link that is lossy too. */
+  sparse: { opusBps: 16_000, distancesMs: [80] },
 };

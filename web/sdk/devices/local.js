@@ -3,7 +3,7 @@ import { EffectStage } from "./effect.js";
 import { LessonError } from "../errors.js";
 import { DeviceFaults } from "./faults.js";
 import { SOURCES } from "../protocol.js";
-import { bySource, PUBLISHABLE } from "../sources.js";
+import { bySource, isDetailed, PUBLISHABLE } from "../sources.js";
 
 /** @import { RelayClock } from "../connections/clock.js" */
 /** @import { Source } from "./devices.js" */
@@ -13,7 +13,8 @@ import { bySource, PUBLISHABLE } from "../sources.js";
 /** Our own sources: each one's device, its effect, and whether the room allows it. */
 export class LocalDevices {
   faults = new DeviceFaults();
-  #devices = /** @type {Record<Permission, Device>} */ (Object.fromEntries(SOURCES.map((kind) => [kind, new Device(kind, (lost) => this.#changed(lost))])));
+  /** @type {Record<Permission, Device>} */
+  #devices = /** @type {any} */ (Object.fromEntries(SOURCES.map((kind) => [kind, new Device(kind, (lost) => this.#changed(lost), () => this.#devices.camera.id)])));
   #effects = bySource((kind) => new EffectStage(kind, () => this.#changed(), (error) => this.#devices[kind === "screen_audio" ? "screen" : kind].fail(error)));
   /** @type {Map<TrackSource, number>} when the application last switched each on, by the relay's clock */
   #askedAt = new Map();
@@ -21,6 +22,8 @@ export class LocalDevices {
   #mayPublish = SOURCES;
   /** @type {number[] | undefined} likewise */
   #denials;
+  /** @type {TrackSource[]} likewise */
+  #unavailable = [];
   #wasIn = false;
   #clock;
   #onChange;
@@ -50,12 +53,14 @@ export class LocalDevices {
    */
   async set(kind, source, allowed, sound) {
     if (source && typeof source !== "string" && !allowed.includes(kind)) throw forbidden(kind);
+    if (source && typeof source !== "string" && this.#unavailable.includes(kind)) throw unavailable(kind);
     if (source && (typeof source !== "string" || !this.#askedAt.has(kind))) this.#askedAt.set(kind, this.#clock.mark());
     await this.#effects[kind].after(() => this.#devices[kind].set(source, sound)).catch((error) => {
       this.faults.note(error);
       throw error;
     });
     this.#noticeSound();
+    this.#dropUnavailable();
   }
 
   /**
@@ -73,8 +78,7 @@ export class LocalDevices {
   /** @param {LocalDevices} former */
   inherit(former) {
     for (const kind of PUBLISHABLE) this.#effects[kind].set(former.#effects[kind].effect ?? this.#effects[kind].effect);
-    this.#devices.camera.inherit(former.#devices.camera);
-    this.#devices.microphone.inherit(former.#devices.microphone);
+    for (const kind of SOURCES) if (kind !== "screen") this.#devices[kind].inherit(former.#devices[kind]);
     this.#changed();
   }
 
@@ -90,12 +94,14 @@ export class LocalDevices {
 
   /**
    * A device that is no longer allowed is switched off, so that only its owner can switch it on again.
-   * @param {{me: {waiting: boolean, mayPublish: readonly Permission[]}, denials?: number[], unlocked: number[]}} roster its word on us
+   * @param {{me: {waiting: boolean, mayPublish: readonly Permission[]}, denials?: number[], unlocked: number[], unavailable: TrackSource[]}} roster its word on us
    * @returns {number[] | undefined} the denials to confirm, if there are new ones
    */
-  followPermissions({ me, denials: counts, unlocked }) {
+  followPermissions({ me, denials: counts, unlocked, unavailable: uncarried }) {
     if (!counts) return undefined;
-    if (me.waiting && this.#wasIn) this.#devices.screen.set(false); // it would return by itself, large for the whole class
+    this.#unavailable = uncarried;
+    this.#dropUnavailable();
+    if (me.waiting && this.#wasIn) for (const kind of SOURCES.filter(isDetailed)) this.#devices[kind].set(false); // it would return by itself, large for the whole class
     this.#wasIn = !me.waiting;
     const [before, heeded] = [this.#mayPublish, this.#denials];
     const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
@@ -118,6 +124,19 @@ export class LocalDevices {
     this.faults.follow(this.tracks);
   }
 
+  /** What would reach nobody goes off, and the page is told. A screen carries on without its sound. */
+  #dropUnavailable() {
+    for (const kind of this.#unavailable) {
+      if (kind !== "screen_audio") {
+        if (this.#devices[kind].track) this.#devices[kind].fail(unavailable(kind));
+      } else if (this.#devices.screen.sound) {
+        this.#devices.screen.dropSound();
+        this.#changed();
+        this.#onError(unavailable(kind));
+      }
+    }
+  }
+
   /** A screen's sound may come or go under the same picture. */
   #noticeSound() {
     if (this.#devices.screen.sound !== this.#effects.screen_audio.input) this.#changed();
@@ -138,4 +157,9 @@ export class LocalDevices {
 /** @param {TrackSource} kind */
 function forbidden(kind) {
   return new LessonError(`${kind}_forbidden`, `this member may not publish a ${kind}`);
+}
+
+/** @param {TrackSource} kind */
+function unavailable(kind) {
+  return new LessonError(`${kind}_unavailable`, `this lesson's relay cannot carry a ${kind} until the cluster's upgrade is finished`);
 }

@@ -1,7 +1,7 @@
 // The page's part in lessons' messages. internal/control/message explains the protocol, and has this file's twin.
 
 import { LessonError } from "../errors.js";
-import { AGES, AUDIENCE, DELIVERY, OUTCOME, POST, Reader, RECEIPT, REPOST, RESUME, toBytes, write } from "./wire.js";
+import { AGES, AUDIENCE, DELIVERY, OUTCOME, OWN_AGE, POST, Reader, RECEIPT, REPOST, RESUME, toBytes, write } from "./wire.js";
 
 /** @typedef {{from: string, topic: string, data: string | Uint8Array<ArrayBuffer>}} LessonMessage `from` is a member's id */
 /** @typedef {string | ArrayBuffer | ArrayBufferView} MessageData */
@@ -53,14 +53,14 @@ export class Endpoint {
   #epoch = 0;
   /** @type {Map<string, {from: string, client: number, seq: number, at: number}>} the last of each client of each member */
   #received = new Map();
-  /** @type {{numbers: number[], to: Uplink} | undefined} that is due, with the last number first */
+  /** @type {{numbers: number[], to: Uplink, nudge?: number} | undefined} that is due, with the last number first. A nudge asks for the page's own age */
   #receipt;
   #deliver;
   #clock;
 
   /**
    * @param {(message: LessonMessage) => void} deliver
-   * @param {() => number} clock in milliseconds
+   * @param {() => number} clock in milliseconds, from no later than the first dial
    */
   constructor(deliver, clock) {
     this.#deliver = deliver;
@@ -88,7 +88,9 @@ export class Endpoint {
   /** @param {Uplink} [owner] to the relay that carries the lesson */
   flush(owner) {
     this.#expire();
-    if (this.#receipt?.to.send(write(RECEIPT, this.#epoch, ...this.#receipt.numbers))) this.#receipt = undefined;
+    const due = this.#receipt;
+    if (due?.nudge && due.to.send(write(OWN_AGE, this.#epoch, due.nudge, Math.floor(this.#clock()) + 1))) due.nudge = 0;
+    if (due && !due.nudge && due.to.send(write(RECEIPT, this.#epoch, ...due.numbers))) this.#receipt = undefined;
     if (owner !== this.#uplink) [this.#uplink, this.#posted, this.#resumed] = [owner, 0, false];
     if (!owner || !(this.#resumed ||= this.#resume(owner))) return;
     for (let i = this.#pending.findLastIndex(({ seq }) => seq <= this.#posted) + 1; i < this.#pending.length; i++) {
@@ -108,7 +110,7 @@ export class Endpoint {
     const kind = reader.number();
     const member = kind === DELIVERY ? reader.text() : "";
     const [sentAt, number] = [reader.number(), reader.number()];
-    const take = this.#read(kind, member, reader);
+    const take = this.#read(kind, member, number, reader);
     // A former owner may not have heard of a removal.
     if (!take || reader.short || sentAt < Math.max(epoch, this.#epoch)) return;
     if (sentAt !== this.#epoch || (number && from !== this.#receipt?.to)) this.#receipt = undefined;
@@ -146,10 +148,11 @@ export class Endpoint {
   /**
    * @param {number} kind
    * @param {string} from
+   * @param {number} number
    * @param {Reader} reader
    * @returns {(() => void) | undefined} what the value asks for
    */
-  #read(kind, from, reader) {
+  #read(kind, from, number, reader) {
     switch (kind) {
       case DELIVERY: {
         const [client, seq, topic] = [reader.number(), reader.number(), reader.text()];
@@ -163,6 +166,7 @@ export class Endpoint {
       }
       case OUTCOME: {
         const [seq, code, members] = [reader.number(), reader.text(), reader.list()];
+        if (seq === 0) return () => this.#receipt && (this.#receipt.nudge = number);
         return () => this.#settle(seq, code ? failure(code, members) : undefined);
       }
       case REPOST:

@@ -2,7 +2,7 @@
 
 import { toText } from "../portable.js";
 
-export const [POST, RECEIPT, DELIVERY, OUTCOME, REPOST, AUDIENCE, RESUME, AGES] = [1, 2, 3, 4, 5, 6, 7, 8];
+export const [POST, RECEIPT, DELIVERY, OUTCOME, REPOST, AUDIENCE, RESUME, AGES, OWN_AGE] = [1, 2, 3, 4, 5, 6, 7, 8, 9];
 
 const encoder = new TextEncoder();
 

@@ -1,8 +1,9 @@
 import { latestSource } from "../rendering/reuse.js";
+import { FURTHER } from "../sources.js";
 
 /** @import { Connection, Receivers } from "../connections/connection.js" */
 /** @import { Paths } from "../connections/paths.js" */
-/** @import { RosterEntry, RosterLesson } from "../protocol.js" */
+/** @import { RosterEntry, RosterLesson, TrackSource } from "../protocol.js" */
 /** @import { Devices } from "../devices/publisher.js" */
 /** @import { AnyPerson, Seat } from "./seat.js" */
 
@@ -36,6 +37,8 @@ export class People {
   denials;
   /** @type {number[]} when each was last allowed again, by the relay's clock */
   unlocked = [];
+  /** @type {TrackSource[]} those that need an m-line, which the owner has not said that it would add */
+  unavailable = [];
   /** @type {Map<string, S>} everyone else, by member id */
   #others = new Map();
   #me;
@@ -102,6 +105,7 @@ export class People {
       this.#owner = owner;
       this.#awaited = new Set(this.#others.keys());
       this.#movedAt = this.#others.size > 0 ? now : -Infinity;
+      for (const seat of [this.#me, ...this.#others.values()]) seat.relinked();
     }
     for (const [id, seat] of this.#others) {
       if (owner.roster?.some(({ member }) => member === id)) continue;
@@ -120,6 +124,7 @@ export class People {
     if (mine && (!outdated || !this.me.id)) {
       this.lesson = owner.lesson;
       [this.denials, this.unlocked] = [mine.denials ?? [], mine.unlocked ?? []];
+      this.unavailable = FURTHER.filter((source) => !mine.may_add?.includes(source));
       if (mine.waiting) this.#awaited.clear();
       if (this.#me.identify(mine)) this.#emit("changed", this.me);
     }

@@ -29,10 +29,14 @@ import { Voice } from "./voice.js";
  * @typedef {object} TrackFields
  * @property {TrackSource} source
  * @property {boolean} sending
+ * @property {boolean} unplayable it is on, in a format that this device lacks
  * @property {boolean} paused the relay holds it back, because your link is too slow
  * @property {(size: Size | "auto") => void} view says how large you show it
  */
 /** @typedef {PersonFields & {tracks: Record<TrackSource, TrackFields>}} AnyPerson */
+
+/** A link has 2 s to connect before it is lost, and is sampled within 2 s more. A roster follows if it is not good. */
+const FIRST_SAMPLE_MS = 4200;
 
 /**
  * A Person as the roster describes them. A subclass adds what plays them: elements in a page, and streams in an app.
@@ -48,6 +52,8 @@ export class Seat {
   /** @type {Map<TrackSource, Size | "auto">} what the application has asked for */
   #asked = new Map();
   #voice = new Voice();
+  /** @type {number | undefined} from when a roster's silence about their link means that it is good */
+  #measuredAt;
 
   /**
    * @param {boolean} self
@@ -61,7 +67,7 @@ export class Seat {
     this.refresh = refresh;
     this.person = /** @type {Person} */ (/** @type {AnyPerson} */ ({
       id: "", name: "", role: "student", mayPublish: [...SOURCES], waiting: false, self,
-      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false, quality: "good",
+      audioMuted: true, videoMuted: true, screen: false, videoPaused: false, speaking: false, quality: "unknown",
       tracks: bySource((source) => this.#track(source)),
     }));
   }
@@ -85,7 +91,7 @@ export class Seat {
    */
   identify({ member: id, name = "", role, denied = [], waiting = false, quality }) {
     const [before, allowed] = [this.person.mayPublish, SOURCES.filter((source) => !denied.includes(source))];
-    return assign(/** @type {AnyPerson} */ (this.person), { id, name, role, waiting, quality: quality ?? "good", mayPublish: String(allowed) === String(before) ? before : allowed });
+    return assign(/** @type {AnyPerson} */ (this.person), { id, name, role, waiting, quality: this.#qualityOf(quality), mayPublish: String(allowed) === String(before) ? before : allowed });
   }
 
   /**
@@ -103,7 +109,7 @@ export class Seat {
     this.ids = new Map(listed.map((track) => [track.source, track.id]));
     const changes = PUBLISHABLE.map((source) => {
       const track = listed.find((track) => track.source === source);
-      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
+      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), unplayable: Boolean(track?.unplayable), paused: Boolean(track && paused?.has(track.id)) });
     });
     const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
     const speaking = !audioMuted && this.size("microphone") !== "off" && this.#voice.speaking;
@@ -138,6 +144,19 @@ export class Seat {
     const changes = PUBLISHABLE.map((source) => assign(this.person.tracks[source], { sending: Boolean(devices[source]) }));
     Object.assign(this.person, { audioMuted: !devices.microphone, videoMuted: !devices.screen && !devices.camera, screen: Boolean(devices.screen) });
     if (changes.includes(true)) this.emit("changed", this.person);
+  }
+
+  /** Their link is to a relay that has yet to measure it. */
+  relinked() {
+    this.#measuredAt = performance.now() + FIRST_SAMPLE_MS;
+  }
+
+  /** @param {RosterEntry["quality"]} told */
+  #qualityOf(told) {
+    if (told === "lost" || this.#measuredAt === undefined) this.relinked();
+    if (told) return told;
+    if (performance.now() >= Number(this.#measuredAt)) return "good";
+    return this.person.quality === "lost" ? "unknown" : this.person.quality;
   }
 
   /** They have left. */
@@ -190,6 +209,7 @@ export class Seat {
     return {
       source,
       sending: false,
+      unplayable: false,
       paused: false,
       view: (size) => {
         if (size !== "auto" && !SIZES.includes(size)) throw new TypeError(`a size is off, small, large or auto, not ${size}`);

@@ -1,7 +1,8 @@
 // How long a receiver holds what it gets before it plays it, so that copies and resends come in time.
 
-import { waitForCopies } from "./redundancy.js";
+import { noteBuffer } from "./redundancy.js";
 import { latestSource } from "./reuse.js";
+import { isDetailed } from "../sources.js";
 
 /** @import { TrackSource } from "../protocol.js" */
 
@@ -24,7 +25,7 @@ const grownAt = new WeakMap();
  * @param {number} [pageMs] as `PageTimes` gives it
  */
 export function bufferFor(source, loss, pageMs = 0) {
-  if (source === "screen" || source === "screen_audio") {
+  if (isDetailed(source) || source === "screen_audio") {
     const { least, encoding, most } = SCREEN_MS;
     return loss ? most : pageMs > least ? Math.min(most, pageMs + encoding) : least;
   }
@@ -40,7 +41,7 @@ export function bufferFor(source, loss, pageMs = 0) {
  */
 export function buffer(receiver, target) {
   const present = receiver.jitterBufferTarget;
-  waitForCopies(receiver, present ?? 0);
+  noteBuffer(receiver, present ?? 0);
   if (present === target || present === undefined) return; // undefined in a browser that has no such setting
   const now = performance.now();
   if (target !== null && target > (present ?? 0) && receiver.track.kind === "video") {

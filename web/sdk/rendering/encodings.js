@@ -2,9 +2,10 @@ import { buffer, bufferFor } from "./buffer.js";
 import { CanvasCover } from "./canvas-cover.js";
 import { Cover } from "./cover.js";
 import { follows, LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "./frame-order.js";
-import { keepStaleSound } from "./redundancy.js";
+import { keepStaleSound, overtakenBuffer } from "./redundancy.js";
 import { latestSource, trackOf } from "./reuse.js";
-import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
+import { isDetailed } from "../sources.js";
+import { latestFrame, holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
 /** @import { Size, TrackSource } from "../protocol.js" */
 /** @import { Frame, Stamps } from "./frame-order.js" */
@@ -47,6 +48,8 @@ export class Encodings {
   #uncoveredUntil = 0;
   /** For how long both encodings have come side by side. */
   #bothMs = 0;
+  /** The last frame before it was off, until there is another. @type {{frame?: number} | undefined} */
+  #rested;
   #source;
   #changed;
 
@@ -99,12 +102,29 @@ export class Encodings {
     // The picture that an unplayed one may have kept is old by the time it is played again. An empty element must not wait for each in turn.
     for (const receiver of receivers) if (size === "off" || (played && receiver !== played)) withdraw(receiver);
 
-    const bufferMs = bufferFor(this.#source, this.#source === "microphone" ? (link.voiceLoss ?? link.loss) : link.loss, link.pageMs);
+    const forLoss = bufferFor(this.#source, this.#source === "microphone" ? (link.voiceLoss ?? link.loss) : link.loss, link.pageMs);
+    // On UDP only resends are overtaken, and those of one dip must not leave a lasting delay.
+    const forBond = link.tunnelled ? overtakenBuffer(receivers[LARGE]) : 0;
+    const bufferMs = Math.max(forLoss ?? 0, forBond) || null;
     // A cover holds the small frames itself, and can still use one that comes late. It must not fall behind an element that still plays them.
     const holdsSmall = size === "large" && (this.covered || this.#playing === this.#encodings[LARGE]);
     this.#cover?.configure({ offset, exact: stamped !== undefined, soundMs: holdsSmall ? (bufferMs ?? 0) : undefined });
-    receivers.forEach((receiver, rank) => buffer(receiver, rank === SMALL && this.covered ? null : bufferMs));
+    const returning = this.#awaitsReturn(receivers[LARGE], size);
+    receivers.forEach((receiver, rank) => buffer(receiver, returning || (rank === SMALL && this.covered) ? null : bufferMs));
     for (const receiver of receivers) keepStaleSound(receiver, Boolean(link.tunnelled));
+  }
+
+  /**
+   * Whether a screen or a document has had no frame since it was off. There is no picture to keep steady, so the next must not wait.
+   * @param {RTCRtpReceiver | undefined} receiver
+   * @param {Size} size
+   */
+  #awaitsReturn(receiver, size) {
+    if (!receiver || !isDetailed(this.#source) || (size !== "off" && !this.#rested)) return false;
+    const frame = latestFrame(receiver);
+    if (size === "off") this.#rested = { frame };
+    else if ((frame ?? this.#rested?.frame) !== this.#rested?.frame) this.#rested = undefined;
+    return Boolean(this.#rested);
   }
 
   close() {

@@ -5,7 +5,7 @@ export const FRAME_TICKS = 960;
 /** A packet lasts 120 ms at most. */
 export const MOST_FRAMES = 6;
 
-const [ANY_COUNT, VARIABLE_SIZES, TWO_BYTE_SIZE] = [3, 0x80, 252];
+const [ANY_COUNT, COUNT, VARIABLE_SIZES, TWO_BYTE_SIZE] = [3, 0x3f, 0x80, 252];
 
 /**
  * Whether a packet begins a pause (DTX).
@@ -14,14 +14,21 @@ const [ANY_COUNT, VARIABLE_SIZES, TWO_BYTE_SIZE] = [3, 0x80, 252];
 export const isSilence = (packet) => packet.length <= 2;
 
 /**
+ * How long a packet lasts. Browsers send 20 ms, and other encoders from 2.5 to 120.
+ * @param {Uint8Array} packet
+ */
+export function packetMs([first, second = 1]) {
+  if (first === undefined) return 20;
+  const config = first >> 3;
+  const frameMs = config < 12 ? [10, 20, 40, 60][config % 4] : config < 16 ? [10, 20][config % 2] : [2.5, 5, 10, 20][config % 4];
+  return frameMs * [1, 2, 2, second & COUNT || 1][first & ANY_COUNT];
+}
+
+/**
  * Whether a packet is one frame with 20 ms of sound.
  * @param {Uint8Array} packet
  */
-export function isOneFrame(packet) {
-  const config = packet[0] >> 3;
-  const lasts20Ms = config < 12 ? config % 4 === 1 : config < 16 ? config % 2 === 1 : config % 4 === 3;
-  return !isSilence(packet) && lasts20Ms && (packet[0] & ANY_COUNT) === 0;
-}
+export const isOneFrame = (packet) => !isSilence(packet) && (packet[0] & ANY_COUNT) === 0 && packetMs(packet) === 20;
 
 /**
  * One packet that plays as these would in turn.

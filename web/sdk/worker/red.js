@@ -7,7 +7,7 @@ export const TICKS_PER_MS = 48;
 const [OPUS_PAYLOAD_TYPE, HEADER_BYTES, MORE, LONGEST_BLOCK] = [111, 4, 0x80, 1023];
 /**
  * A listener who misses the frame that begins a pause (Opus DTX) makes up sound for 400 ms, and
- * no packet would follow to bring its copy. So it is repeated at two of these distances. See journal/dtx.md.
+ * no packet would follow to bring its copy. So it is repeated at two of these distances, or twice at the only one. See journal/dtx.md.
  */
 const PAUSE_REPEATS_MS = [60, 80, 100, 140];
 
@@ -26,28 +26,38 @@ export function copier() {
   return (payload, timestamp, distancesMs) => {
     const age = (/** @type {{timestamp: number}} */ earlier) => (timestamp - earlier.timestamp) >>> 0;
     const pausedMs = pause && payload.length === 0 ? age(pause) / TICKS_PER_MS : NaN;
-    const repeated = PAUSE_REPEATS_MS.includes(pausedMs) && distancesMs.includes(pausedMs) ? pause?.payload : undefined;
+    const [first, second = 2 * first] = distancesMs.filter((ms) => PAUSE_REPEATS_MS.includes(ms));
+    const repeated = pausedMs === first || pausedMs === second ? pause?.payload : undefined;
     const { payloadType, primary } = splitRED(repeated ?? payload);
     if (payloadType === undefined) return payload;
     if (!repeated) pause = isSilence(primary) ? { timestamp, payload: Uint8Array.of(payloadType, ...primary) } : undefined;
 
     recent = recent.filter((earlier) => distancesMs.some((ms) => age(earlier) <= ms * TICKS_PER_MS));
-    const copies = recent.filter((earlier) => distancesMs.includes(age(earlier) / TICKS_PER_MS));
-    const blocks = copies.map(({ block }) => block).concat(primary);
+    const copies = recent.map((earlier) => ({ age: age(earlier), block: earlier.block })).filter((copy) => distancesMs.includes(copy.age / TICKS_PER_MS));
     if (primary.length <= LONGEST_BLOCK) recent.push({ timestamp, block: primary });
-
-    let end = HEADER_BYTES * copies.length + 1;
-    const packet = new Uint8Array(blocks.reduce((bytes, block) => bytes + block.length, end));
-    copies.forEach((copy, i) => {
-      new DataView(packet.buffer).setUint32(HEADER_BYTES * i, ((MORE | payloadType) << 24) | (age(copy) << 10) | copy.block.length);
-    });
-    packet[end - 1] = payloadType;
-    for (const block of blocks) {
-      packet.set(block, end);
-      end += block.length;
-    }
-    return packet;
+    return joinRED(payloadType, primary, copies);
   };
+}
+
+/**
+ * The reverse of `splitRED`.
+ * @param {number} payloadType
+ * @param {Uint8Array} primary
+ * @param {{age: number, block: Uint8Array}[]} copies
+ */
+export function joinRED(payloadType, primary, copies) {
+  const blocks = copies.map(({ block }) => block).concat(primary);
+  let end = HEADER_BYTES * copies.length + 1;
+  const packet = new Uint8Array(blocks.reduce((bytes, block) => bytes + block.length, end));
+  copies.forEach(({ age, block }, i) => {
+    new DataView(packet.buffer).setUint32(HEADER_BYTES * i, ((MORE | payloadType) << 24) | (age << 10) | block.length);
+  });
+  packet[end - 1] = payloadType;
+  for (const block of blocks) {
+    packet.set(block, end);
+    end += block.length;
+  }
+  return packet;
 }
 
 /**

@@ -1,5 +1,5 @@
-// A browser sizes its buffer for the sound that came latest, forgets that over a minute, and holds the picture back to match.
-// So sound that a queue has made stale is kept from it. journal/stale-sound.md has the price, and the other ways.
+// A browser that takes no new timestamps cannot catch up, as catch-up.js does. So sound that a queue has made stale is kept from its buffer.
+// journal/stale-sound.md has the price, and the other ways.
 
 import { TICKS_PER_MS } from "./red.js";
 

@@ -2,14 +2,14 @@
 
 /** @import { Lesson } from "../../sdk/index.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
-/** @typedef {{camera?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean, channel?: boolean, skewMs?: number}} Options */
+/** @typedef {{camera?: boolean, screen?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean, h264?: "efficient" | "lacking", channel?: boolean, skewMs?: number}} Options */
 
 /**
- * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars. AV1 now and then leaves a block
+ * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars, and with `screen` is shared as one. AV1 now and then leaves a block
  * as it was (journal/bugs/av1-wrong-blocks.md), so each row has the bits in other places, and most rows decide.
  * @param {{urls: string[], token: string, epoch: number} & Options} options
  */
-export async function join({ urls, token, epoch, camera = false, hint = "detail", rows = 5, policy, skewMs }) {
+export async function join({ urls, token, epoch, camera = false, screen = false, hint = "detail", rows = 5, policy, skewMs }) {
   const [BITS, WIDTH, HEIGHT] = [24, 480, 270];
   const time = () => Date.now() - epoch;
   /** @type {(bit: number, row: number) => number} */
@@ -122,7 +122,7 @@ export async function join({ urls, token, epoch, camera = false, hint = "detail"
     });
     new (Reflect.get(window, "MediaStreamTrackProcessor"))({ track: pen.canvas.captureStream().getTracks()[0] }).readable.pipeThrough(hiccup).pipeTo(track.writable);
     // With this hint, a busy machine drops frames and keeps the size, by which the test tells the encodings apart.
-    await lesson.setCamera(Object.assign(track, { contentHint: hint }));
+    await (screen ? lesson.setScreen(track) : lesson.setCamera(Object.assign(track, { contentHint: hint })));
   }
   // A steady sound fills each frame of Opus, as speech does.
   const audio = new AudioContext();

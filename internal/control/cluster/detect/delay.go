@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	drift = 100 * time.Microsecond
 	// timedLately spans the gaps between the pongs that get through a full network.
 	timedLately = 3 * time.Second
+	// A congested peer may be silent for gapsBorne times its longest gap of late, which is DeadAfter if it has missed no ping.
+	// A gap is forgotten in gapFades times its length.
+	gapsBorne, gapFades = 3, 30
 )
 
 // delayMeter finds a queue between this node and a peer.
@@ -23,6 +27,12 @@ type delayMeter struct {
 	least, latest time.Duration // round trips
 	// Every pong has been late from lateSince, unless that is zero, to the last one.
 	lateSince, last time.Duration
+	// longestGap is the longest wait for a pong, as it was remembered at gapAt.
+	longestGap, gapAt time.Duration
+}
+
+func (m *delayMeter) noteGap(now, gap time.Duration) {
+	m.longestGap, m.gapAt = max(min(gap, StrainedDeadAfter/gapsBorne), m.longestGap-(now-m.gapAt)/gapFades), now
 }
 
 func (m *delayMeter) late() bool { return m.lateSince != 0 }
@@ -61,9 +71,35 @@ func (d *Detector) Queue(now time.Duration) (shortest time.Duration) {
 	return shortest
 }
 
+// OwnDelay is the least that the latest pongs were late by, which is what this node's own network and processor add.
+// It leaves out the peers that have a delay of their own.
+func (d *Detector) OwnDelay(now time.Duration) time.Duration {
+	const never = time.Duration(math.MaxInt64)
+	least := never
+	for _, p := range d.byName {
+		if r := &p.report; now-p.delay.last < DeadAfter && !r.Congested && !r.Starved && r.Away < SeldomAway {
+			least = min(least, p.delay.latest-p.delay.least)
+		}
+	}
+	if least == never {
+		return 0
+	}
+	return least
+}
+
+// RoundTrip is that of a peer's latest pong, or zero.
+func (d *Detector) RoundTrip(name string) time.Duration {
+	if p := d.peers[name]; p != nil {
+		return p.delay.latest
+	}
+	return 0
+}
+
 // Struggles takes a peer's own word that it works, behind a full network. That crosses one queue, where a ping and its pong cross two.
 func (d *Detector) Struggles(now time.Duration, name string) {
 	if p := d.peers[name]; p != nil {
+		p.struggles = p.struggles || !p.report.Congested
 		p.vouched, p.report.Congested = now, true
+		p.delay.noteGap(now, d.silence(now, p))
 	}
 }

@@ -85,6 +85,7 @@ type peer struct {
 	report    Report
 	loss      lossMeter
 	delay     delayMeter
+	struggles bool // no pong has come since its pings began to say so
 	buried    bool // a witness has confirmed its long silence, and nobody has heard it since
 }
 
@@ -236,7 +237,8 @@ func (d *Detector) Pong(now time.Duration, from string, r Report, t Testimony) {
 	}
 	witness.unheardFor = min(witness.unheardFor, r.Stall)
 	d.notePong(witness)
-	witness.heard, witness.report = max(witness.heard, now-r.Stall), r
+	witness.delay.noteGap(now, d.silence(now, witness))
+	witness.heard, witness.report, witness.struggles = max(witness.heard, now-r.Stall), r, false
 	for name, ago := range t.HeardAgo {
 		if p := d.peers[name]; p != nil {
 			p.vouched = max(p.vouched, now-ago)
@@ -311,11 +313,13 @@ func (d *Detector) Overdue(now time.Duration, name string) bool {
 }
 
 // deadAfter bears a shortage of CPU only until the peer's clients have lost its media for as long as its heartbeats, as in a death.
-// A full network loses both by turns, and moving its rooms would fill the next.
+// A full network loses both by turns, and moving its rooms would fill the next. But heartbeats may go round its queue, and then need no more time.
 func (d *Detector) deadAfter(now time.Duration, p *peer, patient bool) time.Duration {
 	switch short := p.report.Saturated || patient && (p.report.Halting || now-d.strainedAt < DoubtAfter); {
-	case p.report.Congested || p.delay.late() || short && p.missed-p.heard < searchesAfter:
+	case p.delay.late() || p.struggles || short && p.missed-p.heard < searchesAfter:
 		return StrainedDeadAfter
+	case p.report.Congested:
+		return max(gapsBorne*p.delay.longestGap, DeadAfter)
 	default:
 		return DeadAfter
 	}

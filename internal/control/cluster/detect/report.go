@@ -33,11 +33,15 @@ type Report struct {
 	Lagging bool `json:"lagging,omitempty"`
 	// Congested says that its network is full: most of its clients' media waits in a queue.
 	Congested bool `json:"congested,omitempty"`
-	// Choked says that its media has lately held up its heartbeats, which puts that beyond doubt.
+	// Queued says that it knows that queue to be its own, and still there.
+	Queued bool `json:"queued,omitempty"`
+	// Strain is how often its own delay has halved the pace at which it takes new lessons.
+	Strain float64 `json:"strain,omitempty"`
+	// Choked says that this leaves too little to wait for.
 	Choked bool `json:"choked,omitempty"`
 	// Dropped says that it has lost heartbeats within the last minute, as it would behind a full network.
 	Dropped bool `json:"dropped,omitempty"`
-	// Wary says that its Limit is lowered for a full network, which may yet prove brief.
+	// Wary says that it wants no lesson from a peer just now.
 	Wary bool `json:"wary,omitempty"`
 	// Halting says that it has lately waited for a processor, as when other work fills its machine.
 	Halting bool `json:"halting,omitempty"`

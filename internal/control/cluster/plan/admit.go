@@ -2,7 +2,6 @@ package plan
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -23,8 +22,6 @@ const (
 var (
 	// ErrFull refuses a lesson that has not begun.
 	ErrFull = errors.New("no relay has capacity for this lesson")
-	// ErrChoked is an ErrFull that rests on full networks.
-	ErrChoked = fmt.Errorf("%w", ErrFull)
 	// ErrSpaceSoon rests on placements that no report shows yet, or on a measure that has not settled. Ask again after ReportLag.
 	ErrSpaceSoon = errors.New("a relay may soon have capacity")
 	// ErrUndecided is the same once that has lasted, or while machines stall or networks are briefly full.
@@ -41,7 +38,7 @@ func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients
 	p.placer.found(r.ID, r.Owner)
 	if r.Owner == "" || r.Owner == p.self.Name && len(r.Clients) == 0 {
 		begun := hasBegun(*r, wall) || p.sawClients(*r)
-		if !begun && wall.Sub(r.Refused).Abs() < refusedFor {
+		if !begun && WasRefused(*r, wall, 0) {
 			return ErrFull
 		}
 		if err := p.start(now, r, begun, patient); err != nil {
@@ -59,6 +56,12 @@ func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients
 		r.AddClients(clients)
 	}
 	return nil
+}
+
+// WasRefused reports whether a refusal holds for a dial that has waited so long. A long line must not leave its member alone in the room.
+func WasRefused(r room.Room, wall time.Time, waited time.Duration) bool {
+	ago := wall.Sub(r.Refused)
+	return ago > -refusedFor && ago < refusedFor+waited
 }
 
 // hasBegun reports whether a room without clients is in mid-lesson. The lists alone cannot say,
@@ -108,18 +111,17 @@ func (p *Planner) start(now time.Duration, r *room.Room, begun, patient bool) er
 	undecided := len(self) > 0 && self[0].limit > 0 && fresh > 0 && self[0].reserved+cost(*r) <= p.lending(self[0].limit, fresh)
 	// When the store has just returned, the peers that have not said so yet are no candidates.
 	undecided = undecided || soon || now-p.storeMissed < storelessAfter || owner == "" && p.missesSpace(now, cost(*r))
-	// A crowd that is told to try again must not add to a network that is full.
-	choked := slices.ContainsFunc(candidates, func(c candidate) bool { return c.choked })
+	hope := p.outlookOf(candidates, cost(*r))
 	switch {
 	case begun && len(self) > 0 && (owner == "" || r.Owner != ""):
 		owner = p.self.Name // that is what the slack is for
 	case begun && owner == "":
 		owner = slices.MaxFunc(candidates, func(a, b candidate) int { return (a.limit - a.reserved) - (b.limit - b.reserved) }).name
-	case owner == "" && choked && !soon:
-		return ErrChoked
-	case owner == "" && (undecided || p.mayGrow(now)) && patient:
+	case owner == "" && hope.spent > 0 && hope.spent >= hope.paced && (!patient || hope.paced == 0 && !soon):
+		return ErrFull
+	case owner == "" && (undecided || hope.paced > 0 || p.mayGrow(now)) && patient:
 		return ErrSpaceSoon
-	case owner == "" && (undecided || p.onlyStalled(now, *r, candidates) || slices.ContainsFunc(candidates, func(c candidate) bool { return c.wary })):
+	case owner == "" && (undecided || p.onlyStalled(now, *r, candidates) || hope.paced > 0):
 		return ErrUndecided
 	case owner == "":
 		return ErrFull
@@ -156,8 +158,10 @@ func (p *Planner) candidates(now time.Duration, lesson room.Room, usable func(ti
 	for _, name := range slices.Concat([]string{p.self.Name}, p.Peers.Watched()) {
 		if r, _ := p.reportOf(now, name); usable(now, name) {
 			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, reached: name == p.self.Name}
-			c.cores, c.shunned = p.standing(name, r)
-			c.distance, c.wary, c.choked = p.distance(p.regionOf(lesson), name), r.Wary, r.Choked
+			c.cores, c.shunned, c.distance = r.Cores, p.isLastChoice(name, r), p.distance(p.regionOf(lesson), name)
+			if c.strain, c.closed, c.spent = r.Strain, r.Wary, r.Choked; c.reached {
+				c.closed = !p.takesNow()
+			}
 			list = append(list, c)
 		}
 	}

@@ -23,6 +23,9 @@ type Entrances struct {
 // SetEntrances is called once.
 func (p *Planner) SetEntrances(e Entrances) { p.entrances = e }
 
+// StandsApart reports whether this node is a member that a large cluster leaves to the store.
+func (p *Planner) StandsApart(time.Duration) bool { return p.hostsStore(p.self.Name) }
+
 // JoinURLs lists where a room's members can join, the best first. For a room that is not running, all
 // nodes name the same relay, so that its members meet there and are admitted or refused together.
 //

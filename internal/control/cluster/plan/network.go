@@ -1,22 +1,22 @@
 package plan
 
 import (
-	"math"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 )
 
-// A relay learns what its network carries only by filling it. It then takes no new lesson, and gives up video if heartbeats,
-// and so the store's packets, still wait behind its media. See journal/bugs/full-network-moves-rooms.md.
+// A relay whose network is full takes no new lesson, and gives up video while its queue stands.
+// See journal/bugs/full-network-moves-rooms.md.
 const (
 	// believedAfter outlasts the congestion that one hitch of the clients makes. Until then it takes the heartbeats to confirm it.
 	believedAfter = 7 * time.Second
-	// New lessons are told to try again for waryFor, and then refused for good. Their tries can fill a network
-	// until no refusal can be stored, so that ends once its media has held up its heartbeats for waryChoked in all.
-	waryFor, waryChoked = 15 * time.Second, time.Second
-	// doublesIn is the calm after which a relay admits twice what its network was found to carry.
-	doublesIn = 25 * time.Second
+	// A network is full beyond doubt once its media has held up its heartbeats for chokedAfter in all.
+	chokedAfter = time.Second
+	// A queue on the way to mostPlaces for placesStand is this relay's own, and no hitch of its processor.
+	mostPlaces, placesStand = 0.6, 500 * time.Millisecond
+	// queueRecalled is as long as congestion outlasts its queue.
+	queueRecalled = 5 * time.Second
 	// With fewer than leastLoad people, lost heartbeats are not a relay's own doing.
 	leastLoad = 12
 	// droppingFrom is in pings for each pong. A full network with a short queue loses that much, and a merely bad link seldom.
@@ -27,54 +27,44 @@ const (
 
 // network is what a relay has learnt of its own. It forgets that after shunFor without congestion.
 type network struct {
-	full                   bool
-	fullFor, chokedFor     time.Duration // in all
-	congestedAt, excusedAt time.Duration
-	carries                int // streams, with some to spare
-	pingedAt, droppedAt    time.Duration
-	overflow               overflow
+	full, overflowing                            bool
+	chokedFor                                    time.Duration // in all
+	congestedAt, excusedAt                       time.Duration
+	pingedAt, droppedAt, queuedAt, placesClearAt time.Duration
+	overflow                                     overflow
 }
 
 func (n *network) remembered(now time.Duration) bool { return now-n.congestedAt < shunFor }
 
+func (n *network) queued(now time.Duration) bool { return now-n.queuedAt <= 2*detect.PingEvery }
+
 func (n *network) choked(now time.Duration) bool {
-	return n.remembered(now) && n.chokedFor >= waryChoked
-}
-
-func (n *network) wary(now time.Duration) bool {
-	return n.remembered(now) && !n.choked(now) && (!n.full || n.fullFor < waryFor)
-}
-
-// bound lowers a limit for new lessons. That rises again slowly, since a crowd may be waiting, and then ever faster.
-func (n *network) bound(now time.Duration, limit int) int {
-	switch calm := float64(now-n.congestedAt) / float64(doublesIn); {
-	case n.full:
-		return 0
-	case n.remembered(now):
-		return min(limit, int(float64(n.carries)*math.Exp2(calm*calm)))
-	}
-	return limit
+	return n.remembered(now) && n.chokedFor >= chokedAfter
 }
 
 // noteNetwork is due every detect.PingEvery.
 func (p *Planner) noteNetwork(now time.Duration) {
 	n := &p.network
 	if !n.remembered(now) {
-		n.fullFor, n.chokedFor = 0, 0
+		n.chokedFor = 0
+	}
+	if p.health.QueuedPlaces < mostPlaces || p.shortage.away >= seldomAway {
+		n.placesClearAt = now
 	}
 	loss := p.Peers.RecentLoss(now)
-	if n.overflow.note(now, loss, p.rooms.owned+p.rooms.standbys, p.mayFillNetwork(), p.health.Spared) && !n.choked(now) {
+	if n.overflow.note(now, loss, p.rooms.owned+p.rooms.standbys, p.mayFillNetwork()) && !n.choked(now) {
 		n.congestedAt, n.excusedAt = 0, now
 	}
 	lasts := p.overload.common() && now-max(p.overload.spells[p.self.Name].since, n.excusedAt) >= believedAfter
-	full := p.health.Congested && p.health.People > 0 && (n.remembered(now) || lasts || p.HeartbeatsQueue(now) || p.HeartbeatsDrop(now))
-	if full && !n.full {
-		n.carries = n.bound(now, p.overload.safeLoad)
+	believed := !p.health.Confined && !p.health.Brief && (n.remembered(now) || lasts)
+	full := p.health.Congested && p.health.People > 0 && (believed || p.HeartbeatsQueue(now) || p.HeartbeatsDrop(now) || p.clientsQueue(now))
+	if p.OwnQueue(now) > 0 {
+		n.queuedAt = now
 	}
 	if n.full = full; full {
-		n.congestedAt, n.fullFor = now, n.fullFor+detect.PingEvery
+		n.congestedAt = now
 	}
-	if p.OwnQueue(now) > 0 || full && n.overflow.proven(now, loss) {
+	if n.overflowing = full && n.overflow.proven(now, loss); n.overflowing || p.OwnQueue(now) > 0 {
 		n.chokedFor += detect.PingEvery
 	}
 }
@@ -116,17 +106,32 @@ func (p *Planner) HeartbeatsDrop(now time.Duration) bool {
 	return 2*len(keep(heard, func(name string) bool { return p.Peers.LastReport(name).Dropped })) > len(heard)
 }
 
-// OwnQueue is how long this relay's media holds up the cluster's own packets. A school's full link never does.
+// OwnQueue is the least that packets wait behind this relay's media. A school's full link is no part of it.
 func (p *Planner) OwnQueue(now time.Duration) time.Duration {
-	if !p.health.Congested || !p.HeartbeatsQueue(now) {
-		return 0
+	switch {
+	case p.health.Congested && p.HeartbeatsQueue(now):
+		return p.Peers.Queue(now)
+	case p.clientsQueue(now):
+		return longDelay
 	}
-	return p.Peers.Queue(now)
+	return 0
+}
+
+// clientsQueue finds a queue that heartbeats go round, as in a network that has one for each destination.
+func (p *Planner) clientsQueue(now time.Duration) bool {
+	return p.health.QueuedPlaces >= mostPlaces && now-p.network.placesClearAt >= placesStand
+}
+
+// MayCall reports whether to make a call that is given up after CallWithin. One that can wait is
+// held back while a queue stands at either end, or heartbeats take longer than that.
+func (p *Planner) MayCall(now time.Duration, peer string, near time.Duration, canWait bool) bool {
+	inVain := canWait && (p.network.queued(now) || p.Peers.LastReport(peer).Queued || p.Peers.RoundTrip(peer) > p.CallWithin(peer, near))
+	return !inVain && (p.Peers.Verdict(now, peer) == detect.Alive || p.Peers.Unknown(now, peer))
 }
 
 // Pinged takes a peer's ping, and what that says in Struggles.
 func (p *Planner) Pinged(now time.Duration, from string, struggles bool) {
-	if p.network.pingedAt = now; struggles {
+	if p.network.pingedAt, p.overload.pingedAt[from] = now, now; struggles {
 		p.Peers.Struggles(now, from)
 		p.overload.note(now, from)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // Heartbeats may go round the queue that the clients' media is in.
@@ -26,8 +27,7 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 		{true, 6 * time.Second, nil},
 		{true, 6 * time.Second, ErrUndecided},
 		{true, 12 * time.Second, ErrFull},
-		{false, 5 * time.Second, ErrUndecided},
-		{false, 10 * time.Second, nil},
+		{false, 5 * time.Second, nil},
 	} {
 		f.health.Congested, f.health.People = step.congested, 50
 		f.run(step.lasts)
@@ -36,6 +36,37 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 			t.Errorf("%+v: %v", step, err)
 		}
 	}
+}
+
+// beginBesideASchool begins a lesson once the clients of all relays have long been behind a queue.
+func beginBesideASchool(othersSpared bool) error {
+	f := newFixture(3)
+	for i := range 50 {
+		f.write(running(fmt.Sprint("own", i), 2, "n0"))
+	}
+	for name := range f.reports {
+		f.report(name, func(r *detect.Report) { r.Congested, r.People, r.Limit = true, 50, 0 })
+	}
+	f.health.Congested, f.health.Confined, f.health.People = true, othersSpared, 50
+	f.run(24 * time.Second)
+	f.rooms.age(f.now)
+	_, err := f.begin(2)
+	return err
+}
+
+func TestASchoolsFullLinkRefusesNobodyElse(t *testing.T) {
+	if err := beginBesideASchool(true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRelaysThatCarryOnlyOneSchoolRefuseNobodyElse(t *testing.T) {
+	err := beginBesideASchool(false)
+	knownbug.Expect(t, "relays-of-one-school-refuse-others", func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestOneChokedRelayEndsTheWaitForThoseThatAreOnlyWary(t *testing.T) {

@@ -24,19 +24,17 @@ type overflow struct {
 	usualLoss, usualRooms float64
 	since, at             time.Duration // of the latest
 	queuedFor             time.Duration // during it
-	metClients            bool          // during it
-	burstAt               time.Duration // when one was last taken for a burst
 }
 
 // note is due every detect.PingEvery. It reports whether the loss has just turned out to be a bad link's, or a burst.
-func (o *overflow) note(now time.Duration, loss detect.RecentLoss, rooms int, loaded, spared bool) (excused bool) {
+func (o *overflow) note(now time.Duration, loss detect.RecentLoss, rooms int, loaded bool) (excused bool) {
 	high := loss.Share >= overflowsFrom+2*o.usualLoss && loaded
 	begins := high && loss.Everywhere && !o.present(now) && float64(rooms) >= o.usualRooms+1
 	if begins {
-		o.since, o.queuedFor, o.metClients = now, 0, false
+		o.since, o.queuedFor = now, 0
 	}
 	if begins || high && o.present(now) {
-		if o.metClients = o.metClients || !spared; loss.Queued {
+		if loss.Queued {
 			o.queuedFor += detect.PingEvery
 		}
 		if o.at, excused = now, now-o.since >= triedFor && !loss.Queued; excused {
@@ -44,9 +42,9 @@ func (o *overflow) note(now time.Duration, loss detect.RecentLoss, rooms int, lo
 		}
 		return excused
 	}
-	// A burst ends under rationing too. But a full network fills a queue, or overflows again once lessons are admitted, and drops media too.
-	if o.ended(now, loss) && o.queuedFor < queueStands && (now-o.burstAt >= shunFor || !o.metClients) {
-		o.at, o.burstAt = 0, now
+	// A burst ends under rationing too. A full network with no queue overflows again and again, which adds up as strain.
+	if o.ended(now, loss) && o.queuedFor < queueStands {
+		o.at = 0
 		return true
 	}
 	const weight = float64(detect.PingEvery) / float64(usualOver)

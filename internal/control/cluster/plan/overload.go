@@ -13,14 +13,8 @@ import (
 const (
 	// commonAmong relays in view must have been short within shunFor, or both of the last two.
 	commonAmong = 3
-	// A relay that has been short takes rooms up to safeShare of the load at which that began.
-	safeShare = 0.85
-	// One that has not been so for provenAfter also takes them up to lighterShare of their owner's load, since hosts make short spells at any load.
-	lighterShare = 0.75
 	// A full network is relieved once it has outlasted the congestion that a blip leaves.
 	relievedAfter = 10 * time.Second
-	// One that is short now gets new lessons as if it had shortShare of its cores.
-	shortShare = 0.5
 	// A shortage shows a second or two late. So in each second a relay adds one room in reliefOneIn to its own.
 	reliefOneIn = 50
 )
@@ -30,37 +24,33 @@ type spell struct{ since, last time.Duration }
 
 // overload is what a relay has seen of the shortages around it.
 type overload struct {
-	spells map[string]spell // the latest of each relay, with this one
-	// safeLoad holds from this relay's last shortage until safeUntil, in streams.
-	safeLoad              int
-	safeUntil, nextRelief time.Duration
-	everywhere            bool // no relay that answers has been spared
+	spells     map[string]spell         // the latest of each relay, with this one
+	pingedAt   map[string]time.Duration // by peer
+	nextRelief time.Duration
+	everywhere bool // no relay that answers has been spared
 }
 
-func (o *overload) note(now time.Duration, relay string) (began bool) {
+func (o *overload) note(now time.Duration, relay string) {
 	s, known := o.spells[relay]
-	if began = !known || now-s.last >= shortageLasts; began {
+	if !known || now-s.last >= shortageLasts {
 		s.since = now
 	}
 	s.last = now
 	o.spells[relay] = s
-	return began
 }
 
 // noteShortages leaves out empty relays, whose trouble is not the load.
 func (p *Planner) noteShortages(now time.Duration) {
 	o := &p.overload
 	maps.DeleteFunc(o.spells, func(_ string, s spell) bool { return now-s.last > shunFor })
+	maps.DeleteFunc(o.pingedAt, func(_ string, at time.Duration) bool { return now-at > shunFor })
 	for _, name := range p.Peers.Watched() {
 		if r, _ := p.Peers.ReportOf(now, name); (r.Starved || r.Congested) && r.People > 0 {
 			o.note(now, name)
 		}
 	}
 	if (p.shortage.starved(now) || p.health.Congested) && p.health.People > 0 {
-		if o.note(now, p.self.Name) {
-			o.safeLoad = int(safeShare * float64(p.rooms.reserved))
-		}
-		o.safeUntil = now + shunFor
+		o.note(now, p.self.Name)
 	}
 	o.everywhere = len(o.spells) > 1 && !slices.ContainsFunc(append(p.LivePeers(now), p.self.Name), func(name string) bool { return !o.wasShort(name) })
 }
@@ -73,17 +63,25 @@ func (o *overload) lasts(relay string) bool {
 
 func (o *overload) wasShort(relay string) bool { return o.spells[relay] != spell{} }
 
-// RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go.
-// A short queue gives no warning, so one that has overflowed stays rationed while that is remembered.
-func (p *Planner) RationsPackets(now time.Duration) bool {
+// RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go, or the queue is its own.
+func (p *Planner) RationsPackets(now time.Duration) bool { return p.rations(now, !p.health.Brief) }
+
+// RationsProbes is also so after a hitch. Probes prove nothing behind a queue, and would fill its standbys' networks too.
+func (p *Planner) RationsProbes(now time.Duration) bool { return p.rations(now, true) }
+
+// rations stays so while an overflow is remembered, since a short queue gives no warning.
+func (p *Planner) rations(now time.Duration, believed bool) bool {
 	overflowed := p.network.choked(now) && now-p.network.overflow.at < shunFor
-	return (p.health.Congested || overflowed) && p.overload.common()
+	queued := p.health.Congested && now-p.network.queuedAt < queueRecalled
+	return queued || (p.health.Congested && believed || overflowed) && p.overload.common()
 }
 
 // mayBeOverloaded reports whether a peer's silence may be the shortage that all have. Its media goes first, and so outlasts its heartbeats.
 func (p *Planner) mayBeOverloaded(now time.Duration, peer string) bool {
 	shared := p.overload.common() || now-p.shortage.keepsTimeSince < provenAfter
-	return shared && p.Peers.LastReport(peer).Halting && p.Peers.HeardSince(now-blipLasts, peer)
+	// Between two that halt, a pong waits for both in turn, and comes long after the peer's own ping.
+	pinged := now-p.overload.pingedAt[peer] < detect.StrainedDeadAfter && p.Peers.HeardSince(now-blipLasts-detect.StrainedDeadAfter, peer)
+	return shared && p.Peers.LastReport(peer).Halting && (pinged || p.Peers.HeardSince(now-blipLasts, peer))
 }
 
 // relievesOverload reports whether a move would be for the owner's load, whatever cause that shows as.
@@ -112,29 +110,24 @@ func (p *Planner) shunsAsStandby(now time.Duration, name string) bool {
 	return r.Shunned && !p.sharesOverload(name, r)
 }
 
-// standing is the cores by which a relay gets new lessons, and whether it gets them only if no other has space.
-func (p *Planner) standing(name string, r detect.Report) (cores float64, shunned bool) {
-	switch {
-	case !p.sharesOverload(name, r):
-		return r.Cores, r.Shunned || r.Congested
-	case r.Starved || r.Congested:
-		return shortShare * r.Cores, false
-	}
-	return safeShare * r.Cores, false
+// isLastChoice reports whether a relay gets new lessons only if no other has space.
+func (p *Planner) isLastChoice(name string, r detect.Report) bool {
+	return (r.Shunned || r.Congested) && !p.sharesOverload(name, r)
 }
 
 // farLighter reports whether this relay would carry far less than a peer, for their cores, with so many more streams.
 func (p *Planner) farLighter(now time.Duration, peer detect.Report, more int) bool {
 	own := p.Report(now)
-	return float64(own.Reserved+more)*peer.Cores <= lighterShare*float64(peer.Reserved)*own.Cores
+	return float64(own.Reserved+more)*peer.Cores <= (1-evenAtOnce)*float64(peer.Reserved)*own.Cores
 }
 
 // mayRelieve reports whether this relay can take a room from such an owner now.
 func (p *Planner) mayRelieve(now time.Duration, h *held) bool {
 	o := &p.overload
 	recovered := now-max(o.spells[p.self.Name].last, p.shortage.starvedAt) >= provenAfter
-	return now >= o.nextRelief && recovered &&
-		(now >= o.safeUntil || p.rooms.reserved+cost(h.Room) <= o.safeLoad || p.farLighter(now, p.Peers.LastReport(h.Owner), cost(h.Room)))
+	owner := p.Peers.LastReport(h.Owner)
+	betterOff := !o.wasShort(p.self.Name) || p.intake.strain == 0 && owner.Strain >= spentStrain || p.farLighter(now, owner, cost(h.Room))
+	return now >= o.nextRelief && recovered && betterOff && p.takesNow()
 }
 
 func (p *Planner) noteRelief(now time.Duration) {

@@ -33,7 +33,7 @@ func TestRoomsLeaveAtOnceForAFaultAndSlowlyInACommonOverload(t *testing.T) {
 	}
 }
 
-func TestARelayWhoseNetworkWasFullRefillsOnlyPartlyButTakesADeadPeersRooms(t *testing.T) {
+func TestARelayWhoseNetworkWasFullRelievesOnlyOneThatIsWorseOffButTakesADeadPeersRooms(t *testing.T) {
 	f := newFixture(8)
 	for i := range 100 {
 		f.write(running(fmt.Sprint("own", i), 2, "n0"))
@@ -53,9 +53,11 @@ func TestARelayWhoseNetworkWasFullRefillsOnlyPartlyButTakesADeadPeersRooms(t *te
 	whileFull := f.takeFor(5*time.Second, nil)
 	f.health.Congested = false
 	later := f.takeFor(20*time.Second, nil)
+	f.report("n1", func(r *detect.Report) { r.Strain = mostStrain })
+	fromSpent := f.takeFor(2*time.Second, nil)
 	delete(f.reports, "n1")
-	if atDeath := f.takeFor(time.Second, nil); whileFull != 0 || later != 5 || atDeath != 195 {
-		t.Errorf("it took %d rooms while full, %d later, and %d at the death", whileFull, later, atDeath)
+	if atDeath := f.takeFor(time.Second, nil); whileFull != 0 || later != 0 || fromSpent == 0 || fromSpent > 5 || atDeath != 200-fromSpent {
+		t.Errorf("it took %d rooms while full, %d later, %d from a spent relay, and %d at the death", whileFull, later, fromSpent, atDeath)
 	}
 }
 

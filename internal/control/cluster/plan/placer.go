@@ -48,10 +48,11 @@ type candidate struct {
 	reserved, limit int
 	largest         int // of its rooms
 	cores           float64
-	distance        int  // from the room's region
-	shunned         bool // it is chosen only if no other has space
-	wary, choked    bool // as in its report
-	reached         bool // it is the one that chooses, and the client has reached it
+	distance        int     // from the room's region
+	shunned         bool    // it is chosen only if no other has space
+	strain          float64 // as in its report
+	closed, spent   bool    // it takes no lesson just now; nor is it worth waiting for
+	reached         bool    // it is the one that chooses, and the client has reached it
 }
 
 // rank puts a far relay before one that is shunned.
@@ -67,7 +68,7 @@ func (c candidate) rank() int {
 func nearestWithSpace(candidates []candidate, cost int) []candidate {
 	nearest := math.MaxInt
 	for _, c := range candidates {
-		if !c.shunned && c.reserved+cost <= c.limit {
+		if !c.shunned && !c.closed && c.reserved+cost <= c.limit {
 			nearest = min(nearest, c.distance)
 		}
 	}
@@ -107,6 +108,9 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		return 2 * c.rank()
 	}
 	for i, c := range candidates {
+		if c.closed || p.hasUsedPace(c, len(candidates)) {
+			continue
+		}
 		soon = soon || c.reserved+cost <= c.limit
 		load := float64(c.reserved + p.pending[c.name])
 		if int(load)+cost > c.limit {
@@ -146,6 +150,20 @@ func (p *placer) swamped(now time.Duration, among []candidate) func(candidate) b
 	return func(c candidate) bool {
 		return sent[c.name] >= max(leastSent, fairTimes*float64(len(p.lately))*c.cores/cores)
 	}
+}
+
+// hasUsedPace reports whether a strained peer has had this relay's part of its pace. It would pass more on, for a write each.
+func (p *placer) hasUsedPace(c candidate, senders int) bool {
+	if c.reached || c.strain == 0 {
+		return false
+	}
+	left := paceOf(c.cores, c.strain) * rushOver.Seconds() / float64(senders)
+	for _, choice := range p.lately {
+		if choice.relay == c.name {
+			left -= float64(choice.cost)
+		}
+	}
+	return left <= 0
 }
 
 // reported forgets a choice, because its owner's report now covers it.

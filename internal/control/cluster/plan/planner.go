@@ -31,9 +31,11 @@ const (
 type Health struct {
 	Stall                       time.Duration
 	Starved, Saturated, Lagging bool
-	// Congested says that its network is full. Spared says that most of its clients lose no packet.
-	Congested, Spared bool
-	Capacity          int // as measured
+	// Congested says that most of its clients are behind a queue, Confined that half of their places are not, and Brief that it may be a hitch.
+	// QueuedPlaces is the share of those that report a queue, or zero if they are few. Spared says that most clients lose no packet.
+	Congested, Confined, Brief, Spared bool
+	QueuedPlaces                       float64
+	Capacity                           int // as measured
 	// Reserve is the part of that which new lessons must leave, even if no neighbour's death could need it.
 	Reserve int
 	// Margin is the part that a neighbour's death must leave, in case the cores slow down too.
@@ -81,6 +83,7 @@ type Planner struct {
 	shortage       shortage
 	overload       overload
 	network        network
+	intake         intake
 	limits         recentLimits
 	crowded        string // a room
 	crowdedAt      time.Duration
@@ -95,7 +98,7 @@ func New(now time.Duration, self store.Relay) *Planner {
 	return &Planner{
 		Peers: detect.New(), self: self, ring: newRing(nil), rooms: newHoldings(self.Name), placer: newPlacer(),
 		silentSince: map[string]time.Duration{}, storeSeen: now, takeovers: newTakeovers(), census: newCensus(),
-		regions: newRegions(), zones: newZoneWatch(), overload: overload{spells: map[string]spell{}},
+		regions: newRegions(), zones: newZoneWatch(), overload: overload{spells: map[string]spell{}, pingedAt: map[string]time.Duration{}},
 	}
 }
 
@@ -145,6 +148,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 		p.choosePeers(now)
 		p.noteShortages(now)
 		p.noteNetwork(now)
+		p.noteIntake(now)
 		p.limits.add(now, p.cpuLimit(now))
 		pings = p.callsToDeparted()
 	}
@@ -187,21 +191,29 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Stall: p.health.Stall, Storeless: p.Storeless(now), Draining: p.Draining(), Stopping: p.stopping, Deaf: p.deaf, Crowded: p.crowded,
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
-		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Delivers: p.health.Delivers,
-		Wary: p.network.wary(now), Choked: p.network.choked(now), Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
+		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Choked: p.spent(now),
+		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
-		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.health.Capacity, Cores: p.health.Cores,
+		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),
 		Rooms: p.rooms.owned, StandbyRooms: p.rooms.standbys, People: p.health.People, Streams: p.health.Streams,
 		Exposed: p.exposure.NoStandby, NextRegion: p.regions.next[p.self.Region],
 	}
-	if bound := p.self.Capacity; bound > 0 {
-		r.Capacity, r.Cores = min(r.Capacity, bound), min(r.Cores, float64(bound)/streamsPerCore)
-	}
 	fill := float64(p.rooms.reserved-p.rooms.absent) / float64(max(p.survivable(), 1))
 	r.Fill = math.Round(1000*max(fill, float64(p.rooms.seats)/float64(cmp.Or(p.seats(), math.MaxInt)))) / 1000
-	r.Limit, r.UsualLimit = p.network.bound(now, p.cpuLimit(now)), p.network.bound(now, p.limitBeforeStall(now))
+	if !p.network.full {
+		r.Limit, r.UsualLimit = p.cpuLimit(now), p.limitBeforeStall(now)
+	}
 	p.reportSeats(&r)
 	return r
+}
+
+// cores is this relay's due share of the cluster's load.
+func (p *Planner) cores() float64 {
+	if bound := p.self.Capacity; bound > 0 {
+		return min(p.health.Cores, float64(bound)/streamsPerCore)
+	}
+	return p.health.Cores
 }
 
 // limit is the streams up to which this relay takes new lessons. Members who stay away are booked against its whole capacity,

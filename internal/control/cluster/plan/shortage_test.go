@@ -234,6 +234,11 @@ func TestSearchesDoNotEndTheWaitForAnOwnerWhoseNetworkIsFull(t *testing.T) {
 	f := newFixture(3)
 	f.standBy(1)
 	f.report("n1", func(r *detect.Report) { r.Congested = true })
+	report := f.reports["n1"]
+	delete(f.reports, "n1")
+	f.run(500 * time.Millisecond) // its heartbeats meet the queue
+	f.reports["n1"] = report
+	f.run(detect.PingEvery)
 	delete(f.reports, "n1")
 	early := f.takeFor(time.Second, nil)
 	if f.Searched(f.now, "0"); early+f.takeFor(300*time.Millisecond, nil) > 0 || f.takeFor(300*time.Millisecond, nil) != 1 {

@@ -50,7 +50,7 @@ type standby struct {
 	verdict                      detect.Verdict
 	preferred, draining, useless bool
 	near                         bool // it is in this relay's region
-	full                         bool // of standbys' connections
+	full                         bool // of standbys' connections, or too strained for their handshakes
 	// space is what it can take, and has no bound unless this relay is giving its rooms away.
 	space int
 	// The streams for which it is the first standby, and either.
@@ -94,7 +94,7 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		count(h, l.of(h), 1)
 	}
 	p.lineup = &l
-	mayBalance := !storeBusy && !p.amongFullNetworks(now)
+	mayBalance := !storeBusy && (p.intake.strain == 0 || !p.overload.common()) && !p.amongFullNetworks(now)
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
 		present, next := l.of(h), trials[h.ID]
@@ -128,7 +128,7 @@ func (l *lineup) relay(name string) *standby {
 	p := l.p
 	r, _ := p.reportOf(l.now, name)
 	s := &standby{
-		name: name, site: p.siteOf(name), verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
+		name: name, site: p.siteOf(name), verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull || r.Strain >= spentStrain, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
 	}
 	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
 	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles ||

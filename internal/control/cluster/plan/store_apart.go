@@ -56,7 +56,7 @@ func (p *Planner) amongFellows() bool { return len(p.ring.neighboursOf(p.self.Na
 // It takes nothing beside full networks: the store then needs its own for the crowd that waits, and for every takeover.
 func (p *Planner) sparingStore(now time.Duration, candidates []candidate, cost int, patient bool) []candidate {
 	waits := patient && p.mayGrow(now)
-	filled := slices.ContainsFunc(candidates, func(c candidate) bool { return c.choked || c.wary })
+	filled := slices.ContainsFunc(candidates, func(c candidate) bool { return c.spent || c.closed })
 	return slices.DeleteFunc(slices.Clone(candidates), func(host candidate) bool {
 		if !p.hostsStore(host.name) {
 			return false

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/failover"
+	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -36,6 +37,7 @@ type class struct {
 type client struct {
 	class       *class
 	member, id  string
+	address     reach.Address
 	delay       time.Duration // one way, to any node
 	at          time.Duration // as in a place. It adds only to the round trip that relays measure.
 	loss        float64       // that relays measure
@@ -66,6 +68,14 @@ type connection struct {
 	hasMedia     bool
 }
 
+// addressOf puts every fourth lesson in one school, and everyone else at home.
+func addressOf(lesson, member int) reach.Address {
+	if lesson%4 == 0 {
+		return reach.Address{1}
+	}
+	return reach.Address{2, byte(lesson >> 8), byte(lesson), byte(member)}
+}
+
 // newLesson makes a room, whose members join within the given time.
 func (w *world) newLesson(members int, within time.Duration) *class {
 	l := &class{w: w, id: fmt.Sprint("room", len(w.lessons)), carriers: map[uint64]*node{}}
@@ -73,7 +83,7 @@ func (w *world) newLesson(members int, within time.Duration) *class {
 	r := room.New(l.id, dawn.Add(w.now))
 	for i := range members {
 		member := fmt.Sprint("m", i)
-		c := &client{class: l, member: member, id: "c", delay: w.between(5*ms, 40*ms)}
+		c := &client{class: l, member: member, id: "c", address: addressOf(len(w.lessons), i), delay: w.between(5*ms, 40*ms)}
 		r.Members, l.clients = append(r.Members, room.Member{ID: member}), append(l.clients, c)
 		w.after(w.between(0, within), c.start)
 	}
@@ -116,7 +126,7 @@ func (c *client) start() {
 
 // reload leaves, and has another client of the member dial some nodes.
 func (c *client) reload(urls ...string) *client {
-	next := &client{class: c.class, member: c.member, id: c.id + "c", delay: c.delay, confinedTo: c.confinedTo}
+	next := &client{class: c.class, member: c.member, id: c.id + "c", address: c.address, delay: c.delay, confinedTo: c.confinedTo}
 	c.class.clients[slices.Index(c.class.clients, c)] = next
 	c.leave()
 	c.class.w.after(200*ms, func() { next.startAt(urls) })

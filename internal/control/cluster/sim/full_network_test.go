@@ -110,6 +110,15 @@ func TestLessonsAndTheStoreOutlastACrowdThatFillsTheNetworksAndAZonesLoss(t *tes
 	onSharedCards(t, 9, 3, longQueues, crowdAndZoneLoss)
 }
 
+// With this seed, the zone's first takeovers fill the network of the store's new leader before its last relay is found dead.
+func TestAZonesFirstTakeoversDoNotHoldUpItsLast(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	w := newWorld(5, 9, 3, 600)
+	onCards(crowdAndZoneLoss).play(w, time.Second)
+	report(t, w)
+}
+
 func TestADipWithShortQueuesIsSatOutOnceItsLossHasShown(t *testing.T) {
 	onSharedCards(t, 5, 1, []time.Duration{shortQueue}, func(w *world, limit func(float64)) {
 		limit(0.5)
@@ -141,6 +150,10 @@ func TestNetworksWithShortQueuesRefuseACrowdInTime(t *testing.T) {
 	onSharedCards(t, 9, 3, []time.Duration{shortQueue}, crowdAndZoneLoss)
 }
 
+func TestNetworksWithNoQueueRefuseACrowdInTime(t *testing.T) {
+	onSharedCards(t, 9, 3, []time.Duration{ms}, crowdAndZoneLoss)
+}
+
 // Their loss begins with the crowd, as a full network's would.
 func TestLinksThatAreMerelyBadRefuseNobody(t *testing.T) {
 	simulate(t, []size{{5, 3}}, func(w *world) {
@@ -161,16 +174,58 @@ func TestASecondBurstOfLossRefusesNobody(t *testing.T) {
 }
 
 func TestASecondBurstOfLossThatMeetsTheClientsTooRefusesNobody(t *testing.T) {
-	skipUnderRace(t)
-	t.Parallel()
-	w := newWorld(1, 5, 3, 600)
-	w.admitsAllDespite(func() {
-		w.twoBursts()
-		for _, n := range w.nodes {
-			n.losingUntil = n.process.now() + 11*time.Second
+	simulate(t, []size{{5, 3}}, func(w *world) {
+		w.admitsAllDespite(func() {
+			w.twoBursts()
+			for _, l := range w.lessons {
+				for _, c := range l.clients {
+					c.loss = 0.1
+				}
+			}
+		})
+	})
+}
+
+// refusedInBursts doubles the lessons while the relays lose packets for half of the time, and counts those that have not begun.
+func (w *world) refusedInBursts(clientsLoss float64) (refused int) {
+	w.fillWithPairs(10)
+	w.promised = false
+	for _, l := range w.lessons {
+		for _, c := range l.clients {
+			c.loss = clientsLoss
+		}
+	}
+	for i := range 5 {
+		w.burstOfLoss(time.Duration(1+4*i) * time.Second)
+	}
+	for range len(w.lessons) {
+		w.after(w.between(0, 24*time.Second), func() { w.newLesson(2, time.Second) })
+	}
+	w.run(35 * time.Second)
+	for _, l := range w.lessons {
+		if !l.clients[0].playing {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestAnyNumberOfBurstsBetweenRelaysRefusesNobody(t *testing.T) {
+	simulate(t, []size{{5, 3}}, func(w *world) {
+		if refused := w.refusedInBursts(0); refused > 0 {
+			w.violate("refused", "%d lessons have not begun", refused)
 		}
 	})
-	knownbug.Over(t, "burst-of-loss-refuses-lessons", "the count of lessons that have not begun", len(w.violations), 0, 16)
+}
+
+func TestManyBurstsOfLossThatMeetTheClientsTooRefuseNobody(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	refused := 0
+	for seed := range uint64(3) {
+		refused += newWorld(1+seed, 5, 3, 600).refusedInBursts(0.1)
+	}
+	knownbug.Over(t, "burst-of-loss-refuses-lessons", "the count of lessons that have not begun", refused, 0, 16)
 }
 
 func (w *world) burstOfLoss(in time.Duration) {

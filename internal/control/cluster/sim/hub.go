@@ -185,7 +185,7 @@ func (h *host) admitParty() {
 func (h *host) callStandby(a lesson.CallStandby) {
 	p := h.p
 	r, held := p.planner.Room(h.class.id)
-	if peers := p.planner.Peers; !held || peers.Verdict(p.now(), a.Standby) != detect.Alive && !peers.Unknown(p.now(), a.Standby) {
+	if !held || !p.planner.MayCall(p.now(), a.Standby, lesson.MirrorWithin, a.Mirror.CanWait) {
 		h.soon(func(l *lesson.Lesson) { l.Mirrored(a.Standby, lesson.Hosted{}) })
 		return
 	}

@@ -156,7 +156,15 @@ func (p *peer) Contact() (reach.Contact, bool) {
 	}, p.fedBackAt != 0
 }
 
+func (p *peer) address() reach.Address {
+	if p.remote == nil {
+		return reach.Address{}
+	}
+	return p.remote.client.address
+}
+
 func (p *peer) Close()                           { p.closed = true }
+func (p *peer) MarkFinal()                       {}
 func (p *peer) Announce(epoch uint64)            { p.epoch = epoch }
 func (p *peer) Silence() time.Duration           { return p.now() - p.heardAt }
 func (p *peer) Unreached(age time.Duration) bool { return p.answered && !p.up && p.Silence() >= age }

@@ -74,9 +74,9 @@ type process struct {
 	watch   []func() // events on their way from the store
 	hub
 
-	congestion reach.Congestion
-	congested  bool
-	spared     bool
+	congestion        reach.Congestion
+	congested, spared bool
+	queuedPlaces      float64
 }
 
 func (n *node) start() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
@@ -23,4 +24,20 @@ func TestLessonsResumeInTimeWhenTheLeaderDiesAmongStarvedRelays(t *testing.T) {
 		waited = w.now - began
 	}
 	knownbug.Over(t, "rush-keeps-the-store-down", "the last lesson's wait", waited, resumeWithin, 5*time.Second)
+}
+
+// Heartbeats go round these queues. The other networks have no room for the relay's lessons.
+func TestAShortPauseAmongFullNetworksMovesNoRoom(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	w := newWorld(1, 5, 1, 600)
+	w.fillWithPairs(20)
+	w.promised = false
+	for _, n := range w.nodes {
+		n.depth, n.packetLimit = 400*ms, 0.9*float64(n.process.people*personPackets)
+	}
+	w.run(5 * time.Second)
+	w.after(600*ms, w.inflict(pause, w.nodes[3]))
+	w.run(2 * time.Second)
+	knownbug.Over(t, "short-pause-among-full-networks", "the count of rooms that were taken as dead", w.moves[plan.Dead], 0, 25)
 }

@@ -17,14 +17,15 @@ func (p *process) tell(relay, id string, event func(peer *process, l *lesson.Les
 
 func (p *process) reportUnheard() {
 	unheard, now, keepsUp := map[string][]string{}, dawn.Add(p.now()), p.planner.KeepsUp(p.now())
-	rationed := p.planner.RationsPackets(p.now())
+	rationed := p.planner.RationsProbes(p.now())
 	for _, peer := range p.active {
 		contact, carried := peer.Contact()
 		if !carried {
 			continue
 		}
 		id := peer.room.host.class.id
-		if p.congestion.Add(contact); rationed && !reach.Monitored(now, id) {
+		address := peer.address()
+		if p.congestion.Add(contact, address); rationed && !reach.Monitored(now, id) {
 			continue
 		}
 		turn := peer.monitor.Turn(now, contact, keepsUp)
@@ -39,9 +40,9 @@ func (p *process) reportUnheard() {
 			p.reportLossy(id, map[string]reach.Count{peer.member: turn.Count})
 		}
 	}
-	p.valve.Queue = p.planner.OwnQueue(p.now())
+	p.valve.Queue, p.valve.Brimful = p.planner.OwnQueue(p.now()), p.planner.Brimful(p.now())
 	p.congestion.AddHeartbeats(reach.Heartbeats{Queued: p.planner.HeartbeatsQueue(p.now()), Dropped: p.planner.HeartbeatsDrop(p.now())})
-	p.spared = p.congestion.Spared()
+	p.spared, p.queuedPlaces = p.congestion.Spared(), p.congestion.QueuedPlaces()
 	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {

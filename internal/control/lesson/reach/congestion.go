@@ -10,6 +10,8 @@ const (
 	leastQueued, leastConfirmed = 16, 6
 	// congestionLasts bridges the relief that fewer packets bring.
 	congestionLasts = 5 * time.Second
+	// A hitch shows until each client's next report. A queue that has shown for longestHitch in all is none. Calm takes back a calmCounts-th of its time.
+	longestHitch, calmCounts = 600 * time.Millisecond, 5
 	// reportsLately spans the gaps between the reports of thin media.
 	reportsLately = 500 * time.Millisecond
 	// A relay that rations its probes monitors one room in monitoredOneIn, each for monitoredFor: time for several proofs.
@@ -20,12 +22,20 @@ const (
 type Congestion struct {
 	clients, reporting, queued int // in this turn
 	lossless                   int // of those that report
+	places                     places
 	heartbeats                 Heartbeats
-	until                      time.Time
+	spell
+}
+
+// spell is what outlasts a turn.
+type spell struct {
+	turnAt, until, lastingUntil time.Time
+	shownFor                    time.Duration
+	confined                    bool
 }
 
 // Add counts a client whose media the relay carries.
-func (c *Congestion) Add(contact Contact) {
+func (c *Congestion) Add(contact Contact, address Address) {
 	if c.clients++; contact.SinceFeedback < reportsLately {
 		if c.reporting++; contact.Queued {
 			c.queued++
@@ -33,11 +43,26 @@ func (c *Congestion) Add(contact Contact) {
 		if !contact.Losing {
 			c.lossless++
 		}
+		c.places.add(address, contact.Queued)
 	}
 }
 
 // Spared reports whether most of this turn's clients get every packet. Whatever drops the relay's heartbeats is then not its own network.
 func (c *Congestion) Spared() bool { return 2*c.lossless > c.clients }
+
+// QueuedPlaces is the share of the places from which clients reach the relay that report a queue in this turn, or zero if they are few.
+func (c *Congestion) QueuedPlaces() float64 {
+	if share, count := c.places.queued(); count >= leastPlaces {
+		return share
+	}
+	return 0
+}
+
+// Confined reports whether the queue that EndTurn last found spared half of the places, as that of a school does which has most of the clients.
+func (c *Congestion) Confined() bool { return c.confined }
+
+// Brief reports whether its queues of late may have been hitches, of the relay, its host or its clients.
+func (c *Congestion) Brief() bool { return !c.turnAt.Before(c.lastingUntil) }
 
 // Heartbeats is how a relay's fare on their way to the others.
 type Heartbeats struct{ Queued, Dropped bool }
@@ -47,17 +72,22 @@ func (c *Congestion) AddHeartbeats(h Heartbeats) { c.heartbeats = h }
 
 // EndTurn reports whether the network is full. A relay that hardly anyone answers may be cut off instead, and must find that out at once.
 func (c *Congestion) EndTurn(now time.Time) bool {
-	until := c.until
+	s, elapsed := c.spell, min(now.Sub(c.turnAt), 2*UnheardEvery)
+	s.turnAt, s.shownFor = now, max(s.shownFor-elapsed/calmCounts, 0)
 	switch {
 	case 4*c.reporting < c.clients && c.heartbeats == Heartbeats{}, 16*c.reporting < c.clients: // the queue itself may silence most
-		until = now
-	case (c.queued >= leastQueued || now.Before(until)) && 5*c.queued > 3*c.reporting,
+		s.until, s.lastingUntil = now, now
+	case (c.queued >= leastQueued || now.Before(s.until)) && 5*c.queued > 3*c.reporting,
 		c.heartbeats.Dropped,
 		c.heartbeats.Queued && c.queued >= leastConfirmed && 3*c.queued > c.reporting: // a path that began behind the queue does not show it
-		until = now.Add(congestionLasts)
+		share, count := c.places.queued()
+		s.until, s.confined = now.Add(congestionLasts), count > 0 && 2*share <= 1 && c.heartbeats == Heartbeats{}
+		if s.shownFor = min(c.shownFor+elapsed, 2*longestHitch); s.shownFor >= longestHitch || c.heartbeats != (Heartbeats{}) {
+			s.lastingUntil = s.until
+		}
 	}
-	*c = Congestion{until: until}
-	return now.Before(until)
+	*c = Congestion{spell: s}
+	return now.Before(s.until)
 }
 
 // Monitored reports whether a relay that rations its probes gives the Monitors of a room's clients this turn.

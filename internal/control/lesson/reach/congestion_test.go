@@ -24,11 +24,37 @@ func TestCongestionTakesAQueueOnMostPathsAndEndsAtOnceInACut(t *testing.T) {
 	} {
 		for contact, count := range map[Contact]int{{Queued: true}: step.queued, {}: step.prompt, {Queued: true, SinceFeedback: time.Second}: step.silent} {
 			for range count {
-				c.Add(contact)
+				c.Add(contact, Address{})
 			}
 		}
 		if now = now.Add(UnheardEvery + step.after); c.EndTurn(now) != step.want {
 			t.Errorf("wrong at %+v", step)
+		}
+	}
+}
+
+func TestAQueueIsBriefUntilItHasStoodOrKeepsReturning(t *testing.T) {
+	var c Congestion
+	now := time.Unix(1000, 0)
+	for i, step := range []struct {
+		lasts         time.Duration
+		queued, brief bool
+	}{
+		{400 * ms, true, true}, {3000 * ms, false, true},
+		{400 * ms, true, true}, {400 * ms, false, true},
+		{400 * ms, true, false}, {4000 * ms, false, false},
+		{400 * ms, true, false}, {1000 * ms, false, true},
+	} {
+		for range step.lasts / UnheardEvery {
+			for range 100 {
+				c.Add(Contact{Queued: step.queued}, Address{})
+			}
+			if now = now.Add(UnheardEvery); !c.EndTurn(now) {
+				t.Fatalf("it is not congested in step %d", i)
+			}
+		}
+		if c.Brief() != step.brief {
+			t.Errorf("wrong after step %d", i)
 		}
 	}
 }

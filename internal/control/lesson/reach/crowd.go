@@ -8,13 +8,13 @@ import (
 const (
 	// comparedAtOnce rooms of one address get dense probes. The quickest of them sets the time of a proof.
 	comparedAtOnce = 3
-	// provenFor outlasts the proofs of the rooms that waited.
-	provenFor = 3 * time.Second
+	// provenWithin is the longest that a proof and its takeover take.
+	provenWithin = 3 * time.Second
 )
 
 // Crowds holds back the comparisons of clients who fall silent together behind one address. Their link is most likely down
 // or full, and three relays' probes for each of them, and the replies, would be several times its usual packets.
-// A few rooms go first, and if one is taken over the rest follow at once. See journal/silent-crowds.md.
+// A few rooms go first, and if one is taken over those that wait follow at once. See journal/silent-crowds.md.
 type Crowds struct {
 	byAddress      map[Address]*crowd
 	clients, quiet int  // in this turn
@@ -22,9 +22,8 @@ type Crowds struct {
 }
 
 type crowd struct {
-	rooms       map[string]*silence
-	compared    int // rooms whose probes are dense
-	provenUntil time.Time
+	rooms    map[string]*silence
+	compared int // rooms whose probes are dense
 }
 
 type silence struct {
@@ -79,7 +78,7 @@ func (c *Crowds) waits(now time.Time, address Address, room string, contact Cont
 		at.rooms[room] = s
 	}
 	s.carried, s.silent = true, true
-	if s.comparedAt.IsZero() && (at.compared < comparedAtOnce || c.deaf || now.Before(at.provenUntil)) {
+	if s.comparedAt.IsZero() && (at.compared < comparedAtOnce || c.deaf) {
 		s.comparedAt = now
 		at.compared++
 	}
@@ -96,15 +95,17 @@ func (c *Crowds) EndTurn(now time.Time) {
 }
 
 func (c *crowd) endTurn(now time.Time) {
+	proven := false
+	maps.DeleteFunc(c.rooms, func(_ string, s *silence) bool {
+		proven = proven || !s.carried && now.Sub(s.comparedAt) < provenWithin
+		return !s.silent
+	})
 	c.compared = 0
-	for room, s := range c.rooms {
-		dense := now.Sub(s.comparedAt) < denseFor
-		switch {
-		case !s.silent:
-			if delete(c.rooms, room); !s.carried && now.Sub(s.comparedAt) < provenFor {
-				c.provenUntil = now.Add(provenFor)
-			}
-		case dense:
+	for _, s := range c.rooms {
+		if proven && s.comparedAt.IsZero() {
+			s.comparedAt = now // A proof is of this silence. A link that keeps stalling would otherwise never wait.
+		}
+		if now.Sub(s.comparedAt) < denseFor {
 			c.compared++
 		}
 		s.carried, s.silent = false, false

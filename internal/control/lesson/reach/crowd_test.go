@@ -133,3 +133,20 @@ func TestDevicesThatWereShutEarlierDoNotHoldUpAProof(t *testing.T) {
 		t.Errorf("cut at %v, moved at %v", from, moved)
 	}
 }
+
+func TestATakeoverDoesNotSpareACrowdsNextOutageTheWait(t *testing.T) {
+	const from, until = 2500 * ms, 4 * time.Second
+	outage := cut(from, until)
+	cutOff := func(rooms int) func(int) link { // the first is a device that was shut, and the second is cut from its owner
+		return func(room int) link {
+			if room < rooms {
+				return cut(time.Second, time.Hour)
+			}
+			return outage
+		}
+	}
+	moved, sent := school{rooms: 100, behind: 30, toOwner: cutOff(2), toStandby: cutOff(1)}.run(2 * until)
+	if calm, dark := sent.perSecond(0, time.Second), sent.perSecond(from, until); dark > 2*calm || len(moved) != 1 {
+		t.Errorf("%.0f probes a second before the outage and %.0f in it, and %d rooms moved", calm, dark, len(moved))
+	}
+}

@@ -8,6 +8,8 @@ import { historyOf, nodeAt } from "./lookups.js";
 const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 2000];
 /** Spans an election in the store, or two lost TCP segments. */
 export const WELCOME_WITHIN_MS = 5000;
+/** How long a client that has been told that the cluster is busy takes a slow dial for that, and not for loss. */
+export const BUSY_HOLDS_MS = 10_000;
 /** Nobody waits for a standby's connection, so it gets longer. */
 export const STANDBY_SETUP_MS = 5000;
 
@@ -17,7 +19,15 @@ export const STANDBY_SETUP_MS = 5000;
  * @param {number} failures
  */
 export function pause(m, failures) {
-  return doubled(FIRST_PAUSE_MS, failures, LONGEST_PAUSE_MS) * (0.75 + m.random() / 2);
+  return jittered(m, doubled(FIRST_PAUSE_MS, failures, LONGEST_PAUSE_MS));
+}
+
+/**
+ * @param {State} m
+ * @param {number} ms
+ */
+export function jittered(m, ms) {
+  return ms * (0.75 + m.random() / 2);
 }
 
 /**

@@ -1,9 +1,9 @@
 import { hangUp, hangUpWelcomed } from "./closing.js";
 import { giveUp, openConnection } from "./connections.js";
 import { connectionWith, has, hasClosed, nodeAt, ownerWorks, relayAt, socketAt, socketWith } from "./lookups.js";
-import { backOff, expectOffer, WELCOME_WITHIN_MS } from "./pauses.js";
+import { backOff, BUSY_HOLDS_MS, expectOffer, WELCOME_WITHIN_MS } from "./pauses.js";
 import { routed } from "./routes.js";
-import { ENOUGH_TRIES, SEARCH_EVERY_MS, dial, forgetRedirects, isLost, noteAnswer, noteFailedTry, search, shutOut, unreached } from "./search.js";
+import { ENOUGH_TRIES, dial, forgetRedirects, isLost, keepOneLine, needlessRedirects, noteAnswer, noteFailedTry, search, searchPause, shutOut, unreached } from "./search.js";
 import { noTries } from "./state.js";
 
 /** @import { Reason, Socket, SocketEvent, State } from "./state.js" */
@@ -41,6 +41,8 @@ export function onSocket(m, event) {
       break;
     case "queued":
       socket.queuedUntil = m.now + QUEUED_HOLDS_MS;
+      m.busyUntil = m.now + BUSY_HOLDS_MS;
+      keepOneLine(m);
       break;
     case "isolated":
       m.isolated = { epoch: socket.epoch, at: m.now };
@@ -88,17 +90,23 @@ function refused(m, socket, code, final) {
     m.ended = true;
     return m.do({ kind: "end" });
   }
-  if (code === "unavailable") m.busyAnswers++;
+  if (code === "unavailable") {
+    m.busyAnswers++;
+    m.busyUntil = m.now + BUSY_HOLDS_MS;
+  }
   // Before its welcome, a node that is merely busy says nothing about the connection.
   // Nor does `elsewhere` about a kept one: it may be from before the room named that relay again.
   const ends = socket.relay || (code === "elsewhere" && !connectionWith(m, relay)?.kept);
   if (code === "elsewhere" && relay !== m.owner.id) {
+    Object.assign(nodeAt(m, socket.url), { failures: 0, due: socket.dialledAt + searchPause(m) }); // it has done what it was asked
     m.redirects++;
-    Object.assign(nodeAt(m, socket.url), { failures: 0, due: socket.dialledAt + SEARCH_EVERY_MS }); // it has done what it was asked
+    m.guide = socket.url;
     hangUp(m, socket);
   } else {
     lose(m, socket);
   }
+  // The other nodes have the store, so this owner alone is in trouble. Its crowd's handshakes would keep it so.
+  if (code === "unavailable" && socket.url === m.owner.url && needlessRedirects(m) >= 0) nodeAt(m, socket.url).due = m.now + searchPause(m);
   const connection = connectionWith(m, relay);
   if (connection && ends) giveUp(m, connection);
 }
@@ -121,7 +129,9 @@ export function expireSockets(m) {
  * @param {Socket} socket
  */
 function welcomeTime(m, socket) {
-  if (socket.url !== m.owner.url || m.tries.failed >= ENOUGH_TRIES) return WELCOME_WITHIN_MS;
+  // A newcomer to a busy cluster may be waiting to be accepted, and a new dial would begin that wait again.
+  const patient = m.now < m.busyUntil && m.connections.length === 0;
+  if (socket.url !== m.owner.url || m.tries.failed >= ENOUGH_TRIES || patient) return WELCOME_WITHIN_MS;
   return Math.min(Math.max(QUICK_TRY_MS, 2 * m.othersTook), WELCOME_WITHIN_MS);
 }
 
@@ -155,6 +165,7 @@ function awaitsRoute(m, socket) {
  */
 function lose(m, socket, reason) {
   backOff(m, socket);
+  if (socket.url === m.guide) m.guide = "";
   hangUp(m, socket, reason);
   if (socket.url === m.owner.url && !socket.answered) noteFailedTry(m);
 }

@@ -111,6 +111,10 @@ export class State {
   busyAnswers = 0;
   /** `elsewhere`s in this search, since the owner last changed. */
   redirects = 0;
+  /** The URL that gave the last `elsewhere`, unless it has failed since. */
+  guide = "";
+  /** Until when it goes by a node's `queued` or `unavailable`. */
+  busyUntil = 0;
   wasLost = false;
   tries = noTries();
   /** From a dial to its answer, which shows how slow the link is. */

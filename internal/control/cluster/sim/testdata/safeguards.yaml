@@ -4,7 +4,7 @@
   file: ../../../store/room/succession.go
   text: "r.Clients = append(r.Clients, client)"
   with: ""
-  also: [{file: ../../lesson/join.go, text: "l.owned() && (slices.Contains(l.record.Clients", with: "l.owned() && (true || slices.Contains(l.record.Clients"}]
+  also: [{file: ../../lesson/join.go, text: "&& (slices.Contains(l.record.Clients", with: "&& (true || slices.Contains(l.record.Clients"}]
   package: internal/control/cluster/sim
   test: TestAStaleOwner/clients-stay
 - name: a-former-owner-is-listed

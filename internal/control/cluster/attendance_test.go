@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/control/wallclock"
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+// Its disk may be the first to show that the store has gone back.
+func TestAStartingNodeTellsNoVisitsBeforeItHasComparedItsDiskWithTheStore(t *testing.T) {
+	members := storetest.NewCluster(t, 1)
+	c := New(Config{Self: store.Relay{Name: "self"}, Keys: members.Keys, Store: members.Client(), Clock: wallclock.New(time.Now)})
+	idle := upsert(t, c.config.Store, func(*room.Room) error { return nil })
+	_, err := c.Stays(t.Context(), idle)
+	if !errors.Is(err, api.ErrStaysUnknown) {
+		t.Fatalf("before that, it answers with the error %v", err)
+	}
+	c.planner.StoreProbed(c.now()+time.Hour, true)
+	for began := time.Now(); err != nil; _, err = c.Stays(t.Context(), idle) {
+		if c.bills.Start(t.Context()); time.Since(began) > time.Minute {
+			t.Fatal(err)
+		}
+	}
+}

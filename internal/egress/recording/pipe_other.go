@@ -1,0 +1,7 @@
+//go:build !linux
+
+package recording
+
+import "os"
+
+func widen(*os.File) {}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+func remainsOf(id, identity string) string { return layout.Remains + id + "/" + identity + "/" }
+
+// remainsOps stores those that a change has left, unless nobody would get their bills.
+func (s *Store) remainsOps(before *room.Room, m *room.Remains) []*pb.RequestOp {
+	if m == nil || s.delivered == nil && !before.Outbox.On || s.Version() < room.Lessons.Since {
+		return nil
+	}
+	return []*pb.RequestOp{jsonOp(fmt.Sprint(remainsOf(m.Room, m.Identity), m.Until), m)}
+}
+
+// AddLateToDeleted bills what an entry has of a room's time before its deletion. A room that was restored may have had several.
+func (s *Store) AddLateToDeleted(ctx context.Context, e room.Entry) error {
+	found, err := s.readPrefix(ctx, remainsOf(e.Room, e.Identity))
+	if err != nil {
+		return err
+	}
+	for _, kv := range found.Kvs {
+		key := string(kv.Key)
+		_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+			m := decodeOrZero[room.Remains](current[0], s.noteUnreadable)
+			if writes := batchOps(m.AddLate(e)); writes != nil {
+				return append(writes, jsonOp(key, m)), nil
+			}
+			return nil, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRemains gives a backup the bills that AddLateToDeleted would make of the books.
+// It saves no remains, since they would not show what their store went on to bill.
+func (b *backupReading) addRemains(ctx context.Context, limit int) error {
+	found, err := b.pageAfter(ctx, layout.Remains, strings.TrimPrefix(b.Next, inRemains), limit, b.revision)
+	if err != nil {
+		return err
+	}
+	books, err := b.books()
+	if err != nil {
+		return err
+	}
+	for _, kv := range found.Kvs {
+		m := decodeOrZero[room.Remains](kv, b.note)
+		for _, e := range books.entries[m.Room] {
+			if late := m.AddLate(e); len(late.Events) > 0 {
+				b.Backlog = append(b.Backlog, late)
+			}
+		}
+	}
+	b.Next = inRemains + found.last
+	if b.space.Add(-found.bytes()); !found.More {
+		b.Next = inJobs
+	}
+	return nil
+}
+
+func (s *Store) dropRemains(ctx context.Context) error {
+	return s.dropEach(ctx, layout.Remains, func(revision int64) bool { return s.AgeOf(revision) >= room.RemainsLast })
+}

@@ -1,0 +1,297 @@
+package room
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Invariant: a bill of lost history goes out under the ID that it had or would have had there, so a receiver that has it drops it.
+// Other time of its lesson is billed further only if that bill's visits are known. See journal/rollbacks.md.
+
+// recovery is what all disks have of one room's lost history.
+type recovery struct {
+	room    Room
+	entries []Entry
+	lessons []*lostLesson // in order
+	// covered is all that is stored, sent or found so far.
+	covered []Stay
+}
+
+// lostLesson is a lesson that some disk has evidence of.
+type lostLesson struct {
+	Begun
+	// seen says that its Number is known, suspended that the store has not billed it, and sent that a ledger has its first bill.
+	seen, suspended, sent bool
+	labels                []Begun // with metadata
+	stored, found         []Stay
+}
+
+// Recover returns the bills that a room's lost history sent or owed, and the visits that the record lacks. It changes nothing.
+// The entries are those of all disks. If the room is gone, r has only its ID and Identity.
+func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay) {
+	c := recovery{room: r, entries: entries}
+	if held := r.Attendance.Suspended; held != nil {
+		c.entries = append(slices.Clone(entries), *held)
+		for _, l := range held.Lessons {
+			c.lesson(l.Started).suspended = true
+		}
+	}
+	c.findLessons()
+	whole := c.readStored()
+	bills, visits = c.takeSent()
+	c.takeStays()
+	c.takeSpans()
+	outbox := Outbox{}
+	for _, l := range c.lessons {
+		mayRepeat := !whole && (l.isBilled() || !l.seen) // what a damaged page has billed, under another ID
+		if mayRepeat || r.Created.IsZero() && !l.sent && !c.isComplete(l) {
+			continue
+		}
+		bills, visits = append(bills, c.bill(l, &outbox)), append(visits, l.found...)
+	}
+	return slices.DeleteFunc(bills, func(b Batch) bool { return len(b.Events) == 0 }), visits
+}
+
+// isComplete reports whether the ledgers were handed in from before a lesson's start. A missing room may have billed an earlier one before it went.
+func (c *recovery) isComplete(l *lostLesson) bool {
+	return slices.ContainsFunc(c.entries, func(e Entry) bool { return e.Since != 0 && e.Since < l.Started })
+}
+
+// lesson finds or adds one.
+func (c *recovery) lesson(started Millis) *lostLesson {
+	i, known := slices.BinarySearchFunc(c.lessons, started, func(l *lostLesson, at Millis) int { return cmp.Compare(l.Started, at) })
+	if !known {
+		c.lessons = slices.Insert(c.lessons, i, &lostLesson{Begun: Begun{Started: started, Named: c.room.Attendance.Named}})
+	}
+	return c.lessons[i]
+}
+
+func (c *recovery) findLessons() {
+	for _, e := range c.entries {
+		for _, s := range e.Stays {
+			if s.Lesson == 0 {
+				continue
+			}
+			// Its bill's name gives the number, if no disk saw it run.
+			if l := c.lesson(s.Lesson); !l.seen && !strings.Contains(s.Bill, "_late_") {
+				_, err := fmt.Sscanf(s.Bill, "%d_end", &l.Number)
+				l.seen, l.Named = err == nil, true
+			}
+		}
+		for _, begun := range e.Lessons {
+			l := c.lesson(begun.Started)
+			if l.Number, l.Named, l.seen = begun.Number, l.Named && !l.seen || begun.Named, true; begun.Seen != 0 {
+				l.labels = append(l.labels, begun)
+			}
+		}
+	}
+}
+
+// readStored reports whether it could read all that matters.
+func (c *recovery) readStored() (whole bool) {
+	since := never
+	for _, e := range c.entries {
+		for _, s := range e.Spans {
+			since = min(since, s.From)
+		}
+		for _, s := range slices.Concat(e.Stays, e.billed()) {
+			since = min(since, s.From)
+		}
+	}
+	for _, l := range c.lessons {
+		since = min(since, l.Started)
+	}
+	c.covered, whole = c.room.Attendance.earlier(since.add(-LeaveAfter))
+	c.covered = slices.Concat(c.covered, c.room.Attendance.Stays)
+	for _, l := range LessonsOf(c.room.ID, c.covered) {
+		c.lesson(l.ID.Started).stored = l.Stays
+	}
+	return whole
+}
+
+func (e Entry) billed() (stays []Stay) {
+	for _, b := range e.Bills {
+		stays = append(stays, b.Events[0].Stays...)
+	}
+	return stays
+}
+
+// takeSent returns the bills that a node has tried to send, and their visits.
+func (c *recovery) takeSent() (bills []Batch, visits []Stay) {
+	for _, e := range c.entries {
+		for _, b := range e.Bills {
+			bill := b.Events[0]
+			if !slices.ContainsFunc(bills, func(other Batch) bool { return other.Events[0].Number == bill.Number }) {
+				bills = append(bills, b)
+			}
+			l := c.lesson(bill.Started)
+			l.sent, l.Named = l.sent || !bill.Further, l.Named || bill.Lesson != 0
+			l.labels = append(l.labels, Begun{Metadata: b.Metadata, Seen: bill.At})
+			for _, s := range bill.Stays {
+				visits = append(visits, c.cover(s)...)
+			}
+		}
+	}
+	return bills, visits
+}
+
+// cover adds and returns the parts of a stay that are new.
+func (c *recovery) cover(s Stay) []Stay {
+	parts := s.without(c.covered)
+	c.covered = append(c.covered, parts...)
+	return parts
+}
+
+// without returns the parts of a stay that are in none of some others.
+func (s Stay) without(others []Stay) (parts []Stay) {
+	others = slices.DeleteFunc(slices.Clone(others), func(other Stay) bool { return other.Member != s.Member || other.empty() && !s.empty() })
+	for _, part := range uncovered(Span{Member: s.Member, From: s.From, Until: s.Until}, others) {
+		s.From, s.Until = part.From, part.Until
+		parts = append(parts, s)
+	}
+	return parts
+}
+
+// takeStays adds the visits that the lost history had stored. Of two copies of one, the longer is the later.
+func (c *recovery) takeStays() {
+	var stays []Stay
+	for _, e := range c.entries {
+		stays = append(stays, e.Stays...)
+	}
+	slices.SortStableFunc(stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(b.Until, a.Until), cmp.Compare(a.Opened, b.Opened)) })
+	for _, s := range stays {
+		ended := s.restored()
+		ended.Cut, ended.Back = s.Cut, s.Back
+		for _, part := range c.cover(ended) {
+			l := c.lessonOf(part)
+			l.found = append(l.found, part)
+		}
+	}
+}
+
+// lessonOf returns the last lesson that began before a stay. One that is over takes only a stay that follows it closely.
+func (c *recovery) lessonOf(s Stay) *lostLesson {
+	if s.Lesson != 0 {
+		return c.lesson(s.Lesson)
+	}
+	for _, l := range slices.Backward(c.lessons) {
+		if l.Started > s.From.add(accuracy) {
+			continue
+		}
+		isNear := func(other Stay) bool {
+			return cmp.Or(other.Lesson, l.Started) == l.Started && s.From <= other.Until.add(LeaveAfter) && other.From <= s.From
+		}
+		if l.seen && !l.isBilled() || slices.ContainsFunc(slices.Concat(c.covered, l.found), isNear) {
+			return l
+		}
+		break
+	}
+	return c.lesson(s.From)
+}
+
+func (l *lostLesson) isBilled() bool { return l.sent || len(l.stored) > 0 && !l.suspended }
+
+// takeSpans adds the time that only books have.
+func (c *recovery) takeSpans() {
+	type heard struct {
+		Span
+		by Entry
+	}
+	var all []heard
+	for _, e := range c.entries {
+		for _, s := range e.Spans {
+			all = append(all, heard{s, e})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until)) })
+	for _, span := range slices.Concat(all, all) { // a standby's is believed only once the owner's has lengthened the visit
+		parts, _ := c.room.heardParts(span.by, span.Span, c.covered)
+		for _, l := range c.lessons {
+			if l.seen {
+				parts = cut(parts, l.Started, l.Started)
+			}
+		}
+		for _, part := range parts {
+			c.add(span.Span, part)
+		}
+	}
+}
+
+// add lengthens the found visit that a span's part goes on with, or begins one. Nothing short makes a further bill.
+func (c *recovery) add(span, part Span) {
+	s := c.room.lateStay(span, part).after(c.covered)
+	l := c.lessonOf(s)
+	i := slices.IndexFunc(l.found, func(last Stay) bool { return last.Cut == 0 && continues(last, s, c.covered) })
+	isWhole := part.From == span.From && part.Until == span.Until
+	if i < 0 && part.isLeftOver() && (!isWhole || !l.seen || l.isBilled()) {
+		return
+	}
+	if i >= 0 {
+		s.From = l.found[i].Until
+		l.found[i].Until, l.found[i].Estimated = s.Until, s.Estimated
+	} else {
+		l.found = append(l.found, s)
+	}
+	s.Lesson = l.Started
+	c.covered = append(c.covered, s)
+}
+
+// bill returns the events that a lesson lacks. The outbox only numbers them, apart from the room's others.
+func (c *recovery) bill(l *lostLesson, o *Outbox) Batch {
+	scratch := Room{Attendance: Attendance{Named: l.Named}, Outbox: Outbox{On: l.Number != 0 || l.sent || !l.seen && c.room.Outbox.On}}
+	scratch.Outbox.Last, l.found = max(o.Last, againNumbers+uint64(l.Started)), InOrder(l.found)
+	switch {
+	case len(l.found) == 0 && (l.isBilled() || len(l.stored) == 0):
+	case l.isBilled() || !l.seen:
+		l.found = scratch.sendBill(l.Started, l.found, l.isBilled())
+	default:
+		l.found = scratch.endAgain(l.Begun, slices.Concat(l.stored, l.found))[len(l.stored):]
+	}
+	*o = scratch.Outbox
+	return Batch{Room: c.room.ID, Outbox: c.room.OutboxName(), Events: o.Events, Metadata: c.metadataOf(l)}
+}
+
+// endAgain sends a lesson's start, its leaves and its end under their own IDs. It returns the stays as they are billed.
+func (r *Room) endAgain(l Begun, stays []Stay) []Stay {
+	a := &r.Attendance
+	a.Started, a.Stays, r.Outbox.Lesson, r.Outbox.LessonReports = l.Started, stays, l.Number, true
+	r.Outbox.add(Event{Type: LessonStarted, At: l.Started, Lesson: a.Lesson(), Name: fmt.Sprint(l.Number)})
+	for i := range stays {
+		stays[i].Final = false
+	}
+	r.settleAll()
+	return a.Stays
+}
+
+// metadataOf returns the room's as it was at a lesson's end.
+func (c *recovery) metadataOf(l *lostLesson) string {
+	ended := l.Started
+	for _, s := range slices.Concat(l.stored, l.found) {
+		ended = max(ended, s.Until)
+	}
+	if len(l.labels) == 0 {
+		return c.room.PastMetadata.At(ended, c.room.Metadata)
+	}
+	slices.SortStableFunc(l.labels, func(a, b Begun) int { return cmp.Compare(a.Seen, b.Seen) })
+	later := slices.IndexFunc(append(l.labels, Begun{Seen: never}), func(label Begun) bool { return label.Seen > ended })
+	return l.labels[max(0, later-1)].Metadata
+}
+
+// PutBack stores the visits that Recover gave, once its bills are safe. That ends the wait of a suspended lesson.
+func (r *Room) PutBack(visits []Stay) {
+	a := &r.Attendance
+	a.Suspended = nil
+	if visits = InOrder(slices.Clone(visits)); len(visits) == 0 {
+		return
+	}
+	stored, _ := a.earlier(visits[0].From.add(-LeaveAfter))
+	var missing []Stay
+	for _, s := range visits {
+		if s.Until >= MillisOf(r.Created) { // or it is of an earlier room with this ID
+			missing = append(missing, s.without(slices.Concat(stored, a.Stays))...)
+		}
+	}
+	a.addRestored(missing)
+}

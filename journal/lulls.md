@@ -1,0 +1,35 @@
+# Lulls in thin media
+
+## The problem
+
+On many machines the limit is packets, both ways: a calm relay's tunnel carries about 135,000 a second, and one that loses 40% of its time about 85,000. The peak needed 112,000 of the mean relay.
+Of a person's 56 packets a second, 30 were media. Counted by kind on one machine, 8 of the rest only filled the gaps between media packets: a sign of life after 90 ms, and a probe after 120 ms without a report, with its reply.
+A muted class, or a tab that is hidden, has the same gaps.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Ration them always | A lossy link needs them close together, or one burst passes for a dead relay. Not built. |
+| A budget of them for each relay | Failover would get slower with the load, for everyone. Not built. |
+| Fewer reports from the Go client | They are 11 of the 56. But it stands for Chromium there, so the test would only get easier. Not built. |
+| **Fewer on a link that has lost nothing for 10 s** | One packet is sure to arrive there. |
+
+Such a client gets a sign of life after 160 ms. And once it has reported everything, its silence counts from the next packet that it is sent, or from 160 ms later, since it owes no report until then.
+220 ms would need no signs at all in `peak`, but a client checks all its paths after 250 ms, so 30 ms of jitter would cost six packets.
+
+## Results
+
+`peak` at 1/200 of its size on five relays, at rest. Each figure is the mean of three spans of 4 s in one run.
+
+| Packets a second for each person | Before | After |
+| --- | --- | --- |
+| Media, down and up | 19.6, 10.0 | 19.7, 10.0 |
+| RTCP down, with signs of life | 4.9 | 2.4 |
+| Probes and their replies | 4.0 | 1.0 |
+| RTCP up | 12.9 | 12.9 |
+| The client's checks and their replies | 2.4 | 2.4 |
+| TCP, both ways | 2.4 | 2.4 |
+| All | 56.2 | 50.8 |
+
+**The cost.** A cut between a relay and a client on a spotless link, who is sent only thin media, is found up to 160 ms later. With a camera there is always a report due, so nothing changes.
