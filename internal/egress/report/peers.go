@@ -30,8 +30,8 @@ type Request struct {
 
 	Room string          `json:"room,omitempty"`
 	Read *quality.Period `json:"read,omitempty"`
-	// From lets the answer leave out the parts that began earlier.
-	From time.Time `json:"from,omitzero"`
+	// From lets the answer leave out the parts that began earlier. Releases have sent both a name and a time under the key "from".
+	From time.Time `json:"since,omitzero"`
 	// Job has the relay learn of that one, which is for Room.
 	Job room.JobNumber `json:"job,omitempty"`
 	// Erase is refused, so that an earlier release does not take its erasure for done.
