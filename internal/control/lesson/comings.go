@@ -99,19 +99,33 @@ func (l *Lesson) comingOf(member string) message.Coming {
 	return c
 }
 
-// isFirstStay reports whether the member has one stay, and no message can still be waiting for them from before it.
+// isFirstStay reports whether the member has come once, and no message can still be waiting for them from before that.
 func (l *Lesson) isFirstStay(member string) bool {
-	a := l.record.Attendance
-	own := slices.DeleteFunc(slices.Clone(a.Stays), func(s room.Stay) bool { return s.Member != member })
-	return len(own) == 1 && !own[0].Estimated && (a.Pages == 0 || l.config.TimeOfDay().Sub(a.Started.Time()) > awaitAtMost+message.Lifetime && a.Started != 0)
+	a, comings := l.record.Attendance, l.comingStays(member)
+	return len(comings) == 1 && !comings[0].Estimated && (a.Pages == 0 || l.config.TimeOfDay().Sub(a.Started.Time()) > awaitAtMost+message.Lifetime && a.Started != 0)
 }
 
-// stayBegan is when the member's last stay did, on this lesson's clock, or zero.
+// stayBegan is when the member last came by the record, on this lesson's clock, or zero.
 func (l *Lesson) stayBegan(member string) (began time.Time) {
-	for _, s := range l.record.Attendance.Stays {
-		if s.Member == member {
-			began = later(began, l.now.Add(-max(0, l.config.TimeOfDay().Sub(s.From.Time()))))
-		}
+	for _, s := range l.comingStays(member) {
+		began = later(began, l.now.Add(-max(0, l.config.TimeOfDay().Sub(s.From.Time()))))
 	}
 	return began
+}
+
+// comingStays returns those of a member's stays with which they came. The others begin only because a bill cuts their time.
+func (l *Lesson) comingStays(member string) (comings []room.Stay) {
+	own := room.InOrder(slices.DeleteFunc(slices.Clone(l.record.Attendance.Stays), func(s room.Stay) bool { return s.Member != member }))
+	for i, s := range own {
+		if i == 0 || !adjoins(own[i-1], s) {
+			comings = append(comings, s)
+		}
+	}
+	return comings
+}
+
+// adjoins reports whether a member counted throughout two stays: one begins at the other's end, or their role changed between them.
+func adjoins(last, next room.Stay) bool {
+	newRole := last.Cut != 0 && last.Role != next.Role && next.From.Time().Sub(last.Cut.Time()) <= room.LeaveAfter
+	return last.Back == 0 && (newRole || last.From < last.Until && next.From <= last.Until)
 }

@@ -147,3 +147,37 @@ func TestAMessageReachesNoPageThatLoadedLaterAtARelayThatDiedToo(t *testing.T) {
 		}
 	}
 }
+
+// Ann sends, Bob's second stay begins 2 s later, and the owner dies before it has passed anything on.
+func TestWhoGetsAMessageDoesNotDependOnHowABillCutsStays(t *testing.T) {
+	const gets, misses = "[bob mum tom] ok", "[mum tom] undelivered bob"
+	for name, test := range map[string]struct {
+		first func(cut room.Millis) room.Stay
+		want  string
+	}{
+		"a change of role": {func(cut room.Millis) room.Stay { return room.Stay{Role: room.Observer, Until: cut - 900, Cut: cut} }, gets},
+		"a late stay":      {func(cut room.Millis) room.Stay { return room.Stay{Role: room.Student, Until: cut} }, gets},
+		"an absence":       {func(cut room.Millis) room.Stay { return room.Stay{Role: room.Student, Until: cut - 20_000} }, misses},
+		"a wait": {func(cut room.Millis) room.Stay {
+			return room.Stay{Role: room.Observer, Until: cut - 5000, Cut: cut - 5000, Back: cut}
+		}, misses},
+	} {
+		c := newChat(t)
+		c.pass(time.Minute)
+		c.send("ann")
+		c.b.wait(2 * time.Second)
+		cut := room.MillisOf(c.b.config.TimeOfDay())
+		first := test.first(cut)
+		first.Member, first.From, first.Final = "bob", room.MillisOf(dawn), true
+		c.b.wait(time.Second)
+		c.useStandby()
+		c.write(func(r *room.Room) {
+			r.Attendance.Stays = []room.Stay{first, {Member: "bob", Role: room.Student, From: cut, Until: cut, Opened: cut}}
+			r.Promote("b", 2)
+		})
+		c.run(time.Second)
+		if slices.Sort(c.got); fmt.Sprint(c.got, " ", c.outcome) != test.want {
+			t.Errorf("after %s: %v %s, want %s", name, c.got, c.outcome, test.want)
+		}
+	}
+}
