@@ -19,13 +19,13 @@ build:
 RUNTESTS = PATH="$(CURDIR)/bin:$$PATH" BRIGHTRELAY_TEST_BIN="$(CURDIR)/bin/test" GORACE=atexit_sleep_ms=0 MAKEFLAGS= \
 	bin/test/runtests -testflags '$(TESTFLAGS)'
 
-test: test-build browsers bin/ffmpeg-whip web/node_modules
+test: test-build browsers web/node_modules
 	$(RUNTESTS) -only '$(ONLY)' $(CHECKS)
 
 test-go: test-build
 	$(RUNTESTS) -only '^go '
 
-test-web: test-programs browsers bin/ffmpeg-whip web/node_modules
+test-web: test-programs browsers web/node_modules
 	$(RUNTESTS) -only '^node '
 
 # Compiles once, on all cores, what each lane would otherwise compile for itself.
@@ -38,12 +38,6 @@ test-programs:
 # For the tests of an external store. It shares most of its code with the programs.
 bin/etcd: go.mod | test-programs
 	go build -o $@ go.etcd.io/etcd/server/v3
-
-# Debian's ffmpeg is too old for WHIP.
-bin/ffmpeg-whip:
-	@command -v micromamba >/dev/null || { echo "Install micromamba, or link $@ to an ffmpeg 9 with libx264 and libopus." >&2; exit 1; }
-	micromamba create -q -y -p $(CURDIR)/bin/ffmpeg-9 -c conda-forge 'ffmpeg=9.*=gpl*'
-	ln -sf ffmpeg-9/bin/ffmpeg $@
 
 browsers:
 	@tools/install-browsers

@@ -89,25 +89,6 @@ func (c *Client) WriteScreenAudio(timestamp uint32, level uint8, packet []byte) 
 	return c.write(queued{stream: Stream{Track: ScreenAudio}, timestamp: timestamp, level: level}, packet)
 }
 
-// SkipPackets says that so many packets of a stream were lost before they reached this client. It leaves a gap
-// in the numbers, of 100 at most, so that viewers and recorders know. A video must go on with a keyframe.
-func (c *Client) SkipPackets(stream Stream, count int) {
-	const mostSkipped = 100 // a longer gap tells no more, and receivers would ask for all of it
-	if count > 0 {
-		c.outgoing.mu.Lock()
-		defer c.outgoing.mu.Unlock()
-		c.outgoing.add(queued{stream: stream, skipped: uint8(min(count, mostSkipped))}, nil)
-	}
-}
-
-// SetCaptureTime says when a stream's frame with some timestamp was taken. Call it before each write if frames
-// reach you late or unevenly, so that sound and picture stay in step. Otherwise a frame counts as taken when it is written.
-func (c *Client) SetCaptureTime(stream Stream, timestamp uint32, at time.Time) {
-	c.outgoing.mu.Lock()
-	defer c.outgoing.mu.Unlock()
-	c.outgoing.add(queued{stream: stream, timestamp: timestamp, dates: true, captured: Now() - time.Since(at)}, nil)
-}
-
 func (c *Client) write(packet queued, payload []byte) error {
 	if len(payload) == 0 || len(payload) > MaxPayload {
 		return fmt.Errorf("a payload of %d bytes is not within 1 to %d", len(payload), MaxPayload)
@@ -118,9 +99,6 @@ func (c *Client) write(packet queued, payload []byte) error {
 	c.mail.Wake()
 	return nil
 }
-
-// TrackState returns what SetTrackState last said, less what a tutor has switched off since.
-func (c *Client) TrackState() TrackState { return c.outgoing.lastState() }
 
 // outgoing holds written media until the next Poll, in memory that it reuses.
 type outgoing struct {
@@ -139,9 +117,6 @@ type queued struct {
 	timestamp uint32
 	size      int
 	level     uint8
-	skipped   uint8 // numbers, in place of a packet
-	dates     bool  // it has captured, in place of a packet
-	captured  time.Duration
 	marker    bool
 	stream    Stream
 }
@@ -190,14 +165,9 @@ func (o *outgoing) drain(now time.Duration, to *endpoint.Endpoint) bool {
 	defer o.mu.Unlock()
 	rest := o.payloads
 	for _, packet := range o.packets {
-		switch {
-		case packet.dates:
-			to.SetCaptureTime(packet.stream, packet.timestamp, packet.captured)
-		case packet.skipped > 0:
-			to.Skip(now, packet.stream, int(packet.skipped))
-		case packet.stream.Track.Video():
+		if packet.stream.Track.Video() {
 			to.WriteVideo(now, packet.stream, packet.timestamp, packet.marker, rest[:packet.size])
-		default:
+		} else {
 			to.WriteSound(now, packet.stream.Track, packet.timestamp, packet.level, rest[:packet.size])
 		}
 		rest = rest[packet.size:]

@@ -1,7 +1,5 @@
 # Two gateways, beside the relays of kubernetes.yaml. See docs/assistants.md. Replace the image, and relays.example.com.
 # Programs in the cluster reach them at wss://brightrelay-gateway/v1/audio, so the certificate must have that name.
-# WHIP's sources post to /v1/whip there, and then send UDP to the pod's own address. For sources outside the cluster, give the port
-# `media` a hostPort, and set BRIGHTRELAY_GATEWAY_PUBLIC_ADDRESS to where each pod's is reached. See docs/whip.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -46,7 +44,6 @@ spec:
             - {name: BRIGHTRELAY_GATEWAY_MAX_PROGRAMS, value: "50"}
           ports:
             - {name: https, containerPort: 7444}
-            - {name: media, containerPort: 7444, protocol: UDP}
             - {name: metrics, containerPort: 7443}
           # No limit on processors: throttling would break up the speech.
           resources:

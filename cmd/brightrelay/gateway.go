@@ -8,12 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"runtime"
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/gateway"
-	"github.com/brightbay/brightrelay/internal/gateway/whip"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/platform/logqueue"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
@@ -30,10 +28,9 @@ type gatewayCommand struct {
 	URL string `env:"BRIGHTRELAY_URL" required:"" help:"Some nodes, with commas between."`
 	CA  string `name:"ca" env:"BRIGHTRELAY_GATEWAY_CA" type:"path" placeholder:"FILE" help:"An authority to trust for the nodes, such as the cluster's ca.crt."`
 
-	Listen        string         `env:"BRIGHTRELAY_GATEWAY_LISTEN" default:":7444" placeholder:"HOST:PORT" help:"Where programs connect, by TCP and for WHIP by UDP too."`
-	PublicAddress netip.AddrPort `env:"BRIGHTRELAY_GATEWAY_PUBLIC_ADDRESS" placeholder:"IP:PORT" help:"Where WHIP sources reach that UDP port, if through NAT or a proxy."`
-	TLSCert       string         `env:"BRIGHTRELAY_GATEWAY_TLS_CERT" and:"tls" xor:"plain" type:"path" placeholder:"FILE" help:"Its certificate. Reloaded when it changes."`
-	TLSKey        string         `env:"BRIGHTRELAY_GATEWAY_TLS_KEY" and:"tls" type:"path" placeholder:"FILE" help:"That certificate's key."`
+	Listen  string `env:"BRIGHTRELAY_GATEWAY_LISTEN" default:":7444" placeholder:"HOST:PORT" help:"Where programs connect."`
+	TLSCert string `env:"BRIGHTRELAY_GATEWAY_TLS_CERT" and:"tls" xor:"plain" type:"path" placeholder:"FILE" help:"Its certificate. Reloaded when it changes."`
+	TLSKey  string `env:"BRIGHTRELAY_GATEWAY_TLS_KEY" and:"tls" type:"path" placeholder:"FILE" help:"That certificate's key."`
 	// PlainHTTP saves a certificate, but exposes tokens and the lesson's sound. Set it only on loopback, or behind a proxy that ends TLS: journal/gateway.md.
 	PlainHTTP bool `env:"BRIGHTRELAY_GATEWAY_PLAIN_HTTP" xor:"plain" help:"Listen without TLS, as behind a proxy that ends it."`
 	// MetricsListen is off since it opens a port that needs no key. Set it on a private network: journal/gateway.md.
@@ -55,24 +52,13 @@ func (c *gatewayCommand) Run() error {
 	defer logqueue.Stderr().Flush()
 	ctx, log := untilSignal(), slog.New(slog.NewJSONHandler(logqueue.Stderr(), nil))
 	most := cmp.Or(int(c.MaxPrograms), programsPerCore*runtime.GOMAXPROCS(0))
+	g := gateway.New(gateway.Config{URLs: urls, Trust: func() *tls.Config { return trusting(c.CA) }, MaxPrograms: most, Log: log})
+	defer g.Close()
+
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	socket, err := net.ListenUDP("udp", (*net.UDPAddr)(listener.Addr().(*net.TCPAddr)))
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	defer socket.Close()
-	port, err := whip.NewPort(socket)
-	if err != nil {
-		return err
-	}
-	g := gateway.New(gateway.Config{
-		URLs: urls, Trust: func() *tls.Config { return trusting(c.CA) }, MaxPrograms: most, Port: port, PublicAddress: c.PublicAddress, Log: log,
-	})
-	defer g.Close()
-
 	if listener, err = withTLS(ctx, connlimit.New(listener, most+spareConnections), c.TLSCert, c.TLSKey, log); err != nil {
 		return fmt.Errorf("--tls-cert: %w", err)
 	}

@@ -17,10 +17,6 @@ import (
 
 // behindLink joins a member through a gateway of their own, whose way to the relays is an emulated link.
 func (s *school) behindLink(t *testing.T, gates, room, member, link string) *program {
-	return s.withGateway(t, "--url", strings.Join(s.urlsBehind(t, gates, room, member, link), ",")).join(t, room, member)
-}
-
-func (s *school) urlsBehind(t *testing.T, gates, room, member, link string) []string {
 	g, err := gate.New(gate.Member{Directory: gates, Room: room, ID: member}, scenario.BuiltinLinks()[link], uint64(len(member)))
 	must(t, err)
 	t.Cleanup(func() { _ = g.Close() })
@@ -30,7 +26,7 @@ func (s *school) urlsBehind(t *testing.T, gates, room, member, link string) []st
 	}
 	urls, err := g.URLs(s.URLs())
 	must(t, err)
-	return urls
+	return s.withGateway(t, "--url", strings.Join(urls, ",")).join(t, room, member)
 }
 
 func (s *school) ownerWithStandby(t *testing.T, room string) *harness.Node {
@@ -43,18 +39,16 @@ func (s *school) ownerWithStandby(t *testing.T, room string) *harness.Node {
 	return nil
 }
 
-var strikes = map[string]func(*school, *harness.Node){
-	"killed": func(_ *school, n *harness.Node) { n.Kill() },
-	"paused": func(_ *school, n *harness.Node) { n.Pause() },
-	"cut off": func(s *school, n *harness.Node) {
-		s.Cut(slices.Concat(n.Routes(append(n.Peers(), harness.Clients)...))...)
-	},
-}
-
 // The assistant's link loses 15% each way.
 func TestAProgramResumesWithinThreeSeconds(t *testing.T) {
 	timed.Test(t)
-	for name, strike := range strikes {
+	for name, strike := range map[string]func(*school, *harness.Node){
+		"killed": func(_ *school, n *harness.Node) { n.Kill() },
+		"paused": func(_ *school, n *harness.Node) { n.Pause() },
+		"cut off": func(s *school, n *harness.Node) {
+			s.Cut(slices.Concat(n.Routes(append(n.Peers(), harness.Clients)...))...)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			gates := t.TempDir()

@@ -1,7 +1,7 @@
-// Package gateway lets programs that do not speak our protocol into lessons. It joins for each with the
+// Package gateway lets programs that do not speak WebRTC into lessons. It joins for each with the
 // Go client, so a relay's fault reaches a program only as a short gap. See journal/gateway.md.
 //
-// A way in is a route of Handler that calls join. The WebSocket is in program.go, and WHIP in whip.go.
+// A way in is a route of Handler that calls join. The WebSocket, in program.go, is the only one so far.
 package gateway
 
 import (
@@ -11,16 +11,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/gateway/whip"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 )
 
 // joinWithin outlasts a failover, and an election in the store.
@@ -33,10 +30,7 @@ type Config struct {
 	// Trust, unless nil, is asked at each join for the nodes' authorities.
 	Trust       func() *tls.Config
 	MaxPrograms int
-	// Port takes the media of WHIP's sources. It has the number of the Handler's port, unless there is a PublicAddress.
-	Port          *whip.Port
-	PublicAddress netip.AddrPort
-	Log           *slog.Logger
+	Log         *slog.Logger
 }
 
 // Gateway holds no key. Only the relays judge a token.
@@ -48,15 +42,11 @@ type Gateway struct {
 	stop     context.CancelCauseFunc
 	requests sync.RWMutex // each holds it for reading
 	places   atomic.Int64 // that are taken, also by those who are still joining
-
-	sources  sync.Map       // by the name of their session
-	stays    sync.WaitGroup // theirs, which outlast their requests
-	refusals rate.Sometimes // to log
 }
 
 // New returns a Gateway that serves once its Handler does.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, refusals: rate.Sometimes{First: 100, Interval: time.Second}}
+	g := &Gateway{config: config}
 	g.metrics = newMetrics(g)
 	g.running, g.stop = context.WithCancelCause(context.Background())
 	return g
@@ -66,7 +56,6 @@ func New(config Config) *Gateway {
 func (g *Gateway) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/audio", g.serveProgram)
-	g.routeWHIP(mux)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if g.places.Load() >= int64(g.config.MaxPrograms) {
@@ -87,7 +76,6 @@ func (g *Gateway) Close() {
 	g.stop(errStopping)
 	g.requests.Lock()
 	defer g.requests.Unlock()
-	g.stays.Wait()
 }
 
 func (g *Gateway) errFull() *failure {
@@ -95,13 +83,13 @@ func (g *Gateway) errFull() *failure {
 }
 
 // join enters the lesson of a request's bearer token, within the gateway's limit. The caller must call leave.
-func (g *Gateway) join(r *http.Request, places int64, config client.Config) (lesson *client.Client, leave func(), _ error) {
+func (g *Gateway) join(r *http.Request, config client.Config) (lesson *client.Client, leave func(), _ error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if config.Token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || config.Token == "" {
 		return nil, nil, final(string(client.CodeBadToken), "send a member's token in the header Authorization: Bearer TOKEN")
 	}
-	if g.places.Add(places) > int64(g.config.MaxPrograms) {
-		g.places.Add(-places)
+	if g.places.Add(1) > int64(g.config.MaxPrograms) {
+		g.places.Add(-1)
 		return nil, nil, g.errFull()
 	}
 	if config.URLs = g.config.URLs; g.config.Trust != nil {
@@ -112,14 +100,15 @@ func (g *Gateway) join(r *http.Request, places int64, config client.Config) (les
 	began := time.Now()
 	lesson, err := client.Join(ctx, config)
 	if err != nil {
-		if g.places.Add(-places); errors.Is(err, context.Canceled) {
+		if g.places.Add(-1); errors.Is(err, context.Canceled) {
 			err = errStopping
 		}
 		return nil, nil, err
 	}
 	g.metrics.joinSeconds.Observe(time.Since(began).Seconds())
+	connlimit.Keep(connlimit.Conn(r.Context()))
 	return lesson, func() {
-		g.places.Add(-places)
+		g.places.Add(-1)
 		lesson.Close()
 	}, nil
 }

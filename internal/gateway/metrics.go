@@ -15,9 +15,6 @@ type metrics struct {
 	heard, concealed, spoken prometheus.Counter
 	reconnects               prometheus.Counter
 	joinSeconds              prometheus.Histogram
-
-	sources                                    prometheus.Gauge
-	sourceFrames, sourceLost, keyframesOverdue prometheus.Counter
 }
 
 func newMetrics(g *Gateway) *metrics {
@@ -27,19 +24,15 @@ func newMetrics(g *Gateway) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "programs", Help: "Programs in lessons, or joining one. A source counts twice."}, func() float64 { return float64(g.places.Load()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "programs", Help: "Programs in lessons, or joining one."}, func() float64 { return float64(g.places.Load()) })
 	auto.NewGauge(prometheus.GaugeOpts{Name: "max_programs", Help: "The limit on them."}).Set(float64(g.config.MaxPrograms))
 	return &metrics{
-		registry:         registry,
-		ends:             auto.NewCounterVec(prometheus.CounterOpts{Name: "ends_total", Help: `Sockets and sources that have ended, by their error's code, or "left".`}, []string{"code"}),
-		heard:            counter("heard_seconds_total", "Sound that was sent to programs."),
-		concealed:        counter("concealed_seconds_total", "The part of it that stood in for lost packets."),
-		spoken:           counter("spoken_seconds_total", "Sound that was encoded for lessons."),
-		reconnects:       counter("reconnects_total", "Times that a program's relay fell silent or changed."),
-		sources:          auto.NewGauge(prometheus.GaugeOpts{Name: "sources", Help: "Sources that publish by WHIP."}),
-		sourceFrames:     counter("source_frames_total", "Their pictures that were published."),
-		sourceLost:       counter("source_lost_packets_total", "Their packets that were lost for good."),
-		keyframesOverdue: counter("source_keyframes_overdue_total", "Times that their viewers waited 2 s for a keyframe."),
+		registry:   registry,
+		ends:       auto.NewCounterVec(prometheus.CounterOpts{Name: "ends_total", Help: `Sockets that have ended, by their error's code, or "left".`}, []string{"code"}),
+		heard:      counter("heard_seconds_total", "Sound that was sent to programs."),
+		concealed:  counter("concealed_seconds_total", "The part of it that stood in for lost packets."),
+		spoken:     counter("spoken_seconds_total", "Sound that was encoded for lessons."),
+		reconnects: counter("reconnects_total", "Times that a program's relay fell silent or changed."),
 		joinSeconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "join_seconds", Help: "Time taken to join a lesson.", Buckets: prometheus.ExponentialBuckets(0.025, 2, 9),
 		}),

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
@@ -80,11 +79,10 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 	defer end(nil)
 	p.end, p.news, p.mouth, p.ears = end, make(chan any, mostNews), newMouth(p.rate), map[speaker]*ear{}
 	var leave func()
-	if p.lesson, leave, err = g.join(r, 1, p.clientConfig()); err != nil {
+	if p.lesson, leave, err = g.join(r, p.clientConfig()); err != nil {
 		return err
 	}
 	defer leave()
-	connlimit.Keep(connlimit.Conn(r.Context()))
 	room, member := p.lesson.Identity()
 	g.config.Log.Info("joined", "room", room, "member", member)
 	p.tell(event{"type": "joined", "room": room, "member": member, "rate": p.rate})
@@ -104,7 +102,7 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 func (p *program) clientConfig() client.Config {
 	reconnecting := false
 	return client.Config{
-		Publish: []client.Source{client.Microphone}, MoreSources: true, NoVideo: true, PlaysH264: true, AudioWait: repairWait,
+		Publish: []client.Source{client.Microphone}, MoreSources: true, NoVideo: true, AudioWait: repairWait,
 		OnAudioBitrate: p.mouth.setBitrate,
 		OnPeople:       func(roster []client.Person) { p.note(roster) },
 		OnLesson:       func(state client.LessonState) { p.note(lessonEvent(state)) },

@@ -81,9 +81,7 @@ type HandshakeConfig struct {
 	Standby bool
 	// AllowsCM also offers AES_CM_128_HMAC_SHA1_80. Browsers prefer it, and it costs five times as much, so it is only for a client that has asked.
 	AllowsCM bool
-	// Stays makes it last until it is closed here, and spares the peer all copies: see stay.go.
-	Stays   bool
-	Workers *Workers
+	Workers  *Workers
 	// Send and Done are called on the handshake's own goroutines. Send may keep
 	// the datagram. Done is called once, also after Close.
 	Send func(datagram []byte)
@@ -98,7 +96,6 @@ type Handshake struct {
 	last    atomic.Pointer[[]byte] // that was queued
 	cancel  context.CancelFunc
 	ctx     context.Context
-	stay    *stay // nil unless it Stays
 }
 
 // StartHandshake starts a handshake on a goroutine of its own.
@@ -108,10 +105,7 @@ func StartHandshake(config HandshakeConfig) *Handshake {
 	run := &handshakeRun{HandshakeConfig: config, link: link{
 		ctx: ctx, inbound: h.inbound, send: config.Send, copies: 1, workers: config.Workers, readBy: deadline.New(),
 	}}
-	if config.Stays {
-		h.stay = &stay{conclude: run.conclude}
-		run.link.stay = h.stay
-	} else if config.Relay {
+	if config.Relay {
 		if run.link.copies = relayCopies; config.Standby {
 			run.link.singleUntil = time.Now().Add(retransmitInterval)
 		}
@@ -220,9 +214,6 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 		r.finish(Keys{}, err)
 		return
 	}
-	if r.Stays {
-		r.link.stay.conn.Store(conn)
-	}
 	timeout := time.AfterFunc(HandshakeTimeout, func() {
 		r.finish(Keys{}, context.DeadlineExceeded)
 		cancel()
@@ -238,17 +229,11 @@ func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
 	if r.finish(keys, err); err != nil {
 		return
 	}
-	if timeout.Stop(); !r.Stays {
-		timeout.Reset(linger)
-	}
+	timeout.Reset(linger)
 	context.AfterFunc(ctx, func() { stack.Grow(); _ = conn.Close() })
 	// Data is not pion's to deliver, but if nobody read it, it would keep pion's reader and its worker.
 	for discard := make([]byte, 1); ctx.Err() == nil && !errors.Is(err, io.EOF); {
 		_, err = conn.Read(discard)
-	}
-	if r.Stays {
-		r.link.stay.peerClosed.Store(true)
-		<-ctx.Done() // at CloseAndNotify, pion ends the reads before it writes the notice
 	}
 }
 

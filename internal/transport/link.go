@@ -29,7 +29,6 @@ type link struct {
 	copies      int
 	singleUntil time.Time // before then, there are no copies
 	workers     *Workers
-	stay        *stay // or nil
 	readBy      *deadline.Deadline
 	giveBack    atomic.Pointer[func()]
 	records     atomic.Int64 // that pion has written
@@ -78,7 +77,7 @@ func (l *link) WriteTo(datagram []byte, _ net.Addr) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if (l.stay == nil || l.stay.allows(records)) && l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
+	if l.records.Add(int64(len(records))) <= ReservedRecords && l.ctx.Err() == nil {
 		datagram = bytes.Clone(datagram)
 		l.send(datagram)
 		for i := 1; i < l.copies && !time.Now().Before(l.singleUntil); i++ {

@@ -43,7 +43,6 @@
 
 ## Bugs in joining
 
-- [At 15% loss, about one GStreamer source in 300 fails to start](gstreamer-never-nominates.md), since all its first checks are lost. Start it again.
 - [On a machine with no idle CPU](join-on-saturated-cores.md), a newcomer can go unheard for a minute. Close other programs. †
 - [After its link has been down for 45 s or more](firefox-after-silent-outage.md), Firefox can take 12 s to reconnect. †
 - [After a long outage, with relays on Linux before 6.15](offer-waits-out-back-off.md), a client that keeps its silent WebSocket can miss a newcomer for as long again. Replace such a socket, as the SDK and the Go client do.

@@ -130,7 +130,7 @@ func (c *catchUp) follow(now, before, transit time.Duration, p patience) {
 
 func (c *catchUp) lasts(now time.Duration) bool { return now < c.until }
 
-// Flush delivers the frames that wait to be dated, when no more will come.
+// Flush delivers the sound that waits to be dated, when no more will come.
 func (e *Endpoint) Flush() {
 	for _, s := range e.streams {
 		e.endCatchUp(s)
@@ -138,19 +138,8 @@ func (e *Endpoint) Flush() {
 }
 
 func (e *Endpoint) endCatchUp(s *incoming) {
-	if s.frames != nil && e.undated(s.lastPacketAt, s) {
-		s.frames.clock.catchUp, s.frames.clock.slips.untold, s.frames.behind.until = catchUp{}, untold{}, s.lastPacketAt
-	}
-	e.release(s.lastPacketAt, s)
-}
-
-// release delivers the frames that no longer wait.
-func (e *Endpoint) release(now time.Duration, s *incoming) {
-	switch {
-	case s.frames == nil:
-	case s.video:
-		e.releasePictures(now, s)
-	default:
-		e.releaseAudio(now, s)
+	if s.frames != nil && !s.video && e.undated(s.lastPacketAt, s) {
+		s.frames.clock.catchUp, s.frames.clock.slips.untold = catchUp{}, untold{}
+		e.releaseAudio(s.lastPacketAt, s)
 	}
 }

@@ -314,7 +314,7 @@ func TestAProgramsUnevenSoundHardlyWaitsToBeDated(t *testing.T) {
 	}
 }
 
-// A WHIP source's sound may begin to take longer than its picture.
+// A program's sound may begin to take longer than its picture.
 func TestAProgramsSteadySoundThatIsWrittenLateMovesNeitherItselfNorTheCamera(t *testing.T) {
 	for _, late := range []time.Duration{400 * ms, 800 * ms} {
 		r, got := assemblingAs(t, endpoint.Config{Records: true})

@@ -117,9 +117,7 @@ func (c *captureClock) onReport(now time.Duration, report wire.SenderReport) {
 // captured never goes back.
 func (e *Endpoint) captured(s *incoming, timestamp uint32) time.Duration {
 	c, lag := &s.frames.clock, e.lag(s)
-	if _, believes := e.believesReports(s, lag); believes {
-		c.doubted = 0
-	} else if s.name.Track == track.Camera && s.lastPacketAt >= s.frames.path.clearAt { // in a backlog, arrivals say nothing
+	if s.name.Track == track.Camera && s.lastPacketAt >= s.frames.path.clearAt { // in a backlog, arrivals say nothing
 		// After a hiccup Chromium may stamp a camera 150 ms early for good. So its reports are
 		// believed only as far as its arrivals allow, beside those of the sound.
 		var sound, slip time.Duration
@@ -222,7 +220,7 @@ func sharesClock(s, other *incoming) bool {
 // lag is reportedLag, or zero if that cannot be true.
 func (e *Endpoint) lag(s *incoming) time.Duration {
 	lag := e.reportedLag(s)
-	if _, believes := e.believesReports(s, lag); (believes || lag.Abs() < plausibleLag) && (lag > 0 || !s.frames.clock.slips.mute.stamped) {
+	if lag.Abs() < plausibleLag && (lag > 0 || !s.frames.clock.slips.mute.stamped) {
 		return lag
 	}
 	return 0

@@ -44,7 +44,6 @@ type framer struct {
 	depacketizer rtp.Depacketizer // nil between pictures
 	held         map[int64]Packet // video that waits behind a gap
 	audio        audioQueue
-	behind       behind
 }
 
 // Assemble also delivers a viewed track as frames. Tracks with the same publisher are put on one clock.
@@ -145,12 +144,12 @@ func (e *Endpoint) takeVideo(s *incoming, n int64, p *Packet) {
 	}
 	if f.next.Data = append(f.next.Data, part...); p.Marker {
 		f.depacketizer = nil
-		e.queuePicture(s)
+		e.deliverFrame(s)
 	}
 }
 
-func (e *Endpoint) deliverFrame(s *incoming, frame *Frame) {
-	f := s.frames
+func (e *Endpoint) deliverFrame(s *incoming) {
+	f, frame := s.frames, &s.frames.next
 	// Publishers tie a packet of sound to the clock as they send it, when its last sample has been taken.
 	timestamp := frame.Timestamp
 	if !s.video {
@@ -164,6 +163,7 @@ func (e *Endpoint) deliverFrame(s *incoming, frame *Frame) {
 		frame.Skipped = 0
 	}
 	f.deliver(frame)
+	frame.Follows = true
 }
 
 // audioWait is how long sound waits behind a gap: the relay's age limit, and a long round trip.
@@ -264,6 +264,5 @@ func (e *Endpoint) deliverAudio(s *incoming, h heldAudio) {
 	}
 	f.audio.end = h.timestamp + uint32(codec.OpusSamples(h.data))
 	f.next.Codec, f.next.Keyframe, f.next.Timestamp, f.next.Data = track.Opus, true, h.timestamp, h.data
-	e.deliverFrame(s, &f.next)
-	f.next.Follows = true
+	e.deliverFrame(s)
 }

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -26,7 +25,6 @@ type outgoing struct {
 	packets, octets uint32
 	lastTimestamp   uint32
 	lastWritten     time.Duration
-	dated           instant // by SetCaptureTime
 	reported        instant // by the last sender report
 	reportDue       time.Duration
 	confirmed       int64 // the number after the highest that the relay has reported
@@ -36,19 +34,17 @@ type outgoing struct {
 
 // instant ties a stream's timestamps to the Endpoint's clock.
 type instant struct {
-	known     bool
 	timestamp uint32
 	at        time.Duration
 }
 
-// timestampAt goes by the last write, unless the caller knows better.
+// timestampAt goes by the last write.
 func (o *outgoing) timestampAt(at time.Duration) uint32 {
-	from := cmp.Or(o.dated, instant{true, o.lastTimestamp, o.lastWritten})
-	return from.timestamp + wire.Ticks(at-from.at, o.codec.ClockRate)
+	return o.lastTimestamp + wire.Ticks(at-o.lastWritten, o.codec.ClockRate)
 }
 
 type sentPacket struct {
-	payload             []byte        // empty for a number that was skipped
+	payload             []byte
 	sentAt              time.Duration // or, until then, when it was queued
 	resentAt            time.Duration
 	timestamp           uint32

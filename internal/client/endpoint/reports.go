@@ -81,7 +81,7 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 		interval = e.rate.reportInterval()
 	}
 	o.reportDue = now + e.around(interval)
-	o.reported = instant{true, o.timestampAt(now), now}
+	o.reported = instant{o.timestampAt(now), now}
 	report := wire.AppendSenderReport(e.scratch[:0], wire.SenderReport{
 		SSRC: o.SSRC, NTP: wire.NTP(now), Timestamp: o.reported.timestamp,
 		Packets: o.packets, Octets: o.octets,
@@ -89,18 +89,11 @@ func (e *Endpoint) sendSenderReport(now time.Duration, o *outgoing) {
 	e.config.Output.SendRTCP(wire.AppendName(report, o.SSRC, e.name))
 }
 
-// SetCaptureTime ties a stream's timestamps to the clock, for media that is written late or unevenly. Receivers hear of a change at once.
-func (e *Endpoint) SetCaptureTime(stream Stream, timestamp uint32, at time.Duration) {
-	if o := e.outgoingOf(stream); o != nil {
-		o.dated = instant{true, timestamp, at}
-	}
-}
-
 // reportIsStale reports whether a stream's timestamps have parted from the last report, as a program's sound does in a mute or a stall.
 func (e *Endpoint) reportIsStale(o *outgoing) bool {
 	const leastChange = 20 * time.Millisecond
 	change := time.Duration(int32(o.timestampAt(o.reported.at)-o.reported.timestamp)) * time.Second / time.Duration(o.codec.ClockRate)
-	return change.Abs() > leastChange && (o.dated != instant{} || !o.video() && !e.config.Browser)
+	return change.Abs() > leastChange && !o.video() && !e.config.Browser
 }
 
 // overtakesBy is the most that a packet comes before a report that left earlier.

@@ -119,8 +119,9 @@ func (e *Endpoint) repeatRequests(now time.Duration) {
 		if s.video {
 			e.repeatVideoNACKs(now, s)
 			e.checkStall(now, s)
+		} else if s.frames != nil {
+			e.releaseAudio(now, s)
 		}
-		e.release(now, s)
 		e.pester(now, s)
 	}
 }

@@ -105,21 +105,6 @@ func (e *Endpoint) WriteSound(now time.Duration, source track.Source, timestamp 
 	}
 }
 
-// Skip leaves some of a stream's numbers unused, for packets that were lost before they came here.
-func (e *Endpoint) Skip(now time.Duration, stream Stream, count int) {
-	o := e.outgoingOf(stream)
-	if o == nil || o.packets == 0 {
-		return
-	}
-	timestamp, written := o.lastTimestamp, o.lastWritten
-	for range count {
-		if o.store(now, e.historyTime(o, o.oldest), timestamp, nil) != nil && !o.video() {
-			o.unsent++
-		}
-	}
-	o.lastWritten = written
-}
-
 // SentAfter reports whether a stream has sent a packet after the one with a number.
 func (e *Endpoint) SentAfter(stream Stream, seq uint16) bool {
 	o := e.outgoingOf(stream)
@@ -130,9 +115,7 @@ func (e *Endpoint) sendNext(now time.Duration, o *outgoing) (size int) {
 	n := o.unsent
 	p := o.packet(n)
 	o.unsent++
-	if p.sentAt = now; len(p.payload) == 0 {
-		return 0
-	}
+	p.sentAt = now
 	o.packets++
 	o.octets += uint32(len(p.payload))
 	e.sendPlain(o, n)
@@ -175,7 +158,6 @@ func (e *Endpoint) onNACK(now time.Duration, nack wire.RTCP) {
 			continue
 		}
 		switch p := o.packet(n); {
-		case len(p.payload) == 0:
 		case p.queued || p.resentAt != 0 && now-p.resentAt < cmp.Or(e.sendRTT, e.stats.RTT)+resendMargin:
 			e.stats.NACKedTooSoon++
 		case !o.video():
@@ -194,7 +176,7 @@ func (e *Endpoint) probeTail(now time.Duration, o *outgoing) {
 	if !e.config.ProbesTail || !o.video() || last < o.oldest || o.unsent < o.next || o.confirmed == o.unsent {
 		return
 	}
-	if p := o.packet(last); !p.queued && len(p.payload) > 0 && now-max(p.sentAt, p.resentAt) >= tailProbeEvery {
+	if p := o.packet(last); !p.queued && now-max(p.sentAt, p.resentAt) >= tailProbeEvery {
 		e.queueResend(o, last)
 	}
 }

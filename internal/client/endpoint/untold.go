@@ -79,5 +79,5 @@ func (e *Endpoint) awaitsTime(now time.Duration, s *incoming) bool {
 
 // undated reports whether a sound's frames must wait.
 func (e *Endpoint) undated(now time.Duration, s *incoming) bool {
-	return s.frames.clock.catchUp.lasts(now) || e.awaitsTime(now, s) || e.awaitsReport(now, s)
+	return s.frames.clock.catchUp.lasts(now) || e.awaitsTime(now, s)
 }

@@ -198,18 +198,13 @@ func TestAnExportLeavesOutPicturesThatRepeatAndKeepsItsLength(t *testing.T) {
 	s.send("bob", track.Screen, track.VP8, 0, 1, false, slides[:12])
 	s.send("bob", track.Screen, track.VP8, 2100, 1, true, slides[12:])
 	s.finish(4000)
-	for _, e.FFmpeg = range []string{"ffmpeg", "ffmpeg-whip"} { // the oldest and the newest that CI has
-		t.Run(e.FFmpeg, func(t *testing.T) {
-			archivetest.Need(t, e.FFmpeg)
-			file := filepath.Join(t.TempDir(), "lesson.mp4")
-			check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
-			wantPicture(t, file, 800, 450, "dim", 0, "bright", 2100)
-			var start, length float64
-			var pictures int
-			probed := must(exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=start_time,duration,nb_frames", "-of", "csv=p=0", file).Output())
-			if must(fmt.Sscanf(string(probed), "%f,%f,%d", &start, &length, &pictures)); start != 0 || math.Abs(length-4) > 0.04 || pictures > 40 {
-				t.Errorf("it has %d pictures, for %v s from %v s on", pictures, length, start)
-			}
-		})
+	file := filepath.Join(t.TempDir(), "lesson.mp4")
+	check(t, e.Export(t.Context(), recordings(a)[0].Whole(), file))
+	wantPicture(t, file, 800, 450, "dim", 0, "bright", 2100)
+	var start, length float64
+	var pictures int
+	probed := must(exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=start_time,duration,nb_frames", "-of", "csv=p=0", file).Output())
+	if must(fmt.Sscanf(string(probed), "%f,%f,%d", &start, &length, &pictures)); start != 0 || math.Abs(length-4) > 0.04 || pictures > 40 {
+		t.Errorf("it has %d pictures, for %v s from %v s on", pictures, length, start)
 	}
 }

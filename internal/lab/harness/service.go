@@ -15,16 +15,7 @@ import (
 )
 
 // Service is a running recorder or gateway. It logs beside the nodes.
-type Service struct {
-	process *process
-	log     string
-}
-
-// Log returns all that the cluster's services of its kind have said.
-func (s Service) Log() string {
-	text, _ := os.ReadFile(s.log) // one that is gone has said nothing
-	return string(text)
-}
+type Service struct{ process *process }
 
 // StartRecorder starts one for a cluster whose nodes name an archive.
 func (c *Cluster) StartRecorder(args ...string) (Service, error) {
@@ -56,7 +47,7 @@ func (c *Cluster) startService(logName string, args []string) (Service, error) {
 	}
 	command := exec.CommandContext(c.ctx, c.config.Binary, append([]string{args[0], "--url", strings.Join(c.URLs(), ",")}, args[1:]...)...)
 	p, err := startProcess(command, c.config.Cores, log)
-	return Service{p, log.Name()}, err
+	return Service{p}, err
 }
 
 // PID is its process's.

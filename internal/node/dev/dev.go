@@ -177,9 +177,7 @@ func routes(lobby *lobby, gateway netip.AddrPort) http.Handler {
 	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /check", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /dev/join", lobby)
-	for _, pattern := range []string{"GET /v1/audio", "/v1/whip", "/v1/whip/"} {
-		mux.Handle(pattern, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.String()}))
-	}
+	mux.Handle("GET /v1/audio", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.String()}))
 	return web.MendLinks(mux)
 }
 
