@@ -16,18 +16,13 @@ var files embed.FS
 // of the cluster, so its WebSockets and its last word may go to any host. The SDK makes its worker from a blob.
 const contentPolicy = "default-src 'self'; worker-src blob:; connect-src 'self' ws: wss: http: https:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Handler serves the classroom at /, the operator's page at /operator, a test call at /check, and the
+// Handler serves the classroom at /, the operator's page at /operator and the
 // SDK, to any origin, under /sdk/. None of them holds data: that needs a token
 // or the API key.
 func Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", file("pages/classroom.html"))
 	mux.Handle("GET /operator", file("pages/operator.html"))
-	mux.Handle("GET /check", file("pages/test-call.html"))
-	mux.HandleFunc("GET /check/{$}", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Location", "../check") // relative, since a proxy may add a prefix
-		w.WriteHeader(http.StatusSeeOther)
-	})
 	mux.Handle("GET /pages/{name}", http.FileServerFS(files))
 	mux.HandleFunc("GET /sdk/", func(w http.ResponseWriter, r *http.Request) {
 		if path.Ext(r.URL.Path) != ".js" {

@@ -27,12 +27,6 @@ func TestPagesRunOnlyTheirOwnCode(t *testing.T) {
 	}
 }
 
-func TestATestCallsAddressMayEndInASlash(t *testing.T) {
-	if to := get("/check/").Header().Get("Location"); to != "../check" {
-		t.Errorf("it leads to %q", to)
-	}
-}
-
 func TestAnyOriginMayImportTheSDK(t *testing.T) {
 	header := get("/sdk/index.js").Header()
 	if header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(header.Get("Content-Type"), "javascript") {

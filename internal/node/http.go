@@ -13,8 +13,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
-	"github.com/brightbay/brightrelay/internal/control/signal"
-	"github.com/brightbay/brightrelay/internal/control/testcall"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/web"
@@ -33,17 +31,21 @@ const (
 )
 
 func (n *node) serveHTTP(sockets *sockets) {
-	mux := clientRoutes(n.hub, n.cluster.Passing)
-	ofTestCalls := http.StripPrefix(testcall.Path, clientRoutes(n.testCalls.Hub, func(here http.Handler) http.Handler { return here }))
-	for _, path := range []string{"/v1/", "/sdk/", "/speedtest"} {
-		mux.Handle(testcall.Path+path, ofTestCalls)
-	}
-	mux.Handle("POST "+testcall.Path, n.testCalls)
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	mux.Handle("GET "+protocol.Path, n.cluster.Passing(n.hub))
+	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
+	mux.HandleFunc("GET "+protocol.CheckPath, n.hub.ServeCheck)
+	mux.Handle("POST "+protocol.TicketPath, n.cluster.Passing(http.HandlerFunc(n.hub.ServeTicket)))
+	mux.Handle("POST "+protocol.HelloPath, n.cluster.Passing(http.HandlerFunc(n.hub.ServeHello)))
+	mux.HandleFunc("POST "+protocol.PreparePath, n.hub.ServePrepare)
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, CurrentKeys: n.apiKeys,
 		Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, RecordingsName: n.latestRecordingsName, Links: n.links(),
 		Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
+	mux.HandleFunc("GET /speedtest", speedTest)
+	mux.HandleFunc("POST /speedtest", speedTest)
 	mux.HandleFunc("GET /healthz", n.watchers.probes.note(n.health))
 	mux.HandleFunc("GET /readyz", n.watchers.probes.note(n.readiness))
 	if n.Pprof {
@@ -67,21 +69,6 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 
 	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(n.anyKeys, web.MendLinks(api.RefuseUncleanPaths(mux)))))
-}
-
-// clientRoutes has all that a member's client asks of a node. passing may send a request on to another.
-func clientRoutes(hub *signal.Hub, passing func(http.Handler) http.Handler) *http.ServeMux {
-	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
-	mux.Handle("GET "+protocol.Path, passing(hub))
-	mux.HandleFunc("POST "+protocol.Path, hub.ServeLeave)
-	mux.HandleFunc("GET "+protocol.CheckPath, hub.ServeCheck)
-	mux.Handle("POST "+protocol.TicketPath, passing(http.HandlerFunc(hub.ServeTicket)))
-	mux.Handle("POST "+protocol.HelloPath, passing(http.HandlerFunc(hub.ServeHello)))
-	mux.HandleFunc("POST "+protocol.PreparePath, hub.ServePrepare)
-	mux.HandleFunc("GET /speedtest", speedTest)
-	mux.HandleFunc("POST /speedtest", speedTest)
-	return mux
 }
 
 // favourKeys lets a request with a key keep its connection, for as long as its answer takes.

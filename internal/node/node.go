@@ -15,7 +15,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/capacity"
 	"github.com/brightbay/brightrelay/internal/control/cluster"
 	"github.com/brightbay/brightrelay/internal/control/signal"
-	"github.com/brightbay/brightrelay/internal/control/testcall"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/dataplane/turn"
@@ -52,7 +51,6 @@ type node struct {
 	turn            *turn.Server // may be nil
 	store           *store.Store
 	hub             *signal.Hub
-	testCalls       *testcall.Calls
 	cluster         *cluster.Cluster
 	events          *events.Dispatcher // may be nil
 	reports         *report.Keeper
@@ -176,25 +174,20 @@ func (n *node) start() (err error) {
 		return err
 	}
 	n.atEnd(n.deregister)
-	signalling := signal.Config{
+	n.hub = signal.NewHub(signal.Config{
 		Relay: n.Name, Engine: n.engine, Tokens: n.keys.Tokens, Clock: n.clock, ICEServers: n.iceServers, RevokeTURN: n.revokeTURN,
 		JudgesTokens:   func() bool { return n.cluster.JudgesTokens() },
 		Version:        n.store.Version,
 		ReadRoom:       n.store.Get,
 		Rewrite:        gate.Rewriter(n.LinkGates, n.URL),
 		MaxConnections: n.MaxConnections, ObserveLink: n.metrics.ObserveLink, Report: n.reports.Add, Log: n.log,
-	}
-	n.hub = signal.NewHub(signalling)
-	if n.testCalls, err = testcall.New(signalling, n.URL, int(n.TestCalls)); err != nil {
-		return err
-	}
+	})
 	n.startCluster(sockets)
 	n.untilEnd(n.followArchive)
 	n.untilEnd(n.reports.Run)
 	n.untilEnd(n.watchErasures)
 	n.atEnd(func() {
 		n.hub.Close()
-		n.testCalls.Hub.Close()
 		time.Sleep(lastMessagesWithin)
 	})
 	n.serveHTTP(sockets)

@@ -55,7 +55,6 @@ type Settings struct {
 	// Bandwidth keeps the relay from overrunning its link. It cannot measure what a cloud allows it: journal/zones.md.
 	Bandwidth      int            `env:"BANDWIDTH" group:"Cluster" placeholder:"MBIT/S" help:"What this node may send. It admits lessons, and pauses videos, to stay within that. Default: no bound."`
 	MaxConnections int            `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`
-	TestCalls      uint           `env:"TEST_CALLS" group:"Cluster" default:"20" help:"Calls of the page /check that this node holds at once. They need no token."`
 	DrainTimeout   time.Duration  `env:"DRAIN_TIMEOUT" group:"Cluster" default:"30s" help:"How long SIGTERM waits for the rooms to move, and for the store to spare its member."`
 	StopDelay      *time.Duration `env:"STOP_DELAY" group:"Cluster" help:"How long the node serves on after SIGTERM, so that a balancer sees /readyz fail. Default: 15s with --cluster-url, else 0s."`
 	// RoomExpiry bounds the store. It is off since it deletes memberships, also of a room that is booked far ahead.

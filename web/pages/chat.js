@@ -3,14 +3,11 @@
 import { LessonError } from "../sdk/index.js";
 import { element, find, setText } from "./dom.js";
 import { nameOf } from "./people.js";
-import { load, save } from "./saved.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 
 /** Another page may send more than this one's field takes, and faster than anyone reads. */
 const [MAX_LETTERS, MAX_LINES] = [2000, 300];
-/** The same link may open next week's lesson. */
-const KEPT_MS = 10 * 60_000;
 
 /** @param {Lesson} lesson */
 export function setUpChat(lesson) {
@@ -69,7 +66,6 @@ export function setUpChat(lesson) {
   }
   lesson.on("awaitstutor", show);
 
-  keepThroughReloads(lesson, list);
   input.maxLength = MAX_LETTERS;
   opener.addEventListener("click", toggle);
   panel.addEventListener("keydown", ({ key, isComposing }) => key === "Escape" && !isComposing && toggle());
@@ -92,31 +88,4 @@ export function setUpChat(lesson) {
     line.classList.remove("sending");
   });
   show();
-}
-
-/**
- * Nobody sends earlier lines again, so the tab keeps them. They are shown once its member is back in the lesson.
- * @param {Lesson} lesson
- * @param {HTMLElement} list
- */
-function keepThroughReloads(lesson, list) {
-  const link = location.hash;
-  const none = { link, at: 0, lines: /** @type {{own: boolean, name: string, text: string, notes: string[]}[]} */ ([]) };
-  const stop = lesson.on("changed", ({ self, id, waiting }) => {
-    if (!self || !id || waiting) return;
-    stop();
-    const kept = load("chat", none);
-    save("chat", none);
-    if (kept.link !== link || Date.now() - kept.at > KEPT_MS) return;
-    list.prepend(...kept.lines.map(({ own, name, text, notes }) =>
-      element("li", { className: own ? "own" : "" }, element("bdi", {}, name), element("p", { dir: "auto" }, text), ...notes.map((note) => element("small", {}, note)))));
-  });
-  lesson.on("ended", ({ code }) => {
-    if (code !== "page_hidden" || !list.hasChildNodes()) return;
-    const lines = [...list.children].map((line) => {
-      const [name, text, ...notes] = [...line.children].map(({ textContent }) => textContent);
-      return { own: line.matches(".own"), name, text, notes: line.matches(".sending") ? [...notes, "This may not have reached everyone."] : notes };
-    });
-    save("chat", { link, at: Date.now(), lines });
-  });
 }

@@ -14,12 +14,10 @@ import { drawTimeline } from "./timeline.js";
  *   budget: {ratio: number, burst_bytes: number, max_age_ms: number}, opens?: string, closes?: string, needs_tutor?: boolean, record?: boolean, video?: string}} Room
  */
 
-const [REFRESH_MS, TYPING_MS] = [2000, 300];
+const REFRESH_MS = 2000;
 /** Figures that are older than this, and a refresh, are not on show. */
 const ANSWER_WITHIN_MS = 4000;
 const ROOMS_PER_PAGE = 25;
-/** A filter reads so many rooms at a time, and so many times for one page. */
-const SEARCH = { rooms: 200, reads: 10 };
 /** A report waits for relays and an archive that do not answer. */
 const REPORT_WITHIN_MS = 12_000;
 /** A moment is shown with this much before and after it. */
@@ -120,25 +118,8 @@ function roomRow(room) {
   return [link, (room.members ?? []).map(({ id, name }) => name || id).join(", "), room.owner, room.standby, rulesOf(room)];
 }
 
-/** One page of the rooms that pass the filters. */
-async function findRooms() {
-  const [words, running] = [find("#room", HTMLInputElement).value.trim().toLowerCase(), find("#running", HTMLInputElement).checked];
-  /** @param {Room} room */
-  const passes = ({ id, owner, members }) =>
-    (!running || owner) && [id, ...(members ?? []).flatMap(({ id, name = "" }) => [id, name])].some((text) => text.toLowerCase().includes(words));
-  const [limit, reads] = words || running ? [SEARCH.rooms, SEARCH.reads] : [ROOMS_PER_PAGE, 1];
-  const found = { rooms: /** @type {Room[]} */ ([]), next: after };
-  for (let read = 0; read === 0 || (read < reads && found.next && found.rooms.length < ROOMS_PER_PAGE); read++) {
-    const page = await get(`rooms?${new URLSearchParams({ after: found.next, limit: String(limit) })}`);
-    found.rooms.push(...(page.rooms ?? []).filter(passes));
-    found.next = page.next ?? "";
-  }
-  return found;
-}
-
 /** Each table fills by itself: the relays are worth seeing when the store is down. */
 async function showCluster() {
-  const mine = latestRefresh;
   const results = await Promise.allSettled([
     get("relays").then(({ relays, stale = false }) => {
       const headings = ["Relay", "Zone", "State", "Rooms", "Standing by", "People", "Video streams", "Reserved"];
@@ -147,10 +128,9 @@ async function showCluster() {
     }).catch(clearing("#relays")).then((stale) => {
       if (stale) throw new Error("This node cannot reach the cluster's store, so its list of relays is old. Try another node's page.");
     }),
-    findRooms().then((page) => {
-      if (mine !== latestRefresh) return;
-      fillTable("#rooms", ["Room", "Members", "Relay", "Standby", "Rules"], page.rooms.map(roomRow));
-      next = page.next;
+    get(`rooms?${new URLSearchParams({ after, limit: String(ROOMS_PER_PAGE) })}`).then((page) => {
+      fillTable("#rooms", ["Room", "Members", "Relay", "Standby", "Rules"], (page.rooms ?? []).map(roomRow));
+      next = page.next ?? "";
       Object.assign(find("#more", HTMLElement), { hidden: !next && !after, textContent: next ? "Next page" : "First page" });
     }).catch(clearing("#rooms")),
   ]);
@@ -257,8 +237,8 @@ async function refresh() {
   Object.assign(find("#problem", HTMLElement), { hidden: !problem, textContent: problem });
   find("#sign-in", HTMLElement).hidden = Boolean(key);
   find("main", HTMLElement).hidden = !key;
-  // A long report or search takes the node a while, which must not be most of its time.
-  if (key) timer = setTimeout(refresh, Math.max(REFRESH_MS, problem ? 0 : 5 * (performance.now() - began)));
+  // A long report takes the node a while, which must not be most of its time.
+  if (key) timer = setTimeout(refresh, Math.max(REFRESH_MS, room && !problem ? 5 * (performance.now() - began) : 0));
 }
 
 find("#sign-in", HTMLFormElement).addEventListener("submit", (event) => {
@@ -269,12 +249,6 @@ find("#sign-in", HTMLFormElement).addEventListener("submit", (event) => {
 find("#find", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = String(new URLSearchParams({ room: find("#room", HTMLInputElement).value.trim() }));
-});
-find("#find", HTMLFormElement).addEventListener("input", () => {
-  after = "";
-  latestRefresh++;
-  clearTimeout(timer);
-  timer = setTimeout(refresh, TYPING_MS);
 });
 find("#lessons", HTMLSelectElement).addEventListener("change", () => showPeriod(find("#lessons", HTMLSelectElement).value));
 find("#whole", HTMLElement).addEventListener("click", () => showPeriod(lesson ?? ""));

@@ -182,18 +182,6 @@ test("a class", async (t) => {
     await focusIsOn(tutor, "#people ul");
   });
 
-  await t.test("a reload keeps one's chat, and a leave does not", async () => {
-    const chat = () => second.page.$eval("#chat ol", ({ textContent }) => textContent);
-    await press(second, "#open-chat");
-    await second.page.keyboard.type("<b>page 4\n");
-    await until("the line to be sent", () => second.page.$("#chat .own:not(.sending)"));
-    await rejoin(second);
-    assert.equal(await chat(), "You<b>page 4");
-    await press(second, "#leave");
-    await rejoin(second);
-    assert.equal(await chat(), "");
-  });
-
   await t.test("a student goes on typing while the tutor is away", async () => {
     await cluster.api("PUT", `rooms/${id}`, { needs_tutor: true });
     await press(first, "#open-chat");

@@ -184,27 +184,6 @@ test("what the pages say", async (t) => {
     await closeWithoutErrors([stranger]);
   });
 
-  await t.test("the operator's page filters its rooms, and fits a phone", async () => {
-    await cluster.api("PUT", "rooms/next-week", { members: [{ id: "s1", name: "Zoë Quill" }] });
-    const tab = await Tab.open(browser, `${nodes[0].url}/operator`);
-    const lists = (/** @type {string} */ ids) => until(ids, () => tab.page.$$eval("#rooms a", (all) => all.map(({ text }) => text).join()), (seen) => seen === ids);
-    await tab.page.setViewport({ width: 320, height: 568 });
-    await signIn(tab, cluster.info.api_key);
-    await tab.page.locator("#room").fill("ZOË Q");
-    await lists("next-week");
-    await tab.click("#find button");
-    await tab.shows(/The \w+ must be 1 to 64/);
-    await tab.click("#lesson a");
-    await tab.page.locator("#room").fill(" ");
-    await tab.click("#running");
-    await lists(id);
-    await tab.click("#rooms a");
-    const labels = () => tab.page.$$eval(".ticks span", (all) => all.map((one) => one.getBoundingClientRect()).map(({ left, right }) => [left, right]));
-    const edges = (await until("the timeline", () => tab.page.$(".ticks")).then(labels)).flat();
-    assert.deepEqual(edges, edges.toSorted((a, b) => a - b));
-    await closeWithoutErrors([tab]);
-  });
-
   await t.test("the operator's page drops figures that it cannot renew", async () => {
     await cluster.api("DELETE", `rooms/${id}`);
     await until("all but the report to go", () => text(operator), (seen) => !/(tutor|student), |Repair budget/.test(seen));

@@ -175,7 +175,6 @@ func routes(lobby *lobby, gateway netip.AddrPort) http.Handler {
 	mux.Handle("/v1/", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /v1/rooms/{room}/members/{member}/token", lobby.links.tokens(toLiveNode))
 	mux.Handle("/speedtest", &httputil.ReverseProxy{Rewrite: toLiveNode})
-	mux.Handle("POST /check", &httputil.ReverseProxy{Rewrite: toLiveNode})
 	mux.Handle("POST /dev/join", lobby)
 	mux.Handle("GET /v1/audio", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.String()}))
 	return web.MendLinks(mux)
