@@ -1,4 +1,4 @@
-// Package client joins a Brightrelay lesson from Go. It publishes VP8 or H.264, and Opus,
+// Package client joins a Brightrelay lesson from Go. It publishes VP8 and Opus,
 // and receives those and AV1. It keeps connections with the room's standby relays
 // and moves there by itself, so a caller sees a relay's failure only as a short
 // Reconnecting and a request for a keyframe.
@@ -20,7 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/client/choice"
@@ -163,7 +163,7 @@ func New(config Config, network Network) (*Client, error) {
 		id: rand.Text(), began: Now(), token: config.Token, ticketRequests: rate.NewLimiter(rate.Every(requestEvery), requestBurst),
 		machine: newMachine(config.URLs, conduct), messages: newMessenger(config.OnMessage), sockets: map[string]*socket{},
 		mail: mailbox.Mailbox{Wake: wake}, work: work,
-		outgoing: outgoing{payloaders: map[Stream]rtp.Payloader{}},
+		outgoing: outgoing{payloaders: map[Stream]*codecs.VP8Payloader{}},
 		joined:   make(chan struct{}), done: make(chan struct{}),
 	}, nil
 }

@@ -45,13 +45,8 @@ type Config struct {
 	// client with OnPacket keeps the whole room on VP8, which is less sharp. Programs written for VP8 would
 	// misread AV1. Set it if yours reads Packet.Codec, or use OnFrame: journal/go-frames.md.
 	AllFormats bool
-	// PlaysH264 lets OnFrame and OnPacket get that codec, which older programs would misread. Without it, tablets spend
-	// more battery on VP8, and a WHIP source's picture is missing. Set it if yours decodes H264: journal/h264.md.
-	PlaysH264 bool
-	// H264 says that every video which this client writes is of that codec, and not VP8. It needs cluster version 4.
-	H264 bool
 	// VideoBitrate is the camera's full rate in bits a second, over all its encodings,
-	// and ScreenBitrate the screen's, and the document's too. They set the pace of sending.
+	// and ScreenBitrate the screen's. They set the pace of sending.
 	VideoBitrate, ScreenBitrate int
 
 	// OnFrame gets the others' pictures and sound, whole, repaired and in order. It implies AllTracks.

@@ -119,11 +119,6 @@ func (c *connection) chooseTracks(offer *transport.Offer) {
 	// The relay refuses the rare clash, and the client tries again.
 	first := wire.RelaySSRC + 1 + rand.Uint32N(math.MaxUint32-wire.RelaySSRC-2*track.MaxStreams)
 	c.tracks = endpoint.NewTracks(track.NewLayout(sent...), first)
-	for i, t := range c.tracks {
-		if t.Source.Video() && c.client.config.H264 {
-			c.tracks[i].Codec = H264
-		}
-	}
 	taken := map[Source]int{}
 	for _, source := range mLines {
 		var encoding track.Encoding

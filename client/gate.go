@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
@@ -55,5 +54,8 @@ func (g *gate) pass(p *Packet, deliver func(*Packet)) {
 }
 
 func startsKeyframe(p *Packet) bool {
-	return codec.Named(cmp.Or(p.Codec, VP8)).StartsKeyframe(p.Payload)
+	if p.Codec == AV1 {
+		return codec.AV1.StartsKeyframe(p.Payload)
+	}
+	return codec.VP8.StartsKeyframe(p.Payload)
 }

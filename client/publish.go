@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
@@ -20,14 +19,13 @@ const (
 	framePayload = 1178
 )
 
-// WriteVideo publishes one encoded VP8 frame of the camera. Its timestamp counts at 90 kHz. With Config.H264
-// it is an access unit with start codes, and each IDR must come with its parameter sets.
+// WriteVideo publishes one encoded VP8 frame of the camera. Its timestamp counts at 90 kHz.
 // Like all media, it is dropped while there is no connection.
 func (c *Client) WriteVideo(timestamp uint32, frame []byte) {
 	c.writeFrame(Stream{Track: Camera}, timestamp, frame)
 }
 
-// WriteVideoPacket publishes one RTP payload (RFC 7741 or 6184), for callers that
+// WriteVideoPacket publishes one VP8 RTP payload (RFC 7741), for callers that
 // split frames themselves. The marker is set on a frame's last packet.
 func (c *Client) WriteVideoPacket(timestamp uint32, marker bool, payload []byte) error {
 	return c.write(queued{stream: Stream{Track: Camera}, timestamp: timestamp, marker: marker}, payload)
@@ -62,9 +60,6 @@ func (c *Client) writeFrame(stream Stream, timestamp uint32, frame []byte) {
 	o.mu.Lock()
 	if o.payloaders[stream] == nil {
 		o.payloaders[stream] = &codecs.VP8Payloader{EnablePictureID: true}
-		if c.config.H264 {
-			o.payloaders[stream] = &codecs.H264Payloader{DisableStapA: true} // or it keeps only the last PPS, and none without an SPS
-		}
 	}
 	payloads := o.payloaders[stream].Payload(framePayload, frame)
 	for i, payload := range payloads {
@@ -108,7 +103,7 @@ type outgoing struct {
 	open       bool // there is a connection to send on
 	state      TrackState
 	onAt       [len(track.Denials{})]time.Duration // when each of track.Sources was last switched on
-	payloaders map[Stream]rtp.Payloader            // each numbers its own pictures
+	payloaders map[Stream]*codecs.VP8Payloader     // each numbers its own pictures
 	packets    []queued
 	payloads   []byte
 }

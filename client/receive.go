@@ -19,7 +19,6 @@ const (
 	Opus = track.Opus
 	VP8  = track.VP8
 	AV1  = track.AV1
-	H264 = track.H264
 )
 
 // Frame is one encoded picture, or one Opus packet. It is valid only during the callback.
@@ -29,7 +28,6 @@ type Frame struct {
 	// Codec may change at any keyframe, as members come and go.
 	Codec Codec
 	// Data is what a decoder takes. For AV1 that is a temporal unit, as OBUs with their sizes and no delimiter.
-	// For H264 it is an access unit with start codes (Annex B), and a keyframe has its parameter sets.
 	Data     []byte
 	Keyframe bool // true of all audio
 	// Follows says that nothing is missing between the stream's last frame and this one. It is false for
@@ -54,9 +52,6 @@ type Frame struct {
 
 // playsAV1 is false for a program that may take every video packet for VP8.
 func (c *Config) playsAV1() bool { return c.OnPacket == nil || c.AllFormats }
-
-// playsH264 is false for one that may take every video packet for VP8 or AV1.
-func (c *Config) playsH264() bool { return c.OnPacket == nil && c.OnFrame == nil || c.PlaysH264 }
 
 // RequestKeyframe asks for a keyframe of a member's video, for a program that has dropped frames. The client
 // asks by itself after a loss. Every viewer pays for a keyframe, so the relay grants few.

@@ -17,7 +17,7 @@ func (c *Client) join() protocol.Join {
 		Tracks: c.layout(), Standbys: true, Keeps: !c.conduct.NoStandby, Hello: !c.conduct.NoChannel,
 		Features: protocol.Features{
 			Adaptive: c.adaptive(), Reports: c.conduct.ReportsOnRequest, RED: true, Copies: c.sendsCopies(), Messages: true, Denials: true, AV1: c.config.playsAV1(),
-			H264: c.config.playsH264(), H264Only: c.config.H264, MoreSources: c.config.MoreSources,
+			MoreSources: c.config.MoreSources,
 		},
 	}
 }

@@ -6,10 +6,10 @@ import (
 )
 
 // codecOf returns the codec of a payload type, if the stream has it. A video's publisher changes between
-// codecs as members come and go, under the same SSRC and numbers.
+// its track's own and AV1 as members come and go, under the same SSRC and numbers.
 func (s *stream) codecOf(payloadType uint8) *codec.Codec {
-	if s.video {
-		return codec.Video(payloadType)
+	if (payloadType == codec.AV1.PayloadType || payloadType == codec.AV1.RTXPayloadType) && s.video {
+		return codec.AV1
 	}
 	return s.codec
 }
@@ -19,7 +19,7 @@ func (s *stream) codecOf(payloadType uint8) *codec.Codec {
 func (sub *subscription) wasOffered(payloadType uint8) bool {
 	config := &sub.down.peer.config
 	if sub.stream.video {
-		return (config.PlaysAV1 || payloadType != codec.AV1.PayloadType) && (config.PlaysH264 || payloadType != codec.H264.PayloadType)
+		return config.PlaysAV1 || payloadType != codec.AV1.PayloadType
 	}
 	return !config.LacksRED || payloadType != sub.stream.codec.REDPayloadType
 }

@@ -66,8 +66,8 @@ type PeerConfig struct {
 	UnreportedAudio bool
 	// ReportsOnRequest is set if it accepted transport-wide-cc-02 beside the usual numbers.
 	ReportsOnRequest bool
-	// These are set if it takes that codec, which a video may have in place of its track's own.
-	PlaysAV1, PlaysH264 bool
+	// PlaysAV1 is set if it accepted that codec, which a video may have in place of its track's own.
+	PlaysAV1 bool
 	// LacksRED is set if it is offered no redundant audio.
 	LacksRED bool
 	// CompoundRTCP is set if it declined reduced-size RTCP.

@@ -58,7 +58,6 @@ const (
 	Opus Codec = "opus"
 	VP8  Codec = "vp8"
 	AV1  Codec = "av1"
-	H264 Codec = "h264"
 )
 
 // Encoding is one RTP stream of a track. RTX is the SSRC of its retransmissions, or zero.

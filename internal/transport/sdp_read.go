@@ -39,9 +39,6 @@ func ParseOffer(text string) (*Offer, error) {
 		if lists(section, codec.AV1) {
 			offer.AV1 = Played
 		}
-		if lists(section, codec.H264) && !d.flows(section, "recvonly") {
-			offer.H264 = Played
-		}
 		if at := slices.Index(section.MediaName.Formats, strconv.Itoa(int(codec.Opus.REDPayloadType))); at == 0 && d.flows(section, "recvonly") {
 			offer.RED = Sent
 		} else if at >= 0 {
@@ -132,7 +129,6 @@ func parseAnswer(text string, offer *Offer) (*Answer, error) {
 	if video := slices.IndexFunc(offer.Slots, func(s Slot) bool { return codec.Named(s.Codec).Video }); video >= 0 {
 		answer.ReportsOnRequest = offer.ReportRequests && extends(sections[video], reportRequestURI)
 		answer.AV1 = offer.AV1 != Unused && lists(sections[video], codec.AV1)
-		answer.LacksH264 = offer.H264 != Unused && !lists(sections[video], codec.H264)
 	}
 	return answer, nil
 }

@@ -27,16 +27,12 @@ type Offer struct {
 	Channel        bool          // the control channel has an m-line, which follows mid 0
 	Uses
 	AV1Mids []int // the m-lines on which AV1 may be Sent
-	H264Mid int   // and the one for H.264
 }
 
 // Uses is what an offer says of the formats that not every client has.
 type Uses struct {
-	RED  Use // redundant audio (RFC 2198)
-	AV1  Use
-	H264 Use
-	// OnlyH264 lists no other codec where the client publishes a video.
-	OnlyH264 bool
+	RED Use // redundant audio (RFC 2198)
+	AV1 Use
 	// SendsREDAsOpus is Slot.REDAsOpus for the m-line of the client's microphone.
 	SendsREDAsOpus bool
 }
@@ -96,8 +92,6 @@ type Answer struct {
 
 	// LacksRED is for the caller of ParseAnswer to set, who knows what later offers may have.
 	LacksRED bool
-	// LacksH264 says that it was offered and left out. That caller may set it too.
-	LacksH264 bool
 }
 
 const (
@@ -118,7 +112,7 @@ const (
 func (o *Offer) Marshal() string {
 	w := sdpWriter{
 		ice: o.ICE, fingerprint: o.Fingerprint, setup: "active", candidates: o.Candidates,
-		Uses: o.Uses, av1Mids: o.AV1Mids, h264Mid: o.H264Mid, reportRequests: o.ReportRequests, playoutDelay: o.PlayoutDelay,
+		Uses: o.Uses, av1Mids: o.AV1Mids, reportRequests: o.ReportRequests, playoutDelay: o.PlayoutDelay,
 	}
 	w.session(o)
 	w.line("a=ice-lite")
@@ -136,9 +130,6 @@ func (o *Offer) Marshal() string {
 }
 
 func (o *Offer) publishing(name track.Codec) Slot {
-	if o.OnlyH264 && name == track.VP8 {
-		name = track.H264
-	}
 	return Slot{Codec: name, REDAsOpus: o.SendsREDAsOpus && name == track.Opus}
 }
 
@@ -147,9 +138,6 @@ func (a *Answer) Marshal(offer *Offer) string {
 	w := sdpWriter{ice: a.ICE, fingerprint: a.Fingerprint, setup: "passive", reportRequests: a.ReportsOnRequest && offer.ReportRequests}
 	if a.AV1 {
 		w.AV1 = min(offer.AV1, Played)
-	}
-	if !a.LacksH264 {
-		w.H264 = min(offer.H264, Played)
 	}
 	if !a.LacksRED {
 		w.RED = min(offer.RED, Played)
@@ -209,7 +197,6 @@ type sdpWriter struct {
 	playoutDelay   bool
 	channel        bool
 	av1Mids        []int
-	h264Mid        int
 	mid            int
 }
 
@@ -242,30 +229,15 @@ func kind(c *codec.Codec) string {
 	return "audio"
 }
 
-// codecs lists those of the next m-line. A client sends the first.
-func (w *sdpWriter) codecs(l leg, own *codec.Codec) []*codec.Codec {
-	list := []*codec.Codec{own}
-	switch {
-	case own != codec.VP8:
-	case l == downlink:
-		if w.AV1 != Unused {
-			list = append(list, codec.AV1)
-		}
-		if w.H264 != Unused {
-			list = append(list, codec.H264)
-		}
-	case w.AV1 == Sent && slices.Contains(w.av1Mids, w.mid):
-		list = []*codec.Codec{codec.AV1, own}
-	case w.H264 == Sent && w.mid == w.h264Mid:
-		list = []*codec.Codec{codec.H264, own}
-	}
-	return list
-}
-
 // media writes an m-line. A payload type's parameters must be the same on all that are bundled.
 func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	c := slot.Format()
-	codecs := w.codecs(l, c)
+	codecs := []*codec.Codec{c}
+	if c.Video && l == uplink && w.AV1 == Sent && slices.Contains(w.av1Mids, w.mid) {
+		codecs = []*codec.Codec{codec.AV1, c}
+	} else if c.Video && l == downlink && w.AV1 != Unused {
+		codecs = append(codecs, codec.AV1)
+	}
 	var formats []uint8
 	for _, c := range codecs {
 		if formats = append(formats, c.PayloadType); c.RTXPayloadType != 0 {

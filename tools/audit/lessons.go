@@ -156,7 +156,6 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 	// The first who can sends a screen's sound and a document too, and in a moderated lesson all do.
 	shared := slices.ContainsFunc(l.present(), func(other *seat) bool { return other.Habits.Shares })
 	habits.Shares = s.sharing && !habits.Plain && (!shared || l.moderated)
-	habits.H264 = s.sharing && len(l.present())%2 == 1 // No draw is spent on it, so a seed keeps its faults.
 	access, compress := link.New(s.wires, shape, random.Uint64()), random.IntN(4) != 0
 	token := s.api.token(s.ctx, l.room, member)
 	if token == "" {

@@ -80,8 +80,7 @@ export class Tile {
     part(".initial").textContent = [...shown][0].toUpperCase();
     part(".cover").hidden = sending && !paused;
     const off = role === "assistant" ? "A program that hears the lesson" : this.#choices?.camera.on ? "Starting camera…" : "Camera off";
-    const unplayable = Object.values(this.person.tracks).some((track) => track.unplayable);
-    part(".reason").textContent = sending ? "Video paused: your connection is slow" : unplayable ? "This browser cannot play their video (H.264)" : off;
+    part(".reason").textContent = sending ? "Video paused: your connection is slow" : off;
   }
 }
 

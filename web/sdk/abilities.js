@@ -5,11 +5,6 @@ import { platform } from "./platform.js";
 /** Each asking waits for another thread. @type {WeakMap<object, string[]>} */
 const codecs = new WeakMap();
 
-/** The one kind of H.264 that a relay offers: Constrained Baseline, in fragments. */
-const H264 = "video/H264;level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f";
-/** @param {RTCRtpCodec} codec */
-const typeOf = ({ mimeType, sdpFmtpLine = "" }) => (/packetization-mode=1/.test(sdpFmtpLine) && /profile-level-id=42e0/i.test(sdpFmtpLine) ? H264 : mimeType);
-
 /**
  * @param {"RTCRtpReceiver" | "RTCRtpSender"} name
  * @param {string} type a MIME type
@@ -17,7 +12,7 @@ const typeOf = ({ mimeType, sdpFmtpLine = "" }) => (/packetization-mode=1/.test(
 function hasCodec(name, type) {
   const end = platform.webrtc[name];
   if (!end?.getCapabilities) return false;
-  if (!codecs.has(end)) codecs.set(end, ["audio", "video"].flatMap((kind) => end.getCapabilities(kind)?.codecs.map(typeOf) ?? []));
+  if (!codecs.has(end)) codecs.set(end, ["audio", "video"].flatMap((kind) => end.getCapabilities(kind)?.codecs.map(({ mimeType }) => mimeType) ?? []));
   return Boolean(codecs.get(end)?.includes(type));
 }
 
@@ -36,20 +31,6 @@ export const USES_LIBWEBRTC_SESSIONS = !("mozInnerScreenX" in globalThis);
  */
 const keepsReporting = () => "jitterBufferTarget" in (platform.webrtc.RTCRtpReceiver?.prototype ?? {});
 
-/** A device that takes longer to answer costs a join no more than this, and sends VP8. */
-const ANSWER_WITHIN_MS = 300;
-let savesPowerByH264 = false;
-/** @type {Promise<unknown> | undefined} */
-let asking;
-
-/** Resolves once the device has said whether it encodes H.264 efficiently, and VP8 not. See journal/h264.md. */
-export function askAboutEncoders() {
-  const efficient = async (/** @type {string} */ contentType) =>
-    (await globalThis.navigator.mediaCapabilities.encodingInfo({ type: "webrtc", video: { contentType, width: 1280, height: 720, bitrate: 1_500_000, framerate: 30 } })).powerEfficient;
-  const ask = async () => hasCodec("RTCRtpSender", H264) && (await efficient(H264)) && !(await efficient("video/VP8"));
-  return (asking ??= Promise.race([ask().catch(() => false), new Promise((resolve) => setTimeout(resolve, ANSWER_WITHIN_MS, false))]).then((yes) => (savesPowerByH264 = yes)));
-}
-
 /**
  * The abilities as the relay names them.
  * @param {boolean} transforms whether the worker runs
@@ -63,7 +44,6 @@ export function features(transforms) {
     // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.
     av1_camera: sendsAV1 && page?.isComputer(),
     av1_screen: sendsAV1 && !native && USES_LIBWEBRTC_SESSIONS, // Gecko obeys the level in the offer, and would shrink a large screen's text
-    h264: hasCodec("RTCRtpReceiver", H264), h264_camera: savesPowerByH264,
   };
   return Object.entries(able).flatMap(([name, yes]) => (yes ? name : [])).join();
 }

@@ -59,7 +59,7 @@ import { TutorCalls } from "./tutor.js";
  * @template {Seat} S
  * @typedef {object} Host
  * @property {new (self: boolean, emit: Emit, refresh: () => void) => S} Seat
- * @property {Promise<unknown>} [ready] a dial waits for it, since that says what we can do
+ * @property {Promise<void>} [ready] a dial waits for it, since that says what we can do
  * @property {(devices: Devices) => Devices} [outgoing] the tracks to publish in place of the devices' own
  * @property {(seats: S[]) => {faults: string[], measures: boolean}} [watch] how they play, for the lesson's report
  * @property {(microphones: RTCRtpReceiver[]) => Promise<object | undefined>} [playback] what it has counted since the last call

@@ -8,7 +8,7 @@ import { Upright } from "./devices/upright.js";
 import { LessonError } from "./errors.js";
 import { CameraStamps } from "./devices/stamps.js";
 import { keepsClockRunning } from "./devices/sound-sender.js";
-import { askAboutEncoders, PROCESSES_TRACKS } from "./abilities.js";
+import { PROCESSES_TRACKS } from "./abilities.js";
 import { runOn } from "./platform.js";
 import { timeArrivals } from "./rendering/cover.js";
 import { ElementSeat } from "./rendering/element-seat.js";
@@ -59,7 +59,7 @@ function pageHost({ publish, end }) {
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {
     Seat: ElementSeat,
-    ready: Promise.all([startWorker(), askAboutEncoders()]),
+    ready: startWorker(),
     outgoing(devices) {
       const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera), document: uprightPaper.replace(devices.document) });
       if (PROCESSES_TRACKS) stamps.follow(sent.camera);

@@ -13,9 +13,9 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {typeof SIZES[number]} Size */
 /** @typedef {{member: string, track: TrackSource, size: Size, cover?: boolean, buffer_ms?: number, half_size?: boolean}} View */
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean, half_size?: boolean}} Need */
-/** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean, unplayable?: boolean}} RosterTrack */
+/** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], may_add?: TrackSource[], waiting?: boolean, small_offset?: number}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string, video?: VideoSetting}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */

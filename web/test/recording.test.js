@@ -13,7 +13,6 @@ import { test } from "node:test";
 import { API, verifyWebhook } from "../sdk/server/index.js";
 import { chromium } from "./lib/browser.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { efficientH264 } from "./lib/h264.js";
 import { knownBug } from "./lib/known-bug.js";
 import { build, ENOUGH_CORES, run, scratch, sleep, tether, until } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
@@ -156,7 +155,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   const tabs = [];
   for (const [i, tone] of TONES.entries()) {
     const hash = new URLSearchParams([["token", members[i].token], ...members[i].urls.map((url) => ["url", url])]);
-    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}#${hash}`, i ? 2 : 8, [clapperboard, ...(i === 1 ? [efficientH264] : [])])); // AV1, H.264 and VP8
+    tabs.push(await Tab.open(browser, `${cluster.info.api}/?tone=${tone}#${hash}`, i ? 2 : 8, [clapperboard])); // the first sends AV1
     await tabs[i].click("#join");
   }
   await Promise.all(tabs.map(async (tab) => Promise.all([tab.plays(2), tab.isWarm()])));
@@ -194,7 +193,7 @@ test("a recording outlasts a relay and a recorder, and exports with sound and pi
   /** @type {{recordings: {start: string, length_ms: number, tracks: Track[]}[]}} */
   const { recordings: [{ start: began, length_ms, tracks }, ...others] } = JSON.parse(await command("manifest", id));
   assert.deepEqual([others, tracks.length, tracks[0].name], [[], 6, name]);
-  assert.deepEqual(new Set(tracks.flatMap(({ segments }) => segments.map(({ codec }) => codec))), new Set(["opus", "av1", "h264", "vp8"]));
+  assert.deepEqual(new Set(tracks.flatMap(({ segments }) => segments.map(({ codec }) => codec))), new Set(["opus", "av1", "vp8"]));
   await command("export", id, file);
   const probed = JSON.parse((await run("ffprobe", ["-v", "error", "-of", "json", "-show_streams", file])).stdout);
   assert.deepEqual(probed.streams.map((/** @type {Record<string, string>} */ s) => [s.codec_type, Math.abs(1000 * Number(s.duration) - length_ms) < 100]).sort(),

@@ -133,9 +133,6 @@ func (e *Endpoint) takeVideo(s *incoming, n int64, p *Packet) {
 		f.depacketizer = c.NewDepacketizer()
 		f.next.Codec, f.next.Timestamp, f.next.Data = c.Name, p.Timestamp, f.next.Data[:0]
 	}
-	if f.next.Codec == track.H264 && codec.H264.StartsKeyframe(p.Payload) { // behind a delimiter or an SEI
-		f.next.Keyframe = true
-	}
 	part, err := f.depacketizer.Unmarshal(p.Payload)
 	if err != nil || len(f.next.Data) > maxFrame {
 		e.stats.Malformed++

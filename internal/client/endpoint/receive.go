@@ -130,7 +130,7 @@ func (e *Endpoint) assemble(now time.Duration, s *incoming, n int64, p *Packet) 
 		*marks |= markEndsFrame
 	}
 	c := codec.Video(p.PayloadType)
-	if c == codec.VP8 && codec.StartsVP8Frame(p.Payload) { // the others mark only a frame's end
+	if c == codec.VP8 && codec.StartsVP8Frame(p.Payload) { // AV1 marks only a frame's end
 		*marks |= markStartsFrame
 	}
 	if c.StartsKeyframe(p.Payload) {

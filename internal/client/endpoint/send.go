@@ -61,7 +61,7 @@ func (e *Endpoint) historyTime(o *outgoing, n int64) time.Duration {
 	return keep
 }
 
-// WriteVideo queues one packet of at most MaxPayload bytes, for Tick to send.
+// WriteVideo queues one VP8 packet of at most MaxPayload bytes, for Tick to send.
 func (e *Endpoint) WriteVideo(now time.Duration, stream Stream, timestamp uint32, marker bool, payload []byte) {
 	if p := e.store(now, e.outgoingOf(stream), timestamp, payload); p != nil {
 		p.marker = marker

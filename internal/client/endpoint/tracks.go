@@ -35,7 +35,7 @@ func (e *Endpoint) publish(t track.Track) {
 		first := e.firstSeq()
 		o := &outgoing{stream: Stream{t.Source, i}, Encoding: encoding, codec: codec.Opus, oldest: first, unsent: first, next: first}
 		if t.Source.Video() {
-			o.codec, o.rtxIndex = codec.Named(t.Codec), e.randomSeq()
+			o.codec, o.rtxIndex = codec.VP8, e.randomSeq()
 			e.videos = append(e.videos, o)
 		} else {
 			o.copier = new(copier)

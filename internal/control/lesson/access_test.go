@@ -33,14 +33,10 @@ func newClass(t *testing.T, rules room.Rules, present ...string) *class {
 // enter joins a member who plays every format, unless they wait.
 func (c *class) enter(id string) {
 	member, _ := c.stored.Member(id)
-	c.enterWith(id, protocol.Features{RED: !member.Waiting, AV1: !member.Waiting, Messages: true})
-}
-
-func (c *class) enterWith(id string, features protocol.Features) {
-	member, _ := c.stored.Member(id)
 	ch := c.channel("laptop", time.Minute)
 	ch.Claims.Member, ch.Claims.Incarnation, ch.Join.Tracks = id, member.Incarnation, track.Plain
-	ch.Join.Features = features
+	ch.Join.Features.RED, ch.Join.Features.AV1 = !member.Waiting, !member.Waiting
+	ch.Join.Features.Messages = true
 	c.channels[id] = ch
 	c.a.Join(ch)
 	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })

@@ -42,7 +42,6 @@ func (l *Lesson) allowedFormats() negotiate.Formats {
 func (l *Lesson) applyFormats() bool {
 	allowed := l.allowedFormats()
 	changed := l.offers.Allow(allowed)
-	changed = l.offers.BarH264(l.barredH264()) || changed
 	return l.offers.KeepAV1(l.keptAV1(allowed)) || changed
 }
 

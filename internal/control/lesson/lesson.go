@@ -93,7 +93,6 @@ type Lesson struct {
 	hearing                hearing
 	withoutRED, withoutAV1 formatBar
 	vp8                    vp8Demand
-	withoutH264            h264Bar
 	announcement           announcement
 	deafness               deafness
 	steppedDown            uint64 // the epoch for which this relay last did

@@ -129,7 +129,6 @@ func (l *Lesson) takeAnswer(s *Session, sdp string) *protocol.Error {
 	_, expected := s.party.Describe(s.state)
 	sent, restarts := s.party.Sends(), s.party.AllowsICERestart()
 	before, _ := s.party.Tracks()
-	lackedH264 := s.party.LacksH264()
 	first, err := s.party.Answer(sdp)
 	published, offered := s.party.Tracks()
 	switch {
@@ -152,7 +151,7 @@ func (l *Lesson) takeAnswer(s *Session, sdp string) *protocol.Error {
 			other.applyViews()
 		}
 	}
-	if _, tracks := s.party.Describe(s.state); tracks != expected || lackedH264 != s.party.LacksH264() {
+	if _, tracks := s.party.Describe(s.state); tracks != expected {
 		l.sendRoster()
 	}
 	return nil

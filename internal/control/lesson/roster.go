@@ -82,7 +82,6 @@ func (s *Session) describe(member room.Member, to *Session, reaches bool) protoc
 	}
 	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
 	person.Tracks = to.party.Shown(person.Tracks)
-	s.hideUnplayable(&person, to)
 	person.State.Denials, person.State.Faults, person.State.Measures = track.Denials{}, 0, false
 	return person
 }

@@ -37,8 +37,6 @@ type Mirror struct {
 	NoAV1 bool `json:"no_av1,omitempty"`
 	// KeptAV1 has, by member, the encodings that NoAV1 does not apply to.
 	KeptAV1 map[string]track.Needs `json:"kept_av1,omitempty"`
-	// NoH264 lists the members whose cameras must do without that codec.
-	NoH264 []string `json:"no_h264,omitempty"`
 	// Tutors count as present. It is nil unless the room needs one.
 	Tutors []string `json:"tutors,omitzero"`
 	// Hearing lets the standby bill what the owner has not stored.
@@ -117,7 +115,6 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}
 	defer func() { l.hosting.busy = false }()
 	l.withoutRED.onOwner, l.withoutAV1.onOwner, l.vp8.keptOnOwner = m.NoRED, m.NoAV1, m.KeptAV1
-	l.withoutH264.onOwner = m.NoH264
 	l.hearing.Merge(m.Hearing)
 	l.reviewFormats()
 	l.followTutors(m.Tutors)

@@ -50,8 +50,6 @@ func (l *Lesson) lacksFor(join protocol.Join) *protocol.Error {
 	switch {
 	case join.Features.AESCM:
 		return l.lacks(aesCM)
-	case join.Features.H264Only:
-		return l.lacks(h264)
 	case slices.ContainsFunc(join.Tracks.Sources(), track.Source.Further):
 		return l.lacks(furtherSources)
 	}

@@ -22,7 +22,7 @@ func (l *Lesson) setViews(s *Session, views []protocol.View) {
 	if !slices.Equal(s.views, views) {
 		s.views = views
 		s.applyViews()
-		if s.lacksAV1() || s.party.LacksH264() {
+		if s.lacksAV1() {
 			l.reviewFormats()
 		}
 		l.announceSoon(offersDue)

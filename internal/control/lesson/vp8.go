@@ -13,8 +13,8 @@ import (
 // A member who lacks AV1 costs the class only the encodings that they are sent. See journal/mixed-codecs.md.
 
 const (
-	// codecAgainAfter spares a layout that follows the speaker an offer and a keyframe at each turn.
-	codecAgainAfter = 30 * time.Second
+	// av1AgainAfter spares a layout that follows the speaker an offer and a keyframe at each turn.
+	av1AgainAfter = 30 * time.Second
 	// Slides in VP8 freeze a third of the time on links under these rates. Such a link may
 	// not show itself while they are in AV1, so it is remembered for slowFor.
 	slowDownlinkBps, slowUplinkBps = 1_200_000, 1_000_000
@@ -45,7 +45,7 @@ func (l *Lesson) keptAV1(allowed negotiate.Formats) map[string]track.Needs {
 	if d.neededAt == nil {
 		d.neededAt = map[memberVideo]time.Time{}
 	}
-	maps.DeleteFunc(d.neededAt, func(_ memberVideo, at time.Time) bool { return l.since(at) >= codecAgainAfter })
+	maps.DeleteFunc(d.neededAt, func(_ memberVideo, at time.Time) bool { return l.since(at) >= av1AgainAfter })
 	if slices.ContainsFunc(l.sessions, (*Session).slowsClass) {
 		d.slowAt = l.now
 	}

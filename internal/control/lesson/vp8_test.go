@@ -35,7 +35,7 @@ func TestAMemberWhoLacksAV1CostsOnlyTheCamerasThatTheyShowLarge(t *testing.T) {
 		t.Errorf("with every tile large: %s", got)
 	}
 	c.a.setViews(ann, []protocol.View{{Member: "bob", Track: track.Camera, Size: track.Small}})
-	if soon, later := inAV1(c.a, codecAgainAfter/2), inAV1(c.a, codecAgainAfter); soon != "" || later != "bob/camera " {
+	if soon, later := inAV1(c.a, av1AgainAfter/2), inAV1(c.a, av1AgainAfter); soon != "" || later != "bob/camera " {
 		t.Errorf("with Bob's small: %q, and later %q", soon, later)
 	}
 	c.a.reviewFormats()
@@ -51,7 +51,7 @@ func TestAnObserverWhoLacksAV1CostsNoLargeCameraNorASlowClassItsSlides(t *testin
 	}
 	bob := &c.a.sessionOf("bob").sampled
 	bob.Short, bob.EstimateBps = true, 900_000
-	slow := inAV1(c.a, codecAgainAfter)
+	slow := inAV1(c.a, av1AgainAfter)
 	bob.Short = false
 	if eased := inAV1(c.a, slowFor/2); slow != "tom/camera tom/screen bob/camera " || eased != slow {
 		t.Errorf("with a slow student: %q, and once AV1 has eased that %q", slow, eased)

@@ -31,9 +31,8 @@ func (r *Room) KeepAV1(kept map[string]track.Needs) (changed bool) {
 
 // SentFormats is the formats of one publisher's media.
 type SentFormats struct {
-	RED  bool
-	AV1  track.Needs // the encodings in that codec
-	H264 bool        // of the large camera, which has the choice
+	RED bool
+	AV1 track.Needs // the encodings in that codec
 }
 
 // wantedAV1 returns the encodings that the party should send in AV1, and their m-lines.
@@ -61,8 +60,7 @@ func (p *Party) formatsDue() bool {
 func (p *Party) offerFormats() {
 	p.last.Uses, p.asked.RED = p.wantedUses(), p.wantsRED()
 	p.asked.AV1, p.last.AV1Mids = p.wantedAV1()
-	p.asked.H264, p.last.H264Mid = p.last.H264 == transport.Sent, slices.Index(p.config.Layout.Sources(), track.Camera)
-	p.sends = SentFormats{RED: p.sends.RED || p.asked.RED, AV1: p.sends.AV1 | p.asked.AV1, H264: p.sends.H264 || p.asked.H264}
+	p.sends = SentFormats{RED: p.sends.RED || p.asked.RED, AV1: p.sends.AV1 | p.asked.AV1}
 }
 
 // wantedUses is what the party's next offer should say of each format.
@@ -70,11 +68,9 @@ func (p *Party) wantedUses() transport.Uses {
 	features := p.config.Features
 	av1, _ := p.wantedAV1()
 	return transport.Uses{
-		RED:  use(features.RED, p.wantsRED()),
-		AV1:  use(features.AV1, av1 != 0),
-		H264: p.useOfH264(av1),
+		RED: use(features.RED, p.wantsRED()),
+		AV1: use(features.AV1, av1 != 0),
 
-		OnlyH264:       features.H264Only,
 		SendsREDAsOpus: p.convertsRED() && p.wantsRED(),
 	}
 }
@@ -115,24 +111,13 @@ func (p *Party) playable(offered protocol.Track, size track.Size) track.Size {
 	case from == nil || size == track.Off:
 	case !offered.ID.Video() && from.sends.RED && !features.TakesRED():
 		return track.Off
-	case p.Unplayable(from, offered.ID), p.lacked(from).Has(offered.ID, len(offered.Encodings)-1):
+	case features.AV1:
+	case from.sends.AV1.Has(offered.ID, len(offered.Encodings)-1):
 		return track.Off
-	case !p.lacked(from).Has(offered.ID, 0):
-	case features.Adaptive || size == track.Small:
+	case from.sends.AV1.Has(offered.ID, 0) && (features.Adaptive || size == track.Small):
 		return track.Small
-	default:
+	case from.sends.AV1.Has(offered.ID, 0):
 		return track.Off
 	}
 	return size
-}
-
-// lacked returns those of a publisher's encodings that may now be in a codec which the party cannot play.
-func (p *Party) lacked(from *Party) (encodings track.Needs) {
-	if !p.config.Features.AV1 {
-		encodings = from.sends.AV1
-	}
-	if from.sends.H264 && p.LacksH264() {
-		encodings = encodings.With(track.Camera, 0)
-	}
-	return encodings
 }

@@ -45,19 +45,17 @@ type Party struct {
 	seen     map[uint32]bool // the SSRCs of any offer so far
 	assumed  bool            // see AssumeAccepted
 	accepted []uint32        // of the last offer
-
-	declinedH264 bool
 }
 
 // Join adds a connection. The member's old one must have left.
 func (r *Room) Join(config Config) *Party {
-	p := &Party{config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
+	p := &Party{room: r, config: config, last: config.Transport, seats: firstSeats(config.Layout), seen: map[uint32]bool{}}
 	p.last.ReportRequests, p.last.Channel = config.Features.Reports, config.Features.Channel
 	p.last.PlayoutDelay = config.Features.PlayoutDelay && !config.Features.Reports // a packet has no room for both
 	for _, source := range config.Layout.Sources() {
 		p.last.Publish = append(p.last.Publish, codec.For(source).Name)
 	}
-	r.add(p)
+	r.parties = append(r.parties, p)
 	return p
 }
 
@@ -113,15 +111,14 @@ func (p *Party) Answer(sdp string) (first *transport.Answer, err error) {
 		return nil, ErrNoOffer
 	}
 	answer, err := transport.ParseAnswer(sdp, &p.last)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	switch p.declinedH264 = p.declinedH264 || answer.LacksH264; {
 	case p.first == nil:
 		if err := p.room.claim(p, p.config.Layout.Tracks(answer.Sent, p.last.Publish)); err != nil {
 			return nil, err
 		}
-		answer.LacksRED, answer.LacksH264 = !p.config.Features.TakesRED(), p.LacksH264()
+		answer.LacksRED = !p.config.Features.TakesRED()
 		p.first, first = answer, answer
 	case !continues(p.first, answer), answer.ICE != p.ice && p.restart != restartOffered:
 		return nil, ErrAnswerChanged

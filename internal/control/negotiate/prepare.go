@@ -1,12 +1,10 @@
 package negotiate
 
 // Prepare returns a party that is in no room yet, so it is offered nobody's tracks, and nobody is offered its own.
-func (r *Room) Prepare(config Config) *Party {
-	return (&Room{allowed: r.allowed, hasH264: r.hasH264, barredH264: r.barredH264}).Join(config)
-}
+func (r *Room) Prepare(config Config) *Party { return (&Room{allowed: r.allowed}).Join(config) }
 
 // Adopt is Join for a party from Prepare, before its first answer.
-func (r *Room) Adopt(p *Party) { r.add(p) }
+func (r *Room) Adopt(p *Party) { p.room, r.parties = r, append(r.parties, p) }
 
 // AwaitsFirstAnswer reports whether the party has answered no offer, and its last has this version.
 func (p *Party) AwaitsFirstAnswer(version int) bool {

@@ -29,14 +29,6 @@ type Room struct {
 	parties []*Party
 	allowed Formats
 	keptAV1 map[string]track.Needs
-
-	hasH264    bool // someone has come who may send it
-	barredH264 []string
-}
-
-func (r *Room) add(p *Party) {
-	p.room, r.parties = r, append(r.parties, p)
-	r.hasH264 = r.hasH264 || p.config.Features.H264Camera || p.config.Features.H264Only
 }
 
 func (r *Room) partyOf(member string) *Party {

@@ -30,11 +30,6 @@ type Features struct {
 	AV1       bool `json:"av1,omitempty"`
 	AV1Screen bool `json:"av1_screen,omitempty"`
 	AV1Camera bool `json:"av1_camera,omitempty"`
-	// H264 says that it plays that codec, and H264Camera that it would rather send its camera in it than in VP8.
-	// H264Only says that it sends every video in it, so that whoever lacks it sees none of them.
-	H264       bool `json:"h264,omitempty"`
-	H264Camera bool `json:"h264_camera,omitempty"`
-	H264Only   bool `json:"h264_only,omitempty"`
 	// MoreSources says that it knows the further sources, and ignores any that it does not.
 	MoreSources bool `json:"more_sources,omitempty"`
 	// AESCM says that it may lack AES-GCM.
@@ -58,14 +53,13 @@ func (f *Features) byName() map[string]*bool {
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
 		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
 		"says_all": &f.SaysAll, "messages": &f.Messages, "denials": &f.Denials,
-		"h264": &f.H264, "h264_camera": &f.H264Camera, "h264_only": &f.H264Only,
 		"more_sources": &f.MoreSources, "aes_cm": &f.AESCM, "playout_delay": &f.PlayoutDelay,
 	}
 }
 
-// plays is the part that a plain client may have too: what it receives, copies of its sound, and its one codec.
+// plays is the part that a plain client may have too: what it receives, and copies of its sound.
 func (f Features) plays() Features {
-	return Features{RED: f.RED, Copies: f.Copies, AV1: f.AV1, H264: f.H264, H264Only: f.H264Only, Messages: f.Messages, Denials: f.Denials}
+	return Features{RED: f.RED, Copies: f.Copies, AV1: f.AV1, Messages: f.Messages, Denials: f.Denials}
 }
 
 func (f Features) addTo(query url.Values, parameter string) {

@@ -102,8 +102,6 @@ type TrackStatus struct {
 	ID      track.Source `json:"id"`
 	Source  track.Source `json:"source"` // what it shows now
 	Sending bool         `json:"sending"`
-	// Unplayable, in place of Sending, says that it is in a format which the viewer lacks.
-	Unplayable bool `json:"unplayable,omitempty"`
 }
 
 // TrackStatuses is a list of them. It is no slice, so that a Person can be compared with ==.

@@ -57,11 +57,8 @@ func WithPayloadType(payloadType uint8) *Codec {
 
 // Video returns the codec of a video's packet, original or resent. A track may change it under one SSRC.
 func Video(payloadType uint8) *Codec {
-	switch payloadType {
-	case AV1.PayloadType, AV1.RTXPayloadType:
+	if payloadType == AV1.PayloadType || payloadType == AV1.RTXPayloadType {
 		return AV1
-	case H264.PayloadType, H264.RTXPayloadType:
-		return H264
 	}
 	return VP8
 }

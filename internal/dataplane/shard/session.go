@@ -211,7 +211,7 @@ func (s *Session) join() {
 		ID: s.config.ID, Tutor: s.config.Tutor, Records: s.config.Records, Tracks: s.published, Offered: s.offered, UplinkBps: s.uplinkBps, Downlink: s.downlink,
 		Numbering: s.numbering, Epoch: s.epoch,
 		Output: output{s}, UnreportedAudio: s.answer.UnreportedAudio, CompoundRTCP: s.answer.CompoundRTCP,
-		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, PlaysH264: !s.answer.LacksH264, LacksRED: s.answer.LacksRED,
+		ReportsOnRequest: s.answer.ReportsOnRequest, PlaysAV1: s.answer.AV1, LacksRED: s.answer.LacksRED,
 	})
 	if s.keys.Send.CM {
 		peer.UseCM()

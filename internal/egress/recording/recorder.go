@@ -78,7 +78,7 @@ func Record(ctx context.Context, config Config) (Stats, error) {
 	r := newRecorder(config)
 	sockets := &network{lacksScreen: func(member string) { r.locked(func(now time.Time) { r.session.lackScreen(now, member) }) }}
 	lesson, err := client.New(client.Config{
-		URLs: config.URLs, Token: config.Token, TLS: config.TLS, MoreSources: true, PlaysH264: true,
+		URLs: config.URLs, Token: config.Token, TLS: config.TLS, MoreSources: true,
 		OnFrame:  func(f *client.Frame) { r.locked(func(time.Time) { r.session.add(f) }) },
 		OnPeople: r.onPeople, OnStatus: r.onStatus,
 	}, sockets)

@@ -47,16 +47,13 @@ type trackID struct {
 	source track.Source
 }
 
-// segmentLayout is the number, the start, the length, the codec and size, Key and Follows as 0 or 1, and the container.
-const segmentLayout = "%06d_%d_%dms_%s_%dx%d_k%df%d.%s"
+// segmentLayout is the number, the start, the length, the codec and size, and Key and Follows as 0 or 1.
+const segmentLayout = "%06d_%d_%dms_%s_%dx%d_k%df%d.webm"
 
 func (s *Segment) name(session string, id trackID) string {
-	bit, container := map[bool]int{true: 1}, "webm"
-	if s.Codec == track.H264 {
-		container = "mkv"
-	}
+	bit := map[bool]int{true: 1}
 	return session + archive.Escape(id.member) + "/" + string(id.source) + "/" +
-		fmt.Sprintf(segmentLayout, s.number, s.From, s.Until-s.From, s.Codec, s.Width, s.Height, bit[s.Key], bit[s.Follows], container)
+		fmt.Sprintf(segmentLayout, s.number, s.From, s.Until-s.From, s.Codec, s.Width, s.Height, bit[s.Key], bit[s.Follows])
 }
 
 // parseSegment reads a name in a session's folder.
@@ -68,7 +65,7 @@ func parseSegment(session, name string) (id trackID, s Segment, ok bool) {
 	var key, follows int
 	spaced := strings.NewReplacer("_", " ", "%06d", "%d")
 	_, err := fmt.Sscanf(strings.ReplaceAll(parts[2], "_", " "), spaced.Replace(segmentLayout),
-		&s.number, &s.From, &s.Until, &s.Codec, &s.Width, &s.Height, &key, &follows, new(string))
+		&s.number, &s.From, &s.Until, &s.Codec, &s.Width, &s.Height, &key, &follows)
 	s.File, s.Until, s.Key, s.Follows = name, s.From+s.Until, key == 1, follows == 1
 	id = trackID{archive.Unescape(parts[0]), track.Source(parts[1])}
 	return id, s, err == nil && id.source.Known() && s.name(session, id) == name

@@ -184,7 +184,7 @@ func (s *session) add(f *client.Frame) {
 	} else {
 		at = max(at, c.segment.From+c.frames[len(c.frames)-1].at)
 	}
-	c.frames = append(c.frames, frame{at - c.segment.From, f.Keyframe, asStored(f.Codec, f.Data)})
+	c.frames = append(c.frames, frame{at - c.segment.From, f.Keyframe, bytes.Clone(f.Data)})
 	c.segment.Until, c.broken = at+length, false
 }
 

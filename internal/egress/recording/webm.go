@@ -42,9 +42,6 @@ func headerOf(codec track.Codec, keyframe []byte) (h header, err error) {
 		h.Width, h.Height = int(binary.LittleEndian.Uint16(keyframe[sizeAt:])&sizeBits), int(binary.LittleEndian.Uint16(keyframe[sizeAt+2:])&sizeBits)
 		return h, nil
 	}
-	if codec == track.H264 {
-		return h264Header(keyframe)
-	}
 	var units av1.Bitstream
 	if err := units.Unmarshal(keyframe); err != nil {
 		return h, err
@@ -71,17 +68,13 @@ type container struct {
 func (h header) write(w io.Writer, lengthMS int64) error {
 	const videoTrack, audioTrack = 1, 2
 	entry := webm.TrackEntry{TrackNumber: 1, TrackUID: 1, TrackType: videoTrack, CodecPrivate: h.private}
-	entry.CodecID = map[track.Codec]string{track.Opus: "A_OPUS", track.VP8: "V_VP8", track.AV1: "V_AV1", track.H264: "V_MPEG4/ISO/AVC"}[h.Codec]
+	entry.CodecID = map[track.Codec]string{track.Opus: "A_OPUS", track.VP8: "V_VP8", track.AV1: "V_AV1"}[h.Codec]
 	if h.Codec == track.Opus {
 		entry.TrackType, entry.Audio = audioTrack, &webm.Audio{SamplingFrequency: 48_000, Channels: 2}
 	} else {
 		entry.Video = &webm.Video{PixelWidth: uint64(h.Width), PixelHeight: uint64(h.Height)}
 	}
-	kind := *webm.DefaultEBMLHeader
-	if h.Codec == track.H264 { // WebM is Matroska with fewer codecs
-		kind.DocType = "matroska"
-	}
-	return ebml.Marshal(&container{&kind, webm.SegmentStream{
+	return ebml.Marshal(&container{webm.DefaultEBMLHeader, webm.SegmentStream{
 		Info:   webm.Info{TimecodeScale: 1_000_000, MuxingApp: "ebml-go", WritingApp: "Brightrelay", Duration: float64(lengthMS)},
 		Tracks: webm.Tracks{TrackEntry: []webm.TrackEntry{entry}},
 	}}, w)

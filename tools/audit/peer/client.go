@@ -33,7 +33,6 @@ type Habits struct {
 	Odd          bool // Sends CSRCs, padding, and packets with no extension.
 	Plain        bool // Leaves out the tracks parameter, as the Go client does by default.
 	Shares       bool // Also sends a screen's sound and a document, on the m-lines that a relay adds for them.
-	H264         bool // Sends its videos in that codec. Every client plays it.
 	Muted        Muted
 	// Patient, if it is set, says when not to give up a silent owner, as the smallest client never does.
 	Patient func() bool

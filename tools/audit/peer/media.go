@@ -102,15 +102,8 @@ func (m *media) addSenders() (err error) {
 	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, "audio", nil); err != nil {
 		return err
 	}
-	m.video, err = m.addSender(m.videoCodec(), "video", &m.keyWanted)
+	m.video, err = m.addSender(webrtc.MimeTypeVP8, "video", &m.keyWanted)
 	return err
-}
-
-func (m *media) videoCodec() string {
-	if m.habits.H264 {
-		return webrtc.MimeTypeH264
-	}
-	return webrtc.MimeTypeVP8
 }
 
 // addSharing takes both m-lines at once, since one state has asked for them.
@@ -118,7 +111,7 @@ func (m *media) addSharing() (err error) {
 	if m.screen, err = m.addSender(webrtc.MimeTypeOpus, screenAudio, nil); err != nil {
 		return err
 	}
-	if m.paper, err = m.addSender(m.videoCodec(), document, &m.paperKeyWanted); err != nil {
+	if m.paper, err = m.addSender(webrtc.MimeTypeVP8, document, &m.paperKeyWanted); err != nil {
 		return err
 	}
 	sound, paper := m.screen.GetParameters().Encodings[0], m.paper.GetParameters().Encodings[0]

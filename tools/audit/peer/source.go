@@ -53,18 +53,6 @@ func (p part) write(payload []byte) {
 	}
 }
 
-// writeH264 makes it one NAL unit (RFC 6184) instead: a keyframe's first is a parameter set, and the rest are slices.
-func (p part) writeH264(payload []byte) {
-	switch p.write(payload); {
-	case p.key && p.index == 0:
-		payload[0] = 0x67
-	case p.key:
-		payload[0] = 0x65
-	default:
-		payload[0] = 0x41
-	}
-}
-
 // source writes one stream of random bytes.
 type source struct {
 	track    *webrtc.TrackLocalStaticRTP
@@ -123,10 +111,6 @@ func (s *source) speak(ctx context.Context) {
 func (s *source) film(ctx context.Context, bps int, keyWanted func() bool) {
 	var frame uint32
 	var lastKey time.Time
-	write := part.write
-	if s.track.Codec().MimeType == webrtc.MimeTypeH264 {
-		write = part.writeH264
-	}
 	Every(ctx, time.Second/framesPerSecond, func() {
 		size := bps / 8 / framesPerSecond * (70 + rand.N(60)) / 100
 		key := time.Since(lastKey) >= keyframeSpacing && (keyWanted() || frame == 0)
@@ -137,7 +121,7 @@ func (s *source) film(ctx context.Context, bps int, keyWanted func() bool) {
 		count := size/maxPayload + 1
 		for index := range count {
 			payload := s.payload(max(size/count, labelEnd))
-			write(part{frame, uint8(index), uint8(count), key}, payload)
+			part{frame, uint8(index), uint8(count), key}.write(payload)
 			s.send(payload, index == count-1)
 		}
 		s.header.Timestamp += 90_000 / framesPerSecond

@@ -228,7 +228,7 @@ func (t *tap) open(datagram []byte, ours bool) (_ record.Packet, number uint16) 
 		return garbled, 0
 	}
 	var packet record.Packet
-	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || codec == h264 || t.offered[ssrcOf(plain)] {
+	if codec := plain[1] &^ markerBit; codec == t.codecs.opus || codec == t.codecs.vp8 || t.offered[ssrcOf(plain)] {
 		packet = t.codecs.describe(plain)
 	} else {
 		t.early[len(t.log.Received)] = slices.Clone(plain)

@@ -15,7 +15,6 @@ const (
 	extensionBit  = 0x10
 	markerBit     = 0x80
 	transportID   = 5
-	h264, h264RTX = 106, 105 // As docs/protocol.md has them. A packet may come before the offer that lists them.
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -95,11 +94,7 @@ func (c *codecs) describeAs(packet []byte, media uint32, isRTX bool) record.Pack
 		if size < 2 {
 			return record.Packet{Kind: record.Garbled}
 		}
-		original := c.vp8
-		if packet[1]&^markerBit == h264RTX {
-			original = h264
-		}
-		packet[1] = packet[1]&markerBit | original
+		packet[1] = packet[1]&markerBit | c.vp8
 		copy(packet[2:4], packet[payload:])
 		binary.BigEndian.PutUint32(packet[8:], media)
 		packet = slices.Delete(packet, payload, payload+2)

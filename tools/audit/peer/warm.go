@@ -242,12 +242,9 @@ func (c *warm) keepStandbys(owner *session) bool {
 func (c *warm) open(url string) {
 	query, id := "standbys=1", ""
 	if c.Habits.Plain {
-		query += "&plays=messages,h264"
+		query += "&plays=messages"
 	} else {
-		query += "&tracks=microphone,camera&features=messages,more_sources,h264"
-	}
-	if c.Habits.H264 {
-		query += ",h264_only"
+		query += "&tracks=microphone,camera&features=messages,more_sources"
 	}
 	if held := c.connections[c.relayAt[url]]; held != nil {
 		id = held.id

@@ -29,7 +29,6 @@ import { Voice } from "./voice.js";
  * @typedef {object} TrackFields
  * @property {TrackSource} source
  * @property {boolean} sending
- * @property {boolean} unplayable it is on, in a format that this device lacks
  * @property {boolean} paused the relay holds it back, because your link is too slow
  * @property {(size: Size | "auto") => void} view says how large you show it
  */
@@ -109,7 +108,7 @@ export class Seat {
     this.ids = new Map(listed.map((track) => [track.source, track.id]));
     const changes = PUBLISHABLE.map((source) => {
       const track = listed.find((track) => track.source === source);
-      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), unplayable: Boolean(track?.unplayable), paused: Boolean(track && paused?.has(track.id)) });
+      return assign(this.person.tracks[source], { sending: Boolean(track?.sending), paused: Boolean(track && paused?.has(track.id)) });
     });
     const videoPaused = this.person.tracks[screen ? "screen" : "camera"].paused;
     const speaking = !audioMuted && this.size("microphone") !== "off" && this.#voice.speaking;
@@ -209,7 +208,6 @@ export class Seat {
     return {
       source,
       sending: false,
-      unplayable: false,
       paused: false,
       view: (size) => {
         if (size !== "auto" && !SIZES.includes(size)) throw new TypeError(`a size is off, small, large or auto, not ${size}`);

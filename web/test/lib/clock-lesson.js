@@ -3,7 +3,6 @@
 import { chromium } from "./browser.js";
 import { join, watchFrameCallbacks } from "./clock-page.js";
 import { browserFor, clusterFor } from "./fixtures.js";
-import { efficientH264, lackingH264 } from "./h264.js";
 import { likeSafari } from "./like-safari.js";
 import { withoutChannel } from "./sockets.js";
 import { sleep, until } from "./support.js";
@@ -111,7 +110,6 @@ export async function school(t) {
     const tab = await Tab.open(browser, `${cluster.info.api}/operator`, cores, [watchFrameCallbacks, ...(options?.channel ? [] : [withoutChannel])]); // it only lends its origin, and has made no Lesson
     await tab.page.evaluate(() => document.querySelectorAll("link[rel=stylesheet]").forEach((link) => link.remove()));
     if (options?.safari) await tab.page.evaluate(likeSafari);
-    if (options?.h264) await tab.page.evaluate({ efficient: efficientH264, lacking: lackingH264 }[options.h264]);
     await tab.page.evaluate(join, { urls, token, epoch, ...options });
     return tab;
   }

@@ -2,7 +2,7 @@
 
 /** @import { Lesson } from "../../sdk/index.js" */
 /** @typedef {{captured: number, lines: number, width: number}} Shown */
-/** @typedef {{camera?: boolean, screen?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean, h264?: "efficient" | "lacking", channel?: boolean, skewMs?: number}} Options */
+/** @typedef {{camera?: boolean, screen?: boolean, hint?: string, rows?: number, policy?: string, safari?: boolean, channel?: boolean, skewMs?: number}} Options */
 
 /**
  * Runs in a page, and joins. Its camera draws the time since `epoch` as rows of 24 bars, and with `screen` is shared as one. AV1 now and then leaves a block
