@@ -152,7 +152,7 @@ func (n *node) start() (err error) {
 	}
 	n.engine, err = shard.Start(shard.Config{
 		Shards: n.Shards, Listen: n.mediaListen, Advertise: n.mediaAdvertise, FastPath: n.FastPath, Logger: n.log,
-		DedicatedCores: n.DedicatedCores, Network: capacity.Network{Streams: n.Capacity, BitsPerSecond: 1e6 * float64(n.Bandwidth)},
+		Network: capacity.Network{Streams: n.Capacity, BitsPerSecond: 1e6 * float64(n.Bandwidth)},
 	})
 	if errors.Is(err, shard.ErrFastPath) {
 		return fmt.Errorf("--fast-path: %w", err)

@@ -49,9 +49,6 @@ type Settings struct {
 	PeerAdvertise string `env:"PEER_ADVERTISE" group:"Cluster" placeholder:"HOST:PORT" help:"Default: the address above, or its port on the network of --store-members."`
 	// Capacity can only lower what the relay measures of its processors. Set it to keep a relay smaller than its machine: journal/capacity.md.
 	Capacity int `env:"CAPACITY" group:"Cluster" help:"The most outgoing video streams, a dead neighbour's share included. Default: what the relay finds that it can carry."`
-	// DedicatedCores lets a relay of a cluster admit up to 29% more. It is off since on shared cores a death may then pause
-	// videos. Turn it on where no other guest or program runs on them: journal/dedicated-cores.md.
-	DedicatedCores bool `env:"DEDICATED_CORES" group:"Cluster" help:"No other guest or program takes time from this node's cores, so it keeps no reserve for that, and admits more."`
 	// Bandwidth keeps the relay from overrunning its link. It cannot measure what a cloud allows it: journal/zones.md.
 	Bandwidth      int            `env:"BANDWIDTH" group:"Cluster" placeholder:"MBIT/S" help:"What this node may send. It admits lessons, and pauses videos, to stay within that. Default: no bound."`
 	MaxConnections int            `env:"MAX_CONNECTIONS" group:"Cluster" default:"40000" help:"WebSockets that this node accepts."`

@@ -86,7 +86,6 @@ func approach[T ~float64](mean *T, value T, elapsed, constant time.Duration) {
 type Estimator struct {
 	cores, shards float64
 	full          float64 // the share of the cores that new lessons may fill
-	survived      float64 // and that a death may
 	usual         float64 // a price, which outlasts the lessons that taught it
 	settled       float64 // the booked streams of pairs, over learnsIn
 	lasting       Usage   // over lullLasts
@@ -97,11 +96,8 @@ type Estimator struct {
 // NewEstimator returns one for so many shards, which share so many cores.
 func NewEstimator(cores float64, shards int) *Estimator {
 	full := min(targetBusy, 1-leastLeft/max(1, cores))
-	return &Estimator{cores: cores, shards: float64(shards), full: full, survived: survivedBusy, usual: full / priorStreams}
+	return &Estimator{cores: cores, shards: float64(shards), full: full, usual: full / priorStreams}
 }
-
-// Dedicate keeps nothing for others who may take the cores. A death may then bring the full load, as a zone's loss may.
-func (e *Estimator) Dedicate() { e.survived = e.full }
 
 // Bounds are counts of outgoing video streams.
 type Bounds struct {
@@ -139,7 +135,7 @@ func (e *Estimator) Bounds(now time.Duration, u Usage, booked Lessons) Bounds {
 		return max(0, int(math.Round(booked.Streams+mix*((busy*e.cores-spent)/(price*forwarded)-awaited))))
 	}
 	return Bounds{
-		Capacity: streamsAt(takeoverBusy, least), Survivable: streamsAt(e.survived, max(least, e.dearest)), Limit: streamsAt(e.full, least),
+		Capacity: streamsAt(takeoverBusy, least), Survivable: streamsAt(survivedBusy, max(least, e.dearest)), Limit: streamsAt(e.full, least),
 		Affords: u.asPairs() + (takeoverBusy*e.cores-max(u.CPU, least*u.asPairs()))/max(price, least),
 	}
 }

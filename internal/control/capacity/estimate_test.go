@@ -343,24 +343,6 @@ func TestWhatIsAdmittedInAFastSpellLosesNoVideoInADeathOnCoresThatOthersTakeAThi
 	knownbug.Over(t, "time-that-others-take", "the share of video that is shed", 1-s.carried(), 0, 0.25)
 }
 
-func TestOnDedicatedCoresADeathBringsTheFullLoadAndLosesNoVideo(t *testing.T) {
-	const price, withSignalling = 0.003, 1.15
-	for _, peers := range []float64{2, 4, 16} {
-		r := newRelay(4, price)
-		r.Dedicate()
-		for range 1200 {
-			if r.wait(Window); r.booked.Streams+2 <= float64(r.bounds.Survivable)*peers/(peers+1) {
-				r.offer(1, 2, Window)
-			}
-		}
-		load := (r.cpu() + price*r.playing.asPairs()/peers) / 4
-		s := newShard(withSignalling * load)
-		if s.play(10 * time.Second); s.changes > 0 || load < 0.95*targetBusy || load > 1.02*targetBusy {
-			t.Errorf("with %v peers, a load of %.2f makes %d changes", peers, load, s.changes)
-		}
-	}
-}
-
 func TestVerySlowCoresAreNotPricedAsFasterOnes(t *testing.T) {
 	for _, price := range []float64{1.5 * mostPrice, 3 * mostPrice} {
 		r := newRelay(1, price)

@@ -26,9 +26,7 @@ type Config struct {
 	FastPath []string
 	// Network bounds what all shards send together.
 	Network capacity.Network
-	// DedicatedCores says that nothing else takes time from them.
-	DedicatedCores bool
-	Logger         *slog.Logger
+	Logger  *slog.Logger
 }
 
 // RoomConfig describes a room on this relay.

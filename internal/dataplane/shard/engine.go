@@ -87,9 +87,6 @@ func newEngine(config Config) (*Engine, error) {
 	e.joins.line.Patient = true
 	e.placement = newPlacement(config.Shards)
 	e.estimator = capacity.NewEstimator(e.cores, config.Shards)
-	if config.DedicatedCores {
-		e.estimator.Dedicate()
-	}
 	e.valve.Network = config.Network
 	e.knock = transport.NewCredentials()
 	for i := range config.Shards {
