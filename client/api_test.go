@@ -55,7 +55,7 @@ func TestEachCallOfTheAPIWorksWhileItsFirstNodeIsDead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	all := []client.Source{client.Microphone, client.Camera, client.Screen, client.Document}
+	all := []client.Source{client.Microphone, client.Camera, client.Screen}
 	if len(rooms) != 2 || rooms[1].Members[0].Version == "" || !reflect.DeepEqual(rooms[1].Members, []client.Member{{ID: "s", Name: "Zoë", Role: client.Student, MayPublish: all, Waiting: new(false), Version: rooms[1].Members[0].Version}}) {
 		t.Errorf("the rooms are %+v", rooms)
 	}

@@ -229,7 +229,7 @@ func (c *Client) SetTrackState(state TrackState) {
 	c.mail.Post(func() {
 		c.state = new(c.outgoing.lastState()) // two calls may post in the other order than they set
 		c.sayWishes()
-		for _, video := range track.Videos {
+		for _, video := range []Source{Camera, Screen} {
 			if !old.Sends(video) && state.Sends(video) {
 				c.wantKeyframes(video)
 			}

@@ -34,7 +34,7 @@ type Config struct {
 	// has one video: the screen while they share one, and else the camera. Programs written for
 	// one video would mix the two up. Set it if yours reads Packet.Stream: journal/tracks.md.
 	AllTracks bool
-	// MoreSources is AllTracks with each member's ScreenAudio and Document too, and any source of a later release. Programs written
+	// MoreSources is AllTracks with each member's ScreenAudio too, and any source of a later release. Programs written
 	// for one sound of each member would mix the two up. Set it if yours tells sounds apart by their Stream.
 	MoreSources bool
 	// NoVideo turns everyone's videos Off as they come, for a program that only listens.
@@ -130,7 +130,7 @@ func (s Status) String() string {
 type (
 	// Person is a connected member: Member, Name, Role, State, Tracks, Waiting, and what they are Denied.
 	Person = protocol.Person
-	// TrackState has the fields AudioMuted, VideoMuted, Screen, ScreenAudio and Document.
+	// TrackState has the fields AudioMuted, VideoMuted, Screen and ScreenAudio.
 	TrackState = protocol.State
 	// Quality has a Level ("good", "fair", "poor" or "unknown"), and the figures behind it.
 	Quality = protocol.Quality

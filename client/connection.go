@@ -212,7 +212,7 @@ func (c *connection) startMedia() {
 	c.endpoint = endpoint.New(endpoint.Config{
 		Tracks: c.tracks, Output: c, Encoder: encoder{c}, ProbesTail: !conduct.Browser, StampsSound: !conduct.Browser,
 		Records: records, AudioWait: client.config.AudioWait,
-		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen), DocumentBps: client.fullBitrate(Document),
+		CameraBps: client.fullBitrate(Camera), ScreenBps: client.fullBitrate(Screen),
 		Adapts: client.config.OnBitrate != nil || client.config.OnTrackBitrate != nil, Browser: conduct.Browser, ReportsOnRequest: conduct.ReportsOnRequest,
 		FirstSeq: conduct.FirstSeq, Quirks: conduct.Quirks, Seed: cmp.Or(conduct.Seed, rand.Uint64()) + client.made,
 	})

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/paths"
@@ -34,7 +33,7 @@ func (c *Client) chooseCopies(report *protocol.Quality) {
 	}
 	was := c.copying.sound
 	own := linkOf(report.Recent, report.RTTMillis, report.UplinkEstimateBps)
-	if !slices.ContainsFunc(c.published, Source.Video) {
+	if c.encodings(Camera)+c.encodings(Screen) == 0 {
 		own.LimitBps = 0 // the estimate only follows a voice, and no picture competes with it
 	}
 	c.copying = copying{listeners: listeners, sound: was.Next(own, len(links), func(yield func(*paths.Listener, *paths.Link) bool) {

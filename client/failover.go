@@ -9,7 +9,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -144,7 +143,7 @@ func (c *Client) goLive() {
 	if c.config.OnRelay != nil {
 		c.config.OnRelay(media.relay, c.epoch)
 	}
-	for _, video := range track.Videos {
+	for _, video := range []Source{Camera, Screen} {
 		if bps := media.endpoint.Target(video); bps > 0 {
 			c.setBitrate(video, bps)
 		}

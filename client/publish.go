@@ -31,7 +31,7 @@ func (c *Client) WriteVideoPacket(timestamp uint32, marker bool, payload []byte)
 	return c.write(queued{stream: Stream{Track: Camera}, timestamp: timestamp, marker: marker}, payload)
 }
 
-// WriteStream is WriteVideo for any encoding of the camera, the screen or the document.
+// WriteStream is WriteVideo for any encoding of the camera or the screen.
 func (c *Client) WriteStream(stream Stream, timestamp uint32, frame []byte) error {
 	if err := c.checkVideo(stream); err != nil {
 		return err
@@ -40,7 +40,7 @@ func (c *Client) WriteStream(stream Stream, timestamp uint32, frame []byte) erro
 	return nil
 }
 
-// WriteStreamPacket is WriteVideoPacket for any encoding of the camera, the screen or the document.
+// WriteStreamPacket is WriteVideoPacket for any encoding of the camera or the screen.
 func (c *Client) WriteStreamPacket(stream Stream, timestamp uint32, marker bool, payload []byte) error {
 	if err := c.checkVideo(stream); err != nil {
 		return err
@@ -102,8 +102,8 @@ type outgoing struct {
 	mu         sync.Mutex
 	open       bool // there is a connection to send on
 	state      TrackState
-	onAt       [len(track.Denials{})]time.Duration // when each of track.Sources was last switched on
-	payloaders map[Stream]*codecs.VP8Payloader     // each numbers its own pictures
+	onAt       [3]time.Duration                // when each of track.Sources was last switched on
+	payloaders map[Stream]*codecs.VP8Payloader // each numbers its own pictures
 	packets    []queued
 	payloads   []byte
 }

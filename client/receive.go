@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
@@ -56,8 +55,8 @@ func (c *Config) playsAV1() bool { return c.OnPacket == nil || c.AllFormats }
 // RequestKeyframe asks for a keyframe of a member's video, for a program that has dropped frames. The client
 // asks by itself after a loss. Every viewer pays for a keyframe, so the relay grants few.
 func (c *Client) RequestKeyframe(member string, video Source) error {
-	if !slices.Contains(track.Videos[:], video) {
-		return fmt.Errorf("%q is not camera, screen or document", video)
+	if video != Camera && video != Screen {
+		return fmt.Errorf("%q is not camera or screen", video)
 	}
 	c.mail.Post(func() {
 		if c.live == nil {

@@ -28,8 +28,6 @@ const (
 	Screen     = track.Screen
 	// ScreenAudio is the sound of what a screen shows. It needs the permission for the Screen.
 	ScreenAudio = track.ScreenAudio
-	// Document is a second camera, for a paper. It has one encoding.
-	Document = track.Document
 )
 
 // The sizes.
@@ -88,9 +86,9 @@ func (c *Client) encodings(source Source) (count int) {
 
 func (c *Client) fullBitrate(video Source) int {
 	switch {
-	case video == Camera && (c.encodings(Camera) > 0 || !slices.ContainsFunc(c.published, Source.Detailed)):
+	case video == Camera && (c.encodings(Camera) > 0 || c.encodings(Screen) == 0):
 		return cmp.Or(c.config.VideoBitrate, DefaultVideoBitrate)
-	case video.Detailed() && c.encodings(video) > 0:
+	case video == Screen && c.encodings(Screen) > 0:
 		return cmp.Or(c.config.ScreenBitrate, DefaultVideoBitrate)
 	}
 	return 0
@@ -120,7 +118,7 @@ func (c *Client) SetView(member string, source Source, size Size) error {
 		return fmt.Errorf("a view needs a member, and the size large, small or off, not %q and %q", member, size)
 	}
 	views := []protocol.View{{Member: member, Track: source, Size: size, Cover: cover}}
-	if c.layout() == track.Plain && source.Video() && !source.Further() {
+	if c.layout() == track.Plain && source.Video() {
 		// The one video is whichever of the two the member sends.
 		views = []protocol.View{{Member: member, Track: Camera, Size: size}, {Member: member, Track: Screen, Size: size}}
 	}

@@ -34,7 +34,7 @@ type membersAdd struct {
 	memberArgs
 	Name       *string     `help:"The name that others see."`
 	Role       *room.Role  `enum:"tutor,student,observer,assistant" help:"One of tutor, student, observer and assistant. A new member is a student. A change to a tutor needs it."`
-	MayPublish *sourceList `placeholder:"SOURCES" help:"Some of microphone,camera,screen,document, or none. A new member may publish all four."`
+	MayPublish *sourceList `placeholder:"SOURCES" help:"Some of microphone,camera,screen, or none. A new member may publish all three."`
 	Waiting    *bool       `negatable:"" help:"Keep them in the waiting room."`
 }
 
@@ -65,7 +65,7 @@ func (l *sourceList) sources() []track.Source {
 
 type membersAllow struct {
 	memberArgs
-	Sources sourceList `arg:"" help:"Some of microphone,camera,screen,document, or none."`
+	Sources sourceList `arg:"" help:"Some of microphone,camera,screen, or none."`
 }
 
 func (m membersAllow) Run(parent *membersCommand) error {
@@ -129,7 +129,7 @@ func printMembers(w io.Writer, members ...api.Member) {
 	fmt.Fprintln(w, "MEMBER\tROLE\tNAME\tMAY PUBLISH\tWAITING")
 	for _, m := range members {
 		if m.MayPublish == nil { // the cluster's version has no permissions
-			m.MayPublish = track.Sources[:3]
+			m.MayPublish = track.Sources
 		}
 		fmt.Fprintf(w, "%s\t%s\t%q\t%s\t%t\n", m.ID, m.Role, m.Name, track.NewLayout(m.MayPublish...), m.Waiting != nil && *m.Waiting)
 	}

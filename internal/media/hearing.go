@@ -3,6 +3,8 @@ package media
 import (
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // silentAfter is longer than the gaps that are ordinary on a mobile link.
@@ -29,5 +31,5 @@ func (p *Peer) watchHearing(now time.Duration) {
 
 // steady reports whether the stream should bring many packets a second.
 func (s *stream) steady() bool {
-	return !s.id.Detailed() && !s.off && !s.voice.paused && s.source.Sending() && s.up.needs.Has(s.id, s.rank())
+	return s.id != track.Screen && !s.off && !s.voice.paused && s.source.Sending() && s.up.needs.Has(s.id, s.rank())
 }

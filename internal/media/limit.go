@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media/allocate"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // VideoLimit is how far a relay that is short of CPU has lowered a room's videos. Audio always flows.
@@ -14,7 +15,7 @@ const (
 	AllVideo      VideoLimit = iota
 	SmallStudents            // students' cameras are small
 	SmallCameras             // all cameras are
-	TutorVideo               // and students' are paused, which leaves the tutor's and any screen or document
+	TutorVideo               // and students' are paused, which leaves the tutor's and any screen
 	NoVideo
 )
 
@@ -30,7 +31,7 @@ func (l VideoLimit) ceiling(of *stream) allocate.Rung {
 	switch tutor := of.source.Tutor(); {
 	case l == NoVideo:
 		return allocate.Paused
-	case of.id.Detailed() || l == AllVideo || l == SmallStudents && tutor:
+	case of.id == track.Screen || l == AllVideo || l == SmallStudents && tutor:
 		return allocate.Top
 	case l == TutorVideo && !tutor:
 		return allocate.Paused

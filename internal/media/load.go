@@ -2,6 +2,8 @@ package media
 
 import (
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // A relay's work goes by packets. These are the shares of each kind of stream in the 220
@@ -41,7 +43,7 @@ func (s *stream) addLoads(now time.Duration, loads *Loads) {
 	weight := largeLoad
 	if s.small {
 		weight = smallLoad
-	} else if s.id.Detailed() {
+	} else if s.id == track.Screen {
 		weight = max(screenLoad, largeLoad*s.source.ShareOfUsual())
 	}
 	for limit := range NoVideo {

@@ -63,7 +63,7 @@ func (u *uplink) addStreams(tracks []track.Track) {
 		offered, _ := track.Find(p.config.Offered, t.Source)
 		for i, e := range t.Encodings {
 			s := &stream{
-				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, screen: t.Source.Detailed(), codec: codec.Named(t.Codec),
+				up: u, id: t.Source, video: t.Source.Video(), small: i > 0, screen: t.Source == track.Screen, codec: codec.Named(t.Codec),
 				ssrc: e.SSRC, rtx: e.RTX, offeredRTX: offered.Encodings[i].RTX, resumesAt: p.config.Numbering.published[e.SSRC],
 				packets: p.room.history.NewLog(), source: allocate.NewSource(t.Source, i > 0, p.config.Tutor),
 			}

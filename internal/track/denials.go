@@ -1,18 +1,15 @@
 package track
 
-import (
-	"encoding/json"
-	"time"
-)
+import "time"
 
 // Denials counts, in the order of Sources, how often a member has lost or regained the permission for each. The source must be off
 // at both. Unlike the permission itself, a count still shows a mute to a client that was away until after it was lifted.
-type Denials [4]uint32
+type Denials [3]uint32
 
 // DenialsAt is the least that a count is after a loss at that time. So a count dates the last loss, and passes those that a store has lost.
 func DenialsAt(at time.Time) Denials {
 	seconds := uint32(at.Unix())
-	return Denials{seconds, seconds, seconds, seconds}
+	return Denials{seconds, seconds, seconds}
 }
 
 // Plus counts one more for each source of a set.
@@ -46,7 +43,7 @@ func (d Denials) RaisedTo(other Denials, of SourceSet) Denials {
 }
 
 // Unlocks has, in the order of Sources, when a member last regained the permission for each, in Unix milliseconds.
-type Unlocks [4]int64
+type Unlocks [3]int64
 
 // With dates some sources anew. No date goes back.
 func (u Unlocks) With(regained SourceSet, at time.Time) Unlocks {
@@ -66,17 +63,4 @@ func (u Unlocks) After(at time.Time) (set SourceSet) {
 		}
 	}
 	return set
-}
-
-// MarshalJSON leaves out the document's count while it is zero.
-func (d Denials) MarshalJSON() ([]byte, error) { return marshalBySource(d) }
-
-// MarshalJSON leaves out the document's date while it is zero.
-func (u Unlocks) MarshalJSON() ([]byte, error) { return marshalBySource(u) }
-
-func marshalBySource[T uint32 | int64](values [4]T) ([]byte, error) {
-	if values[3] == 0 {
-		return json.Marshal(values[:3])
-	}
-	return json.Marshal(values[:])
 }

@@ -20,8 +20,8 @@ const (
 // MaxEncodings is how many a video may have: one for a large tile, and one for a small one.
 const MaxEncodings = 2
 
-// MaxStreams is the most encodings of one person: a microphone, a camera, a screen with its sound, and a document.
-const MaxStreams = 3 + 2*MaxEncodings
+// MaxStreams is the most encodings of one person: a microphone, a camera, and a screen with its sound.
+const MaxStreams = 2 + 2*MaxEncodings
 
 // NewLayout returns the layout with these m-lines.
 func NewLayout(sources ...Source) Layout {
@@ -56,7 +56,7 @@ func (l Layout) Check() error {
 		switch encodings[source]++; {
 		case !source.Known():
 			return fmt.Errorf("%.20q is not one of %q", source, Publishable)
-		case source != Camera && source != Screen && encodings[source] > 1:
+		case !source.Video() && encodings[source] > 1:
 			return fmt.Errorf("a %s has only one encoding", source)
 		case encodings[source] > MaxEncodings:
 			return fmt.Errorf("a %s has at most %d encodings", source, MaxEncodings)

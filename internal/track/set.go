@@ -9,7 +9,7 @@ import (
 type SourceSet uint8
 
 // AllSources has each of Sources.
-const AllSources SourceSet = 0b10111
+const AllSources SourceSet = 1<<3 - 1
 
 // SetOf leaves out any name that is not Known.
 func SetOf(sources ...Source) (set SourceSet) {

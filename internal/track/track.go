@@ -16,27 +16,19 @@ const (
 	Screen     Source = "screen"
 	// ScreenAudio is the sound of what a screen shows.
 	ScreenAudio Source = "screen_audio"
-	// Document is a second camera, which shows a paper.
-	Document Source = "document"
 )
 
 // Sources lists those that have a permission of their own.
-var Sources = []Source{Microphone, Camera, Screen, Document}
+var Sources = []Source{Microphone, Camera, Screen}
 
 // Publishable lists them all. Sets have a bit for each in this order, so a new one goes last.
-var Publishable = [...]Source{Microphone, Camera, Screen, ScreenAudio, Document}
-
-// Videos lists those that give pictures.
-var Videos = [...]Source{Camera, Screen, Document}
+var Publishable = [...]Source{Microphone, Camera, Screen, ScreenAudio}
 
 // Known reports whether the source is Publishable.
 func (s Source) Known() bool { return slices.Contains(Publishable[:], s) }
 
 // Video reports whether the source gives pictures.
 func (s Source) Video() bool { return s != Microphone && s != ScreenAudio }
-
-// Detailed reports whether the source is there to be read. It keeps its sharpness, and goes before any face.
-func (s Source) Detailed() bool { return s == Screen || s == Document }
 
 // Permission is the one of Sources that a member needs to publish this.
 func (s Source) Permission() Source {

@@ -54,7 +54,6 @@
 
 ## Bugs in audio and video
 
-- [At 15% loss on a slow device, a paper can stay near one frame a second](paper-stalls-under-loss.md) for a minute. †
 - [On lossy TURN, Chromium misses 2 to 6% of the speech](../stale-sound.md#a-buffer-for-overtaken-frames), where it missed up to 3% at more delay. †
 - [On TURN at 15% loss, a student reconnects every few minutes](lossy-bond-ends-the-session.md), with up to 6 s of silence. Allow UDP. †
 - [Behind a policer of 100 kbit/s on a lossy link](voice-behind-a-policer.md), 6% of the sound is late.

@@ -39,8 +39,6 @@ type api struct {
 	clocks *sync.Map
 	// steady is shared by every change and read, and held while the store is rebuilt.
 	steady *sync.RWMutex
-	// documents says that members have that permission.
-	documents bool
 }
 
 func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error) {
@@ -56,7 +54,7 @@ func newAPI(urls []string, keys string, recorder *record.Recorder) (*api, error)
 	config.RootCAs.AppendCertsFromPEM(authority)
 	key, _, _ := strings.Cut(string(lines), "\n")
 	client := &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}
-	return &api{urls, key, keys, config, client, recorder, &sync.Map{}, &sync.RWMutex{}, false}, nil
+	return &api{urls, key, keys, config, client, recorder, &sync.Map{}, &sync.RWMutex{}}, nil
 }
 
 // call returns the status and the body, or zero if there was no answer.

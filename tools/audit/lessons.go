@@ -153,7 +153,7 @@ func (s *school) enter(l *lesson, member string, habits peer.Habits, random *ran
 		habits.Plain = random.IntN(4) == 0 || habits.Plain
 	}
 	habits.Plain = habits.Plain && !l.sharing
-	// The first who can sends a screen's sound and a document too, and in a moderated lesson all do.
+	// The first who can sends a screen's sound too, and in a moderated lesson all do.
 	shared := slices.ContainsFunc(l.present(), func(other *seat) bool { return other.Habits.Shares })
 	habits.Shares = s.sharing && !habits.Plain && (!shared || l.moderated)
 	access, compress := link.New(s.wires, shape, random.Uint64()), random.IntN(4) != 0

@@ -14,7 +14,7 @@ import (
 // so that every fault meets such changes. Their clients take no notice. Nobody in them is timed.
 var moderatedKind = kind{size: 3, videoBPS: 100_000, moderated: true}
 
-// sharingKind is that of one more, in which a screen's sound and a document are locked. In the others, chance often leaves nobody to send or hear one.
+// sharingKind is that of one more, in which a screen's sound is locked. In the others, chance often leaves nobody to send or hear one.
 var sharingKind = kind{size: 2, videoBPS: 100_000, moderated: true, sharing: true}
 
 // assistant is one more member of each, where the cluster has that role. Its client sends video all the same.
@@ -29,7 +29,6 @@ func (s *school) prepareModerated() error {
 	}
 	s.api.recorder.Edit(func(r *record.Record) { r.MessagesDue = true })
 	s.sharing = cluster.Version >= 4
-	s.api.documents = s.sharing
 	for number := range (len(s.lessons) + 2) / 3 {
 		l := &lesson{kind: moderatedKind, room: fmt.Sprint(s.prefix, "moderated", number)}
 		l.plain = 2 * (number % 2)
@@ -51,7 +50,7 @@ func (l *lesson) moderatedValues(version int, random *rand.Rand) map[string]reco
 	values := l.firstValues(random)
 	if version >= 4 {
 		values[assistant] = numberedName(4)
-		values[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, NoScreen: true, NoDocument: true, Assistant: true}}
+		values[assistant+record.LimitsSuffix] = record.Value{Limits: record.Limits{NoVideo: true, NoScreen: true, Assistant: true}}
 	}
 	return values
 }
@@ -79,13 +78,12 @@ func (s *school) openModerated() {
 func (s *school) moderate(l *lesson, member string, role record.Limits, random *rand.Rand) {
 	turns := []record.Limits{{NoAudio: true}, {}, {Waiting: true}, {}, {NoVideo: true}, {Waiting: true}, {NoAudio: true, NoVideo: true}, {}}
 	if l.sharing {
-		turns = []record.Limits{{NoScreen: true, NoVideo: true}, {}, {NoScreen: true, NoDocument: true}, {NoAudio: true, NoDocument: true}, {Waiting: true}}
+		turns = []record.Limits{{NoScreen: true}, {}, {NoScreen: true}, {NoAudio: true}, {Waiting: true}}
 	}
 	for turn := random.IntN(len(turns)); s.ctx.Err() == nil; turn++ {
 		sleep(s.ctx, pick(random, between(random, 0, 300), between(random, 1000, 4000), between(random, 1000, 4000)))
 		limits := turns[turn%len(turns)]
 		limits.NoVideo, limits.NoScreen, limits.Assistant = limits.NoVideo || role.NoVideo, limits.NoScreen || role.NoScreen, role.Assistant
-		limits.NoDocument = limits.NoDocument || role.NoDocument
 		s.change(l, member+record.LimitsSuffix, record.Value{Limits: limits}) // a rebuild must bring back the latest
 	}
 }
@@ -96,12 +94,12 @@ type permissions struct {
 	Waiting    bool     `json:"waiting"`
 }
 
-func permissionsFor(limits record.Limits, documents bool) permissions {
-	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo, "screen": limits.NoScreen, "document": limits.NoDocument || !documents}
-	return permissions{slices.DeleteFunc([]string{"microphone", "camera", "screen", "document"}, func(source string) bool { return denied[source] }), limits.Waiting}
+func permissionsFor(limits record.Limits) permissions {
+	denied := map[string]bool{"microphone": limits.NoAudio, "camera": limits.NoVideo, "screen": limits.NoScreen}
+	return permissions{slices.DeleteFunc([]string{"microphone", "camera", "screen"}, func(source string) bool { return denied[source] }), limits.Waiting}
 }
 
-func (p permissions) limits(role string, documents bool) record.Limits {
+func (p permissions) limits(role string) record.Limits {
 	denied := func(source string) bool { return p.MayPublish != nil && !slices.Contains(p.MayPublish, source) }
-	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), NoScreen: denied("screen"), NoDocument: documents && denied("document"), Waiting: p.Waiting, Assistant: role == "assistant"}
+	return record.Limits{NoAudio: denied("microphone"), NoVideo: denied("camera"), NoScreen: denied("screen"), Waiting: p.Waiting, Assistant: role == "assistant"}
 }

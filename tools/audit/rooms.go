@@ -20,10 +20,10 @@ func numberedBudget(n int) record.Value {
 }
 
 // callFor gives the call that sets a budget, deletes a room, or adds, limits or removes a member.
-func (a *api) callFor(room, key string, value record.Value) (method, path string, body any) {
+func callFor(room, key string, value record.Value) (method, path string, body any) {
 	path = "rooms/" + room
 	if member, ok := strings.CutSuffix(key, record.LimitsSuffix); ok {
-		return http.MethodPatch, path + "/members/" + member, permissionsFor(value.Limits, a.documents)
+		return http.MethodPatch, path + "/members/" + member, permissionsFor(value.Limits)
 	}
 	switch absent := (value == record.Value{}); {
 	case key == record.BudgetKey && absent:
@@ -38,7 +38,7 @@ func (a *api) callFor(room, key string, value record.Value) (method, path string
 
 // write repeats a change, and reports whether it was acknowledged.
 func (a *api) write(ctx context.Context, room, key string, value record.Value) bool {
-	method, path, body := a.callFor(room, key, value)
+	method, path, body := callFor(room, key, value)
 	write := a.attempt(ctx, method, path, body, false)
 	a.note(write, room, map[string]record.Value{key: value}, nil)
 	return write.Acked != 0
@@ -125,7 +125,7 @@ func (a *api) read(ctx context.Context, url, room string) (state roomState, ok b
 	read.Owner, read.Values[record.BudgetKey] = state.Owner, record.Value{Budget: state.Budget}
 	for _, member := range state.Members {
 		read.Values[member.ID] = record.Value{Name: member.Name}
-		read.Values[member.ID+record.LimitsSuffix] = record.Value{Limits: member.limits(member.Role, a.documents)}
+		read.Values[member.ID+record.LimitsSuffix] = record.Value{Limits: member.limits(member.Role)}
 	}
 	a.recorder.Edit(func(r *record.Record) {
 		r.Reads = append(r.Reads, read)

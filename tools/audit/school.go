@@ -52,7 +52,7 @@ type school struct {
 	// moderated lessons take part in no operation of a script, and draw from random numbers of their own.
 	moderated  []*lesson
 	moderation *rand.Rand
-	// sharing says that the cluster's version has a screen's sound and documents.
+	// sharing says that the cluster's version has a screen's sound.
 	sharing bool
 
 	mu    sync.Mutex

@@ -37,7 +37,7 @@ func (s *school) startStrays() error {
 func (a *api) stray(ctx context.Context, url, room, key string, count int) {
 	a.steady.RLock()
 	write := record.Write{Room: room, Key: key, Value: numberedName(count), Began: a.recorder.Now()}
-	method, path, body := a.callFor(room, key, write.Value)
+	method, path, body := callFor(room, key, write.Value)
 	if key == record.BudgetKey {
 		write.Value = numberedBudget(count)
 		path, body = "rooms/"+room, map[string]any{"budget": write.Value.Budget}

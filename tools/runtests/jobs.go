@@ -60,7 +60,6 @@ var seconds = map[string]int{
 	"node web/test/withdrawn.test.js":    60,
 	"node web/test/repair.test.js":       60,
 	"node web/test/choice.test.js":       60,
-	"node web/test/document.test.js":     45,
 	"go internal/control/bills":          50,
 	"go internal/store (timed)":          40,
 }

@@ -1,9 +1,6 @@
 import { load, save } from "./saved.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
-/** @import { Permission } from "../sdk/protocol.js" */
-
-const SETTERS = /** @type {const} */ ({ microphone: "setMicrophone", camera: "setCamera", document: "setDocument" });
 
 /** What the person has chosen for a device. The buttons, the lists and the next load of the page go by this, and not by what is open. */
 export class Choice extends EventTarget {
@@ -18,7 +15,7 @@ export class Choice extends EventTarget {
 
   /**
    * @param {Lesson} lesson
-   * @param {Permission} device
+   * @param {"microphone" | "camera" | "screen"} device
    * @param {(error: unknown) => void} report
    */
   constructor(lesson, device, report) {
@@ -34,14 +31,14 @@ export class Choice extends EventTarget {
   }
 
   /**
-   * Does what they chose before a reload. A first visit starts with the device on. A paper is shown only at a press of its button.
+   * Does what they chose before a reload. A first visit starts with the device on.
    * @param {Promise<unknown>} ready until then it is only shown as starting
    */
   async resume(ready) {
     const { on, id } = load(this.#device, { on: true, id: "" }, { on: false, id: "" });
     this.#ask(false); // or the id would switch it on
     this.pick(id);
-    if (!on || this.#device === "document") return;
+    if (!on) return;
     this.on = true;
     this.#calls++;
     this.#tell();
@@ -70,7 +67,7 @@ export class Choice extends EventTarget {
   async #ask(source, undo) {
     const lesson = this.#lesson;
     this.#calls++;
-    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[SETTERS[this.#device]](source);
+    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source);
     this.#tell();
     try {
       await asked;

@@ -1,11 +1,9 @@
 import { LessonError } from "../sdk/index.js";
-import { isDetailed } from "../sdk/sources.js";
 import { Choice } from "./choice.js";
 import { element, find, percent, rate } from "./dom.js";
-import { deviceName, deviceProblem } from "./messages.js";
+import { deviceProblem } from "./messages.js";
 
 /** @import { Lesson, Quality } from "../sdk/index.js" */
-/** @import { Permission } from "../sdk/protocol.js" */
 
 /** Two reports are overdue by then. */
 const QUALITY_LASTS_MS = 5000;
@@ -67,10 +65,8 @@ export function setUpControls(lesson, overlay, observes) {
   const microphone = toggle(lesson, "microphone", ["Mute", "Unmute"]);
   const camera = toggle(lesson, "camera", ["Stop video", "Start video"]);
   toggle(lesson, "screen", ["Stop sharing", "Share"]);
-  const paper = toggle(lesson, "document", ["Hide paper", "Paper"]);
-  paper.resume(observes);
 
-  const lists = [list(lesson, "camera", camera), list(lesson, "document", paper), list(lesson, "microphone", microphone)];
+  const lists = [list(lesson, "camera", camera), list(lesson, "microphone", microphone)];
   find("#open-settings", HTMLElement).addEventListener("click", async () => {
     const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
     for (const fill of lists) fill(devices);
@@ -117,28 +113,26 @@ function setUpOverlay(lesson, open) {
 
 /**
  * @param {Lesson} lesson
- * @param {Permission} device
+ * @param {"microphone" | "camera" | "screen"} device
  * @param {[string, string]} labels while on, and while off
  */
 function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
   const choice = new Choice(lesson, device, showDeviceProblem);
   let wasLive = false;
-  let stopped = false; // by the last lock
   const show = () => {
     if (lesson.devices[device] && !wasLive) showProblem(device, ""); // it may come back by itself
     if (device === "screen" && !choice.on) showProblem("screen_audio", "");
     wasLive = Boolean(lesson.devices[device]);
     const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
     if (observes) showProblem(device, "");
-    else if (allowed && button.disabled) showProblem(device, device === "document" && !stopped ? "" : `You may use your ${deviceName(device)} again. It stays off until you press its button.`);
-    else if (!allowed && !button.disabled) showProblem(device, isDetailed(device) && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
-    if (!button.disabled) stopped = choice.on;
+    else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);
+    else if (!allowed && !button.disabled) showProblem(device, device === "screen" && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
     button.disabled = !allowed;
     button.hidden = observes || (device === "screen" && !navigator.mediaDevices?.getDisplayMedia);
     find("span", HTMLElement, button).textContent = allowed ? labels[choice.on ? 0 : 1] : "Locked";
     find("small", HTMLElement, button).hidden = !choice.starting;
-    if (isDetailed(device)) button.classList.toggle("is-on", choice.on);
+    if (device === "screen") button.classList.toggle("is-on", choice.on);
     else button.classList.toggle("is-off", !choice.on);
   };
   button.addEventListener("click", () => {
@@ -153,7 +147,7 @@ function toggle(lesson, device, labels) {
 /**
  * Wires a list of devices. It shows the one in use, or while none is, the one that was picked.
  * @param {Lesson} lesson
- * @param {Exclude<Permission, "screen">} device
+ * @param {"microphone" | "camera"} device
  * @param {Choice} choice
  * @returns {(devices: MediaDeviceInfo[]) => void} fills it
  */
@@ -168,7 +162,7 @@ function list(lesson, device, choice) {
   choice.addEventListener("change", show);
   return (devices) => {
     // Ids are hidden until the device is allowed.
-    const named = devices.filter(({ kind, deviceId }) => deviceId && kind === (device === "microphone" ? "audioinput" : "videoinput"));
+    const named = devices.filter(({ kind, deviceId }) => deviceId && kind === (device === "camera" ? "videoinput" : "audioinput"));
     select.replaceChildren(...named.map(({ deviceId, label }) => element("option", { value: deviceId }, label)));
     select.append(element("option", { value: "", hidden: true }, "The default"));
     show();

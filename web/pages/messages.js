@@ -8,8 +8,6 @@ const DEVICE_PROBLEMS = {
   busy: "Your $ didn't start. Close other apps that use it, then press its button below.",
   unsupported: "This browser can't use the $ on this page.",
   forbidden: "Your tutor has turned your $ off.",
-  document_busy: "Your $ didn't start. A phone or a tablet may have only one camera on: press Stop video, then Paper.",
-  document_unavailable: "This classroom can't show a paper yet. Hold it up to your camera instead.",
   screen_audio_unavailable: "This classroom can't share sound yet. The others see your screen, but don't hear it.",
   screen_forbidden: "Your tutor has stopped your screen sharing.",
   screen_denied: "Nothing was shared. If you did pick a screen, allow this browser to record it in your system's settings.",
@@ -43,13 +41,10 @@ const ENDINGS = {
   local_network_denied: { title: "Your browser blocks this lesson", advice: "Allow this site to use your local network, in the site's settings. Then try again.", retry: true },
 };
 
-/** @param {string} device */
-export const deviceName = (device) => (device === "document" ? "camera for paper" : device);
-
 /** @param {string} code such as camera_denied */
 export function deviceProblem(code) {
   const [device, problem] = code.split("_");
-  return (DEVICE_PROBLEMS[code] ?? DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", deviceName(device));
+  return (DEVICE_PROBLEMS[code] ?? DEVICE_PROBLEMS[problem] ?? DEVICE_PROBLEMS.busy).replace("$", device);
 }
 
 /**
@@ -68,6 +63,5 @@ export function ending(code, at) {
  */
 export function callProblem(code, name) {
   if (code === "pending") return `The change for ${name} is saved, but may not have reached everyone yet.`;
-  if (code === "cluster_version") return `This classroom can't make that change for ${name} yet.`;
   return `The change for ${name} didn't go through. Please try again. (${code})`;
 }

@@ -9,7 +9,7 @@ import { callProblem } from "./messages.js";
 /** @import { Lesson, Person } from "../sdk/index.js" */
 /** @import { Hands } from "./hands.js" */
 
-const LABELS = { microphone: "Microphone", camera: "Camera", screen: "Screen", document: "Paper" };
+const LABELS = { microphone: "Microphone", camera: "Camera", screen: "Screen" };
 const ENDS_SOON_MINUTES = 5;
 /** Longer than a double click, and than it takes to see that a button has moved. */
 const SETTLE_MS = 700;

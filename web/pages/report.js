@@ -21,7 +21,7 @@ const ENDS = {
 };
 
 /** @type {Record<string, string>} */
-const CAUSES = { camera: "large cameras", thumbnail: "thumbnails", cover: "covers", screen: "screens and documents", audio: "sound", resend: "resends", probe: "probes" };
+const CAUSES = { camera: "large cameras", thumbnail: "thumbnails", cover: "covers", screen: "screens", audio: "sound", resend: "resends", probe: "probes" };
 
 /** @type {Chart[]} */
 const CHARTS = [

@@ -1,4 +1,3 @@
-import { isDetailed } from "../sdk/sources.js";
 import { find } from "./dom.js";
 import { Speaker } from "./speaker.js";
 
@@ -61,21 +60,21 @@ export class Tile {
   watch() {
     const [{ source, sending, paused }, now] = [this.track, performance.now()];
     if (this.person.self || !sending || paused || document.hidden || !this.#video.requestVideoFrameCallback) this.#frameAt = now;
-    const stalled = now - this.#frameAt > STALLED_AFTER_MS[isDetailed(source) ? "screen" : "camera"];
+    const stalled = now - this.#frameAt > STALLED_AFTER_MS[source === "screen" ? "screen" : "camera"];
     Object.assign(find(".stalled", HTMLElement, this.root), { hidden: !stalled, textContent: `No new picture for ${Math.floor((now - this.#frameAt) / 1000)} s` });
   }
 
   update() {
     const { name, self, role, speaking, audioMuted, quality } = this.person;
     const { source, sending, paused } = this.track;
-    const [screen, paper] = [source === "screen", source === "document"];
+    const screen = source === "screen";
     const shown = name || (self ? "You" : "Guest");
-    for (const [style, on] of Object.entries({ self, screen, document: paper, speaking: speaking && !paper, silent: audioMuted && !this.#choices?.microphone.on })) {
+    for (const [style, on] of Object.entries({ self, screen, speaking, silent: audioMuted && !this.#choices?.microphone.on })) {
       this.root.classList.toggle(style, on);
     }
     const part = (/** @type {string} */ selector) => find(selector, HTMLElement, this.root);
     part(".name").textContent = self && name ? `${name} (you)` : shown;
-    part(".badge").textContent = paper ? "Paper" : role === "tutor" ? "Tutor" : role === "assistant" ? "Assistant" : "";
+    part(".badge").textContent = role === "tutor" ? "Tutor" : role === "assistant" ? "Assistant" : "";
     Object.assign(part(".link"), { textContent: self ? "" : LINKS[quality], className: `link ${quality}` }); // one's own has a meter
     part(".initial").textContent = [...shown][0].toUpperCase();
     part(".cover").hidden = sending && !paused;
@@ -84,17 +83,15 @@ export class Tile {
   }
 }
 
-/** Lays out the tiles. The latest screen or paper to be shared, or a tile that was tapped since, is shown large. With neither, a class shows its speaker large. */
+/** Lays out the tiles. The latest screen to be shared, or a tile that was tapped since, is shown large. With neither, a class shows its speaker large. */
 export class Grid {
   /** @type {Map<Person, Tile>} */
   tiles = new Map();
   /** @type {Map<Person, Tile>} the cameras of those whose own tile shows a screen */
   #cameras = new Map();
-  /** @type {Map<Person, Tile>} */
-  #papers = new Map();
   /** @type {Tile | undefined} */
   #pinned;
-  /** @type {Tile[]} those of the others that show a screen or a paper */
+  /** @type {Tile[]} those of the others that show a screen */
   #screens = [];
   #speaker = new Speaker();
   /** @type {Tile | undefined} */
@@ -121,32 +118,24 @@ export class Grid {
 
   /** @param {Person} person */
   update(person) {
-    const { camera, document: paper } = person.tracks;
-    this.#keep(this.#cameras, person, person.screen && camera.sending ? camera : undefined);
-    this.#keep(this.#papers, person, paper.sending ? paper : undefined);
-    for (const tiles of [this.tiles, this.#cameras, this.#papers]) tiles.get(person)?.update();
+    const { camera } = person.tracks;
+    if (!person.screen || !camera.sending) {
+      this.#drop(this.#cameras, person);
+    } else if (!this.#cameras.has(person)) {
+      this.#cameras.set(person, this.#place(new Tile(person, camera)));
+    }
+    for (const tiles of [this.tiles, this.#cameras]) tiles.get(person)?.update();
     this.#layOut();
   }
 
   /** @param {Person} person */
   remove(person) {
-    for (const tiles of [this.tiles, this.#cameras, this.#papers]) this.#drop(tiles, person);
+    for (const tiles of [this.tiles, this.#cameras]) this.#drop(tiles, person);
     this.#layOut();
   }
 
   get #all() {
-    return [...this.tiles.values(), ...this.#cameras.values(), ...this.#papers.values()];
-  }
-
-  /**
-   * Gives a person a further tile for as long as there is a track for it.
-   * @param {Map<Person, Tile>} tiles
-   * @param {Person} person
-   * @param {Track | undefined} track
-   */
-  #keep(tiles, person, track) {
-    if (!track) this.#drop(tiles, person);
-    else if (!tiles.has(person)) tiles.set(person, this.#place(new Tile(person, track)));
+    return [...this.tiles.values(), ...this.#cameras.values()];
   }
 
   /** @param {Tile} tile */
@@ -182,7 +171,7 @@ export class Grid {
 
   #layOut() {
     const tiles = this.#all;
-    const screens = tiles.filter(({ person, track }) => isDetailed(track.source) && !person.self);
+    const screens = tiles.filter(({ person, track }) => track.source === "screen" && !person.self);
     const begun = screens.filter((tile) => !this.#screens.includes(tile));
     const pinnedEnded = this.#screens.some((tile) => tile === this.#pinned && !screens.includes(tile));
     if (begun.length > 0 || pinnedEnded) this.#pinned = undefined;

@@ -7,7 +7,7 @@ import { SMALL } from "./devices/publisher.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
 import { People } from "./people/people.js";
-import { isToken, SOURCES } from "./protocol.js";
+import { isToken } from "./protocol.js";
 import { TutorCalls } from "./tutor.js";
 
 /** @import { Source } from "./devices/devices.js" */
@@ -252,14 +252,6 @@ export class LessonCore extends Emitter {
   }
 
   /**
-   * Shows a paper through a second camera, beside the first. `true` takes the one last chosen, or else one that faces away.
-   * @param {Source<MediaTrack>} source
-   */
-  setDocument(source) {
-    return this.#set("document", source);
-  }
-
-  /**
    * Sends what `effect` makes of a device's track, and never that track itself. It is called again after each mute, lock and
    * change of device, until `null` ends it. If it fails, the device goes off.
    * @param {TrackSource} source
@@ -309,9 +301,8 @@ export class LessonCore extends Emitter {
    * @param {{only?: Permission}} [options] changes that source alone, and leaves the others as they are by then
    */
   async allow(id, sources, { only } = {}) {
-    if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera, screen and document");
-    const named = sources.filter((source) => only === undefined || source === only || !SOURCES.includes(source)); // a node refuses one that it lacks
-    await this.#tutorCalls.make("PATCH", id, { may_publish: named }, only === undefined ? "" : `?${new URLSearchParams({ only })}`);
+    if (!Array.isArray(sources)) throw new LessonError("invalid", "sources must be an array out of microphone, camera and screen");
+    await this.#tutorCalls.make("PATCH", id, { may_publish: [...sources] }, only === undefined ? "" : `?${new URLSearchParams({ only })}`);
   }
 
   /**

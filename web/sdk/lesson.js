@@ -55,13 +55,12 @@ function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
   runOn({ page: { isComputer, blank: () => new Blank(), peakOf, watchPicture, timeArrivals } });
   const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(), new Upright(publish), new CameraStamps()];
-  const uprightPaper = new Upright(publish);
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {
     Seat: ElementSeat,
     ready: startWorker(),
     outgoing(devices) {
-      const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera), document: uprightPaper.replace(devices.document) });
+      const sent = stills.replace({ ...devices, camera: upright.replace(devices.camera) });
       if (PROCESSES_TRACKS) stamps.follow(sent.camera);
       return sent;
     },

@@ -2,12 +2,12 @@
 
 export const PROTOCOL = "brightrelay.v1";
 /** Those that have a permission of their own. sources.js has them all. */
-export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen", "document"]);
+export const SOURCES = /** @type {const} */ (["microphone", "camera", "screen"]);
 export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 
 /** @typedef {{id: string, url: string}} Relay */
 /** @typedef {{epoch: number, revision?: number, owner: Relay, standbys?: Relay[]}} Route */
-/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, screen_audio?: boolean, document?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
+/** @typedef {{audio_muted?: boolean, video_muted?: boolean, screen?: boolean, screen_audio?: boolean, small_camera?: boolean, told?: boolean, denials?: number[], faults?: string[], measures?: boolean, exact_camera?: boolean, steady_sound?: boolean}} MediaState */
 /** @typedef {typeof SOURCES[number]} Permission */
 /** @typedef {Permission | "screen_audio"} TrackSource also a track's id */
 /** @typedef {typeof SIZES[number]} Size */

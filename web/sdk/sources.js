@@ -5,15 +5,12 @@ import { SOURCES } from "./protocol.js";
 /** @import { TrackSource } from "./protocol.js" */
 
 /** A connection gets an m-line for one of these when it is first sent. Our `state` asks for that, by the source's name. */
-export const FURTHER = /** @type {const} */ (["screen_audio", "document"]);
+export const FURTHER = /** @type {const} */ (["screen_audio"]);
 /** @type {readonly TrackSource[]} */
 export const PUBLISHABLE = [...new Set([...SOURCES, ...FURTHER])];
 
 /** @param {TrackSource} source */
 export const isSound = (source) => source === "microphone" || source === "screen_audio";
-
-/** Whether a source is there to be read. @param {TrackSource} source */
-export const isDetailed = (source) => source === "screen" || source === "document";
 
 /**
  * @template T

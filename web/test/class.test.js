@@ -37,7 +37,7 @@ async function crowd() {
   part("grid").replaceChildren();
   const grid = new Grid(part("grid"));
   for (let i = 0; i < 5; i++) {
-    const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" }, document: {} };
+    const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" } };
     grid.add(new Tile({ name: "Someone", screen: i === 0, video: document.createElement("video"), tracks }));
   }
   const boxes = (/** @type {string} */ selector) => [...document.querySelectorAll(selector)].map((one) => one.getBoundingClientRect());

@@ -118,7 +118,7 @@ test("what the pages say", async (t) => {
       document.body.dataset.view = "lesson";
       const grid = new Grid(root);
       for (let i = 0; i < 9; i++) {
-        const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" }, document: {} };
+        const tracks = { camera: { source: "camera", view() {} }, screen: { source: "screen" } };
         grid.add(new Tile({ name: "Someone", screen: i === 0, video: document.createElement("video"), tracks }));
       }
       return [...root.children].map((tile) => tile.getBoundingClientRect()).map(({ width, bottom }) => (bottom <= root.getBoundingClientRect().bottom + 1 ? width : 0));

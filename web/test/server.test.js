@@ -15,7 +15,7 @@ test("each call works on a cluster whose first node is dead", async (t) => {
 
   const name = "Zoë \"</b>\"";
   const made = await api.putRoom("a.b:c", { members: [{ id: "t", role: "tutor" }], budget: { ratio: 0.4 } });
-  const added = { id: "token", name, role: "student", may_publish: ["microphone", "camera", "screen", "document"], waiting: false };
+  const added = { id: "token", name, role: "student", may_publish: ["microphone", "camera", "screen"], waiting: false };
   const { version: first, ...put } = await api.putMember(made.id, { id: "token", name });
   const { version: second, ...muted } = await api.setPermissions(made.id, "token", { may_publish: [] });
   assert.deepEqual([put, muted], [added, { ...added, may_publish: [] }]);

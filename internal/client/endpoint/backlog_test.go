@@ -249,7 +249,7 @@ func TestAProgramsSoundIsDatedThroughAHaltingCatchUp(t *testing.T) {
 
 func TestAProgramsSoundIsDatedThroughASlowCatchUpAndALongHalt(t *testing.T) {
 	for name, unwritten := range map[string]delay{
-		"slow": slowly(1500 * ms),
+		"slow": func(since time.Duration) time.Duration { return 1500*ms - since/21 }, // by writing 5% faster
 		"halt": func(since time.Duration) time.Duration {
 			if since < 200*ms {
 				return 900*ms - since

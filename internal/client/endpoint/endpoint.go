@@ -39,7 +39,7 @@ type Config struct {
 	Output  Output
 	Encoder Encoder // may be nil if no video is published
 	// The full rates of the videos' payloads, which set the pace.
-	CameraBps, ScreenBps, DocumentBps int
+	CameraBps, ScreenBps int
 	// Browser follows Chromium in what a stock client need not: it sends most frames
 	// as one burst, and reports on a muted video only once a second.
 	Browser bool
@@ -118,7 +118,7 @@ func New(config Config) *Endpoint {
 	for _, t := range config.Tracks {
 		e.publish(t)
 	}
-	e.rate.init(config.CameraBps, config.ScreenBps, config.DocumentBps)
+	e.rate.init(config.CameraBps, config.ScreenBps)
 	return e
 }
 

@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -38,7 +37,7 @@ type rateControl struct {
 	limit   float64 // the lower of the estimate and the REMB
 	allowed float64 // that, up to the full rate
 	payload float64 // for all the videos together
-	videos  [3]videoRate
+	videos  [2]videoRate
 
 	sent, resent float64 // bytes of video, fading
 
@@ -50,9 +49,9 @@ type videoRate struct {
 	full, target int
 }
 
-func (r *rateControl) init(cameraBps, screenBps, documentBps int) {
-	r.videos = [...]videoRate{{track.Camera, cameraBps, cameraBps}, {track.Screen, screenBps, screenBps}, {track.Document, documentBps, documentBps}}
-	r.full = float64(max(cameraBps+screenBps+documentBps, leastBps))
+func (r *rateControl) init(cameraBps, screenBps int) {
+	r.videos = [...]videoRate{{track.Camera, cameraBps, cameraBps}, {track.Screen, screenBps, screenBps}}
+	r.full = float64(max(cameraBps+screenBps, leastBps))
 	r.estimate, r.limit, r.allowed = estimateHeadroom*r.full, estimateHeadroom*r.full, r.full
 }
 
@@ -101,26 +100,14 @@ func (e *Endpoint) adapt(now time.Duration) {
 		e.rate.payload *= 1 - min(e.rate.resent/(e.rate.sent+1), mostResent)
 	}
 	for i := range e.rate.videos {
-		v := &e.rate.videos[i]
-		if target := min(int(e.shareOf(now, v.source)), v.full); target != v.target && e.config.Encoder != nil {
+		// Two videos share evenly, up to their full rates, however little one of them uses.
+		v, other, share := &e.rate.videos[i], e.rate.videos[1-i], e.rate.payload
+		if o := e.outgoingOf(Stream{Track: other.source}); o != nil && o.lastWritten != 0 && now-o.lastWritten < encoderTimeout {
+			share = max(share/2, share-float64(other.full))
+		}
+		if target := min(int(share), v.full); target != v.target && e.config.Encoder != nil {
 			v.target = target
 			e.config.Encoder.SetTarget(v.source, target)
 		}
 	}
-}
-
-// shareOf has the videos share evenly, up to their full rates, however little one of them uses.
-func (e *Endpoint) shareOf(now time.Duration, video track.Source) float64 {
-	fulls := make([]float64, 0, len(e.rate.videos))
-	for _, other := range e.rate.videos {
-		if o := e.outgoingOf(Stream{Track: other.source}); other.source != video && o != nil && o.lastWritten != 0 && now-o.lastWritten < encoderTimeout {
-			fulls = append(fulls, float64(other.full))
-		}
-	}
-	slices.Sort(fulls)
-	left := e.rate.payload
-	for i, full := range fulls {
-		left -= min(full, left/float64(len(fulls)+1-i))
-	}
-	return left
 }

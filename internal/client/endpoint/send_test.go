@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
 	"github.com/brightbay/brightrelay/internal/dataplane/codec"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
-	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func (r *rig) nack(ssrc uint32, seq uint16) {
@@ -220,53 +218,5 @@ func TestAStillPicturesLastPacketIsResentUntilTheRelayReportsIt(t *testing.T) {
 	}
 	if count := resentAfterReportOf(65539); count > 0 {
 		t.Errorf("one that it has was resent %d times", count)
-	}
-}
-
-func TestSkippedNumbersStayAGapThatNoResendFills(t *testing.T) {
-	r := newRig(t, endpoint.Config{ProbesTail: true})
-	for _, stream := range []endpoint.Stream{camera, {Track: track.Microphone}} {
-		write := func() {
-			if stream == camera {
-				r.WriteVideo(r.now, camera, 0, true, middle)
-			} else {
-				r.WriteAudio(r.now, 0, 30, opusFrame(1))
-			}
-			r.wait(20 * ms)
-		}
-		r.rtp = nil
-		write()
-		r.Skip(r.now, stream, 3)
-		write()
-		first := r.rtp[0].packet
-		if r.nack(first.SSRC, first.SequenceNumber+1); len(r.rtp) != 2 || r.rtp[1].packet.SequenceNumber != first.SequenceNumber+4 {
-			t.Errorf("the %s sent %v", stream.Track, r.rtp)
-		}
-	}
-}
-
-func TestSenderReportsFollowCaptureTimesAtOnce(t *testing.T) {
-	r, microphone := newRig(t, endpoint.Config{}), endpoint.Stream{Track: track.Microphone}
-	write := func(timestamp uint32, age time.Duration) (reported []uint32) {
-		r.rtcp = nil
-		r.SetCaptureTime(microphone, timestamp, r.now-age)
-		r.WriteAudio(r.now, timestamp, 30, opusFrame(1))
-		written := r.now
-		r.wait(200 * ms)
-		for _, p := range r.rtcp {
-			if report, ok := p.packet.(*rtcp.SenderReport); ok {
-				reported = append(reported, report.RTPTime-wire.Ticks(p.at-written, 48_000))
-			}
-		}
-		return reported
-	}
-	if got := write(0, 300*ms); !slices.Equal(got, []uint32{48 * 300}) {
-		t.Errorf("sound that is 300 ms old is reported as %v", got)
-	}
-	if got := write(48*400, 100*ms); got != nil {
-		t.Errorf("with no change, it reports %v", got)
-	}
-	if got := write(48*1200, 0); !slices.Equal(got, []uint32{48 * 1200}) {
-		t.Errorf("after a leap, it reports %v", got)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
 )
@@ -64,24 +63,24 @@ func applyTime(field string, given json.RawMessage, to *time.Time) error {
 func hasPermissions(m MemberChange) bool { return m.MayPublish != nil || m.Waiting != nil }
 
 // applyMember adds a member, or changes what is named of one. It leaves the room's size unchecked, since two may be trading roles.
-func applyMember(m MemberChange, record *room.Room, version compat.Version) error {
+func applyMember(m MemberChange, record *room.Room) error {
 	next, _ := record.Member(m.ID)
 	// Earlier releases took this for a demotion, and a caller who still means one must not leave a tutor their powers.
 	if onlyPermissions := m.Name == nil && hasPermissions(m); next.Role == room.Tutor && m.Role == "" && !onlyPermissions {
 		return &room.FieldError{Field: "role", Problem: `is needed, since ` + m.ID + ` is a tutor: send "tutor" to keep that, or "student" to end it`}
 	}
 	next.ID, next.Name, next.Role = m.ID, *cmp.Or(m.Name, &next.Name), cmp.Or(m.Role, next.Role, room.Student)
-	if err := applyPermissions(Permissions{MayPublish: m.MayPublish, Waiting: m.Waiting}, &next, version); err != nil {
+	if err := applyPermissions(Permissions{MayPublish: m.MayPublish, Waiting: m.Waiting}, &next); err != nil {
 		return err
 	}
 	return record.PutMember(next)
 }
 
-func applyPermissions(p Permissions, m *room.Member, version compat.Version) error {
+func applyPermissions(p Permissions, m *room.Member) error {
 	m.Waiting = *cmp.Or(p.Waiting, &m.Waiting)
 	for i, source := range p.MayPublish {
 		if !slices.Contains(track.Sources, source) {
-			return &room.FieldError{Field: fmt.Sprintf("may_publish[%d]", i), Problem: `must be "microphone", "camera", "screen" or "document"`}
+			return &room.FieldError{Field: fmt.Sprintf("may_publish[%d]", i), Problem: `must be "microphone", "camera" or "screen"`}
 		}
 	}
 	// What the role rules out is not stored as denied, so it comes back with another role.
@@ -89,19 +88,10 @@ func applyPermissions(p Permissions, m *room.Member, version compat.Version) err
 	case allowed&^possible != 0:
 		return &room.FieldError{Field: "may_publish", Problem: "has more than the role allows: an observer publishes nothing, and an assistant only a microphone"}
 	case p.MayPublish != nil:
-		lock(m, m.Locked()&^possible|possible&^allowed, version)
+		m.Denied = m.Denied&^possible | possible&^allowed
 	}
 	return nil
 }
-
-// lock has a document follow the camera while an older node may change that.
-func lock(m *room.Member, locked track.SourceSet, version compat.Version) {
-	if m.SetLocked(locked); version < room.Documents.Since {
-		m.Document = ""
-	}
-}
-
-func (s *server) hasDocuments() bool { return s.Store.Version() >= room.Documents.Since }
 
 // setPermissions never adds a member, so a mute cannot bring back one who was removed meanwhile.
 func (s *server) setPermissions(r *http.Request) (any, error) {
@@ -109,7 +99,7 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	kept, err := s.keptSources(r)
+	kept, err := keptSources(r)
 	if err != nil {
 		return nil, err
 	}
@@ -118,14 +108,14 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 		var exists bool
 		if m, exists = record.Member(r.PathValue("member")); !exists {
 			m = room.Member{ID: r.PathValue("member"), Role: room.Student} // for the answer to a repeat
-			_ = applyPermissions(permissions, &m, s.Store.Version())
+			_ = applyPermissions(permissions, &m)
 			return room.ErrNoMember
 		}
-		locked := m.Locked()
-		if err := applyPermissions(permissions, &m, s.Store.Version()); err != nil {
+		denied := m.Denied
+		if err := applyPermissions(permissions, &m); err != nil {
 			return err
 		}
-		lock(&m, m.Locked()&^kept|locked&kept, s.Store.Version())
+		m.Denied = m.Denied&^kept | denied&kept
 		return record.PutMember(m)
 	})
 	return s.loneMemberOf(r, m), err
@@ -133,33 +123,27 @@ func (s *server) setPermissions(r *http.Request) (any, error) {
 
 // keptSources are those that a call leaves as they are, whatever its may_publish says.
 // The one to change is named in the query, since an older node would refuse a new field.
-func (s *server) keptSources(r *http.Request) (track.SourceSet, error) {
+func keptSources(r *http.Request) (track.SourceSet, error) {
 	query := r.URL.Query()
 	if !query.Has("only") {
 		return 0, nil
 	}
 	only := track.Source(query.Get("only"))
 	if !slices.Contains(track.Sources, only) {
-		return 0, invalid("only", `must be only=microphone, only=camera, only=screen or only=document`)
-	} else if only == track.Document && !s.hasDocuments() {
-		return 0, room.Documents.Check(s.Store.Version())
+		return 0, invalid("only", `must be only=microphone, only=camera or only=screen`)
 	}
 	return track.AllSources &^ track.SetOf(only), nil
 }
 
 // loneMemberOf is the answer to a change of one member. Its version says nothing of the others.
 func (s *server) loneMemberOf(r *http.Request, m room.Member) Member {
-	shown := s.memberOf(m)
+	shown := memberOf(m)
 	v := versionOf(room.Room{ID: r.PathValue("room")}, m)
 	v.list = ""
 	shown.Version = v.String()
 	return shown
 }
 
-func (s *server) memberOf(m room.Member) Member {
-	allowed := m.MayPublish()
-	if !s.hasDocuments() { // an older node would refuse what was read here
-		allowed &^= track.SetOf(track.Document)
-	}
-	return Member{ID: m.ID, Name: m.Name, Role: m.Role, MayPublish: allowed.List(), Waiting: &m.Waiting}
+func memberOf(m room.Member) Member {
+	return Member{ID: m.ID, Name: m.Name, Role: m.Role, MayPublish: m.MayPublish().List(), Waiting: &m.Waiting}
 }

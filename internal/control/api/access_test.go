@@ -149,16 +149,6 @@ func TestAnAssistantsStaysAddNoSeconds(t *testing.T) {
 	}
 }
 
-func TestADocumentFollowsTheCameraUntilTheClusterHasIt(t *testing.T) {
-	r := newRigWithRoom(t)
-	r.expect("PATCH"+pupil+"?only=camera", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["microphone","screen"]`)
-	r.expect("PATCH"+pupil+"?only=document", `{"may_publish":["document"]}`, http.StatusConflict, "a document camera")
-	r.raiseToNewest()
-	r.expect("PATCH"+pupil, `{}`, http.StatusOK, `"may_publish":["microphone","screen"]`)
-	r.expect("PATCH"+pupil+"?only=document", `{"may_publish":["document"]}`, http.StatusOK, `"may_publish":["microphone","screen","document"]`)
-	r.expect("PATCH"+pupil, `{"may_publish":["camera"]}`, http.StatusOK, `"may_publish":["camera"]`)
-}
-
 func TestAChangeOfOneSourceLeavesTheOthers(t *testing.T) {
 	r := newRigWithRoom(t)
 	r.expect("PATCH"+pupil+"?only=microphone", `{"may_publish":[]}`, http.StatusOK, `"may_publish":["camera","screen"]`)

@@ -399,7 +399,7 @@ func FuzzAnAcceptedChangeLeavesAValidRoom(f *testing.F) {
 		record := room.New("r", time.Now())
 		err := decodeJSON(body, &change)
 		if err == nil {
-			err = applyRoomChange(change, &record, room.Documents.Since)
+			err = applyRoomChange(change, &record)
 		}
 		if err != nil && asError(err).Code == CodeInternal || err == nil && record.Validate() != nil {
 			t.Errorf("%q gave %+v, %v", body, record, err)

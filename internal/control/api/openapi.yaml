@@ -74,7 +74,7 @@ paths:
       security: [{apiKey: []}, {tutorToken: []}]
       summary: Mute a member, or let one in who waits
       parameters:
-        - {name: only, in: query, schema: {type: string, enum: [microphone, camera, screen, document]}, description: "`may_publish` then changes that source alone."}
+        - {name: only, in: query, schema: {type: string, enum: [microphone, camera, screen]}, description: "`may_publish` then changes that source alone."}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
       responses:
@@ -545,9 +545,9 @@ components:
     ID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._:@-]*$"}
     Role: {type: string, enum: [tutor, student, observer, assistant], description: "An observer publishes nothing, and an assistant only a microphone. Neither takes one of the eight seats. An assistant needs cluster version 4. If absent, a new member is a student, and any other keeps their role. A write to a tutor needs it, unless it has only permissions."}
     MayPublish:
-      description: All that a member may send. A new member may send all four, an assistant only a microphone, and an observer nothing. `document` needs cluster version 4.
+      description: All that a member may send. A new member may send all three, an assistant only a microphone, and an observer nothing.
       type: array
-      items: {type: string, enum: [microphone, camera, screen, document]}
+      items: {type: string, enum: [microphone, camera, screen]}
     Waiting: {type: boolean, description: "While true, the member can join, but sends and receives nothing. Tutors see that they wait."}
     Permissions:
       type: object

@@ -10,11 +10,10 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/media"
-	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-func applyRoomChange(c roomBody, record *room.Room, version compat.Version) error {
+func applyRoomChange(c roomBody, record *room.Room) error {
 	if err := applyBudgetChange(c.Budget, &record.Budget); err != nil {
 		return within("budget", err)
 	}
@@ -41,7 +40,7 @@ func applyRoomChange(c roomBody, record *room.Room, version compat.Version) erro
 		if indexOf(m.ID) != i {
 			return invalid(field+".id", "is listed twice")
 		}
-		if err := applyMember(m, record, version); err != nil {
+		if err := applyMember(m, record); err != nil {
 			return within(field, err)
 		}
 	}
@@ -73,7 +72,7 @@ func applyBudgetChange(c BudgetChange, b *media.Budget) error {
 func (s *server) roomOf(record room.Room) Room {
 	members := make([]Member, len(record.Members))
 	for i, m := range record.Members {
-		members[i] = s.memberOf(m)
+		members[i] = memberOf(m)
 		members[i].Version = versionOf(record, m).String()
 	}
 	return Room{

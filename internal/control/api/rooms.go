@@ -99,7 +99,7 @@ func (s *server) putRoom(r *http.Request) (any, error) {
 			record.Reopen(s.Clock.Now())
 		}
 		before := record.Clone()
-		if err := applyRoomChange(change, record, s.Store.Version()); err != nil {
+		if err := applyRoomChange(change, record); err != nil {
 			return err
 		}
 		if s.touch(record); change.Members == nil || isNew {
@@ -183,7 +183,7 @@ func (s *server) putMember(r *http.Request) (any, error) {
 	record, err := s.update(r, func(record *room.Room) error {
 		before := record.Clone()
 		_, existed = record.Member(id)
-		if err := applyMember(m, record, s.Store.Version()); err != nil {
+		if err := applyMember(m, record); err != nil {
 			return err
 		}
 		return cmp.Or(refuseIfStale(m, false, before, *record, s.Clock.Now()), record.CheckSize())

@@ -22,7 +22,7 @@ func versionOf(record room.Room, m room.Member) version {
 	}
 	return version{
 		digest(record.ID)[:length], digest(list...)[:length],
-		digest(m.ID, m.Name, string(m.Role))[:length], digest(fmt.Sprint(m.Denied, m.Waiting) + string(m.Document))[:length],
+		digest(m.ID, m.Name, string(m.Role))[:length], digest(fmt.Sprint(m.Denied, m.Waiting))[:length],
 	}
 }
 
@@ -72,7 +72,7 @@ func undoesRuling(given MemberChange, before room.Room, will room.Member, now ti
 	if !existed { // a backend that removes someone and lists them again may mean to revoke their tokens
 		return ruling.Removed && (ruling.ByTutor || looksRead)
 	}
-	return looksRead && ((was.Locked()^will.Locked())&ruling.Sources != 0 || was.Waiting != will.Waiting && ruling.Waiting)
+	return looksRead && ((was.Denied^will.Denied)&ruling.Sources != 0 || was.Waiting != will.Waiting && ruling.Waiting)
 }
 
 // refuseStaleList goes by the members that have a version, if any has.

@@ -88,7 +88,7 @@ func TestAMuteBindsOnBothRelaysWhateverTheClientSays(t *testing.T) {
 		t.Errorf("the owner has %+v, and Bob is shown %+v", peerOf(c.a, "ann").access, ann)
 	}
 	c.a.Receive(c.channels["ann"], protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: true}})
-	if got := peerOf(c.a, "ann").access.Denied; got != denied|track.SetOf(track.Camera) {
+	if got := peerOf(c.a, "ann").access.Denied; got != track.AllSources {
 		t.Errorf("with a screen in her camera's place, only %v is denied", got.List())
 	}
 	if c.enter("ann"); peerOf(c.a, "ann").access.Denied != denied {

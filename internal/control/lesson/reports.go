@@ -135,7 +135,7 @@ func (l *Lesson) forgetUnreported(c *Channel) {
 	if c.reports.states == 0 && !s.reported.state.After(s.reported.welcome) {
 		s.reported.state = l.now
 		// The welcome may have been lost, so silence must not stop a screen.
-		s.media.SetOff(negotiate.SwitchedOff(protocol.State{Screen: s.state.Screen, Document: s.state.Document}))
+		s.media.SetOff(negotiate.SwitchedOff(protocol.State{Screen: s.state.Screen}))
 		l.showState(s, protocol.State{})
 	}
 	if c.reports.viewLists == 0 && !s.reported.views.After(s.reported.welcome) {

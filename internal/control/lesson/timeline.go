@@ -46,7 +46,7 @@ func (l *Lesson) noteAudience(s *Session, sample *quality.Sample) {
 			continue
 		}
 		sent := s.sentTo(viewer)
-		shown = shown || sent&track.SetOf(track.Videos[:]...) != 0
+		shown = shown || sent.Has(track.Camera) || sent.Has(track.Screen)
 		if sent == 0 && sample.MayTroubleOthers() && viewer.media.Silence() < readyFor { // one who has gone may have been erased
 			sample.NotSentTo = sample.NotSentTo.With(viewer.member())
 		}

@@ -11,7 +11,7 @@ import (
 // An older standby could not take over a client that uses these.
 var (
 	aesCM          = compat.Feature{Name: "AES-CM", Since: 4}
-	furtherSources = compat.Feature{Name: "a screen's sound or a document", Since: 4}
+	furtherSources = compat.Feature{Name: "a screen's sound", Since: 4}
 )
 
 // lacks refuses a feature that the cluster's version does not have.

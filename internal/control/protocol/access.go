@@ -23,7 +23,6 @@ func (s State) Without(off track.SourceSet) State {
 	s.VideoMuted = s.VideoMuted || off.Has(track.Camera)
 	s.Screen = s.Screen && !off.Has(track.Screen)
 	s.ScreenAudio = s.ScreenAudio && !off.Has(track.Screen) && !off.Has(track.ScreenAudio)
-	s.Document = s.Document && !off.Has(track.Document)
 	return s
 }
 
@@ -36,8 +35,6 @@ func (s State) Sends(source track.Source) bool {
 		return !s.VideoMuted
 	case track.Screen:
 		return s.Screen
-	case track.Document:
-		return s.Document
 	}
 	return source == track.ScreenAudio && s.ScreenAudio
 }

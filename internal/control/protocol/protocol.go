@@ -191,9 +191,8 @@ type State struct {
 	AudioMuted bool `json:"audio_muted"`
 	VideoMuted bool `json:"video_muted"`
 	Screen     bool `json:"screen"` // the screen track is sending or, with no such track, the video shows a screen
-	// ScreenAudio and Document say that that track is sending. A connection that has no m-line for it is offered one.
+	// ScreenAudio says that that track is sending. A connection that has no m-line for it is offered one.
 	ScreenAudio bool `json:"screen_audio,omitempty"`
-	Document    bool `json:"document,omitempty"`
 	// SmallCamera says that the camera's picture is no larger than its small encoding's.
 	SmallCamera bool `json:"small_camera,omitempty"`
 	// ExactCamera says that the camera's timestamps are its device's capture times.

@@ -86,6 +86,6 @@ func (h *Hub) describeCheck(ctx context.Context, claims token.Claims) (*protocol
 		return nil, refusal
 	}
 	member, _ := record.Member(claims.Member)
-	check.Role, check.Denied, check.Record = string(member.Role), member.Locked(), record.Record
+	check.Role, check.Denied, check.Record = string(member.Role), member.Denied, record.Record
 	return check, refusal
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 const (
@@ -58,7 +60,7 @@ func newCanvas(e *Exporter, r Cut) *canvas {
 	return c
 }
 
-// paint writes each picture of the recording. Screens and documents that are shown at once form a grid within their area.
+// paint writes each picture of the recording. Screens that are shown at once form a grid within their area.
 func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 	defer func() {
 		for _, t := range c.tiles {
@@ -82,7 +84,7 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 			case err != nil:
 				return err
 			case !t.shown || covers(t.hidden, at):
-			case t.Source.Detailed():
+			case t.Source == track.Screen:
 				screens = append(screens, t)
 			case t.seat(at):
 				c.draw(picture, t, 0, 1)

@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // A decoder starts startAheadMS before its piece, and keeps picturesAhead ready, so that the encoder waits for none.
@@ -34,7 +36,7 @@ func (c *canvas) decode(ctx context.Context, t *tile) (*decoder, error) {
 	// A second thread costs CPU, and pays only on cores that would idle. Scaling comes first, since a still screen has few pictures.
 	threads := min(2, max(1, runtime.GOMAXPROCS(0)/(len(c.tiles)+1)))
 	scaler := "area"
-	if t.Source.Detailed() { // text needs the sharper one, which takes two thirds longer
+	if t.Source == track.Screen { // text needs the sharper one, which takes two thirds longer
 		scaler = "bicubic"
 	}
 	d.process = c.ffmpeg(ctx, strings.Fields(fmt.Sprintf("-copyts -threads %[5]d -filter_threads 1 -probesize 32 -f webm -i pipe:0 -vf "+

@@ -18,7 +18,7 @@ type stay struct {
 	corner image.Point
 }
 
-// layOut makes a cell for each of the most cameras that are there at once. Screens and documents share a large area, with the cells around it.
+// layOut makes a cell for each of the most cameras that are there at once. Screens share a large area, with the cells around it.
 func layOut(tiles []*tile) {
 	type turn struct {
 		*stay
@@ -48,7 +48,7 @@ func layOut(tiles []*tile) {
 		each.corner, takenUntil[cell] = corners[cell], each.Until
 	}
 	for _, t := range tiles {
-		if t.area.Max = size; t.Source.Detailed() {
+		if t.area.Max = size; t.Source == track.Screen {
 			t.area.Max = screen
 		}
 	}

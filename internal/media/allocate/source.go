@@ -40,7 +40,7 @@ type Source struct {
 
 // NewSource returns one that has sent nothing, and so asks for nothing. small says that the track has a larger encoding.
 func NewSource(of track.Source, small, tutor bool) Source {
-	return Source{video: of.Video(), screen: of.Detailed(), small: small, tutor: tutor, needed: true, ceiling: Top, limit: Unlimited}
+	return Source{video: of.Video(), screen: of == track.Screen, small: small, tutor: tutor, needed: true, ceiling: Top, limit: Unlimited}
 }
 
 // Tutor reports whether the stream goes before others.

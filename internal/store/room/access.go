@@ -45,39 +45,8 @@ func (r Role) Sources() track.SourceSet {
 // WritesTo reports whether the role's messages may go to another's.
 func (r Role) WritesTo(to Role) bool { return r != Observer || to == Tutor }
 
-// Grant is a permission that is empty while it equals the camera's. So a record from before
-// documents gives no second camera to a member who may not use their first.
-type Grant string
-
-// The grants that differ from the camera's.
-const (
-	Granted  Grant = "allowed"
-	Withheld Grant = "denied"
-)
-
-// Locked is what a member may not publish, whatever their role.
-func (m Member) Locked() track.SourceSet {
-	if m.Document == Withheld || m.Document != Granted && m.Denied.Has(track.Camera) {
-		return m.Denied | track.SetOf(track.Document)
-	}
-	return m.Denied
-}
-
-// SetLocked changes that.
-func (m *Member) SetLocked(locked track.SourceSet) {
-	m.Denied = locked &^ track.SetOf(track.Document)
-	switch document := locked.Has(track.Document); {
-	case document == locked.Has(track.Camera):
-		m.Document = ""
-	case document:
-		m.Document = Withheld
-	default:
-		m.Document = Granted
-	}
-}
-
 // MayPublish is what the member may send once they do not wait.
-func (m Member) MayPublish() track.SourceSet { return m.Role.Sources() &^ m.Locked() }
+func (m Member) MayPublish() track.SourceSet { return m.Role.Sources() &^ m.Denied }
 
 // CountDenials must follow a change of the members.
 func (r *Room) CountDenials(before Room, now time.Time) {

@@ -13,9 +13,6 @@ type feature struct {
 	usedBy func(Room) bool
 }
 
-// Documents is the document camera, and its permission.
-var Documents = compat.Feature{Name: "a document camera", Since: 4}
-
 // features lists them all. The store refuses a change that uses one before the cluster's version has it.
 // A record that uses one is written in that version, so an older program can neither serve nor restore it.
 // Those up to compat.Floor stay, since release 0.6 reads no room of a version above 2.
@@ -28,7 +25,6 @@ var features = []feature{
 	{compat.Feature{Name: "recording", Since: 2}, func(r Room) bool { return r.Record }},
 	{compat.Feature{Name: "a room's metadata", Since: 4}, func(r Room) bool { return r.Metadata != "" }},
 	{compat.Feature{Name: "the role assistant", Since: 4}, anyMember(func(m Member) bool { return m.Role == Assistant })},
-	{Documents, anyMember(func(m Member) bool { return m.Document == Granted })},
 	{compat.Feature{Name: "a room's video", Since: 4}, func(r Room) bool { return r.Video != "" }},
 	{compat.Feature{Name: "ending a lesson", Since: 4}, func(r Room) bool { return r.Ended != 0 }},
 }

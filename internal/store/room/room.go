@@ -49,9 +49,8 @@ type Member struct {
 	// Incarnation is drawn anew whenever the ID is added, and tokens carry it.
 	// So a removed member's token stays dead if the ID is added again.
 	Incarnation string `json:"incarnation"`
-	// Denied and Document are how Locked is stored.
-	Denied   track.SourceSet `json:"denied,omitempty"`
-	Document Grant           `json:"document,omitempty"`
+	// Denied is what they may not publish.
+	Denied track.SourceSet `json:"denied,omitempty"`
 	// Denials counts how often they have lost or regained each source.
 	Denials track.Denials `json:"denials,omitzero"`
 	// Unlocked is when they last regained each. A device that a page had switched on before that stays off.

@@ -54,11 +54,11 @@ func (r *Room) NoteRulings(before Room, path string, byTutor bool, at time.Time)
 	if path != "" {
 		was, existed := before.Member(path)
 		m, stays := r.Member(path)
-		if !stays || existed && (m.Locked() != was.Locked() || m.Waiting != was.Waiting) {
+		if !stays || existed && (m.Denied != was.Denied || m.Waiting != was.Waiting) {
 			recent := r.RuledAlone(path, at)
 			rulings[path] = Ruling{
 				Alone: now, ByTutor: byTutor,
-				Sources: recent.Sources | (m.Locked() ^ was.Locked()), Waiting: recent.Waiting || m.Waiting != was.Waiting, Removed: !stays,
+				Sources: recent.Sources | (m.Denied ^ was.Denied), Waiting: recent.Waiting || m.Waiting != was.Waiting, Removed: !stays,
 			}
 		}
 		if !stays && !existed { // a call that adds them may have got no answer

@@ -15,7 +15,7 @@ type feed struct {
 }
 
 func (f feed) String() string {
-	return fmt.Sprintf("%v had no %s of %s", f.to, map[record.Kind]string{record.Audio: "sound", record.Video: "picture", record.ScreenAudio: "screen's sound", record.Document: "document"}[f.kind], f.from.Member)
+	return fmt.Sprintf("%v had no %s of %s", f.to, map[record.Kind]string{record.Audio: "sound", record.Video: "picture", record.ScreenAudio: "screen's sound"}[f.kind], f.from.Member)
 }
 
 type showing struct {
@@ -54,12 +54,12 @@ func (t *trial) indexFeeds() {
 			if to.Room != from.Room || to.Member == from.Member {
 				continue
 			}
-			for _, kind := range []record.Kind{record.Audio, record.Video, record.ScreenAudio, record.Document} {
+			for _, kind := range []record.Kind{record.Audio, record.Video, record.ScreenAudio} {
 				shown := plays[feed{to: to.Person, from: from.Person, kind: kind}]
 				slices.SortFunc(shown, func(a, b showing) int { return cmp.Compare(a.at, b.at) })
 				start := showing{at: max(to.From, from.From)}
 				switch {
-				case (kind == record.ScreenAudio || kind == record.Document) && (!from.Shares || to.Plain):
+				case kind == record.ScreenAudio && (!from.Shares || to.Plain):
 					continue
 				case slices.Contains(from.Muted, kind), from.Late && len(shown) == 0, to.Late && first[to.Person].at == 0:
 					continue

@@ -35,7 +35,6 @@ func (t *trial) muted() *Check {
 	t.wantUnheard(c, record.Audio, func(l record.Limits) bool { return l.NoAudio })
 	t.wantUnheard(c, record.Video, func(l record.Limits) bool { return l.NoVideo })
 	t.wantUnheard(c, record.ScreenAudio, func(l record.Limits) bool { return l.NoScreen })
-	t.wantUnheard(c, record.Document, func(l record.Limits) bool { return l.NoDocument })
 	return c
 }
 
@@ -45,7 +44,6 @@ func (t *trial) waiting() *Check {
 	t.wantUnheard(c, record.Audio, waits)
 	t.wantUnheard(c, record.Video, waits)
 	t.wantUnheard(c, record.ScreenAudio, waits)
-	t.wantUnheard(c, record.Document, waits)
 	for _, session := range t.Sessions {
 		spans := t.limited(session.Person, waits)
 		if i := slices.IndexFunc(session.Received, func(p record.Packet) bool { return isMedia(p) && holdAny(spans, p.At, p.At) }); i >= 0 {
@@ -59,13 +57,10 @@ func (t *trial) anyLimited() bool {
 	return slices.ContainsFunc(t.Writes, func(w record.Write) bool { return w.Value.Limits != record.Limits{} })
 }
 
-// trackOf tells a screen's sound from a voice, and a document from a camera, in a packet that was sent.
+// trackOf tells a screen's sound from a voice, in a packet that was sent.
 func trackOf(sent record.Packet) record.Kind {
-	switch {
-	case sent.Shared && sent.Kind == record.Audio:
+	if sent.Shared {
 		return record.ScreenAudio
-	case sent.Shared && sent.Kind == record.Video:
-		return record.Document
 	}
 	return sent.Kind
 }

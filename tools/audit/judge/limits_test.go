@@ -17,9 +17,8 @@ func moderated(limits record.Limits) (r *record.Record, anns, bobs *record.Sessi
 	stream(anns, bobs, 101, record.Video, span(1000, 12000))
 	stream(bobs, anns, 102, record.Audio, span(1000, 12000))
 	stream(anns, bobs, 103, record.Audio, span(1000, 12000))
-	stream(anns, bobs, 104, record.Video, span(1000, 12000))
 	for i, packet := range anns.Sent {
-		anns.Sent[i].Shared = packet.SSRC >= 103
+		anns.Sent[i].Shared = packet.SSRC == 103
 	}
 	for _, session := range []*record.Session{anns, bobs} {
 		session.Received = slices.DeleteFunc(session.Received, func(p record.Packet) bool { return p.At > 3000*ms && p.At < 9000*ms })
@@ -44,19 +43,16 @@ func TestTheChecksOfLimitsCanFail(t *testing.T) {
 		sentMS, atMS int
 		fails        []string
 	}{
-		"a picture beside a mute":           {record.Limits{NoAudio: true}, 101, 4000, 4001, nil},
-		"sound just after a mute":           {record.Limits{NoAudio: true}, 100, 3000, 3001, []string{"muted"}},
-		"a picture during a later change":   {record.Limits{NoVideo: true}, 101, 6000, 6001, []string{"muted"}},
-		"muted sound that was kept":         {record.Limits{NoAudio: true}, 100, 7500, 9200, []string{"muted"}},
-		"a screen's sound beside a mute":    {record.Limits{NoAudio: true}, 103, 4000, 4001, nil},
-		"a voice beside a locked screen":    {record.Limits{NoScreen: true}, 100, 4000, 4001, nil},
-		"the sound of a locked screen":      {record.Limits{NoScreen: true}, 103, 4000, 4001, []string{"muted"}},
-		"a locked document":                 {record.Limits{NoDocument: true}, 104, 4000, 4001, []string{"muted"}},
-		"a document beside a locked camera": {record.Limits{NoVideo: true}, 104, 4000, 4001, nil},
-		"a document of one who waits":       {record.Limits{Waiting: true}, 104, 4000, 4001, []string{"waiting"}},
-		"a screen of one who waits":         {record.Limits{Waiting: true}, 103, 4000, 4001, []string{"waiting"}},
-		"a picture of one who waits":        {record.Limits{Waiting: true}, 101, 4000, 4001, []string{"waiting"}},
-		"sound for one who waits":           {record.Limits{Waiting: true}, 102, 4000, 4001, []string{"waiting"}},
+		"a picture beside a mute":         {record.Limits{NoAudio: true}, 101, 4000, 4001, nil},
+		"sound just after a mute":         {record.Limits{NoAudio: true}, 100, 3000, 3001, []string{"muted"}},
+		"a picture during a later change": {record.Limits{NoVideo: true}, 101, 6000, 6001, []string{"muted"}},
+		"muted sound that was kept":       {record.Limits{NoAudio: true}, 100, 7500, 9200, []string{"muted"}},
+		"a screen's sound beside a mute":  {record.Limits{NoAudio: true}, 103, 4000, 4001, nil},
+		"a voice beside a locked screen":  {record.Limits{NoScreen: true}, 100, 4000, 4001, nil},
+		"the sound of a locked screen":    {record.Limits{NoScreen: true}, 103, 4000, 4001, []string{"muted"}},
+		"a screen of one who waits":       {record.Limits{Waiting: true}, 103, 4000, 4001, []string{"waiting"}},
+		"a picture of one who waits":      {record.Limits{Waiting: true}, 101, 4000, 4001, []string{"waiting"}},
+		"sound for one who waits":         {record.Limits{Waiting: true}, 102, 4000, 4001, []string{"waiting"}},
 	} {
 		r, from, to := moderated(c.limits)
 		if v := Judge(r); v.Violated() {

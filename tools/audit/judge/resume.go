@@ -85,7 +85,7 @@ func (t *trial) resume() *Check {
 		}
 		var resuming record.Time // Until then, a freeze is part of a failover.
 		for _, g := range gaps(showings, ResumeLimit-drainTime) {
-			room, picture := name.to.Room, name.kind == record.Video || name.kind == record.Document
+			room, picture := name.to.Room, name.kind == record.Video
 			clock := t.clockFor(g, room)
 			took := g.next.at - clock.from
 			if g.moved() && !t.overlapped(room, g.span()) {

@@ -32,7 +32,7 @@ type Habits struct {
 	Greedy       bool // Also asks for packets that it has.
 	Odd          bool // Sends CSRCs, padding, and packets with no extension.
 	Plain        bool // Leaves out the tracks parameter, as the Go client does by default.
-	Shares       bool // Also sends a screen's sound and a document, on the m-lines that a relay adds for them.
+	Shares       bool // Also sends a screen's sound, on the m-line that a relay adds for it.
 	Muted        Muted
 	// Patient, if it is set, says when not to give up a silent owner, as the smallest client never does.
 	Patient func() bool
@@ -49,12 +49,11 @@ type Muted struct {
 type state struct {
 	Muted
 	ScreenAudio bool      `json:"screen_audio,omitempty"`
-	Document    bool      `json:"document,omitempty"`
-	Denials     [4]uint32 `json:"denials"`
+	Denials     [3]uint32 `json:"denials"`
 }
 
 // heedsAll claims to have switched off for every mute to come. A member sends on through each, so it is the relay that stops the media.
-var heedsAll = [4]uint32{math.MaxUint32, math.MaxUint32, math.MaxUint32, math.MaxUint32}
+var heedsAll = [3]uint32{math.MaxUint32, math.MaxUint32, math.MaxUint32}
 
 // Kinds lists them.
 func (m Muted) Kinds() (kinds []record.Kind) {
@@ -161,7 +160,7 @@ func (c *Client) note(e event) bool {
 		c.Recorder.Edit(func(r *record.Record) { r.Routes = append(r.Routes, seen) })
 	case "welcome":
 		s.relay = e.Relay
-		s.send(message{Type: "state", State: state{c.Habits.Muted, c.Habits.Shares, c.Habits.Shares, heedsAll}})
+		s.send(message{Type: "state", State: state{c.Habits.Muted, c.Habits.Shares, heedsAll}})
 	case "value":
 		c.takeValue(s, e.Value)
 	case "token":

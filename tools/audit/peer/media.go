@@ -25,7 +25,6 @@ const (
 	transportURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	// pion would wait a second to repeat a DTLS flight. Browsers wait about two round trips.
 	handshakeRetry = 150 * time.Millisecond
-	paperBPS       = 100_000
 )
 
 var rtpmap = regexp.MustCompile(`a=rtpmap:(\d+) (opus|VP8)/`)
@@ -37,12 +36,11 @@ type media struct {
 	mux          *ice.UDPMuxDefault
 	connection   *webrtc.PeerConnection
 	audio, video *webrtc.RTPSender
-	// These are of a screen's sound and a document. They are set before sharing is closed.
-	screen, paper             *webrtc.RTPSender
-	sharing                   chan struct{}
-	connected                 atomic.Bool
-	failed                    atomic.Bool
-	keyWanted, paperKeyWanted atomic.Bool
+	screen       *webrtc.RTPSender // Of a screen's sound. It is set before sharing is closed.
+	sharing      chan struct{}
+	connected    atomic.Bool
+	failed       atomic.Bool
+	keyWanted    atomic.Bool
 }
 
 func newMedia(socket *tap, habits Habits) (*media, error) {
@@ -99,30 +97,14 @@ func newMedia(socket *tap, habits Habits) (*media, error) {
 }
 
 func (m *media) addSenders() (err error) {
-	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, "audio", nil); err != nil {
+	if m.audio, err = m.addSender(webrtc.MimeTypeOpus, "audio"); err != nil {
 		return err
 	}
-	m.video, err = m.addSender(webrtc.MimeTypeVP8, "video", &m.keyWanted)
+	m.video, err = m.addSender(webrtc.MimeTypeVP8, "video")
 	return err
 }
 
-// addSharing takes both m-lines at once, since one state has asked for them.
-func (m *media) addSharing() (err error) {
-	if m.screen, err = m.addSender(webrtc.MimeTypeOpus, screenAudio, nil); err != nil {
-		return err
-	}
-	if m.paper, err = m.addSender(webrtc.MimeTypeVP8, document, &m.paperKeyWanted); err != nil {
-		return err
-	}
-	sound, paper := m.screen.GetParameters().Encodings[0], m.paper.GetParameters().Encodings[0]
-	m.tap.edit(func() {
-		m.tap.shared[uint32(sound.SSRC)], m.tap.shared[uint32(paper.SSRC)] = true, true
-		m.tap.codecs.repairs[uint32(paper.RTX.SSRC)] = uint32(paper.SSRC)
-	})
-	return nil
-}
-
-func (m *media) addSender(mimeType, id string, keyWanted *atomic.Bool) (*webrtc.RTPSender, error) {
+func (m *media) addSender(mimeType, id string) (*webrtc.RTPSender, error) {
 	track, err := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: mimeType}, id, "audit")
 	if err != nil {
 		return nil, err
@@ -134,9 +116,7 @@ func (m *media) addSender(mimeType, id string, keyWanted *atomic.Bool) (*webrtc.
 	go readFeedback(transceiver.Sender().ReadRTCP, func(packet rtcp.Packet) {
 		switch packet.(type) {
 		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
-			if keyWanted != nil {
-				keyWanted.Store(true)
-			}
+			m.keyWanted.Store(true)
 		}
 	})
 	return transceiver.Sender(), nil
@@ -162,9 +142,12 @@ func (m *media) answer(offer message) (string, error) {
 		}
 	}
 	if m.screen == nil && slices.ContainsFunc(offer.Publish, func(t track) bool { return t.Source == screenAudio }) {
-		if err := m.addSharing(); err != nil {
+		sender, err := m.addSender(webrtc.MimeTypeOpus, screenAudio)
+		if err != nil {
 			return "", err
 		}
+		m.screen = sender
+		m.tap.edit(func() { m.tap.shared[uint32(sender.GetParameters().Encodings[0].SSRC)] = true })
 		defer close(m.sharing)
 	}
 	own := m.video.GetParameters().Encodings[0]
@@ -201,7 +184,6 @@ func (m *media) publish(ctx context.Context) {
 		go func() {
 			select {
 			case <-m.sharing:
-				go newSource(m.paper, m.habits.Odd).film(ctx, paperBPS, func() bool { return m.paperKeyWanted.Swap(false) })
 				newSource(m.screen, m.habits.Odd).speak(ctx)
 			case <-ctx.Done():
 			}

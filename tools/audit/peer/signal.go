@@ -19,7 +19,6 @@ const (
 	maxMessage  = 192 << 10
 	synRace     = 250 * time.Millisecond
 	screenAudio = "screen_audio"
-	document    = "document"
 )
 
 // message is any message of docs/protocol.md.
@@ -61,7 +60,7 @@ func (m message) offered() []ssrcs {
 	streams := m.Streams
 	for _, t := range m.Tracks {
 		for _, encoding := range t.Encodings {
-			streams = append(streams, ssrcs{Video: encoding.SSRC, RTX: encoding.RTX, shared: t.ID == screenAudio || t.ID == document})
+			streams = append(streams, ssrcs{Video: encoding.SSRC, RTX: encoding.RTX, shared: t.ID == screenAudio})
 		}
 	}
 	return streams
@@ -72,7 +71,7 @@ type ssrcs struct {
 	Audio  uint32 `json:"audio_ssrc"`
 	Video  uint32 `json:"video_ssrc"`
 	RTX    uint32 `json:"video_rtx_ssrc"`
-	shared bool   // Video is a screen's sound, or a document.
+	shared bool   // Video is a screen's sound.
 }
 
 type place struct {

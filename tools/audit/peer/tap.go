@@ -51,7 +51,7 @@ type tap struct {
 	early   map[int][]byte
 	// inStep has the SSRCs of which pion has been given a packet that it can decrypt.
 	inStep map[uint32]bool
-	// shared has the SSRCs of screens' sounds and documents, our own too.
+	// shared has the SSRCs of screens' sounds, our own too.
 	shared map[uint32]bool
 }
 
@@ -269,7 +269,7 @@ func (t *tap) played(ssrc uint32, kind record.Kind) {
 	t.playing.Store(true)
 	t.edit(func() {
 		if t.shared[ssrc] {
-			kind = map[record.Kind]record.Kind{record.Audio: record.ScreenAudio, record.Video: record.Document}[kind]
+			kind = record.ScreenAudio
 		}
 		t.log.Played = append(t.log.Played, record.Play{At: t.recorder.Now(), SSRC: ssrc, Kind: kind})
 	})

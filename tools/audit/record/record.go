@@ -91,7 +91,7 @@ type Stay struct {
 	Late bool
 	// Muted are the kinds that they do not send.
 	Muted []Kind
-	// Shares says that they send a screen's sound and a document, and Plain that they are offered neither.
+	// Shares says that they send a screen's sound, and Plain that they are offered none.
 	Shares, Plain bool
 	// Loss and Delay are those of their link, each way.
 	Loss  float64
@@ -118,9 +118,8 @@ const (
 	Probe
 	Garbled // It did not decrypt or parse.
 	Unnamed // It is RTX that no offer to this client ever named, so its ID lacks the SSRC.
-	// ScreenAudio and Document are only of a Play. Their packets are Audio and Video, and those that are sent are Shared.
+	// ScreenAudio is only of a Play. Its packets are Audio, and those that are sent are Shared.
 	ScreenAudio
-	Document
 )
 
 // ID names a packet. The timestamp tells one lap of the sequence numbers from the next.
@@ -196,8 +195,8 @@ const BudgetKey = "(budget)"
 // LimitsSuffix makes a member's id the Key of their Limits.
 const LimitsSuffix = " (limits)"
 
-// Limits are what a member may not do. An Assistant has NoVideo, NoScreen and NoDocument by its role.
-type Limits struct{ NoAudio, NoVideo, NoScreen, NoDocument, Waiting, Assistant bool }
+// Limits are what a member may not do. An Assistant has NoVideo and NoScreen by its role.
+type Limits struct{ NoAudio, NoVideo, NoScreen, Waiting, Assistant bool }
 
 // Budget is a room's repair budget.
 type Budget struct {

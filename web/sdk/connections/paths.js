@@ -100,11 +100,6 @@ export class Paths {
     return this.heavyLoss ? SOUNDS.dense : SOUNDS.full;
   }
 
-  /** Whether the way to anyone whom we send to loses packets. */
-  get lossy() {
-    return [...this.#members.values()].some(({ worseLink }) => worseLink.loss > 0);
-  }
-
   /** Whether our own link loses heavily, or that of someone whom we send to. */
   get heavyLoss() {
     return [...this.#members.values()].some(({ worseLink }) => worseLink.loss > HEAVY);

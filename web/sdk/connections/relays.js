@@ -198,9 +198,9 @@ export class Relays {
   }
 
   get #output() {
-    const { sound, uplinkBps, heavyLoss, lossy } = this.paths;
+    const { sound, uplinkBps, heavyLoss } = this.paths;
     const cameraBps = Math.min(this.#cameraBps, this.messages.pace.cameraBps(performance.now()));
-    return { devices: this.#devices, cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss, lossy, video: this.owner?.lesson?.video };
+    return { devices: this.#devices, cameraBps, demand: this.#demand, sound, uplinkBps, heavyLoss, video: this.owner?.lesson?.video };
   }
 
   /** Brings every relay that has welcomed us up to date. */

@@ -2,9 +2,6 @@ import { comesBack } from "./comeback.js";
 import { LessonError } from "../errors.js";
 import { Mask } from "./mask.js";
 import { platform } from "../platform.js";
-import { isDetailed } from "../sources.js";
-
-/** @import { Permission } from "../protocol.js" */
 
 /**
  * Where audio or video comes from: `true` for the device last chosen, or else the
@@ -17,8 +14,6 @@ import { isDetailed } from "../sources.js";
 
 /** 720p at 30 frames a second is what 1.5 Mbit/s of VP8 carries well. */
 const VIDEO = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: 30 } };
-/** Writing needs lines more than frames. */
-const PAPER = { width: { ideal: 1920 }, height: { ideal: 1080 }, frameRate: { ideal: 15, max: 15 } };
 /** A screen's sound is no speech, and must not bring the lesson's own voices back. */
 const SCREEN_SOUND = { echoCancellation: false, noiseSuppression: false, autoGainControl: false, restrictOwnAudio: true };
 
@@ -30,7 +25,7 @@ const PROBLEMS = {
   OverconstrainedError: "missing",
 };
 
-/** The microphone, the camera, the screen or the document camera. Each call notes the wish at once, and what is open follows it. */
+/** The microphone, the camera or the screen. Each call notes the wish at once, and what is open follows it. */
 export class Device {
   /** @type {MediaStreamTrack | null} what to publish */
   track = null;
@@ -50,27 +45,15 @@ export class Device {
   #request = 0;
   #kind;
   #onChange;
-  #face;
   #onEnded = () => this.noticeEnd();
 
   /**
-   * @param {Permission} kind
+   * @param {"microphone" | "camera" | "screen"} kind
    * @param {(lost?: LessonError) => void} onChange
-   * @param {() => string} [face] the id of the first camera, which a document avoids
    */
-  constructor(kind, onChange, face = () => "") {
+  constructor(kind, onChange) {
     this.#kind = kind;
     this.#onChange = onChange;
-    this.#face = face;
-  }
-
-  /** Of the device that is open, or else chosen. It is "" for the default. */
-  get id() {
-    return this.#opened?.settings.deviceId ?? this.#choice.id;
-  }
-
-  get #isCamera() {
-    return this.#kind === "camera" || this.#kind === "document";
   }
 
   /** What to publish beside a screen. */
@@ -106,7 +89,7 @@ export class Device {
       if (source === true && choice.own?.readyState === "live" && this.#mask?.doubted) {
         const moves = await this.#mask.moves();
         if (request !== this.#request) return;
-        if (!moves) throw maskLost(this.#kind);
+        if (!moves) throw maskLost();
       }
       await this.#start(choice, source !== true || Boolean(this.#working), request);
     } catch (error) {
@@ -123,7 +106,7 @@ export class Device {
   inherit(former) {
     if (this.#request > 0) return;
     // The page's sound may have been made from the microphone that has closed, and nothing would show that.
-    this.#choice = this.#kind !== "microphone" ? former.#choice : { id: former.#choice.id };
+    this.#choice = this.#kind === "camera" ? former.#choice : { id: former.#choice.id };
     this.#mask = former.#mask;
   }
 
@@ -181,7 +164,7 @@ export class Device {
   #keepMask() {
     if (!this.#mask || this.#mask.dropped) return;
     const own = this.#mask.track;
-    if (own.readyState === "ended") throw maskLost(this.#kind);
+    if (own.readyState === "ended") throw maskLost();
     this.#choice = { id: this.#choice.id, own };
   }
 
@@ -193,13 +176,13 @@ export class Device {
 
   /**
    * Puts a device that dropped out back on the air, unless a call or a lock comes first.
-   * @param {Exclude<Permission, "screen">} kind
+   * @param {"microphone" | "camera"} kind
    * @param {MediaTrackSettings} lost
    */
   async #reopen(kind, lost) {
     const request = this.#request;
     if (!(await comesBack(kind, lost, () => request === this.#request))) return;
-    if (kind !== "microphone") this.#choice = { id: lost.deviceId ?? "" };
+    if (kind === "camera") this.#choice = { id: lost.deviceId ?? "" };
     await this.set(true).catch(() => {}); // the page knows that it is off
   }
 
@@ -248,7 +231,7 @@ export class Device {
       const { groupId, displaySurface } = own.getSettings();
       const [isOurs, isCapture] = [own === this.#opened?.track, Boolean(groupId || displaySurface)];
       if (!isOurs && isCapture) this.#stop();
-      if (own !== this.#mask?.track) this.#setMask(this.#isCamera && !isOurs && !isCapture ? new Mask(own, Boolean(this.#opened)) : undefined);
+      if (own !== this.#mask?.track) this.#setMask(this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own, Boolean(this.#opened)) : undefined);
       return this.#air(own, { id, own, sound });
     }
     let opened = this.#opened;
@@ -280,7 +263,7 @@ export class Device {
     // Chromium ignores an id that is merely preferred.
     if (!exact && id && error.code.endsWith("_missing")) return this.#open("");
     // On a phone or a tablet, it may be our own that keeps the other busy.
-    if (!this.#isCamera || !error.code.endsWith("_busy") || !this.#opened || !this.#working || !(platform.native || navigator.maxTouchPoints)) throw error;
+    if (error.code !== "camera_busy" || !this.#opened || !this.#working || !(platform.native || navigator.maxTouchPoints)) throw error;
     this.#working.sourceLost = true;
     this.#stop();
     return this.#open(id);
@@ -292,39 +275,22 @@ export class Device {
    */
   #air(track, working) {
     [this.#on, this.#working] = [true, working];
-    if (isDetailed(this.#kind)) track.contentHint ||= "detail";
+    if (this.#kind === "screen") track.contentHint ||= "detail";
     if (this.sound) this.sound.contentHint ||= "music";
     this.#use(track);
   }
 
-  /**
-   * With no camera that faces away, as on a laptop, a browser opens its default. A document then takes another, or it would show the face.
-   * @param {string} id
-   */
-  async #open(id, withSound = false) {
-    const opened = await this.#capture(id, withSound);
-    if (this.#kind !== "document" || id || !opened.settings.deviceId || opened.settings.facingMode === "environment") return opened;
-    const all = (await platform.mediaDevices()?.enumerateDevices().catch(() => [])) ?? [];
-    const cameras = all.filter(({ kind, deviceId }) => kind === "videoinput" && deviceId).map(({ deviceId }) => deviceId);
-    const face = this.#face() || cameras[0];
-    const other = cameras.filter((one) => one !== face).pop(); // built-in ones, such as a sensor of depth, tend to come first
-    if (!other || opened.settings.deviceId !== face) return opened;
-    stop(opened);
-    return { ...(await this.#capture(other)), id };
-  }
-
   /** @param {string} id */
-  async #capture(id, withSound = false) {
+  async #open(id, withSound = false) {
     const devices = platform.mediaDevices();
     if (!devices || (this.#kind === "screen" && !devices.getDisplayMedia)) {
       throw new LessonError(`${this.#kind}_unsupported`, `no ${this.#kind} here: it needs https and a browser that has one`);
     }
     const chosen = id ? { deviceId: { exact: id } } : {};
-    const video = this.#kind === "camera" ? VIDEO : { ...PAPER, ...(!id && { facingMode: "environment" }) };
     try {
       const stream = await (this.#kind === "screen"
         ? devices.getDisplayMedia({ video: { height: { max: 1080 } }, ...(withSound && { audio: SCREEN_SOUND }) })
-        : devices.getUserMedia(this.#isCamera ? { video: { ...video, ...chosen } } : { audio: chosen }));
+        : devices.getUserMedia(this.#kind === "camera" ? { video: { ...VIDEO, ...chosen } } : { audio: chosen }));
       const [track, sound] = [...stream.getTracks()].sort((a, b) => b.kind.localeCompare(a.kind)); // the picture first
       return { id, track, settings: track.getSettings(), sound };
     } catch (cause) {
@@ -360,7 +326,6 @@ function stop({ track, sound }) {
   }
 }
 
-/** @param {Permission} kind */
-function maskLost(kind) {
-  return new LessonError(`${kind}_missing`, `your track for the ${kind} stopped with the camera: use setEffect, give another, or call its stop() to open the bare camera`);
+function maskLost() {
+  return new LessonError("camera_missing", "your track for the camera stopped with the camera: use setEffect, give another, or call its stop() to open the bare camera");
 }

@@ -3,7 +3,7 @@ import { EffectStage } from "./effect.js";
 import { LessonError } from "../errors.js";
 import { DeviceFaults } from "./faults.js";
 import { SOURCES } from "../protocol.js";
-import { bySource, isDetailed, PUBLISHABLE } from "../sources.js";
+import { bySource, PUBLISHABLE } from "../sources.js";
 
 /** @import { RelayClock } from "../connections/clock.js" */
 /** @import { Source } from "./devices.js" */
@@ -13,8 +13,7 @@ import { bySource, isDetailed, PUBLISHABLE } from "../sources.js";
 /** Our own sources: each one's device, its effect, and whether the room allows it. */
 export class LocalDevices {
   faults = new DeviceFaults();
-  /** @type {Record<Permission, Device>} */
-  #devices = /** @type {any} */ (Object.fromEntries(SOURCES.map((kind) => [kind, new Device(kind, (lost) => this.#changed(lost), () => this.#devices.camera.id)])));
+  #devices = /** @type {Record<Permission, Device>} */ (Object.fromEntries(SOURCES.map((kind) => [kind, new Device(kind, (lost) => this.#changed(lost))])));
   #effects = bySource((kind) => new EffectStage(kind, () => this.#changed(), (error) => this.#devices[kind === "screen_audio" ? "screen" : kind].fail(error)));
   /** @type {Map<TrackSource, number>} when the application last switched each on, by the relay's clock */
   #askedAt = new Map();
@@ -53,7 +52,6 @@ export class LocalDevices {
    */
   async set(kind, source, allowed, sound) {
     if (source && typeof source !== "string" && !allowed.includes(kind)) throw forbidden(kind);
-    if (source && typeof source !== "string" && this.#unavailable.includes(kind)) throw unavailable(kind);
     if (source && (typeof source !== "string" || !this.#askedAt.has(kind))) this.#askedAt.set(kind, this.#clock.mark());
     await this.#effects[kind].after(() => this.#devices[kind].set(source, sound)).catch((error) => {
       this.faults.note(error);
@@ -78,7 +76,8 @@ export class LocalDevices {
   /** @param {LocalDevices} former */
   inherit(former) {
     for (const kind of PUBLISHABLE) this.#effects[kind].set(former.#effects[kind].effect ?? this.#effects[kind].effect);
-    for (const kind of SOURCES) if (kind !== "screen") this.#devices[kind].inherit(former.#devices[kind]);
+    this.#devices.camera.inherit(former.#devices.camera);
+    this.#devices.microphone.inherit(former.#devices.microphone);
     this.#changed();
   }
 
@@ -101,7 +100,7 @@ export class LocalDevices {
     if (!counts) return undefined;
     this.#unavailable = uncarried;
     this.#dropUnavailable();
-    if (me.waiting && this.#wasIn) for (const kind of SOURCES.filter(isDetailed)) this.#devices[kind].set(false); // it would return by itself, large for the whole class
+    if (me.waiting && this.#wasIn) this.#devices.screen.set(false); // it would return by itself, large for the whole class
     this.#wasIn = !me.waiting;
     const [before, heeded] = [this.#mayPublish, this.#denials];
     const denials = SOURCES.map((_, i) => Math.max(counts[i] ?? 0, heeded?.[i] ?? 0));
@@ -124,17 +123,12 @@ export class LocalDevices {
     this.faults.follow(this.tracks);
   }
 
-  /** What would reach nobody goes off, and the page is told. A screen carries on without its sound. */
+  /** A screen carries on without a sound that would reach nobody, and the page is told. */
   #dropUnavailable() {
-    for (const kind of this.#unavailable) {
-      if (kind !== "screen_audio") {
-        if (this.#devices[kind].track) this.#devices[kind].fail(unavailable(kind));
-      } else if (this.#devices.screen.sound) {
-        this.#devices.screen.dropSound();
-        this.#changed();
-        this.#onError(unavailable(kind));
-      }
-    }
+    if (!this.#unavailable.includes("screen_audio") || !this.#devices.screen.sound) return;
+    this.#devices.screen.dropSound();
+    this.#changed();
+    this.#onError(new LessonError("screen_audio_unavailable", "this lesson's relay cannot carry a screen's sound until the cluster's upgrade is finished"));
   }
 
   /** A screen's sound may come or go under the same picture. */
@@ -157,9 +151,4 @@ export class LocalDevices {
 /** @param {TrackSource} kind */
 function forbidden(kind) {
   return new LessonError(`${kind}_forbidden`, `this member may not publish a ${kind}`);
-}
-
-/** @param {TrackSource} kind */
-function unavailable(kind) {
-  return new LessonError(`${kind}_unavailable`, `this lesson's relay cannot carry a ${kind} until the cluster's upgrade is finished`);
 }

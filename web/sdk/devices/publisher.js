@@ -1,9 +1,8 @@
 import { RED_PAYLOAD_TYPE, SOUNDS } from "./copies.js";
 import { Lines } from "./lines.js";
-import { PaperLines } from "./paper.js";
 import { QualityCap } from "./quality-cap.js";
 import { ScreenProgress } from "./screen-progress.js";
-import { bySource, FURTHER, isDetailed, isSound } from "../sources.js";
+import { bySource, FURTHER, isSound } from "../sources.js";
 import { SoundSender } from "./sound-sender.js";
 import { playsRED, PROCESSES_TRACKS, USES_LIBWEBRTC_SESSIONS } from "../abilities.js";
 import { platform } from "../platform.js";
@@ -12,9 +11,9 @@ import { platform } from "../platform.js";
 /** @import { Demand } from "./demand.js" */
 /** @import { MediaState, PublishedTrack, TrackSource, VideoSetting } from "../protocol.js" */
 /** @typedef {Record<TrackSource, MediaStreamTrack | null>} Devices what is switched on */
-/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean, lossy?: boolean, video?: VideoSetting}} Output what to send to the owner */
+/** @typedef {{devices: Devices, demand: Demand, sound: Sound, cameraBps: number, uplinkBps: number, heavyLoss?: boolean, video?: VideoSetting}} Output what to send to the owner */
 /**
- * @typedef {import("./quality-cap.js").Encoded & import("./paper.js").Work & {mid: string, bytesSent: number, pliCount?: number, framesSent?: number, framesPerSecond?: number,
+ * @typedef {import("./quality-cap.js").Encoded & {mid: string, bytesSent: number, pliCount?: number, framesSent?: number, framesPerSecond?: number,
  *   targetBitrate?: number, qualityLimitationReason?: string, frameWidth?: number, frameHeight?: number}} Sent
  */
 /**
@@ -44,7 +43,7 @@ export const VIDEO_BPS = 1_500_000;
  * VP8 loses more by the lower rate. See journal/av1-cameras.md.
  */
 const LOSSY_AV1_BPS = 1_000_000;
-/** The camera's part of VIDEO_BPS while a screen or a document is sent too. Those two share the rest evenly. */
+/** The camera's part of VIDEO_BPS while a screen is sent too. */
 const CAMERA_BESIDE_SCREEN_BPS = 300_000;
 /**
  * The small encoding. With more lines it stutters at this rate. Beside the large one, it takes at most `share` of the camera's rate.
@@ -90,7 +89,6 @@ export class Publisher {
   #opening = true;
   #thin = false;
   #thinCover = false;
-  #paper = new PaperLines();
   #resting = false;
   #cameraLines = new Lines();
   #cap = new QualityCap();
@@ -130,7 +128,6 @@ export class Publisher {
    */
   send(output) {
     this.#thin = this.#output && !this.#resting ? this.#thin && output.uplinkBps < THIN_UPLINK.untilBps : output.uplinkBps < THIN_UPLINK.belowBps;
-    if (this.#resting || output.devices.document !== this.#output?.devices.document) this.#paper = new PaperLines();
     this.#output = output;
     this.#resting = false;
     return this.#apply();
@@ -157,7 +154,6 @@ export class Publisher {
       if (bytesSent > (line.bytesSent ?? 0)) this.#opening = false;
       line.bytesSent = bytesSent;
       if (line.source === "screen") this.screen.look(framesSent);
-      if (line.source === "document" && this.#sent(line)) this.#paper.observe(frames, this.#thin || Boolean(this.#output?.lossy));
       if (pliCount > line.keyframeRequests) this.#output?.demand.requested(line.source, line.rank);
       line.keyframeRequests = pliCount;
       if (line.source === "camera" && line.rank === 0) this.#observeCamera(line, frames);
@@ -217,8 +213,7 @@ export class Publisher {
     if (platform.native?.setsParameters === false) return;
     const sound = this.#output?.sound ?? SOUNDS.plain;
     const wanted = line.sound ? { active: !this.#output || Boolean(this.#source(line)), ...sound } : this.#video(line);
-    // Firefox ignores a document's content hint.
-    const keepsLines = line.source === "document" || (line.source === "camera" && (line.rank > 0 || (line.codec?.mimeType === AV1 && this.#cameraLines.kept)));
+    const keepsLines = line.source === "camera" && (line.rank > 0 || (line.codec?.mimeType === AV1 && this.#cameraLines.kept));
     const settings = JSON.stringify([wanted, keepsLines]);
     if (settings === line.applied) return;
     const parameters = line.sender.getParameters();
@@ -245,10 +240,9 @@ export class Publisher {
   #video({ source, rank, ...line }) {
     const sends = (/** @type {TrackSource} */ source, /** @type {number} */ rank) =>
       [...this.#lines.values()].some((other) => other.source === source && other.rank === rank && this.#sent(other));
-    const [large, small] = [sends("camera", 0), sends("camera", 1)];
-    const detailed = [...this.#lines.values()].filter((other) => isDetailed(other.source) && this.#sent(other)).length;
+    const [large, small, screen] = [sends("camera", 0), sends("camera", 1), sends("screen", 0)];
     const aloneBps = this.#output?.heavyLoss && source === "camera" && line.codec?.mimeType === AV1 ? LOSSY_AV1_BPS : VIDEO_BPS;
-    const cameraBps = Math.min(detailed > 0 ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, this.#output?.cameraBps || Infinity);
+    const cameraBps = Math.min(screen ? CAMERA_BESIDE_SCREEN_BPS : aloneBps, this.#output?.cameraBps || Infinity);
     const coverOnly = this.#output?.demand.coverOnly;
     const smallInAV1 = [...this.#lines.values()].some((other) => other.rank > 0 && other.codec?.mimeType === AV1);
     const smallBps = Math.round(Math.min(coverOnly && this.#thinCover && smallInAV1 ? THIN_COVER.bps : SMALL.bps, large ? cameraBps * SMALL.share : cameraBps));
@@ -259,10 +253,9 @@ export class Publisher {
       const maxFramerate = this.#clone && coverOnly ? SMALL.coverFrameRate : ANY_FRAME_RATE;
       return { active, maxBitrate: smallBps, maxFramerate, ...scaling(camera, SMALL.lines) };
     }
-    const lines = camera ? (this.#thin ? THIN_UPLINK.lines : Infinity) : source === "document" ? this.#paper.lines : Infinity;
     const beside = small ? smallBps : 0;
-    const bps = source === "camera" ? Math.min(cameraBps - beside, this.#cap.bps) : Math.floor((VIDEO_BPS - (large ? cameraBps : beside)) / (detailed || 1));
-    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, ...scaling(source === "document" ? this.#output?.devices.document : camera, lines) };
+    const bps = source === "camera" ? Math.min(cameraBps - beside, this.#cap.bps) : VIDEO_BPS - (large ? cameraBps : beside);
+    return { active, maxBitrate: this.#opening ? Math.min(bps, OPENING_VIDEO_BPS) : bps, ...scaling(camera, this.#thin ? THIN_UPLINK.lines : Infinity) };
   }
 
   /** @param {Line} line */

@@ -36,7 +36,7 @@ export async function nextFrame(track) {
 
 /** Gives the tracks to publish in place of those that may stand still. */
 export class StillTracks {
-  /** @type {{camera?: Repeater, screen?: Repeater, document?: Repeater}} */
+  /** @type {{camera?: Repeater, screen?: Repeater}} */
   #repeaters = {};
 
   /**
@@ -45,7 +45,7 @@ export class StillTracks {
    */
   replace(devices) {
     const published = { ...devices };
-    for (const source of /** @type {const} */ (["camera", "screen", "document"])) {
+    for (const source of /** @type {const} */ (["camera", "screen"])) {
       const track = devices[source];
       if (track !== this.#repeaters[source]?.original) {
         this.#repeaters[source]?.stop();
@@ -60,12 +60,12 @@ export class StillTracks {
 /**
  * A camera with effects is left alone, since its frames would have to cross the page's thread.
  * @param {MediaStreamTrack} track
- * @param {"camera" | "screen" | "document"} source
+ * @param {"camera" | "screen"} source
  */
 function mayStandStill(track, source) {
   if (!PROCESSES_TRACKS || track.readyState === "ended") return false;
   const { displaySurface, groupId } = track.getSettings();
-  return source !== "camera" ? !displaySurface && !groupId : track instanceof CanvasCaptureMediaStreamTrack;
+  return source === "screen" ? !displaySurface && !groupId : track instanceof CanvasCaptureMediaStreamTrack;
 }
 
 /** Passes a track's frames on, and repeats the last while no other comes. */

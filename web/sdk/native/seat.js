@@ -11,7 +11,7 @@ import { isSound, PUBLISHABLE } from "../sources.js";
 /** @import { TrackSource } from "../protocol.js" */
 
 /**
- * A person's microphone, camera, screen, screen's sound or document.
+ * A person's microphone, camera, screen or screen's sound.
  * @template Stream, MediaTrack
  * @typedef {TrackFields & {track: MediaTrack | null, stream: Stream | null}} Track `stream` has `track` alone, and is new with each
  */

@@ -128,7 +128,7 @@ function VideoOf({ track, ...props }, ref) {
   return createElement("video", { ...props, ref: element });
 }
 
-/** Shows a camera, a screen or a document. Its size decides which encoding comes. All other props go to the `<video>`. */
+/** Shows a camera or a screen. Its size decides which encoding comes. All other props go to the `<video>`. */
 export const Video = forwardRef(VideoOf);
 
 /**

@@ -2,7 +2,6 @@
 
 import { noteBuffer } from "./redundancy.js";
 import { latestSource } from "./reuse.js";
-import { isDetailed } from "../sources.js";
 
 /** @import { TrackSource } from "../protocol.js" */
 
@@ -25,7 +24,7 @@ const grownAt = new WeakMap();
  * @param {number} [pageMs] as `PageTimes` gives it
  */
 export function bufferFor(source, loss, pageMs = 0) {
-  if (isDetailed(source) || source === "screen_audio") {
+  if (source === "screen" || source === "screen_audio") {
     const { least, encoding, most } = SCREEN_MS;
     return loss ? most : pageMs > least ? Math.min(most, pageMs + encoding) : least;
   }

@@ -17,7 +17,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
  * @typedef {object} PersonElements
  * @property {HTMLVideoElement} video their screen while they share it, and else their camera: put it in your page
  * @property {HTMLAudioElement} audio plays by itself; for `volume` and `setSinkId`
- * @property {{microphone: Track<HTMLAudioElement>, camera: Track, screen: Track, document: Track, screen_audio: Track<HTMLAudioElement>}} tracks
+ * @property {{microphone: Track<HTMLAudioElement>, camera: Track, screen: Track, screen_audio: Track<HTMLAudioElement>}} tracks
  */
 /** @typedef {PersonFields & PersonElements} Person someone in the lesson */
 /**
@@ -27,7 +27,7 @@ import { holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
  * @property {(element: Element) => () => void} attach plays it in an element of yours, until you call the result
  */
 /**
- * A person's microphone, camera, screen, screen's sound or document.
+ * A person's microphone, camera, screen or screen's sound.
  * @template {HTMLMediaElement} [Element=HTMLVideoElement]
  * @typedef {TrackFields & TrackElements<Element>} Track
  */
@@ -158,10 +158,10 @@ export class ElementSeat extends Seat {
    * @returns {Size}
    */
   autoSize(source) {
-    // Only an element that the page has attached asks for a camera behind a screen. A document needs any element.
+    // Only an element that the page has attached asks for a camera behind a screen.
     const behind = super.autoSize(source) === "off";
     const sizes = this.#tilesOf(source, behind).map((tile) => tile.size());
-    const size = SIZES.findLast((size) => sizes.includes(size)) ?? ((behind || source === "document") && sizes.length === 0 ? "off" : "large");
+    const size = SIZES.findLast((size) => sizes.includes(size)) ?? (behind && sizes.length === 0 ? "off" : "large");
     // Where there is no smaller picture to be had, a small tile would only lose frames and sharpness.
     return size === "small" && source === "camera" && this.entry?.state?.small_camera ? "large" : size;
   }

@@ -4,7 +4,6 @@ import { Cover } from "./cover.js";
 import { follows, LARGE, LONGEST_TRANSIT_MS, offsetBetween, SMALL } from "./frame-order.js";
 import { keepStaleSound, overtakenBuffer } from "./redundancy.js";
 import { latestSource, trackOf } from "./reuse.js";
-import { isDetailed } from "../sources.js";
 import { latestFrame, holdsWithdrawn, leaseOf, withdraw } from "./withdrawn.js";
 
 /** @import { Size, TrackSource } from "../protocol.js" */
@@ -115,12 +114,12 @@ export class Encodings {
   }
 
   /**
-   * Whether a screen or a document has had no frame since it was off. There is no picture to keep steady, so the next must not wait.
+   * Whether a screen has had no frame since it was off. There is no picture to keep steady, so the next must not wait.
    * @param {RTCRtpReceiver | undefined} receiver
    * @param {Size} size
    */
   #awaitsReturn(receiver, size) {
-    if (!receiver || !isDetailed(this.#source) || (size !== "off" && !this.#rested)) return false;
+    if (!receiver || this.#source !== "screen" || (size !== "off" && !this.#rested)) return false;
     const frame = latestFrame(receiver);
     if (size === "off") this.#rested = { frame };
     else if ((frame ?? this.#rested?.frame) !== this.#rested?.frame) this.#rested = undefined;

@@ -10,7 +10,7 @@ import { APIError, Caller, memberPath, roomPath, segment } from "../caller.js";
  * @property {typeof fetch} [fetch] in place of the global one
  */
 /** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
-/** @typedef {{may_publish: ("microphone" | "camera" | "screen" | "document")[], waiting: boolean}} Permissions */
+/** @typedef {{may_publish: ("microphone" | "camera" | "screen")[], waiting: boolean}} Permissions */
 /** @typedef {{id: string, name: string, role: "tutor" | "student" | "observer" | "assistant", version?: string} & Partial<Permissions>} Member */
 /**
  * What is left out keeps its value, and a time of `null` lifts that bound.

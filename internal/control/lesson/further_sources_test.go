@@ -9,17 +9,17 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-var showsPaper = protocol.Message{Type: protocol.TypeState, State: &protocol.State{Document: true}}
+var sharesSound = protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: true, ScreenAudio: true}}
 
 func TestAMemberIsToldWhichSourcesCanBeAddedAndOfARaise(t *testing.T) {
 	c, version := newClass(t, room.Rules{}, "ann", "bob"), compat.Version(3)
 	c.a.config.Version = func() compat.Version { return version }
 	ann := c.a.sessionOf("ann")
 	ann.learnFeatures(protocol.Features{MoreSources: true})
-	c.a.Receive(c.channels["ann"], showsPaper)
-	for _, want := range []track.SourceSet{0, track.SetOf(track.ScreenAudio, track.Document)} {
+	c.a.Receive(c.channels["ann"], sharesSound)
+	for _, want := range []track.SourceSet{0, track.SetOf(track.ScreenAudio)} {
 		c.a.wait(upkeepEvery + announceEvery)
-		if told := c.roster("ann").People[0].MayAdd; told != want || ann.party.Further() != want&track.SetOf(track.Document) {
+		if told := c.roster("ann").People[0].MayAdd; told != want || ann.party.Further() != want {
 			t.Errorf("in version %d Ann is told of %v, and offered %v", version, told.List(), ann.party.Further().List())
 		}
 		if people := c.roster("bob").People; people[0].MayAdd|people[1].MayAdd != 0 {
@@ -29,16 +29,16 @@ func TestAMemberIsToldWhichSourcesCanBeAddedAndOfARaise(t *testing.T) {
 	}
 }
 
-func TestOneWhomAnOlderOwnerHasMirroredCanShowADocument(t *testing.T) {
+func TestOneWhomAnOlderOwnerHasMirroredCanShareSound(t *testing.T) {
 	c := newClass(t, room.Rules{}, "ann", "bob")
 	c.write(func(r *room.Room) { r.Promote("b", 2) })
 	s := c.b.sessionOf("ann")
 	dial := &Channel{Join: c.channels["ann"].Join, Claims: s.claims}
 	dial.Join.Connection, dial.Join.Features.MoreSources = s.id, true
 	c.b.Resume(dial)
-	c.b.Receive(dial, showsPaper)
+	c.b.Receive(dial, sharesSound)
 	c.b.wait(announceEvery)
-	if !s.party.Further().Has(track.Document) || !s.features.MoreSources {
+	if !s.party.Further().Has(track.ScreenAudio) || !s.features.MoreSources {
 		t.Errorf("she is offered %v, and standbys are told %+v", s.party.Further().List(), s.features)
 	}
 }
