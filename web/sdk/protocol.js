@@ -15,7 +15,7 @@ export const SIZES = /** @type {const} */ (["off", "small", "large"]);
 /** @typedef {{source: TrackSource, encoding?: number, cover_only?: boolean, half_size?: boolean}} Need */
 /** @typedef {{id: TrackSource, source: TrackSource, sending?: boolean}} RosterTrack */
 /** @typedef {"tutor" | "student" | "observer" | "assistant"} Role */
-/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], waiting?: boolean, small_offset?: number}} RosterEntry */
+/** @typedef {{member: string, name?: string, role: Role, state?: MediaState, tracks?: RosterTrack[], quality?: "fair" | "poor" | "lost" | "unknown", denied?: Permission[], denials?: number[], unlocked?: number[], cannot_add?: TrackSource[], waiting?: boolean, small_offset?: number}} RosterEntry */
 /** @typedef {"best" | "balanced" | "thrifty"} VideoSetting */
 /** @typedef {{recording?: boolean, awaits_tutor?: boolean, closes?: string, video?: VideoSetting}} RosterLesson */
 /** @typedef {{source: TrackSource, encodings: {mid: string}[], on_demand?: boolean}} PublishedTrack */

@@ -29,9 +29,9 @@ test("a screen whose sound the relay cannot carry goes on without it, and says w
   }
 });
 
-test("a source that needs an m-line is unavailable unless the roster says that it may be added", () => {
+test("a source that needs an m-line is available unless the roster says that it cannot be added, since release 0.7 says nothing", () => {
   const Seat = /** @type {any} */ (class { person = {}; relinked() {} identify() {} });
-  for (const [said, unavailable] of [[{}, FURTHER], [{ may_add: ["later"] }, ["screen_audio"]], [{ may_add: FURTHER }, []]]) {
+  for (const [said, unavailable] of [[{}, []], [{ cannot_add: FURTHER }, FURTHER]]) {
     const people = new People(Seat, () => {}, () => {});
     people.update(/** @type {any} */ ({ rosterAt: 1, roster: [{ member: "ann", ...said }] }), "ann", /** @type {any} */ ({}));
     assert.deepEqual(people.unavailable, unavailable);

@@ -11,18 +11,18 @@ import (
 
 var sharesSound = protocol.Message{Type: protocol.TypeState, State: &protocol.State{Screen: true, ScreenAudio: true}}
 
-func TestAMemberIsToldWhichSourcesCanBeAddedAndOfARaise(t *testing.T) {
+func TestAMemberIsToldWhichSourcesCannotBeAddedAndOfARaise(t *testing.T) {
 	c, version := newClass(t, room.Rules{}, "ann", "bob"), compat.Version(3)
 	c.a.config.Version = func() compat.Version { return version }
 	ann := c.a.sessionOf("ann")
 	ann.learnFeatures(protocol.Features{MoreSources: true})
 	c.a.Receive(c.channels["ann"], sharesSound)
-	for _, want := range []track.SourceSet{0, track.SetOf(track.ScreenAudio)} {
+	for _, want := range []track.SourceSet{track.SetOf(track.ScreenAudio), 0} {
 		c.a.wait(upkeepEvery + announceEvery)
-		if told := c.roster("ann").People[0].MayAdd; told != want || ann.party.Further() != want {
+		if told := c.roster("ann").People[0].CannotAdd; told != want || ann.party.Further() != track.SetOf(track.ScreenAudio)&^want {
 			t.Errorf("in version %d Ann is told of %v, and offered %v", version, told.List(), ann.party.Further().List())
 		}
-		if people := c.roster("bob").People; people[0].MayAdd|people[1].MayAdd != 0 {
+		if people := c.roster("bob").People; people[0].CannotAdd|people[1].CannotAdd != 0 {
 			t.Errorf("in version %d Bob, who knows no further source, gets %+v", version, people)
 		}
 		version++

@@ -40,8 +40,8 @@ func (l *Lesson) sendRosterTo(s *Session) {
 		if person.Member == s.member() {
 			roster.People[i].Denied |= l.remind(s, person.Denied)
 			roster.People[i].LeftOn = s.unheeded &^ track.SetOf(negotiate.SwitchedOff(s.state)...)
-			s.mayAdd = l.addable(s)
-			roster.People[i].MayAdd = s.mayAdd
+			s.cannotAdd = l.unaddable(s)
+			roster.People[i].CannotAdd = s.cannotAdd
 		}
 	}
 	if s.member() == room.RecorderID {
@@ -130,8 +130,8 @@ func (l *Lesson) announce() {
 		for _, s := range l.sessions {
 			allowed := s.state.Without(s.access.Denied)
 			s.party.SetScreen(s.party.Screen().After(allowed.Screen))
-			if further := negotiate.FurtherOn(allowed); further != 0 {
-				s.party.AddSources(further & l.addable(s))
+			if further := negotiate.FurtherOn(allowed); further != 0 && l.lacks(furtherSources) == nil {
+				s.party.AddSources(further)
 			}
 		}
 	}

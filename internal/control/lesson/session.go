@@ -78,7 +78,7 @@ type Session struct {
 	media       Peer
 	access      media.Access    // that its media has
 	unheeded    track.SourceSet // see denials.go
-	mayAdd      track.SourceSet // as its last roster said
+	cannotAdd   track.SourceSet // as its last roster said
 	party       *negotiate.Party
 	negotiation negotiation
 	state       protocol.State

@@ -25,22 +25,17 @@ func (l *Lesson) lacks(feature compat.Feature) *protocol.Error {
 	return nil
 }
 
-// addable returns the further sources that a session can be given an m-line for.
-func (l *Lesson) addable(s *Session) (sources track.SourceSet) {
-	if !s.features.MoreSources || l.lacks(furtherSources) != nil {
-		return 0
+// unaddable returns the further sources that a session knows, and cannot be given an m-line for.
+func (l *Lesson) unaddable(s *Session) track.SourceSet {
+	if s.features.MoreSources && l.lacks(furtherSources) != nil {
+		return track.SetOf(track.ScreenAudio)
 	}
-	for _, source := range track.Publishable {
-		if source.Further() {
-			sources |= track.SetOf(source)
-		}
-	}
-	return sources
+	return 0
 }
 
 // reviewAddable tells clients what a raise of the cluster's version lets them send.
 func (l *Lesson) reviewAddable() {
-	if slices.ContainsFunc(l.sessions, func(s *Session) bool { return s.channel != nil && s.mayAdd != l.addable(s) }) {
+	if slices.ContainsFunc(l.sessions, func(s *Session) bool { return s.channel != nil && s.cannotAdd != l.unaddable(s) }) {
 		l.announceSoon(rosterDue | offersDue)
 	}
 }

@@ -174,8 +174,8 @@ type Person struct {
 	Unlocked track.Unlocks `json:"unlocked,omitzero"`
 	// LeftOn, in the viewer's own entry, is what it has said is on, and the relay blocks for a count that it has not repeated.
 	LeftOn track.SourceSet `json:"left_on,omitempty"`
-	// MayAdd, in the viewer's own entry, is the further sources for which this relay would add an m-line. No other can be sent.
-	MayAdd track.SourceSet `json:"may_add,omitempty"`
+	// CannotAdd, in the viewer's own entry, is the further sources for which this relay would add no m-line.
+	CannotAdd track.SourceSet `json:"cannot_add,omitempty"`
 	// Waiting says that they have yet to be let in.
 	Waiting bool `json:"waiting,omitempty"`
 	// Quality is that of their link: "fair", "poor", "lost" or "unknown", and empty while it is good.

@@ -1,5 +1,4 @@
 import { latestSource } from "../rendering/reuse.js";
-import { FURTHER } from "../sources.js";
 
 /** @import { Connection, Receivers } from "../connections/connection.js" */
 /** @import { Paths } from "../connections/paths.js" */
@@ -37,7 +36,7 @@ export class People {
   denials;
   /** @type {number[]} when each was last allowed again, by the relay's clock */
   unlocked = [];
-  /** @type {TrackSource[]} those that need an m-line, which the owner has not said that it would add */
+  /** @type {TrackSource[]} those that need an m-line, which the owner has said that it cannot add */
   unavailable = [];
   /** @type {Map<string, S>} everyone else, by member id */
   #others = new Map();
@@ -124,7 +123,7 @@ export class People {
     if (mine && (!outdated || !this.me.id)) {
       this.lesson = owner.lesson;
       [this.denials, this.unlocked] = [mine.denials ?? [], mine.unlocked ?? []];
-      this.unavailable = FURTHER.filter((source) => !mine.may_add?.includes(source));
+      this.unavailable = mine.cannot_add ?? [];
       if (mine.waiting) this.#awaited.clear();
       if (this.#me.identify(mine)) this.#emit("changed", this.me);
     }
