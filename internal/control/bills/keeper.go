@@ -279,13 +279,13 @@ func (k *Keeper) label(e *entry, r room.Room, now room.Millis) {
 
 // take adds what was heard under a record.
 func (k *Keeper) take(r room.Room, heard room.Hearing, now room.Millis) {
-	if len(heard.Spans) == 0 {
+	if len(heard.Spans) == 0 || !r.Life().Takes(heard.Life) { // the lesson may be a record ahead
 		return
 	}
 	i := slices.IndexFunc(k.entries[r.ID], func(e *entry) bool { return e.IsOf(r) && !e.recalled })
 	if i < 0 {
 		i = len(k.entries[r.ID])
-		k.add(room.Entry{Room: r.ID, Identity: r.Identity, Created: r.Created})
+		k.add(room.NewEntry(r))
 	}
 	e := k.entries[r.ID][i]
 	heard.Spans = slices.DeleteFunc(heard.Spans, func(s room.Span) bool { return s.Until <= e.settled[s.Member] })
@@ -316,7 +316,7 @@ func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
 		if e.IsOf(r) {
 			spans, late := r.Unbilled(e.Entry) // a billed one must not join the next
 			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return e.recalled && slices.Contains(late, s) && k.owesDisk })
-			present.Hearing.Merge(room.Hearing{Spans: spans, Watched: e.Watched})
+			present.Hearing.Merge(room.Hearing{Life: e.Life, Spans: spans, Watched: e.Watched})
 		}
 	}
 	return present

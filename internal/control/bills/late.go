@@ -26,7 +26,7 @@ const (
 // review drops the spans that a record settles, and reports whether any of the others is late. It needs mu held.
 func (k *Keeper) review(e *entry, r room.Room, now room.Millis) bool {
 	spans, late := r.Unbilled(e.Entry)
-	earlier := e.Before(r.Attendance.Reopened) // only the deleted room's remains can settle those
+	earlier := e.Before(r.Began) // only the deleted room's remains can settle those
 	spans, late = append(spans, earlier...), append(late, earlier...)
 	if gone := overBy(now, without(e.Spans, spans)); len(gone) > 0 {
 		k.settle(e, verdict{gone: gone, stays: r.Covering(e.Entry, gone)})
@@ -146,8 +146,9 @@ func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
 		if !e.IsOf(*r) {
 			return store.ErrNotFound
 		}
-		gone := without(e.Spans, r.AddLate(e))
-		v, reopened = verdict{gone: gone, stays: r.Covering(e, gone)}, r.Attendance.Reopened
+		undecided, _ := r.AddLate(e)
+		gone := without(e.Spans, undecided)
+		v, reopened = verdict{gone: gone, stays: r.Covering(e, gone)}, r.Began
 		return nil
 	})
 	switch {

@@ -43,7 +43,7 @@ func (c *Cluster) noteLoss(next room.Room) {
 
 // observes reports whether a presence speaks for a record. An owner with no lesson has the zero presence, and nobody there.
 func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
-	return r.Owner == c.name && (present.Of == r.Instance() && present.Epoch == r.Epoch || present.Epoch == 0)
+	return r.Owner == c.name && (present.Hearing.Life == r.Life() && present.Epoch == r.Epoch || present.Epoch == 0)
 }
 
 // observeBeforeJoin lets a join go on with a stay that an outage of the store has kept out of the record.

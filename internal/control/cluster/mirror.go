@@ -51,7 +51,7 @@ func (c *Cluster) Mirror(ctx context.Context, standby string, m lesson.Mirror) (
 
 func (c *Cluster) onMirror(asked mirrorRequest) (lesson.Hosted, error) {
 	asked.Mirror.Revision = asked.Record.Revision
-	asked.Mirror.Of = cmp.Or(asked.Mirror.Of, asked.Record.room().Instance()) // release 0.6 names none
+	asked.Mirror.Hearing.Life = cmp.Or(asked.Mirror.Hearing.Life, asked.Record.room().Life()) // earlier releases name none
 	return c.host(asked.Mirror, func() (room.Room, error) { return asked.Record.room(), nil })
 }
 

@@ -96,7 +96,7 @@ func (l *Lesson) listenBefore(next room.Room) {
 		}
 	}
 	if !next.IsSame(l.record) {
-		l.hearing.Hearing = room.Hearing{}
+		l.hearing.Hearing = room.Hearing{Life: next.Life()}
 	}
 }
 

@@ -196,7 +196,7 @@ func (l *Lesson) endRoundIfDone() {
 func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 	l.mirroring.serial++
 	allowed := l.allowedFormats()
-	m := Mirror{Room: l.config.Room, Of: l.record.Instance(), Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
+	m := Mirror{Room: l.config.Room, Epoch: l.record.Epoch, Run: l.mirroring.run, Serial: l.mirroring.serial, NoRED: !allowed.RED, NoAV1: !allowed.AV1}
 	m.Tutors, m.KeptAV1 = l.presentTutors(), l.keptAV1(allowed)
 	m.Hearing, m.Audiences = l.Heard(), l.knownAudiences()
 	l.hearing.mirrored = l.hearing.listened

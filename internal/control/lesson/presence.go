@@ -20,7 +20,7 @@ const (
 
 // Presence returns who is, or was, connected here.
 func (l *Lesson) Presence() room.Presence {
-	p := room.Presence{Of: l.record.Instance(), Epoch: l.record.Epoch, Links: l.links(), Devices: maps.Clone(l.devices)}
+	p := room.Presence{Hearing: room.Hearing{Life: l.record.Life()}, Epoch: l.record.Epoch, Links: l.links(), Devices: maps.Clone(l.devices)}
 	p.Clients = l.admitted()
 	p.Unlisted = slices.DeleteFunc(slices.Clone(p.Clients), func(client string) bool { return slices.Contains(l.record.Clients, client) })
 	for _, c := range l.joining {

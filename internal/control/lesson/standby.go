@@ -20,9 +20,8 @@ const repliesWithin = time.Second
 
 // Mirror is an owner's list of the clients for whom a standby should keep sessions.
 type Mirror struct {
-	Room  string        `json:"room"`
-	Of    room.Instance `json:"of,omitzero"`
-	Epoch uint64        `json:"epoch"`
+	Room  string `json:"room"`
+	Epoch uint64 `json:"epoch"`
 	// Revision is that of the owner's record, which the standby must have first. HasRecord says that it has had it.
 	Revision  int64 `json:"revision,omitempty"`
 	HasRecord bool  `json:"-"`
@@ -109,7 +108,7 @@ func (l *Lesson) Expect() (revision int64) {
 
 // Host keeps sessions for an owner's clients.
 func (l *Lesson) Host(m Mirror) (Hosted, error) {
-	if !l.StandsBy() || m.Of != l.record.Instance() || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
+	if !l.StandsBy() || !l.record.Life().Takes(m.Hearing.Life) || m.Epoch != l.record.Epoch || m.Run == l.hosting.run && m.Serial < l.hosting.serial {
 		return Hosted{}, errStaleMirror
 	}
 	l.hosting = hosting{run: m.Run, serial: m.Serial, busy: true}

@@ -128,10 +128,6 @@ type Attendance struct {
 	Observed Millis `json:"observed,omitempty"`
 	// Admitted is when someone was last let in between lessons, where only their packet begins a stay.
 	Admitted Millis `json:"admitted,omitempty"`
-	// Reopened is when the record ceased to be a deleted room's. That one's visits went with it, so no earlier time is billed late.
-	Reopened Millis `json:"reopened,omitempty"`
-	// Doubted is the last time at which some relay may have heard more than was billed.
-	Doubted Millis `json:"doubted,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
 	// Suspended is the lesson that ran at a snapshot, until Recover has billed it. No change alters it in place.
@@ -258,7 +254,7 @@ func (r *Room) finish(i int) {
 	s.Due, s.Barred, s.Final, s.Lesson = 0, 0, true, r.Attendance.Lesson()
 	s.Estimated, s.EndHeard, s.Unseen = s.Estimated || s.Unseen, s.EndHeard && !s.Unseen, false
 	if s.Estimated {
-		r.Attendance.Doubted = max(r.Attendance.Doubted, s.Until)
+		r.Doubted = max(r.Doubted, s.Until)
 	}
 	name := s.name()
 	if !r.Attendance.Named { // as release 0.6 would, where no stay leaves its place

@@ -32,9 +32,14 @@ type Entry struct {
 	Since Millis `json:"since,omitempty"`
 }
 
-// IsOf is false for another room that has had the same ID.
+// NewEntry returns an empty one of a room. Identity and Created are what release 0.7 has in place of a Life.
+func NewEntry(r Room) Entry {
+	return Entry{Room: r.ID, Identity: r.Identity, Created: r.Created, Hearing: Hearing{Life: r.Life()}}
+}
+
+// IsOf is false for another room that has had the same ID. Without a Life, it is true of a restored room too: see Before.
 func (e Entry) IsOf(r Room) bool {
-	return e.Room == r.ID && r.IsSame(Room{Identity: e.Identity, Created: e.Created})
+	return e.Room == r.ID && e.Identity == r.Identity && e.Created.Equal(r.Created) && r.Life().Takes(e.Life)
 }
 
 // Before returns its spans that began before a time.

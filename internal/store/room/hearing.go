@@ -11,6 +11,8 @@ const maxSpans = 256
 // Hearing is a relay's evidence of attendance. Owners and standbys keep it in their lessons and their Books, and owners mirror it.
 // Its times are the cluster's time of day, so evidence that comes twice changes nothing.
 type Hearing struct {
+	// Life is the room's in which it was heard. It is zero from release 0.7.
+	Life Life `json:"life,omitzero"`
 	// Spans are sorted by their starts.
 	Spans []Span `json:"spans,omitempty"`
 	// Watched has the times for which Spans holds all that the room's owner heard.
@@ -21,7 +23,9 @@ type Hearing struct {
 type Span struct {
 	Member string `json:"m,omitempty"`
 	// Role is for a member who has been removed by the time that the span is billed.
-	Role  Role   `json:"role,omitempty"`
+	Role Role `json:"role,omitempty"`
+	// Term is the record's Ended when it was heard.
+	Term  int64  `json:"term,omitempty"`
 	From  Millis `json:"from"`
 	Until Millis `json:"until"`
 	// Listened is when the member last had a connection on which they could have been heard.
@@ -40,8 +44,11 @@ func addTime(times []Span, from, until Millis) []Span {
 	return addSpan(times, Span{From: min(from, until), Until: until, Listened: until, Ended: true})
 }
 
-// Merge adds another relay's evidence.
+// Merge adds another relay's evidence. A Hearing that has a Life takes nothing of another's.
 func (h *Hearing) Merge(other Hearing) {
+	if h.Life != (Life{}) {
+		other = other.In(h.Life)
+	}
 	for _, s := range other.Spans {
 		h.Hear(s)
 	}
@@ -51,7 +58,9 @@ func (h *Hearing) Merge(other Hearing) {
 }
 
 // Clone returns a copy that shares no memory with h.
-func (h Hearing) Clone() Hearing { return Hearing{slices.Clone(h.Spans), slices.Clone(h.Watched)} }
+func (h Hearing) Clone() Hearing {
+	return Hearing{h.Life, slices.Clone(h.Spans), slices.Clone(h.Watched)}
+}
 
 // DropStored drops what can no longer change a record's attendance.
 func (h *Hearing) DropStored(a Attendance) {
@@ -97,7 +106,7 @@ func addSpan(spans []Span, s Span) []Span {
 	for i := slices.IndexFunc(spans, joins); i >= 0; i = slices.IndexFunc(spans, joins) {
 		other, until := spans[i], max(s.Until, spans[i].Until)
 		ended := s.Ended && s.Listened >= until || other.Ended && other.Listened >= until
-		s = Span{s.Member, cmp.Or(s.Role, other.Role), min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
+		s = Span{s.Member, cmp.Or(s.Role, other.Role), max(s.Term, other.Term), min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
 		spans = slices.Delete(spans, i, i+1)
 	}
 	i, _ := slices.BinarySearchFunc(spans, s, func(a, b Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Member, b.Member)) })
@@ -108,10 +117,10 @@ func addSpan(spans []Span, s Span) []Span {
 func cut(spans []Span, from, until Millis) (rest []Span) {
 	for _, s := range spans {
 		if s.From < from {
-			rest = append(rest, Span{Member: s.Member, Role: s.Role, From: s.From, Until: min(s.Until, from)})
+			rest = append(rest, Span{Member: s.Member, Role: s.Role, Term: s.Term, From: s.From, Until: min(s.Until, from)})
 		}
 		if s.Until > until {
-			rest = append(rest, Span{Member: s.Member, Role: s.Role, From: max(s.From, until), Until: s.Until})
+			rest = append(rest, Span{Member: s.Member, Role: s.Role, Term: s.Term, From: max(s.From, until), Until: s.Until})
 		}
 	}
 	return rest

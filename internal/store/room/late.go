@@ -23,26 +23,26 @@ func (r Room) Unbilled(e Entry) (spans, late []Span) {
 }
 
 // AddLate bills what an entry has and the room lacks. It returns the spans to offer again, since an unfinished stay may or may not come to cover them.
-// It bills nothing if a page is damaged, since that may have billed the same time.
-func (r *Room) AddLate(e Entry) (undecided []Span) {
+// It bills nothing if a page is damaged, since that may have billed the same time. The late spans are then doubtful. Any other is billed, or is no attendance.
+func (r *Room) AddLate(e Entry) (undecided, doubtful []Span) {
 	if r.Attendance.Suspended != nil {
-		return e.Spans
+		return e.Spans, nil
 	}
-	undecided, added := r.addLateOnce(e)
+	undecided, doubtful, added := r.addLateOnce(e)
 	if added { // a short gap may follow a new stay, which only now has a lesson
-		undecided, _ = r.addLateOnce(e)
+		undecided, doubtful, _ = r.addLateOnce(e)
 	}
-	return undecided
+	return undecided, doubtful
 }
 
-func (r *Room) addLateOnce(e Entry) (undecided []Span, _ bool) {
+func (r *Room) addLateOnce(e Entry) (undecided, doubtful []Span, _ bool) {
 	spans, late := r.Unbilled(e)
 	if len(late) == 0 {
-		return spans, false
+		return spans, nil, false
 	}
 	earlier, whole := r.Attendance.earlier(late[0].From.add(-LeaveAfter))
 	if !whole {
-		return nil, false
+		return slices.DeleteFunc(spans, func(s Span) bool { return slices.Contains(late, s) }), late, false
 	}
 	stored := slices.Concat(earlier, r.Attendance.Stays)
 	var added []Stay
@@ -57,7 +57,7 @@ func (r *Room) addLateOnce(e Entry) (undecided []Span, _ bool) {
 		}
 	}
 	r.billLate(InOrder(added), stored, e.lastLesson().Started)
-	return undecided, len(added) > 0
+	return undecided, nil, len(added) > 0
 }
 
 // byMember parts some stays. A span costs the square of those that it touches, so a member with more than a lesson can have gets one for each run with only left-over time in it.
@@ -110,7 +110,7 @@ func continues(last, s Stay, stored []Stay) bool {
 
 // lateParts returns what is to be billed of a span, and whether more may follow.
 func (r Room) lateParts(e Entry, span Span, stays []Stay) (parts []Span, undecided bool) {
-	if span.From = max(span.From, r.Attendance.Reopened); span.From > span.Until {
+	if span.From = max(span.From, r.Began); span.From > span.Until {
 		return nil, false
 	}
 	parts, undecided = r.heardParts(e, span, stays)

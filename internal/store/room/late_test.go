@@ -14,7 +14,7 @@ func (c *class) span(member string, from, until Millis) Span {
 }
 
 func (c *class) addLate(spans ...Span) (undecided []Span) {
-	c.write(func(r *Room) { undecided = r.AddLate(c.entry(Hearing{Spans: spans})) })
+	c.write(func(r *Room) { undecided, _ = r.AddLate(c.entry(Hearing{Spans: spans})) })
 	return undecided
 }
 

@@ -16,6 +16,9 @@ const (
 // those relays may not have applied the closing yet, and every change must still wait for them.
 func (r *Room) Reopen(now time.Time) {
 	r.forgetUnknown()
+	if r.Closed {
+		r.beginLife(now)
+	}
 	fresh := New(r.ID, now)
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
 	r.Region, r.Rules, r.Refused = "", Rules{}, time.Time{}
@@ -30,6 +33,7 @@ func (r *Room) Reopen(now time.Time) {
 // which must outrun every move since, and every earlier restore of any backup.
 func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 	r.Reopen(saved.Created)
+	r.beginLife(now)
 	r.Budget, r.Booked, r.Used = saved.Budget, saved.Booked, now.UTC().Truncate(time.Second)
 	r.Region, r.Rules, r.Metadata = saved.Region, saved.Rules, saved.Metadata
 	r.Attendance.restored = toRestore(saved.Attendance.Stays)
@@ -40,6 +44,9 @@ func (r *Room) Restore(saved Room, now time.Time, epoch uint64) {
 		r.Members = append(r.Members, m)
 	}
 }
+
+// beginLife never repeats a Began, whatever the clocks say.
+func (r *Room) beginLife(now time.Time) { r.Began = max(MillisOf(now), r.Began+1) }
 
 // Carriers lists the relays that may carry the room's media.
 func (r Room) Carriers() (names []string) {

@@ -2,7 +2,6 @@ package room
 
 // Presence is what a relay knows of a room's clients, beside the record.
 type Presence struct {
-	Of    Instance
 	Epoch uint64
 	// Clients are connected or being admitted. They are sorted.
 	Clients []string
@@ -28,6 +27,6 @@ type Presence struct {
 	Links map[string]Link
 	// Shard carries the room's media, if it has any.
 	Shard int
-	// Hearing is empty unless this relay is the owner.
+	// Hearing has only its Life unless this relay is the owner.
 	Hearing Hearing
 }

@@ -21,6 +21,7 @@ type Remains struct {
 	Room     string    `json:"room"`
 	Identity string    `json:"identity"`
 	Created  time.Time `json:"created"`
+	Began    Millis    `json:"began,omitempty"`
 	// Stays has all of its visits between From and Until, which is when it went.
 	From  Millis `json:"from"`
 	Until Millis `json:"until"`
@@ -41,14 +42,14 @@ func (r *Room) Delete() {
 // trackDoubt notes the end of a lesson that has had several owners.
 func (r *Room) trackDoubt(before *Room, now Millis) {
 	if started := before.Attendance.Started; started != 0 && started != r.Attendance.Started && len(before.Bookkeepers()) > 1 {
-		r.Attendance.Doubted = now
+		r.Doubted = now
 	}
 }
 
 // remains is for a room whose visits are all over, and about to go. It is nil if one relay saw them all, as nearly always.
 func (r *Room) remains(before *Room, now Millis) *Remains {
-	a, from := r.Attendance, max(r.Attendance.Reopened, now.add(-RemainsLast))
-	if a.Doubted <= from || a.Suspended != nil {
+	a, from := r.Attendance, max(before.Began, now.add(-RemainsLast))
+	if r.Doubted <= from || a.Suspended != nil {
 		return nil
 	}
 	stays, whole := a.earlier(from)
@@ -59,16 +60,16 @@ func (r *Room) remains(before *Room, now Millis) *Remains {
 	for ; len(stays) > maxRemains; stays = stays[1:] {
 		from = max(from, stays[0].Until)
 	}
-	return &Remains{r.ID, before.Identity, before.Created, from, now, stays, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
+	return &Remains{r.ID, before.Identity, before.Created, before.Began, from, now, stays, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
 }
 
 // AddLate is a room's, and returns the events.
 func (m *Remains) AddLate(e Entry) Batch {
-	r := Room{ID: m.Room, Identity: m.Identity, Created: m.Created, Metadata: m.Metadata, PastMetadata: m.PastMetadata}
+	r := Room{ID: m.Room, Identity: m.Identity, Created: m.Created, Began: m.Began, Metadata: m.Metadata, PastMetadata: m.PastMetadata}
 	if !e.IsOf(r) {
 		return Batch{}
 	}
-	r.Attendance, r.Outbox = Attendance{Named: true, Reopened: m.From, Stays: m.Stays}, Outbox{On: true, Last: m.Last}
+	r.Began, r.Attendance, r.Outbox = m.From, Attendance{Named: true, Stays: m.Stays}, Outbox{On: true, Last: m.Last}
 	e.Spans = slices.Clone(e.Before(m.Until))
 	for i, s := range e.Spans {
 		e.Spans[i].Until, e.Spans[i].Ended = min(s.Until, m.Until), s.Ended || s.Until > m.Until

@@ -126,6 +126,11 @@ type Room struct {
 	// Identity is drawn when the record is made. An ID can be used again, and its epochs then start
 	// again, so they are compared only under one identity. It is empty in a record of bcdecc3 or earlier.
 	Identity string `json:"identity,omitempty"`
+	// Began is when the record took a deleted room's place, or was restored. It is zero for any other: see Life.
+	Began Millis `json:"began,omitempty"`
+	// Doubted is the last time at which some relay may have heard more than was billed. Like Began,
+	// it is outside Attendance because release 0.7 writes back only the unknown fields that lie here.
+	Doubted Millis `json:"doubted,omitempty"`
 	// Epoch rises whenever the owner changes. It stays below 2^53, for JavaScript.
 	Epoch uint64 `json:"epoch"`
 

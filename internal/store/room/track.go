@@ -16,7 +16,7 @@ const (
 // Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
 func (r *Room) Track(before *Room, at time.Time) {
 	now, a := MillisOf(at), &r.Attendance
-	reopened := !r.Created.Equal(before.Created) || before.Closed && !r.Closed
+	reopened := !r.IsSame(*before)
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
 	for i, s := range a.Stays {
 		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
@@ -44,12 +44,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 	if !a.AnyoneThere() {
 		a.Lost = 0
 	}
-	if r.trackDoubt(before, now); reopened || a.deleted {
-		a.Remains = r.remains(before, now)
-	}
-	if reopened {
-		a.beginAnew(before.Closed, now)
-	}
+	r.trackLife(before, now)
 	for _, watchers := range []bool{false, true} { // the class first, whose lesson those join
 		for _, client := range r.Clients {
 			switch member := memberOf(client); {
@@ -70,17 +65,6 @@ func (r *Room) Track(before *Room, at time.Time) {
 	r.trackMetadata(before, now)
 	r.moveFinished()
 	a.evidence = nil
-}
-
-// beginAnew drops the earlier room's visits, and takes any that are being restored.
-func (a *Attendance) beginAnew(wasClosed bool, now Millis) {
-	if restored := a.restored; a.Pages+len(a.Stays)+len(restored) > 0 {
-		*a = Attendance{Observed: now, Suspended: a.Suspended, Remains: a.Remains} // the owner may still remember the earlier room
-		a.addRestored(restored)
-	}
-	if wasClosed {
-		a.Reopened = now
-	}
 }
 
 // NoteStranded is for a room that has no live relay. In time that ends its lesson. Its events go to the backlog.
@@ -108,20 +92,6 @@ func (r Room) closed(which func(Stay) bool, at time.Time) []Stay {
 	}
 	return stays
 }
-
-// Instance tells a room from the others that have had its ID. An epoch cannot: a new record counts from 1 again, and Reopen keeps it.
-//
-// Invariant: what a relay has heard names its Instance, and counts for no other.
-type Instance struct {
-	Identity string `json:"identity"`
-	Created  Millis `json:"created"`
-}
-
-// Instance is the same for all of a room's records.
-func (r Room) Instance() Instance { return Instance{r.Identity, MillisOf(r.Created)} }
-
-// IsSame reports whether two records are of one room, and not only of one ID.
-func (r Room) IsSame(other Room) bool { return r.Instance() == other.Instance() }
 
 // releasedSince reports whether the room has been without an owner, if only within one change.
 func (r *Room) releasedSince(before *Room) bool {
