@@ -83,7 +83,7 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 			switch err := c.advance(ctx, t, pictureAt(at)); {
 			case err != nil:
 				return err
-			case !t.shown || covers(t.hidden, at):
+			case !t.shown || !t.shownAt(at):
 			case t.Source == track.Screen:
 				screens = append(screens, t)
 			case t.seat(at):

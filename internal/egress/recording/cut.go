@@ -51,17 +51,33 @@ func (r Recording) For(member string, tutors ...string) (Cut, error) {
 	}
 	for _, t := range r.Tracks {
 		if t.Member != member {
-			teaches := func(p person) bool { return p.Role == room.Tutor || p.Role == "" && slices.Contains(tutors, p.Member) }
-			if r.spansWhere(func(p person) bool { return p.Member == t.Member && teaches(p) }) == nil {
+			t.only = r.teaching(t.Member, slices.Contains(tutors, t.Member))
+			if !slices.ContainsFunc(t.only, func(s Span) bool { return slices.ContainsFunc(cut.spans, s.overlaps) }) {
 				continue
 			}
-			t.hidden = r.spansWhere(func(p person) bool { return p.Member == t.Member && p.Role != "" && !teaches(p) })
 		}
 		t.Segments = needed(t.Segments, cut.spans)
 		cut.Tracks = append(cut.Tracks, t)
 	}
 	return cut, nil
 }
+
+// teaching returns when a member is known to have been a tutor: a recorder had that on its roster, and none had another role.
+// Nothing is known in a fault, since the role may have changed in it.
+func (r Recording) teaching(member string, unlessNoted bool) []Span {
+	spans := r.spansWhere(func(p person) bool { return p.Member == member && (p.Role == room.Tutor || p.Role == "" && unlessNoted) })
+	for _, other := range r.spansWhere(func(p person) bool { return p.Member == member && p.Role != room.Tutor && p.Role != "" }) {
+		var rest []Span
+		for _, span := range spans {
+			rest = append(rest, Span{span.From, min(span.Until, other.From)}, Span{max(span.From, other.Until), span.Until})
+		}
+		spans = slices.DeleteFunc(rest, func(s Span) bool { return s.Until <= s.From })
+	}
+	return spans
+}
+
+// shownAt reports whether an export may have the track at a time of the recording.
+func (t Track) shownAt(at int64) bool { return t.only == nil || covers(t.only, at) }
 
 // timeOf returns when a member was there. A fault that lies between two such times is part of them.
 func (r Recording) timeOf(member string) (spans []Span) {

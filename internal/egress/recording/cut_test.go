@@ -119,7 +119,7 @@ func TestAMembersCutGoesByEachRoleAtItsTimeAndOutlastsAFault(t *testing.T) {
 	s.finish(8000)
 	r := recordings(a)[0]
 	cut := must(r.For("ben"))
-	if !slices.Equal(cut.spans, []Span{{0, 8000}}) || !slices.Equal(membersOf(cut.Tracks), []string{"ann"}) || !slices.Equal(cut.Tracks[0].hidden, []Span{{0, 1000}}) {
+	if !slices.Equal(cut.spans, []Span{{0, 8000}}) || !slices.Equal(membersOf(cut.Tracks), []string{"ann"}) || !slices.Equal(cut.Tracks[0].only, []Span{{1000, 4000}, {6000, 8000}}) {
 		t.Errorf("got %+v", cut)
 	}
 	if named := must(r.For("ben", "cy")); r.HasRoles() || !slices.Equal(membersOf(named.Tracks), []string{"ann", "cy"}) {
@@ -139,6 +139,34 @@ func TestAMembersExportNeitherShowsNorPlaysAClassmateBeforeTheyTeach(t *testing.
 	check(t, e.Export(t.Context(), must(recordings(a)[0].For("ben")), file))
 	wantPicture(t, file, 800, 450, "blank", 0, "bright", 1000)
 	wantSound(t, file, "quiet", 0, "beep", 1200)
+}
+
+// Ann teaches in the first of Ben's six seconds, and the recorder's process stands still in the third and fourth.
+func TestAMembersExportNeitherShowsNorPlaysAFormerTutorAtAFault(t *testing.T) {
+	a := newArchive(t)
+	e, ben := exporter(t, a), as(room.Student, sending("ben"))
+	s := newScript(t, a, 0, as(room.Tutor, ann), ben)
+	s.send("ann", track.Microphone, track.Opus, 0, 20, false, encodeSound(t, "aevalsrc='0.5*sin(6000*t)*(lt(t,0.8)+gte(t,1.2))':d=6")[:300])
+	s.send("ann", track.Camera, track.VP8, 0, 40, false, encodeVideo(t, track.VP8, flashing("160x90", 6)))
+	s.roster(1000, as(room.Student, ann), ben)
+	s.steps = append(s.steps, step{4000, func() { s.ranAt = at(2000); s.running(at(4000)) }})
+	s.finish(6000)
+	file := filepath.Join(t.TempDir(), "ben.mp4")
+	check(t, e.Export(t.Context(), must(recordings(a)[0].For("ben")), file))
+	wantPicture(t, file, 800, 450, "dim", 0, "bright", 480, "blank", 1000)
+	wantSound(t, file, "beep", 0, "quiet", 800)
+}
+
+func TestAMembersCutHasNoTrackOfOneWhoTaughtOnlyBeforeTheyCame(t *testing.T) {
+	a := newArchive(t)
+	s := newScript(t, a, 0, as(room.Tutor, ann))
+	s.sound("ann", 0, 4000, false)
+	s.roster(1000, as(room.Student, ann))
+	s.roster(2000, as(room.Student, ann), as(room.Student, sending("ben")))
+	s.finish(4000)
+	if cut := must(recordings(a)[0].For("ben")); cut.Tracks != nil {
+		t.Errorf("it has %q", membersOf(cut.Tracks))
+	}
 }
 
 func TestAMembersCutEndsWhenTheirLaptopShuts(t *testing.T) {

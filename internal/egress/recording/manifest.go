@@ -55,7 +55,7 @@ type Track struct {
 	Gaps        []Gap        `json:"gaps"`
 	Corrections []Correction `json:"corrections,omitempty"`
 
-	hidden []Span // from an export
+	only []Span // unless nil, all that an export may have
 }
 
 // LostMS adds up the gaps in which there may have been something to record.

@@ -135,7 +135,7 @@ func (e *Exporter) saveSound(ctx context.Context, lane []Track, r Cut, path stri
 		told := false
 		packets := unstacker{place: func(p soundPacket) {
 			at, kept := r.fromRecording(p.at)
-			if !kept || covers(t.hidden, p.at) || codec.OpusSamples(p.data) <= 0 {
+			if !kept || !t.shownAt(p.at) || codec.OpusSamples(p.data) <= 0 {
 				return
 			}
 			if !ls.place(p, at-lookAheadMS) && ls.err == nil && !told {
