@@ -1,6 +1,6 @@
 # A relay that had been cut off had the next lesson recorded as the one before
 
-**State:** fixed by a4fe2285, but for one window.
+**State:** fixed by a4fe2285.
 
 **Found by:** [a model tester](../last-check-of-0.7.md), once, on b3e0ca5a.
 
@@ -13,6 +13,6 @@ It stored 18 frames of the new lesson, 0.2 s of three members, in a folder of th
 
 **Test:** `TestARecorderEntersOnlyTheLessonOfItsToken` in `internal/control/lesson`.
 
-**What may be left,** by reading only: a recorder that is connected stays between lessons. Someone who is let in from the waiting room then could reach its old folder, until the next lesson is stored. Holding that media back might lose some while the store is away. Nodes of 0.6 ignore the token's lesson.
+A recorder that was connected still stayed between lessons, which is [another bug](recorder-outlasts-its-lesson.md). Nodes of 0.6 and 0.7 ignore the token's lesson.
 
 **What failed:** 44 runs of a script with these steps did not repeat it on the builds that had the bug. The poll must probably reach the relay before any news of the takeover does. So real processes have not confirmed the fix.

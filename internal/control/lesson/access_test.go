@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -38,6 +39,9 @@ func (c *class) enter(id string) {
 	ch.Join.Features.RED, ch.Join.Features.AV1 = !member.Waiting, !member.Waiting
 	ch.Join.Features.Messages = true
 	c.channels[id] = ch
+	if id == room.RecorderID { // it comes only to a lesson
+		c.write(func(r *room.Room) { r.Attendance.Started = cmp.Or(r.Attendance.Started, 5) })
+	}
 	c.a.Join(ch)
 	c.write(func(r *room.Room) { r.AddClients([]string{ch.Client()}) })
 	c.a.Admitted(ch, Admission{Record: c.stored.Clone(), Route: c.route()})

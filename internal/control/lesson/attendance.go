@@ -33,9 +33,9 @@ func (l *Lesson) hearLast(s *Session, reason *protocol.Error) {
 	l.notePacket(s, l.owned() || reason == nil && s.mirrored())
 }
 
-// notePacket leaves out a session that never got a media connection, so that nobody is billed for trying.
+// notePacket leaves out a client that has no media connection with the owner, so that nobody is billed for trying.
 func (l *Lesson) notePacket(s *Session, ended bool) {
-	waits := !l.record.HasLetIn(s.member()) || l.hearing.shut
+	waits := !l.record.HasLetIn(s.member()) || l.hearing.shut || s.unconnected && !l.owned()
 	if waits {
 		s.waitedAt = l.now
 	}
@@ -57,7 +57,7 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 	}
 	heard := room.MillisOf(now.Add(-ago))
 	member, _ := l.record.Member(s.member())
-	h.Hear(room.Span{Member: member.ID, Role: member.Role, From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
+	h.Hear(room.Span{Member: member.ID, Role: member.Role, Term: l.record.Term(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
 }
 
 // listen must be called every few seconds.
@@ -77,8 +77,8 @@ func (l *Lesson) listen() {
 func (l *Lesson) followHours(rules room.Rules) {
 	shut := rules.ShutAt(l.config.TimeOfDay())
 	if shut != l.hearing.shut {
-		for _, s := range l.sessions {
-			l.notePacket(s, true)
+		for _, member := range l.record.Members {
+			l.cutHearing(member.ID)
 		}
 	}
 	l.hearing.shut = shut
@@ -88,16 +88,23 @@ func (l *Lesson) followHours(rules room.Rules) {
 func (l *Lesson) listenBefore(next room.Room) {
 	l.listen()
 	l.followHours(next.Rules)
-	for _, s := range l.sessions {
-		was, _ := l.record.Member(s.member())
-		if member, stays := next.Admit(s.member(), s.claims.Incarnation); !stays || member.Waiting || next.Ended > l.record.Ended || member.Role.Watches() != was.Role.Watches() {
-			l.notePacket(s, true)
-			s.waitedAt = l.now
+	for _, was := range l.record.Members {
+		if member, stays := next.Admit(was.ID, was.Incarnation); !stays || member.Waiting || member.Role != was.Role || next.Ended > l.record.Ended {
+			l.cutHearing(was.ID)
 		}
 	}
 	if !next.IsSame(l.record) {
 		l.hearing.Hearing = room.Hearing{Life: next.Life()}
 	}
+}
+
+// cutHearing keeps what has been heard of a member apart from whatever follows.
+func (l *Lesson) cutHearing(member string) {
+	if s := l.sessionOf(member); s != nil {
+		l.notePacket(s, true)
+		s.waitedAt = l.now.Add(time.Nanosecond) // a packet of this instant is in that span
+	}
+	l.hearing.Cut(member, room.MillisOf(l.config.TimeOfDay()))
 }
 
 // Heard returns the evidence up to now.
@@ -117,7 +124,8 @@ func (l *Lesson) reviewHearing() {
 	l.listen()
 	h.DropStored(l.record.Attendance)
 	due := h.ChangedBetween(h.mirrored, h.listened) || l.hearsAlone() && h.listened.Time().Sub(h.mirrored.Time()) > mirrorHearingEvery
-	if due && l.owned() {
+	gotIn := slices.ContainsFunc(l.sessions, func(s *Session) bool { return s.unconnected && s.stage == connected })
+	if (due || gotIn) && l.owned() {
 		l.mirror()
 	}
 }

@@ -153,7 +153,7 @@ func (l *Lesson) enter(c *Channel) {
 		refusal = late
 	} else if l.isOutrun(c) {
 		refusal = errOutrun
-	} else if l.owned() && fitsLesson(l.record, c.Claims) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
+	} else if l.owned() && !l.outstays(s) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
 		refusal = l.evictFor(s, c.Join.Age)
 	}
 	if refusal == nil {

@@ -68,7 +68,9 @@ func (l *Lesson) Connected(s *Session) {
 	l.confirm(s)
 	l.reportJoin(s)
 	s.stage = connected
-	l.hear(s)
+	if l.hear(s); s.unconnected {
+		l.mirrorLater()
+	}
 	delete(l.misfits, s.member())
 	delete(l.pathless, s.member())
 	l.settleJoin(s)

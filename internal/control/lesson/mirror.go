@@ -92,6 +92,13 @@ func (l *Lesson) mirrorWith(news bool) {
 	l.startMirror()
 }
 
+// mirrorLater has the next round call every standby. The next upkeep begins one at the latest.
+func (l *Lesson) mirrorLater() {
+	for _, s := range l.mirroring.standbys {
+		s.stale, s.news = true, true
+	}
+}
+
 // mirrorUplink keeps the standbys' idea of a thin uplink near the owner's.
 func (l *Lesson) mirrorUplink(s *Session, bps int) {
 	if bps = media.ThinUplink(bps); s.mirrored() && estimatesDiffer(bps, s.uplinkBps) {
@@ -205,10 +212,11 @@ func (l *Lesson) mirrorFor(standby string, offers []*heldOffer) Mirror {
 			wantsOffer := slices.ContainsFunc(offers, func(o *heldOffer) bool { return o.channel.session == s })
 			// The offer that the client has yet to answer may bring the very connection that it misses.
 			reopen := s.negotiation.reopens[standby] && wantsOffer
+			s.unconnected = s.stage < connected
 			m.Guests = append(m.Guests, Guest{
 				Claims: s.claims, Client: s.client, Age: l.since(s.began), Dialled: l.since(s.dialledOwner),
 				Tracks: s.layout, Features: s.features, Keeps: s.mode == keeping, State: s.state, Screen: s.party.Screen(), Further: s.party.Further(), Views: l.knownViews(s), UplinkBps: s.uplinkBps, Downlink: s.downlink,
-				Connection: s.id, StateAge: l.ageOf(s.reported.state), ViewsAge: l.ageOf(s.reported.views),
+				Connection: s.id, Unconnected: s.unconnected, StateAge: l.ageOf(s.reported.state), ViewsAge: l.ageOf(s.reported.views),
 				Answer: s.negotiation.answers[standby], Reopen: reopen, WantsOffer: wantsOffer, Heeded: l.heededBy(s),
 			})
 			// If the call fails, the standby offers again what is still unanswered.

@@ -83,9 +83,9 @@ func (l *Lesson) followRules(wasOwned bool) {
 // enforce holds one session to what the record allows its member.
 func (l *Lesson) enforce(s *Session, old room.Room) {
 	member, refusal := membership(l.record, s.claims)
-	if refusal == nil && l.record.Ended > old.Ended && l.record.EndedFor(max(1, s.revision)) {
+	if refusal == nil && (l.record.Ended > old.Ended && l.record.EndedFor(max(1, s.revision)) || l.outstays(s)) {
 		refusal = errEnded
-	} else if refusal == nil && (l.device(member.ID).Replaces(s.client, s.revision) || l.outstays(s, old)) {
+	} else if refusal == nil && l.device(member.ID).Replaces(s.client, s.revision) {
 		refusal = errReplaced
 	}
 	switch was, _ := old.Member(member.ID); {

@@ -12,6 +12,9 @@ import (
 // recorderGoneAfter and a successor's join leave a dead recorder's gap under 5 s. A live one answers the relay's probes sooner.
 const recorderGoneAfter = time.Second
 
+// reviewLapseEvery is about a frame of video.
+const reviewLapseEvery = 40 * time.Millisecond
+
 // Recording says what keeps a lesson from being recorded.
 type Recording struct {
 	// LacksRecorder says that members are there, and no recorder is heard.
@@ -50,15 +53,32 @@ func fitsLesson(record room.Room, claims token.Claims) bool {
 	return claims.Lesson == 0 || room.Millis(claims.Lesson) == record.Attendance.Started
 }
 
-// outstays reports whether a recorder is still there when the room's next lesson begins. That would reach the files of the one before, where its erasure does not look.
-func (l *Lesson) outstays(s *Session, old room.Room) bool {
-	if s.claims.Lesson != 0 && l.owned() { // also as it takes over
-		s.lesson = room.Millis(s.claims.Lesson)
-	} else if s.member() != room.RecorderID || s.role != Active { // a standby's record may lag
+// outstays reports whether a recorder's lesson is over. The next would reach its files, where no erasure looks, and a watcher would keep them open.
+// Only the owner says so, since a standby's record may lag.
+func (l *Lesson) outstays(s *Session) bool {
+	if s.member() != room.RecorderID || !l.owned() {
 		return false
 	}
-	s.lesson = cmp.Or(s.lesson, old.Attendance.Started)
-	return s.lesson != 0 && cmp.Or(l.record.Attendance.Started, s.lesson) != s.lesson
+	s.lesson = cmp.Or(room.Millis(s.claims.Lesson), s.lesson, l.record.Attendance.Started) // a token of release 0.7 names none
+	return s.lesson == 0 || s.lesson != l.lessonAfter(0)
+}
+
+// lessonAfter returns the start of the lesson that the store will find running after a time with no packet, or zero. It needs no store.
+func (l *Lesson) lessonAfter(silence time.Duration) room.Millis {
+	r := l.record.Clone()
+	r.Observe(l.Presence(), l.config.TimeOfDay().Add(silence))
+	return r.Attendance.Started
+}
+
+// reviewRecorder must follow each upkeep. It looks often while the lesson may be about to lapse, so that whoever returns just too late finds no recorder.
+func (l *Lesson) reviewRecorder() {
+	switch s := l.sessionOf(room.RecorderID); {
+	case s == nil || s.role != Active || s.lesson != 0 && s.lesson == l.lessonAfter(upkeepEvery):
+	case l.outstays(s):
+		l.end(s, errEnded)
+	default:
+		l.after(reviewLapseEvery, l.reviewRecorder)
+	}
 }
 
 // limitRecorder must follow a new session, and a change of any one's state.

@@ -66,12 +66,40 @@ func TestTheRecorderLearnsThatAMemberWasToldBeforeItGetsTheirMedia(t *testing.T)
 	}
 }
 
-func TestARecorderGetsNothingOfTheLessonAfterItsOwn(t *testing.T) {
-	c := newClass(t, room.Rules{Record: true}, "ann", room.RecorderID)
-	for _, started := range []room.Millis{5, 5, 0, 9} {
+func TestARecordersSessionEndsWithItsLesson(t *testing.T) {
+	for _, started := range []room.Millis{5, 0, 9} {
+		c := newClass(t, room.Rules{Record: true}, "ann", room.RecorderID)
 		c.write(func(r *room.Room) { r.Attendance.Started = started })
-		if stays := c.a.sessionOf(room.RecorderID) != nil; stays != (started != 9) || c.a.sessionOf("ann") == nil {
+		if stays := c.a.sessionOf(room.RecorderID) != nil; stays != (started == 5) || c.a.sessionOf("ann") == nil {
 			t.Errorf("in the lesson %d, the recorder stays: %t", started, stays)
+		}
+	}
+}
+
+// Ann falls silent while Mum watches and the store is away. Whether her return begins a lesson is stored only later.
+func TestARecorderLeavesALessonThatLapsesWithoutTheStore(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for away, lapses := range map[time.Duration]bool{room.LeaveAfter - 10*step: false, room.LeaveAfter + 10*step: true} {
+		c := newClass(t, room.Rules{Record: true}, "ann", "mum")
+		c.write(func(r *room.Room) { r.Observe(c.a.Presence(), c.a.now) })
+		lesson := c.stored.Attendance.Started
+		c.a.Admitted(c.dialAsRecorder("laptop", int64(lesson)), Admission{Record: c.stored.Clone(), Route: c.route()})
+		c.pass(4300 * time.Millisecond)
+		again := c.dialAsRecorder("another", int64(lesson))
+		for ann := peerOf(c.a, "ann"); ann.silence < away; ann.silence += step {
+			c.a.wait(step)
+		}
+		c.enter("ann")
+		if stays := c.a.sessionOf(room.RecorderID) != nil; stays == lapses {
+			t.Errorf("when she is back after %v, the recorder is there: %t", away, stays)
+		}
+		c.pass(5 * time.Second)
+		if lapses {
+			c.a.Admitted(again, Admission{Record: c.stored.Clone(), Route: c.route()})
+		}
+		recorded := c.a.sessionOf(room.RecorderID) != nil
+		if c.write(func(r *room.Room) { r.Observe(c.a.Presence(), c.a.now) }); recorded == lapses || (c.stored.Attendance.Started != lesson) != lapses {
+			t.Errorf("after %v, the lesson %d goes on as %d, and is recorded: %t", away, lesson, c.stored.Attendance.Started, recorded)
 		}
 	}
 }

@@ -64,6 +64,7 @@ type Session struct {
 	features protocol.Features
 
 	welcomed       bool // its client has replied to the welcome
+	unconnected    bool // at the owner, by the last Mirror
 	sendsHello     bool
 	prepared       bool   // see prepare.go
 	preparedAnswer string // the SDP of its hello

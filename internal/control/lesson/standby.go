@@ -52,6 +52,8 @@ type Guest struct {
 	Age    time.Duration `json:"age"`
 	// Connection is its session on the owner.
 	Connection string `json:"connection,omitempty"`
+	// Unconnected says that its media has yet to connect there. So the standby's own connection shows no attendance.
+	Unconnected bool `json:"unconnected,omitempty"`
 	// Dialled is the time since a channel of the client last reached the owner.
 	Dialled  time.Duration     `json:"dialled"`
 	State    protocol.State    `json:"state,omitzero"`
@@ -159,6 +161,10 @@ func (l *Lesson) hostGuest(guest Guest) {
 		}
 		l.noteClient(s.member(), s.client, message.Coming{Latest: s.began})
 		l.tellEveryone()
+	}
+	if s.unconnected != guest.Unconnected {
+		l.hear(s)
+		s.unconnected = guest.Unconnected
 	}
 	s.learnFeatures(guest.Features)
 	s.dialledOwner = l.now.Add(-guest.Dialled)

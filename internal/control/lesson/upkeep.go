@@ -41,6 +41,7 @@ func (l *Lesson) upkeep() {
 		l.sendQuality(s)
 	}
 	l.reviewHearing()
+	l.reviewRecorder()
 	l.reviewFormats()
 	l.reviewAddable()
 	l.measureLinks()

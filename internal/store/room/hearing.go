@@ -20,22 +20,42 @@ type Hearing struct {
 }
 
 // Span is a time in which a member counted, and was never silent for LeaveAfter. It runs from one packet to another.
+//
+// Invariant: its Role and Term are those of the record under which it was heard. They never change, and it joins no span with others.
 type Span struct {
 	Member string `json:"m,omitempty"`
-	// Role is for a member who has been removed by the time that the span is billed.
-	Role Role `json:"role,omitempty"`
-	// Term is the record's Ended when it was heard.
+	// Role is empty from release 0.6, and Term is zero from 0.7 too.
+	Role  Role   `json:"role,omitempty"`
 	Term  int64  `json:"term,omitempty"`
 	From  Millis `json:"from"`
 	Until Millis `json:"until"`
 	// Listened is when the member last had a connection on which they could have been heard.
 	Listened Millis `json:"listened,omitempty"`
-	// Ended says that they then left, or ceased to count.
+	// Cut, unless zero, is when they next ceased to count. No packet from then on continues the span.
+	Cut Millis `json:"cut,omitempty"`
+	// Ended says that they left or ceased to count while they had that connection.
 	Ended bool `json:"ended,omitempty"`
+}
+
+// Term is never zero, and rises with each call that ends the room's lesson.
+func (r Room) Term() int64 { return r.Ended + 1 }
+
+// hasStampOf takes a stamp that an earlier release has left out to match any.
+func (s Span) hasStampOf(other Span) bool {
+	return s.Member == other.Member && cmp.Or(s.Role, other.Role) == cmp.Or(other.Role, s.Role) && cmp.Or(s.Term, other.Term) == cmp.Or(other.Term, s.Term)
 }
 
 // Hear adds a span.
 func (h *Hearing) Hear(s Span) { h.Spans = addSpan(h.Spans, s) }
+
+// Cut notes that a member has ceased to count, or to have their role, whether or not they are connected.
+func (h *Hearing) Cut(member string, at Millis) {
+	for i, s := range h.Spans {
+		if s.Member == member && s.Cut == 0 && at <= s.Until.add(LeaveAfter) {
+			h.Spans[i].Cut = max(at, s.Until)
+		}
+	}
+}
 
 // Watch adds a time in which this relay owned the room.
 func (h *Hearing) Watch(from, until Millis) { h.Watched = addTime(h.Watched, from, until) }
@@ -100,17 +120,30 @@ func addSpan(spans []Span, s Span) []Span {
 		if s.From < other.From {
 			first, second = s, other
 		}
-		goesOn := !first.Ended || len(spans) >= maxSpans
-		return other.Member == s.Member && (second.From <= first.Until || goesOn && second.From <= first.Until.add(LeaveAfter))
+		goesOn := (!first.Ended || len(spans) >= maxSpans) && second.From < orNever(first.Cut)
+		return other.hasStampOf(s) && (second.From <= first.Until || goesOn && second.From <= first.Until.add(LeaveAfter))
 	}
 	for i := slices.IndexFunc(spans, joins); i >= 0; i = slices.IndexFunc(spans, joins) {
-		other, until := spans[i], max(s.Until, spans[i].Until)
-		ended := s.Ended && s.Listened >= until || other.Ended && other.Listened >= until
-		s = Span{s.Member, cmp.Or(s.Role, other.Role), max(s.Term, other.Term), min(s.From, other.From), until, max(s.Listened, other.Listened), ended}
+		s = s.joined(spans[i])
 		spans = slices.Delete(spans, i, i+1)
 	}
 	i, _ := slices.BinarySearchFunc(spans, s, func(a, b Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Member, b.Member)) })
 	return slices.Insert(spans, i, s)
+}
+
+// joined keeps what either span says of the end that they then share.
+func (s Span) joined(other Span) Span {
+	both := Span{
+		Member: s.Member, Role: cmp.Or(s.Role, other.Role), Term: cmp.Or(s.Term, other.Term),
+		From: min(s.From, other.From), Until: max(s.Until, other.Until), Listened: max(s.Listened, other.Listened),
+	}
+	for _, each := range [...]Span{s, other} {
+		both.Ended = both.Ended || each.Ended && each.Listened >= both.Until
+		if each.Cut >= both.Until {
+			both.Cut = min(each.Cut, orNever(both.Cut))
+		}
+	}
+	return both
 }
 
 // cut returns what is left of spans without a time.
