@@ -9,6 +9,9 @@ TESTFLAGS ?=
 # A regular expression that chooses among the jobs of `make test`, and further targets to run beside them.
 ONLY ?=
 CHECKS ?=
+# The share of each core to take from the tests, as a busy host does, and how long in all to wait for a calm one.
+STEAL ?= 0
+PATIENCE ?= 30m
 
 .PHONY: build audit model alerts test test-go test-web test-build test-programs browsers linter lint lint-go lint-web lint-python cross release clean
 
@@ -17,7 +20,7 @@ build:
 
 # See docs/testing.md. The race detector would sleep for a second after each package.
 RUNTESTS = PATH="$(CURDIR)/bin:$$PATH" BRIGHTRELAY_TEST_BIN="$(CURDIR)/bin/test" GORACE=atexit_sleep_ms=0 MAKEFLAGS= \
-	bin/test/runtests -testflags '$(TESTFLAGS)'
+	bin/test/runtests -testflags '$(TESTFLAGS)' -steal $(STEAL) -patience $(PATIENCE)
 
 test: test-build browsers web/node_modules
 	$(RUNTESTS) -only '$(ONLY)' $(CHECKS)

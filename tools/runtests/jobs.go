@@ -109,7 +109,9 @@ func findJobs(testFlags, targets []string) ([]job, error) {
 		case holdsNoTests(entry):
 			return fs.SkipDir
 		case entry.Name() == "go.mod" && dir != ".":
-			jobs = append(jobs, newJob("go "+dir, dir, slices.Concat(goTest, []string{"./..."})...))
+			j := newJob("go "+dir, dir, slices.Concat(goTest, []string{"./..."})...)
+			j.timed = true // a module cannot import the mark, so its failures say what they are
+			jobs = append(jobs, j)
 		case strings.HasSuffix(path, ".test.js"):
 			j := newJob("node "+path, ".", slices.Concat(nodeTest, []string{path})...)
 			source, err := os.ReadFile(path)
@@ -124,11 +126,13 @@ func findJobs(testFlags, targets []string) ([]job, error) {
 }
 
 func (j job) stage() int {
-	if computing.MatchString(j.name) {
-		return 0
+	if j.inRealTime() {
+		return 1
 	}
-	return 1
+	return 0
 }
+
+func (j job) inRealTime() bool { return !computing.MatchString(j.name) }
 
 func holdsNoTests(entry fs.DirEntry) bool {
 	return entry.IsDir() && slices.Contains([]string{".git", "bin", "dist", "node_modules", "testdata"}, entry.Name())

@@ -37,6 +37,8 @@ func main() {
 	log.SetFlags(0)
 	only := flag.String("only", "", "run the jobs whose names match this regular expression")
 	testFlags := flag.String("testflags", "", "flags for the product's Go tests")
+	patience := flag.Duration("patience", 30*time.Minute, "how long in all to wait for a calm host")
+	share := flag.Float64("steal", 0, "take this share of each core from the tests, as a busy host does; it needs root")
 	flag.Parse() // the arguments are targets of make, to run beside the tests
 	pattern, err := regexp.Compile(*only)
 	if err != nil {
@@ -53,8 +55,13 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	host := machine{read: readCPUTime}
-	go host.watch(context.Background(), func() cpuTime { return readCPUTime(cores) })
+	host := machine{read: readCPUTime, taken: *share}
+	if *share != 0 {
+		if err := steal(cores, *share); err != nil {
+			log.Fatal("-steal: ", err)
+		}
+	}
+	go host.watch(context.Background(), *patience, func() cpuTime { return readCPUTime(cores) })
 	if failed := runAll(jobs, lanesOf(cores), &host, os.Stdout); len(failed) > 0 {
 		os.Exit(1)
 	}
@@ -72,7 +79,8 @@ func lanesOf(cores []int) [][]int {
 // machine is what a run knows of its host.
 type machine struct {
 	gate
-	read func(cores []int) cpuTime
+	read  func(cores []int) cpuTime
+	taken float64 // by steal, which the kernel does not count as stolen
 }
 
 // runAll starts the jobs in their order, and returns the names of those that failed.
@@ -90,12 +98,13 @@ func runAll(jobs []job, lanes [][]int, host *machine, out io.Writer) (failed []s
 		running.Go(func() {
 			runtime.LockOSThread() // a child gets the cores of the thread that starts it
 			for j := range queue {
-				host.enter()
+				if j.inRealTime() {
+					host.await()
+				}
 				started := time.Since(began)
 				var output []byte
 				var err error
-				stolen := worstStealIn(func() { output, err = j.run(cores) }, func() cpuTime { return host.read(cores) })
-				host.leave()
+				stolen := max(host.taken, worstStealIn(func() { output, err = j.run(cores) }, func() cpuTime { return host.read(cores) }))
 				took[lane] = time.Since(began)
 				verdict := "passed"
 				counted, output := read(output, err != nil)

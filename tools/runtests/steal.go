@@ -17,8 +17,6 @@ const (
 	starvedShare = 0.4
 	// stealWindow is about as long as what a check of time measures.
 	stealWindow = 5 * time.Second
-	// gateLife leaves a run time to finish within CI's limit on a host that is always busy.
-	gateLife = 40 * time.Minute
 )
 
 // cpuTime is what some cores have worked since the machine started, and have waited for its host, in seconds.
@@ -63,49 +61,4 @@ func worstStealIn(work func(), read func() cpuTime) (worst float64) {
 	stop()
 	watching.Wait()
 	return worst
-}
-
-// A gate starts no job beside another while a virtual machine's host is short of CPU.
-// The lanes' cores are then not their own, so the fewer jobs meet that time the better.
-type gate struct {
-	mu      sync.Mutex
-	running int
-	starved bool
-}
-
-// watch keeps the gate informed, until ctx ends or the gate has had its life.
-func (g *gate) watch(ctx context.Context, read func() cpuTime) {
-	ctx, cancel := context.WithTimeout(ctx, gateLife)
-	defer cancel()
-	defer g.setStarved(false)
-	watchSteal(ctx, read, func(share float64) { g.setStarved(share > starvedShare) })
-}
-
-func (g *gate) setStarved(starved bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.starved = starved
-}
-
-// enter waits until a job may start.
-func (g *gate) enter() {
-	for !g.tryEnter() {
-		time.Sleep(time.Second)
-	}
-}
-
-func (g *gate) tryEnter() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.starved && g.running > 0 {
-		return false
-	}
-	g.running++
-	return true
-}
-
-func (g *gate) leave() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.running--
 }
