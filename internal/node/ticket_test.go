@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 )
@@ -17,14 +18,19 @@ func post(url, path string, join protocol.Join) []protocol.Message {
 	return postWith(http.DefaultClient, url, path, join)
 }
 
+// postWith leaves out that a dial has had to wait, which any may on a busy machine.
 func postWith(client *http.Client, url, path string, join protocol.Join) (messages []protocol.Message) {
-	response, err := client.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token))
-	must(0, err)
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
-		must(0, json.NewDecoder(response.Body).Decode(&messages))
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		response := must(client.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token)))
+		answered := response.StatusCode != http.StatusNoContent
+		if answered {
+			must(0, json.NewDecoder(response.Body).Decode(&messages))
+		}
+		response.Body.Close()
+		if inLine := !answered && path == protocol.TicketPath; !inLine || time.Now().After(deadline) {
+			return slices.DeleteFunc(messages, func(m protocol.Message) bool { return m.Type == protocol.TypeQueued })
+		}
 	}
-	return messages
 }
 
 func ticketed(token string) protocol.Join {

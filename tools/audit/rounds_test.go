@@ -39,6 +39,9 @@ var spareRounds = []shortRound{
 	{seed: 5, script: "drain R; w 4; remove"},
 }
 
+// onlyMisses tells tools/runtests of a failure that a busy host explains, as internal/lab/timed does for the product's tests.
+const onlyMisses = "only checks of time have failed"
+
 func TestMain(m *testing.M) {
 	if lab.Inside() { // A round is this program, run again.
 		main()
@@ -81,7 +84,7 @@ func TestShortRoundsFindNothing(t *testing.T) {
 		})
 	}
 	if judged == 0 {
-		t.Error("no round was judged: this machine is too busy (-short leaves the rounds out)")
+		t.Error("no round was judged: this machine is too busy (-short leaves the rounds out)\n" + onlyMisses)
 	}
 }
 

@@ -144,6 +144,8 @@ func TestAThrottledViewerHoldsBackOnlyItsOwnResends(t *testing.T) {
 			protocol := map[bool]string{true: "ip u32 match ip", false: "ipv6 u32 match ip6"}[viewer.Addr().Addr().Is4()]
 			shape("filter add dev near parent 1: protocol %s dport %d 0xffff flowid 1:2", protocol, viewer.Addr().Port())
 		}
+		// A class holds so many packets, which is 2 s at least. More would fill the rig's small send buffer, however long the test takes.
+		c.nearIP("link set near txqueuelen 64")
 		shape(`qdisc add dev near root handle 1: htb default 1
 class add dev near parent 1: classid 1:1 htb rate 1gbit
 class add dev near parent 1: classid 1:2 htb rate 16kbit`)

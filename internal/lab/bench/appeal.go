@@ -193,11 +193,12 @@ func (r *run) hear(ctx context.Context, relay netip.Addr, pleas []plea, began ti
 		_, asked := p.question()
 		marks = append(marks, asked...)
 	}
+	needed := client.Now() - began // a slow answer must not count against the witness
 	testimony, err := r.askWitness(ctx, relay, marks)
 	if err != nil {
 		return err
 	}
-	if testimony.Watched < client.Now()-began {
+	if testimony.Watched < needed {
 		return errors.New("it started after the joins")
 	}
 	for _, p := range pleas {

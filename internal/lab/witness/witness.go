@@ -67,7 +67,7 @@ func (s *Start) Add(seq uint16) (lowest bool) {
 
 // Testimony is a witness's answer.
 type Testimony struct {
-	// Watched is how long it has seen every packet.
+	// Watched is how long it had seen every packet when it was asked.
 	Watched time.Duration
 	Seen    map[Mark]Sighting
 }
@@ -155,6 +155,7 @@ func (l *Log) upToNow(ctx context.Context) ([][]entry, error) {
 
 // Testify says when it saw these packets.
 func (l *Log) Testify(ctx context.Context, marks []Mark) (Testimony, error) {
+	watched := time.Since(l.began)
 	pages, err := l.upToNow(ctx)
 	if err != nil {
 		return Testimony{}, err
@@ -163,7 +164,7 @@ func (l *Log) Testify(ctx context.Context, marks []Mark) (Testimony, error) {
 	for _, mark := range marks {
 		wanted[mark] = true
 	}
-	testimony := Testimony{Watched: time.Since(l.began), Seen: map[Mark]Sighting{}}
+	testimony := Testimony{Watched: watched, Seen: map[Mark]Sighting{}}
 	for _, page := range pages {
 		for _, e := range page {
 			if !wanted[e.mark] {
