@@ -10,6 +10,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [The releases, fix by fix](releases.md)
 - [Reading the code against the specifications](specifications.md)
 - [Switches that are off by default](switches.md)
+- [What was saved of the work that never landed](saved-and-shelved.md)
 
 ## Thresholds
 
@@ -212,6 +213,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 
 ## Testing and measuring
 
+- [Tests on a busy host](busy-hosts.md)
 - [CI in lanes](ci.md)
 - [The simulator](simulator.md)
 - [Simulating the cluster's decisions](cluster-simulator.md)

@@ -32,7 +32,7 @@ Firefox ignores the content hint, and fell to 480 lines after each move. The sen
 
 ## A loop of keyframes
 
-A paper [stalled for a minute](bugs/paper-stalls-under-loss.md), since each slow keyframe was lost. These runs had both ends on `mobile15`, a downlink of 700 kbit/s, and four overloaded cores.
+A paper [stalled for a minute](variants/paper-stalls-under-loss.md), since each slow keyframe was lost. These runs had both ends on `mobile15`, a downlink of 700 kbit/s, and four overloaded cores.
 
 | Lines | Frames shown in 12 s | Keyframes |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ A program of 0.6 whose timestamps stand still is dated early by its mutes, as it
 ffmpeg's first report precedes its stream, so the gateway dropped it, and its next waits for 5,600 bytes. The gateway took that stream for one with no reports, and dated it by arrival, but not the other.
 Now any report of a source counts for both. Two exports were then within 100 ms.
 
-**Found and open:** [a failover while a source is behind](bugs/late-source-misdated.md).
+**Found and open:** [a failover while a source is behind](variants/late-source-misdated.md).
 
 ## Papers and a tab's sound
 

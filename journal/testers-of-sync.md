@@ -18,7 +18,7 @@ And a receiver dates a camera at least as far before its arrival as its sound, s
 
 **Wrong guess:** that the error would last 3 s, and that `SteadySound` would cure it.
 
-[A source that falls over a second behind](bugs/source-that-fell-behind.md) was fixed later. With only 10 s after the stop, the bug did not show in three runs.
+[A source that falls over a second behind](variants/source-that-fell-behind.md) was fixed later. With only 10 s after the stop, the bug did not show in three runs.
 
 ## A Go program
 

@@ -28,7 +28,7 @@ The first fix took the first other camera, which among Chromium's fake ones is a
 
 ## Leads
 
-- While a lesson is still on a relay of 0.6, a new page's paper [reaches nobody and says nothing](bugs/paper-on-an-older-relay.md), and that node answers a tutor's lock of it with `invalid`. The student is told once the lesson moves.
+- While a lesson is still on a relay of 0.6, a new page's paper [reaches nobody and says nothing](variants/paper-on-an-older-relay.md), and that node answers a tutor's lock of it with `invalid`. The student is told once the lesson moves.
 - A tab's sound is still [left out silently](bugs/tab-sound-before-version-4.md) before version 4.
 - With one camera, Paper shows that one. A tutor who wants no picture must lock both.
 - At 640×320, the lobby's notice of refused devices covered Join. It is now wider and lower there.

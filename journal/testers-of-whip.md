@@ -36,7 +36,7 @@ The stream was x264's with a second PPS added, which ffmpeg decodes without comp
 
 **`make test` in a fresh clone failed with ENOENT,** since only `.ci/run` installed the newer ffmpeg. Both now do.
 
-**Fixed later:** [a source that has fallen over a second behind](bugs/source-that-fell-behind.md).
+**Fixed later:** [a source that has fallen over a second behind](variants/source-that-fell-behind.md).
 
 ## Leads
 

@@ -29,7 +29,7 @@ All runs are of ffmpeg 9.0.2 and GStreamer 1.22's `webrtcbin`, on four cores of 
 - **ffmpeg says that it failed to read the reply to its `DELETE`,** with a body or without. The session has ended all the same.
 - **ffmpeg reads one datagram for each frame that it writes,** so requests are gathered for 25 ms.
 - **GStreamer drops its first DTLS reply until it has nominated,** and repeats it after a second or more. DTLS now starts at the nomination.
-- **GStreamer gives a check three tries, and then [never starts](bugs/gstreamer-never-nominates.md).** So the gateway checks a source that has yet to connect, though it is lite.
+- **GStreamer gives a check three tries, and then [never starts](variants/gstreamer-never-nominates.md).** So the gateway checks a source that has yet to connect, though it is lite.
 - **A page missed its `close_notify` in 3 removals of 18.** pion ends a connection's reads before it writes the notice, and the end of the reads ended our link.
   Now only the session ends it, and none of 40 was missed. The first guesses were a race with the source that the page replaced, and a lost ACK of DTLS 1.3. A trace showed that nothing was sent.
 - **Wrong guess: that the sources starved each other of CPU.** The test had put all of them on one emulated link, which a source at full speed filled.

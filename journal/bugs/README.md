@@ -594,7 +594,6 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An erasure succeeds and leaves files in the original of a cloned archive](cloned-archive-hides-its-original.md)
 - [An export onto a disk that fills was cut short, and exited 0](export-on-a-full-disk.md)
 - [An export ended with 15 s of black](export-outlasts-its-lesson.md)
-- [A WHIP source that is behind is misdated after a failover, or beyond 10 s](late-source-misdated.md)
 - [A Go program that writes unevenly can be misdated](uneven-program-misdated.md)
 - [A lone node keeps recordings and reports too long](lone-node-keeps-too-long.md)
 - [After a rebuild, erasures miss a running recorder's own archive](rebuild-unlists-a-recorders-archive.md)

@@ -12,6 +12,6 @@ Its camera was meanwhile up to 520 ms early, for a second or two, also in the ex
 
 **Cause:** a receiver cannot tell a mute from a stall until the stall is made up for, and waits only so long. A camera is dated at least as far before its arrival as its sound.
 
-**Workaround:** let timestamps run through mutes, set `SteadySound`, and call `SetCaptureTime` for what is written late.
+**Workaround:** let timestamps run through mutes, and set `SteadySound`.
 
 **Test:** `TestAProgramsSoundIsDatedThroughASlowCatchUpAndALongHalt` in `internal/client/endpoint`.

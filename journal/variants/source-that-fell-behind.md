@@ -1,6 +1,6 @@
 # A WHIP source that fell over a second behind was exported out of step
 
-**State:** fixed, apart from [failovers and lags of over 10 s](late-source-misdated.md).
+**State:** fixed, apart from [failovers and lags of over 10 s](../variants/late-source-misdated.md).
 
 **Found by:** [a model tester](../testers-of-whip.md), in three runs of three.
 
