@@ -32,6 +32,6 @@ A step counts from 25 ms, plus eight times the program's usual lateness, and alw
 | Exponential, 40 ms on average | 107 ms, 92 ms | 111 ms, 197 ms | 56 ms, 70 ms |
 
 **What no receiver can know:** a mute that is no longer than the program's own wavering, and whether a halt that outlasts the wait will be made up for. Until then a mute and a stall are the same packets at the same times.
-A program leaves nothing to guess by letting its timestamps run through mutes and saying `SteadySound`, with `SetCaptureTime` for what it writes late.
+A program leaves nothing to guess by letting its timestamps run through mutes and saying `SteadySound`.
 
 **Tests:** `TestAProgramsSoundIsDatedAfterTheShortestMute`, `TestAProgramsSoundIsDatedThroughAHaltingCatchUp`, `TestAProgramsWaveringWritesAreNoMutes` and `TestAProgramsUnevenSoundHardlyWaitsToBeDated` in `internal/client/endpoint`. [A model tester](../testers-of-sources.md) measured it on real processes.
