@@ -73,5 +73,5 @@ They had 295 faults, 139,000 changes and 22 million packets, with no violation o
 
 [The final check](final-check.md#the-final-run) has the seeds, and further runs with zones and TURN.
 
-[The journal](audit-runs.md) has the runs on earlier builds, with each round that failed or was inconclusive. [Known issues](../docs/known-issues.md) lists the faults that are still open.
+[The journal](audit-runs.md) has the runs on earlier builds, with each round that failed or was inconclusive. [Known issues](../README.md#known-issues) lists the faults that are still open.
 A fault that needs a rare order of events can be missed by a few hundred rounds.

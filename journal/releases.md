@@ -96,7 +96,7 @@ Some steps below have since been replaced.
 
 ## From 1fc6ab4 to 9cdb8be
 
-This release only fixes bugs. [journal/bugs](../journal/bugs) has each one's cause, test and cost, and the README lists [those that are left](../docs/known-issues.md).
+This release only fixes bugs. [journal/bugs](../journal/bugs) has each one's cause, test and cost, and the README lists [those that are left](../README.md#known-issues).
 
 ### To upgrade
 

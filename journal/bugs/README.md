@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry has one bug's cause, its test and what the fix cost. Most are fixed. [Known issues](../../docs/known-issues.md) and [a further list](open.md) have those that are open.
+Each entry has one bug's cause, its test and what the fix cost. Most are fixed. [The README](../../README.md#known-issues) has those that are open.
 
 ## Removals and acknowledged changes
 

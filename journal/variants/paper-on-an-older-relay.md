@@ -6,7 +6,7 @@
 
 **Cause:** the SDK took a source for carried unless its roster entry said `unavailable`, which 0.6 never sends.
 
-**Fix:** silence now means no. A relay lists in `may_add` the sources for which it would add an m-line, and the SDK sends no other. That also cures [a tab's sound](tab-sound-before-version-4.md), and holds for any later source.
+**Fix:** silence now means no. A relay lists in `may_add` the sources for which it would add an m-line, and the SDK sends no other. That also cures [a tab's sound](../bugs/tab-sound-before-version-4.md), and holds for any later source.
 `setDocument` rejects with `document_unavailable` before it opens a camera. A paper that was on before the first roster goes off with a `deviceerror`. Rosters go out again within about 2 s of a raise of the version.
 A Go program lists its sources in its dial, which 0.6 refuses with `bad_message` and the source's name.
 
