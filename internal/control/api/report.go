@@ -37,7 +37,7 @@ func (s *server) report(r *http.Request) (any, error) {
 			return nil, invalid("lesson", "must be the ID of one of this room's lessons, such as %s:1799550000000", r.PathValue("room"))
 		}
 		if period.From.IsZero() {
-			period = s.periodOfOlder(r.Context(), id)
+			period = s.periodOfLesson(r.Context(), id)
 		}
 		read = func(ctx context.Context, _ string, period quality.Period) (quality.Report, error) {
 			return s.Reports.LessonReport(ctx, id, period)
@@ -59,14 +59,10 @@ func (s *server) report(r *http.Request) (any, error) {
 	return report, err
 }
 
-// periodOfOlder returns that of a lesson that began before cluster version 4, whose parts may not name it. A report must not wait long for the store.
-func (s *server) periodOfOlder(ctx context.Context, id room.LessonID) quality.Period {
+// periodOfLesson is for the parts that name no lesson, as from an outage of the store. It is zero if the store cannot say soon.
+func (s *server) periodOfLesson(ctx context.Context, id room.LessonID) quality.Period {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	counter, err := s.Store.RaiseCounter(ctx, room.JobCounter{})
-	if err != nil || counter.Since != 0 && id.Started >= counter.Since {
-		return quality.Period{}
-	}
 	lesson, err := s.findLesson(ctx, id)
 	if err != nil {
 		return quality.Period{}

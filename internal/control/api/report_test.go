@@ -63,7 +63,8 @@ func TestAnErasureThatIsMeantForLessThanTheRoomIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheReportOfALessonFromBeforeVersion4GoesByItsWholePeriod(t *testing.T) {
+// The parts of a lesson from before cluster version 4 name none, and nor do those of one that began while the store was away.
+func TestALessonsReportGoesByItsStoredPeriod(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	r.runningLesson("a")
 	stored, err := r.stores.Stores[0].Get(ctx, "a")
@@ -74,9 +75,11 @@ func TestTheReportOfALessonFromBeforeVersion4GoesByItsWholePeriod(t *testing.T) 
 		must(t, err)
 		report, err := r.LessonReport(ctx, id)
 		must(t, err)
-		asked := quality.Period{From: report.From, Until: report.Until}
-		if older := id.Started < since; counter.Since != since || asked.From.IsZero() == older || older && !asked.Lesson().From.Equal(id.Started.Time()) {
+		if asked := (quality.Period{From: report.From, Until: report.Until}); counter.Since != since || !asked.Lesson().From.Equal(id.Started.Time()) {
 			t.Errorf("with %+v, %v was read for %v", counter, id, asked)
 		}
+	}
+	if report, err := r.LessonReport(ctx, room.LessonID{Room: "gone", Started: id.Started}); err != nil || !report.From.IsZero() {
+		t.Errorf("a deleted room's was read from %v: %v", report.From, err)
 	}
 }

@@ -16,6 +16,7 @@ type hearing struct {
 	room.Hearing
 	listened, mirrored room.Millis // when it was last brought up to date, and sent
 	shut               bool        // by the room's hours
+	lapsed             room.Millis // the record's lesson, if that is over
 
 	since time.Time            // the start of this tenure
 	last  map[string]time.Time // each member's latest packet in it, even while they waited
@@ -111,6 +112,14 @@ func (l *Lesson) cutHearing(member string) {
 func (l *Lesson) Heard() room.Hearing {
 	l.listen()
 	return l.hearing.Clone()
+}
+
+// lessonAfter returns the start of the lesson that the store will find running after a time with no packet, or zero. It needs no store.
+func (l *Lesson) lessonAfter(silence time.Duration) room.Millis {
+	r := l.record.Clone()
+	r.Outbox = room.Outbox{}
+	r.Observe(room.Presence{Clients: l.clients(), Hearing: l.Heard()}, l.config.TimeOfDay().Add(silence))
+	return r.Attendance.Started
 }
 
 // hearsAlone reports whether someone is here whom no standby hears.

@@ -21,13 +21,9 @@ const (
 // Presence returns who is, or was, connected here.
 func (l *Lesson) Presence() room.Presence {
 	p := room.Presence{Hearing: room.Hearing{Life: l.record.Life()}, Epoch: l.record.Epoch, Links: l.links(), Devices: maps.Clone(l.devices)}
-	p.Clients = l.admitted()
-	p.Unlisted = slices.DeleteFunc(slices.Clone(p.Clients), func(client string) bool { return slices.Contains(l.record.Clients, client) })
-	for _, c := range l.joining {
-		p.Clients = append(p.Clients, c.Client())
-	}
+	p.Clients = l.clients()
+	p.Unlisted = slices.DeleteFunc(l.admitted(), func(client string) bool { return slices.Contains(l.record.Clients, client) })
 	for _, s := range l.sessions {
-		p.Clients = append(p.Clients, s.client)
 		if l.ready(s) {
 			p.Ready = append(p.Ready, s.client)
 		} else if s.party.Answered() && !s.hasPath() {
@@ -57,8 +53,6 @@ func (l *Lesson) Presence() room.Presence {
 		p.Hearing = l.Heard()
 	}
 	slices.Sort(p.Complaining)
-	slices.Sort(p.Clients)
-	p.Clients = slices.Compact(p.Clients)
 	if len(l.record.Former) > 0 {
 		p.LeftBelow = map[string]uint64{}
 		for client, departures := range l.departures {
@@ -70,6 +64,19 @@ func (l *Lesson) Presence() room.Presence {
 		}
 	}
 	return p
+}
+
+// clients returns those that are connected or being admitted, in order.
+func (l *Lesson) clients() []string {
+	clients := l.admitted()
+	for _, c := range l.joining {
+		clients = append(clients, c.Client())
+	}
+	for _, s := range l.sessions {
+		clients = append(clients, s.client)
+	}
+	slices.Sort(clients)
+	return slices.Compact(clients)
 }
 
 // ready reports whether the session has a media path and, on a standby, could play every stream.

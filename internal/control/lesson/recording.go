@@ -63,13 +63,6 @@ func (l *Lesson) outstays(s *Session) bool {
 	return s.lesson == 0 || s.lesson != l.lessonAfter(0)
 }
 
-// lessonAfter returns the start of the lesson that the store will find running after a time with no packet, or zero. It needs no store.
-func (l *Lesson) lessonAfter(silence time.Duration) room.Millis {
-	r := l.record.Clone()
-	r.Observe(l.Presence(), l.config.TimeOfDay().Add(silence))
-	return r.Attendance.Started
-}
-
 // reviewRecorder must follow each upkeep. It looks often while the lesson may be about to lapse, so that whoever returns just too late finds no recorder.
 func (l *Lesson) reviewRecorder() {
 	switch s := l.sessionOf(room.RecorderID); {

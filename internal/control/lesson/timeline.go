@@ -1,7 +1,6 @@
 package lesson
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -18,10 +17,22 @@ func (l *Lesson) report(s *Session, entry quality.Entry) {
 		entry.Unheard = l.since(s.sampledAt) // its dial
 	}
 	if s.member() != room.RecorderID && (s.lesson == 0 || entry.Unheard < readyFor) { // a connection can outlast its member, into the next lesson
-		s.lesson = cmp.Or(l.record.Attendance.Started, s.lesson)
+		if started := l.record.Attendance.Started; started != 0 && started != l.hearing.lapsed {
+			s.lesson = started
+		} else if entry.Sample != nil { // a leave still belongs to the lesson that it ends
+			s.lesson = 0
+		}
 	}
 	entry.Lesson = int64(s.lesson)
 	l.emit(Reported{entry})
+}
+
+// reviewLapse keeps entries from naming a lesson whose end the store has yet to learn. Those that name none go by the stored times.
+func (l *Lesson) reviewLapse() {
+	l.hearing.lapsed = 0
+	if started := l.record.Attendance.Started; started != 0 && l.owned() && l.lessonAfter(0) != started {
+		l.hearing.lapsed = started
+	}
 }
 
 // sentTo returns the tracks of a session that are on, and that a viewer may get and has not switched off.
@@ -56,6 +67,7 @@ func (l *Lesson) noteAudience(s *Session, sample *quality.Sample) {
 
 func (l *Lesson) reportJoin(s *Session) {
 	if s.role == Active && s.stage < connected {
+		l.reviewLapse()
 		l.report(s, quality.Entry{Event: &quality.Event{Type: quality.Joined}})
 	}
 }

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,32 @@ func TestAConnectionThatOutlastsItsMemberIsNotReportedInTheNextLesson(t *testing
 		if entry.Lesson != want {
 			t.Errorf("after %v of silence, her sample is of the lesson %d", silence, entry.Lesson)
 		}
+	}
+}
+
+// The store is away, so the record goes on naming Ann's first lesson.
+func TestNoEntryNamesALessonThatHasLapsed(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann", "mum")
+	observe := func() int64 {
+		c.write(func(r *room.Room) { r.Observe(c.a.Presence(), c.a.now) })
+		return int64(c.stored.Attendance.Started)
+	}
+	expect := func(when string, want int64, happen func()) {
+		t.Helper()
+		before := len(emitted[Reported](c.a))
+		happen()
+		entries := emitted[Reported](c.a)[before:]
+		if len(entries) == 0 || slices.ContainsFunc(entries, func(e Reported) bool { return e.Lesson != want }) {
+			t.Errorf("%s, want the lesson %d in %+v", when, want, entries)
+		}
+	}
+	first := observe()
+	expect("while it may go on", first, func() { c.run(4 * time.Second); c.a.Leave("ann", "ann/laptop"); c.run(room.LeaveAfter) })
+	expect("while Mum stays", 0, func() { c.run(5 * time.Second) })
+	expect("once Ann is back", 0, func() { c.enter("ann"); c.run(4 * time.Second) })
+	if second := observe(); second <= first {
+		t.Errorf("the lesson %d is followed by %d", first, second)
+	} else {
+		expect("once that is stored", second, func() { c.run(4 * time.Second) })
 	}
 }

@@ -27,6 +27,7 @@ func (l *Lesson) upkeep() {
 		l.emit(Forget{})
 		return
 	}
+	l.reviewLapse()
 	for _, s := range slices.Clone(l.sessions) {
 		if s.role == Active && s.channel == nil && min(l.since(s.detachedAt), s.media.Silence()) > goneAfter {
 			l.noteDropout(s)
