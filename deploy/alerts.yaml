@@ -177,6 +177,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its book of attendance to the {{ $labels.to }}, so a crash could shorten bills. Its log says why."
+      - alert: AttendanceInDoubt
+        expr: increase(brightrelay_cluster_events_total{event="doubtful_visits"}[1h]) > 0 or (brightrelay_cluster_events_total{event="doubtful_visits"} > 0 unless brightrelay_cluster_events_total{event="doubtful_visits"} offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has heard time that may be in no bill. Its log lists each visit."
       - alert: ReportsNotKept
         expr: increase(brightrelay_report_writes_failed_total[30m]) > 2 or increase(brightrelay_report_parts_dropped_total[1h]) > 0
         labels: {severity: warning}

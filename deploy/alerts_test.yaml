@@ -144,6 +144,19 @@ tests:
             exp_annotations:
               summary: a cannot write its book of attendance to the disk, so a crash could shorten bills. Its log says why.
 
+  - name: a relay doubts two visits before its first scrape, and another none
+    interval: 1m
+    input_series:
+      - {series: 'brightrelay_cluster_events_total{event="doubtful_visits", instance="a"}', values: 2 2 2}
+      - {series: 'brightrelay_cluster_events_total{event="doubtful_visits", instance="b"}', values: 0 0 0}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: AttendanceInDoubt
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, event: doubtful_visits}
+            exp_annotations:
+              summary: a has heard time that may be in no bill. Its log lists each visit.
+
   - name: one relay's receiver of webhooks stays down, and another's fails once
     interval: 1m
     input_series:

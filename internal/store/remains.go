@@ -19,29 +19,32 @@ func (s *Store) remainsOps(before *room.Room, m *room.Remains) []*pb.RequestOp {
 	if m == nil || s.delivered == nil && !before.Outbox.On || s.Version() < room.Lessons.Since {
 		return nil
 	}
-	return []*pb.RequestOp{jsonOp(fmt.Sprint(remainsOf(m.Room, m.Identity), m.Until), m)}
+	return []*pb.RequestOp{jsonOp(fmt.Sprint(remainsOf(m.Room, m.Life.Identity), m.Until), m)}
 }
 
-// AddLateToDeleted bills what an entry has of a room's time before its deletion. A room that was restored may have had several.
-func (s *Store) AddLateToDeleted(ctx context.Context, e room.Entry) error {
+// AddLateToDeleted bills an entry of a life that is over. It returns what no remains can judge.
+func (s *Store) AddLateToDeleted(ctx context.Context, e room.Entry) (rest []room.Span, _ error) {
 	found, err := s.readPrefix(ctx, remainsOf(e.Room, e.Identity))
 	if err != nil {
-		return err
+		return nil, err
 	}
+	rest = e.Spans
 	for _, kv := range found.Kvs {
 		key := string(kv.Key)
 		_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+			var late room.Batch
 			m := decodeOrZero[room.Remains](current[0], s.noteUnreadable)
-			if writes := batchOps(m.AddLate(e)); writes != nil {
-				return append(writes, jsonOp(key, m)), nil
+			if late, rest = m.AddLate(e); len(late.Events) == 0 {
+				return nil, nil
 			}
-			return nil, nil
+			return append(batchOps(late), jsonOp(key, m)), nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
+		e.Spans = rest
 	}
-	return nil
+	return rest, nil
 }
 
 // addRemains gives a backup the bills that AddLateToDeleted would make of the books.
@@ -58,7 +61,7 @@ func (b *backupReading) addRemains(ctx context.Context, limit int) error {
 	for _, kv := range found.Kvs {
 		m := decodeOrZero[room.Remains](kv, b.note)
 		for _, e := range books.entries[m.Room] {
-			if late := m.AddLate(e); len(late.Events) > 0 {
+			if late, _ := m.AddLate(e); len(late.Events) > 0 {
 				b.Backlog = append(b.Backlog, late)
 			}
 		}

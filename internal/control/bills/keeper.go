@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -32,7 +33,7 @@ const (
 // Store is what a Keeper needs of store.Store.
 type Store interface {
 	Update(ctx context.Context, id string, change store.Change) (room.Room, error)
-	AddLateToDeleted(ctx context.Context, e room.Entry) error
+	AddLateToDeleted(ctx context.Context, e room.Entry) (rest []room.Span, _ error)
 	WriteBook(ctx context.Context, name string, revision int64, b room.Book) (_ int64, written bool, _ error)
 	Books(ctx context.Context) (map[string]int64, error)
 	Book(ctx context.Context, name string) (_ room.Book, revision int64, _ error)
@@ -60,9 +61,13 @@ type Config struct {
 	HasStore func() bool
 	// Relays counts the cluster's.
 	Relays func() int
+	// IsAlive reports whether another relay has just answered. If it is nil, all have.
+	IsAlive func(relay string) bool
 	// Sweeps reports whether this node settles the books of dead processes.
 	Sweeps func(context.Context) bool
-	Log    *slog.Logger
+	// Doubted, which may be nil, is told of the spans that leave a book though no bill is known to have them.
+	Doubted func(room.Entry)
+	Log     *slog.Logger
 }
 
 // Keeper is safe for concurrent use.
@@ -91,7 +96,10 @@ type Keeper struct {
 	// beat is the last that the store took, from this process or the one before.
 	beat room.Heartbeat
 	// owesDisk says that the store may have gone back, so that what was recalled may have been billed.
-	owesDisk  bool
+	owesDisk bool
+	// stop, unless zero, is when all nodes may last have been down, and unstarted are the relays that have been since.
+	stop      room.Millis
+	unstarted []string
 	unwritten room.Book     // to the ledger
 	nextWrite chan struct{} // closed once a write of the ledger that has yet to begin is over
 }
@@ -125,6 +133,8 @@ type entry struct {
 	room.Entry
 	// settled has, by member, the end of the last span that has left. The lesson may show that one again.
 	settled map[string]room.Millis
+	// covered are the spans that the last record settled. Some stay in the book for a while: see overBy.
+	covered []room.Span
 	// wait counts down the notes until the next offer, and pause is the wait after that.
 	wait, pause int
 	// recalled says that an earlier process heard it. Its spans stay apart from later ones, or the stop between them might be billed late.
@@ -140,7 +150,7 @@ type entry struct {
 // New returns a Keeper with the book that the process before has left on disk.
 func New(config Config) *Keeper {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	k := &Keeper{config: config, entries: map[string][]*entry{}, ledgerDue: make(chan struct{}, 1), nextWrite: make(chan struct{}), owesDisk: true}
+	k := &Keeper{config: config, entries: map[string][]*entry{}, ledgerDue: make(chan struct{}, 1), nextWrite: make(chan struct{}), owesDisk: true, stop: math.MaxInt64}
 	if k.ringLedger = mailbox.Ring(k.ledgerDue); config.Dir != "" {
 		k.ledger = ledgerFiles(filepath.Join(config.Dir, ledgerDir))
 	}
@@ -277,9 +287,9 @@ func (k *Keeper) label(e *entry, r room.Room, now room.Millis) {
 	}
 }
 
-// take adds what was heard under a record.
+// take adds what was heard under a record. The lesson may have the next life's already, which the entry refuses.
 func (k *Keeper) take(r room.Room, heard room.Hearing, now room.Millis) {
-	if len(heard.Spans) == 0 || !r.Life().Takes(heard.Life) { // the lesson may be a record ahead
+	if len(heard.Spans) == 0 {
 		return
 	}
 	i := slices.IndexFunc(k.entries[r.ID], func(e *entry) bool { return e.IsOf(r) && !e.recalled })
@@ -305,6 +315,24 @@ func (k *Keeper) Lose(owned, next room.Room) {
 		_, late := next.Unbilled(e.Entry)
 		e.urgent = e.urgent || len(late) > 0 && e.IsOf(next)
 	}
+	k.reviewAll(owned, now)
+	k.reviewAll(next, now)
+}
+
+// Review drops what a record shows to be billed. A room that the relay has just let go may be deleted before the next note.
+func (k *Keeper) Review(r room.Room) {
+	now := room.MillisOf(k.config.Now())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.reviewAll(r, now)
+}
+
+func (k *Keeper) reviewAll(r room.Room, now room.Millis) {
+	for _, e := range k.entries[r.ID] {
+		if e.IsOf(r) {
+			k.review(e, r, now)
+		}
+	}
 }
 
 // Complete adds to an owner's presence what its lesson has forgotten, or the process before had heard.
@@ -315,7 +343,7 @@ func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
 	for _, e := range k.entries[r.ID] {
 		if e.IsOf(r) {
 			spans, late := r.Unbilled(e.Entry) // a billed one must not join the next
-			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return e.recalled && slices.Contains(late, s) && k.owesDisk })
+			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return k.isHeldBack(e) && slices.Contains(late, s) })
 			present.Hearing.Merge(room.Hearing{Life: e.Life, Spans: spans, Watched: e.Watched})
 		}
 	}

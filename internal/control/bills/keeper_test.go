@@ -144,7 +144,9 @@ func (s *fickleStore) WriteBook(context.Context, string, int64, room.Book) (int6
 
 func (*fickleStore) WriteHeartbeat(context.Context, room.Heartbeat) error { return nil }
 
-func (*fickleStore) Heartbeats(context.Context) (room.Heartbeats, error) { return nil, nil }
+func (*fickleStore) Heartbeats(context.Context) (room.Heartbeats, error) {
+	return room.Heartbeats{}, nil
+}
 
 func (*fickleStore) Identity() string { return "" }
 

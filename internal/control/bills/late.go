@@ -26,9 +26,11 @@ const (
 // review drops the spans that a record settles, and reports whether any of the others is late. It needs mu held.
 func (k *Keeper) review(e *entry, r room.Room, now room.Millis) bool {
 	spans, late := r.Unbilled(e.Entry)
-	earlier := e.Before(r.Began) // only the deleted room's remains can settle those
-	spans, late = append(spans, earlier...), append(late, earlier...)
-	if gone := overBy(now, without(e.Spans, spans)); len(gone) > 0 {
+	if len(e.Before(r)) > 0 { // only an earlier life's remains can settle those
+		spans, late = e.Spans, e.Spans
+	}
+	e.covered = without(e.Spans, spans)
+	if gone := overBy(now, slices.Clone(e.covered)); len(gone) > 0 {
 		k.settle(e, verdict{gone: gone, stays: r.Covering(e.Entry, gone)})
 	}
 	return slices.ContainsFunc(late, func(s room.Span) bool { return !e.grows(s, now) })
@@ -51,6 +53,9 @@ type verdict struct {
 	// stays are the visits that settle those, unless their room is gone.
 	stays    []room.Stay
 	roomless bool
+	// doubtful may be in no bill, for the cause in why.
+	doubtful []room.Span
+	why      string
 }
 
 // without returns the spans that are not among some others, or have grown since.
@@ -79,7 +84,7 @@ func (k *Keeper) settle(e *entry, v verdict) {
 func (k *Keeper) recordVerdict(e room.Entry, v verdict) {
 	kept := room.Entry{Room: e.Room, Identity: e.Identity, Lessons: slices.Clone(e.Lessons), Stays: v.stays}
 	if v.roomless {
-		kept.Spans, kept.Owned = v.gone, slices.Clone(e.Owned)
+		kept.Life, kept.Spans, kept.Owned = e.Life, v.gone, slices.Clone(e.Owned)
 	}
 	if len(kept.Stays)+len(kept.Spans) > 0 {
 		k.record(kept)
@@ -100,7 +105,7 @@ func (k *Keeper) BillLate(ctx context.Context) {
 	var offers room.Book
 	k.mu.Lock()
 	for e := range k.all {
-		if (!e.recalled || !k.owesDisk) && (e.urgent || e.wait <= 0 && len(due) < offersAtOnce) {
+		if !k.isHeldBack(e) && (e.urgent || e.wait <= 0 && len(due) < offersAtOnce) {
 			offer := e.Clone()
 			offer.Spans = slices.DeleteFunc(offer.Spans, func(s room.Span) bool { return e.grows(s, now) })
 			due, offers = append(due, e), append(offers, offer)
@@ -109,16 +114,20 @@ func (k *Keeper) BillLate(ctx context.Context) {
 	k.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
-	k.offer(ctx, offers, func(i int, v verdict) {
+	k.offer(ctx, offers, func(i int, v *verdict) {
 		e := due[i]
 		v.gone = overBy(now, v.gone)
-		k.settle(e, v)
+		leaving := without(v.gone, e.covered)
+		v.doubtful = slices.DeleteFunc(v.doubtful, func(part room.Span) bool {
+			return !slices.ContainsFunc(leaving, func(s room.Span) bool { return s.Member == part.Member && s.From <= part.From && part.Until <= s.Until })
+		})
+		k.settle(e, *v)
 		e.urgent, e.wait, e.pause = false, e.pause, min(2*e.pause, longestPause)
 	})
 }
 
 // offer bills some entries, and calls done, with mu held, for each that the store has judged. Those of one room go in turn, since their writes would conflict.
-func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, v verdict)) {
+func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, v *verdict)) {
 	byRoom := map[string][]int{}
 	for i, e := range entries {
 		byRoom[e.Room] = append(byRoom[e.Room], i)
@@ -130,8 +139,9 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 			for _, i := range places {
 				if v, err := k.bill(ctx, entries[i]); err == nil {
 					k.mu.Lock()
-					done(i, v)
+					done(i, &v)
 					k.mu.Unlock()
+					k.doubt(entries[i], v.doubtful, v.why)
 				}
 			}
 			return nil
@@ -140,32 +150,56 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	_ = calls.Wait()
 }
 
+// bill offers an entry to its life's record, or else to that life's remains.
 func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
-	var reopened room.Millis
+	past := e
 	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
 		if !e.IsOf(*r) {
 			return store.ErrNotFound
 		}
-		undecided, _ := r.AddLate(e)
+		undecided, doubtful := r.AddLate(e)
 		gone := without(e.Spans, undecided)
-		v, reopened = verdict{gone: gone, stays: r.Covering(e, gone)}, r.Began
+		v = verdict{gone: gone, stays: r.Covering(e, gone), doubtful: doubtful, why: "a page of its room's attendance is damaged"}
+		past.Spans = e.Before(*r)
 		return nil
 	})
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return verdict{gone: slices.Clone(e.Spans), roomless: true}, k.config.Store.AddLateToDeleted(ctx, e)
+		v, past = verdict{gone: slices.Clone(e.Spans), roomless: true}, e
 	case errors.Is(err, store.ErrUnreadable): // that record is repaired or deleted in time
 		return verdict{}, nil
-	case err == nil && len(e.Before(reopened)) > 0:
-		return v, k.config.Store.AddLateToDeleted(ctx, e)
+	case err != nil || len(past.Spans) == 0:
+		return v, err
+	}
+	rest, err := k.config.Store.AddLateToDeleted(ctx, past)
+	if rest = e.Doubtful(rest); len(rest) > 0 {
+		v.doubtful, v.why = append(v.doubtful, rest...), "its room has been deleted, with the visits of that time"
 	}
 	return v, err
+}
+
+// doubt shows some of an entry's spans to the operator, who may have to bill them by hand.
+//
+// Invariant: a span leaves a book only once it is billed, is no attendance, or has come here.
+func (k *Keeper) doubt(e room.Entry, spans []room.Span, why string) {
+	for _, s := range spans {
+		k.config.Log.Error("heard time may be in no bill", "room", e.Room, "member", s.Member, "role", s.Role, "from", s.From.Time(), "until", s.Until.Time(), "why", why)
+	}
+	if e.Spans = spans; len(spans) > 0 && k.config.Doubted != nil {
+		k.config.Doubted(e)
+	}
 }
 
 // sweep bills what remains in the books that nobody keeps, and deletes each once it is empty.
 // It needs no verdict on their processes: a live one has lost nothing, since only what is stored leaves a book.
 func (k *Keeper) sweep(ctx context.Context) {
+	k.mu.Lock()
+	stop := k.stop // first, so that the heartbeats show any loss that has ended the wait
+	k.mu.Unlock()
 	awaited, lost, err := k.awaited(ctx)
+	if len(k.book(k.isHeldBack)) > 0 {
+		k.warnOfStop()
+	}
 	before := k.swept
 	if k.swept = nil; err != nil || !k.config.Sweeps(ctx) {
 		return
@@ -177,7 +211,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 	for _, name := range slices.Sorted(maps.Keys(k.swept)) { // in order, so that a seed's run repeats
 		if strings.HasPrefix(name, store.LostBooks) {
 			hasLost = true
-		} else if before[name] == k.swept[name] && k.sweepBook(ctx, name, lost) != nil {
+		} else if before[name] == k.swept[name] && k.sweepBook(ctx, name, lost, stop) != nil {
 			return
 		}
 	}
@@ -191,27 +225,34 @@ func (k *Keeper) sweep(ctx context.Context) {
 	}
 }
 
-// sweepBook hands in the entries from before the store went back, and offers the others.
-func (k *Keeper) sweepBook(ctx context.Context, name string, lost room.Rollback) error {
+// sweepBook hands in the entries from before the store went back, keeps those from before a stop, and offers the others.
+func (k *Keeper) sweepBook(ctx context.Context, name string, lost room.Rollback, stop room.Millis) error {
 	b, revision, err := k.config.Store.Book(ctx, name)
 	if err != nil || revision != k.swept[name] {
 		return err
 	}
-	var old, rest room.Book
+	var old, held, rest room.Book
 	for _, e := range b {
-		if len(e.Spans) > 0 && e.Spans[0].From < lost.Until {
+		switch {
+		case e.BeginsBefore(lost.Until):
 			old = append(old, e)
-		} else {
+		case e.BeginsBefore(stop):
+			held = append(held, e)
+		default:
 			rest = append(rest, e)
 		}
+	}
+	if len(held) > 0 {
+		k.warnOfStop()
 	}
 	if err := k.handIn(ctx, byShare(old)); err != nil {
 		return err
 	}
-	k.offer(ctx, slices.Clone(rest), func(i int, v verdict) {
-		k.recordVerdict(rest[i], v)
+	k.offer(ctx, slices.Clone(rest), func(i int, v *verdict) {
+		k.recordVerdict(rest[i], *v)
 		rest[i].Spans = without(rest[i].Spans, v.gone)
 	})
+	rest = append(rest, held...)
 	if left := countSpans(rest); left < countSpans(b) || left == 0 {
 		_, _, _ = k.config.Store.WriteBook(ctx, name, revision, slices.DeleteFunc(rest, func(e room.Entry) bool { return len(e.Spans) == 0 }))
 	}

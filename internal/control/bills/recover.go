@@ -51,7 +51,7 @@ func (k *Keeper) readDisk(lost room.Rollback) (b room.Book) {
 	defer k.mu.Unlock()
 	b = append(b, k.unwritten...)
 	for e := range k.all {
-		if e.recalled {
+		if e.recalled && e.BeginsBefore(lost.Noticed) { // release 0.7 may have noticed long ago
 			b = append(b, e.Clone())
 			k.record(e.Clone()) // the store may go back again
 			e.Spans = nil
@@ -153,6 +153,7 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 	defer cancel()
 	var bills []room.Batch
 	var visits []room.Stay
+	var doubtful []room.Span
 	update := func(change func(*room.Room)) error {
 		_, err := k.config.Store.Update(ctx, entries[0].Room, func(r *room.Room) error {
 			if r.Identity != entries[0].Identity {
@@ -163,10 +164,10 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 		})
 		return err
 	}
-	err := update(func(r *room.Room) { bills, visits = r.Recover(entries) })
+	err := update(func(r *room.Room) { bills, visits, doubtful = r.Recover(entries) })
 	isGone := errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) // or it would hold up its share
 	if isGone {
-		bills, _ = room.Room{ID: entries[0].Room, Identity: entries[0].Identity}.Recover(entries)
+		bills, _, doubtful = room.Room{ID: entries[0].Room, Identity: entries[0].Identity}.Recover(entries)
 	} else if err != nil {
 		return err
 	}
@@ -175,7 +176,7 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 			return err
 		}
 	}
-	if isGone {
+	if k.doubt(room.Entry{Room: entries[0].Room, Identity: entries[0].Identity}, doubtful, "the store has gone back, and no disk shows what the receiver has had"); isGone {
 		return nil
 	}
 	return update(func(r *room.Room) { r.PutBack(visits) })

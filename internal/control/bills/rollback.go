@@ -72,13 +72,15 @@ func (k *Keeper) heartbeat(ctx context.Context) error {
 	now := room.MillisOf(k.config.Now())
 	k.mu.Lock()
 	k.owesDisk = false
-	next.Relay, next.At, next.HasBook = k.config.Relay, max(now, k.beat.At+1, next.At+1), len(k.entries) > 0
+	next.Relay, next.Answers, next.At, next.HasBook = k.config.Relay, true, max(now, k.beat.At+1, next.At+1), len(k.entries) > 0
 	k.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
 	if err := k.config.Store.WriteHeartbeat(ctx, next); err != nil {
 		return err
 	}
+	all[next.Relay] = next
+	k.reviewStop(ctx, all)
 	next.Store = k.config.Store.Identity()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -105,7 +107,8 @@ func (k *Keeper) compare(ctx context.Context) (room.Heartbeats, error) {
 	last := k.beat
 	k.mu.Unlock()
 	lost, isNews := all.Lost(last, room.MillisOf(k.config.Now()))
-	if !isNews || last.Store != k.config.Store.Identity() {
+	_, knowsRelay := all[last.Relay] // release 0.7 notes no store, and one that was rebuilt has no heartbeat
+	if !isNews || last.Store != k.config.Store.Identity() && (last.Store != "" || !knowsRelay) {
 		return all, nil
 	}
 	k.config.Log.Warn("the store has lost history, which will be billed from the relays' disks", "from", lost.From.Time(), "until", lost.Until.Time())
@@ -120,7 +123,9 @@ func (k *Keeper) compare(ctx context.Context) (room.Heartbeats, error) {
 // awaited names the relays that have yet to hand in their disks. It also does this relay's part: it answers, or else prunes its ledger.
 func (k *Keeper) awaited(ctx context.Context) (_ []string, lost room.Rollback, _ error) {
 	all, err := k.config.Store.Heartbeats(ctx)
-	k.witness(all)
+	if k.witness(all); err == nil && all.Since(all[k.config.Relay].Answered).Noticed == 0 {
+		k.reviewStop(ctx, all)
+	}
 	if lost = all.Since(0); err != nil || lost.Noticed == 0 && len(k.oldHours()) == 0 {
 		return nil, lost, err
 	}

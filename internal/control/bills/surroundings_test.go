@@ -58,11 +58,13 @@ func (r *relay) Update(_ context.Context, _ string, change store.Change) (room.R
 	return room.Room{}, r.write(change)
 }
 
-func (r *relay) AddLateToDeleted(_ context.Context, e room.Entry) error {
+func (r *relay) AddLateToDeleted(_ context.Context, e room.Entry) ([]room.Span, error) {
 	for _, m := range r.remains {
-		r.backlog = append(r.backlog, m.AddLate(e))
+		var late room.Batch
+		late, e.Spans = m.AddLate(e)
+		r.backlog = append(r.backlog, late)
 	}
-	return nil
+	return e.Spans, nil
 }
 
 func (r *relay) WriteBook(_ context.Context, name string, revision int64, b room.Book) (int64, bool, error) {
@@ -106,7 +108,7 @@ func (r *relay) Heartbeats(context.Context) (room.Heartbeats, error) {
 
 func (r *relay) Relays(context.Context) (listed []store.Relay, _ error) {
 	for _, each := range r.relays {
-		listed = append(listed, store.Relay{Name: each.name})
+		listed = append(listed, store.Relay{Name: each.name, Started: each.started})
 	}
 	return listed, nil
 }

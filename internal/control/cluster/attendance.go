@@ -20,8 +20,15 @@ func (c *Cluster) newKeeper() *bills.Keeper {
 	return bills.New(bills.Config{
 		Relay: c.name, Process: rand.Text(), Dir: c.config.DataDir, Store: c.config.Store, Log: c.config.Log, Sweeps: c.Sweeps,
 		Now: c.config.Clock.Now, Heard: c.config.Hub.Heard,
+		Doubted:  func(e room.Entry) { c.count("doubtful_visits", len(e.Spans)) },
 		HasStore: func() bool { return ask(c, (*plan.Planner).Storeless) <= writeWithin },
 		Relays:   func() int { return ask(c, func(p *plan.Planner, _ time.Duration) int { return len(p.Relays()) }) },
+		IsAlive: func(relay string) bool {
+			return ask(c, func(p *plan.Planner, now time.Duration) bool {
+				_, isAlive := p.Peers.ReportOf(now, relay)
+				return isAlive
+			})
+		},
 		Rooms: func() (held []room.Room) {
 			c.heldRooms(func(r *room.Room) bool { held = append(held, *r); return false })
 			return held

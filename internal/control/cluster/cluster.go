@@ -145,7 +145,7 @@ func New(config Config) *Cluster {
 		c.counters[takeoverCounter(why)] = 0
 	}
 	for _, name := range []string{
-		"successions", "refused_full", "orphans_claimed", "changes_pending", "writes_failed", "records_outdated", "complaints_ignored",
+		"successions", "refused_full", "orphans_claimed", "changes_pending", "writes_failed", "doubtful_visits", "records_outdated", "complaints_ignored",
 		"heartbeats_unsent", "heartbeats_rejected", "heartbeats_stale", "peers_unresolved", "leaves_not_copied", "leaves_dropped",
 		"dials_passed", "mirror_calls", "mirror_bytes",
 	} {

@@ -137,10 +137,10 @@ func (c *Cluster) write(ctx context.Context, ids []string, change func(*room.Roo
 		return nil
 	}, func(results []store.Result) {
 		inParallel(results, func(result store.Result) {
-			if result.Err == nil {
-				c.applyStored(result.Room)
-			} else {
+			if result.Err != nil {
 				failures.Add(1)
+			} else if c.applyStored(result.Room); result.Room.Owner != c.name { // its watch may have dropped the room first
+				c.bills.Review(result.Room)
 			}
 		})
 	})

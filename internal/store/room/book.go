@@ -42,12 +42,23 @@ func (e Entry) IsOf(r Room) bool {
 	return e.Room == r.ID && e.Identity == r.Identity && e.Created.Equal(r.Created) && r.Life().Takes(e.Life)
 }
 
-// Before returns its spans that began before a time.
-func (e Entry) Before(at Millis) []Span {
-	if i := slices.IndexFunc(e.Spans, func(s Span) bool { return s.From >= at }); i >= 0 {
-		return e.Spans[:i]
+// BeginsBefore reports whether any span does.
+func (e Entry) BeginsBefore(at Millis) bool { return len(e.Spans) > 0 && e.Spans[0].From < at }
+
+// Before returns what an entry with no Life has from before a restored room began. That is of an earlier life.
+func (e Entry) Before(r Room) []Span {
+	if e.Life != (Life{}) {
+		return nil
 	}
-	return e.Spans
+	return endedBy(e.Spans, r.Began)
+}
+
+// Doubtful returns those of some spans that only this entry may have, and that are long enough to be billed late.
+// What a standby has heard, the room's owner has too, and its book answers for that.
+func (e Entry) Doubtful(spans []Span) []Span {
+	return slices.DeleteFunc(slices.Clone(spans), func(s Span) bool {
+		return s.isLeftOver() || !slices.ContainsFunc(e.Owned, func(owned Span) bool { return owned.From <= s.Until && s.From <= owned.Until })
+	})
 }
 
 // Own adds a time in which the relay owned the room.

@@ -40,10 +40,19 @@ func since(spans []Span, start Millis) []Span {
 	return spans
 }
 
+func endedBy(spans []Span, end Millis) []Span {
+	spans = slices.DeleteFunc(slices.Clone(spans), func(s Span) bool { return s.From >= end })
+	for i, s := range spans {
+		spans[i].Until, spans[i].Ended = min(s.Until, end), s.Ended || s.Until > end
+	}
+	return spans
+}
+
 // trackLife is Track's, once the visits of a life that ends with the change are over.
 func (r *Room) trackLife(before *Room, now Millis) {
 	a, isNew := &r.Attendance, !r.IsSame(*before)
-	if r.trackDoubt(before, now); isNew || a.deleted {
+	ends := isNew || a.deleted
+	if r.trackDoubt(before, ends, now); ends {
 		a.Remains = r.remains(before, now)
 	}
 	if !isNew {

@@ -3,6 +3,7 @@ package room
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -17,6 +18,8 @@ type recovery struct {
 	lessons []*lostLesson // in order
 	// covered is all that is stored, sent or found so far.
 	covered []Stay
+	// doubtful is what the receiver may lack, and cannot be sent without the risk of a repeat.
+	doubtful []Stay
 }
 
 // lostLesson is a lesson that some disk has evidence of.
@@ -28,9 +31,9 @@ type lostLesson struct {
 	stored, found         []Stay
 }
 
-// Recover returns the bills that a room's lost history sent or owed, and the visits that the record lacks. It changes nothing.
+// Recover returns the bills that a room's lost history sent or owed, the visits that the record lacks, and the time that may be in no bill. It changes nothing.
 // The entries are those of all disks. If the room is gone, r has only its ID and Identity.
-func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay) {
+func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay, doubtful []Span) {
 	c := recovery{room: r, entries: entries}
 	if held := r.Attendance.Suspended; held != nil {
 		c.entries = append(slices.Clone(entries), *held)
@@ -40,6 +43,7 @@ func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay) {
 	}
 	c.findLessons()
 	whole := c.readStored()
+	c.compareRivals()
 	bills, visits = c.takeSent()
 	c.takeStays()
 	c.takeSpans()
@@ -47,11 +51,47 @@ func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay) {
 	for _, l := range c.lessons {
 		mayRepeat := !whole && (l.isBilled() || !l.seen) // what a damaged page has billed, under another ID
 		if mayRepeat || r.Created.IsZero() && !l.sent && !c.isComplete(l) {
+			c.doubt(l.found...)
 			continue
 		}
 		bills, visits = append(bills, c.bill(l, &outbox)), append(visits, l.found...)
 	}
-	return slices.DeleteFunc(bills, func(b Batch) bool { return len(b.Events) == 0 }), visits
+	for _, s := range InOrder(c.doubtful) {
+		doubtful = append(doubtful, Span{Member: s.Member, Role: s.Role, From: s.From, Until: s.Until})
+	}
+	return slices.DeleteFunc(bills, func(b Batch) bool { return len(b.Events) == 0 }), visits, slices.DeleteFunc(doubtful, Span.isLeftOver)
+}
+
+func (c *recovery) doubt(stays ...Stay) {
+	for _, s := range stays {
+		c.doubtful = append(c.doubtful, s.without(c.doubtful)...)
+	}
+}
+
+// compareRivals doubts the time by which two bills with one ID differ, since the receiver has kept only one of them.
+// A node that takes the return for a power cut ends the snapshot's lesson by itself.
+func (c *recovery) compareRivals() {
+	rivals := map[string][][]Stay{}
+	for _, e := range c.entries {
+		for _, b := range e.Bills {
+			if bill := b.Events[0]; bill.Name != "" {
+				rivals[bill.Name] = append(rivals[bill.Name], bill.Stays)
+			}
+		}
+	}
+	for _, l := range c.lessons {
+		// A stay that left the record in mid-lesson names no bill, and is in the first.
+		if i := slices.IndexFunc(l.stored, func(s Stay) bool { return s.Bill != "" && !s.Further }); i >= 0 {
+			rivals[l.stored[i].Bill] = append(rivals[l.stored[i].Bill], slices.DeleteFunc(slices.Clone(l.stored), func(s Stay) bool { return s.Further }))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(rivals)) {
+		for _, s := range slices.Concat(rivals[name]...) {
+			for _, other := range rivals[name] {
+				c.doubt(s.without(other)...)
+			}
+		}
+	}
 }
 
 // isComplete reports whether the ledgers were handed in from before a lesson's start. A missing room may have billed an earlier one before it went.
@@ -214,15 +254,19 @@ func (c *recovery) takeSpans() {
 			}
 		}
 		for _, part := range parts {
-			c.add(span.Span, part)
+			c.add(span.by, span.Span, part)
 		}
 	}
 }
 
 // add lengthens the found visit that a span's part goes on with, or begins one. Nothing short makes a further bill.
-func (c *recovery) add(span, part Span) {
+func (c *recovery) add(by Entry, span, part Span) {
 	s := c.room.lateStay(span, part).after(c.covered)
 	l := c.lessonOf(s)
+	if by.Life == (Life{}) && (!l.seen || l.isBilled()) { // release 0.7 keeps no ledger of what it has sent
+		c.doubt(s)
+		return
+	}
 	i := slices.IndexFunc(l.found, func(last Stay) bool { return last.Cut == 0 && continues(last, s, c.covered) })
 	isWhole := part.From == span.From && part.Until == span.Until
 	if i < 0 && part.isLeftOver() && (!isWhole || !l.seen || l.isBilled()) {

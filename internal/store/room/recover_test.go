@@ -13,7 +13,7 @@ func TestADamagedPageHoldsBackOnlyTheBillsOfLostHistoryThatCouldRepeatIt(t *test
 		c.pass(10)
 		c.room.Suspend(MillisOf(c.now), MillisOf(c.now))
 		c.room.Consult(Known{Damaged: damaged})
-		bills, _ := c.room.Recover([]Entry{c.entry(Hearing{Spans: []Span{c.span("bob", -500, -400), c.span("ann", 0, 30)}})})
+		bills, _, doubtful := c.room.Recover([]Entry{c.entry(Hearing{Life: c.room.Life(), Spans: []Span{c.span("bob", -500, -400), c.span("ann", 0, 30)}})})
 		c.room.Outbox.Events = nil
 		for _, b := range bills {
 			c.room.Outbox.Events = append(c.room.Outbox.Events, b.Events...)
@@ -22,8 +22,8 @@ func TestADamagedPageHoldsBackOnlyTheBillsOfLostHistoryThatCouldRepeatIt(t *test
 		if !damaged {
 			want = "started -500, bob joined -500, bob left -400, ended -400 [bob -500--400], " + want
 		}
-		if c.events() != want {
-			t.Errorf("damaged %t: %s", damaged, c.events())
+		if c.events() != want || (len(doubtful) == 1) != damaged {
+			t.Errorf("damaged %t: %s, and %+v is doubtful", damaged, c.events(), doubtful)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Invariant: a room's visits outlast it if some relay may have heard more, so that a deletion costs no late time. See journal/books.md.
+// Invariant: a life's visits outlast it if some relay may have heard more, so that its end costs no late time. See journal/lives.md.
 
 const (
 	// RemainsLast is as long as a relay's ledger keeps the same visits.
@@ -16,13 +16,11 @@ const (
 	remainsNumbers = againNumbers + againNumbers/2
 )
 
-// Remains is what it takes to bill a deleted room's late time.
+// Remains is what it takes to bill the late time of a life that is over.
 type Remains struct {
-	Room     string    `json:"room"`
-	Identity string    `json:"identity"`
-	Created  time.Time `json:"created"`
-	Began    Millis    `json:"began,omitempty"`
-	// Stays has all of its visits between From and Until, which is when it went.
+	Room string `json:"room"`
+	Life Life   `json:"life"`
+	// Stays has all of its visits between From and Until, which is when it ended.
 	From  Millis `json:"from"`
 	Until Millis `json:"until"`
 	Stays []Stay `json:"stays"`
@@ -39,17 +37,21 @@ func (r *Room) Delete() {
 	r.Attendance.deleted = true
 }
 
-// trackDoubt notes the end of a lesson that has had several owners.
-func (r *Room) trackDoubt(before *Room, now Millis) {
-	if started := before.Attendance.Started; started != 0 && started != r.Attendance.Started && len(before.Bookkeepers()) > 1 {
+// trackDoubt notes each change after which the record no longer shows that some relay may know more.
+func (r *Room) trackDoubt(before *Room, lifeEnds bool, now Millis) {
+	started := before.Attendance.Started
+	sharedLessonEnds := started != 0 && started != r.Attendance.Started && len(before.Bookkeepers()) > 1
+	formerGoes := started == 0 && len(r.Former) < len(before.Former) // in a lesson, Owners keeps it
+	mayBeServed := len(before.Clients)+len(before.Former) > 0 || before.Attendance.AnyoneThere()
+	if sharedLessonEnds || formerGoes || lifeEnds && mayBeServed {
 		r.Doubted = now
 	}
 }
 
-// remains is for a room whose visits are all over, and about to go. It is nil if one relay saw them all, as nearly always.
+// remains is for a life whose visits are all over. It is nil if one relay saw them all, as nearly always.
 func (r *Room) remains(before *Room, now Millis) *Remains {
 	a, from := r.Attendance, max(before.Began, now.add(-RemainsLast))
-	if r.Doubted <= from || a.Suspended != nil {
+	if r.Doubted < from || a.Suspended != nil {
 		return nil
 	}
 	stays, whole := a.earlier(from)
@@ -60,21 +62,22 @@ func (r *Room) remains(before *Room, now Millis) *Remains {
 	for ; len(stays) > maxRemains; stays = stays[1:] {
 		from = max(from, stays[0].Until)
 	}
-	return &Remains{r.ID, before.Identity, before.Created, before.Began, from, now, stays, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
+	return &Remains{r.ID, before.Life(), from, now, stays, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
 }
 
-// AddLate is a room's, and returns the events.
-func (m *Remains) AddLate(e Entry) Batch {
-	r := Room{ID: m.Room, Identity: m.Identity, Created: m.Created, Began: m.Began, Metadata: m.Metadata, PastMetadata: m.PastMetadata}
+// AddLate is a room's. It returns the events, and what it cannot judge of the entry's spans.
+func (m *Remains) AddLate(e Entry) (_ Batch, rest []Span) {
+	r := Room{ID: m.Room, Identity: m.Life.Identity, Created: m.Life.Created.Time(), Began: m.Life.Began, Metadata: m.Metadata, PastMetadata: m.PastMetadata}
 	if !e.IsOf(r) {
-		return Batch{}
+		return Batch{}, e.Spans
 	}
+	until := never // a relay that is cut off may serve a life long after its end
+	if e.Life != m.Life {
+		until = m.Until
+	}
+	rest, e.Spans = cut(e.Spans, m.From, until), endedBy(e.Spans, until)
 	r.Began, r.Attendance, r.Outbox = m.From, Attendance{Named: true, Stays: m.Stays}, Outbox{On: true, Last: m.Last}
-	e.Spans = slices.Clone(e.Before(m.Until))
-	for i, s := range e.Spans {
-		e.Spans[i].Until, e.Spans[i].Ended = min(s.Until, m.Until), s.Ended || s.Until > m.Until
-	}
 	r.AddLate(e)
 	m.Stays, m.Last = slices.Concat(m.Stays, StaysIn(r.Attendance.NewPages)), r.Outbox.Last
-	return r.batch(r.OutboxName(), r.Outbox.Events)
+	return r.batch(r.OutboxName(), r.Outbox.Events), rest
 }

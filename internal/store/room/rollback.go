@@ -26,10 +26,17 @@ type Heartbeat struct {
 	// Rollbacks are those that this relay has noticed. Answered is the Noticed of the last, of any relay, for which it has handed in its disk.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	Answered  Millis     `json:"answered,omitempty"`
+	// Answers is false from release 0.7, which has no ledger to hand in.
+	Answers bool `json:"answers,omitempty"`
 
 	// These are the store's. A damaged one has nothing else.
 	Revision int64 `json:"-"`
 	Damaged  bool  `json:"-"`
+}
+
+// HasAnswered reports whether the relay has handed in all that it will, for the Rollback that was noticed at a time.
+func (h Heartbeat) HasAnswered(noticed Millis) bool {
+	return h.Answered >= noticed || !h.Answers && h.At >= noticed
 }
 
 // Heartbeats are the store's, by relay.

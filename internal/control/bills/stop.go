@@ -1,0 +1,63 @@
+package bills
+
+import (
+	"context"
+	"slices"
+
+	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Invariant: time from before a stop of all nodes is billed late only once every relay has started again.
+// The store may have returned to a snapshot in that stop, and any one disk may be the only one to show it. See journal/rollbacks.md.
+
+// reviewStop ends that wait for good, since the store goes back only while this process is down.
+func (k *Keeper) reviewStop(ctx context.Context, all room.Heartbeats) {
+	k.mu.Lock()
+	isOver := k.stop == 0
+	k.mu.Unlock()
+	if isOver {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	listed, err := k.config.Store.Relays(ctx)
+	if err != nil {
+		return // the next heartbeat is as good
+	}
+	stop := room.MillisOf(k.config.Now())
+	for _, relay := range listed {
+		if relay.Name == k.config.Relay || k.config.IsAlive == nil || k.config.IsAlive(relay.Name) {
+			stop = min(stop, room.MillisOf(relay.Started))
+		}
+	}
+	unstarted := slices.DeleteFunc(listed, func(relay store.Relay) bool {
+		h, beats := all[relay.Name] // release 0.6 writes none
+		return room.MillisOf(relay.Started) >= stop && (!beats || h.Damaged || !h.At.Time().Add(clocksDiffer).Before(stop.Time()))
+	})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.stop, k.unstarted = stop, nil; len(unstarted) == 0 {
+		k.stop = 0
+	}
+	for _, relay := range unstarted {
+		k.unstarted = append(k.unstarted, relay.Name)
+	}
+}
+
+// isHeldBack reports whether an earlier process's entry must not be billed late yet. It needs mu held.
+func (k *Keeper) isHeldBack(e *entry) bool {
+	return e.recalled && (k.owesDisk || e.BeginsBefore(k.stop))
+}
+
+// warnOfStop says why some entries are held back.
+func (k *Keeper) warnOfStop() {
+	k.mu.Lock()
+	names := k.unstarted
+	k.mu.Unlock()
+	if len(names) > 0 {
+		k.waitWarning.Do(func() {
+			k.config.Log.Warn("all nodes have been down, so further bills of the time before wait until these relays start or are forgotten", "relays", names)
+		})
+	}
+}
