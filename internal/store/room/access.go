@@ -31,6 +31,9 @@ func (r Rules) ClosedBy(now time.Time) bool { return !r.Closes.IsZero() && !now.
 // Watches reports whether the role is outside the class. It then takes no seat, holds no lesson open, and nobody adapts to its link.
 func (r Role) Watches() bool { return r == Observer || r == Assistant || r == Recorder }
 
+// isNot is false if either role is missing, as in what release 0.6 wrote.
+func (r Role) isNot(other Role) bool { return r != "" && other != "" && r != other }
+
 // Sources is all that a member with the role can be allowed to publish.
 func (r Role) Sources() track.SourceSet {
 	switch {

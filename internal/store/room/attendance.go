@@ -40,7 +40,7 @@ func MillisOf(t time.Time) Millis { return Millis(t.UnixMilli()) }
 // Stay is a time that a member spent in the lesson.
 type Stay struct {
 	Member string `json:"m"`
-	// Role is the member's last in it. Lesson is the Started of its lesson, and zero before cluster version 4: see WithLessons.
+	// Role is set once, since a change of role begins another stay. Lesson is the Started of its lesson, and zero before cluster version 4: see WithLessons.
 	Role   Role   `json:"role,omitempty"`
 	Lesson Millis `json:"lesson,omitempty"`
 	From   Millis `json:"from"`
@@ -126,7 +126,7 @@ type Attendance struct {
 	Named bool `json:"named,omitempty"`
 	// Observed is when the owner last stored what it knew.
 	Observed Millis `json:"observed,omitempty"`
-	// Admitted is when someone was last let in between lessons, where only their packet begins a stay.
+	// Admitted is when someone was last let in whose stay only their packet can begin.
 	Admitted Millis `json:"admitted,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
@@ -183,7 +183,7 @@ func (a *Attendance) NameLessons() {
 	a.Named = true
 }
 
-func (a Attendance) isFull() bool { return a.Moved+len(a.Stays) >= MaxStays }
+func (a Attendance) isFull() bool { return a.Started != 0 && a.Moved+len(a.Stays) >= MaxStays }
 
 // begin stores a new stay. An observer has one only during a lesson.
 func (r *Room) begin(s Stay) {
@@ -191,18 +191,47 @@ func (r *Room) begin(s Stay) {
 	if s.Role.Watches() && (a.Started == 0 || a.isFull()) {
 		return
 	}
+	if a.isFull() {
+		r.splitLesson(max(s.From, a.Started+1))
+	}
+	r.addStay(s)
+}
+
+// addStay puts a stay in the running lesson, or starts one with it.
+func (r *Room) addStay(s Stay) {
+	a := &r.Attendance
 	if s.From <= a.Paged {
 		earlier, _ := a.earlier(s.From)
 		s = s.after(earlier)
 	}
-	if s = s.after(a.Stays); a.Started != 0 && a.isFull() {
-		r.endLesson(s.From)
-	}
+	s = s.after(a.Stays)
 	r.startLesson(s.From)
 	s.Lesson, s.Recorded = a.Lesson(), r.Record
 	s.Admitted = s.Admitted || a.Admitted.add(-accuracy) <= s.From && s.From <= a.Admitted.add(LeaveAfter)
 	a.Stays = append(a.Stays, s)
 	r.Outbox.add(Event{Type: MemberJoined, At: s.From, Member: s.Member, Lesson: s.Lesson})
+}
+
+// splitLesson ends the running one at a time, and starts the next with the rest of each stay that goes on.
+func (r *Room) splitLesson(at Millis) {
+	a := &r.Attendance
+	var rests []Stay
+	for i, s := range a.Stays {
+		if s.Final || s.From >= at {
+			continue
+		}
+		if head := &a.Stays[i]; s.Open() || s.Until > at {
+			head.Until, head.Opened, head.Unseen, head.Cut, head.Back = min(s.Until, at), 0, false, 0, 0
+			s.From, s.Until, s.Admitted = at, max(s.Until, at), false
+			rests = append(rests, s)
+		}
+		r.finish(i)
+	}
+	r.endLesson(at)
+	r.startLesson(at)
+	for _, s := range rests {
+		r.addStay(s)
+	}
 }
 
 // startLesson does nothing if one is running.
@@ -224,29 +253,40 @@ func (r *Room) startLesson(at Millis) {
 // settle makes final the stays that are over. It ends the lesson with the last of its class who came before a time.
 func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
-	ended, anyLeft, anyStays := a.Started, false, false
-	for i, s := range a.Stays {
-		if !s.Final && isOver(s) {
-			r.finish(i)
-			anyLeft = true
-		} else if s.holdsLesson() {
-			anyStays = anyStays || s.From < before
-			continue
-		}
-		if !s.Role.Watches() {
+	isLeaving := func(s Stay) bool { return !s.Final && isOver(s) }
+	ends := a.Started != 0 && slices.ContainsFunc(a.Stays, isLeaving) &&
+		!slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.holdsLesson() && s.From < before && !isOver(s) })
+	ended := a.Started
+	for _, s := range a.Stays {
+		if !s.Role.Watches() && (!ends || s.Final || isOver(s)) {
 			ended = max(ended, s.Until)
 		}
 	}
-	if a.Started == 0 || !anyLeft || anyStays {
-		return
-	}
 	for i, s := range a.Stays {
-		if !s.Final && s.Role.Watches() && s.From < before {
-			a.Stays[i].Until, a.Stays[i].Opened = max(s.From, min(s.Until, ended)), 0
+		if isLeaving(s) && !s.Role.Watches() {
 			r.finish(i)
 		}
 	}
-	r.endLesson(ended)
+	for i, s := range a.Stays {
+		if !s.Role.Watches() || !isLeaving(s) && (s.Final || !ends || s.From >= before) {
+			continue
+		}
+		if ends || !a.classGoesOn(ended, s.Until) {
+			a.Stays[i].Until = max(s.From, min(s.Until, ended))
+		}
+		a.Stays[i].Opened = 0
+		r.finish(i)
+	}
+	if ends {
+		r.endLesson(ended)
+	}
+}
+
+// classGoesOn reports whether the class, which was last heard at one time, is taken to be there at another.
+// An open stay that lags by over LeaveAfter has only not been observed.
+func (a Attendance) classGoesOn(heard, at Millis) bool {
+	isThere := slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() })
+	return isThere && (at <= heard.add(accuracy) || at > heard.add(LeaveAfter))
 }
 
 func (r *Room) finish(i int) {

@@ -317,9 +317,14 @@ func TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord(t *testing.T) {
 			}
 		}
 	}
-	if kept := append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...); len(kept) != visits+1 || !slices.Equal(InOrder(kept), InOrder(billed)) {
-		t.Errorf("of %d stays, %d are kept and %d billed", visits+1, len(kept), len(billed))
+	const lessons = 4 // each has one of Ann's
+	if kept := append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...); len(kept) != visits+lessons || !slices.Equal(InOrder(kept), InOrder(billed)) {
+		t.Errorf("of %d stays, %d are kept and %d billed", visits+lessons, len(kept), len(billed))
 	}
+	if c.billed("ann") != visits*21*time.Second {
+		t.Errorf("Ann is billed %v", c.billed("ann"))
+	}
+	c.checkLessons(t)
 }
 
 func TestNoChangeWaitsForARecorderThatDiedWithItsRelay(t *testing.T) {

@@ -81,7 +81,7 @@ func (c *class) hear(member string, ends bool) {
 		}
 	}
 	if !c.silent[member] && c.room.HasLetIn(member) {
-		last.From, last.Until = now, now
+		last.Role, last.From, last.Until = c.room.roleOf(member), now, now
 	}
 	if last.Listened, last.Ended = now, ends || !c.room.HasLetIn(member); last.From != 0 {
 		c.heard.Hear(last)

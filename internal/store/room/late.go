@@ -2,7 +2,6 @@ package room
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -11,7 +10,7 @@ import (
 // Unbilled returns those of an entry's spans that the record's stays do not settle. Of those, late are the ones that no stay will come to cover.
 func (r Room) Unbilled(e Entry) (spans, late []Span) {
 	for _, span := range e.Spans {
-		parts, undecided := r.lateParts(e, span, r.Attendance.Stays)
+		parts, undecided := r.lateParts(e, span, r.Attendance.Stays, r.Attendance.Stays)
 		if len(parts) > 0 {
 			late = append(late, span)
 		}
@@ -48,7 +47,7 @@ func (r *Room) addLateOnce(e Entry) (undecided, doubtful []Span, _ bool) {
 	var added []Stay
 	own := byMember(stored)
 	for _, span := range spans {
-		parts, waits := r.lateParts(e, span, slices.Concat(own[span.Member], added))
+		parts, waits := r.lateParts(e, span, slices.Concat(own[span.Member], added), stored)
 		if waits {
 			undecided = append(undecided, span)
 		}
@@ -56,8 +55,7 @@ func (r *Room) addLateOnce(e Entry) (undecided, doubtful []Span, _ bool) {
 			added = join(added, r.lateStay(span, part).after(stored), stored)
 		}
 	}
-	r.billLate(InOrder(added), stored, e.lastLesson().Started)
-	return undecided, nil, len(added) > 0
+	return undecided, nil, r.billLate(InOrder(added), stored)
 }
 
 // byMember parts some stays. A span costs the square of those that it touches, so a member with more than a lesson can have gets one for each run with only left-over time in it.
@@ -84,9 +82,12 @@ func byMember(stays []Stay) map[string][]Stay {
 	return all
 }
 
+// roleIn goes by the record for a span of release 0.6.
+func (r Room) roleIn(span Span) Role { return cmp.Or(span.Role, r.roleOf(span.Member)) }
+
 func (r Room) lateStay(span, part Span) Stay {
 	unseen := part.Until == span.Until && !span.Ended && span.Listened <= span.Until.add(accuracy)
-	return Stay{Member: span.Member, Role: cmp.Or(span.Role, r.roleOf(span.Member)), From: part.From, Until: part.Until, Estimated: unseen, Final: true}
+	return Stay{Member: span.Member, Role: r.roleIn(span), From: part.From, Until: part.Until, Estimated: unseen, Final: true}
 }
 
 // join adds a stay to others, or lengthens the one that it continues.
@@ -99,22 +100,53 @@ func join(stays []Stay, s Stay, stored []Stay) []Stay {
 	return stays
 }
 
-// continues reports whether only a short gap, with no stored stay in it, lies between two of a member's.
+// continues reports whether only a short gap, with no stored stay in it, lies between two of a member's in one role.
 func continues(last, s Stay, stored []Stay) bool {
 	gap := Span{Member: s.Member, From: last.Until, Until: s.From}
 	inGap := func(other Stay) bool {
 		return other.Member == s.Member && other.From < gap.Until && other.Until > gap.From
 	}
-	return last.Member == s.Member && gap.From <= gap.Until && gap.Until <= gap.From.add(LeaveAfter) && !slices.ContainsFunc(stored, inGap)
+	return last.Member == s.Member && !last.Role.isNot(s.Role) && gap.From <= gap.Until && gap.Until <= gap.From.add(LeaveAfter) && !slices.ContainsFunc(stored, inGap)
 }
 
-// lateParts returns what is to be billed of a span, and whether more may follow.
-func (r Room) lateParts(e Entry, span Span, stays []Stay) (parts []Span, undecided bool) {
+// lateParts returns what is to be billed of a span, and whether more may follow. Of all stays, own has at least its member's.
+func (r Room) lateParts(e Entry, span Span, own, all []Stay) (parts []Span, undecided bool) {
 	if span.From = max(span.From, r.Began); span.From > span.Until {
 		return nil, false
 	}
-	parts, undecided = r.heardParts(e, span, stays)
-	return slices.DeleteFunc(parts, Span.isLeftOver), undecided
+	parts, undecided = r.heardParts(e, span, own)
+	if parts = slices.DeleteFunc(parts, Span.isLeftOver); !r.roleIn(span).Watches() {
+		return parts, undecided
+	}
+	parts, waits := r.besideClass(parts, e, all)
+	return parts, undecided || waits
+}
+
+// besideClass returns what a watcher's parts share with the class's time, stored or heard. A part waits while an unfinished stay may come to reach further into it.
+func (r Room) besideClass(parts []Span, e Entry, stays []Stay) (shared []Span, waits bool) {
+	for _, part := range parts {
+		alone, mayGrow := []Span{part}, false
+		for _, s := range stays {
+			if !s.Role.Watches() {
+				alone = cut(alone, s.From, s.Until)
+				mayGrow = mayGrow || !s.Final && s.Until.add(accuracy) < part.Until
+			}
+		}
+		if waits = waits || mayGrow; mayGrow {
+			continue
+		}
+		for _, s := range e.Spans {
+			if !r.roleIn(s).Watches() {
+				alone = cut(alone, s.From, s.Until)
+			}
+		}
+		beside := []Span{part}
+		for _, gap := range alone {
+			beside = cut(beside, gap.From, gap.Until)
+		}
+		shared = append(shared, slices.DeleteFunc(beside, Span.isLeftOver)...)
+	}
+	return shared, waits
 }
 
 // withShortGaps adds to a span's parts each gap after a finished stay that they show to be no absence. It waits for a return that nobody may have heard.
@@ -132,7 +164,7 @@ func withShortGaps(span Span, parts []Span, stays []Stay) (_ []Span, waits bool)
 		known := slices.Clone(stays)
 		for _, part := range slices.DeleteFunc(slices.Clone(parts), Span.isLeftOver) { // each is about to be a stay
 			if part.From > last.Until && part.From <= last.Until.add(LeaveAfter) {
-				known = append(known, Stay{Member: span.Member, Lesson: last.Lesson, From: part.From, Until: part.Until})
+				known = append(known, Stay{Member: span.Member, Role: span.Role, Lesson: last.Lesson, From: part.From, Until: part.Until})
 			}
 		}
 		gap, next := gapAfter(last, known)
@@ -162,7 +194,7 @@ func gapAfter(last Stay, stays []Stay) (gap Span, next Stay) {
 		wasCut, hadWaited := s.Cut.add(LeaveAfter) >= last.Until && s.Cut < next.From, s.Admitted && s.From >= last.Until && s.From <= next.From
 		return s.Member == last.Member && (wasCut || hadWaited)
 	}
-	if next.Lesson != last.Lesson || slices.ContainsFunc(stays, isBar) {
+	if next.Lesson != last.Lesson || next.Role.isNot(last.Role) || slices.ContainsFunc(stays, isBar) {
 		return Span{}, next
 	}
 	return Span{Member: last.Member, From: last.Until, Until: next.From}, next
@@ -180,11 +212,8 @@ func isBridged(gap Span, parts []Span) bool {
 // isLeftOver reports whether a part is no more than clocks and delays leave at a stay's edges.
 func (s Span) isLeftOver() bool { return s.Until <= s.From.add(accuracy) }
 
-// heardParts is lateParts with the short ones. An observer's time is never billed late.
+// heardParts is lateParts with the short ones, and with all of a watcher's.
 func (r Room) heardParts(e Entry, span Span, stays []Stay) (parts []Span, undecided bool) {
-	if cmp.Or(span.Role, r.roleOf(span.Member)).Watches() {
-		return nil, slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && !s.Final && s.Until < span.Until })
-	}
 	for _, part := range uncovered(span, stays) {
 		follows := func(test func(Stay) bool) bool {
 			return slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && s.From <= part.From && test(s) })
@@ -209,63 +238,4 @@ func (r Room) heardParts(e Entry, span Span, stays []Stay) (parts []Span, undeci
 	}
 	parts, waits := withShortGaps(span, slices.DeleteFunc(parts, func(part Span) bool { return part.Until <= part.From }), stays)
 	return parts, undecided || waits
-}
-
-// billLate gives each of some finished stays to the lesson that it touches, or else begins one with it.
-// Latest is when the last lesson that their book saw began, so an earlier one takes no stay from then on.
-func (r *Room) billLate(added, stored []Stay, latest Millis) {
-	a, lessons, bills := &r.Attendance, LessonsOf(r.ID, stored), map[Millis][]Stay{}
-	if !a.Named { // nothing would show the application that two bills are of one lesson
-		lessons = slices.DeleteFunc(lessons, func(l Lesson) bool { return !l.Running })
-	}
-	known := len(lessons)
-	for _, s := range added {
-		i := slices.IndexFunc(lessons, func(l Lesson) bool {
-			wasOver := l.ID.Started.add(accuracy) < latest && l.Until <= latest && latest <= s.From
-			return s.Until.add(LeaveAfter) >= l.ID.Started && (l.Running || !wasOver && s.From <= l.Until.add(LeaveAfter))
-		})
-		if i < 0 {
-			i, lessons = len(lessons), append(lessons, Lesson{ID: LessonID{r.ID, s.From}})
-		}
-		if l := &lessons[i]; l.Running {
-			r.begin(s)
-			r.finish(len(a.Stays) - 1)
-		} else {
-			l.Until, bills[l.ID.Started] = max(l.Until, s.Until), append(bills[l.ID.Started], s)
-		}
-	}
-	var paged []Stay
-	for _, started := range slices.Sorted(maps.Keys(bills)) {
-		further := slices.ContainsFunc(lessons[:known], func(l Lesson) bool { return l.ID.Started == started })
-		paged = append(paged, r.sendBill(started, bills[started], further)...)
-	}
-	a.addPage(paged)
-}
-
-// sendBill names its events after their stays, so that a backup's repeat of them has the same IDs.
-func (r *Room) sendBill(started Millis, stays []Stay, further bool) []Stay {
-	var lesson, until Millis
-	if r.Attendance.Named {
-		lesson = started
-	}
-	name := func(what string, of Stay) string { return of.name() + "_late_" + what }
-	add := func(what string, of Stay, e Event) {
-		e.Lesson, e.Name = lesson, name(what, of)
-		r.Outbox.add(e)
-	}
-	if !further {
-		add("start", stays[0], Event{Type: LessonStarted, At: started})
-	}
-	for i, s := range stays {
-		if stays[i].Lesson, until = lesson, max(until, s.Until); lesson != 0 && r.Outbox.On {
-			stays[i].Bill, stays[i].Further = name("end", stays[0]), further
-		}
-		add("join", s, Event{Type: MemberJoined, At: s.From, Member: s.Member})
-		add("leave", s, Event{Type: MemberLeft, At: s.Until, Member: s.Member, Stays: []Stay{stays[i]}})
-	}
-	add("end", stays[0], Event{Type: LessonEnded, At: until, Started: started, Stays: stays, Further: further})
-	if !further {
-		add("report", stays[0], Event{Type: ReportReady, At: until, Started: started, OfLesson: true})
-	}
-	return stays
 }

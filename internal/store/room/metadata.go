@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// A lesson's end is noticed some time after it, and a late bill later still. The room may have its next booking by then.
-// So such an event carries the metadata that the room had at the event's own time.
+// An event may be made long after its time, when the room has its next booking. So each carries the metadata of its own time.
+// In the very millisecond of a change, what ends has the old value and what begins has the new.
 
 const (
 	// pastKeptFor counts from a change, and lasts at least to the end of the running lesson.
 	pastKeptFor = time.Hour
-	// maxPastBytes bounds the record. Each entry takes about pastEntryBytes beside its text.
-	maxPastBytes, pastEntryBytes = 2 * MaxMetadataBytes, 32
+	// maxPastBytes bounds the record, and holds two values of any size. Each entry takes about pastEntryBytes beside its text.
+	maxPastBytes, pastEntryBytes = 2 * (MaxMetadataBytes + pastEntryBytes), 32
 )
 
 // PastMetadata is what a room had before, the oldest first. No change alters one in place.
@@ -30,12 +30,20 @@ func (p PastMetadata) At(at Millis, present string) string {
 	return present
 }
 
-// Of returns an event's. Only one with a name is made after its time. For any other, clocks that differ must not matter.
-func (p PastMetadata) Of(e Event, present string) string {
-	if e.Name == "" {
-		return present
+// Of returns an event's.
+func (p PastMetadata) Of(e Event, present string) string { return p.At(e.labelledAt(), present) }
+
+// labelledAt is the time whose metadata an event carries. A further bill goes by its start, since its first bill may have caused the next booking.
+func (e Event) labelledAt() Millis {
+	switch {
+	case e.Type == LessonStarted || e.Type == MemberJoined:
+		return e.At + 1
+	case e.Further && len(e.Stays) > 0:
+		return max(e.Stays[0].From, e.Started+1)
+	case e.Type == MemberLeft && len(e.Stays) > 0:
+		return max(e.At, e.Stays[0].From+1)
 	}
-	return p.At(e.At, present)
+	return max(e.At, e.Started+1)
 }
 
 func (p PastMetadata) since(at Millis) PastMetadata {
@@ -48,7 +56,7 @@ func (p PastMetadata) since(at Millis) PastMetadata {
 // bearingOn leaves out what none of some events needs.
 func (p PastMetadata) bearingOn(events []Event) (needed PastMetadata) {
 	for _, e := range events {
-		if since := p.since(e.At); e.Name != "" && len(since) > len(needed) {
+		if since := p.since(e.labelledAt()); len(since) > len(needed) {
 			needed = since
 		}
 	}
@@ -62,15 +70,18 @@ func (p PastMetadata) bytes() (size int) {
 	return size
 }
 
-// trackMetadata leaves one empty entry for all that it forgets, since no metadata is better than another lesson's.
-func (r *Room) trackMetadata(before *Room, now Millis) {
-	a, past := r.Attendance, r.PastMetadata
-	if r.Metadata != before.Metadata && a.Pages+len(a.Stays) > 0 && r.Created.Equal(before.Created) && !before.Closed {
-		until := now
-		for _, s := range a.Stays { // by another node's clock
-			until = max(until, s.Until, s.Cut)
+// trackMetadata returns the change's time, which is not before the last change of metadata, whichever clock dated that.
+// It leaves one empty entry for all that it forgets, since no metadata is better than another lesson's.
+func (r *Room) trackMetadata(before *Room, now Millis) Millis {
+	a, past, dated := r.Attendance, r.PastMetadata, now
+	if len(past) > 0 {
+		dated = max(now, past[len(past)-1].Until)
+	}
+	if mayHaveEvents := a.Pages+len(a.Stays)+len(before.Clients) > 0; r.Metadata != before.Metadata && mayHaveEvents && r.IsSame(*before) {
+		for _, s := range a.Stays {
+			dated = max(dated, s.From+1, s.Until, s.Cut)
 		}
-		past = slices.Concat(past, PastMetadata{{before.Metadata, until}})
+		past = slices.Concat(past, PastMetadata{{before.Metadata, dated}})
 	}
 	kept := past.since(min(now.add(-pastKeptFor), orNever(a.Started)))
 	for kept.bytes() > maxPastBytes {
@@ -80,4 +91,5 @@ func (r *Room) trackMetadata(before *Room, now Millis) {
 		past = slices.Concat(PastMetadata{{Until: past[gone-1].Until}}, kept)
 	}
 	r.PastMetadata = past
+	return min(dated, now.add(accuracy)) // a clock that was far ahead must not date visits
 }

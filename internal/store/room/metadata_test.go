@@ -78,3 +78,86 @@ func TestForgottenMetadataIsLeftOutAndTheRecordStaysSmall(t *testing.T) {
 		}
 	}
 }
+
+// labels gives each event with its metadata.
+func (b Batch) labels() (all []string) {
+	for _, e := range b.Events {
+		all = append(all, strings.TrimSpace(fmt.Sprint(e.Member, " ", e.Type, " ", b.PastMetadata.Of(e, b.Metadata))))
+	}
+	return all
+}
+
+func (c *class) wantLabels(t *testing.T, want ...string) {
+	t.Helper()
+	got := c.room.batch("", c.room.Outbox.Events).labels()
+	if slices.ContainsFunc(want, func(label string) bool { return !slices.Contains(got, label) }) {
+		t.Errorf("the events are %q, which lacks one of %q", got, want)
+	}
+}
+
+func TestAChangeEndsVisitsUnderTheOldBookingAndBeginsThemUnderTheNew(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Metadata, c.room.Members[1].Waiting = "first", true
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(10)
+	before := c.room.Clone()
+	c.write(func(r *Room) { r.Metadata, r.Members[0].Waiting, r.Members[1].Waiting = "second", true, false })
+	if spilled := c.room.Spill(&before, nil); len(spilled.Events) > 0 { // which would repeat those that the owner has delivered
+		t.Errorf("the backlog gets %q", spilled.labels())
+	}
+	c.pass(1)
+	c.wantLabels(t, "lesson.started first", "ann member.joined first", "ann member.left first", "bob member.joined second")
+}
+
+func TestAJoinByAClockThatIsBehindHasThePresentBooking(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(10)
+	c.finishAll()
+	c.label("second")
+	c.now, c.room.Outbox.Events, c.silent["bob"] = c.now.Add(-time.Second/2), nil, true
+	c.join("bob/1")
+	c.finishAll()
+	c.wantLabels(t, "lesson.started second", "bob member.joined second", "bob member.left second", "lesson.ended second")
+}
+
+func TestAStartThatIsStoredLateHasTheBookingOfItsTime(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Metadata, c.room.Members[1].Waiting = "first", true
+	c.join("bob/1")
+	c.pass(10)
+	c.write(func(r *Room) { r.Members[1].Waiting = false })
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.label("second")
+	c.pass(1)
+	c.wantLabels(t, "lesson.started first", "bob member.joined first")
+}
+
+func TestAFurtherBillKeepsTheBookingThatItsFirstHasReplaced(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Metadata = "first"
+	c.join("ann/1")
+	c.pass(10)
+	c.finishAll()
+	c.label("second")
+	c.pass(60)
+	if c.addLate(c.spanAs(Tutor, "ann", 0, 100)); !slices.Equal(c.bookings(), []string{"first", "first"}) {
+		t.Error(c.bookings())
+	}
+}
+
+func TestAnEventLeavesTheRecordBeforeItsMetadataDoes(t *testing.T) {
+	c := newLesson(Student)
+	large := func(name string) string { return name + strings.Repeat(".", MaxMetadataBytes-1) }
+	c.room.Metadata = large("a")
+	c.join("ann/1")
+	for name, spilled := range []int{0, 0, 2} {
+		c.pass(1)
+		before := c.room.Clone()
+		c.label(large(fmt.Sprint(name)))
+		if got := c.room.Spill(&before, nil).labels(); len(got) != spilled || spilled > 0 && got[0] != "lesson.started "+large("a") {
+			t.Errorf("change %d spills %.20q", name, got)
+		}
+	}
+}

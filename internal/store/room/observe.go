@@ -113,7 +113,7 @@ func nextStay(s Stay, others []Stay) Millis {
 	return next
 }
 
-// extend adds to a stay the spans that continue it, up to a limit. It also returns the start of the first that comes too late, or never.
+// extend adds to a stay the spans that continue it, up to a limit. It also returns the start of the first that comes too late or in a new role, or never.
 func extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
 	var last Span
 	stored, resumed := s.Until, never
@@ -121,7 +121,8 @@ func extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
 		if span.Member != s.Member || span.Until < s.From || span.From >= limit {
 			continue
 		}
-		if span.From > s.due() {
+		newRole := last.Role == s.Role && span.Role.isNot(s.Role) && span.From >= s.Until
+		if span.From > s.due() || newRole {
 			resumed = span.From
 			break
 		}
@@ -176,7 +177,7 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 			earlier = s
 		}
 	}
-	role := cmp.Or(span.Role, r.roleOf(span.Member))
+	role := r.roleIn(span)
 	if role.Watches() {
 		return r.watchersStay(span, part, role, p, at)
 	}
@@ -211,7 +212,10 @@ func (r *Room) watchersStay(span, part Span, role Role, p Presence, at time.Time
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
 func (r *Room) replay(unstored []Stay, at time.Time) {
 	a := &r.Attendance
-	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) })
+	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool {
+		onlyAdmitted := s.Admitted && s.Due != 0
+		return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) || onlyAdmitted
+	})
 	arrivals = append(arrivals, unstored...)
 	slices.SortStableFunc(arrivals, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
 	for _, s := range arrivals {

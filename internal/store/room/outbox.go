@@ -103,7 +103,7 @@ func (r Room) batch(outbox string, events []Event) Batch {
 }
 
 // Spill drops the events that have been delivered. It takes the others out too, if they are many or the room has no live owner.
-// It does so too if the room's metadata is no longer what it was for them, since a repeat must have the same body.
+// It also takes out the earlier ones if the room no longer has their metadata, since a repeat must have the same body.
 func (r *Room) Spill(before *Room, delivered func(outbox string, number uint64) bool) (b Batch) {
 	o, ownerless := &r.Outbox, r.Owner == "" || r.Outbox.stranded
 	if o.stranded = false; len(o.Events) == 0 {
@@ -114,10 +114,17 @@ func (r *Room) Spill(before *Room, delivered func(outbox string, number uint64) 
 		o.Events = slices.DeleteFunc(o.Events, func(e Event) bool { return delivered(name, e.Number) })
 	}
 	hasLongBill := slices.ContainsFunc(o.Events, func(e Event) bool { return len(e.Stays) > maxOutbox })
-	relabelled := before.Metadata != r.Metadata || !slices.Equal(before.PastMetadata, r.PastMetadata)
-	if ownerless || len(o.Events) > maxOutbox || hasLongBill || relabelled {
+	earlier := slices.DeleteFunc(slices.Clone(o.Events), func(e Event) bool { return e.Number > before.Outbox.Last && r.IsSame(*before) })
+	relabelled := slices.ContainsFunc(earlier, func(e Event) bool {
+		return before.PastMetadata.Of(e, before.Metadata) != r.PastMetadata.Of(e, r.Metadata)
+	})
+	switch {
+	case relabelled && ownerless: // with no owner, a change begins no visit
 		b, o.Events = before.batch(name, o.Events), nil
-		b.Room = r.ID // it had none before it was made
+	case relabelled:
+		b, o.Events = before.batch(name, earlier), o.Events[len(earlier):]
+	case ownerless || len(o.Events) > maxOutbox || hasLongBill:
+		b, o.Events = r.batch(name, o.Events), nil
 	}
 	return b
 }

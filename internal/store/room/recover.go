@@ -242,7 +242,9 @@ func (c *recovery) takeSpans() {
 	var all []heard
 	for _, e := range c.entries {
 		for _, s := range e.Spans {
-			all = append(all, heard{s, e})
+			if !c.room.roleIn(s).Watches() {
+				all = append(all, heard{s, e})
+			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until)) })

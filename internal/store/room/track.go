@@ -15,9 +15,12 @@ const (
 
 // Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
 func (r *Room) Track(before *Room, at time.Time) {
-	now, a := MillisOf(at), &r.Attendance
+	now, a := r.trackMetadata(before, MillisOf(at)), &r.Attendance
 	reopened := !r.IsSame(*before)
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
+	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool {
+		return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0
+	})
 	for i, s := range a.Stays {
 		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
 			s.Back, a.Stays[i].Back = now, now
@@ -28,8 +31,8 @@ func (r *Room) Track(before *Room, at time.Time) {
 		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
 		if s = before.barred(s, at); s != r.barred(s, at) || s.Barred == 0 && r.Ended > before.Ended {
 			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
-		} else if s.Barred == 0 {
-			s.Role, s.Recorded = r.roleOf(s.Member), s.Recorded || r.Record
+		} else if s.Barred == 0 && s.Open() {
+			s.Recorded = s.Recorded || r.Record
 		}
 		a.Stays[i] = s
 	}
@@ -51,8 +54,8 @@ func (r *Room) Track(before *Room, at time.Time) {
 			case !r.counts(member, at) || r.roleOf(member).Watches() != watchers:
 			case !slices.Contains(before.Clients, client):
 				r.trackJoin(member, before.Devices[member].Client != client, now)
-			case r.wasWaiting(before, member) || before.HasLetIn(member) && before.roleOf(member).Watches() != watchers:
-				r.trackAdmission(member, now)
+			case r.wasWaiting(before, member) || before.HasLetIn(member) && before.roleOf(member) != r.roleOf(member):
+				r.trackAdmission(member, classIsThere, now)
 			}
 		}
 	}
@@ -62,7 +65,6 @@ func (r *Room) Track(before *Room, at time.Time) {
 		}
 	}
 	r.trackOwners(before)
-	r.trackMetadata(before, now)
 	r.moveFinished()
 	a.evidence = nil
 }
@@ -99,13 +101,13 @@ func (r *Room) releasedSince(before *Room) bool {
 	return r.Owner == "" || before.Owner == "" || r.Epoch != before.Epoch && len(before.Clients) > 0 && !kept
 }
 
-// barred cuts a stay short if its member does not count.
+// barred cuts a stay short if its member does not count, or has another role.
 func (r *Room) barred(s Stay, at time.Time) Stay {
 	switch {
 	case s.Final || s.Barred != 0:
 	case r.ClosedBy(at):
 		s.Barred, s.Cut = MillisOf(r.Closes), MillisOf(r.Closes)
-	case !r.counts(s.Member, at) || s.Role != "" && s.Role.Watches() != r.roleOf(s.Member).Watches():
+	case !r.counts(s.Member, at) || s.Role != "" && s.Role != r.roleOf(s.Member):
 		s.Barred, s.Cut = MillisOf(at), MillisOf(at)
 	}
 	return s
@@ -147,20 +149,24 @@ func (a Attendance) current(member string, now Millis) *Stay {
 	return nil
 }
 
-// trackJoin holds a member's stay open, or begins an empty one.
+// trackJoin holds a member's stay open, or begins an empty one. A full lesson waits for their packet, since only its owner can cut the other stays.
 func (r *Room) trackJoin(member string, newClient bool, now Millis) {
-	s := r.Attendance.current(member, now)
-	if s == nil {
+	a := &r.Attendance
+	switch s := a.current(member, now); {
+	case s != nil:
+		if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
+			s.Due = max(now, s.From.add(accuracy))
+		}
+	case !a.isFull():
 		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now})
-	} else if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
-		s.Due = max(now, s.From.add(accuracy))
 	}
 }
 
-// trackAdmission begins an empty stay. Unlike a join, it is no sign that the member is there, so only their packet can start a lesson afresh.
-func (r *Room) trackAdmission(member string, now Millis) {
+// trackAdmission follows an admission or a new role. Unlike a join, neither is a sign that the member is there.
+// So it begins an empty stay only in a lesson that goes on anyway. In any other case their first packet does.
+func (r *Room) trackAdmission(member string, classIsThere bool, now Millis) {
 	a := &r.Attendance
-	if !slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() || now <= s.Until.add(LeaveAfter) }) {
+	if !classIsThere || a.Started == 0 || a.isFull() {
 		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or an owner of release 0.6 would mark the stay as an estimate
 		a.Admitted = now
 	} else if a.current(member, now) == nil {

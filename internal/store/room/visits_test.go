@@ -1,0 +1,253 @@
+package room
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// newLesson has Ann as the tutor, and Bob in a role.
+func newLesson(bob Role) *class {
+	c := newClass()
+	c.room.Attendance.Named, c.room.Revision = true, 1
+	c.room.Members[0].Role, c.room.Members[1].Role = Tutor, bob
+	return c
+}
+
+func (c *class) finishAll() {
+	for _, client := range slices.Clone(c.clients) {
+		c.leave(client)
+	}
+	c.pass(40)
+}
+
+// bills gives each one's visits, with their roles and in seconds.
+func (c *class) bills() string {
+	second := func(m Millis) int { return int(m.Time().Sub(c.start).Seconds()) }
+	var all []string
+	for _, e := range c.room.Outbox.Events {
+		if e.Type != LessonEnded {
+			continue
+		}
+		var visits []string
+		for _, s := range e.Stays {
+			visits = append(visits, fmt.Sprintf("%s %s %d-%d", s.Member, s.Role, second(s.From), second(s.Until)))
+		}
+		all = append(all, fmt.Sprint(second(e.Started), ": ", strings.Join(visits, ", ")))
+	}
+	return strings.Join(all, "; ")
+}
+
+// checkLessons wants each visit to lie in the lesson that bills it, and its member.joined to name that one.
+func (c *class) checkLessons(t *testing.T) {
+	t.Helper()
+	joined := map[Stay]bool{}
+	for _, e := range c.room.Outbox.Events {
+		if e.Type == MemberJoined {
+			joined[Stay{Member: e.Member, From: e.At, Lesson: e.Lesson}] = true
+		}
+		for _, s := range e.Stays {
+			if e.Type == LessonEnded && (s.From < e.Started || s.Until > e.At || !joined[Stay{Member: s.Member, From: s.From, Lesson: e.Lesson}]) {
+				t.Errorf("the lesson from %d to %d bills %+v", e.Started, e.At, s)
+			}
+		}
+	}
+}
+
+func TestNoCallOfTheAPIBeginsALesson(t *testing.T) {
+	admit := func(r *Room) { r.Members[1].Waiting = false }
+	remove := func(r *Room) { r.Members[0].Waiting = true }
+	for name, test := range map[string]struct {
+		waits bool
+		calls []func(*Room)
+	}{
+		"an admission after the end":     {true, []func(*Room){(*Room).EndLesson, admit}},
+		"an admission with the end":      {true, []func(*Room){func(r *Room) { r.EndLesson(); admit(r) }}},
+		"an admission to an empty class": {true, []func(*Room){remove, admit}},
+		"a new role after the end":       {false, []func(*Room){(*Room).EndLesson, func(r *Room) { r.Members[1].Role = Student }}},
+	} {
+		c, want := newLesson(Observer), "0: ann tutor 0-100, bob observer 0-100"
+		if test.waits {
+			c.room.Members[1].Role, c.room.Members[1].Waiting, want = Student, true, "0: ann tutor 0-100"
+		}
+		c.join("ann/1")
+		c.join("bob/1")
+		c.pass(100)
+		c.silent["ann"], c.silent["bob"] = true, true
+		for _, call := range test.calls { // the record still lists both
+			c.now = c.now.Add(50 * time.Millisecond)
+			c.write(call)
+		}
+		if c.finishAll(); c.bills() != want {
+			t.Errorf("%s: %s", name, c.bills())
+		}
+	}
+}
+
+func TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Members[1].Waiting, c.silent["bob"] = true, true
+	c.join("ann/1")
+	c.join("bob/1")
+	c.storeless = true
+	c.pass(100)
+	c.leave("ann/1")
+	c.pass(30)
+	c.write(func(r *Room) { r.Members[1].Waiting = false })
+	c.storeless = false
+	if c.finishAll(); strings.Count(c.events(), "started") != 1 {
+		t.Error(c.events())
+	}
+	c.checkLessons(t)
+}
+
+func TestAVisitHasOneRole(t *testing.T) {
+	roles := []Role{Tutor, Student, Observer, Assistant}
+	for _, first := range roles {
+		for _, next := range slices.DeleteFunc(slices.Clone(roles), func(r Role) bool { return r == first }) {
+			c := newLesson(first)
+			c.join("ann/1")
+			c.join("bob/1")
+			c.pass(20)
+			c.write(func(r *Room) { r.Members[1].Role = next })
+			c.pass(30)
+			if c.finishAll(); c.bills() != fmt.Sprintf("0: ann tutor 0-50, bob %s 0-20, bob %s 20-50", first, next) {
+				t.Errorf("%s, then %s: %s", first, next, c.bills())
+			}
+		}
+	}
+}
+
+func TestNewRolesForAWholeClassEndNoLesson(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(20)
+	c.write(func(r *Room) { r.Members[0].Role, r.Members[1].Role, r.Metadata = Student, Tutor, "next" })
+	c.pass(30)
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20, bob student 0-20, ann student 20-50, bob tutor 20-50" {
+		t.Error(c.bills())
+	}
+}
+
+func TestTheNextBookingChangesNothingInAVisitThatIsOver(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(20)
+	c.leave("ann/1")
+	c.leave("bob/1")
+	c.pass(5)
+	c.write(func(r *Room) { r.Record = true })
+	c.write(func(r *Room) { r.Members[0].Role, r.Members[1].Role = Student, Tutor })
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20, bob student 0-20" || c.room.Attendance.Stays[0].Recorded {
+		t.Error(c.bills(), c.room.Attendance.Stays)
+	}
+}
+
+func TestAWatchersVisitEndsWithTheClasssTime(t *testing.T) {
+	for name, bar := range map[string]func(*class){
+		"the end":   func(c *class) { c.write((*Room).EndLesson) },
+		"the bell":  func(c *class) { c.room.Closes = c.now },
+		"a removal": func(c *class) { c.write(func(r *Room) { r.RemoveMember("bob") }) },
+		"a leave":   func(*class) {},
+	} {
+		for _, shutsHerLaptop := range []bool{false, true} {
+			c := newLesson(Observer)
+			c.join("ann/1")
+			c.join("bob/1")
+			c.pass(5)
+			if c.silent["ann"] = shutsHerLaptop; !shutsHerLaptop {
+				c.leave("ann/1")
+			}
+			c.pass(13)
+			bar(c)
+			c.leave("bob/1")
+			c.pass(1)
+			if c.finishAll(); c.bills() != "0: ann tutor 0-5, bob observer 0-5" {
+				t.Errorf("%s, shut %v: %s", name, shutsHerLaptop, c.bills())
+			}
+		}
+	}
+}
+
+func (c *class) spanAs(role Role, member string, from, until Millis) Span {
+	s := c.span(member, from, until)
+	s.Role = role
+	return s
+}
+
+func TestAWatchersLateTimeIsBilledAsFarAsTheClasssReaches(t *testing.T) {
+	c := newLesson(Observer)
+	c.pass(50)
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(50)
+	c.finishAll()
+	c.pass(100)
+	alone := c.spanAs(Observer, "bob", 0, 200)
+	if spans, _ := c.room.Unbilled(c.entry(Hearing{Spans: []Span{alone}})); len(spans) > 0 {
+		t.Errorf("a book keeps %v for time outside the lesson", spans)
+	}
+	for range 2 {
+		c.addLate(alone, c.spanAs(Tutor, "ann", 50, 140))
+	}
+	if c.bills() != "50: ann tutor 50-100, bob observer 50-100; 50: ann tutor 100-140, bob observer 100-140" {
+		t.Error(c.bills())
+	}
+	c.checkLessons(t)
+}
+
+func TestAWatchersLateTimeWaitsForTheClassToBeHeard(t *testing.T) {
+	c := newLesson(Observer)
+	c.join("ann/1")
+	c.pass(100)
+	waiting := c.addLate(c.spanAs(Observer, "bob", 20, 60))
+	c.finishAll()
+	if left := c.addLate(waiting...); len(left) > 0 || c.bills() != "0: ann tutor 0-100; 0: bob observer 20-60" {
+		t.Error(left, c.bills())
+	}
+}
+
+func TestLateTimeGoesToTheLessonOfItsStart(t *testing.T) {
+	for want, late := range map[string][2]Millis{
+		"101: bob student 106-140": {106, 140},
+		"50: bob student 60-140":   {60, 140},
+		"10: bob student 10-45":    {10, 45},
+		"130: bob student 130-140": {130, 140},
+	} {
+		c := newLesson(Student)
+		c.pass(50)
+		c.join("ann/1")
+		c.pass(50)
+		c.write((*Room).EndLesson)
+		c.leave("ann/1")
+		c.pass(1)
+		c.join("ann/2")
+		c.pass(5)
+		c.finishAll()
+		c.addLate(c.spanAs(Student, "bob", late[0], late[1]))
+		if c.checkLessons(t); c.bills() != "50: ann tutor 50-100; 101: ann tutor 101-106; "+want {
+			t.Error(c.bills())
+		}
+	}
+}
+
+func TestLateTimeKeepsItsRoles(t *testing.T) {
+	c := newLesson(Tutor)
+	c.pass(100)
+	if c.addLate(c.spanAs(Student, "bob", 10, 30), c.spanAs(Tutor, "bob", 31, 50)); c.bills() != "10: bob student 10-30, bob tutor 31-50" {
+		t.Error(c.bills())
+	}
+}
+
+func TestAVisitThatTheStoreMissedEndsAtItsMembersNewRole(t *testing.T) {
+	c := newLesson(Tutor)
+	c.pass(100)
+	spans := []Span{c.spanAs(Student, "bob", 10, 30), c.spanAs(Tutor, "bob", 31, 50)}
+	if c.write(func(r *Room) { r.Observe(Presence{Hearing: Hearing{Spans: spans}}, c.now) }); c.bills() != "10: bob student 10-30, bob tutor 31-50" {
+		t.Error(c.bills())
+	}
+}

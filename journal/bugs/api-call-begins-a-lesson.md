@@ -1,0 +1,16 @@
+# A call of the API began a lesson that nobody held
+
+**State:** fixed.
+
+**Found by:** two model testers, on real processes with no fault.
+
+**How it showed:** the backend called `end`, and at once took the next student out of the waiting room. Everyone had been sent out, and nobody joined. A second `lesson.ended` came with one empty visit, in 8 of 8 rooms.
+
+**Cause:** the record lists clients until their owner's next write. `trackAdmission` began a visit for one of them whenever any visit was open or under 15 s old, even one that `end` had cut. `replay` then made a lesson of it. A new role just after `end` did the same.
+
+**Fix:** an admission or a new role begins a visit only if a tutor's or a student's was open and uncut before the change, and the change is no `end`. Otherwise the member's first packet begins it.
+The record may lag, so `replay` also starts no lesson with an admitted visit that has no packet.
+
+**Cost:** one more write by the owner for an admission within 15 s after the class has left.
+
+**Tests:** `TestNoCallOfTheAPIBeginsALesson` and `TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson` in `internal/store/room`.
