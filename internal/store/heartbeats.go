@@ -62,7 +62,7 @@ func (s *Store) awaitsRecovery(r room.Room) bool {
 func Unanswered(all room.Heartbeats, listed []Relay) (names []string) {
 	noticed := all.Since(0).Noticed
 	for _, relay := range listed {
-		if !all[relay.Name].HasAnswered(noticed) {
+		if all[relay.Name].Answered < noticed {
 			names = append(names, relay.Name)
 		}
 	}

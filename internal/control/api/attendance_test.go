@@ -128,7 +128,7 @@ func TestVisitsThatARecoveryMayBringBackAreNotLeftOutInSilence(t *testing.T) {
 		record.Attendance.Started, record.Attendance.Stays = at, []room.Stay{{Member: "tutor", From: at, Until: at, Opened: at}}
 		return nil
 	})))
-	lost := room.Rollback{From: hoursAgo(1), Until: hoursAgo(0), Noticed: hoursAgo(0)}
+	lost := room.Rollback{From: hoursAgo(1), Until: hoursAgo(0), Noticed: hoursAgo(0), Recovers: true}
 	answer := func(at room.Millis) {
 		all, err := s.Heartbeats(ctx)
 		must(t, err)

@@ -3,6 +3,8 @@ package bills
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -114,5 +116,23 @@ func TestABookTakesNothingThatWasHeardInTheRoomsNextLife(t *testing.T) {
 	d.note()
 	if b := d.book(func(*entry) bool { return true }); len(b) != 1 || len(b[0].Spans) != 1 || b[0].IsOf(r) {
 		t.Errorf("it has %+v", b)
+	}
+}
+
+// Release 0.7 noted one after every rebuild, and no relay can answer it.
+func TestARollbackOfRelease07HoldsUpNothingAndBillsNothingTwice(t *testing.T) {
+	d, r := newDesk(t, "here")
+	var noted room.Heartbeat
+	text := fmt.Sprintf(`{"relay":"there","at":%d,"rollbacks":[{"from":0,"until":%[1]d,"noticed":%[1]d}]}`, d.now.UnixMilli())
+	if err := json.Unmarshal([]byte(text), &noted); err != nil {
+		t.Fatal(err)
+	}
+	d.compared = room.Heartbeats{"there": noted}
+	if awaited := store.Unanswered(d.compared, []store.Relay{{Name: "there"}}); len(awaited) > 0 || d.compared.Since(0).Until != 0 {
+		t.Errorf("%v are awaited for %+v", awaited, d.compared.Since(0))
+	}
+	d.stored, d.entries[r.ID][0].Life = &r, room.Life{}
+	if d.expect(t, 1); r.Attendance.Pages > 0 {
+		t.Errorf("it has billed %+v", r.Attendance.NewPages)
 	}
 }

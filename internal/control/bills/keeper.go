@@ -95,6 +95,8 @@ type Keeper struct {
 	noted   room.Millis         // when the last note began
 	// beat is the last that the store took, from this process or the one before.
 	beat room.Heartbeat
+	// compared are the store's heartbeats at that time.
+	compared room.Heartbeats
 	// owesDisk says that the store may have gone back, so that what was recalled may have been billed.
 	owesDisk bool
 	// stop, unless zero, is when all nodes may last have been down, and unstarted are the relays that have been since.

@@ -152,14 +152,21 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 
 // bill offers an entry to its life's record, or else to that life's remains.
 func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
-	past := e
+	k.mu.Lock()
+	past, mayRepeat := e, k.compared.MayHaveBilled(e)
+	k.mu.Unlock()
 	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
 		if !e.IsOf(*r) {
 			return store.ErrNotFound
 		}
+		if mayRepeat {
+			spans, late := r.Unbilled(e)
+			v, past.Spans = verdict{gone: without(e.Spans, without(spans, late)), doubtful: late, why: whyLost}, nil
+			return nil
+		}
 		undecided, doubtful := r.AddLate(e)
 		gone := without(e.Spans, undecided)
-		v = verdict{gone: gone, stays: r.Covering(e, gone), doubtful: doubtful, why: "a page of its room's attendance is damaged"}
+		v = verdict{gone: gone, stays: r.Covering(e, gone), doubtful: doubtful, why: whyDamaged}
 		past.Spans = e.Before(*r)
 		return nil
 	})
@@ -173,21 +180,9 @@ func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
 	}
 	rest, err := k.config.Store.AddLateToDeleted(ctx, past)
 	if rest = e.Doubtful(rest); len(rest) > 0 {
-		v.doubtful, v.why = append(v.doubtful, rest...), "its room has been deleted, with the visits of that time"
+		v.doubtful, v.why = append(v.doubtful, rest...), whyDeleted
 	}
 	return v, err
-}
-
-// doubt shows some of an entry's spans to the operator, who may have to bill them by hand.
-//
-// Invariant: a span leaves a book only once it is billed, is no attendance, or has come here.
-func (k *Keeper) doubt(e room.Entry, spans []room.Span, why string) {
-	for _, s := range spans {
-		k.config.Log.Error("heard time may be in no bill", "room", e.Room, "member", s.Member, "role", s.Role, "from", s.From.Time(), "until", s.Until.Time(), "why", why)
-	}
-	if e.Spans = spans; len(spans) > 0 && k.config.Doubted != nil {
-		k.config.Doubted(e)
-	}
 }
 
 // sweep bills what remains in the books that nobody keeps, and deletes each once it is empty.

@@ -51,7 +51,7 @@ func (k *Keeper) readDisk(lost room.Rollback) (b room.Book) {
 	defer k.mu.Unlock()
 	b = append(b, k.unwritten...)
 	for e := range k.all {
-		if e.recalled && e.BeginsBefore(lost.Noticed) { // release 0.7 may have noticed long ago
+		if e.recalled {
 			b = append(b, e.Clone())
 			k.record(e.Clone()) // the store may go back again
 			e.Spans = nil
@@ -176,7 +176,7 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 			return err
 		}
 	}
-	if k.doubt(room.Entry{Room: entries[0].Room, Identity: entries[0].Identity}, doubtful, "the store has gone back, and no disk shows what the receiver has had"); isGone {
+	if k.doubt(room.Entry{Room: entries[0].Room, Identity: entries[0].Identity}, doubtful, whyLost); isGone {
 		return nil
 	}
 	return update(func(r *room.Room) { r.PutBack(visits) })

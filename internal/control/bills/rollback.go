@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,8 +72,8 @@ func (k *Keeper) heartbeat(ctx context.Context) error {
 	}
 	now := room.MillisOf(k.config.Now())
 	k.mu.Lock()
-	k.owesDisk = false
-	next.Relay, next.Answers, next.At, next.HasBook = k.config.Relay, true, max(now, k.beat.At+1, next.At+1), len(k.entries) > 0
+	k.owesDisk, k.compared = false, maps.Clone(all)
+	next.Relay, next.At, next.HasBook = k.config.Relay, max(now, k.beat.At+1, next.At+1), len(k.entries) > 0
 	k.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()

@@ -13,6 +13,8 @@ type Rollback struct {
 	Until Millis `json:"until"`
 	// Noticed is after the return, and after that of any earlier Rollback.
 	Noticed Millis `json:"noticed"`
+	// Recovers is false from release 0.7. That kept no ledgers, and also noted one after each rebuild and some delays.
+	Recovers bool `json:"recovers,omitempty"`
 }
 
 // Heartbeat is what a relay keeps writing to the store while it bills. Its disk notes the last one, so a store that has an earlier one has gone back.
@@ -26,17 +28,10 @@ type Heartbeat struct {
 	// Rollbacks are those that this relay has noticed. Answered is the Noticed of the last, of any relay, for which it has handed in its disk.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	Answered  Millis     `json:"answered,omitempty"`
-	// Answers is false from release 0.7, which has no ledger to hand in.
-	Answers bool `json:"answers,omitempty"`
 
 	// These are the store's. A damaged one has nothing else.
 	Revision int64 `json:"-"`
 	Damaged  bool  `json:"-"`
-}
-
-// HasAnswered reports whether the relay has handed in all that it will, for the Rollback that was noticed at a time.
-func (h Heartbeat) HasAnswered(noticed Millis) bool {
-	return h.Answered >= noticed || !h.Answers && h.At >= noticed
 }
 
 // Heartbeats are the store's, by relay.
@@ -44,7 +39,7 @@ type Heartbeats map[string]Heartbeat
 
 // Lost returns the history that a disk's last heartbeat shows the store to have lost, unless that is known.
 func (all Heartbeats) Lost(onDisk Heartbeat, now Millis) (_ Rollback, isNews bool) {
-	lost, stored := Rollback{Until: min(now, onDisk.At), Noticed: max(now, onDisk.At)}, all[onDisk.Relay] // a clock that was ahead must suspend no lesson to come
+	lost, stored := Rollback{Until: min(now, onDisk.At), Noticed: max(now, onDisk.At), Recovers: true}, all[onDisk.Relay] // a clock that was ahead must suspend no lesson to come
 	for _, h := range all {
 		if h.At <= lost.Until {
 			lost.From = max(lost.From, h.At)
@@ -57,7 +52,7 @@ func (all Heartbeats) Lost(onDisk Heartbeat, now Millis) (_ Rollback, isNews boo
 func (all Heartbeats) Since(noticed Millis) (whole Rollback) {
 	for _, h := range all {
 		for _, b := range h.Rollbacks {
-			if b.Noticed <= noticed {
+			if b.Noticed <= noticed || !b.Recovers {
 				continue
 			} else if whole.Noticed == 0 || b.From < whole.From {
 				whole.From = b.From
@@ -66,6 +61,18 @@ func (all Heartbeats) Since(noticed Millis) (whole Rollback) {
 		}
 	}
 	return whole
+}
+
+// MayHaveBilled reports whether an entry has time of history that release 0.7 found lost.
+func (all Heartbeats) MayHaveBilled(e Entry) bool {
+	for _, h := range all {
+		for _, b := range h.Rollbacks {
+			if !b.Recovers && slices.ContainsFunc(e.Spans, func(s Span) bool { return s.Until > b.From && s.From < b.Until }) {
+				return e.Life == Life{}
+			}
+		}
+	}
+	return false
 }
 
 // Begun is a lesson as a relay saw it running.
