@@ -116,6 +116,7 @@ func newOnSystem(config Config) (c *Client, err error) {
 
 // start polls on a goroutine of its own, and waits for the first Connected.
 func (c *Client) start(ctx context.Context) (*Client, error) {
+	c.messages.Read = clienthooks.Reader(ctx)
 	go c.pollUntilDone()
 	return c.awaitJoined(ctx)
 }

@@ -1,8 +1,9 @@
-// Package clienthooks is what this module's load tests and recorder may ask of the Go client
+// Package clienthooks is what this module's load tests, recorder and gateway may ask of the Go client
 // beyond its public API. The client looks for these interfaces on its Network and Paths.
 package clienthooks
 
 import (
+	"context"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/endpoint"
@@ -62,3 +63,16 @@ type Inspector interface {
 // ReceiveOpened takes the place of Flow.Receive for an RTP packet that the Inspector has
 // decrypted, under the given SRTP index. It may overwrite the packet.
 type ReceiveOpened func(arrival time.Duration, plain []byte, index uint64)
+
+type readerKey struct{}
+
+// WithReader is the context of a Join whose OnMessage only passes messages on: see message.Endpoint's Read.
+func WithReader(ctx context.Context, read func() uint64) context.Context {
+	return context.WithValue(ctx, readerKey{}, read)
+}
+
+// Reader returns what WithReader was given, or nil.
+func Reader(ctx context.Context) func() uint64 {
+	read, _ := ctx.Value(readerKey{}).(func() uint64)
+	return read
+}

@@ -82,8 +82,8 @@ func (g *Gateway) errFull() *failure {
 	return &failure{Code: codeGatewayFull, Message: fmt.Sprintf("this gateway has its %d programs: try another, or raise --max-programs", g.config.MaxPrograms)}
 }
 
-// join enters the lesson of a request's bearer token, within the gateway's limit. The caller must call leave.
-func (g *Gateway) join(r *http.Request, config client.Config) (lesson *client.Client, leave func(), _ error) {
+// join enters the lesson of a request's bearer token, within the gateway's limit, unless ctx ends first. The caller must call leave.
+func (g *Gateway) join(ctx context.Context, r *http.Request, config client.Config) (lesson *client.Client, leave func(), _ error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if config.Token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || config.Token == "" {
 		return nil, nil, final(string(client.CodeBadToken), "send a member's token in the header Authorization: Bearer TOKEN")
@@ -95,13 +95,13 @@ func (g *Gateway) join(r *http.Request, config client.Config) (lesson *client.Cl
 	if config.URLs = g.config.URLs; g.config.Trust != nil {
 		config.TLS = g.config.Trust()
 	}
-	ctx, cancel := context.WithTimeout(g.running, joinWithin)
+	ctx, cancel := context.WithTimeout(ctx, joinWithin)
 	defer cancel()
 	began := time.Now()
 	lesson, err := client.Join(ctx, config)
 	if err != nil {
 		if g.places.Add(-1); errors.Is(err, context.Canceled) {
-			err = errStopping
+			err = context.Cause(ctx)
 		}
 		return nil, nil, err
 	}

@@ -23,6 +23,7 @@ func TestPrograms(t *testing.T) {
 	s := newSchool(t, 1).withGateway(t, "--max-programs=50")
 	for name, test := range map[string]func(t *testing.T, s *school, room string){
 		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "example": runExample, "slow": stopReading,
+		"unread": leaveAMessageUnread, "abandoned": abandonADial, "pieces": speakInOddPieces, "goodbye": sayGoodbye, "origin": sendAnOrigin,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -118,7 +119,6 @@ func makeMistakes(t *testing.T, s *school, room string) {
 		code, words string
 		make        func(*program)
 	}{
-		{"bad_frame", "3 bytes", func(p *program) { p.say([]byte{1, 2, 3}) }},
 		{"bad_frame", "WAV", func(p *program) { p.say([]byte("RIFF....WAVEfmt ")) }},
 		{"bad_frame", "120 s", func(p *program) { p.say(make([]byte, 121*32_000)) }},
 		{"bad_frame", "JSON", func(p *program) { p.send("clear") }},

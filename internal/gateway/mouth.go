@@ -16,6 +16,8 @@ const (
 	mostSpeechBps = 32_000
 	// complexity leaves out the encoder's costliest search: journal/gateway.md.
 	complexity = 3
+	// heardWithin covers resends and a listener's buffer on a lossy link. A leave empties that buffer.
+	heardWithin = time.Second
 )
 
 // pausePacket is Opus's header for a wideband frame of 20 ms, with nothing after it.
@@ -30,6 +32,7 @@ type mouth struct {
 	resampler *resampler
 	encoder   *opus.Encoder
 	muted     bool
+	spokeAt   time.Time // its last frame that was not quiet
 	packet    [client.MaxPayload]byte
 }
 
@@ -66,6 +69,13 @@ func (m *mouth) setMuted(muted bool) (dropped time.Duration) {
 	return 0
 }
 
+// lastWordsIn is how long listeners may still need to hear what has been spoken.
+func (m *mouth) lastWordsIn() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Until(m.spokeAt.Add(heardWithin))
+}
+
 func (m *mouth) setBitrate(bps int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -84,6 +94,9 @@ func (m *mouth) encode(samples []int16) ([]byte, error) {
 // run speaks until ctx ends, and calls finished whenever all has been spoken.
 func (m *mouth) run(ctx context.Context, lesson *client.Client, metrics *metrics, finished func()) (err error) {
 	say := func(slot int64, samples []int16, level uint8) {
+		if level < quietLevel {
+			m.spokeAt = time.Now()
+		}
 		var packet []byte
 		if packet, err = m.encode(samples); err == nil {
 			metrics.spoken.Add(timeOf(len(samples), m.voice.rate).Seconds())

@@ -11,12 +11,16 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/client"
+	"github.com/brightbay/brightrelay/internal/clienthooks"
+	"github.com/brightbay/brightrelay/internal/platform/mailbox"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
@@ -45,7 +49,17 @@ type program struct {
 	mouth   *mouth
 	metrics *metrics
 	end     context.CancelCauseFunc
-	news    chan any // a heard, a roster or an event
+	news    chan any // a heard, a roster, a message or an event
+
+	// answered is closed at its first frame or pong, and joined once it has its lesson.
+	answered, joined chan struct{}
+	answers          sync.Once
+	// A pong shows that it has read the messages which were written before that ping.
+	messagesWritten, messagesRead atomic.Uint64
+	pingNow                       chan struct{}
+
+	// halfSample belongs to the goroutine that reads. A synthesizer's stream is cut at any byte.
+	halfSample []byte
 
 	// These belong to the goroutine that tells.
 	ears  map[speaker]*ear
@@ -53,7 +67,7 @@ type program struct {
 }
 
 func (g *Gateway) serveProgram(w http.ResponseWriter, r *http.Request) {
-	socket, err := websocket.Accept(w, r, nil)
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // any Origin, since no cookie stands in for the token
 	if err != nil {
 		return // it has answered
 	}
@@ -64,7 +78,7 @@ func (g *Gateway) serveProgram(w http.ResponseWriter, r *http.Request) {
 	if p.lesson != nil {
 		room, member := p.lesson.Identity()
 		g.config.Log.Info("left", "room", room, "member", member, "code", ended.Code)
-	} else if !ended.Final {
+	} else if !ended.Final && ended != errLeft {
 		g.config.Log.Warn("join failed", "error", ended)
 	}
 	p.close(ended)
@@ -78,21 +92,32 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 	ctx, end := context.WithCancelCause(g.running)
 	defer end(nil)
 	p.end, p.news, p.mouth, p.ears = end, make(chan any, mostNews), newMouth(p.rate), map[speaker]*ear{}
+	p.answered, p.joined, p.pingNow = make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
+	go func() { end(p.read(ctx)) }()
+	go p.ping(ctx)
+	// A request can outlive its caller, as in a paused gateway's queue. Its join would replace that member's live stay.
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-p.answered:
+	}
 	var leave func()
-	if p.lesson, leave, err = g.join(r, p.clientConfig()); err != nil {
+	if p.lesson, leave, err = g.join(clienthooks.WithReader(ctx, p.messagesRead.Load), r, p.clientConfig()); err != nil {
 		return err
 	}
 	defer leave()
 	room, member := p.lesson.Identity()
 	g.config.Log.Info("joined", "room", room, "member", member)
 	p.tell(event{"type": "joined", "room": room, "member": member, "rate": p.rate})
+	close(p.joined)
 
-	go func() { end(p.read(ctx)) }()
 	go func() { end(p.mouth.run(ctx, p.lesson, p.metrics, func() { p.note(event{"type": "spoken"}) })) }()
 	go p.tellNews(ctx)
-	go p.ping(ctx)
 	select {
 	case <-ctx.Done():
+		if failureOf(context.Cause(ctx)) == errLeft {
+			wait.Sleep(g.running, p.mouth.lastWordsIn())
+		}
 		return context.Cause(ctx)
 	case <-p.lesson.Done():
 		return cmp.Or[error](p.lesson.Err(), errLeft)
@@ -106,7 +131,7 @@ func (p *program) clientConfig() client.Config {
 		OnAudioBitrate: p.mouth.setBitrate,
 		OnPeople:       func(roster []client.Person) { p.note(roster) },
 		OnLesson:       func(state client.LessonState) { p.note(lessonEvent(state)) },
-		OnMessage:      func(m client.Message) { p.note(messageEvent(m)) },
+		OnMessage:      func(m client.Message) { p.note(m) },
 		OnFrame: func(f *client.Frame) {
 			if f.Codec == client.Opus {
 				p.note(heard{speaker{f.Member, f.Stream.Track}, f.Timestamp, f.Captured, time.Now(), bytes.Clone(f.Data)})
@@ -146,6 +171,11 @@ func (p *program) tellNews(ctx context.Context) {
 				p.earFor(news.speaker).hear(news)
 			case []client.Person:
 				p.followRoster(news)
+			case client.Message:
+				if p.tell(messageEvent(news)) {
+					p.messagesWritten.Add(1)
+					mailbox.Ring(p.pingNow)()
+				}
 			case event:
 				p.tell(news)
 			}
@@ -196,25 +226,36 @@ func (p *program) followRoster(roster []client.Person) {
 	}
 }
 
-func (p *program) tell(e event) {
+func (p *program) tell(e event) (written bool) {
 	text, _ := json.Marshal(e) // it has only plain values
-	p.write(websocket.MessageText, text)
+	return p.write(websocket.MessageText, text)
 }
 
 // write may wait until ping gives the program up, which closes the socket.
-func (p *program) write(kind websocket.MessageType, frame []byte) {
-	if p.socket.Write(context.Background(), kind, frame) != nil {
+func (p *program) write(kind websocket.MessageType, frame []byte) (written bool) {
+	if written = p.socket.Write(context.Background(), kind, frame) == nil; !written {
 		p.end(errLeft)
 	}
+	return written
 }
 
 func (p *program) ping(ctx context.Context) {
-	for wait.Sleep(ctx, pingEvery) {
-		overdue := time.AfterFunc(mostBehind, func() { p.end(errTooSlow) })
-		_ = p.socket.Ping(context.Background()) // a broken socket ends the reading too
+	for ctx.Err() == nil {
+		written, overdue := p.messagesWritten.Load(), time.AfterFunc(mostBehind, func() { p.end(errTooSlow) })
+		if p.socket.Ping(context.Background()) == nil { // a broken socket ends the reading too
+			p.messagesRead.Store(written)
+			p.noteAnswer()
+		}
 		overdue.Stop()
+		select {
+		case <-ctx.Done():
+		case <-p.pingNow:
+		case <-time.After(pingEvery):
+		}
 	}
 }
+
+func (p *program) noteAnswer() { p.answers.Do(func() { close(p.answered) }) }
 
 // read takes the program's frames until one is wrong, or the socket closes.
 func (p *program) read(ctx context.Context) error {
@@ -224,6 +265,11 @@ func (p *program) read(ctx context.Context) error {
 		kind, reader, err := p.socket.Reader(context.WithoutCancel(ctx)) // its end would close the socket before the last event
 		if err != nil {
 			return errLeft
+		}
+		p.noteAnswer()
+		select {
+		case <-ctx.Done():
+		case <-p.joined:
 		}
 		limit, take := mostText, p.obey
 		if kind == websocket.MessageBinary {
@@ -248,6 +294,12 @@ func (p *program) speak(_ context.Context, pcm []byte) error {
 	if err := checkSound(pcm); err != nil {
 		return err
 	}
+	if p.halfSample != nil {
+		pcm, p.halfSample = append(p.halfSample, pcm...), nil
+	}
+	if whole := len(pcm) - len(pcm)%sampleBytes; whole < len(pcm) {
+		pcm, p.halfSample = pcm[:whole], bytes.Clone(pcm[whole:])
+	}
 	if !p.mouth.write(pcm) {
 		return final(codeBacklog, `at most 120 s of sound may wait to be spoken: send the rest after "spoken"`)
 	}
@@ -260,6 +312,7 @@ func (p *program) obey(ctx context.Context, text []byte) error {
 	case err != nil:
 		return err
 	case c.Type == "clear":
+		p.halfSample = nil
 		p.note(clearedEvent(p.mouth.clear()))
 	default:
 		go p.awaitOutcome(ctx, c.ID, p.lesson.Send(c.message()))

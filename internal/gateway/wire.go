@@ -171,9 +171,6 @@ func checkSound(pcm []byte) error {
 			return final(codeBadFrame, "this is %s file: send bare samples, 16-bit little-endian mono", format)
 		}
 	}
-	if len(pcm)%sampleBytes != 0 {
-		return final(codeBadFrame, "a binary frame has whole 16-bit samples, and this has %d bytes", len(pcm))
-	}
 	return nil
 }
 

@@ -16,6 +16,8 @@ type Uplink interface {
 type Endpoint struct {
 	// OnMessage gets each message once. Its Data is part of the value that Receive was given.
 	OnMessage func(from string, content Content)
+	// Read, if set, is how many of them have reached the reader to whom OnMessage passes them on. No other is confirmed.
+	Read func() uint64
 	// Began is no later than the client's first dial.
 	Began time.Duration
 
@@ -30,7 +32,9 @@ type Endpoint struct {
 
 	epoch    uint64             // the highest heard of
 	received map[stream]arrival // the last
-	receipt  []uint64           // the numbers that are due, the last first
+	read     uint64             // how many deliveries come before unread
+	unread   []unread           // oldest first
+	receipt  []due              // oldest first
 	sentBy   Uplink             // to which they are due
 	nudge    uint64             // the one of them that asks for the client's own age, or zero
 }
@@ -54,6 +58,15 @@ type arrival struct {
 	at  time.Duration
 }
 
+// unread is a delivery, with the seq of its stream's one before.
+type unread struct {
+	from   stream
+	before uint64
+}
+
+// due is a value's number, which may be confirmed once so many deliveries have been read.
+type due struct{ number, after uint64 }
+
 // Send queues a message for the members in to, or for the room if that is nil. It calls done once: with nil if all have it.
 func (e *Endpoint) Send(now time.Duration, to []string, content Content, done func(*Error)) {
 	switch err := content.Check(to); {
@@ -76,8 +89,8 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	if e.nudge != 0 && e.sentBy.Send(e.ownAge(now)) {
 		e.nudge = 0
 	}
-	if e.receipt != nil && e.nudge == 0 && e.sentBy.Send(writer{kindReceipt}.number(e.epoch).numbers(e.receipt)) {
-		e.receipt, e.sentBy = nil, nil
+	if e.countRead(); e.nudge == 0 {
+		e.confirm()
 	}
 	if owner != e.uplink {
 		e.uplink, e.posted, e.resumed = owner, 0, false
@@ -97,11 +110,34 @@ func (e *Endpoint) Flush(now time.Duration, owner Uplink) {
 	}
 }
 
+func (e *Endpoint) countRead() {
+	count := uint64(len(e.unread))
+	if e.Read != nil {
+		count = e.Read() - e.read
+	}
+	e.read, e.unread = e.read+count, e.unread[count:]
+}
+
+func (e *Endpoint) confirm() {
+	var numbers []uint64
+	for _, d := range e.receipt {
+		if d.after <= e.read {
+			numbers = append(numbers, d.number)
+		}
+	}
+	if slices.Reverse(numbers); numbers != nil && e.sentBy.Send(writer{kindReceipt}.number(e.epoch).numbers(numbers)) {
+		e.receipt = e.receipt[len(numbers):]
+	}
+}
+
 // resume tells the uplink's relay whom the pending messages are for, how old they are, and which of the others' it need not send again.
 func (e *Endpoint) resume(now time.Duration) (done bool) {
 	var has writer
 	for from, last := range e.received {
-		if now-last.at < Lifetime {
+		if i := slices.IndexFunc(e.unread, func(u unread) bool { return u.from == from }); i >= 0 {
+			last.seq = e.unread[i].before
+		}
+		if now-last.at < Lifetime && last.seq != 0 {
 			has = has.text(from.member).number(from.client).number(last.seq)
 		}
 	}
@@ -150,11 +186,11 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 	if sentAt != e.epoch || number != 0 && from != e.sentBy {
 		e.receipt, e.nudge = nil, 0
 	}
-	if e.epoch = sentAt; number != 0 {
-		e.receipt, e.sentBy = slices.Insert(e.receipt, 0, number), from
-	}
+	e.epoch = sentAt
 	e.expire(now)
-	take()
+	if take(); number != 0 {
+		e.receipt, e.sentBy = append(e.receipt, due{number, e.read + uint64(len(e.unread))}), from
+	}
 }
 
 // Close fails all that has had no outcome.
@@ -171,6 +207,7 @@ func (e *Endpoint) deliver(now time.Duration, sender stream, seq uint64, content
 	if e.received == nil {
 		e.received = map[stream]arrival{}
 	}
+	e.unread = append(e.unread, unread{sender, e.received[sender].seq})
 	e.received[sender] = arrival{seq, now}
 	e.OnMessage(sender.member, content)
 }
