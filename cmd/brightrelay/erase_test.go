@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -168,13 +169,13 @@ func TestErasuresAndArchivesOutlastARebuild(t *testing.T) {
 		erasures = append(erasures, store.Erasure{Room: fmt.Sprint("r", i), At: time.Now().Add(-time.Hour)})
 	}
 	patiently(t, func() (int, error) {
-		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreCounter(t.Context(), counter, 0), s.RestoreHolders(t.Context(), holders), s.ListArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
+		return 0, errors.Join(s.RestoreErasures(t.Context(), erasures), s.RestoreJobs(t.Context(), jobs), s.RestoreCounter(t.Context(), counter), s.RestoreHolders(t.Context(), holders), s.ListArchives(t.Context(), room.Archive{Location: "/a", ID: "1", Reports: true}))
 	})
 	file := filepath.Join(t.TempDir(), "rooms.json")
 	must(t, (&backupCommand{Admin: serveAPI(t, s), File: outputFile(file)}).Run())
 	must(t, (&restoreCommand{Admin: rebuilt, File: file, EarlierNodesStopped: true}).Run())
 	got := backupBy(t, backupCommand{Admin: rebuilt})
-	if !slices.Equal(got.Jobs, jobs) || !slices.Contains(got.Holders, holders[0]) || got.Counter != counter {
+	if !slices.Equal(got.Jobs, jobs) || !slices.ContainsFunc(got.Holders, func(h room.Holder) bool { return reflect.DeepEqual(h, holders[0]) }) || got.Counter != counter {
 		t.Errorf("it has %d jobs, the holders %+v and the counter %+v", len(got.Jobs), got.Holders, got.Counter)
 	}
 	if len(got.Erasures) != len(erasures) || !slices.ContainsFunc(got.Holders, func(h room.Holder) bool { return h.Place == "/a" && h.Kind == room.ReportsArchive }) {
@@ -200,7 +201,7 @@ func TestTheErasuresInABackupOfVersion06AreRestored(t *testing.T) {
 	captureOutput(t)
 	rebuilt := emptyCluster(t, compat.Newest)
 	must(t, (&restoreCommand{Admin: rebuilt, File: "../../internal/egress/report/testdata/0.6-erased/backup.json", EarlierNodesStopped: true}).Run())
-	if got := backupBy(t, backupCommand{Admin: rebuilt}); len(got.Rooms) != 2 || len(got.Erasures) != 9 || got.Erasures[0].Room != "gone" || len(got.Holders) != 1 {
+	if got := backupBy(t, backupCommand{Admin: rebuilt}); len(got.Rooms) != 2 || len(got.Erasures) != 9 || got.Erasures[0].Room != "gone" || len(got.Holders) != 2 || got.Holders[1].ID != room.UnknownHolders.ID {
 		t.Errorf("it has %d rooms, the erasures %v and the holders %v", len(got.Rooms), got.Erasures, got.Holders)
 	}
 }

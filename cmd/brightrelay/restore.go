@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store/compat"
@@ -61,9 +63,22 @@ func (c *restoreCommand) Run() error {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
 			"the rooms %q were not restored, because other rooms now have those IDs: delete them and restore again, or give the saved ones other IDs", total.Displaced))
 	}
+	c.warnOfUnknownHolders()
 	return errors.Join(pending, unreadable, show(&c.Admin, total, func(w io.Writer, total api.RestoreResult) {
 		fmt.Fprintf(w, "restored %d rooms, whose members need new tokens; kept %d that exist\n", total.Restored, total.Kept)
 	}))
+}
+
+// warnOfUnknownHolders says nothing if it cannot tell, since each erasure says it too.
+func (c *restoreCommand) warnOfUnknownHolders() {
+	flags := c.Admin
+	flags.Wait = 0
+	list, _ := askQuietly(&flags, func(ctx context.Context, client *apiclient.Client) (apiclient.HolderList, error) {
+		return client.Holders(ctx)
+	})
+	if slices.ContainsFunc(list.Holders, func(h room.Holder) bool { return h.ID == room.UnknownHolders.ID }) {
+		fmt.Fprintf(os.Stderr, "Erasures are applied, but stay pending for %s.\n", room.UnknownHolders.Place)
+	}
 }
 
 // pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog. The first has the archives and the holders, and each has some erasures.

@@ -108,15 +108,6 @@ func (s *Store) RestoreArchiveNames(ctx context.Context, names []room.ArchiveNam
 	return err
 }
 
-// CursorOf is zero for a holder that is not listed.
-func (s *Store) CursorOf(ctx context.Context, holder string) (room.JobNumber, error) {
-	found, _, err := readKeys(ctx, []string{layout.Holders + holder}, s.transact)
-	if err != nil {
-		return 0, err
-	}
-	return decodeOrZero[room.Holder](found[0], s.noteUnreadable).Cursor, nil
-}
-
 // OtherPlaces lists where files of a kind may lie beside some places, unless a move has copied them.
 func (s *Store) OtherPlaces(ctx context.Context, kind room.HolderKind, places []string) (others []string, err error) {
 	const afterDash = "."

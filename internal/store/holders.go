@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +32,15 @@ func (s *Store) Holders(ctx context.Context) ([]room.Holder, error) {
 	return readAll(ctx, s, layout.Holders, func(kv *mvccpb.KeyValue) (room.Holder, error) { return s.holderIn(kv), nil })
 }
 
+// Holder returns ErrNoHolder for one that is not listed.
+func (s *Store) Holder(ctx context.Context, id string) (room.Holder, error) {
+	found, _, err := readKeys(ctx, []string{layout.Holders + id}, s.transact)
+	if err != nil || found[0] == nil {
+		return room.Holder{}, cmp.Or(err, ErrNoHolder)
+	}
+	return s.holderIn(found[0]), nil
+}
+
 // Work registers a holder if need be, and returns what it has yet to apply. The cursor that is given counts only for a new one.
 // It also raises the counter to that, since a disk may remember more than a store that has gone back.
 func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
@@ -48,7 +58,9 @@ func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 			err = s.register(ctx, h, room.MaxJobNumber)
 		default:
 			work, err := s.workAt(ctx, stored.Cursor, found[1], revision)
-			work.Revision, work.Failure = found[0].ModRevision, stored.Failure
+			if work.Revision, work.Failure = found[0].ModRevision, stored.Failure; err == nil {
+				work.Owed, err = stored.Progress().Owed(room.JobPage{Jobs: work.Jobs, More: work.More}, jobsAtOnce, s.jobsAt(ctx, revision))
+			}
 			return work, err
 		}
 		if err != nil {
@@ -57,12 +69,12 @@ func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 	}
 }
 
-// register leaves a known holder its cursor, up to a limit.
+// register leaves a known holder its progress, up to a limit.
 func (s *Store) register(ctx context.Context, h room.Holder, limit room.JobNumber) error {
 	_, err := s.swap(ctx, []string{layout.Holders + h.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-		next := h
+		next := h.Plain()
 		if current[0] != nil {
-			next.Cursor = min(s.holderIn(current[0]).Cursor, limit)
+			next = h.With(s.holderIn(current[0]).Progress()).SetBack(limit)
 		}
 		return []*pb.RequestOp{jsonOp(layout.Holders+h.ID, next)}, nil
 	})
@@ -72,7 +84,7 @@ func (s *Store) register(ctx context.Context, h room.Holder, limit room.JobNumbe
 // Confirm moves a holder's cursor, forward or back. It does nothing if the record has changed since the Work.
 func (s *Store) Confirm(ctx context.Context, id string, p room.Progress) error {
 	return s.changeHolder(ctx, id, func(h *room.Holder, revision int64) bool {
-		h.Cursor, h.Failure = p.Cursor, p.Failure
+		*h = h.With(p)
 		return revision == p.Revision
 	})
 }
@@ -97,7 +109,7 @@ func (s *Store) rewind(ctx context.Context, to room.JobNumber, which func(room.H
 	writes.SetLimit(RoomsAtOnce)
 	for _, h := range slices.DeleteFunc(holders, func(h room.Holder) bool { return !which(h) }) {
 		writes.Go(func() error {
-			return s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { h.Cursor = min(h.Cursor, to); return true })
+			return s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { *h = h.SetBack(to); return true })
 		})
 	}
 	return errors.Join(err, writes.Wait())
@@ -113,9 +125,7 @@ func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
 		gone := s.holderIn(current[0])
 		owed, err := s.JobsAfter(ctx, gone.Cursor)
 		if err == nil && len(owed.Jobs) > 0 {
-			err = s.rewind(ctx, gone.Cursor, func(h room.Holder) bool {
-				return h.ID != id && (h.ID == heir || h.Kind == gone.Kind.Archive() && gone.Kind != h.Kind)
-			})
+			err = s.rewind(ctx, gone.Cursor, func(h room.Holder) bool { return h.Inherits(gone, heir) })
 		}
 		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, err
 	})

@@ -93,11 +93,10 @@ func (s *Store) RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobC
 }
 
 // RestoreCounter takes another store's. Its Since replaces this one's, which knew nothing of that store's files.
-// If it has none, an older program wrote them until now.
-func (s *Store) RestoreCounter(ctx context.Context, saved room.JobCounter, now room.Millis) error {
+func (s *Store) RestoreCounter(ctx context.Context, saved room.JobCounter) error {
 	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
 		if c.Last, c.Dropped = max(c.Last, saved.Last), max(c.Dropped, saved.Dropped); s.Version() >= room.Erasing.Since {
-			c.Since = cmp.Or(saved.Since, now)
+			c.Since = cmp.Or(saved.Since, c.Since)
 		}
 		return nil
 	})
@@ -125,6 +124,23 @@ func (s *Store) workAt(ctx context.Context, cursor room.JobNumber, counter *mvcc
 		work.More = page.More
 	}
 	return work, err
+}
+
+func (s *Store) jobsAt(ctx context.Context, revision int64) room.JobReader {
+	return func(ranges room.JobRanges, limit int) (pages []room.JobPage, _ error) {
+		var reads []*pb.RequestOp
+		for _, r := range ranges {
+			reads = append(reads, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+				Key: []byte(layout.Jobs + jobName(r[0])), RangeEnd: []byte(layout.Jobs + jobName(r[1]+1)), Limit: int64(limit), Revision: revision,
+			}}})
+		}
+		found, err := s.transact(ctx, &pb.TxnRequest{Success: reads})
+		for _, each := range found.GetResponses() {
+			jobs, _ := decodeAll(each.GetResponseRange().Kvs, decodeJSON[room.Job], s.noteUnreadable)
+			pages = append(pages, room.JobPage{Jobs: jobs, More: each.GetResponseRange().More})
+		}
+		return pages, err
+	}
 }
 
 // Job returns one, with the holders for which it waits.
@@ -215,6 +231,9 @@ func (b *backupReading) addJobs(ctx context.Context, limit int) error {
 		return err
 	}
 	b.Holders, unreadable = decodeAll(found.Kvs, decodeJSON[room.Holder], b.note)
+	for i, h := range b.Holders {
+		b.Holders[i] = h.Plain()
+	}
 	b.Unreadable, b.Next = append(b.Unreadable, unreadable...), ""
 	return nil
 }

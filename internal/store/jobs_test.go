@@ -118,3 +118,46 @@ func TestOnlyPendingJobsAndTheLastDoneAreKept(t *testing.T) {
 		t.Errorf("a dropped job gives %v", err)
 	}
 }
+
+func TestAJobIsDoneThoughAnEarlierOneHasFailed(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	stuck, later := s.add(room.Job{}), s.add(room.Job{})
+	s.apply(room.RelayDisk, room.RecorderSpool, room.ReportsArchive)
+	p := s.work(room.RecordingsArchive).Progress()
+	p.Fail(stuck.Number)
+	p.Pass(later.Number)
+	must(t, s.Confirm(t.Context(), "recordings", p))
+	last := s.add(room.Job{})
+	must(t, s.ForgetHolder(t.Context(), "recorder", "")) // which sets the archive back no further than its own cursor
+	s.expectWaiting(stuck, "recordings")
+	s.expectWaiting(later)
+	if next := s.work(room.RecordingsArchive).Next(); !slices.Equal(next.Unseen.Jobs, room.Jobs{last}) || len(next.Retries) != 1 || next.Retries[0].Job != stuck {
+		t.Errorf("it is to try %+v", next)
+	}
+	backup := patiently(t, func() (store.Backup, error) { return s.Backup(t.Context(), "", 0) })
+	if h := backup.Holders[0]; h.ID != "recordings" || h.Seen != 0 || h.Failed != nil || !h.Owes(stuck) {
+		t.Errorf("a backup, which earlier releases must read, has %+v", h)
+	}
+}
+
+func TestAnotherStoresBackupMakesErasuresWaitForTheOperatorOnce(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	restore := func(from string, isOwn bool, now room.Millis) (since room.Millis) {
+		patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), store.Origin{Store: from}, isOwn, now) })
+		must(t, s.RestoreCounter(t.Context(), room.JobCounter{}))
+		return patiently(t, func() (room.JobCounter, error) { return s.RaiseCounter(t.Context(), room.JobCounter{}) }).Since
+	}
+	j := s.add(room.Job{})
+	s.apply(room.RelayDisk, room.RecorderSpool, room.ReportsArchive, room.RecordingsArchive)
+	restore("this", true, 5)
+	s.expectWaiting(j)
+	first := restore("another", false, 10)
+	s.expectWaiting(j, room.UnknownHolders.ID)
+	must(t, s.ForgetHolder(t.Context(), room.UnknownHolders.ID, ""))
+	if again := restore("another", false, 20); first != 10 || again != 10 {
+		t.Errorf("lessons can be erased from %d, and after a repeat from %d", first, again)
+	}
+	s.expectWaiting(j)
+}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // A relay that was cut off during a rebuild goes on serving any room by the earlier store's records, and nothing
@@ -66,10 +67,14 @@ func (w *waits) end(name string) (changed bool) {
 
 // BeginRestore begins the wait for a backup's relays, and returns its name if it is still open. There is none if
 // the store has the backup's mark, since its own records then show who may serve a room.
-func (s *Store) BeginRestore(ctx context.Context, origin Origin, isOwn bool) (open string, err error) {
+//
+// Another store's disks are as little known as its relays, so the first call for such a backup also lists room.UnknownHolders.
+// And unless RestoreCounter then says otherwise, an older program may have written that store's files until now.
+func (s *Store) BeginRestore(ctx context.Context, origin Origin, isOwn bool, now room.Millis) (open string, err error) {
 	name := UnknownRelays + "-" + digestOf(origin.Store, origin.Revision, origin.Relays)
 	this := restore{name + "/" + digestOf(origin.URLs)}
-	err = s.editWaits(ctx, func(record *waits) bool {
+	_, err = s.swap(ctx, []string{layout.LeftOut, layout.LastJob}, func(current []*mvccpb.KeyValue) (writes []*pb.RequestOp, _ error) {
+		record, counter := decodeWaits(current[0], s.noteUnreadable), decodeOrZero[room.JobCounter](current[1], s.noteUnreadable)
 		isNew := !slices.Contains(record.Restores, this)
 		if isNew {
 			record.Restores = slices.DeleteFunc(record.Restores, func(r restore) bool { return waitOf(r.Backup) == name })
@@ -81,11 +86,18 @@ func (s *Store) BeginRestore(ctx context.Context, origin Origin, isOwn bool) (op
 			for relay, url := range origin.URLs {
 				record.URLs[name+"/"+relay] = url
 			}
+			if writes = append(writes, jsonOp(layout.Holders+room.UnknownHolders.ID, room.UnknownHolders)); s.Version() >= room.Erasing.Since {
+				counter.Since = now
+				writes = append(writes, jsonOp(layout.LastJob, counter))
+			}
 		}
 		if open = ""; slices.Contains(record.Awaited, name) {
 			open = name
 		}
-		return isNew
+		if !isNew {
+			return nil, nil
+		}
+		return append(writes, jsonOp(layout.LeftOut, record)), nil
 	})
 	return open, err
 }

@@ -31,7 +31,7 @@ func expectWaits(t *testing.T, s *store.Store, when string, want ...string) []st
 
 func beginRestore(t *testing.T, s *store.Store, origin store.Origin, mark string) string {
 	isOwn := patiently(t, func() (bool, error) { return s.HasMark(t.Context(), mark) })
-	return patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), origin, isOwn) })
+	return patiently(t, func() (string, error) { return s.BeginRestore(t.Context(), origin, isOwn, 1) })
 }
 
 func TestOnlyABackupWhoseMarkTheStoreHasBeginsNoWait(t *testing.T) {

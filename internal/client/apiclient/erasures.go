@@ -89,6 +89,11 @@ func (c *Client) ForgetHolder(ctx context.Context, id, heir string) error {
 	return c.do(ctx, http.MethodDelete, path, nil, nil)
 }
 
+// ForgetOriginal is ForgetHolder by a spool that may be only a copy. That is refused with CodeRelayAlive if the original may have other files.
+func (c *Client) ForgetOriginal(ctx context.Context, id, heir string, kind room.Copy) error {
+	return c.do(ctx, http.MethodDelete, holderPath(id)+"?"+url.Values{"heir": {heir}, "copy": {string(kind)}}.Encode(), nil, nil)
+}
+
 // Work registers a holder, and returns what it has yet to apply.
 func (c *Client) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 	return request[room.Work](ctx, c, http.MethodPut, holderPath(h.ID), h)

@@ -207,7 +207,7 @@ func TestAChangeThatIsNotStoredIsNotPending(t *testing.T) {
 	wantCode(t, "an addition", errOf(r.PutMember(ctx, "a", Member{ID: "late"})), CodeNotFound)
 	wantCode(t, "a budget", errOf(r.SetBudget(ctx, "a", BudgetChange{Ratio: new(0.01)})), CodeNotFound)
 
-	must(t, errOf(r.stores.Stores[0].BeginRestore(ctx, store.Origin{Store: "earlier"}, false)))
+	must(t, errOf(r.stores.Stores[0].BeginRestore(ctx, store.Origin{Store: "earlier"}, false, 1)))
 	err := errOf(r.PutMember(ctx, "missing", Member{ID: "late"}))
 	if CodeOf(err) != CodeUnavailable || !strings.Contains(err.Error(), "relays forget unknown-relays-") {
 		t.Errorf("an addition to a room that an earlier store may have: %v", err)

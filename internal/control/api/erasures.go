@@ -179,7 +179,7 @@ func (s *server) stateOf(ctx context.Context, number room.JobNumber) (apiclient.
 func erasureOf(j room.Job, state string, waiting []room.Holder) apiclient.Erasure {
 	return apiclient.Erasure{
 		ID: fmt.Sprint(j.Number), Room: j.Room, Lesson: apiclient.LessonIDOf(j.Room, j.Lesson), Member: j.Member, ReportsOnly: j.Reports,
-		FromMS: int64(j.From), UntilMS: int64(j.Until), Asked: j.Asked.Time(), State: state, WaitingFor: append([]room.Holder{}, waiting...),
+		FromMS: int64(j.From), UntilMS: int64(j.Until), Asked: j.Asked.Time(), State: state, WaitingFor: plain(waiting),
 	}
 }
 
@@ -211,13 +211,42 @@ func (s *server) eraseReport(r *http.Request) (any, error) {
 
 func (s *server) listHolders(r *http.Request) (any, error) {
 	holders, err := s.Store.Holders(r.Context())
-	return apiclient.HolderList{Holders: holders}, err
+	return apiclient.HolderList{Holders: plain(holders)}, err
+}
+
+func plain(holders []room.Holder) []room.Holder {
+	shown := make([]room.Holder, len(holders))
+	for i, h := range holders {
+		shown[i] = h.Plain()
+	}
+	return shown
 }
 
 func (s *server) forgetHolder(r *http.Request) (any, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
+	if err := s.checkCopy(ctx, r.PathValue("holder"), room.Copy(r.URL.Query().Get("copy"))); err != nil {
+		return nil, err
+	}
 	return nil, s.Store.ForgetHolder(ctx, r.PathValue("holder"), r.URL.Query().Get("heir"))
+}
+
+// checkCopy keeps a machine's image from speaking for its original.
+func (s *server) checkCopy(ctx context.Context, id string, kind room.Copy) error {
+	holdings := s.Cluster.Holdings()
+	switch {
+	case kind == room.OwnFolder:
+		return nil
+	case kind != room.MovedFolder && kind != room.CopiedFolder:
+		return invalid("copy", "must be %s or %s", room.MovedFolder, room.CopiedFolder)
+	case !holdings.Complete():
+		return store.UnavailableError("this node has yet to hear every recorder")
+	}
+	h, err := s.Store.Holder(ctx, id)
+	if err == nil && (holdings.HearsSpool(id) || h.Spooled && kind == room.CopiedFolder) {
+		return &Error{Code: apiclient.CodeRelayAlive, Message: "that spool is in use, or has files that its copy may lack"}
+	}
+	return err
 }
 
 func (s *server) holdersWork(r *http.Request) (any, error) {
@@ -240,7 +269,7 @@ func (s *server) confirmWork(r *http.Request) (any, error) {
 
 // restoreErasures stores those of another store's backup. Holders come first, so that no job passes for done without them.
 func (s *server) restoreErasures(ctx context.Context, page BackupPage) error {
-	if err := s.Store.RestoreCounter(ctx, page.Counter, room.MillisOf(s.Clock.Now())); err != nil {
+	if err := s.Store.RestoreCounter(ctx, page.Counter); err != nil {
 		return err
 	} else if err := s.Store.RestoreHolders(ctx, page.Holders); err != nil {
 		return err

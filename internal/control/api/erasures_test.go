@@ -130,17 +130,44 @@ func TestARestoredLessonWhoseFilesDoNotNameItIsNotErasedInVain(t *testing.T) {
 	}
 }
 
-func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
-	r, ctx, now := newNewestRig(t), t.Context(), room.MillisOf(time.Now())
-	s := r.stores.Stores[0]
-	must(t, s.RestoreCounter(ctx, room.JobCounter{Since: 1}, now))
-	must(t, errOf(s.Upsert(ctx, "a", func(record *room.Room) error {
-		for _, ago := range []room.Millis{900_000, 600_000, 300_000} {
-			span := room.Span{Member: "ann", Role: room.Student, From: now - ago, Until: now - ago + 100_000}
+// addLessons makes each last 100 s.
+func (r *rig) addLessons(id string, starts ...room.Millis) {
+	must(r.t, errOf(r.stores.Stores[0].Upsert(r.t.Context(), id, func(record *room.Room) error {
+		for _, start := range starts {
+			span := room.Span{Member: "ann", Role: room.Student, From: start, Until: start + 100_000}
 			record.AddLate(room.Entry{Hearing: room.Hearing{Spans: []room.Span{span}}})
 		}
 		return nil
 	})))
+}
+
+func TestACopyOfASpoolForgetsNoOriginalThatRunsOrHasFiles(t *testing.T) {
+	r, ctx := newNewestRig(t), t.Context()
+	for id, spooled := range map[string]bool{"runs": false, "full": true, "moved": true, "empty": false} {
+		must(t, errOf(r.Work(ctx, room.Holder{ID: id, Kind: room.RecorderSpool, Host: "first", Place: "/spool/0", Spooled: spooled})))
+	}
+	wantCode(t, "before any recorder is heard", r.ForgetOriginal(ctx, "empty", "heir", room.CopiedFolder), CodeUnavailable)
+	for _, c := range []struct {
+		id   string
+		kind room.Copy
+		want Code
+	}{{"runs", room.MovedFolder, CodeRelayAlive}, {"full", room.CopiedFolder, CodeRelayAlive}, {"moved", room.MovedFolder, ""}, {"empty", room.CopiedFolder, ""}} {
+		var err error = &Error{Code: CodeUnavailable}
+		for ; CodeOf(err) == CodeUnavailable; time.Sleep(100 * time.Millisecond) {
+			r.cluster.holdings.Report("runs.recorder", apiclient.Holdings{})
+			err = r.ForgetOriginal(ctx, c.id, "heir", c.kind)
+		}
+		if _, unlisted := r.stores.Stores[0].Holder(ctx, c.id); CodeOf(err) != c.want || (unlisted == nil) != (c.want != "") {
+			t.Errorf("%+v: got %v, and then %v", c, err, unlisted)
+		}
+	}
+}
+
+func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
+	r, ctx, now := newNewestRig(t), t.Context(), room.MillisOf(time.Now())
+	s := r.stores.Stores[0]
+	must(t, s.RestoreCounter(ctx, room.JobCounter{Since: 1}))
+	r.addLessons("a", now-900_000, now-600_000, now-300_000)
 	record, err := s.Get(ctx, "a")
 	must(t, err)
 	created, most := room.MillisOf(record.Created), room.Millis(quality.MaxPeriod.Milliseconds())

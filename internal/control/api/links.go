@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -128,30 +129,61 @@ func (s *server) checkLink(r *http.Request) (any, error) {
 	if err != nil || unparsed != nil {
 		return nil, &Error{Code: CodeForbidden, Message: "the link is false, or has expired"}
 	}
-	cursor, err := s.Store.CursorOf(r.Context(), room.RecordingsArchive.HolderID(asked.Place))
-	erased, dropped, unread := s.lastErasure(r.Context(), id, min(cursor, claims.Erasure))
-	if err := cmp.Or(err, unread); err != nil {
+	holder, err := s.Store.Holder(r.Context(), room.RecordingsArchive.HolderID(asked.Place))
+	if err != nil && !errors.Is(err, store.ErrNoHolder) { // which has applied nothing
 		return nil, err
-	} else if max(erased, dropped) > claims.Erasure {
+	}
+	holder.Kind = room.RecordingsArchive
+	jobs, err := s.erasuresOf(r.Context(), id, min(holder.Cursor, claims.Erasure))
+	if err != nil {
+		return nil, err
+	} else if jobs.Last() > claims.Erasure { // the recorder finds one that is no longer kept in the archive's notes
 		return nil, &Error{Code: CodeForbidden, Message: "there has been an erasure since the link was made"}
 	}
-	record, err := s.Store.Get(r.Context(), id.Room)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return nil, err
-	}
-	runs := err == nil && !record.Closed && record.Attendance.Started == id.Started
-	claims.Unfinished = runs || erased > cursor || s.recordingsName().Moving || s.Cluster.Holdings().Held(id.Room, int64(id.Started))
-	return claims.LinkGrant, nil
+	awaited, err := s.awaitsFiles(r.Context(), id)
+	claims.Unfinished = awaited || slices.ContainsFunc(jobs, holder.Owes) || s.recordingsName().Moving
+	return claims.LinkGrant, err
 }
 
-// lastErasure returns a lesson's last job after a number, if any, and the last of all that is no longer kept.
-func (s *server) lastErasure(ctx context.Context, id room.LessonID, after room.JobNumber) (last, dropped room.JobNumber, err error) {
+// awaitsFiles reports whether a lesson runs, or a recorder holds a take from between its start and the next lesson's.
+func (s *server) awaitsFiles(ctx context.Context, id room.LessonID) (bool, error) {
+	record, err := s.Store.Get(ctx, id.Room)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return false, err
+	} else if err == nil && !record.Closed && record.Attendance.Started == id.Started {
+		return true, nil
+	}
+	until := room.Millis(math.MaxInt64)
+	if err == nil && record.Created.After(id.Started.Time()) { // it was an earlier room's
+		until = room.MillisOf(record.Created)
+	} else if record.Attendance.Started > id.Started {
+		until = record.Attendance.Started
+	}
+	isHeld := func() bool {
+		return s.Cluster.Holdings().HeldAny(id.Room, func(held apiclient.HeldTake) bool {
+			return held.Covers(int64(id.Started)) || int64(id.Started) < held.Take && held.Take < int64(until)
+		})
+	}
+	if !isHeld() {
+		return false, nil
+	}
+	stays, _ := s.stays(ctx, id.Room, id.Started, id.Started, func([]room.Stay) store.Enough { return store.Since(id.Started) }) // or else it waits for later takes too
+	for _, l := range room.LessonsOf(id.Room, stays) {
+		if l.ID.Started > id.Started {
+			until = min(until, l.ID.Started)
+		}
+	}
+	return isHeld(), nil
+}
+
+// erasuresOf returns the jobs after a number that take some of a lesson's recording.
+func (s *server) erasuresOf(ctx context.Context, id room.LessonID, after room.JobNumber) (jobs room.Jobs, _ error) {
 	for {
 		work, err := s.Store.JobsAfter(ctx, after)
 		voiding := work.Jobs.Voiding(room.Stamp{Room: id.Room, Lesson: id.Started})
-		last = max(last, slices.DeleteFunc(voiding, func(j room.Job) bool { return j.Reports }).Last())
+		jobs = append(jobs, slices.DeleteFunc(voiding, func(j room.Job) bool { return j.Reports })...)
 		if err != nil || !work.More {
-			return last, work.Counter.Dropped, err
+			return jobs, err
 		}
 		after = max(after+1, work.Jobs.Last())
 	}

@@ -83,3 +83,40 @@ func TestALinkIsUnfinishedWhileItsLessonRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkWaitsForEachTakeOfItsLessonAndForNoOther(t *testing.T) {
+	r, ctx, now := newNewestRig(t), t.Context(), room.MillisOf(time.Now())
+	r.addLessons("a", now-900_000, now-600_000, now-300_000)
+	must(t, r.ReportHoldings(ctx, "spool.recorder", apiclient.Holdings{Takes: []apiclient.HeldTake{{Room: "a", Take: int64(now - 550_000), Unstored: true}}}))
+	for started, unfinished := range map[room.Millis]bool{now - 900_000: false, now - 600_000: true, now - 300_000: false} {
+		token, err := r.link(linkKey, room.LessonID{Room: "a", Started: started}.String(), apiclient.LinkRequest{})
+		must(t, err)
+		if grant, err := r.CheckLink(ctx, apiclient.LinkCheck{Token: token}); err != nil || grant.Unfinished != unfinished {
+			t.Errorf("%d ms ago: got %+v, %v", now-started, grant, err)
+		}
+	}
+}
+
+func TestALinkOutlastsTheErasuresOfOtherRooms(t *testing.T) {
+	r, ctx := newNewestRig(t), t.Context()
+	holder := room.Holder{ID: room.RecordingsArchive.HolderID("1"), Kind: room.RecordingsArchive, Place: "/archive"}
+	token, err := r.link(linkKey, "a:1", apiclient.LinkRequest{})
+	must(t, err)
+	must(t, errOf(r.Erase(ctx, apiclient.ErasureRequest{Room: new("dropped")})))
+	must(t, r.stores.Stores[0].DropJobs(ctx, 0))
+	must(t, errOf(r.Erase(ctx, apiclient.ErasureRequest{Room: new("stuck")})))
+	must(t, errOf(r.Erase(ctx, apiclient.ErasureRequest{Room: new("b")})))
+	later, err := r.link(linkKey, "b:1", apiclient.LinkRequest{})
+	must(t, err)
+	work, err := r.Work(ctx, holder)
+	must(t, err)
+	p := work.Progress()
+	p.Fail(work.Jobs[0].Number)
+	p.Pass(work.Jobs[1].Number)
+	must(t, r.Confirm(ctx, holder.ID, p))
+	for _, token := range []string{token, later} {
+		if grant, err := r.CheckLink(ctx, apiclient.LinkCheck{Token: token, Place: "1"}); err != nil || grant.Unfinished {
+			t.Errorf("got %+v, %v", grant, err)
+		}
+	}
+}

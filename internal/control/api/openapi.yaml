@@ -235,7 +235,9 @@ paths:
     delete:
       operationId: forgetHolder
       summary: Declare a disk or an archive wiped, or gone for good
-      parameters: [{name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}]
+      parameters:
+        - {name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}
+        - {name: copy, in: query, schema: {type: string, enum: [moved, copied]}, description: "For `brightrelay record`, if the heir may have only a copy. The answer is `relay_alive` if the original may have other files."}
       responses:
         "204": {description: No erasure waits for it. The archive applies again those that did.}
         default: {$ref: "#/components/responses/Error"}
@@ -247,13 +249,13 @@ paths:
       responses:
         "200":
           description: The erasures after its cursor, in order.
-          content: {application/json: {schema: {type: object, required: [cursor, jobs, counter, revision], properties: {cursor: {type: integer}, jobs: {type: array, items: {type: object}}, more: {type: boolean}, counter: {type: object}, revision: {type: integer}, failure: {type: string}}}}}
+          content: {application/json: {schema: {type: object, required: [cursor, jobs, counter, revision], properties: {cursor: {type: integer}, jobs: {type: array, items: {type: object}}, more: {type: boolean}, counter: {type: object}, revision: {type: integer}, failure: {type: string}, owed: {type: object}}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: confirmWork
       summary: For `brightrelay record`, move a holder's cursor
       requestBody:
-        content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, failure: {type: string}}}}}
+        content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, seen: {type: integer}, failed: {type: array, items: {type: array, items: {type: integer}}}, failure: {type: string}}}}}
       responses:
         "204": {description: "It has moved, unless the holder has changed since that revision."}
         default: {$ref: "#/components/responses/Error"}
@@ -912,7 +914,7 @@ components:
         place: {type: string}
         cursor: {type: integer, description: It has applied every erasure up to this ID.}
         spooled: {type: boolean, description: A recorder's files do not reach the archive.}
-        failure: {type: string, description: Why it could not apply the next.}
+        failure: {type: string, description: Why it could not apply one.}
     BackupPage:
       type: object
       additionalProperties: false

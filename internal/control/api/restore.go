@@ -197,7 +197,7 @@ func (s *server) beginRestore(ctx context.Context, page BackupPage, query url.Va
 	if isOwn, err = s.Store.HasMark(ctx, cmp.Or(query.Get("mark"), page.Mark())); err != nil {
 		return false, err
 	}
-	wait, err := s.Store.BeginRestore(ctx, *cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms)), isOwn)
+	wait, err := s.Store.BeginRestore(ctx, *cmp.Or(page.Origin, store.OriginOfRooms(page.Rooms)), isOwn, room.MillisOf(s.Clock.Now()))
 	if err != nil || wait == "" || query.Get("earlier_nodes_stopped") != "true" {
 		return isOwn, err
 	}

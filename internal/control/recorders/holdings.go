@@ -17,8 +17,8 @@ import (
 const (
 	// ReportEvery is how often a recorder repeats its holdings to each relay.
 	ReportEvery = 2 * time.Second
-	// heardAllAfter is the time in which a relay that hears one recorder has heard them all.
-	heardAllAfter = 3 * ReportEvery
+	// HeardAllAfter is the time in which a relay that hears one recorder has heard them all.
+	HeardAllAfter = 3 * ReportEvery
 	// A silent recorder is taken for dead after goneAfter. One with files in its spool gets the time for a reboot.
 	goneAfter, goneWithFilesAfter = 30 * time.Second, 15 * time.Minute
 	// maxRecorders is ten times what the peak needs.
@@ -64,7 +64,7 @@ func (h *Holdings) Report(recorder string, holdings apiclient.Holdings) (taken b
 	if delete(h.reports, recorder); len(h.reports) >= maxRecorders {
 		return false
 	}
-	if now.Sub(h.last) > heardAllAfter {
+	if now.Sub(h.last) > HeardAllAfter {
 		h.since = now
 	}
 	h.reports[recorder], h.last = fresh, now
@@ -87,12 +87,15 @@ func (h *Holdings) lock() (unlock func()) {
 
 // Held reports whether a recorder has said that it may add files to a take.
 func (h *Holdings) Held(room string, take int64) bool {
+	return h.HeldAny(room, func(held apiclient.HeldTake) bool { return held.Covers(take) })
+}
+
+// HeldAny is Held for several takes.
+func (h *Holdings) HeldAny(room string, which func(apiclient.HeldTake) bool) bool {
 	defer h.lock()()
 	for _, r := range h.reports {
-		for _, held := range r.takes[room] {
-			if held.Covers(take) {
-				return true
-			}
+		if slices.ContainsFunc(r.takes[room], which) {
+			return true
 		}
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Values(h.spools)), time.Now().Before)
@@ -103,7 +106,7 @@ func (h *Holdings) Overrun(room string, take int64) (overrun bool) {
 	defer h.lock()()
 	for _, r := range h.reports {
 		for _, held := range r.takes[room] {
-			if !held.Live || time.Since(r.heard) > heardAllAfter {
+			if !held.Live || time.Since(r.heard) > HeardAllAfter {
 				continue
 			} else if held.Covers(take) || held.Take > take {
 				return false
@@ -126,7 +129,7 @@ func (h *Holdings) Stayed(recorder, room string, take int64) bool {
 // Complete reports whether every recorder has had time to report, since this relay started, woke or was cut off.
 func (h *Holdings) Complete() bool {
 	defer h.lock()()
-	return h.last.Sub(h.since) >= heardAllAfter && time.Since(h.last) <= heardAllAfter
+	return h.last.Sub(h.since) >= HeardAllAfter && time.Since(h.last) <= HeardAllAfter
 }
 
 // olderName is how a recorder of version 0.6 named itself. Since then a name begins with its spool's ID and a dot.
@@ -136,10 +139,17 @@ var olderName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 func IsOlder(recorder string) bool { return olderName.MatchString(recorder) }
 
 // HearsOlder reports whether such a one is running.
-func (h *Holdings) HearsOlder() bool {
+func (h *Holdings) HearsOlder() bool { return h.runs(IsOlder) }
+
+// HearsSpool reports whether a recorder is running on a spool.
+func (h *Holdings) HearsSpool(id string) bool {
+	return h.runs(func(recorder string) bool { return spoolOf(recorder) == id })
+}
+
+func (h *Holdings) runs(which func(recorder string) bool) bool {
 	defer h.lock()()
 	for name, r := range h.reports {
-		if IsOlder(name) && time.Since(r.heard) <= heardAllAfter {
+		if which(name) && time.Since(r.heard) <= HeardAllAfter {
 			return true
 		}
 	}

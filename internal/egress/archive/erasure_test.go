@@ -2,13 +2,11 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
-	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -50,27 +48,5 @@ func TestADatedNoteThatWasAheadCountsFromWhenItWasThere(t *testing.T) {
 		if byNow, byThen := datedNotes(c.files); !byNow.Equal(c.byNow) || !byThen.Equal(c.byThen) {
 			t.Errorf("%s: it counts from %v, and for a spool from %v", name, byNow, byThen)
 		}
-	}
-}
-
-func TestAJobThatFailsHoldsBackTheCursorButNoLaterJob(t *testing.T) {
-	var registry archivetest.Registry
-	applied, failure := "", errors.New("it is locked")
-	h := Holding{Registry: &registry, Holder: room.Holder{ID: "h", Kind: room.RecordingsArchive}, Place: must(Open(t.TempDir())), Notes: RecordingNotes}
-	h.Apply = func(_ context.Context, _ Archive, j room.Job) error {
-		if applied += j.Room; j.Room == "b" {
-			return failure
-		}
-		return nil
-	}
-	for _, j := range []room.Job{{Room: "a"}, {Room: "b"}, {Room: "r", Reports: true}, {Room: "c"}} {
-		registry.Add(j, time.UnixMilli(0))
-	}
-	if _, err := h.CatchUp(t.Context()); !errors.Is(err, failure) || applied != "abc" || registry.Holders()[0].Cursor != 1 || registry.Holders()[0].Failure != "it is locked" {
-		t.Errorf("it applied %q with %v, and is %+v", applied, err, registry.Holders())
-	}
-	failure = nil
-	if must(h.CatchUp(t.Context())); applied != "abcbc" || registry.Holders()[0] != (room.Holder{ID: "h", Kind: room.RecordingsArchive, Cursor: 4}) {
-		t.Errorf("it applied %q, and is %+v", applied, registry.Holders())
 	}
 }

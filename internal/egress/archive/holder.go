@@ -3,10 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +26,7 @@ type Holding struct {
 	Notes NoteFolder
 	// Apply is given Place, and must be safe to repeat.
 	Apply func(context.Context, Archive, room.Job) error
-	// Behind, unless nil, stands in for the jobs up to a number, which are no longer kept.
+	// Behind, unless nil, stands in for the jobs up to a number, which are no longer kept, and which Place has not applied.
 	Behind func(context.Context, room.JobNumber) error
 }
 
@@ -40,103 +37,136 @@ func (h Holding) At(ctx context.Context, a Archive) (Holding, error) {
 	return h, err
 }
 
-// Register returns the holder's work, once the cluster lists it with no higher cursor than its own.
-func (h Holding) Register(ctx context.Context) (work room.Work, err error) {
+// Register returns the holder's work, once the cluster lists it with no more progress than its own.
+func (h Holding) Register(ctx context.Context) (room.Work, error) {
+	work, _, err := h.register(ctx)
+	return work, err
+}
+
+// register also returns the place's own cursor.
+func (h Holding) register(ctx context.Context) (work room.Work, own room.JobNumber, err error) {
 	for {
+		var seen room.JobNumber
 		if h.Place != nil {
-			if h.Holder.Cursor, err = h.Notes.cursor(ctx, h.Place); err != nil {
-				return work, err
+			if h.Holder.Cursor, seen, err = h.Notes.cursors(ctx, h.Place); err != nil {
+				return work, 0, err
 			}
 		}
-		before := work
-		if work, err = h.Registry.Work(ctx, h.Holder); err != nil || h.Place == nil || work.Cursor <= h.Holder.Cursor {
-			return work, err
+		before, own := work, h.Holder.Cursor
+		if work, err = h.Registry.Work(ctx, h.Holder); err != nil || h.Place == nil || work.Cursor <= own && work.Progress().LastSeen() <= seen {
+			return work, own, err
 		}
 		if work.Revision == before.Revision { // or else another process may just have moved both
-			if err := h.Registry.Confirm(ctx, h.Holder.ID, room.Progress{Revision: work.Revision, Cursor: h.Holder.Cursor}); err != nil {
-				return work, err
+			if err := h.Registry.Confirm(ctx, h.Holder.ID, room.Progress{Revision: work.Revision, Cursor: min(own, work.Cursor)}); err != nil {
+				return work, own, err
 			}
 		}
 	}
 }
 
-// CatchUp applies all that is pending, and returns the counter that it has seen. A job that fails holds back the cursor, but no later job.
+const (
+	// confirmEvery, a holder says what it has applied, and looks for new jobs. Those come before the ones that have failed.
+	confirmEvery = 2 * time.Second
+	// mostRetries that fail again end a round.
+	mostRetries = 500
+)
+
+// round is one call of CatchUp.
+type round struct {
+	Holding
+	failed  map[room.JobNumber]bool
+	retries int // that failed
+	failure error
+}
+
+// CatchUp applies all that is pending, and returns the counter that it has seen. A job that fails holds up no other.
 func (h Holding) CatchUp(ctx context.Context) (room.JobNumber, error) {
+	r := round{Holding: h, failed: map[room.JobNumber]bool{}}
 	for {
-		work, err := h.Register(ctx)
+		work, own, err := h.register(ctx)
+		if err == nil && h.Behind != nil && own < work.Counter.Dropped { // the store's cursor may only have been set back
+			err = h.Behind(ctx, work.Counter.Dropped)
+		}
 		if err != nil {
-			return 0, err
+			return 0, cmp.Or(r.failure, err)
 		}
-		progress, failure := h.apply(ctx, work)
-		if progress.Cursor != work.Cursor || progress.Failure != work.Failure {
-			err = h.Registry.Confirm(ctx, h.Holder.ID, progress)
+		progress, tried := r.apply(ctx, work)
+		if err = h.note(ctx, work, progress); err != nil {
+			progress = work.Progress()
+			if progress.Failure = ""; tried {
+				progress.Failure = failureOf(cmp.Or(r.failure, err))
+			}
 		}
-		if err = cmp.Or(failure, err); err != nil || progress.Cursor == work.Cursor {
-			return work.Counter.Last, err
+		if work.Owed == nil {
+			progress.Seen, progress.Failed = 0, nil
+		}
+		before := work.Progress()
+		moved := progress.Cursor != work.Cursor || progress.Seen != before.Seen || !slices.Equal(progress.Failed, before.Failed)
+		if moved || progress.Failure != work.Failure {
+			err = cmp.Or(err, h.Registry.Confirm(ctx, h.Holder.ID, progress))
+		}
+		if err != nil || !moved && (!tried || work.Owed == nil) {
+			return work.Counter.Last, cmp.Or(r.failure, err)
 		}
 	}
 }
 
-func (h Holding) apply(ctx context.Context, work room.Work) (progress room.Progress, failure error) {
-	cursor := max(work.Cursor, work.Counter.Dropped)
-	if cursor > work.Cursor && h.Behind != nil {
-		if failure = h.Behind(ctx, cursor); failure != nil {
-			cursor = work.Cursor
+// apply reports whether it has tried any job.
+func (r *round) apply(ctx context.Context, work room.Work) (p room.Progress, tried bool) {
+	p, next, began := work.Progress(), work.Next(), time.Now()
+	isOver := func() bool { return tried && time.Since(began) > confirmEvery || ctx.Err() != nil }
+	try := func(j room.Job) (err error) {
+		if (room.Holder{Kind: r.Holder.Kind}).Owes(j) {
+			err = r.Apply(ctx, r.Place, j)
+		}
+		tried, r.failed[j.Number], r.failure = true, err != nil, cmp.Or(r.failure, err)
+		return err
+	}
+	for _, j := range next.Unseen.Jobs {
+		if isOver() && (work.Owed != nil || len(p.Failed) == 0) {
+			return p, tried
+		} else if err := try(j); err == nil {
+			p.Pass(j.Number)
+		} else if p.Fail(j.Number); p.Failure == "" || work.Owed == nil && p.Cursor == j.Number-1 {
+			p.Failure = failureOf(err)
 		}
 	}
-	for _, j := range work.Jobs {
-		if (room.Holder{Kind: h.Holder.Kind}).Owes(j) {
-			failure = cmp.Or(failure, h.Apply(ctx, h.Place, j))
-		}
-		if failure == nil {
-			cursor = max(cursor, j.Number)
+	if next.Unseen.More {
+		return p, tried
+	}
+	p.Pass(work.Counter.Dropped)
+	for _, retry := range next.Retries {
+		if r.failed[retry.Job.Number] || r.retries >= mostRetries || isOver() {
+			continue
+		} else if err := try(retry.Job); err == nil {
+			p.Mend(retry.Around)
+		} else if r.retries++; p.Failure == "" || retry.Around[0] <= p.Cursor+1 {
+			p.Failure = failureOf(err)
 		}
 	}
-	own := cursor
-	if failure == nil && !work.More {
+	return p, tried
+}
+
+func failureOf(err error) string {
+	text := err.Error()
+	return strings.ToValidUTF8(text[:min(len(text), room.MaxFailure)], "")
+}
+
+// note keeps the progress in the place, before the store learns of it.
+func (h Holding) note(ctx context.Context, work room.Work, p room.Progress) (err error) {
+	if h.Place == nil {
+		return nil
+	}
+	own := p.Cursor
+	if unseen := work.Next().Unseen; len(p.Failed) > 0 {
+		err = h.Notes.raise(ctx, h.Place, seenMark, p.Seen)
+	} else if !unseen.More && own >= unseen.Jobs.Last() {
 		own = max(own, work.Counter.Last) // which files may carry, so a later store must count on from there
 	}
-	if h.Place != nil && own > 0 {
-		if err := h.Notes.SetCursor(ctx, h.Place, own); err != nil {
-			cursor, failure = work.Cursor, cmp.Or(failure, err)
-		}
+	if own == 0 {
+		return err
 	}
-	progress = room.Progress{Revision: work.Revision, Cursor: cursor}
-	if failure != nil && len(work.Jobs) > 0 {
-		text := failure.Error()
-		progress.Failure = strings.ToValidUTF8(text[:min(len(text), room.MaxFailure)], "")
-	}
-	return progress, failure
-}
-
-// cursors is no room's folder, since no escaped name begins with a dot.
-func (n NoteFolder) cursors() string { return string(n) + ".applied/" }
-
-func (n NoteFolder) cursor(ctx context.Context, a Archive) (cursor room.JobNumber, err error) {
-	files, err := a.Files(ctx, n.cursors())
-	for _, file := range files {
-		cursor = max(cursor, cursorIn(file))
-	}
-	return cursor, err
-}
-
-func cursorIn(file File) room.JobNumber {
-	number, _ := strconv.ParseInt(path.Base(file.Name), 10, 64)
-	return min(room.JobNumber(number), room.MaxJobNumber)
-}
-
-// SetCursor notes in a place that it owes no job up to a number. A repeat removes the lower ones, so that no job waits for that.
-func (n NoteFolder) SetCursor(ctx context.Context, a Archive, cursor room.JobNumber) error {
-	files, err := a.Files(ctx, n.cursors())
-	if err != nil || !slices.ContainsFunc(files, func(f File) bool { return cursorIn(f) >= cursor }) {
-		return cmp.Or(err, Ensure(ctx, a, fmt.Sprint(n.cursors(), cursor), nil))
-	}
-	for _, file := range files {
-		if cursorIn(file) < cursor {
-			_ = a.Withdraw(ctx, file.Name) // the highest counts
-		}
-	}
-	return nil
+	return cmp.Or(err, h.Notes.SetCursor(ctx, h.Place, own))
 }
 
 // Chore repeats a holder's round, and can be woken for a new job.

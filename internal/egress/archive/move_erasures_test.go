@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -95,7 +96,7 @@ func TestErasuresWaitForTheTargetOfAMoveThatHasFailed(t *testing.T) {
 			{ID: room.ReportsArchive.HolderID(place.ID), Kind: room.ReportsArchive, Place: place.Location},
 			{ID: room.RecordingsArchive.HolderID(place.ID), Kind: room.RecordingsArchive, Place: place.Location, Cursor: 7},
 		}
-		if !slices.Equal(m.holders, want) || !m.names[0].HasCopied(want[0]) || !m.names[1].HasCopied(want[1]) {
+		if !reflect.DeepEqual(m.holders, want) || !m.names[0].HasCopied(want[0]) || !m.names[1].HasCopied(want[1]) {
 			t.Errorf("the holders are %+v, and the names %+v", m.holders, m.names)
 		}
 	})

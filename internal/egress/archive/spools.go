@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	lockFile, labelFile, holderFile = "lock", "label", "holder"
+	lockFile, labelFile = "lock", "label"
 	// maxReplaced is far more recorders than end on one machine while relays remember them.
 	maxReplaced = 64
 )
@@ -63,13 +63,13 @@ type Spools struct {
 	*Spool
 	// Replaced names the latest recorders whose files are all in this spool, or in the archive.
 	Replaced []string
-	// Holder is the spool's ID as one. It stays with the folder for as long as the cluster lists that.
+	// Holder is the spool's ID as one. It stays with the folder for good, and no copy has it.
 	Holder string
-	// Absorb, unless nil, tells the cluster that another holder's files are all in this spool, and reports whether it could.
-	Absorb func(holder string) bool
-	label  Label
-	ids    []string // all of the archive's
-	own    *lockedFolder
+	// Formers are the latest holders whose folders this spool has taken over. A restore may list one again.
+	Formers []Former
+	label   Label
+	ids     []string // all of the archive's
+	own     *lockedFolder
 }
 
 type lockedFolder struct {
@@ -77,11 +77,8 @@ type lockedFolder struct {
 	lock  *fileutil.LockedFile
 	label Label
 	files []File
-	// holder is empty unless the cluster may list the folder. host is the machine on which it had that ID.
-	holder, host string
+	lineage
 }
-
-var hostname, _ = os.Hostname() // or else all machines are alike
 
 func lockFolder(dir string) (*lockedFolder, error) {
 	if err := durable.MkdirPrivate(dir); err != nil {
@@ -96,10 +93,7 @@ func lockFolder(dir string) (*lockedFolder, error) {
 	if err == nil && json.Unmarshal(text, &f.label) != nil {
 		f.label.Place = "an archive that its damaged label does not name"
 	}
-	holding, _ := f.Read(context.Background(), holderFile)
-	if id, host, _ := strings.Cut(string(holding), " "); room.ValidateID("holder", id) == nil {
-		f.holder, f.host = id, host
-	}
+	f.readLineage()
 	if err = cmp.Or(unlessMissing(err), os.RemoveAll(filepath.Join(dir, Scratch))); err == nil {
 		f.files, err = f.Files(context.Background(), Rooms)
 	}
@@ -118,21 +112,23 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 		} else if err != nil {
 			return nil, err
 		}
-		// Machines from one image would confirm erasures for each other, so Adopt takes such a folder over. One with files may have filled its disk.
-		if isCopy := len(f.files) == 0 && f.holder != "" && f.host != hostname; isCopy || len(f.files) > 0 && !label.takes(f.label) {
+		if len(f.files) > 0 && !label.takes(f.label) {
 			_ = f.lock.Close() // it is empty
 			continue
 		}
 		if len(f.files) > 0 && label.Archive == "" {
 			label.Archive = f.label.Archive
 		}
-		s := &Spools{label: label, own: f, Holder: cmp.Or(f.holder, "recorder-"+rand.Text()[:12])}
+		s := &Spools{label: label, own: f, Holder: "recorder-" + rand.Text()[:12]}
+		if f.holder != "" && f.kind() == room.OwnFolder {
+			s.Holder = f.holder
+		}
 		s.label.Recorder = s.Holder + "." + label.Recorder
-		s.replace(f)
+		s.succeed(f)
 		if s.Spool, err = NewSpool(archive, f.root, limit, log); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		if err := cmp.Or(s.Identified(label.Archive), s.keepHolder()); err != nil && len(f.files) == 0 { // a spool that has filled its disk must still be emptied
+		if err := cmp.Or(s.Identified(label.Archive), s.keepLineage()); err != nil && len(f.files) == 0 { // a spool that has filled its disk must still be emptied
 			return nil, errors.Join(err, s.Close())
 		}
 		return s, nil
@@ -144,16 +140,6 @@ func (s *Spools) Dir() string { return s.own.root }
 
 // Label is the spool's. Its Recorder is the one that was given, after Holder and a dot.
 func (s *Spools) Label() Label { return s.label }
-
-func (s *Spools) keepHolder() error {
-	if s.own.holder == s.Holder && s.own.host == hostname {
-		return nil
-	}
-	return durable.WritePrivate(filepath.Join(s.Dir(), holderFile), []byte(s.Holder+" "+hostname))
-}
-
-// Unlisted says that the cluster no longer lists the spool.
-func (s *Spools) Unlisted() error { return s.own.removeFile(holderFile) }
 
 // Close leaves the folder to the machine's other recorders.
 func (s *Spools) Close() error { return s.own.lock.Close() }
@@ -191,7 +177,7 @@ func (s *Spools) Adopt(others ...string) (err error) {
 			}
 		}
 	}
-	return err
+	return errors.Join(err, s.keepLineage())
 }
 
 // isSpool goes by the lock too, since a year's archive may also be named by a number.
@@ -211,7 +197,7 @@ func (s *Spools) relock() error {
 		return err
 	}
 	err, s.own = s.Close(), f
-	return errors.Join(err, s.count(), s.Identified(s.label.Archive, s.ids...), s.keepHolder())
+	return errors.Join(err, s.count(), s.Identified(s.label.Archive, s.ids...), s.keepLineage())
 }
 
 func (s *Spools) adopt(dir string) error {
@@ -237,15 +223,9 @@ func (s *Spools) adopt(dir string) error {
 			return err
 		}
 	}
-	s.replace(f)
-	if err = errors.Join(f.removePartial(), f.removeFile(labelFile)); err == nil && f.holder != "" && s.Absorb != nil && s.Absorb(f.holder) {
-		err = f.removeFile(holderFile)
+	s.succeed(f)
+	if err := s.keepLineage(); err != nil {
+		return err
 	}
-	return err
-}
-
-func (s *Spools) replace(f *lockedFolder) {
-	if f.label.Recorder != "" {
-		s.Replaced = append(s.Replaced[max(0, len(s.Replaced)-maxReplaced):], f.label.Recorder)
-	}
+	return errors.Join(f.removePartial(), f.removeFile(labelFile), f.removeFile(holderFile), f.removeFile(lineageFile))
 }

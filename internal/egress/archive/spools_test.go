@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 func TestARecorderTakesOverTheSpoolsThatOthersLeftForItsArchiveAlone(t *testing.T) {
@@ -133,16 +135,38 @@ func TestAMovedArchiveGetsTheSpoolOfItsFormerLocation(t *testing.T) {
 }
 
 // An autoscaler's image may be made from a machine on which a recorder ran.
-func TestASpoolThatIsCopiedToAnotherMachineIsAnotherHolder(t *testing.T) {
-	a, dir, label := must(Open(t.TempDir())), t.TempDir(), Label{"one", "/a", "1", ""}
-	original := must(OpenSpools(a, dir, label, 100, nil))
-	check(t, original.Close())
-	again := must(OpenSpools(a, dir, label, 100, nil))
-	check(t, errors.Join(again.Close(), os.WriteFile(filepath.Join(again.Dir(), holderFile), []byte(original.Holder+" another-machine"), 0o600)))
-	copied, absorbed := must(OpenSpools(a, dir, label, 100, nil)), ""
-	defer copied.Close()
-	copied.Absorb = func(holder string) bool { absorbed = holder; return true } // the disk may also have moved
-	if check(t, copied.Adopt()); again.Holder != original.Holder || copied.Holder == original.Holder || absorbed != original.Holder {
-		t.Errorf("the holders are %s, %s and %s, which took over %q", original.Holder, again.Holder, copied.Holder, absorbed)
+func TestOnlyTheVeryFolderOnTheSameMachineKeepsItsID(t *testing.T) {
+	a, label := &flaky{Archive: must(Open(t.TempDir()))}, Label{"one", "/a", "1", ""}
+	a.set(full)
+	for _, c := range []struct {
+		hasFiles, isCopied, isElsewhere bool
+		want                            room.Copy
+	}{
+		{false, false, false, room.OwnFolder}, {true, false, false, room.OwnFolder}, {true, false, true, room.MovedFolder},
+		{false, false, true, room.CopiedFolder}, {false, true, false, room.CopiedFolder}, {true, true, true, room.CopiedFolder},
+	} {
+		dir := t.TempDir()
+		original := must(OpenSpools(a, dir, label, 100, nil))
+		if c.hasFiles {
+			check(t, original.Put("rooms/a/1", []byte("x")))
+		}
+		if check(t, original.Close()); c.isElsewhere {
+			check(t, os.WriteFile(filepath.Join(original.Dir(), holderFile), []byte(original.Holder+" another-machine"), 0o600))
+		}
+		if from := dir; c.isCopied {
+			dir = t.TempDir()
+			check(t, os.CopyFS(dir, os.DirFS(from)))
+		}
+		next := must(OpenSpools(a, dir, label, 100, nil))
+		check(t, next.Close())
+		again := must(OpenSpools(a, dir, label, 100, nil))
+		check(t, again.Close())
+		formers, keeps := []Former{{original.Holder, c.want, original.Label().Recorder}}, c.want == room.OwnFolder
+		if keeps {
+			formers = nil
+		}
+		if keeps != (next.Holder == original.Holder) || keeps != (len(next.Replaced) > 0) || again.Holder != next.Holder || !slices.Equal(again.Formers, formers) {
+			t.Errorf("%+v: the holders are %s, %s and %s, which follows %+v", c, original.Holder, next.Holder, again.Holder, again.Formers)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -47,22 +48,53 @@ func (s registry) Confirm(ctx context.Context, id string, p room.Progress) error
 	})
 }
 
-// forget takes an empty spool off the list. If its files went to another, that is its heir.
-func (s *Service) forget(ctx context.Context, id, heir string) error {
-	return s.askRelays(func(relay *apiclient.Client) (bool, error) {
-		err := unlessOlder(relay.ForgetHolder(ctx, id, heir))
-		return err == nil, err
+// forget takes a spool off the list, unless that proves to be another than this one has taken over. If it is not this one, this is its heir.
+func (s *Service) forget(ctx context.Context, spool archive.Former, heir string) (isGone bool, err error) {
+	err = s.askRelays(func(relay *apiclient.Client) (_ bool, err error) {
+		if spool.Copy == room.OwnFolder {
+			err = relay.ForgetHolder(ctx, spool.ID, heir)
+		} else if err = relay.ForgetOriginal(ctx, spool.ID, heir, spool.Copy); apiclient.CodeOf(err) == apiclient.CodeRelayAlive {
+			return true, nil
+		}
+		isGone = unlessOlder(err) == nil
+		return isGone, unlessOlder(err)
 	})
+	return isGone, err
 }
 
-// absorb is for a spool whose files are all in this one.
-func (s *Service) absorb(id string) (done bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
-	defer cancel()
-	if done = s.enlisted.Load() && s.forget(ctx, id, s.spools.Holder) == nil; done {
-		s.learning.Wake()
+// forgetFormers looks at each new one at once, and then now and again, since a restore may list it anew. It needs spoolsMu held.
+func (s *Service) forgetFormers(ctx context.Context) error {
+	var due []archive.Former
+	for _, former := range s.spools.Formers {
+		if _, known := s.formersDue[former]; !known && former.Copy != room.OwnFolder { // by then the relays no longer hear a recorder that has ended
+			s.formersDue[former] = time.Now().Add(recorders.HeardAllAfter + time.Second)
+		}
+		if time.Now().After(s.formersDue[former]) {
+			due = append(due, former)
+		}
 	}
-	return done
+	if len(due) == 0 || !s.enlisted.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	var list apiclient.HolderList
+	err := s.askRelays(func(relay *apiclient.Client) (_ bool, err error) {
+		list, err = relay.Holders(ctx)
+		return err == nil, err
+	})
+	for _, former := range due {
+		isGone := err == nil
+		if isGone && slices.ContainsFunc(list.Holders, func(h room.Holder) bool { return h.ID == former.ID }) {
+			isGone, err = s.forget(ctx, former, s.spools.Holder)
+			s.learning.Wake()
+		}
+		if err == nil {
+			s.spools.Settle(former, isGone)
+			s.formersDue[former] = time.Now().Add(followEvery).Truncate(followEvery)
+		}
+	}
+	return unlessOlder(err)
 }
 
 // heed takes the counter that a relay knows.
@@ -84,6 +116,13 @@ func (s *Service) hasUnstored() bool {
 func (s *Service) spoolHolding(ctx context.Context) archive.Holding {
 	host, _ := os.Hostname() // it is only shown
 	spool := room.Holder{ID: s.spools.Holder, Kind: room.RecorderSpool, Host: host, Place: s.spoolDir, Spooled: s.hasUnstored()}
+	if s.ledger.lastJob() == 0 {
+		_ = s.askRelays(func(relay *apiclient.Client) (bool, error) { // or else the spool's registration fails too
+			claims, err := relay.ClaimLessons(ctx, "", 0)
+			s.heed(claims.Erasure)
+			return claims.Erasure > 0, err
+		})
+	}
 	if counter := s.ledger.lastJob(); s.spoolIsEmpty(ctx) {
 		spool.Cursor = counter // so that it makes no job pending again
 	}
@@ -95,8 +134,12 @@ func (s *Service) spoolHolding(ctx context.Context) archive.Holding {
 func (s *Service) learnJobs(ctx context.Context) error {
 	h := s.spoolHolding(ctx)
 	work, err := h.Register(ctx)
-	for _, j := range work.Jobs {
-		if h.Holder.Cursor = work.Cursor; h.Holder.Owes(j) {
+	jobs := work.Next().Unseen.Jobs
+	for _, retry := range work.Next().Retries {
+		jobs = append(jobs, retry.Job)
+	}
+	for _, j := range jobs {
+		if h.Holder.With(work.Progress()).Owes(j) {
 			s.ledger.learn(j)
 		}
 	}

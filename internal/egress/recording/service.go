@@ -63,6 +63,7 @@ type Service struct {
 
 	spoolsMu                     sync.Mutex
 	spools                       *archive.Spools
+	formersDue                   map[archive.Former]time.Time
 	spoolDir                     string
 	enlisted                     atomic.Bool // the spool, as a holder
 	learning, inSpool, inArchive archive.Chore
@@ -102,7 +103,7 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	if archive.IsDirectory(s.bound.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	s.name, s.spoolDir, s.spools.Absorb = s.spools.Label().Recorder, s.spools.Dir(), s.absorb
+	s.name, s.spoolDir, s.formersDue = s.spools.Label().Recorder, s.spools.Dir(), map[archive.Former]time.Time{}
 	s.learning, s.inSpool, s.inArchive = archive.NewChore(), archive.NewChore(), archive.NewChore()
 	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch)), time.Minute
 	return s.spoolDir, nil
@@ -156,8 +157,8 @@ func (s *Service) farewell(ctx context.Context) {
 	for _, relay := range s.answering() {
 		s.tasks.Go(func() { _ = relay.ReportHoldings(ctx, s.name, *s.holdings.Load()) }) // or else the last report lapses
 	}
-	if s.spoolIsEmpty(ctx) && s.forget(ctx, s.spools.Holder, "") == nil {
-		_ = s.spools.Unlisted() // or else the next recorder here lists it again
+	if s.spoolIsEmpty(ctx) {
+		_, _ = s.forget(ctx, archive.Former{ID: s.spools.Holder}, "") // or else erasures wait for the next recorder here
 	}
 	s.tasks.Wait()
 	if left := s.spools.Bytes(); left > 0 {
@@ -173,7 +174,7 @@ func (s *Service) tendSpools(ctx context.Context) error {
 		others = s.OtherSpools()
 	}
 	id, all := s.bound.Identity()
-	return errors.Join(s.spools.Identified(id, all...), s.spools.Adopt(others...), s.takeStock(ctx))
+	return errors.Join(s.spools.Identified(id, all...), s.spools.Adopt(others...), s.takeStock(ctx), s.forgetFormers(ctx))
 }
 
 // takeStock works out the holdings from what is in the spool. It needs spoolsMu held.
@@ -193,7 +194,7 @@ func (s *Service) takeStock(ctx context.Context) error {
 		}
 		s.replaced = slices.Clone(s.spools.Replaced)
 	}
-	if s.publish(); !s.saidSpooled.Load() && s.hasUnstored() {
+	if s.publish(); s.saidSpooled.Load() != s.hasUnstored() {
 		s.learning.Wake()
 	}
 	return err

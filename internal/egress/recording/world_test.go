@@ -100,6 +100,8 @@ func (w *world) answer(r *http.Request) any {
 	switch route := r.Method + " " + r.URL.Path; route {
 	case "GET /v1/time":
 		return nil
+	case "GET /v1/holders":
+		return apiclient.HolderList{Holders: w.registry.Holders()}
 	case "POST /v1/archive":
 		var offer room.ArchiveName
 		if read(&offer); w.named.ID == "" && offer.ID != "" {

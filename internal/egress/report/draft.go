@@ -24,6 +24,9 @@ import (
 // The draft is a write-ahead log of the parts that are only in memory, from which a relay's next process writes them.
 // It is encrypted with a key that each erasure deletes from the store. So a disk that has only a draft is no holder,
 // and a dead relay holds up no erasure. See journal/bugs/second-crash-cuts-a-report.md.
+//
+// A store member's disk would keep that key. So it uses none, and is a holder while it has a draft, which then outlasts the store.
+// See journal/draft-on-a-store-member.md.
 
 const (
 	appendEvery = time.Second
@@ -68,11 +71,11 @@ func (k *Keeper) keepDraft(ctx context.Context, written <-chan struct{}) {
 	d := &draft{}
 	for wait.Sleep(ctx, appendEvery) {
 		_ = k.renewKey(ctx, d) // with no store, no erasure deletes the last one either
-		k.writeDraft(d)
+		k.writeDraft(ctx, d)
 	}
 	<-written
 	d.close()
-	k.writeDraft(d)
+	k.writeDraft(context.WithoutCancel(ctx), d)
 	d.close()
 }
 
@@ -84,14 +87,14 @@ func (d *draft) close() {
 }
 
 func (k *Keeper) renewKey(ctx context.Context, d *draft) error {
-	if d.cipher != nil && d.counter >= k.Counter() || time.Now().Before(d.restsUntil) {
+	if d.cipher != nil && (d.counter >= k.Counter() || k.config.HasStore) || time.Now().Before(d.restsUntil) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, appendEvery)
+	soon, cancel := context.WithTimeout(ctx, appendEvery)
 	defer cancel()
-	key, counter, err := k.Registry.DraftKey(ctx)
+	key, counter, err := k.Registry.DraftKey(soon)
 	if err == nil {
-		err = k.learn(ctx, counter) // nothing that was erased may be written under this key
+		err = k.learn(soon, counter) // nothing that was erased may be written under this key
 	}
 	if err != nil {
 		return err
@@ -99,16 +102,19 @@ func (k *Keeper) renewKey(ctx context.Context, d *draft) error {
 	if d.counter = counter; key == d.key {
 		return nil
 	}
-	sealer := cipherOf(key)
 	if d.cipher == nil {
-		if err := k.recoverDraft(sealer); err != nil {
+		if err := k.recoverDraft(ctx, key); err != nil {
 			return err
 		}
 	}
-	d.key, d.cipher = key, sealer
+	if d.key, d.cipher = key, cipherOf(key); k.config.HasStore {
+		d.cipher = cipherOf(noKey)
+	}
 	d.close()
 	return nil
 }
+
+const noKey = ""
 
 func cipherOf(key string) cipher.AEAD {
 	sum := sha256.Sum256([]byte(key))
@@ -117,18 +123,20 @@ func cipherOf(key string) cipher.AEAD {
 	return sealer
 }
 
-func (k *Keeper) writeDraft(d *draft) {
+func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
 	if d.cipher == nil || d.file == nil && time.Now().Before(d.restsUntil) && !k.stopping.Load() {
 		return
 	}
-	var f frame
+	var entries []draftEntry
 	var sealed, open []*part
 	k.mu.Lock()
-	anew := d.file == nil || time.Since(d.writtenAt) > rewriteEvery || len(k.undrafted) >= maxUnsent
-	f.Entries, k.undrafted = k.undrafted, nil
+	knows := k.jobsLearned.Load()
+	isStale := k.config.HasStore && k.draftKnew.Load() < knows && time.Now().After(d.restsUntil)
+	anew := d.file == nil || isStale || time.Since(d.writtenAt) > rewriteEvery || len(k.undrafted) >= maxUnsent
+	entries, k.undrafted = k.undrafted, nil
 	idle := len(k.sealed) == 0 && !k.reliesOnPartner()
 	if anew {
-		f.Entries, sealed = nil, slices.Clone(k.sealed)
+		sealed = slices.Clone(k.sealed)
 		for from, p := range k.open {
 			if from.process == k.process {
 				open = append(open, p.frozen())
@@ -139,24 +147,14 @@ func (k *Keeper) writeDraft(d *draft) {
 
 	var err error
 	switch {
-	case idle && !d.removed:
-		d.close()
-		if err = os.Remove(k.config.Draft); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-		d.removed = err == nil
 	case idle:
+		err = k.removeDraft(d)
 	case anew:
-		d.close()
-		began := time.Now()
-		d.removed, f.Sealed, f.Open = false, k.filesOf(sealed), k.filesOf(open)
-		d.restsUntil = time.Now().Add(restFactor * time.Since(began))
-		if err = durable.WritePrivate(k.config.Draft, d.seal(f)); err == nil {
-			d.writtenAt = time.Now()
-			d.file, err = os.OpenFile(k.config.Draft, os.O_WRONLY|os.O_APPEND, 0)
+		if err = k.rewriteDraft(ctx, d, sealed, open); err != nil && isStale { // a full disk must hold up no erasure
+			_ = k.removeDraft(d)
 		}
-	case len(f.Entries) > 0:
-		if _, err = d.file.Write(d.seal(f)); err == nil {
+	case len(entries) > 0:
+		if _, err = d.file.Write(d.seal(frame{Entries: entries})); err == nil {
 			err = d.file.Sync()
 		}
 	}
@@ -164,6 +162,57 @@ func (k *Keeper) writeDraft(d *draft) {
 		d.close()
 		k.warn.Do(func() { k.config.Log.Warn("reports' latest samples are only in memory", "error", err) })
 	}
+	if d.removed || anew && err == nil {
+		k.draftKnew.Store(knows)
+	}
+}
+
+func (k *Keeper) removeDraft(d *draft) error {
+	if d.close(); d.removed {
+		return nil
+	} else if err := os.Remove(k.config.Draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.removed = true
+	return nil
+}
+
+func (k *Keeper) rewriteDraft(ctx context.Context, d *draft, sealed, open []*part) (err error) {
+	if d.close(); k.config.HasStore {
+		defer k.begin(k.config.Disk, "")()
+		ctx, cancel := context.WithTimeout(ctx, appendEvery)
+		defer cancel()
+		if err := k.enlist(ctx); err != nil {
+			return err
+		}
+	}
+	began := time.Now()
+	first := frame{Sealed: k.filesOf(sealed), Open: k.filesOf(open)}
+	d.removed, d.restsUntil = false, time.Now().Add(restFactor*time.Since(began))
+	if err = durable.WritePrivate(k.config.Draft, d.seal(first)); err == nil {
+		d.writtenAt = time.Now()
+		d.file, err = os.OpenFile(k.config.Draft, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	return err
+}
+
+// holdsDraft reports whether the disk has one that no erasure makes unreadable.
+func (k *Keeper) holdsDraft() bool {
+	_, err := os.Stat(k.config.Draft)
+	return k.config.HasStore && !errors.Is(err, fs.ErrNotExist)
+}
+
+// awaitDraft returns nil once the disk holds no draft, or one that was written with every job that is now known.
+func (k *Keeper) awaitDraft(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	isBeingWritten := func(w *writing) bool { return w.room == "" }
+	for known := k.jobsLearned.Load(); k.draftKnew.Load() < known && (k.isWriting(isBeingWritten) || k.holdsDraft()); {
+		if !wait.Sleep(ctx, appendEvery/20) {
+			return errors.New("the draft of the reports is still to be written anew")
+		}
+	}
+	return nil
 }
 
 // frozen returns a copy that later entries leave alone. It shares the packed samples, which only grow.
@@ -208,13 +257,19 @@ func framesOf(data []byte, sealer cipher.AEAD) (frames []frame) {
 }
 
 // recoverDraft has the last process's parts written. Some may have been, and a reader drops what it gets twice.
-func (k *Keeper) recoverDraft(sealer cipher.AEAD) error {
+func (k *Keeper) recoverDraft(ctx context.Context, key string) error {
 	data, err := os.ReadFile(k.config.Draft)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	dated := map[string]time.Time{} // release 0.6 may have run since, and it leaves a draft and its key alone
+	if err := k.Registry.EachErasure(ctx, func(e room.Erasure) error { dated[e.Room] = e.At; return nil }); err != nil {
 		return err
 	}
 	last := &Keeper{open: map[source]*part{}}
-	for _, f := range framesOf(data, sealer) {
+	for _, f := range slices.Concat(framesOf(data, cipherOf(key)), framesOf(data, cipherOf(noKey))) {
 		for i, file := range slices.Concat(f.Sealed, f.Open) {
 			if p, err := decode(file); err == nil && i < len(f.Sealed) {
 				last.sealed = append(last.sealed, p.unpacked())
@@ -233,6 +288,15 @@ func (k *Keeper) recoverDraft(sealer cipher.AEAD) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.sealed = slices.Concat(last.sealed, slices.Collect(maps.Values(last.open)), k.sealed)
+	var parts []*part
+	for _, p := range slices.AppendSeq(last.sealed, maps.Values(last.open)) {
+		if at, is := dated[p.Room]; is {
+			p = p.afterDated(at)
+		}
+		if p != nil && (p.Erasure >= k.droppedJobs || k.config.Archive != nil) { // as in dropUnjudged
+			parts = append(parts, p)
+		}
+	}
+	k.sealed = append(parts, k.sealed...)
 	return nil
 }

@@ -2,14 +2,18 @@ package report
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -56,12 +60,7 @@ func TestADraftThatIsCutShortGivesWhatItHas(t *testing.T) {
 	withDrafts(t, func(t *testing.T, a, b, c *relay) {
 		a.teach(40 * time.Second)
 		cut := cutCopy(t, a.config.Draft)
-		for _, r := range []*relay{a, b, c} {
-			r.dead.Store(true)
-		}
-		for _, r := range []*relay{a, b, c} {
-			r.kill()
-		}
+		killAtOnce(a, b, c)
 		a.restart(t, func(c *Config) { c.Draft = cut })
 		b.restart(t)
 		c.restart(t)
@@ -99,6 +98,91 @@ func TestAnErasureVoidsADeadRelaysDraftAndALiveOneKeepsOtherRooms(t *testing.T) 
 		next, _, _ := c.registry().DraftKey(t.Context())
 		if len(framesOf(draft, cipherOf(key))) == 0 || len(framesOf(draft, cipherOf(next))) > 0 || bytes.Contains(draft, []byte("maths")) {
 			t.Error("the store's key does not decide whether the draft can be read")
+		}
+	})
+}
+
+// withMembers gives each relay a member of the store, and an archive.
+func withMembers(t *testing.T, test func(t *testing.T, a, b, c *relay)) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, c := startRelays(t, directory(t), func(c *Config) { c.Draft, c.HasStore = filepath.Join(t.TempDir(), "draft"), true })
+		test(t, a, b, c)
+	})
+}
+
+func (r *relay) draftedRooms() (rooms []string) {
+	last := NewKeeper(r.config)
+	last.Registry = &archivetest.Registry{}
+	must(0, last.recoverDraft(context.Background(), noKey))
+	for _, p := range last.sealed {
+		rooms = append(rooms, p.Room)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(rooms)))
+}
+
+func TestAnErasureWaitsForTheDraftOfAStoreMember(t *testing.T) {
+	withMembers(t, func(t *testing.T, a, _, c *relay) {
+		waitsForA := func(j room.Job) bool {
+			return slices.ContainsFunc(c.registry().Waiting(j), func(h room.Holder) bool { return h.Host == "a" })
+		}
+		a.Add(quality.Entry{Room: "art", Person: ann, Event: &quality.Event{Type: quality.Joined}})
+		a.teach(4 * time.Second)
+		j := c.registry().Add(room.Job{Room: "art"}, time.Now())
+		must(c.Spread(t.Context(), j))
+		for waitsForA(j) {
+			time.Sleep(time.Millisecond)
+		}
+		if rooms := a.draftedRooms(); !slices.Equal(rooms, []string{"maths"}) {
+			t.Errorf("a running member has confirmed, and its draft has %q", rooms)
+		}
+		a.kill()
+		j = c.start(room.Job{})
+		if time.Sleep(time.Hour); !waitsForA(j) || len(a.draftedRooms()) == 0 {
+			t.Errorf("it waits for %v, and the dead member's draft has %q", c.registry().Waiting(j), a.draftedRooms())
+		}
+		a.restart(t)
+		time.Sleep(time.Minute)
+		if expectNothing(t, a, c); waitsForA(room.Job{Number: room.MaxJobNumber}) || len(a.draftedRooms()) > 0 {
+			t.Errorf("the holders are %v, and the draft has %q", c.registry().Holders(), a.draftedRooms())
+		}
+	})
+}
+
+func TestAStoreMembersDraftOutlastsTheStore(t *testing.T) {
+	withMembers(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(40 * time.Second)
+		whole, rebuilt := summary(c), &archivetest.Registry{}
+		killAtOnce(a, b, c)
+		for _, r := range []*relay{a, b, c} {
+			r.Registry = rebuilt
+			r.restart(t)
+		}
+		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
+			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
+		}
+	})
+}
+
+func killAtOnce(relays ...*relay) {
+	for _, r := range relays {
+		r.dead.Store(true)
+	}
+	for _, r := range relays {
+		r.kill()
+	}
+}
+
+func TestADraftBringsBackNothingThatAnEarlierReleaseHasErased(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(40 * time.Second)
+		killAtOnce(a, b, c)
+		time.Sleep(time.Minute)
+		c.registry().Restore(nil, room.Erasure{Room: "maths", At: time.Now()})
+		for _, r := range []*relay{a, b, c} {
+			r.restart(t)
+		}
+		if time.Sleep(time.Minute); len(c.latest().Members) > 0 {
+			t.Errorf("got %+v", c.latest().Members)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
@@ -14,33 +15,76 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Invariant: a disk that has a report is listed as a holder. With an archive that works it has none, so its relay can be killed and block no erasure.
+// Invariant: a disk that has a report is listed as a holder. With an archive that works it has none, but for a store member's draft.
 
-// diskIDs has one empty file, whose name is the disk's ID as a holder.
-const diskIDs = string(archive.ReportNotes) + ".holder/"
+// diskIDs has one empty file, whose name is the disk's ID as a holder. It stays for good, so that any backup's list can end.
+// Under diskUsers, another is named by that ID, the relay that uses it and the archive.Birth of the first.
+const diskIDs, diskUsers = string(archive.ReportNotes) + ".holder/", string(archive.ReportNotes) + ".user/"
 
 // unlistWithin is short, since the store may be stopping too.
 const unlistWithin = time.Second
 
+// identify gives the disk an ID, unless it has one of its own. It needs the turn of listing.
+func (k *Keeper) identify(ctx context.Context) error {
+	if k.diskID != "" {
+		return nil
+	}
+	disk := k.config.Disk
+	files, err := disk.Files(ctx, diskIDs)
+	id := "relay-" + rand.Text()[:12]
+	for _, file := range files {
+		isCopy, unknown := k.isCopyOf(ctx, path.Base(file.Name))
+		if err = cmp.Or(err, unknown); err == nil && isCopy {
+			_, err = disk.Remove(ctx, file.Name)
+		} else {
+			id = path.Base(file.Name)
+		}
+	}
+	if err == nil {
+		err = archive.Ensure(ctx, disk, diskIDs+id, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if relay, birth := k.userOf(ctx, id); relay != k.config.Relay || birth != archive.Birth(disk, diskIDs+id) {
+		_, _ = disk.Remove(ctx, diskUsers) // a full disk must still apply jobs
+		_ = archive.Ensure(ctx, disk, diskUsers+id+"/"+k.config.Relay+"~"+archive.Birth(disk, diskIDs+id), nil)
+	}
+	k.diskID = id
+	return nil
+}
+
+// userOf finds none on the disk of an earlier release.
+func (k *Keeper) userOf(ctx context.Context, id string) (relay, birth string) {
+	if files, _ := k.config.Disk.Files(ctx, diskUsers+id+"/"); len(files) > 0 {
+		relay, birth, _ = strings.Cut(path.Base(files[0].Name), "~")
+	}
+	return relay, birth
+}
+
+// isCopyOf is true for another relay's ID, unless the very disk has come here with its reports, and that relay has ended.
+func (k *Keeper) isCopyOf(ctx context.Context, id string) (bool, error) {
+	relay, birth := k.userOf(ctx, id)
+	if relay == "" || relay == k.config.Relay {
+		return false, nil
+	} else if birth != archive.Birth(k.config.Disk, diskIDs+id) || k.diskIsEmpty(ctx) {
+		return true, nil
+	}
+	alive, _, err := k.Cluster.Living(ctx)
+	return slices.Contains(alive, relay), err
+}
+
 func (k *Keeper) diskHolding(ctx context.Context) (archive.Holding, error) {
 	disk := k.config.Disk
-	if k.diskID == "" {
-		files, err := disk.Files(ctx, diskIDs)
-		id := "relay-" + rand.Text()[:12]
-		if len(files) > 0 {
-			id = path.Base(files[0].Name)
-		}
-		if err = cmp.Or(err, archive.Ensure(ctx, disk, diskIDs+id, nil)); err != nil {
-			return archive.Holding{}, err
-		}
-		k.diskID = id
+	if err := k.identify(ctx); err != nil {
+		return archive.Holding{}, err
 	}
 	return archive.Holding{
 		Registry: k.Registry, Holder: room.Holder{ID: k.diskID, Kind: room.RelayDisk, Host: k.config.Relay, Place: k.config.DiskPath},
 		Place: disk, Notes: archive.ReportNotes, Behind: k.dropUnjudged,
 		Apply: func(ctx context.Context, disk archive.Archive, j room.Job) error {
 			err := k.heedRestored(ctx, j)
-			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)))
+			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)), k.awaitDraft(ctx))
 		},
 	}, nil
 }
@@ -78,7 +122,7 @@ func (k *Keeper) enlist(ctx context.Context) error {
 
 func (k *Keeper) diskIsEmpty(ctx context.Context) bool {
 	folders, err := days(ctx, k.config.Disk)
-	return err == nil && len(folders) == 0
+	return err == nil && len(folders) == 0 && !k.holdsDraft()
 }
 
 // unlist takes the disk off the list if it is empty, and reports whether it is.
@@ -89,10 +133,12 @@ func (k *Keeper) unlist(ctx context.Context) (empty bool, err error) {
 		}
 		k.listed = false
 		ids, err := k.config.Disk.Files(ctx, diskIDs)
-		for _, id := range ids {
-			if err = k.Registry.ForgetHolder(ctx, path.Base(id.Name), ""); err == nil || errors.Is(err, store.ErrNoHolder) {
-				k.diskID = ""
-				_, err = k.config.Disk.Remove(ctx, id.Name)
+		if len(ids) > 0 { // or else it has never been listed
+			err = k.identify(ctx)
+		}
+		if len(ids) > 0 && err == nil {
+			if err = k.Registry.ForgetHolder(ctx, k.diskID, ""); errors.Is(err, store.ErrNoHolder) {
+				err = nil
 			}
 		}
 		return Reply{Takes: true}, err

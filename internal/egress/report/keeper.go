@@ -34,6 +34,8 @@ type Config struct {
 	DiskPath string
 	// Draft, unless empty, is the file that keeps what is still to be written.
 	Draft string
+	// HasStore says that a member of the store is on the same disk.
+	HasStore bool
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -92,20 +94,22 @@ type Keeper struct {
 	// namedSince, once it is known, is the Since of the jobs' counter.
 	namedSince atomic.Int64
 
-	warn, warnErasing       rate.Sometimes
-	dropped, failed         atomic.Uint64
-	partner                 partner          // for copy alone
-	daySizes                map[string]int64 // for sweep alone
-	notesSweptAt            time.Time        // for sweep alone
-	uploadFailed            bool             // for sweep alone
-	reshuffled              atomic.Bool      // replicas have come or gone, so daySizes is out of date
-	diskUsed                atomic.Int64
-	measured                atomic.Bool // diskUsed includes what earlier processes wrote
-	toArchive, toDisk       *archive.Guard
-	expiring, learning      archive.Turns
-	stopping, emptied       atomic.Bool
-	counter                 atomic.Int64 // as in Counter; it changes under mu
-	archiveListed           atomic.Bool  // as a holder
+	warn, warnErasing  rate.Sometimes
+	dropped, failed    atomic.Uint64
+	partner            partner          // for copy alone
+	daySizes           map[string]int64 // for sweep alone
+	notesSweptAt       time.Time        // for sweep alone
+	uploadFailed       bool             // for sweep alone
+	reshuffled         atomic.Bool      // replicas have come or gone, so daySizes is out of date
+	diskUsed           atomic.Int64
+	measured           atomic.Bool // diskUsed includes what earlier processes wrote
+	toArchive, toDisk  *archive.Guard
+	expiring, learning archive.Turns
+	stopping, emptied  atomic.Bool
+	counter            atomic.Int64 // as in Counter; it changes under mu
+	// jobsLearned counts them. The draft was last written anew, or removed, when that was draftKnew.
+	jobsLearned, draftKnew  atomic.Uint64
+	archiveListed           atomic.Bool // as a holder
 	diskChore, archiveChore archive.Chore
 
 	listing archive.Turns // guards the next two
@@ -250,7 +254,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	})
 	written := make(chan struct{})
 	if k.config.Draft != "" {
-		tasks.Go(func() { k.keepDraft(ctx, written) })
+		writers.Go(func() { k.keepDraft(ctx, written) })
 	}
 	writers.Go(func() {
 		defer close(written)

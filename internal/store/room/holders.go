@@ -32,18 +32,64 @@ type Holder struct {
 	// Host and Place tell an operator where it is. An archive has no Host.
 	Host  string `json:"host,omitempty"`
 	Place string `json:"place"`
-	// Cursor says that it has applied every job up to that number.
+	// Cursor says that it has applied every job up to that number. If Seen is higher, it has applied those up to that too, but for the Failed.
 	Cursor JobNumber `json:"cursor"`
+	Seen   JobNumber `json:"seen,omitempty"`
+	Failed JobRanges `json:"failed,omitempty"`
 	// Spooled says that a recorder's files do not reach the archive.
 	Spooled bool `json:"spooled,omitempty"`
-	// Failure is why it could not apply the next.
+	// Failure is why it could not apply one.
 	Failure string `json:"failure,omitempty"`
+}
+
+// UnknownHolders stands for the disks that began to keep files after a restored backup was made. Only the operator forgets it.
+var UnknownHolders = Holder{
+	ID: "unknown-holders", Kind: RelayDisk,
+	Place: "any disk that the restored backup does not list: once every disk of a recorder or a relay is in use again or wiped, run `brightrelay holders forget unknown-holders`",
 }
 
 // Owes reports whether a job waits for the holder.
 func (h Holder) Owes(j Job) bool {
-	return h.Cursor < j.Number && (!j.Reports || h.Kind.Archive() == ReportsArchive)
+	return (max(h.Cursor, h.Seen) < j.Number || h.Failed.has(j.Number)) && (!j.Reports || h.Kind.Archive() == ReportsArchive)
 }
+
+// Progress has no Revision.
+func (h Holder) Progress() Progress {
+	return Progress{Cursor: h.Cursor, Seen: h.Seen, Failed: h.Failed, Failure: h.Failure}
+}
+
+// With returns the holder with other progress.
+func (h Holder) With(p Progress) Holder {
+	h.Cursor, h.Seen, h.Failed, h.Failure = p.Cursor, p.Seen, p.Failed, p.Failure
+	return h
+}
+
+// SetBack returns the holder as owing every job after a number.
+func (h Holder) SetBack(to JobNumber) Holder {
+	p := h.Progress()
+	p.SetBack(to)
+	return h.With(p)
+}
+
+// Plain returns the holder as it is shown and backed up: owing every job after its cursor.
+func (h Holder) Plain() Holder { return h.With(Progress{Cursor: h.Cursor, Failure: h.Failure}) }
+
+// Inherits reports whether the holder may have got files from one that is forgotten, and which names an heir or none.
+func (h Holder) Inherits(gone Holder, heir string) bool {
+	return h.ID != gone.ID && gone.ID != UnknownHolders.ID && (h.ID == heir || h.Kind == gone.Kind.Archive() && gone.Kind != h.Kind)
+}
+
+// Copy says why a spool that has taken over another's folder may be only a copy of it.
+type Copy string
+
+const (
+	// OwnFolder is none: it is the very folder, on the same machine.
+	OwnFolder Copy = ""
+	// MovedFolder has files, and looks like the very folder on another machine.
+	MovedFolder Copy = "moved"
+	// CopiedFolder is any other. Its original may have files that it lacks.
+	CopiedFolder Copy = "copied"
+)
 
 // Validate is for one from a backup or a recorder.
 func (h Holder) Validate() error {
@@ -52,7 +98,7 @@ func (h Holder) Validate() error {
 	} else if h.Place == "" || len(h.Place) > MaxLocation || len(h.Host) > MaxLocation {
 		return &FieldError{"place", fmt.Sprintf("must have 1 to %d bytes, and host no more", MaxLocation)}
 	}
-	return cmp.Or(ValidateID("id", h.ID), Progress{Cursor: h.Cursor, Failure: h.Failure}.Validate())
+	return cmp.Or(ValidateID("id", h.ID), h.Progress().Validate())
 }
 
 // Work is what one holder has yet to apply.
@@ -65,24 +111,18 @@ type Work struct {
 	// Revision is that of the holder's record, and Failure is in it.
 	Revision int64  `json:"revision"`
 	Failure  string `json:"failure,omitempty"`
+	// Owed is nil from a node of release 0.7, which takes no Seen or Failed.
+	Owed *Owed `json:"owed,omitempty"`
 }
 
-// Progress answers Work. It counts only if the record still has that Revision, since the cursor may have been set back meanwhile.
-type Progress struct {
-	Revision int64     `json:"revision"`
-	Cursor   JobNumber `json:"cursor"`
-	Failure  string    `json:"failure,omitempty"`
-}
-
-// MaxFailure bounds a holder's, in bytes.
-const MaxFailure = 1000
-
-// Validate is for one from a recorder.
-func (p Progress) Validate() error {
-	if p.Cursor < 0 || p.Cursor > MaxJobNumber {
-		return &FieldError{"cursor", "must be 0, or the number of an erasure"}
-	} else if len(p.Failure) > MaxFailure {
-		return &FieldError{"failure", fmt.Sprintf("must have up to %d bytes", MaxFailure)}
+// Progress is the holder's, as the store has it.
+func (w Work) Progress() Progress {
+	p := Progress{Revision: w.Revision, Cursor: w.Cursor, Failure: w.Failure}
+	if w.Owed != nil {
+		p.set(max(w.Cursor, w.Owed.Seen), w.Owed.Failed)
 	}
-	return nil
+	return p
 }
+
+// Next returns what the holder should try.
+func (w Work) Next() Owed { return *cmp.Or(w.Owed, &Owed{Unseen: JobPage{w.Jobs, w.More}}) }

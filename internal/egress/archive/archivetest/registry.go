@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 type Registry struct {
 	// Down makes a holder's calls fail.
 	Down atomic.Bool
+	// Page, unless zero, bounds the jobs of one answer.
+	Page int
 
 	mu        sync.Mutex
 	counter   room.JobCounter
@@ -43,9 +46,9 @@ func (r *Registry) call(do func()) error {
 	return nil
 }
 
-func (r *Registry) move(h *record, cursor room.JobNumber) {
+func (r *Registry) write(h *record, next room.Holder) {
 	r.revisions++
-	h.Cursor, h.revision = cursor, r.revisions
+	h.Holder, h.revision = next, r.revisions
 }
 
 // Add numbers a job by a clock, and stores it.
@@ -64,10 +67,16 @@ func (r *Registry) Restore(jobs room.Jobs, dated ...room.Erasure) {
 		r.jobs, r.dated = append(jobs, r.jobs...), append(r.dated, dated...)
 		for _, h := range r.holders {
 			if len(jobs) > 0 {
-				r.move(h, min(h.Cursor, jobs[0].Number-1))
+				r.write(h, h.SetBack(jobs[0].Number-1))
 			}
 		}
 	})
+}
+
+// Jobs returns those that are kept.
+func (r *Registry) Jobs() (jobs room.Jobs) {
+	_ = r.call(func() { jobs = slices.Clone(r.jobs) })
+	return jobs
 }
 
 // DropJobs forgets them all.
@@ -108,11 +117,22 @@ func (r *Registry) RaiseCounter(_ context.Context, to room.JobCounter) (counter 
 	return counter, err
 }
 
-func (r *Registry) after(cursor room.JobNumber) room.Work {
-	return room.Work{Cursor: cursor, Counter: r.counter, Jobs: slices.DeleteFunc(slices.Clone(r.jobs), func(j room.Job) bool { return j.Number <= cursor })}
+func (r *Registry) read(ranges room.JobRanges, limit int) (pages []room.JobPage, _ error) {
+	for _, within := range ranges {
+		jobs := slices.DeleteFunc(slices.Clone(r.jobs), func(j room.Job) bool { return j.Number < within[0] || j.Number > within[1] })
+		pages = append(pages, room.JobPage{Jobs: jobs[:min(len(jobs), limit)], More: len(jobs) > limit})
+	}
+	return pages, nil
 }
 
-// JobsAfter returns them in one page.
+func (r *Registry) pageSize() int { return cmp.Or(r.Page, math.MaxInt) }
+
+func (r *Registry) after(cursor room.JobNumber) room.Work {
+	pages, _ := r.read(room.JobRanges{{cursor + 1, room.MaxJobNumber}}, r.pageSize())
+	return room.Work{Cursor: cursor, Counter: r.counter, Jobs: pages[0].Jobs, More: pages[0].More}
+}
+
+// JobsAfter returns a page.
 func (r *Registry) JobsAfter(_ context.Context, cursor room.JobNumber) (work room.Work, err error) {
 	err = r.call(func() { work = r.after(cursor) })
 	return work, err
@@ -125,12 +145,16 @@ func (r *Registry) Work(_ context.Context, h room.Holder) (work room.Work, err e
 			r.holders = map[string]*record{}
 		}
 		if r.holders[h.ID] == nil {
-			r.holders[h.ID] = &record{Holder: h}
-			r.move(r.holders[h.ID], h.Cursor)
+			r.holders[h.ID] = &record{}
+			r.write(r.holders[h.ID], h)
 		}
 		known := r.holders[h.ID]
+		if h.Spooled != known.Spooled {
+			r.write(known, h.With(known.Progress()))
+		}
 		work = r.after(known.Cursor)
 		work.Revision, work.Failure = known.revision, known.Failure
+		work.Owed, _ = known.Progress().Owed(room.JobPage{Jobs: work.Jobs, More: work.More}, r.pageSize(), r.read)
 	})
 	return work, err
 }
@@ -139,8 +163,7 @@ func (r *Registry) Work(_ context.Context, h room.Holder) (work room.Work, err e
 func (r *Registry) Confirm(_ context.Context, id string, p room.Progress) error {
 	return r.call(func() {
 		if h := r.holders[id]; h != nil && h.revision == p.Revision {
-			h.Failure = p.Failure
-			r.move(h, p.Cursor)
+			r.write(h, h.With(p))
 		}
 	})
 }
@@ -151,8 +174,8 @@ func (r *Registry) ForgetHolder(_ context.Context, id, heir string) error {
 		gone := r.holders[id]
 		delete(r.holders, id)
 		for _, h := range r.holders {
-			if gone != nil && r.jobs.Last() > gone.Cursor && (h.ID == heir || h.Kind == gone.Kind.Archive()) {
-				r.move(h, min(h.Cursor, gone.Cursor))
+			if gone != nil && r.jobs.Last() > gone.Cursor && h.Inherits(gone.Holder, heir) {
+				r.write(h, h.SetBack(gone.Cursor))
 			}
 		}
 	})

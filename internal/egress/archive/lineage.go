@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/brightbay/brightrelay/internal/platform/durable"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// Invariant: a disk keeps its ID as a holder, so that any backup's list can end. And no copy has that ID, or it would confirm erasures for the original.
+
+const holderFile, lineageFile = "holder", "lineage"
+
+var hostname, _ = os.Hostname() // or else all machines are alike
+
+// Birth tells a directory's file from its copies, unless those are of the whole volume. It is empty if that is not known.
+func Birth(a Archive, name string) string {
+	if d, ok := a.(*directory); ok {
+		if inode, born, err := birthOf(filepath.Join(d.root, name)); err == nil {
+			return fmt.Sprint(inode, "-", born)
+		}
+	}
+	return ""
+}
+
+// Former is a holder whose folder a spool has taken over.
+type Former struct {
+	ID   string    `json:"id"`
+	Copy room.Copy `json:"copy,omitempty"`
+	// Recorder is the last that it had.
+	Recorder string `json:"recorder,omitempty"`
+}
+
+// lineage is what a spool's folder says of itself.
+type lineage struct {
+	// holder is the ID that it had on the machine host, when its lock had the Birth.
+	holder, host string
+	Birth        string   `json:"birth"`
+	Formers      []Former `json:"formers,omitempty"`
+}
+
+func (f *lockedFolder) readLineage() {
+	text, _ := f.Read(context.Background(), lineageFile)
+	_ = json.Unmarshal(text, &f.lineage) // or else the host alone decides
+	text, _ = f.Read(context.Background(), holderFile)
+	if id, host, _ := strings.Cut(string(text), " "); room.ValidateID("holder", id) == nil {
+		f.holder, f.host = id, host
+	}
+}
+
+func (f *lockedFolder) kind() room.Copy {
+	switch isSame := f.Birth == "" || f.Birth == Birth(f.directory, lockFile); {
+	case f.holder == "", isSame && f.host == hostname:
+		return room.OwnFolder
+	case isSame && len(f.files) > 0:
+		return room.MovedFolder
+	}
+	return room.CopiedFolder
+}
+
+// succeed takes over from a folder whose files are all in this spool.
+func (s *Spools) succeed(f *lockedFolder) {
+	kind := f.kind()
+	for _, former := range append(slices.Clone(f.Formers), Former{ID: f.holder, Recorder: f.label.Recorder}) {
+		if former.Copy != room.CopiedFolder && kind != room.OwnFolder {
+			former.Copy = kind
+		}
+		if former.ID != "" && former.ID != s.Holder && !slices.ContainsFunc(s.Formers, func(known Former) bool { return known.ID == former.ID }) {
+			s.Formers = append(s.Formers[max(0, len(s.Formers)-maxReplaced):], former)
+		}
+	}
+	if kind == room.OwnFolder {
+		s.replace(f.label.Recorder)
+	}
+}
+
+// Settle takes the cluster's word on whether a former holder is gone. If it is not, this spool has only a copy of it.
+func (s *Spools) Settle(former Former, isGone bool) {
+	if isGone {
+		s.replace(former.Recorder)
+	} else {
+		s.Formers = slices.DeleteFunc(s.Formers, func(other Former) bool { return other == former })
+	}
+}
+
+func (s *Spools) replace(recorder string) {
+	if recorder != "" && !slices.Contains(s.Replaced, recorder) {
+		s.Replaced = append(s.Replaced[max(0, len(s.Replaced)-maxReplaced):], recorder)
+	}
+}
+
+// keepLineage writes the ID first. A crash between the two then leaves the former one listed, and lets no copy pass for its original.
+func (s *Spools) keepLineage() error {
+	if own := s.own; own.holder != s.Holder || own.host != hostname {
+		if err := durable.WritePrivate(filepath.Join(s.Dir(), holderFile), []byte(s.Holder+" "+hostname)); err != nil {
+			return err
+		}
+		own.holder, own.host = s.Holder, hostname
+	}
+	now := lineage{s.Holder, hostname, Birth(s.own.directory, lockFile), slices.Clone(s.Formers)}
+	if now.Birth == s.own.Birth && slices.Equal(now.Formers, s.own.Formers) {
+		return nil
+	}
+	text, _ := json.Marshal(now) // it has only strings
+	err := durable.WritePrivate(filepath.Join(s.Dir(), lineageFile), text)
+	if err == nil {
+		s.own.lineage = now
+	}
+	return err
+}
