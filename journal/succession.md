@@ -27,7 +27,7 @@ That cost a second write, and promise 5 had to say so. The handover is now back 
 
 | Fault | Rule |
 | --- | --- |
-| It raised the record's revision, which would undo a succession. | It applies if it is no older than the record, and gives the room its own revision. It touches the record only in a store that has never had a succession, where 0.6 may run. |
+| It raised the record's revision, which would undo a succession. | It raises that only if no succession is newer than the record. Otherwise nobody acts on it, and the next write carries it out, since [0.7 would write over it](bugs/release-0.7-undoes-a-handover.md). |
 | If the standbys had changed places, the other one's succession would give one epoch two owners. No watch shows a handover. | It passes over whoever is ahead when it lands. That relay is then a former owner at the epoch that its succession gives it, so changes wait for it, whichever was stored first. |
 
 A handover that no longer fits its record alters nothing, and the next write deletes it. `Get` reads handovers too, since a failover's dial is now answered by it. A second write follows in the background, so that the watches show the move.

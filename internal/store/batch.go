@@ -203,7 +203,7 @@ func (s *Store) playRound(ctx context.Context, b *batch, e edit) (results []Resu
 		case err == nil && len(writes) > 0:
 			swap := r.swap(b.readAt, from.guards, writes)
 			if e.promotes && !from.handedOver && changed.Owner != from.Owner {
-				swap.Failure = slices.Insert(swap.Failure, 0, handoverOp(from.Room, changed))
+				swap.Failure = slices.Insert(swap.Failure, 0, s.handoverOp(from.Room, changed))
 			}
 			if space -= proto.Size(swap); space < 0 && len(swaps) > 0 {
 				postponed = append(postponed, r)

@@ -125,6 +125,10 @@ func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []
 		return room.Room{}, nil, ErrNotFound
 	}
 	before, id := from.Room, from.ID
+	refused := before
+	if from.uncertain {
+		refused.Revision = 0 // so that no relay serves it
+	}
 	after := before.Clone()
 	after.Outbox.On = after.Outbox.On || s.delivered != nil
 	after.Outbox.LessonReports = after.Outbox.On
@@ -137,25 +141,25 @@ func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []
 		writes, failure := missingOps(after)
 		return room.Room{}, writes, cmp.Or(failure, err)
 	} else if err != nil {
-		return before, nil, err
+		return refused, nil, err
 	}
 	after.ID, after.Revision = id, before.Revision
 	if after.Epoch < before.Epoch {
-		return before, nil, fmt.Errorf("store: the epoch of room %s would go back", id)
+		return refused, nil, fmt.Errorf("store: the epoch of room %s would go back", id)
 	}
 	if err := after.Validate(); err != nil {
-		return before, nil, err
+		return refused, nil, err
 	}
 	if needs := after.Needs(); needs.Since > before.Needs().Since {
 		if err := s.Require(ctx, needs); err != nil {
-			return before, nil, err
+			return refused, nil, err
 		}
 	}
 	if e.deletes && from.exists && isSpent(after) && after.Attendance.Suspended == nil {
 		writes, err := deleteOps(after, from)
 		last, failure := s.trackDeletion(ctx, before)
 		if err := cmp.Or(err, failure); err != nil {
-			return before, nil, err
+			return refused, nil, err
 		}
 		after.Consult(nil)
 		return after, append(writes, last...), nil
@@ -165,7 +169,7 @@ func (s *Store) planEdit(ctx context.Context, e edit, from basis) (room.Room, []
 	after.Predecessor = ""
 	value, err := after.MarshalJSON()
 	if err := cmp.Or(err, evidenceFailed()); err != nil {
-		return before, nil, err
+		return refused, nil, err
 	}
 	if !e.upsert && !from.handedOver && !mends && len(overflow) == 0 { // not against the stored bytes, whose fields another program may order differently
 		plain := before

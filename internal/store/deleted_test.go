@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,7 +87,7 @@ func TestOnlyARoomInDoubtLeavesRemainsAndThoseGoInTime(t *testing.T) {
 	ctx := t.Context()
 	registerUpgraded(t, s, "n0")
 	must(t, s.RaiseVersion(ctx, compat.Newest))
-	for id, former := range map[string][]room.Former{"calm": nil, "moved": {{Relay: "n1"}}} {
+	for id, former := range map[string][]room.Former{"calm": nil, "moved": {{Relay: "n1"}}, "served": nil} {
 		patiently(t, func() (room.Room, error) {
 			return s.Upsert(ctx, id, func(r *room.Room) error {
 				r.Members, r.Owner, r.Former, r.Outbox.On = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "1"}}, "n0", former, true
@@ -97,6 +98,9 @@ func TestOnlyARoomInDoubtLeavesRemainsAndThoseGoInTime(t *testing.T) {
 		patiently(t, func() (room.Room, error) {
 			return s.Update(ctx, id, func(r *room.Room) error {
 				r.Observe(room.Presence{Hearing: room.Hearing{Watched: []room.Span{{Until: math.MaxInt64}}}}, time.Now())
+				if id != "served" {
+					r.Clients = nil
+				}
 				return nil
 			})
 		})
@@ -106,7 +110,7 @@ func TestOnlyARoomInDoubtLeavesRemainsAndThoseGoInTime(t *testing.T) {
 		s.SetAge(age)
 		must(t, s.Sweep(ctx))
 		left, err := raw.kv.Range(ctx, &pb.RangeRequest{Key: []byte("brightrelay/remains/"), RangeEnd: []byte("brightrelay/remains0")})
-		if err != nil || len(left.Kvs) != 1-i {
+		if err != nil || len(left.Kvs) != 2*(1-i) || strings.Contains(left.String(), "remains/calm") {
 			t.Errorf("after %v it has %v, %v", age, left, err)
 		}
 	}

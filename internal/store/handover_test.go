@@ -67,8 +67,8 @@ func TestATakeoverThatRacesChangesNeedsOneWrite(t *testing.T) {
 			t.Errorf("the heir has %+v, and a reader %+v", served, read)
 		}
 		record, err := e.raw.kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("brightrelay/rooms/" + id)})
-		if must(t, err); id == "before-any-succession" && record.Kvs[0].ModRevision != served.Revision {
-			t.Error("release 0.6 would ignore the handover")
+		if must(t, err); record.Kvs[0].ModRevision != served.Revision {
+			t.Errorf("%s: releases 0.6 and 0.7 would write over the handover", id)
 		}
 		next := patiently(t, func() (room.Room, error) { return e.UpdateFrom(t.Context(), changed, raiseBurst) })
 		if next.Tenure() != served.Tenure() || !next.IsFormer("deaf") || next.Budget == changed.Budget {
@@ -104,13 +104,44 @@ func TestChangesWaitForAStandbyWhoseSuccessionMeetsAHandover(t *testing.T) {
 		if succeedsFirst {
 			e.succeed(owner, "rival")
 		}
-		served, _ := e.takeOver(known, diesAfterOneWrite)
+		served, _ := e.takeOver(known, func(write int) error {
+			if succeedsFirst { // only the second write can make that handover certain
+				write--
+			}
+			return diesAfterOneWrite(write)
+		})
 		e.succeed(owner, "rival")
 		for _, r := range []room.Room{served, get(t, e.Store, owner), e.update(owner, raiseBurst)} {
 			if r.Owner != "heir" || r.Epoch <= swapped.Succeeded().Epoch || !r.IsFormer("rival") || !r.IsFormer(owner) {
 				t.Errorf("%+v has become %+v", swapped, r)
 			}
 		}
+	}
+}
+
+// Release 0.7 takes a handover that is newer than its record for a claim, and its next write keeps the old owner.
+func TestNobodyActsOnAHandoverThatRelease07WouldWriteOver(t *testing.T) {
+	e := newEstate(t)
+	known := e.running("a", "deaf", "heir")
+	e.update("a", raiseBurst)
+	e.succeed("another", "heir")
+	served, _ := e.takeOver(known, diesAfterOneWrite)
+	refused, _ := e.Update(t.Context(), "a", func(*room.Room) error { return room.ErrFull })
+	if read := get(t, e.Store, "a"); served.Owner != "" || read.Owner != "deaf" || refused.Revision != 0 {
+		t.Errorf("the heir has %+v, a reader %+v, and a refused change %+v", served, read, refused)
+	}
+	if next := e.update("a", raiseBurst); next.Owner != "heir" || !next.IsFormer("deaf") {
+		t.Errorf("a change has beaten the takeover again: %+v", next)
+	}
+}
+
+func TestATakeoverNeedsOneWriteInARoomThatIsOlderThanTheLastSuccession(t *testing.T) {
+	e := newEstate(t)
+	known := e.running("a", "deaf", "heir")
+	e.succeed("another", "heir")
+	e.update("a", raiseBurst)
+	if served, _ := e.takeOver(known, diesAfterOneWrite); served.Owner != "heir" {
+		t.Errorf("the heir has %+v", served)
 	}
 }
 

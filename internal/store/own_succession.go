@@ -25,6 +25,8 @@ const tablePause = time.Second
 type knownSuccessions struct {
 	table       atomic.Pointer[successionTable]
 	tableWanted chan struct{}
+	// last is the revision of the latest that this node has heard of.
+	last atomic.Int64
 	// noticed maps each succession that the relay's own watch has brought to its revision. So an heir's reads need no table.
 	noticed sync.Map
 }
@@ -66,7 +68,7 @@ func (s *Store) shareSuccessions(ctx context.Context, rooms []storedRoom) {
 // successionsOf gives at least those that apply to some records of one read.
 func (s *Store) successionsOf(ctx context.Context, read storedRoom, records iter.Seq[room.Room]) (*successions, error) {
 	last, known := read.lastSuccession.GetModRevision(), successionsIn(nil)
-	if last == 0 {
+	if raise(&s.successions.last, last); last == 0 {
 		return known, nil
 	}
 	if table := s.successions.table.Load(); table == nil || table.last < last {
@@ -130,6 +132,7 @@ func (k *knownSuccessions) notice(batch Batch[assignment]) {
 	for _, a := range batch.Put {
 		if a.succession.Heir != "" {
 			k.noticed.Store(a.succession, a.record.Revision)
+			raise(&k.last, a.record.Revision)
 		}
 	}
 }

@@ -42,6 +42,8 @@ type basis struct {
 	guards []*pb.Compare
 	// handedOver says that the record has a handover beside it, which may not fit.
 	handedOver bool
+	// uncertain says that the room has moved by one that a write has yet to make certain.
+	uncertain bool
 }
 
 // basisOf gives a missing room as a new one with its recent calls.
@@ -63,7 +65,8 @@ func (s *Store) basisOf(ctx context.Context, id string, stored storedRoom) (basi
 		}
 		return b, nil
 	}
-	b.Room, _ = handedOver(r, stored.handover)
+	b.Room, b.uncertain = withHandover(r, stored.handover)
+	b.uncertain = b.uncertain && stored.handover.ModRevision > r.Revision
 	return b, s.succeed(ctx, &b, r, stored)
 }
 
