@@ -17,6 +17,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/platform/fresh"
@@ -39,11 +40,14 @@ type admin struct {
 func (a *admin) hasKey() bool { return a.Keys != "" || a.APIKey != "" }
 
 func (a *admin) connect() error {
-	urls := strings.Split(strings.ReplaceAll(a.URL, " ", ""), ",")
+	urls := strings.Split(strings.Join(strings.Fields(a.URL), ""), ",")
 	if err := checkNodeURLs("--url", urls...); err != nil {
 		return err
 	}
-	key := a.APIKey
+	key := strings.TrimSpace(a.APIKey) // a secret's file ends in a newline
+	if key == "" && a.APIKey != "" || strings.ContainsFunc(key, unicode.IsControl) {
+		return errors.New("--api-key, or BRIGHTRELAY_API_KEY, must be one key on one line")
+	}
 	if !a.hasKey() {
 		return errors.New("give --keys DIR or --api-key, or set BRIGHTRELAY_KEYS or BRIGHTRELAY_API_KEY")
 	}

@@ -40,3 +40,13 @@ func TestKeysMayHoldOnlyTheReadOnlyKey(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAKeyMayEndInANewlineButMustBeOneLine(t *testing.T) {
+	a := &admin{URL: "http://127.0.0.1:1\n", APIKey: "key\n"}
+	if err := a.connect(); err != nil || a.client.Key != "key" {
+		t.Error(err)
+	}
+	if a.APIKey = "key\nother"; !strings.Contains(fmt.Sprint(a.connect()), "BRIGHTRELAY_API_KEY") {
+		t.Error(a.connect())
+	}
+}

@@ -34,9 +34,14 @@ func (s *Settings) BeforeResolve(ctx *kong.Context) error {
 	if err != nil {
 		return wrong("config", "%s: %w", path, err)
 	}
-	for key := range values {
-		if flags[key] == nil || key == "config" {
+	for key, value := range values {
+		switch flag := flags[key]; {
+		case flag == nil || key == "config":
 			return wrong("config", "%s: there is no setting %q", path, key)
+		case value.pairs && !strings.Contains(flag.PlaceHolder, "="):
+			return wrong("config", "%s: %q takes no `name: value` under it; check the indentation", path, key)
+		case value.several && !flag.IsSlice():
+			return wrong("config", "%s: %q takes one value, and no list", path, key)
 		}
 	}
 	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
@@ -45,7 +50,7 @@ func (s *Settings) BeforeResolve(ctx *kong.Context) error {
 		if !inFile || inEnvironment(flag) && !forCommands {
 			return nil, nil
 		}
-		return value, nil
+		return value.text, nil
 	}))
 	return nil
 }
@@ -60,7 +65,7 @@ func inEnvironment(flag *kong.Flag) bool {
 
 // parseSettings returns each value as it would stand on the command line. It
 // forgives tabs, since the file has too little structure for them to be ambiguous.
-func parseSettings(data []byte) (map[string]string, error) {
+func parseSettings(data []byte) (map[string]setting, error) {
 	text, err := textfile.Decode(data)
 	if err != nil {
 		return nil, err
@@ -73,29 +78,32 @@ func parseSettings(data []byte) (map[string]string, error) {
 	if err := yaml.Unmarshal([]byte(text), &parsed); err != nil {
 		return nil, err
 	}
-	values := map[string]string{}
+	values := map[string]setting{}
 	spellings := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(parsed)) {
 		name := strings.ReplaceAll(key, "_", "-")
 		if other, twice := spellings[name]; twice {
 			return nil, fmt.Errorf("%q and %q are the same setting; remove one", other, key)
 		}
-		if spellings[name] = key; parsed[key] != "" {
-			values[name] = string(parsed[key])
+		if spellings[name] = key; parsed[key].text != "" {
+			values[name] = parsed[key]
 		}
 	}
 	return values, nil
 }
 
 // setting is a YAML value as text. A list or a map is joined with commas.
-type setting string
+type setting struct {
+	text           string
+	several, pairs bool
+}
 
 func (s *setting) UnmarshalYAML(node ast.Node) error {
 	var parts []string
 	add := func(prefix string, item ast.Node) error {
-		var text setting
-		err := text.UnmarshalYAML(item)
-		parts = append(parts, prefix+string(text))
+		var inner setting
+		err := inner.UnmarshalYAML(item)
+		parts, s.several, s.pairs = append(parts, prefix+inner.text), s.several || inner.several, s.pairs || inner.pairs || prefix != ""
 		return err
 	}
 	var err error
@@ -114,6 +122,6 @@ func (s *setting) UnmarshalYAML(node ast.Node) error {
 	default:
 		err = fmt.Errorf("line %d: write a plain value or a list", node.GetToken().Position.Line)
 	}
-	*s = setting(strings.Join(parts, ","))
+	s.text, s.several = strings.Join(parts, ","), s.several || len(parts) > 1
 	return err
 }

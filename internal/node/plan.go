@@ -78,6 +78,9 @@ func trimmed(list []string) (entries []string) {
 }
 
 func (p *plan) checkValues() error {
+	if strings.Contains(p.DataDir, "://") {
+		return wrong("data-dir", "must be a directory on this machine; a bucket goes in --archive")
+	}
 	if err := room.ValidateID("--name", p.Name); err != nil {
 		return err
 	}

@@ -124,6 +124,10 @@ func TestAWrongSettingStopsTheStartAndIsNamed(t *testing.T) {
 		{`"capacty"`, []string{"--config", fileWith(t, "capacty: 5")}},
 		{"--capacity", []string{"--config", fileWith(t, "capacity: many")}},
 		{"--room-expiry", []string{"--config", fileWith(t, "room-expiry: 7")}},
+		{`"webhook-url"`, []string{"--config", fileWith(t, "webhook-url: [http://127.0.0.1:1/a, http://127.0.0.1:1/b]")}},
+		{`"region"`, []string{"--config", fileWith(t, "region:\n  webhook-url: http://127.0.0.1:1/")}},
+		{`"fast-path"`, []string{"--config", fileWith(t, "fast-path:\n  zone: a")}},
+		{"--data-dir", []string{"--data-dir", "s3://lessons/a"}},
 		{`"zone"`, []string{"--config", fileWith(t, "zone: a\nzone: b")}},
 	} {
 		settings, err := parse(slices.Concat(base, test.args)...)
@@ -161,7 +165,7 @@ func FuzzParseSettings(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		values, _ := parseSettings(data)
 		for key, value := range values {
-			if value == "" {
+			if value.text == "" {
 				t.Errorf("%q would override a default with nothing", key)
 			}
 		}
