@@ -31,3 +31,18 @@ func TestARefusalByAStoreThatAnswersIsCountedAndSaysWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeStartsAndReadsBesideAnEtcdThatRefusesEveryPut(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	first := external(t, (&front{}).serve(t, c))
+	storetest.AwaitReady(t, first)
+	if _, err := first.Upsert(t.Context(), "room", func(*room.Room) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	s := external(t, (&front{full: true}).serve(t, c))
+	storetest.AwaitReady(t, s)
+	if _, err := s.Get(t.Context(), "room"); err != nil {
+		t.Error(err)
+	}
+}

@@ -55,6 +55,8 @@ type front struct {
 	members atomic.Pointer[[]uint64]
 	// listings counts the lists that it has given.
 	listings atomic.Int64
+	// full refuses each transaction that has a put, as etcd does at its quota.
+	full bool
 	// cut refuses every call.
 	cut atomic.Bool
 	// refuseWatches is closed to let watches through. Nil lets them through too.
@@ -99,6 +101,9 @@ func (f *front) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespons
 }
 
 func (f *front) passOn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if f.full && slices.ContainsFunc(slices.Concat(request.Success, request.Failure), func(op *pb.RequestOp) bool { return op.GetRequestPut() != nil }) {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
 	isWrite := len(request.Compare) > 1 // every write compares the label, and only labelling compares nothing else
 	if isWrite && f.beforeWrite != nil {
 		if err := f.beforeWrite(request); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store/disk"
@@ -206,6 +207,13 @@ func (e *endpoint) askLabel(ctx context.Context) (*pb.TxnResponse, error) {
 	var refusal error
 	for {
 		response, err := pb.NewKVClient(e.conn).Txn(ctx, request)
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
+			// A full etcd refuses a put even in the branch that would not run. Deleting a label that is not there takes the same way, and no space.
+			read, failed := pb.NewKVClient(e.conn).Txn(ctx, &pb.TxnRequest{Compare: request.Compare, Success: []*pb.RequestOp{deleteOp(layout.Label)}, Failure: request.Failure})
+			if failed == nil && !read.Succeeded {
+				return read, nil
+			}
+		}
 		if err == nil {
 			return response, nil
 		}
