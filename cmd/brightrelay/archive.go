@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/recording"
+	"github.com/brightbay/brightrelay/internal/egress/report"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -58,7 +59,7 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 	progress := rate.Sometimes{Interval: 10 * time.Second}
 	progress.Do(func() {})
 	move := archive.Move{
-		Names: all.Names, Only: room.HolderKind(m.Only), Erased: recording.Erased,
+		Names: all.Names, Only: room.HolderKind(m.Only), Filters: []archive.FilterOf{recording.Filter, report.Filter},
 		Rename: func(replaces string, next room.ArchiveName) error {
 			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (any, error) {
 				return nil, api.MoveArchive(ctx, replaces, next)
@@ -67,6 +68,15 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 		},
 		Hold: func(h room.Holder) error {
 			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (room.Work, error) { return api.Work(ctx, h) })
+			return err
+		},
+		Forget: func(id string) error {
+			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (any, error) {
+				if err := api.ForgetHolder(ctx, id, ""); apiclient.CodeOf(err) != apiclient.CodeNotFound {
+					return nil, err
+				}
+				return nil, nil
+			})
 			return err
 		},
 		Switched: func(kind room.HolderKind) {

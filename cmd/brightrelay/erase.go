@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
@@ -22,13 +23,16 @@ import (
 type eraseRecordings struct {
 	Admin   admin   `embed:"" set:"wait=1m"`
 	Archive string  `env:"BRIGHTRELAY_ARCHIVE" placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX. Default: the cluster's setting of this name."`
-	Room    string  `arg:""`
+	Room    string  `arg:"" optional:""`
 	Lesson  *string `placeholder:"ID" help:"Erase only this lesson."`
 	Member  *string `placeholder:"ID" help:"Erase only this member. The others keep their tracks and reports."`
+	Again   bool    `help:"Erase nothing new: apply every erasure that the archive has a note of again. Give no room."`
 }
 
 func (c *eraseRecordings) Run() error {
-	if err := room.ValidateID("room", c.Room); err != nil {
+	if c.Again {
+		return c.sweep()
+	} else if err := room.ValidateID("room", c.Room); err != nil {
 		return err
 	} else if !c.Admin.hasKey() {
 		return c.eraseArchiveAlone()
@@ -162,4 +166,48 @@ func (c *eraseRecordings) eraseArchiveAlone() error {
 	fmt.Fprintln(os.Stderr, "This did not reach recorders' spools, relays' memory and disks, or any other archive. What they have of the room may still arrive here. "+
 		"To erase there too, give --url and --keys.")
 	return nil
+}
+
+func (c *eraseRecordings) sweep() error {
+	if c.Room != "" || c.Lesson != nil || c.Member != nil {
+		return errors.New("--again is for the whole archive: give no room, lesson or member")
+	}
+	location := c.Archive
+	if location == "" && c.Admin.hasKey() {
+		cluster, err := ask(&c.Admin, recordingSetup)
+		if err != nil {
+			return err
+		}
+		location = cluster.Archive
+	}
+	if location == "" {
+		return errors.New("give --archive")
+	}
+	a, err := archive.Open(location)
+	if err != nil {
+		return err
+	}
+	ctx, found := untilSignal(), &tellingRemovals{Archive: a}
+	if _, err := archive.Locate(ctx, a); err != nil { // or else an empty mount point would pass for sound
+		return err
+	}
+	if err := archive.Worse(recording.Sweep(ctx, found), report.Sweep(ctx, found)); err != nil {
+		return fmt.Errorf("the archive may still have what was erased, so repeat this: %w", err)
+	}
+	fmt.Printf("%s has nothing that its erasures cover. %d files were removed or rewritten.\n", location, found.files.Load())
+	return nil
+}
+
+// tellingRemovals prints the name of each file or folder that was there.
+type tellingRemovals struct {
+	archive.Archive
+	files atomic.Int64
+}
+
+func (t *tellingRemovals) Remove(ctx context.Context, name string) (int, error) {
+	count, err := t.Archive.Remove(ctx, name)
+	if t.files.Add(int64(count)); count > 0 && err == nil {
+		fmt.Println(name)
+	}
+	return count, err
 }

@@ -221,3 +221,17 @@ func TestEraseSaysSoIfAnIDHadNoRecording(t *testing.T) {
 		}
 	}
 }
+
+func TestEraseAgainRemovesWhatWasCopiedBackAndRefusesAnEmptyMountPoint(t *testing.T) {
+	dir := t.TempDir()
+	c, again := newErasable(t, dir), &eraseRecordings{Archive: dir, Again: true}
+	if err := again.Run(); err == nil {
+		t.Error("an empty directory passes for an archive")
+	}
+	c.use(dir)
+	c.erase("", "")
+	c.use(dir)
+	if err := again.Run(); err != nil || hasSession(dir) {
+		t.Errorf("it gives %v, and the session is there: %t", err, hasSession(dir))
+	}
+}

@@ -93,7 +93,7 @@ func (s *server) lessonOf(l room.Lesson) apiclient.Lesson {
 	if !l.Running {
 		shown.Ended = l.Until.Time()
 	}
-	if location := cmp.Or(s.recordingsName().Location, archive.FullLocation(s.Archive)); location != "" && slices.ContainsFunc(l.Stays, func(s room.Stay) bool { return s.Recorded }) {
+	if location := cmp.Or(archive.LocationOf(s.recordingsName().Location), archive.FullLocation(s.Archive)); location != "" && slices.ContainsFunc(l.Stays, func(s room.Stay) bool { return s.Recorded }) {
 		shown.Recording = strings.TrimSuffix(location, "/") + "/" + archive.RoomFolder(l.ID.Room) + "recordings/"
 	}
 	return shown

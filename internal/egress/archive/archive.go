@@ -40,9 +40,17 @@ type File struct {
 // Open takes a directory that exists, or s3://BUCKET/PREFIX.
 func Open(location string) (Archive, error) {
 	if isBucket(location) {
-		return openBucket(location)
+		return orNil(openBucket(location))
 	}
-	return openDirectory(location)
+	return orNil(openDirectory(location))
+}
+
+// orNil keeps a nil pointer from passing for an archive.
+func orNil(a Archive, err error) (Archive, error) {
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
 }
 
 func isBucket(location string) bool { return strings.Contains(location, "://") }

@@ -14,17 +14,21 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/platform/fresh"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 )
 
 const (
 	// bucketTries rides out a dropped connection, and leaves an outage to the Spool or the user.
 	bucketTries = 3
+	// A write that meets another of the same name is tried again, after ever longer pauses.
+	conflictTries, conflictPause = 6, 50 * time.Millisecond
 	// removeRounds bounds the removal of a folder whose listings leave files out.
 	removeRounds     = 20
 	endpointVariable = "AWS_ENDPOINT_URL"
@@ -35,19 +39,35 @@ type bucket struct {
 	location, name, prefix string
 }
 
+// variable drops the space around its value, such as the newline that ends a secret's file.
+func variable(name string) string { return strings.TrimSpace(os.Getenv(name)) }
+
 // ServerOf is where this process finds a bucket. A directory has none.
 func ServerOf(location string) string {
 	if !isBucket(location) {
 		return ""
 	}
-	return strings.TrimSuffix(cmp.Or(os.Getenv(endpointVariable), "https://s3.amazonaws.com"), "/")
+	return strings.TrimSuffix(cmp.Or(variable(endpointVariable), "https://s3.amazonaws.com"), "/")
+}
+
+// LocationOf undoes PlaceOf.
+func LocationOf(place string) string {
+	if at := strings.LastIndex(place, " at http"); at >= 0 && isBucket(place[:at]) {
+		return place[:at]
+	}
+	return place
 }
 
 // bucketKeys come only from where the environment says. A file is read for each request, so that temporary keys can be renewed.
 func bucketKeys() (*credentials.Credentials, error) {
-	id, secret, file := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	id, secret, file := variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY"), variable("AWS_SHARED_CREDENTIALS_FILE")
 	if id != "" && secret != "" {
-		return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
+		for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"} {
+			if strings.ContainsFunc(variable(name), unicode.IsControl) {
+				return nil, fmt.Errorf("%s must be one line of text", name)
+			}
+		}
+		return credentials.NewStaticV4(id, secret, variable("AWS_SESSION_TOKEN")), nil
 	}
 	if file == "" {
 		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
@@ -82,7 +102,7 @@ func openBucket(location string) (*bucket, error) {
 		transport.TLSClientConfig.RootCAs = nil // it has read SSL_CERT_FILE for good
 	}
 	client, err := minio.New(server.Host, &minio.Options{
-		Creds: keys, Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: fresh.NewTransport(transport, nil), MaxRetries: bucketTries,
+		Creds: keys, Secure: secure, Region: variable("AWS_REGION"), Transport: fresh.NewTransport(transport, nil), MaxRetries: bucketTries,
 	})
 	return &bucket{client: client, location: location, name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, err
 }
@@ -106,8 +126,13 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	// The MD5 guards the bytes, and a bucket with Object Lock demands it.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.failure(name, err)
+	for try := 1; ; try++ {
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		// Amazon answers so while another request changes the same key. Only a repeat says who has won.
+		if minio.ToErrorResponse(err).Code != "ConditionalRequestConflict" || try == conflictTries || !wait.Sleep(ctx, time.Duration(try)*conflictPause) {
+			return b.failure(name, err)
+		}
+	}
 }
 
 func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
@@ -198,16 +223,35 @@ func (b *bucket) Remove(ctx context.Context, name string) (removed int, err erro
 	return removed, b.failure(name, errors.New("the server still lists files that were to be removed"))
 }
 
+// removeVersions leaves the delete markers until all other versions have gone, since a file that is refused would come back into view.
 func (b *bucket) removeVersions(ctx context.Context, name string, versions []minio.ObjectInfo) error {
+	var files, markers []minio.ObjectInfo
+	hidden := map[string]bool{}
+	for _, o := range versions {
+		if o.IsDeleteMarker {
+			markers, hidden[o.Key] = append(markers, o), hidden[o.Key] || o.IsLatest
+		} else {
+			files = append(files, o)
+		}
+	}
+	refused, refusal, err := b.removeEach(ctx, files)
+	if err == nil && refusal == nil {
+		_, refusal, err = b.removeEach(ctx, markers)
+	} else if err == nil && b.locksFiles(ctx) {
+		err = cmp.Or(b.hide(ctx, slices.DeleteFunc(refused, func(key string) bool { return hidden[key] })), ErrLocked)
+	}
+	return b.failure(name, cmp.Or(err, refusal))
+}
+
+// removeEach returns the keys that the server has refused and why, apart from any other failure.
+func (b *bucket) removeEach(ctx context.Context, versions []minio.ObjectInfo) (refused []string, refusal, err error) {
 	if len(versions) == 0 {
-		return nil
+		return nil, nil, nil
 	}
 	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(versions), minio.RemoveObjectsOptions{})
 	if err != nil {
-		return b.failure(name, err)
+		return nil, nil, err
 	}
-	var refused []string
-	var refusal error
 	for result := range results {
 		// These are the codes of Amazon's and of MinIO's Object Lock.
 		if code := minio.ToErrorResponse(result.Err).Code; code == minio.AccessDenied || code == "InvalidRequest" {
@@ -216,10 +260,7 @@ func (b *bucket) removeVersions(ctx context.Context, name string, versions []min
 			err = cmp.Or(err, result.Err)
 		}
 	}
-	if err = cmp.Or(err, ctx.Err()); err == nil && refusal != nil && b.locksFiles(ctx) {
-		err = cmp.Or(b.hide(ctx, refused), ErrLocked)
-	}
-	return b.failure(name, cmp.Or(err, refusal))
+	return refused, refusal, cmp.Or(err, ctx.Err())
 }
 
 func (b *bucket) locksFiles(ctx context.Context) bool {

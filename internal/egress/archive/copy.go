@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ type Copied struct {
 type copier struct {
 	from, to lister
 	progress func(Copied)
-	erased   func(context.Context, Archive, string) (bool, error)
+	filterOf FilterOf
 	// withJobs is false for a former archive. Its jobs may be another cluster's, whose numbers would void this one's recordings.
 	withJobs bool
 	workers  *errgroup.Group
@@ -133,17 +134,13 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 		for _, file := range there {
 			sizes[file.Name] = file.Size
 		}
-		if len(there) == 0 && c.erased != nil {
-			if erased, err := c.erased(ctx, c.to, folder); err != nil || erased {
-				return err
-			}
-		}
 	}
+	filter := sync.OnceValues(func() (Filter, error) { return c.filterOf(ctx, c.to, folder) })
 	for _, file := range files {
 		if size, has := sizes[file.Name]; has && size == file.Size {
 			c.count(0, 0)
 		} else {
-			c.do(stop, func() error { return c.copyFile(ctx, file.Name) })
+			c.do(stop, func() error { return c.copyFile(ctx, file.Name, filter, sizes) })
 		}
 	}
 	for _, inner := range slices.DeleteFunc(folders, isLocal) {
@@ -152,13 +149,26 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 	return unlisted
 }
 
-func (c *copier) copyFile(ctx context.Context, name string) error {
-	if err := ctx.Err(); err != nil {
+// copyFile writes what the target's erasures leave of a file. There has the sizes of those that its folder had.
+func (c *copier) copyFile(ctx context.Context, original string, filterOf func() (Filter, error), there map[string]int64) error {
+	filter, err := filterOf()
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	data, err := c.from.Read(ctx, name)
+	read := func() ([]byte, error) { return c.from.Read(ctx, original) }
+	var data []byte
+	name := original
+	if filter == nil {
+		data, err = read()
+	} else {
+		name, data, err = filter(original, read)
+	}
 	if err != nil {
 		return unlessMissing(err) // it has just expired, or been erased
+	}
+	if _, has := there[name]; name == "" || name != original && has {
+		c.count(0, 0)
+		return nil
 	}
 	if err := Ensure(ctx, c.to, name, data); err != nil {
 		return err
@@ -166,7 +176,7 @@ func (c *copier) copyFile(ctx context.Context, name string) error {
 	switch again, err := c.to.Read(ctx, name); {
 	case err != nil:
 		return fmt.Errorf("the copy cannot be read back: %w", err)
-	case !bytes.Equal(again, data):
+	case name == original && !bytes.Equal(again, data): // or else an erasure has just written its own edition
 		return fmt.Errorf("%s differs in the two archives: move the wrong one out of its archive", name)
 	}
 	c.count(1, len(data))

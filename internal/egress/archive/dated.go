@@ -23,7 +23,7 @@ func DateOfNote(name string) (at time.Time, ok bool) {
 
 // datedNotes reads those that releases up to 0.6 named by their time, and returns the latest, or zero.
 // The two differ if the archive's clock has been set back since. Files that waited in a spool kept their dates, so they go by the second.
-func datedNotes(files []File) (byNow, byThen time.Time) {
+func datedNotes(files []File) (byNow, byThen time.Time, misdated bool) {
 	for _, note := range files {
 		at, isDated := DateOfNote(note.Name)
 		if !isDated || strings.HasSuffix(note.Name, witnessSuffix) {
@@ -37,7 +37,7 @@ func datedNotes(files []File) (byNow, byThen time.Time) {
 		raise := func(last *time.Time, existed time.Time) {
 			counts := at
 			if (witness >= 0 || time.Until(at) > mostAhead) && at.Sub(existed) > mostAhead {
-				counts = existed.Add(time.Second) // a bucket counts whole seconds
+				counts, misdated = existed.Add(time.Second), true // a bucket counts whole seconds
 			}
 			if counts.After(*last) {
 				*last = counts
@@ -46,5 +46,5 @@ func datedNotes(files []File) (byNow, byThen time.Time) {
 		raise(&byNow, seen)
 		raise(&byThen, note.Made)
 	}
-	return byNow, byThen
+	return byNow, byThen, misdated
 }

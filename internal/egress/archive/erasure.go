@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -34,28 +37,50 @@ func isJobNote(name string) bool {
 // Notes are one room's.
 type Notes struct {
 	Jobs room.Jobs
-	// Sessions names the folders of recordings, or the lessons of reports, that were in progress when the archive alone was erased.
+	// Sessions names the recordings' folders and the lessons that may have had more elsewhere when the archive alone was erased.
 	Sessions []string
+	// Made has the time of each of those notes.
+	Made []time.Time
 	// Dated and DatedThen are from earlier releases, and void only their files: see datedNotes.
 	Dated, DatedThen time.Time
+	// Misdated says that one of those was named by a clock that was ahead.
+	Misdated bool
 }
 
 // Read lists a room's.
 func (n NoteFolder) Read(ctx context.Context, a Archive, id string) (notes Notes, err error) {
 	files, err := a.Files(ctx, n.Of(id))
 	for _, file := range files {
-		j, name := room.Job{Room: id}, path.Base(file.Name)
+		j, name := room.Job{Room: id, Asked: max(0, room.MillisOf(file.Made))}, path.Base(file.Name)
 		name, period, _ := strings.Cut(name, periodMark)
 		_, _ = fmt.Sscanf(period, "%d-%d", &j.From, &j.Until) // or else it has none
 		if session, is := strings.CutPrefix(name, sessionNote); is {
-			notes.Sessions = append(notes.Sessions, session)
+			notes.Sessions, notes.Made = append(notes.Sessions, session), append(notes.Made, file.Made)
 		} else if fields, _ := fmt.Sscanf(name, "job-%d-%d%s", &j.Number, &j.Lesson, &j.Member); fields >= 2 {
 			notes.Jobs = append(notes.Jobs, j)
 		}
 	}
-	notes.Dated, notes.DatedThen = datedNotes(files)
+	notes.Dated, notes.DatedThen, notes.Misdated = datedNotes(files)
 	return notes, err
 }
+
+// Rooms returns those that have any.
+func (n NoteFolder) Rooms(ctx context.Context, a Archive) (map[string]bool, error) {
+	folders, err := a.Folders(ctx, string(n))
+	rooms := map[string]bool{}
+	for _, folder := range folders {
+		if name := path.Base(folder); name[0] != '.' {
+			rooms[Unescape(name)] = true
+		}
+	}
+	return rooms, err
+}
+
+// Filter returns what erasures leave of a file: no name, the file itself, or less under another name. It calls read only if anything may be left.
+type Filter func(name string, read func() ([]byte, error)) (left string, data []byte, err error)
+
+// FilterOf reads an archive's notes for one folder. It returns nil for one that is not of its kind.
+type FilterOf func(ctx context.Context, a Archive, folder string) (Filter, error)
 
 // Apply leaves the note of a job, and then erases.
 func (n NoteFolder) Apply(ctx context.Context, a Archive, j room.Job, erase func() error) error {
@@ -90,6 +115,42 @@ func UnlessLocked(err error) error {
 		return nil
 	}
 	return err
+}
+
+// Removals runs some at a time. One that fails stops no other.
+type Removals struct {
+	group errgroup.Group
+	once  sync.Once
+	mu    sync.Mutex
+	err   error
+}
+
+// Go waits for a turn.
+func (r *Removals) Go(remove func() error) {
+	r.once.Do(func() { r.group.SetLimit(drainers) })
+	r.group.Go(func() error {
+		err := remove()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.err = Worse(r.err, err)
+		return nil
+	})
+}
+
+// Wait returns the worst failure.
+func (r *Removals) Wait() error {
+	_ = r.group.Wait() // each has noted its own
+	return r.err
+}
+
+// Worse returns the first failure. ErrLocked counts only if there is no other, since it says that all is hidden.
+func Worse(errs ...error) error {
+	for _, err := range errs {
+		if UnlessLocked(err) != nil {
+			return err
+		}
+	}
+	return cmp.Or(errs...)
 }
 
 // Void removes a file that came after its erasure. One that is locked must not hold up what follows it.

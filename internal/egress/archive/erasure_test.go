@@ -24,6 +24,7 @@ func TestANoteHasItsJobAndNoMembersID(t *testing.T) {
 	for i, j := range []room.Job{{}, {Lesson: 77}, {Member: "1_0"}, {Lesson: 77, Member: "ann@school"}} {
 		j.Number, j.Room = 1<<45, fmt.Sprint("a:", i)
 		check(t, ReportNotes.Apply(t.Context(), a, j, func() error { return nil }))
+		j.Asked = room.MillisOf(must(a.Files(t.Context(), ReportNotes.Of(j.Room)))[0].Made)
 		if got := must(ReportNotes.Read(t.Context(), a, j.Room)); !reflect.DeepEqual(got, Notes{Jobs: room.Jobs{j.Aliased()}}) {
 			t.Errorf("%+v is read as %+v", j, got)
 		}
@@ -45,7 +46,7 @@ func TestADatedNoteThatWasAheadCountsFromWhenItWasThere(t *testing.T) {
 		"before a set-back":   {[]File{note(made), witness(note(made), made.Add(-time.Hour))}, after.Add(-time.Hour), made},
 		"no such note at all": {[]File{{Name: "erased/a/job-12-0"}}, time.Time{}, time.Time{}},
 	} {
-		if byNow, byThen := datedNotes(c.files); !byNow.Equal(c.byNow) || !byThen.Equal(c.byThen) {
+		if byNow, byThen, _ := datedNotes(c.files); !byNow.Equal(c.byNow) || !byThen.Equal(c.byThen) {
 			t.Errorf("%s: it counts from %v, and for a spool from %v", name, byNow, byThen)
 		}
 	}

@@ -28,11 +28,13 @@ type Move struct {
 	Rename func(replaces string, next room.ArchiveName) error
 	// Hold lists a holder, as Registry.Work does.
 	Hold func(room.Holder) error
+	// Forget is store.Store.ForgetHolder.
+	Forget func(id string) error
 	// Switched is told of each kind that TO has just become the archive of.
 	Switched func(room.HolderKind)
 	Progress func(Copied)
-	// Erased, unless nil, reports whether an archive's notes void a whole folder, which is then not copied there.
-	Erased func(ctx context.Context, a Archive, folder string) (bool, error)
+	// Filters has one for each kind of file.
+	Filters []FilterOf
 }
 
 func (m Move) names() []room.ArchiveName {
@@ -125,7 +127,7 @@ func withPlace(copied []string, place Place) []string {
 
 // Copy copies what TO lacks. Where FROM is the cluster's archive, it then names TO, and copies again what came meanwhile.
 // If TO is that already, it only copies.
-func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied, error) {
+func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (_ Copied, err error) {
 	from, err := openSide(ctx, fromLocation)
 	to, failed := openSide(ctx, toLocation)
 	if err := cmp.Or(err, failed); err != nil {
@@ -142,7 +144,14 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied
 		return Copied{}, err
 	}
 	switches := slices.ContainsFunc(names, from.has)
-	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, erased: m.Erased, withJobs: switches}
+	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, filterOf: m.filterOf, withJobs: switches}
+	for _, name := range names {
+		id, unlisted := m.enlist(ctx, name, from, target)
+		if unlisted != nil {
+			return c.copied, unlisted
+		}
+		defer func() { err = errors.Join(err, m.Forget(id)) }()
+	}
 	if switches {
 		if err := m.hold(ctx, from, target, names); err != nil {
 			return c.copied, err
@@ -177,6 +186,36 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (Copied
 	return c.copied, errors.Join(err, failed)
 }
 
+func (m Move) filterOf(ctx context.Context, a Archive, folder string) (Filter, error) {
+	for _, of := range m.Filters {
+		if filter, err := of(ctx, a, folder); filter != nil || err != nil {
+			return filter, err
+		}
+	}
+	return nil, nil
+}
+
+func notesOf(kind room.HolderKind) NoteFolder {
+	return map[room.HolderKind]NoteFolder{room.ReportsArchive: ReportNotes, room.RecordingsArchive: RecordingNotes}[kind]
+}
+
+// enlist makes the move itself a holder, as a disk is whose files are on their way. It may write what a job voids that the target has no note of yet,
+// so such jobs wait for it, even if it is killed. When it is forgotten, the archive applies them again.
+func (m Move) enlist(ctx context.Context, name room.ArchiveName, from side, target Place) (id string, err error) {
+	noted, err := notesOf(name.Kind).cursor(ctx, target.Archive)
+	if err == nil && from.has(name) { // whose files are past those
+		var own room.JobNumber
+		own, err = notesOf(name.Kind).cursor(ctx, from.lister)
+		noted = max(noted, own)
+	}
+	if err != nil {
+		return "", err
+	}
+	kind := map[room.HolderKind]room.HolderKind{room.ReportsArchive: room.RelayDisk, room.RecordingsArchive: room.RecorderSpool}[name.Kind]
+	id = "move-" + name.Kind.HolderID(target.ID)
+	return id, m.Hold(room.Holder{ID: id, Kind: kind, Place: "the `archive move` to " + target.Location, Cursor: noted})
+}
+
 // hold lists the target before it gets a file, so that no erasure is done while the copy has what it took.
 // Until the switch it counts as copied, or else reports would name it as missing. It updates the names.
 func (m Move) hold(ctx context.Context, from side, target Place, names []room.ArchiveName) error {
@@ -184,8 +223,7 @@ func (m Move) hold(ctx context.Context, from side, target Place, names []room.Ar
 		if !from.has(name) {
 			continue
 		}
-		notes := map[room.HolderKind]NoteFolder{room.ReportsArchive: ReportNotes, room.RecordingsArchive: RecordingNotes}[name.Kind]
-		cursor, err := notes.cursor(ctx, from.lister)
+		cursor, err := notesOf(name.Kind).cursor(ctx, from.lister)
 		if err != nil {
 			return err
 		}

@@ -14,17 +14,18 @@ import (
 
 // mover stands in for a store whose two kinds begin in one archive, which has a file of each.
 type mover struct {
-	t       *testing.T
-	first   string
-	names   []room.ArchiveName
-	holders []room.Holder
+	t        *testing.T
+	first    string
+	names    []room.ArchiveName
+	holders  []room.Holder
+	progress func()
 }
 
 const aReport, aRecording = "reports/2030-01-01/0/a/1", "rooms/a/1"
 
 func withMover(t *testing.T, test func(*testing.T, *mover)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &mover{t: t, first: t.TempDir()}
+		m := &mover{t: t, first: t.TempDir(), progress: func() {}}
 		a := must(Open(m.first))
 		for _, kind := range room.ArchiveKinds {
 			m.names = append(m.names, room.ArchiveName{Kind: kind, ID: must(mark(t.Context(), a))[0], Location: m.first})
@@ -36,8 +37,12 @@ func withMover(t *testing.T, test func(*testing.T, *mover)) {
 
 func (m *mover) move(from, to string, only room.HolderKind) error {
 	_, err := Move{
-		Names: slices.Clone(m.names), Only: only, Switched: func(room.HolderKind) {}, Progress: func(Copied) {},
+		Names: slices.Clone(m.names), Only: only, Switched: func(room.HolderKind) {}, Progress: func(Copied) { m.progress() },
 		Hold: func(h room.Holder) error { m.holders = append(m.holders, h); return nil },
+		Forget: func(id string) error {
+			m.holders = slices.DeleteFunc(m.holders, func(h room.Holder) bool { return h.ID == id })
+			return nil
+		},
 		Rename: func(_ string, next room.ArchiveName) error {
 			m.names[slices.Index(room.ArchiveKinds, next.Kind)] = next
 			return nil
@@ -128,4 +133,24 @@ func TestACopyByHardLinksIsAnotherPlace(t *testing.T) {
 			t.Error("both have the place", one)
 		}
 	})
+}
+
+func TestAMoveIsAHolderForAsLongAsItCopies(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		withMover(t, func(t *testing.T, m *mover) {
+			former := t.TempDir()
+			check(t, errors.Join(must(Open(former)).Create(t.Context(), "rooms/b/1", nil), RecordingNotes.SetCursor(t.Context(), must(Open(m.first)), 7)))
+			if fails {
+				check(t, os.Symlink("nowhere", filepath.Join(former, Rooms, "c")))
+			}
+			var copying []room.Holder
+			m.progress = func() { copying = slices.Clone(m.holders) }
+			if err := m.move(former, m.first, ""); (err != nil) != fails {
+				t.Fatal("it gave", err)
+			}
+			if len(copying) != 2 || copying[0].Kind != room.RelayDisk || copying[1].Kind != room.RecorderSpool || copying[1].Cursor != 7 || len(m.holders) > 0 {
+				t.Errorf("the holders were %+v, and are %+v", copying, m.holders)
+			}
+		})
+	}
 }

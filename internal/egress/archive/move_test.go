@@ -55,7 +55,7 @@ func (n *namer) checkAll() {
 }
 
 func (n *namer) move() Move {
-	return Move{Names: []room.ArchiveName{n.name}, Switched: func(room.HolderKind) {}, Progress: func(Copied) {}, Hold: func(room.Holder) error { return nil }, Rename: func(replaces string, next room.ArchiveName) error {
+	return Move{Names: []room.ArchiveName{n.name}, Switched: func(room.HolderKind) {}, Progress: func(Copied) {}, Hold: func(room.Holder) error { return nil }, Forget: func(string) error { return nil }, Rename: func(replaces string, next room.ArchiveName) error {
 		if n.onRename != nil {
 			if err := n.onRename(next); err != nil {
 				return err

@@ -42,7 +42,7 @@ type Label struct {
 
 // PlaceOf adds a bucket's server to its location.
 func PlaceOf(location string) string {
-	if server := os.Getenv(endpointVariable); server != "" && isBucket(location) {
+	if server := variable(endpointVariable); server != "" && isBucket(location) {
 		return location + " at " + strings.TrimSuffix(server, "/")
 	}
 	return location

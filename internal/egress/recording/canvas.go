@@ -135,6 +135,8 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 		err := cmp.Or(<-d.fed, ctx.Err())
 		if d.cancel(); err != nil {
 			return err
+		} else if failed != nil && !d.blamesInput() {
+			return fmt.Errorf("decoding the %s of %q: %w", t.Source, t.Member, failed)
 		} else if failed != nil {
 			t.shown = false
 			c.Undecodable(fmt.Errorf("the %s of %q from %v on: %w", t.Source, t.Member, time.Duration(timeOf(n))*time.Millisecond, failed))

@@ -65,7 +65,9 @@ func (r Recording) For(member string, tutors ...string) (Cut, error) {
 // teaching returns when a member is known to have been a tutor: a recorder had that on its roster, and none had another role.
 // Nothing is known in a fault, since the role may have changed in it.
 func (r Recording) teaching(member string, unlessNoted bool) []Span {
-	spans := r.spansWhere(func(p person) bool { return p.Member == member && (p.Role == room.Tutor || p.Role == "" && unlessNoted) })
+	spans := r.spansWhere(func(p person) bool {
+		return p.Member == member && (p.Role == room.Tutor || p.Role == "" && unlessNoted)
+	})
 	for _, other := range r.spansWhere(func(p person) bool { return p.Member == member && p.Role != room.Tutor && p.Role != "" }) {
 		var rest []Span
 		for _, span := range spans {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -40,7 +42,7 @@ func (c *canvas) decode(ctx context.Context, t *tile) (*decoder, error) {
 		scaler = "bicubic"
 	}
 	d.process = c.ffmpeg(ctx, strings.Fields(fmt.Sprintf("-copyts -threads %[5]d -filter_threads 1 -probesize 32 -f webm -i pipe:0 -vf "+
-		"scale=%[2]d:%[3]d:force_original_aspect_ratio=decrease:force_divisible_by=2:flags=%[6]s,pad=%[2]d:%[3]d:-1:-1,"+
+		"scale=%[2]d:%[3]d:force_original_aspect_ratio=decrease:force_divisible_by=2:out_color_matrix=bt601:out_range=tv:flags=%[6]s,pad=%[2]d:%[3]d:-1:-1,"+
 		"tpad=stop_mode=clone:stop=1,fps=%[1]d:start_time=%[4]f:eof_action=pass -pix_fmt yuv420p -threads 1 -avioflags direct -f rawvideo pipe:1",
 		framesPerSecond, size.X, size.Y, 1.0/framesPerSecond, threads, scaler))...)
 	input, err := d.StdinPipe()
@@ -101,6 +103,15 @@ func (d *decoder) read(ctx context.Context, output io.Reader, size int) {
 		}
 		d.pictures <- picture
 	}
+}
+
+// shortage is what ffmpeg logs if the machine lacks memory, threads or files.
+var shortage = regexp.MustCompile(`Cannot allocate memory|Resource temporarily unavailable|Too many open files`)
+
+// blamesInput reports whether a decoder that has failed would do so again. One that was killed or could not run says nothing of its video.
+func (d *decoder) blamesInput() bool {
+	const killed, unrunnable, missing, interrupted, forced = -1, 126, 127, 255, 123 // the last two are ffmpeg's own, after signals
+	return !slices.Contains([]int{killed, unrunnable, missing, interrupted, forced}, d.ProcessState.ExitCode()) && !shortage.Match(d.log)
 }
 
 // stop ends a decoder early, if there is one. It fails if the archive did, and so cut the piece short.

@@ -23,29 +23,54 @@ func (f folder) stamp() room.Stamp {
 	return room.Stamp{Room: f.room, Lesson: room.Millis(f.lesson), Erasure: f.erasure, Began: room.Millis(f.began)}
 }
 
-// voiding returns the jobs that void a folder. If the archive alone was erased while it was written, one stands for that.
+// clearedNote says that the archive alone was erased of the lessons up to one, as far as their sessions began before a time.
+const clearedNote = "lessons-%d-%d"
+
+// clearedUntil returns that time for the folder's lesson, or zero.
+func (f folder) clearedUntil(notes archive.Notes) (cleared int64) {
+	for _, note := range notes.Sessions {
+		var last, until int64
+		if _, err := fmt.Sscanf(note, clearedNote, &last, &until); err == nil && cmp.Or(f.lesson, f.start()) <= last {
+			cleared = max(cleared, until)
+		}
+	}
+	return cleared
+}
+
+// voiding returns the jobs that void a folder. If the archive alone was erased of it, one stands for that.
 func (f folder) voiding(notes archive.Notes) room.Jobs {
 	jobs := notes.Jobs.Voiding(f.stamp())
-	if slices.Contains(notes.Sessions, path.Base(f.name)) {
+	if slices.Contains(notes.Sessions, path.Base(f.name)) || f.began < f.clearedUntil(notes) {
 		jobs = append(jobs, room.Job{Room: f.room})
 	}
 	return jobs
 }
 
-// Erased reports whether an archive's notes take all of a session's folder, of one inside that, or of a link's video.
-func Erased(ctx context.Context, a archive.Archive, name string) (bool, error) {
-	if stamp, isVideo := videoStamp(name); isVideo {
-		notes, err := archive.RecordingNotes.Read(ctx, a, stamp.Room)
-		return len(notes.Jobs.Voiding(stamp)) > 0, err
+// Filter is for one folder of files that are on their way into an archive. A room with any erasure has its videos made again.
+func Filter(ctx context.Context, a archive.Archive, name string) (archive.Filter, error) {
+	id := archive.RoomOf(name)
+	f, isSession := folderOf(name)
+	if !isSession && !strings.HasPrefix(name, videosFolder(id)) {
+		return nil, nil
 	}
-	f, ok := folderOf(name)
-	if !ok {
-		return false, nil
-	}
-	notes, err := archive.RecordingNotes.Read(ctx, a, f.room)
+	notes, err := archive.RecordingNotes.Read(ctx, a, id)
+	jobs, dated := f.voiding(notes), f.datedAt(notes.Dated)
 	member, _, isTrack := strings.Cut(strings.TrimPrefix(name, f.name), "/")
-	jobs := f.voiding(notes)
-	return jobs.Whole() || isTrack && jobs.Take(archive.Unescape(member)), err
+	void := jobs.Whole() || isTrack && jobs.Take(archive.Unescape(member))
+	if !isSession {
+		void, jobs, dated = len(notes.Jobs)+len(notes.Sessions) > 0 || !notes.Dated.IsZero(), nil, 0
+	}
+	if notes.Misdated { // its copy seems to be of just now
+		dated = 0
+	}
+	return func(name string, read func() ([]byte, error)) (string, []byte, error) {
+		if void {
+			return "", nil, nil
+		}
+		data, err := read()
+		name, data = f.afterAll(name, data, jobs, dated)
+		return name, data, err
+	}, err
 }
 
 // Apply carries out a job in an archive.
@@ -56,20 +81,27 @@ func Apply(ctx context.Context, a archive.Archive, j room.Job) error {
 	return archive.RecordingNotes.Apply(ctx, a, j, func() error { return purge(ctx, a, j) })
 }
 
-// purge applies a job, and those that are noted, to its room's files in an archive or a spool.
+// purge applies a job, and those that are noted, to the files that it voids in an archive or a spool.
 func purge(ctx context.Context, a archive.Archive, j room.Job) error {
 	notes, err := archive.RecordingNotes.Read(ctx, a, j.Room)
-	notes.Jobs = append(notes.Jobs, j)
-	folders, unlisted := listFolders(archive.WithHidden(ctx), a, j.Room)
+	notes.Jobs = merged(notes.Jobs, room.Jobs{j})
+	err = archive.Worse(err, purgeFolders(ctx, a, j.Room, notes, func(f folder) bool { return j.Voids(f.stamp()) }), removeVideos(ctx, a, j))
+	if j.Lesson == 0 && j.Member == "" {
+		err = archive.Worse(err, removeStrays(ctx, a, j.Room))
+	}
+	return err
+}
+
+// purgeFolders applies a room's notes to some of its folders.
+func purgeFolders(ctx context.Context, a archive.Archive, id string, notes archive.Notes, which func(folder) bool) error {
+	folders, unlisted := listFolders(archive.WithHidden(ctx), a, id)
 	stays := map[int64]bool{} // by take
 	for _, f := range folders {
 		stays[f.take] = stays[f.take] || !f.voiding(notes).Whole()
 	}
-	folders = slices.DeleteFunc(folders, func(f folder) bool { return !j.Voids(f.stamp()) })
+	folders = slices.DeleteFunc(folders, func(f folder) bool { return !which(f) })
 	rand.Shuffle(len(folders), func(a, b int) { folders[a], folders[b] = folders[b], folders[a] }) // so that recorders share the work
-	var purges errgroup.Group
-	purges.SetLimit(readers)
-	purges.Go(func() error { return removeVideos(ctx, a, j) })
+	var purges archive.Removals
 	for _, f := range folders {
 		purges.Go(func() (err error) {
 			if f.take != 0 && !stays[f.take] {
@@ -77,16 +109,13 @@ func purge(ctx context.Context, a archive.Archive, j room.Job) error {
 					return err // while its folder is there to lead to it
 				}
 			}
-			return cmp.Or(err, f.purge(ctx, a, f.voiding(notes)))
+			return archive.Worse(err, f.purge(ctx, a, f.voiding(notes)))
 		})
 	}
-	if err = cmp.Or(err, unlisted, purges.Wait()); j.Lesson == 0 && j.Member == "" {
-		err = cmp.Or(err, removeStrays(ctx, a, j.Room))
-	}
-	return err
+	return cmp.Or(unlisted, purges.Wait())
 }
 
-// removeStrays removes a room's files that belong to no session that is there.
+// removeStrays removes a room's files that belong to no session that is there, and are no videos.
 func removeStrays(ctx context.Context, a archive.Archive, id string) error {
 	files, err := a.Files(archive.WithHidden(ctx), archive.RoomFolder(id))
 	belongs := map[string]bool{}
@@ -96,9 +125,9 @@ func removeStrays(ctx context.Context, a archive.Archive, id string) error {
 		}
 	}
 	for _, file := range files {
-		if !belongs[file.Name] {
+		if !belongs[file.Name] && !strings.HasPrefix(file.Name, videosFolder(id)) {
 			_, failed := a.Remove(ctx, file.Name)
-			err = cmp.Or(err, failed)
+			err = archive.Worse(err, failed)
 		}
 	}
 	return err
@@ -177,6 +206,16 @@ func (f folder) after(name string, data []byte, jobs room.Jobs) (string, []byte)
 	return fmt.Sprintf("%s%06d.%d.json", f.name, number, max(jobs.Last(), edition+1)), data
 }
 
+// afterAll is after, and obeys a dated erasure too.
+func (f folder) afterAll(name string, data []byte, jobs room.Jobs, dated int64) (string, []byte) {
+	if dated > 0 {
+		if captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil }); captured < dated {
+			return "", nil
+		}
+	}
+	return f.after(name, data, jobs)
+}
+
 // without drops the objects of some members from every list. It knows no other field, so it serves the notes of any release.
 func without(tree any, takes func(member string) bool) any {
 	switch node := tree.(type) {
@@ -196,29 +235,6 @@ func without(tree any, takes func(member string) bool) any {
 		return node
 	}
 	return tree
-}
-
-// Clear removes all that an archive now has of a room's recordings, and counts the files.
-// It notes the sessions that may still be written, so that a running recorder drops their rest and begins another.
-func Clear(ctx context.Context, a archive.Archive, id string) (files int, err error) {
-	before, err := listFolders(ctx, a, id)
-	if errors.Is(err, fs.ErrPermission) {
-		return 0, err // as in Apply
-	}
-	files, failed := a.Remove(ctx, archive.RoomFolder(id))
-	since, unlisted := listFolders(ctx, a, id)
-	marks, unmarked := listMarks(ctx, a, marksOf(id))
-	err = cmp.Or(failed, err, unlisted, unmarked)
-	for _, f := range slices.Concat(before, since) {
-		if slices.ContainsFunc(marks[id], func(m mark) bool { return m.at == f.start() }) {
-			err = cmp.Or(err, archive.RecordingNotes.ApplySession(ctx, a, id, path.Base(f.name), func() error {
-				count, err := a.Remove(ctx, f.name)
-				files += count
-				return err
-			}))
-		}
-	}
-	return files, err
 }
 
 // survivors removes what a recorder wrote after an erasure and died before checking. It returns the segments that stay.
@@ -242,9 +258,9 @@ func (f folder) survivors(ctx context.Context, a archive.Archive, notes archive.
 // resumedAt is when the folder began, if an erasure seems to have taken the start of its take. That only keeps the time before it from being listed as lost.
 func (f folder) resumedAt(notes archive.Notes) int64 {
 	inTake := notes.Jobs.Voiding(room.Stamp{Room: f.room, Lesson: room.Millis(f.lesson), Erasure: room.JobNumber(f.take)}).Whole()
-	if inTake || slices.ContainsFunc(notes.Sessions, func(name string) bool {
-		cleared, _ := folderOf(recordingsFolder(f.room) + name + "/")
-		return cleared.take == f.take
+	if inTake || f.take < f.clearedUntil(notes) || slices.ContainsFunc(notes.Sessions, func(name string) bool {
+		cleared, isSession := folderOf(recordingsFolder(f.room) + name + "/")
+		return isSession && cleared.take == f.take
 	}) {
 		return f.began
 	}

@@ -284,12 +284,13 @@ func TestRemovalsInABucketLeaveNoVersionOrFail(t *testing.T) {
 		{"expired", func() error { _, err := Expire(ctx, a, time.Now()); return err }, 0},
 		{"cleared", func() error { _, err := Clear(ctx, a, "cleared"); return err }, 0},
 		{"whole", apply(room.Job{Room: "whole"}), 0},
-		{"member", apply(room.Job{Room: "member", Member: "ann"}), 2},
+		{"member", apply(room.Job{Room: "member", Member: "ann"}), 3},
 	} {
 		f := newFolder(takeID{c.room, began.UnixMilli()}, 1, 1, 1, began)
 		for name, data := range map[string]string{"000001.json": `{"states":[{"people":[{"member":"ann"},{"member":"bob"}]}]}`, "ann/camera/1.webm": "x", "bob/camera/1.webm": "x"} {
 			check(t, a.Create(ctx, f.name+name, []byte(data)))
 		}
+		check(t, a.Create(ctx, f.closingName(), []byte("{}")))
 		held := versions(c.room)
 		hold := func(status minio.LegalHoldStatus) {
 			for _, o := range held {

@@ -27,6 +27,9 @@ var encoders = map[string]string{
 	".webm": "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -row-mt 1 -crf 32 -b:v 0 -c:a libopus",
 }
 
+// colours are the canvas's: BT.601's matrix, which VP8 always has, over sRGB. With no tag a player would take a picture of this size for BT.709.
+const colours = "-colorspace smpte170m -color_range tv -color_primaries bt709 -color_trc iec61966-2-1"
+
 // Exporter makes playable files through ffmpeg.
 type Exporter struct {
 	Archive archive.Archive
@@ -81,7 +84,7 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	canvas := newCanvas(e, r)
-	args := strings.Fields("-max_error_rate 1 -f ivf -i pipe:0")
+	args := strings.Fields("-max_error_rate 1 " + colours + " -f ivf -i pipe:0")
 	sounds := ""
 	for i, lane := range soundLanes(r.Tracks) {
 		paths, err := e.saveSound(ctx, lane, r, filepath.Join(dir, fmt.Sprint("sound", i)))
@@ -95,7 +98,7 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	if sounds != "" {
 		args = append(args, "-filter_complex", fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:attack=1[sound]", sounds, strings.Count(sounds, "[")), "-map", "[sound]")
 	}
-	encoder := e.ffmpeg(ctx, slices.Concat(args, strings.Fields("-map 0:v -fps_mode vfr"), output)...)
+	encoder := e.ffmpeg(ctx, slices.Concat(args, strings.Fields("-map 0:v -fps_mode vfr "+colours), output)...)
 	encoder.Dir = dir
 	pictures, err := encoder.StdinPipe()
 	if err != nil {

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -49,11 +50,10 @@ func Rooms(ctx context.Context, a archive.Archive) ([]Room, error) {
 func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int, err error) {
 	rooms, unlisted := Rooms(archive.WithHidden(ctx), a)
 	var removed atomic.Int64
-	var removals errgroup.Group // one that fails stops no other
-	removals.SetLimit(readers)
+	var removals archive.Removals
 	for _, room := range rooms {
 		for _, lesson := range expired(ctx, a, room.folders, before.UnixMilli()) {
-			removals.Go(func() error {
+			removals.Go(func() (locked error) {
 				names := []string{videosOf(lesson.ID)}
 				for _, f := range slices.Backward(lesson.folders) { // the oldest shows a repeat that the others are due
 					if f.take != 0 {
@@ -63,11 +63,12 @@ func Expire(ctx context.Context, a archive.Archive, before time.Time) (files int
 				}
 				for _, name := range append(names, names[0]) { // a video may have been stored meanwhile
 					count, err := a.Remove(ctx, name)
-					if removed.Add(int64(count)); err != nil {
+					if removed.Add(int64(count)); archive.UnlessLocked(err) != nil {
 						return err
 					}
+					locked = cmp.Or(locked, err)
 				}
-				return nil
+				return locked
 			})
 		}
 	}

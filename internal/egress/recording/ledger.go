@@ -48,7 +48,7 @@ type entry struct {
 	checkedAt, changedAt time.Time
 	reviewed             bool
 	jobs                 room.Jobs // that void the folder
-	dated                int64     // as in datedAt
+	dated, cleared       int64     // as in datedAt and clearedUntil
 }
 
 func newLedger(a archive.Archive) *ledger { return &ledger{Archive: a, entries: map[folder]*entry{}} }
@@ -71,7 +71,13 @@ func (l *ledger) entryOf(f folder) *entry {
 func (l *ledger) begin(id takeID, lesson, created int64) folder {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f := newFolder(id, lesson, created, l.counter, time.Now())
+	began := time.Now().UnixMilli()
+	for f, e := range l.entries {
+		if f.room == id.room && f.lesson == lesson {
+			began = max(began, e.cleared) // whose clock may be ahead of this one
+		}
+	}
+	f := newFolder(id, lesson, created, l.counter, time.UnixMilli(began))
 	l.entryOf(f).live = true
 	return f
 }
@@ -161,12 +167,7 @@ func (l *ledger) write(ctx context.Context, f folder, name string, data []byte) 
 	var dated int64
 	l.edit(f, func(e *entry) { jobs, dated, e.writing[&jobs] = e.jobs, e.dated, true })
 	defer l.edit(f, func(e *entry) { delete(e.writing, &jobs) })
-	left, data := f.after(name, data, jobs)
-	if dated > 0 {
-		if captured, _ := f.capturedAt(name, func() ([]byte, error) { return data, nil }); captured < dated {
-			left = ""
-		}
-	}
+	left, data := f.afterAll(name, data, jobs, dated)
 	if left != "" {
 		if err = archive.Ensure(ctx, l.Archive, left, data); !strings.HasSuffix(left, ".json") {
 			data = nil
@@ -211,7 +212,7 @@ func (l *ledger) review(ctx context.Context, f folder) error {
 	l.edit(f, func(e *entry) {
 		e.marked, e.checkedAt, e.reviewed = e.marked && !e.stale(), time.Now(), true
 		e.jobs, e.dated, l.counter = merged(e.jobs, f.voiding(notes)), f.datedAt(notes.DatedThen), max(l.counter, notes.Jobs.Last())
-		jobs = e.jobs
+		jobs, e.cleared = e.jobs, f.clearedUntil(notes)
 	})
 	for name, data := range written {
 		if left, _ := f.after(name, data, jobs); left != name {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
@@ -44,7 +46,10 @@ func refuseLink(w http.ResponseWriter, status int, state apiclient.LinkState, te
 
 func (s *Service) serveLink(w http.ResponseWriter, r *http.Request) {
 	token := strings.TrimSuffix(r.URL.Path[strings.LastIndexByte(r.URL.Path, '/')+1:], ".mp4") // a proxy may keep its prefix
-	file, err := s.openLink(r.Context(), token)
+	if strings.Contains(r.Header.Get("Range"), ",") {                                          // each range could cost a read of the archive, and a server may ignore them
+		r.Header.Del("Range")
+	}
+	file, err := s.openLink(r.Context(), token, r.Method == http.MethodGet && r.Header.Get("Range") != "")
 	switch {
 	case err == nil:
 		w.Header().Set(apiclient.LinkStateHeader, string(apiclient.LinkReady))
@@ -84,27 +89,62 @@ func (s *Service) checkLink(ctx context.Context, token string) (grant apiclient.
 }
 
 // openLink orders a video that is not there.
-func (s *Service) openLink(ctx context.Context, token string) (*pieces, error) {
+func (s *Service) openLink(ctx context.Context, token string, isRange bool) (*pieces, error) {
 	grant, err := s.checkLink(ctx, token)
 	id, unparsed := room.ParseLessonID("lesson", grant.Lesson)
 	if err := cmp.Or(err, unparsed); err != nil {
 		return nil, err
 	}
-	v, err := findVideo(ctx, s.Archive, id, grant.Member)
-	if err != nil {
+	v, err := findState(ctx, s.Archive, id, grant.Member)
+	if v.erasure > grant.Erasure { // the cluster may no longer keep that job
+		return nil, errNoLink
+	} else if err != nil {
 		return nil, err
+	}
+	if v.folder = s.studio.played.folderOf(v); v.folder == "" || !isRange {
+		if v.folder, err = v.name(ctx, s.Archive); err != nil {
+			return nil, err
+		}
+		s.studio.played.note(v)
 	}
 	file, err := v.open(ctx, s.Archive)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	if _, err := s.checkLink(ctx, token); err != nil { // or else its name might count an erasure that is only half done
-		return nil, err
-	}
 	if err = s.studio.order(v); err != nil && !errors.Is(err, errTooManyOrders) {
 		return nil, errors.Join(errUnmade, err)
 	}
 	return nil, cmp.Or(err, errUnfinished)
+}
+
+// playedFor a player's ranges need not list the lesson's files again. An erasure changes the state, and so counts at once.
+const playedFor = time.Minute
+
+// played has the folders of videos, by their state and member.
+type played struct {
+	mu      sync.Mutex
+	folders map[[2]string]found
+}
+
+type found struct {
+	folder string
+	at     time.Time
+}
+
+func (p *played) folderOf(v video) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if f := p.folders[[2]string{v.state, v.member}]; time.Since(f.at) < playedFor {
+		return f.folder
+	}
+	return ""
+}
+
+func (p *played) note(v video) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.folders, func(_ [2]string, f found) bool { return time.Since(f.at) >= playedFor })
+	p.folders[[2]string{v.state, v.member}] = found{v.folder, time.Now()}
 }
 
 // patient gives each write its own time, so that a paused player or a dead one holds no place for long.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -75,6 +76,13 @@ func TestALinkPlaysOneChildInRangesUntilAnErasure(t *testing.T) {
 		t.Errorf("a range gave %x", part)
 	}
 
+	get(whole, "bytes=0-0,-1,0-0,-1", http.StatusOK)
+
+	// A note stands for an erasure that the cluster no longer keeps.
+	check(t, archive.RecordingNotes.Apply(ctx, a, room.Job{Number: room.MaxJobNumber, Room: roomID, Member: "cy"}, func() error { return nil }))
+	get(whole, "bytes=100-199", http.StatusNotFound)
+	must(a.Remove(ctx, archive.RecordingNotes.Of(roomID)))
+
 	node := cluster.Nodes[0].API()
 	erasure := must(node.Erase(ctx, apiclient.ErasureRequest{Room: new(roomID), Member: new("ann")}))
 	get(whole, "", http.StatusNotFound)
@@ -103,6 +111,8 @@ func TestAVideoIsReadAcrossItsPieces(t *testing.T) {
 	}
 }
 
+var quiet = slog.New(slog.DiscardHandler)
+
 // interrupted calls something before its first write of a video's piece.
 type interrupted struct {
 	archive.Archive
@@ -121,10 +131,10 @@ func TestAVideoIsMadeByOneRecorderAndOutlastsNoErasureThatOvertakesIt(t *testing
 	ctx, a := t.Context(), newArchive(t)
 	v := must(findVideo(ctx, a, teach(t, a), ""))
 	first := &interrupted{a, func() {
-		check(t, newStudio(a, "no-such-ffmpeg", t.TempDir()).make(ctx, v)) // it does not try
+		check(t, newStudio(a, "no-such-ffmpeg", t.TempDir(), quiet).make(ctx, v)) // it does not try
 		check(t, Apply(ctx, a, room.Job{Number: 1, Room: roomID, Member: "ann"}))
 	}}
-	check(t, newStudio(first, "ffmpeg", t.TempDir()).make(ctx, v))
+	check(t, newStudio(first, "ffmpeg", t.TempDir(), quiet).make(ctx, v))
 	if left := must(a.Files(ctx, videosFolder(roomID))); left != nil || first.before != nil {
 		t.Errorf("it left %v", left)
 	}

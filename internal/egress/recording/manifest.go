@@ -247,6 +247,7 @@ func readSession(ctx context.Context, a archive.Archive, folder string, erased r
 	}
 	s.corrections = append(s.corrections, last.Provisional...)
 	slices.SortStableFunc(s.states, func(a, b state) int { return cmp.Compare(a.At, b.At) })
+	withVouched(s.states)
 	for _, segments := range s.segments {
 		slices.SortFunc(segments, func(a, b Segment) int { return a.number - b.number })
 	}

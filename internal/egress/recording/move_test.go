@@ -73,8 +73,9 @@ func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 		}
 		check(t, former.Create(ctx, videosOf(room.LessonID{Room: "other", Started: 1})+"0-a/piece", nil))
 		check(t, os.WriteFile(filepath.Join(from, ".brightrelay-archive-1"), nil, 0o600))
-		move := archive.Move{Names: []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1"}}, Erased: Erased, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {}}
+		move := archive.Move{Names: []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1"}}, Filters: []archive.FilterOf{Filter}, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {}}
 		move.Hold = func(room.Holder) error { return nil }
+		move.Forget = func(string) error { return nil }
 		move.Rename = func(_ string, next room.ArchiveName) error { move.Names[0] = next; return nil }
 		must(move.Copy(ctx, from, to))
 		check(t, Apply(ctx, present, room.Job{Number: 1, Room: roomID, Member: "ann"}))
@@ -82,6 +83,11 @@ func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 		must(move.Copy(ctx, from, to))
 		if sound := must(filepath.Glob(to + "/rooms/*/recordings/*/*/*/*.webm")); len(sound) != 1 || !strings.Contains(sound[0], "/ben/") {
 			t.Errorf("it has %q", sound)
+		}
+		for _, f := range must(present.Files(ctx, archive.Rooms)) {
+			if strings.Contains(string(must(present.Read(ctx, f.Name))), `"ann"`) {
+				t.Errorf("%s names her", f.Name)
+			}
 		}
 		if videos := must(filepath.Glob(to + "/rooms/*/videos/*/*/*")); len(videos) != 1 || !strings.Contains(videos[0], "/other/") {
 			t.Errorf("it has %q", videos)

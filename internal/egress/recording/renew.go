@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 // moveTo goes on in another folder, since some jobs have voided the present one. Those whom they spare lose no frame.
@@ -30,6 +31,45 @@ func (s *session) moveTo(now time.Time, next folder, jobs room.Jobs) {
 	}
 	if s.state.People = s.shown(s.roster); s.joined() {
 		s.mark(now)
+	}
+}
+
+// vouchAfterMS is well over what a relay takes to say that it no longer hears a member, and a recorder to notice that it is cut off.
+const vouchAfterMS = unheardMS + 2000
+
+// vouch names again those who send no frame, and whom the relay has heard since they were withheld. Its roster would have said otherwise by now.
+func (s *session) vouch(now time.Time) {
+	if !s.state.Connected {
+		return
+	}
+	for _, p := range s.roster {
+		since := s.withheld[p.Member]
+		hasDevice := slices.Contains(p.Sending, track.Microphone) || slices.Contains(p.Sending, track.Camera) // whose frames would tell
+		if since == 0 || hasDevice || p.Unheard != 0 || s.millis(now)-max(since, s.steadySince) < vouchAfterMS {
+			continue
+		}
+		there := max(since, s.listed[p.Member])
+		if s.dormant {
+			s.dormant, s.unsaved = false, []state{{At: there, Connected: true, People: []person{}}}
+		}
+		delete(s.withheld, p.Member)
+		s.note(now, func(*state) {})
+		last := &s.unsaved[len(s.unsaved)-1]
+		last.People = slices.Clone(last.People)
+		last.People[slices.IndexFunc(last.People, func(named person) bool { return named.Member == p.Member })].Since = there
+	}
+}
+
+// withVouched adds those who have a Since to the states that left them out. The states are in order.
+func withVouched(states []state) {
+	for i, now := range states {
+		for _, p := range now.People {
+			for before := i - 1; p.Since != 0 && before >= 0 && states[before].At >= p.Since; before-- {
+				if _, has := states[before].find(p.Member); !has {
+					states[before].People = append(states[before].People, person{Member: p.Member, Name: p.Name, Role: p.Role})
+				}
+			}
+		}
 	}
 }
 

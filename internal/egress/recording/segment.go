@@ -119,6 +119,8 @@ type person struct {
 	Sending []track.Source `json:"sending"`
 	// Unheard, unless zero, is when the relay had its last packet of one who may have gone.
 	Unheard int64 `json:"unheard_since_ms,omitempty"`
+	// Since, unless zero, is from when the states before left out one who has proved to be there: see session.vouch.
+	Since int64 `json:"since_ms,omitempty"`
 }
 
 func (s *state) find(member string) (person, bool) {

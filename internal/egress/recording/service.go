@@ -105,7 +105,7 @@ func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	}
 	s.name, s.spoolDir, s.formersDue = s.spools.Label().Recorder, s.spools.Dir(), map[archive.Former]time.Time{}
 	s.learning, s.inSpool, s.inArchive = archive.NewChore(), archive.NewChore(), archive.NewChore()
-	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch)), time.Minute
+	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch), s.Log), time.Minute
 	return s.spoolDir, nil
 }
 

@@ -55,6 +55,9 @@ type session struct {
 	roster   []person         // state has those who are not withheld
 	withheld map[string]int64 // since when, by member: see moveTo
 	dormant  bool             // nobody has been heard since all was erased, so nothing is stored
+	// listed is since when each has been on the roster as they are now, and steadySince since when the roster has been current.
+	listed      map[string]int64
+	steadySince int64
 	// proven has those who have been heard since the session began. Nobody else is named in its files.
 	proven map[string]bool
 }
@@ -99,6 +102,15 @@ func (s *session) note(now time.Time, change func(*state)) {
 	next.People = s.roster
 	change(&next)
 	next.People = s.meet(next.People)
+	listed := map[string]int64{}
+	for _, p := range next.People {
+		if listed[p.Member] = s.millis(now); slices.ContainsFunc(s.roster, func(was person) bool { return reflect.DeepEqual(was, p) }) {
+			listed[p.Member] = s.listed[p.Member]
+		}
+	}
+	if s.listed = listed; !s.state.Connected {
+		s.steadySince = s.millis(now)
+	}
 	if s.roster, next.People = next.People, s.shown(next.People); reflect.DeepEqual(next, s.state) {
 		return
 	}
@@ -131,10 +143,12 @@ func (s *session) running(now time.Time) {
 	if s.joined() && now.Sub(s.ranAt) > longestStall {
 		s.state.Paused = true
 		s.mark(s.ranAt)
-		s.state.Paused = false
+		s.state.Paused, s.steadySince = false, s.millis(now)
 		s.mark(now)
 	}
-	s.ranAt = now
+	if s.ranAt = now; len(s.withheld) > 0 {
+		s.vouch(now)
+	}
 }
 
 func (s *session) mark(now time.Time) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -32,9 +33,11 @@ var errTooManyOrders = fmt.Errorf("%d videos are waiting to be made", maxOrders)
 // studio makes videos one at a time, so that they leave the cores to running lessons.
 type studio struct {
 	exporter Exporter
+	log      *slog.Logger
 	// dir is in the spool's folder, which erasures wait for.
 	dir    string
 	orders chan video
+	played played
 
 	mu       sync.Mutex
 	ordered  map[string]outcome // by folder
@@ -49,8 +52,11 @@ type outcome struct {
 	at  time.Time
 }
 
-func newStudio(a archive.Archive, ffmpeg, dir string) *studio {
-	return &studio{exporter: Exporter{Archive: a, FFmpeg: ffmpeg, Nice: true}, dir: dir, orders: make(chan video, maxOrders), ordered: map[string]outcome{}}
+func newStudio(a archive.Archive, ffmpeg, dir string, log *slog.Logger) *studio {
+	return &studio{
+		exporter: Exporter{Archive: a, FFmpeg: ffmpeg, Nice: true}, log: log, dir: dir,
+		orders: make(chan video, maxOrders), ordered: map[string]outcome{}, played: played{folders: map[[2]string]found{}},
+	}
 }
 
 // order has a video made, unless that has just failed.
@@ -125,6 +131,9 @@ func (s *studio) make(ctx context.Context, v video) error {
 	if current, err := s.isCurrent(ctx, v); !current {
 		return err
 	}
+	if _, err := v.open(ctx, a); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	cut, err := cutOf(ctx, a, v)
 	if err != nil {
 		return err
@@ -133,7 +142,12 @@ func (s *studio) make(ctx context.Context, v video) error {
 	if release == nil {
 		return err
 	}
-	err = s.export(ctx, v, cut)
+	if _, err = v.open(ctx, a); errors.Is(err, errBroken) {
+		err = cmp.Or(a.Withdraw(ctx, v.indexName()), fs.ErrNotExist)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.export(ctx, v, cut)
+	}
 	release()
 	// An erasure may have passed its folder meanwhile, and an expiry waits for no recorder.
 	tidying, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleWithin)
@@ -157,13 +171,13 @@ func cutOf(ctx context.Context, a archive.Archive, v video) (Cut, error) {
 	return cut, err
 }
 
-// claim returns nil if the video is there, or another recorder is making it.
+// claim returns nil if another recorder is making the video, or has just tried.
 func (s *studio) claim(ctx context.Context, v video) (release func(), err error) {
 	a := s.exporter.Archive
 	name := func(at time.Time) string { return fmt.Sprint(v.folder, "claim-", at.Truncate(claimSlot).Unix()) }
 	now := time.Now()
 	files, err := a.Files(ctx, v.folder)
-	if err != nil || slices.ContainsFunc(files, func(f archive.File) bool { return f.Name == v.indexName() || f.Name == name(now.Add(-claimSlot)) }) {
+	if err != nil || slices.ContainsFunc(files, func(f archive.File) bool { return f.Name == name(now.Add(-claimSlot)) }) {
 		return nil, err
 	}
 	if err := a.Create(ctx, name(now), nil); errors.Is(err, fs.ErrExist) {
@@ -187,7 +201,9 @@ func (s *studio) export(ctx context.Context, v video, cut Cut) error {
 	}
 	defer os.RemoveAll(s.dir)
 	path, exporter := filepath.Join(s.dir, "lesson.mp4"), s.exporter
-	exporter.Undecodable = func(error) {} // the rest is still worth watching
+	exporter.Undecodable = func(err error) { // the rest is still worth watching
+		s.log.Warn("a link's video lacks something", "lesson", v.lesson.ID.String(), "error", err)
+	}
 	if err := exporter.Export(ctx, cut, path); err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (k *Keeper) followDated(ctx context.Context) error {
 			}))
 		}
 	}
-	return err
+	return cmp.Or(err, k.repairDisk(ctx))
 }
 
 // expireNotes removes the disk's notes once all that they void has expired. It reads each, and so runs once a day.

@@ -1,9 +1,10 @@
 package report
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,7 +85,7 @@ func (e Erased) takesAll(name string) bool {
 func (e Erased) touches(name string) bool {
 	covers, _, _ := parseName(name)
 	stamp := stampOf(name)
-	return e.voids(stamp, covers) || !e.until(stamp).IsZero()
+	return e.voids(stamp, covers) || !e.until(stamp).IsZero() || len(e.overtaken(stamp)) > 0
 }
 
 // voids reports whether a job may take some of a part.
@@ -92,19 +93,35 @@ func (e Erased) voids(file room.Stamp, covers quality.Period) bool {
 	return len(e.Jobs.Voiding(file))+len(e.straying(file, covers)) > 0
 }
 
-// after returns what is left of a part: nil, a copy, or the part itself if that is all of it.
+// after returns what is left of a part: nil, a copy with another name, or the part itself if that is all of it.
 func (p *part) after(e Erased) *part {
-	jobs := e.Jobs.Voiding(p.stamp())
+	jobs, strays := e.Jobs.Voiding(p.stamp()), e.straying(p.stamp(), p.Period)
+	if !p.Lasting {
+		skipped, unstamped := e.overtaken(p.stamp()), p.stamp()
+		unstamped.Erasure = 1
+		jobs, strays = append(jobs, skipped.Voiding(unstamped)...), append(strays, Erased{Jobs: skipped}.straying(unstamped, p.Period)...)
+	}
 	if jobs.Whole() {
 		return nil
 	}
+	left := p
 	if until := e.until(p.stamp()); !until.IsZero() {
-		p = p.afterDated(until)
+		left = p.afterDated(until)
 	}
-	if p == nil || !e.voids(p.stamp(), p.Period) {
-		return p
+	if left != nil && len(jobs)+len(strays) > 0 {
+		left = left.without(jobs, strays)
 	}
-	left, strays := p.unpacked(), e.straying(p.stamp(), p.Period)
+	if left != nil && left != p {
+		left.Edition = ""
+		data, _ := json.Marshal(left) // it has only plain fields
+		left.Edition = fmt.Sprintf("%.8x", sha256.Sum256(data))
+	}
+	return left
+}
+
+// without is after for the jobs that take members, and those that take strays.
+func (p *part) without(jobs, strays room.Jobs) *part {
+	left := p.unpacked()
 	named := left.dropStrays(strays)
 	takes := func(id string) bool { taken := jobs.Take(id); named = named || taken; return taken }
 	left.Members = slices.DeleteFunc(left.Members, func(m quality.Member) bool { return takes(m.ID) })
@@ -118,7 +135,6 @@ func (p *part) after(e Erased) *part {
 	} else if left.keepOnly(left.Period); left.size() == 0 {
 		return nil
 	}
-	left.Erasure = max(jobs.Last(), strays.Last()) // so it has another name, and is written before the original goes
 	return left
 }
 
@@ -155,7 +171,7 @@ func write(ctx context.Context, a archive.Archive, f file, known func() Erased) 
 		}
 		left := f.after(noted.and(known()))
 		switch {
-		case left.name != f.name || !bytes.Equal(left.data, f.data):
+		case left.name != f.name:
 			err = archive.UnlessLocked(replace(ctx, a, f.name, left)) // an earlier try may have written it
 		case stored:
 			return nil
@@ -169,10 +185,6 @@ func write(ctx context.Context, a archive.Archive, f file, known func() Erased) 
 }
 
 func replace(ctx context.Context, a archive.Archive, name string, by file) (err error) {
-	if by.name == name { // only a dated erasure keeps the name
-		_, err = a.Remove(ctx, name)
-		return cmp.Or(archive.Ensure(ctx, a, by.name, by.data), err)
-	}
 	if by.name != "" {
 		err = archive.Ensure(ctx, a, by.name, by.data)
 	}
@@ -185,6 +197,22 @@ func replace(ctx context.Context, a archive.Archive, name string, by file) (err 
 // Apply carries out a job in an archive.
 func Apply(ctx context.Context, a archive.Archive, j room.Job) error {
 	return archive.ReportNotes.Apply(ctx, a, j, func() error { return purge(ctx, a, j.Room, Erased{Jobs: room.Jobs{j}}) })
+}
+
+// Filter is for one folder of files that are on their way into an archive.
+func Filter(ctx context.Context, a archive.Archive, folder string) (archive.Filter, error) {
+	if !isPartName(folder + "0-0-0-relay") {
+		return nil, nil
+	}
+	noted, err := notedIn(ctx, a, roomOf(folder))
+	return func(name string, read func() ([]byte, error)) (string, []byte, error) {
+		if noted.takesAll(name) {
+			return "", nil, nil
+		}
+		data, err := read()
+		left := file{name, data}.after(noted)
+		return left.name, left.data, err
+	}, err
 }
 
 // clearedNote has a lesson, and a time in it.
@@ -256,7 +284,7 @@ func purgeFile(ctx context.Context, a archive.Archive, name string, e Erased) er
 	} else if err != nil {
 		return err
 	}
-	if left := (file{name, data}).after(e); left.name != name || !bytes.Equal(left.data, data) {
+	if left := (file{name, data}).after(e); left.name != name {
 		if err = replace(ctx, a, name, left); err == nil && left.name != "" {
 			err = write(ctx, a, left, func() Erased { return e }) // for a job that came meanwhile
 		}

@@ -23,6 +23,7 @@ const Folder = root
 // A part's name is reports/DAY/SHARD/ROOM/FROM-UNTIL-SAMPLES-RELAY~LESSON~ERASURE.json.gz. So expiry lists only the
 // days that it removes, a 256th at a time, and a room's lessons are known from the names alone.
 // No name of a lesson's report sorts before that lesson. For that it may begin with the lesson's start or with UNTIL, and then ends in ~FROM.
+// ERASURE never changes, so erasures may come in any order. What one leaves of a part has .EDITION after that.
 const (
 	root = "reports/"
 	// atOnce calls are made to an archive.
@@ -48,10 +49,13 @@ func (p *part) name() string {
 
 // author ends a name. Escape leaves no tilde, and an earlier release takes all of it for the relay's name.
 func (p *part) author() string {
-	if isUnstamped(p.stamp()) {
+	author := fmt.Sprint(archive.Escape(p.Relay), "~", int64(p.Lesson), "~", int64(p.Erasure))
+	if p.Edition != "" {
+		return author + "." + p.Edition
+	} else if isUnstamped(p.stamp()) {
 		return archive.Escape(p.Relay)
 	}
-	return fmt.Sprint(archive.Escape(p.Relay), "~", int64(p.Lesson), "~", int64(p.Erasure))
+	return author
 }
 
 func stampOf(name string) room.Stamp {

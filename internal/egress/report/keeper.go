@@ -230,7 +230,7 @@ func (k *Keeper) add(from source, e quality.Entry) {
 	if k.open[from] == nil {
 		k.open[from] = &part{
 			Version: formatVersion, Room: e.Room, Relay: from.relay, Lesson: from.lesson, Erasure: room.JobNumber(e.Erasure),
-			Heard: map[string]time.Time{}, packed: map[string]packed{},
+			Lasting: true, Heard: map[string]time.Time{}, packed: map[string]packed{},
 		}
 	}
 	k.open[from].add(e)

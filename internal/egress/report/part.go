@@ -32,6 +32,10 @@ type part struct {
 	// Lesson and Erasure are as in room.Stamp.
 	Lesson  room.Millis    `json:"lesson,omitempty"`
 	Erasure room.JobNumber `json:"erasure,omitempty"`
+	// Edition is a hash of what erasures have left, if they have taken anything.
+	Edition string `json:"edition,omitempty"`
+	// Lasting says that Erasure is as it was at the first entry: see Erased.overtaken.
+	Lasting bool `json:"lasting,omitempty"`
 	// Period runs from its first entry to its last.
 	quality.Period
 	MaxAgeMS int              `json:"max_age_ms"`

@@ -10,6 +10,7 @@ import (
 )
 
 // A stray is an entry that names no lesson: a join that another relay refused, or time before the class came. It goes with the lesson of its time.
+// So does a wait or a refusal that names the lesson before, since a relay learns of a lesson's end only after it.
 
 func periodOf(j room.Job) quality.Period {
 	return quality.Period{From: j.From.Time(), Until: j.Until.Time()}
@@ -31,11 +32,18 @@ func (p *part) dropStrays(jobs room.Jobs) (had bool) {
 	}
 	for i, m := range p.Members {
 		for n, s := range m.Samples {
-			others := slices.DeleteFunc(strings.Fields(string(s.NotSentTo)), func(id string) bool { return takes(id, s.Time) })
+			others := slices.DeleteFunc(strings.Fields(string(s.NotSentTo)), func(id string) bool { return p.Lesson == 0 && takes(id, s.Time) })
 			m.Samples[n].NotSentTo = quality.IDs(strings.Join(others, " "))
 		}
-		p.Members[i].Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool { return takes(m.ID, s.Time) })
-		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return takes(m.ID, e.Time) })
+		all := p.Lesson == 0 || neverGotIn(m)
+		p.Members[i].Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool { return (all || s.Waiting) && takes(m.ID, s.Time) })
+		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return (all || e.Type == quality.Refused) && takes(m.ID, e.Time) })
 	}
 	return had
+}
+
+// neverGotIn reports whether a member came, and only waited. One who merely leaves in a part was in its lesson.
+func neverGotIn(m quality.Member) bool {
+	came := len(m.Samples) > 0 || slices.ContainsFunc(m.Events, func(e quality.Event) bool { return e.Type == quality.Joined })
+	return came && !slices.ContainsFunc(m.Samples, func(s quality.Sample) bool { return !s.Waiting })
 }

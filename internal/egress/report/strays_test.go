@@ -45,3 +45,27 @@ func TestALessonsErasureTakesTheEntriesOfItsTimeThatNameNoLesson(t *testing.T) {
 		}
 	}
 }
+
+func TestALessonsErasureTakesWaitsAndRefusalsThatNameTheLessonBefore(t *testing.T) {
+	inEachSetup(t, func(t *testing.T, a, b, c *relay) {
+		first := a.hold(10*time.Second, "ann.lee")
+		j := room.Job{From: room.MillisOf(time.Now())}
+		add := func(member string, e quality.Entry) {
+			time.Sleep(time.Second)
+			e.Room, e.Lesson, e.Person = "maths", int64(first.Started), quality.Person{ID: member}
+			a.Add(e)
+		}
+		add("ann.lee", quality.Entry{Event: &quality.Event{Type: quality.Left}})
+		add("ben.ray", quality.Entry{Event: &quality.Event{Type: quality.Joined}})
+		add("ben.ray", quality.Entry{Sample: &quality.Sample{DurationMS: 1000, Waiting: true}})
+		add("cy.poe", quality.Entry{Event: &quality.Event{Type: quality.Refused, Reason: "not_open"}})
+		j.Lesson = a.hold(10*time.Second, "ben.ray", "cy.poe").Started
+		j.Until = room.MillisOf(time.Now())
+		c.erase(t, j)
+		time.Sleep(time.Hour)
+		all := stored(a, b, c)
+		if got := c.secondsIn(first); got != "[ann.lee 10][tutor 10]" || strings.Contains(all, "ben.ray") || strings.Contains(all, "cy.poe") || !strings.Contains(all, `"left"`) {
+			t.Errorf("the first lesson has %q, and the files %s", got, all)
+		}
+	})
+}

@@ -30,7 +30,7 @@ type Job struct {
 	// A room's job spares the files with no Stamp that began after Until.
 	From  Millis `json:"from,omitempty"`
 	Until Millis `json:"until,omitempty"`
-	// Asked is only shown.
+	// Asked is when it was made. Of an archive's note, it is when that was.
 	Asked Millis `json:"asked,omitempty"`
 	// Spread says that the running relays have learned of it. They are no holders for what they have only in memory.
 	Spread bool `json:"spread,omitempty"`
@@ -52,9 +52,9 @@ func (j Job) Voids(file Stamp) bool {
 	return j.Room == file.Room && j.Number > file.Erasure && (j.Lesson == 0 && !isLater || j.Lesson != 0 && j.Lesson == file.Lesson)
 }
 
-// TakesStrays reports whether a lesson's job takes the entries from From to Until of a report's part that names no lesson.
+// TakesStrays reports whether a lesson's job takes entries from From to Until of a report's part that names no lesson, or an earlier one.
 func (j Job) TakesStrays(file Stamp) bool {
-	return j.Room == file.Room && j.Number > file.Erasure && j.Lesson != 0 && j.Until != 0 && file.Lesson == 0 && file.Began <= j.Until
+	return j.Room == file.Room && j.Number > file.Erasure && j.Lesson != 0 && j.Until != 0 && file.Lesson < j.Lesson && file.Began <= j.Until
 }
 
 // Takes reports whether the job is for a member, or for everyone.
