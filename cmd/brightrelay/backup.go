@@ -67,6 +67,7 @@ func (c *backupCommand) Run() error {
 
 // read returns all the pages as one.
 func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
+	all.Version = compat.Newest
 	for more := true; more; more = all.Next != "" {
 		page, err := c.readPage(all.Next)
 		if err != nil {
@@ -74,14 +75,28 @@ func (c *backupCommand) read() (all api.RawBackupPage, _ error) {
 		} else if page.Version < compat.Floor {
 			return all, fmt.Errorf("%s was not written: the node runs release 0.5 or earlier, which leaves out bills: give --url an upgraded node", c.File)
 		}
-		all.Origin, all.Next = page.Origin, page.Next
+		all.Version, all.Origin, all.Next = min(all.Version, page.Version), page.Origin, page.Next
 		all.Rooms, all.Backlog = append(all.Rooms, page.Rooms...), append(all.Backlog, page.Backlog...)
 		all.Erasures, all.Archives = append(all.Erasures, page.Erasures...), append(all.Archives, page.Archives...)
 		all.Names = append(all.Names, page.Names...)
 		all.Jobs, all.Holders, all.Counter = append(all.Jobs, page.Jobs...), append(all.Holders, page.Holders...), page.Counter
 		all.Unreadable, all.Marks = append(all.Unreadable, page.Unreadable...), append(all.Marks, page.Marks...)
 	}
+	if all.Version < compat.Newest {
+		return all, c.checkNoNewerRelay(all.Version)
+	}
 	return all, nil
+}
+
+// checkNoNewerRelay comes last, since a relay may be upgraded meanwhile.
+func (c *backupCommand) checkNoNewerRelay(than compat.Version) error {
+	list, err := ask(&c.Admin, func(ctx context.Context, client *api.Client) (api.RelayList, error) { return client.RelayList(ctx) })
+	for _, relay := range list.Relays {
+		if relay.NewestVersion > than {
+			return fmt.Errorf("%s was not written: the node runs an earlier release than %s, and leaves out its erasures: give --url an upgraded node", c.File, relay.Name)
+		}
+	}
+	return err
 }
 
 // readPage gives a disk as one page.

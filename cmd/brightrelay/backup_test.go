@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
@@ -134,5 +136,45 @@ func TestMisspeltMembersAreNamedAndOtherUnknownFieldsPass(t *testing.T) {
 		if (unreadable != nil) != (edit.named != "") || !strings.Contains(fmt.Sprint(unreadable), edit.named) || !strings.Contains(string(rooms), edit.kept) {
 			t.Errorf("with %s: %s, %v", edit.members, rooms, unreadable)
 		}
+	}
+}
+
+func TestNoBackupComesFromANodeThatIsOlderThanAnother(t *testing.T) {
+	captureOutput(t)
+	for newest, isWritten := range map[int]bool{3: true, 4: false} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"version":3,"rooms":[],"relays":[{"name":"n2","newest_version":%d}]}`, newest)
+		}))
+		path := filepath.Join(t.TempDir(), "rooms.json")
+		err := (&backupCommand{Admin: admin{URL: node.URL, APIKey: "key"}, File: outputFile(path)}).Run()
+		if _, missing := os.Stat(path); (err == nil) != isWritten || (missing == nil) != isWritten {
+			t.Errorf("beside a relay with version %d: %v, and %v", newest, err, missing)
+		}
+		node.Close()
+	}
+}
+
+func TestVersion06RefusesTheBackupOfAClusterThatHasLessons(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rooms.json")
+	for since, want := range map[room.Millis]string{0: `{"brightrelay_backup":1,`, 7: `{"brightrelay_backup":3,`} {
+		must(t, recovery.File[room.Room]{Version: recovery.Version, Counter: room.JobCounter{Last: 9, Since: since}}.Write(path))
+		if text, err := os.ReadFile(path); !strings.HasPrefix(string(text), want) {
+			t.Errorf("it wrote %s, %v", text, err)
+		}
+	}
+}
+
+func TestARestoreGoesOnPastARoomThatTheClusterIsTooOldFor(t *testing.T) {
+	captureOutput(t)
+	s, path, rooms := emptyStore(t, compat.Floor), filepath.Join(t.TempDir(), "rooms.json"), pagesOfRooms(2)
+	for len(rooms) <= api.MaxRestoreRooms {
+		rooms = append(rooms, room.New(fmt.Sprint("more-", len(rooms)), time.Now()))
+	}
+	rooms[1].Video = room.Best
+	must(t, recovery.File[room.Room]{Version: recovery.Version, Rooms: rooms}.Write(path))
+	refusal := (&restoreCommand{Admin: serveAPI(t, s), File: path, EarlierNodesStopped: true}).Run()
+	restored := patiently(t, func() (store.Page, error) { return s.List(t.Context(), "", 1000, 0) })
+	if len(restored.Rooms) != len(rooms)-1 || !strings.Contains(fmt.Sprint(refusal), `["`+rooms[1].ID+`"] were not restored`) {
+		t.Errorf("%d of %d rooms are back, and it said %v", len(restored.Rooms), len(rooms), refusal)
 	}
 }

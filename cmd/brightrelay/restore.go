@@ -46,7 +46,9 @@ func (c *restoreCommand) Run() error {
 		if api.CodeOf(err) == api.CodeUnavailable && rest.shrink(page) {
 			continue
 		}
-		if err != nil {
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Stored != nil { // of some rooms, and the others are yet to be confirmed
+			result, pending, unreadable = *refusal.Stored, []pendingPage{{BackupPage: page}}, errors.Join(unreadable, err)
+		} else if err != nil {
 			return c.Admin.report(fmt.Errorf("stopped after %d rooms, and safe to run again: %w", total.Restored+total.Kept, err))
 		}
 		more = rest.pass(page)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ func (n *node) watchErasures(ctx context.Context) {
 	}
 	for !n.clock.Settled() && wait.Sleep(ctx, 20*time.Millisecond) { // by then the node knows the cluster's version
 	}
+	n.settledAt.Store(new(time.Now()))
 	noted, droppedAt := false, time.Now()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		if pause = surveyEvery; !noted && n.store.Version() < room.Erasing.Since {
@@ -73,3 +75,5 @@ func (n *node) pendingJobs(ctx context.Context) (holders []room.Holder, jobs roo
 		return !slices.ContainsFunc(holders, func(h room.Holder) bool { return h.Owes(j) })
 	}), err
 }
+
+func (n *node) servesSince() time.Time { return *cmp.Or(n.settledAt.Load(), new(time.Time)) }

@@ -55,6 +55,7 @@ type node struct {
 	events          *events.Dispatcher // may be nil
 	reports         *report.Keeper
 	archive         *archive.Bound // may be nil
+	settledAt       atomic.Pointer[time.Time]
 	recordingsName  atomic.Pointer[room.ArchiveName]
 
 	failed   chan error

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -52,18 +53,42 @@ func (s *Store) changeCounter(ctx context.Context, change func(*room.JobCounter)
 
 // AddJob numbers a job and stores it. The number is at least its Asked, so that a store which has gone back gives none twice.
 func (s *Store) AddJob(ctx context.Context, j room.Job) (room.Job, error) {
+	return s.AddJobOnce(ctx, j, "", time.Time{})
+}
+
+// jobCalls begins no room's ID, so the sweep drops these records with those of missing rooms.
+const jobCalls = layout.Calls + "_erasure-"
+
+// ErrJobForgotten says that a call's earlier try may have made a job, and it is too late to tell.
+var ErrJobForgotten = errors.New("an earlier try may have made this erasure")
+
+// AddJobOnce returns the job that an earlier try of the call has made, if any. That was not sent before since.
+func (s *Store) AddJobOnce(ctx context.Context, j room.Job, call string, since time.Time) (room.Job, error) {
 	var early compat.Error
 	if err := s.Require(ctx, room.Erasing); errors.As(err, &early) && j.Lesson == 0 && j.Member == "" {
 		j.Until = j.Asked // programs that number no files may go on writing
 	} else if err != nil {
 		return j, err
 	}
-	_, err := s.changeCounter(ctx, func(c *room.JobCounter) []*pb.RequestOp {
-		c.Last = max(c.Last+1, room.JobNumber(j.Asked))
-		j.Number = c.Last
-		return []*pb.RequestOp{jsonOp(jobKey(j), j), deleteOp(layout.DraftKey)}
+	var stored room.Job
+	_, err := s.swap(ctx, []string{layout.LastJob, jobCalls + call}, func(current []*mvccpb.KeyValue) (_ []*pb.RequestOp, err error) {
+		if current[1] != nil {
+			stored, err = decodeJSON[room.Job](current[1])
+			return nil, err
+		} else if call != "" && j.Asked.Time().Sub(since) > room.SurelyKeptFor {
+			return nil, ErrJobForgotten
+		}
+		counter := decodeOrZero[room.JobCounter](current[0], s.noteUnreadable)
+		counter.Last = max(counter.Last+1, room.JobNumber(j.Asked))
+		stored = j
+		stored.Number = counter.Last
+		writes := []*pb.RequestOp{jsonOp(jobKey(stored), stored), deleteOp(layout.DraftKey), jsonOp(layout.LastJob, counter)}
+		if call != "" {
+			writes = append(writes, jsonOp(jobCalls+call, stored))
+		}
+		return writes, nil
 	})
-	return j, err
+	return stored, err
 }
 
 type draftKey struct {

@@ -74,3 +74,25 @@ func (s *Store) recallTake(ctx context.Context, id string, started room.Millis) 
 func (s *Store) dropTakes(ctx context.Context) error {
 	return s.dropRange(ctx, layout.Takes, takeKey("", room.Millis(s.now().Add(-takeKept).UnixMilli())), takeKept)
 }
+
+// olderRecorder is no room's ID, so the sweep drops the record with those of missing rooms.
+const olderRecorder = layout.Calls + "_older-recorder"
+
+type heardAt struct {
+	At room.Millis `json:"at"`
+}
+
+// NoteOlderRecorder lets every node know that one of release 0.6 runs, also a node that it has yet to reach.
+func (s *Store) NoteOlderRecorder(ctx context.Context, now room.Millis) error {
+	_, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{jsonOp(olderRecorder, heardAt{now})}})
+	return err
+}
+
+// OlderRecorder returns when one was last noted, or zero.
+func (s *Store) OlderRecorder(ctx context.Context) (room.Millis, error) {
+	found, _, err := readKeys(ctx, []string{olderRecorder}, s.transact)
+	if err != nil {
+		return 0, err
+	}
+	return decodeOrZero[heardAt](found[0], s.noteUnreadable).At, nil
+}

@@ -104,6 +104,15 @@ func (s *Store) RaiseVersion(ctx context.Context, to compat.Version) error {
 	}
 }
 
+// CheckRaise returns the error with which RaiseVersion would now refuse.
+func (s *Store) CheckRaise(ctx context.Context, to compat.Version) error {
+	registry, err := s.readPrefix(ctx, layout.Relays)
+	if err == nil {
+		_, err = s.planRaise(registry, to)
+	}
+	return err
+}
+
 // planRaise rewrites the entries that are still to rise, unless a node has registered since they were read.
 func (s *Store) planRaise(registry *pb.RangeResponse, to compat.Version) (*pb.TxnRequest, error) {
 	noNewEntry := unwrittenSince(layout.Relays, registry.Header.Revision)

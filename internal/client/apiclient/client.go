@@ -12,10 +12,13 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/store/compat"
 )
 
 const (
@@ -24,6 +27,9 @@ const (
 	DeadlineHeader = "Brightrelay-Deadline"
 	// TimeHeader gives the node's time with each answer, so that a deadline need not go by the caller's clock.
 	TimeHeader = "Brightrelay-Time"
+
+	// UserAgent is that of the commands and of client.API.
+	UserAgent = "Brightrelay"
 
 	// DefaultTimeout is twice the longest that a node takes to answer.
 	DefaultTimeout = 12 * time.Second
@@ -97,7 +103,8 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Key)
 	req.Header.Set("Content-Type", "application/json")
-	req.Header.Set("User-Agent", "Brightrelay") // with Go's own, a node takes an empty name for one that was left out
+	req.Header.Set(VersionHeader, strconv.Itoa(int(compat.Newest)))
+	req.Header.Set("User-Agent", UserAgent) // with Go's own, a node takes an empty name for one that was left out
 	var reading timeReading
 	if method != http.MethodGet {
 		if reading, err = c.setDeadline(ctx, node, req.Header); err != nil {

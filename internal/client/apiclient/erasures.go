@@ -63,9 +63,11 @@ type HolderList struct {
 	Holders []room.Holder `json:"holders"`
 }
 
-// Erase starts an erasure. A repeat starts another.
+const erasuresPath = "/v1/erasures"
+
+// Erase starts an erasure. A repeat starts another, unless Once makes it.
 func (c *Client) Erase(ctx context.Context, r ErasureRequest) (Erasure, error) {
-	return request[Erasure](ctx, c, http.MethodPost, "/v1/erasures", r)
+	return request[Erasure](ctx, c, http.MethodPost, erasuresPath, r)
 }
 
 // Erasure says whether one is done.

@@ -32,7 +32,7 @@ type Error struct {
 	// Unstored says that this try has changed nothing. Spent says that no further try under its name can.
 	Unstored bool `json:"unstored,omitempty"`
 	Spent    bool `json:"spent,omitempty"`
-	// Stored is what a pending restore has done. A repeat counts those rooms as kept, unless it names the same run.
+	// Stored is what a restore has done that is pending, or has refused some rooms. A repeat counts those rooms as kept, unless it names the same run.
 	Stored *RestoreResult `json:"stored,omitempty"`
 	// Relays are those that a pending change waits for.
 	Relays []string `json:"relays,omitempty"`

@@ -12,6 +12,7 @@ import (
 const CallHeader = "Brightrelay-Call"
 
 // VersionHeader is in every answer. The clients of release 0.6 send CallHeader only once they have seen it.
+// In a request, it tells this client from that release's, whose backups leave out what it does not know.
 const VersionHeader = "Brightrelay-Version"
 
 var errTimeUp = errors.New("the call's time ran out before it could be sent")
@@ -60,7 +61,7 @@ func once(ctx context.Context, patience time.Duration, nodes int, call func(cont
 
 // triesOf returns nil unless the call is a change that Once repeats.
 func triesOf(ctx context.Context, method, path string) *tries {
-	if t, ok := ctx.Value(triesKey{}).(*tries); ok && method != http.MethodGet && (method != http.MethodPost || recordPaths.MatchString(path)) {
+	if t, ok := ctx.Value(triesKey{}).(*tries); ok && method != http.MethodGet && (method != http.MethodPost || path == erasuresPath || recordPaths.MatchString(path)) {
 		return t
 	}
 	return nil

@@ -7,10 +7,15 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
+
+// incompleteForOlder is a page's version for which the backup command of release 0.6 fails, and keeps the earlier file. It would leave out the erasures.
+// That of 0.7 sends the very same request and loses nothing, but reads no version.
+const incompleteForOlder compat.Version = 2
 
 // backup pages through one revision, which the cursor carries with the store's identity.
 func (s *server) backup(r *http.Request) (any, error) {
@@ -33,6 +38,9 @@ func (s *server) backup(r *http.Request) (any, error) {
 		return nil, err
 	}
 	page := PageOf(found)
+	if r.UserAgent() == apiclient.UserAgent && r.Header.Get(versionHeader) == "" && (s.Store.Version() >= room.Erasing.Since || len(found.Jobs) > 0) {
+		page.Version = incompleteForOlder
+	}
 	if found.Next != "" {
 		page.Next = s.instant(found.Origin.Revision) + "/" + found.Next
 	}

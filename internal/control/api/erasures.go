@@ -92,16 +92,16 @@ func (s *server) checkNamed(ctx context.Context, lesson room.Millis) error {
 
 // checkNoOlderSession spares the rest of a running lesson. An earlier release's recorder would go on in the folder that the job voids.
 func (s *server) checkNoOlderSession(ctx context.Context, id string) error {
-	if s.Store.Version() >= room.Erasing.Since || !s.Cluster.Holdings().HearsOlder() {
+	if s.Store.Version() >= room.Erasing.Since {
 		return nil
 	}
 	record, err := s.Store.Get(ctx, id)
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) {
 		return nil
-	} else if err == nil && record.NeedsRecorder(s.Clock.Now()) {
-		return compat.Error("a recorder of an earlier release may be recording this room, and the rest of its lesson would be erased too: upgrade the recorders first, or let the lesson end")
+	} else if err != nil || !record.NeedsRecorder(s.Clock.Now()) {
+		return err
 	}
-	return err
+	return s.refuseOlderRecorder(ctx, "a recorder of an earlier release may be recording this room, and the rest of its lesson would be erased too: upgrade the recorders first, or let the lesson end")
 }
 
 // timeOf runs from the end of the lesson before to that of a lesson's report. So it has those who came early, and those who were refused.
@@ -136,7 +136,12 @@ func (s *server) addJob(r *http.Request, j room.Job) (room.Job, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
 	j.Asked = room.MillisOf(s.Clock.Now())
-	return s.Store.AddJob(ctx, j)
+	c := callOf(r)
+	j, err := s.Store.AddJobOnce(ctx, j, c.name.id, c.name.since)
+	if c.mayBeStored = !errors.As(err, new(compat.Error)); errors.Is(err, store.ErrJobForgotten) {
+		c.mayBeStored, err = false, &Error{Code: CodeUnavailable, Spent: true, Message: "an earlier try may have started this erasure, too long ago to tell; a new call starts another"}
+	}
+	return j, err
 }
 
 func (s *server) getErasure(r *http.Request) (any, error) {

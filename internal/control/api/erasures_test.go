@@ -1,14 +1,20 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/quality"
+	"github.com/brightbay/brightrelay/internal/control/recorders"
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -180,4 +186,59 @@ func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
 			t.Errorf("%v: %+v, %v", id, e, err)
 		}
 	}
+}
+
+// losesAnAnswer stands for a connection that dies after its first change.
+type losesAnAnswer struct {
+	http.RoundTripper
+	lost atomic.Bool
+}
+
+func (l *losesAnAnswer) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := l.RoundTripper.RoundTrip(r)
+	if err == nil && r.Method != http.MethodGet && !l.lost.Swap(true) {
+		_ = answer.Body.Close()
+		answer.StatusCode, answer.Body = http.StatusServiceUnavailable, io.NopCloser(strings.NewReader(`{"code":"unavailable"}`))
+	}
+	return answer, err
+}
+
+func TestTheTriesOfOneCallMakeOneErasure(t *testing.T) {
+	r := newNewestRig(t)
+	for i, erase := range []func(context.Context, *Client) error{
+		func(ctx context.Context, c *Client) error {
+			return errOf(c.Erase(ctx, apiclient.ErasureRequest{Room: new("maths")}))
+		},
+		func(ctx context.Context, c *Client) error { return c.EraseReport(ctx, "maths") },
+	} {
+		way := &losesAnAnswer{RoundTripper: r}
+		client := &Client{URL: r.URL, Key: r.Key, HTTP: &http.Client{Transport: way}}
+		must(t, client.Once(t.Context(), time.Minute, func(ctx context.Context) error { return erase(ctx, client) }))
+		if work, err := r.stores.Stores[0].JobsAfter(t.Context(), 0); err != nil || len(work.Jobs) != i+1 || !way.lost.Load() {
+			t.Errorf("%d calls made %+v (error %v)", i+1, work.Jobs, err)
+		}
+	}
+	j := room.Job{Room: "maths", Asked: room.MillisOf(time.Now())}
+	if _, err := r.stores.Stores[0].AddJobOnce(t.Context(), j, "swept", time.Now().Add(-time.Hour)); !errors.Is(err, store.ErrJobForgotten) {
+		t.Errorf("a try of an hour later got %v", err)
+	}
+}
+
+func TestTheRaiseWaitsForARecorderThatThisNodeHasYetToHear(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	s, began := r.stores.Stores[0], time.Now()
+	var heard room.Millis
+	for ; heard == 0; time.Sleep(10 * time.Millisecond) {
+		must(t, r.ReportHoldings(ctx, strings.Repeat("A", 26), apiclient.Holdings{}))
+		heard, _ = s.OlderRecorder(ctx)
+	}
+	var servesSince time.Time
+	r.handler = NewHandler(Config{Store: s, Cluster: &fakeCluster{}, APIKeys: []string{r.Key}, ServesSince: func() time.Time { return servesSince }})
+	if err := r.RaiseVersion(ctx, room.Erasing.Since); CodeOf(err) != CodeVersion && time.Since(began) < recorders.HeardAllAfter {
+		t.Errorf("after another node has heard it: %v", err)
+	}
+	must(t, s.NoteOlderRecorder(ctx, heard-60_000))
+	wantCode(t, "at the node's start", r.RaiseVersion(ctx, room.Erasing.Since), CodeUnavailable)
+	servesSince = began.Add(-time.Minute)
+	r.raiseToNewest()
 }

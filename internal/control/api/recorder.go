@@ -71,6 +71,9 @@ func (s *server) reportHoldings(r *http.Request) (any, error) {
 	if !s.Cluster.Holdings().Report(r.PathValue("recorder"), holdings) {
 		return nil, &Error{Code: CodeBusy, Message: "too many recorders report to this node"}
 	}
+	if recorders.IsOlder(r.PathValue("recorder")) && s.Store.Version() < room.Erasing.Since {
+		s.noteOlder.Do(func() { go s.noteOlderRecorder() }) // a report needs no store
+	}
 	return nil, nil
 }
 

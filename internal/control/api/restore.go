@@ -88,11 +88,15 @@ func (s *server) restore(r *http.Request) (any, error) {
 	}
 	var result RestoreResult
 	var written []room.Room
+	var tooNew []string
+	var refusal compat.Error
 	for i, outcome := range outcomes {
 		switch first := firsts[i]; {
 		case errors.Is(outcome.Err, store.ErrUnreadable): // it may be newer than the backup, so only a deletion ends it
 			result.Unreadable = append(result.Unreadable, first.ID)
 		case errors.Is(outcome.Err, store.ErrNotFound): // it was deleted after an earlier call had restored it
+		case errors.As(outcome.Err, &refusal):
+			tooNew = append(tooNew, first.ID)
 		case outcome.Err != nil:
 			return nil, outcome.Err
 		case first.Part.From > 0: // an earlier call has counted it
@@ -111,6 +115,9 @@ func (s *server) restore(r *http.Request) (any, error) {
 		if err := s.Store.RestoreBacklog(ctx, append(page.Backlog, displacedEvents(outcomes, parts)...)); err != nil {
 			return nil, err
 		}
+	}
+	if len(tooNew) > 0 { // it is a failure, so that no caller misses it
+		return nil, &Error{Code: CodeVersion, Message: fmt.Sprintf("the rooms %q were not restored: %v", tooNew, refusal), Stored: &result}
 	}
 	if pending := s.awaitRestored(r, written); pending != nil {
 		pending.Stored = &result

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/control/wallclock"
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
@@ -48,7 +50,9 @@ type Config struct {
 	Archive string
 	// RecordingsName, unless nil, returns the latest that the store has told of.
 	RecordingsName func() room.ArchiveName
-	Links          Links
+	// ServesSince, unless nil, returns when this node began to answer recorders, or zero.
+	ServesSince func() time.Time
+	Links       Links
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -61,6 +65,7 @@ type server struct {
 	calls      chan struct{}
 	deadlines  deadlineClock
 	tokenCalls callCounts
+	noteOlder  rate.Sometimes
 	tokenTurns perkey.Shared[token.Claims, *semaphore.Weighted]
 }
 
@@ -88,8 +93,8 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/lessons/{lesson}":                     s.getLesson,
 		"POST /v1/rooms/{room}/end":                    plainChange(s.once(s.endLesson)),
 		"GET /v1/rooms/{room}/report":                  s.report,
-		"DELETE /v1/rooms/{room}/report":               plainChange(s.eraseReport),
-		"POST /v1/erasures":                            change(maxBody, s.startErasure),
+		"DELETE /v1/rooms/{room}/report":               plainChange(s.once(s.eraseReport)),
+		"POST /v1/erasures":                            change(maxBody, s.once(s.startErasure)),
 		"GET /v1/erasures/{erasure}":                   s.getErasure,
 		"GET /v1/holders":                              s.listHolders,
 		"DELETE /v1/holders/{holder}":                  plainChange(s.forgetHolder),
@@ -128,7 +133,7 @@ var readable = []string{
 // NewHandler returns the handler for every path under /v1/.
 func NewHandler(c Config) http.Handler {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	s := &server{Config: c, calls: make(chan struct{}, maxCalls)}
+	s := &server{Config: c, calls: make(chan struct{}, maxCalls), noteOlder: rate.Sometimes{Interval: recorders.ReportEvery / 2}}
 	queryTypes() // so that no call waits for it
 	mux := http.NewServeMux()
 	methods := map[string][]string{}

@@ -22,7 +22,7 @@ const Version = 1
 // versionWithBacklog is written only where it is needed. It keeps out the earlier releases, which would drop those events.
 const versionWithBacklog = 2
 
-// versionWithJobs does the same for erasures.
+// versionWithJobs does the same for erasures, and for the lessons of a cluster that has had version 4.
 const versionWithJobs = 3
 
 // File is one JSON value, so a file that was cut short does not parse.
@@ -45,7 +45,7 @@ type File[Room any] struct {
 
 // Write leaves a file that only its owner can read, since it holds children's names.
 func (b File[Room]) Write(path string) error {
-	if len(b.Jobs) > 0 {
+	if len(b.Jobs) > 0 || b.Counter.Since != 0 {
 		b.Version = versionWithJobs
 	} else if len(b.Backlog) > 0 {
 		b.Version = versionWithBacklog

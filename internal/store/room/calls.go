@@ -10,8 +10,8 @@ const (
 	maxCalls = 2 * MaxMembers
 	// MaxSkew is how far the nodes' clocks differ. A date further ahead went by a clock that has been corrected.
 	MaxSkew = 500 * time.Millisecond
-	// surelyKeptFor is under the time for which the store keeps a deleted room's calls.
-	surelyKeptFor = 150 * time.Second
+	// SurelyKeptFor is under the time for which the store keeps a deleted room's calls.
+	SurelyKeptFor = 150 * time.Second
 	// newFor spans a first try's way to its node.
 	newFor = 2 * time.Second
 )
@@ -85,7 +85,7 @@ func (calls Calls) MayHaveForgotten(since, now time.Time) bool {
 	if until.After(now.Add(MaxSkew)) { // that date says nothing, and only a new call can push it out
 		until = now.Add(-newFor)
 	}
-	return !until.Before(since) || now.Sub(since) > surelyKeptFor
+	return !until.Before(since) || now.Sub(since) > SurelyKeptFor
 }
 
 // RivalBetween reports whether a call that this one may undo was sent in that time. Any forgotten change may have been one.
