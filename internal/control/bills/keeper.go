@@ -145,6 +145,8 @@ type entry struct {
 	held bool
 	// labelled is the last lesson and metadata that went to the ledger.
 	labelled room.Begun
+	// joined are the stays that the record then had.
+	joined []room.Stay
 	// urgent says that the relay has lost the room, and has time of it that no stay will cover.
 	urgent bool
 }
@@ -248,7 +250,7 @@ func (k *Keeper) note() {
 		for _, e := range k.entries[r.ID] {
 			if e.IsOf(r) {
 				if followed[e], e.held = true, true; !e.recalled {
-					k.label(e, r, now)
+					k.label(e, r)
 				}
 				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
 				e.count(k.review(e, r, now) && hasStore)
@@ -274,8 +276,8 @@ func (k *Keeper) note() {
 	}
 }
 
-// label notes a record's running lesson, and tells the ledger of its metadata. It needs mu held.
-func (k *Keeper) label(e *entry, r room.Room, now room.Millis) {
+// label notes a record's running lesson, and tells the ledger of its metadata and its joins. It needs mu held.
+func (k *Keeper) label(e *entry, r room.Room) {
 	running := r.Running()
 	if running.Started == 0 {
 		return
@@ -283,9 +285,17 @@ func (k *Keeper) label(e *entry, r room.Room, now room.Millis) {
 	if !slices.Contains(e.Lessons, running) {
 		e.Lessons = append(e.Lessons, running)
 	}
-	if running.Metadata = r.Metadata; running != e.labelled {
-		e.labelled, running.Seen = running, now
-		k.record(room.Entry{Room: e.Room, Identity: e.Identity, Lessons: []room.Begun{running}})
+	news := room.Entry{Room: e.Room, Identity: e.Identity}
+	if labelled := r.Labelled(); labelled != e.labelled {
+		e.labelled, news.Lessons = labelled, []room.Begun{labelled}
+	}
+	for _, s := range r.Attendance.Stays {
+		if s.Open() && !slices.ContainsFunc(e.joined, func(known room.Stay) bool { return known.Member == s.Member && known.From == s.From }) {
+			news.Stays = append(news.Stays, s)
+		}
+	}
+	if e.joined = r.Attendance.Stays; len(news.Lessons)+len(news.Stays) > 0 {
+		k.record(news)
 	}
 }
 

@@ -328,3 +328,35 @@ func TestARelayThatWasIdleSeesAReturnToASnapshot(t *testing.T) {
 	w.restart(slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r == idle })...)
 	w.expect(64*time.Second, 70*time.Second)
 }
+
+// Bob watches Ann's lesson, whose booking changes in it. All of that is younger than the snapshot, and runs until the stop.
+func TestALessonOfLostHistoryComesBackWithItsWatchersJoinsAndBookings(t *testing.T) {
+	w, restore := inALesson(t, 0, false)
+	bob, started := w.pupils[1], w.stored.Attendance.Started
+	w.edit(func(r *room.Room) { r.Metadata = `{"booking":2}`; _ = r.SetMember(bob.id, "", room.Observer) })
+	w.edit(func(r *room.Room) { r.AddClients([]string{"bob/1"}) })
+	joined := w.ms()
+	for range 20 {
+		w.now = w.now.Add(tick)
+		bob.client, bob.at, bob.changeAt = "bob/1", w.relay(w.stored.Owner), w.now.Add(time.Hour)
+		w.act(bob, true)
+		w.pass(1, true)
+	}
+	w.stopAll(restore)
+	w.restart(w.relays...)
+	billed, _ := w.receivedStays()
+	if len(billed) != 2 || billed[1].From != joined || billed[1].Role != room.Observer || w.total(bob.id) < 25*time.Second {
+		t.Errorf("he joined at %d, and it bills %+v", joined, billed)
+	}
+	labels := map[room.EventType]string{}
+	for _, b := range w.backlog {
+		for _, e := range b.Events {
+			if e.Lesson == started {
+				labels[e.Type] = "is " + b.PastMetadata.Of(e, b.Metadata)
+			}
+		}
+	}
+	if labels[room.LessonStarted] != "is " || labels[room.LessonEnded] != `is {"booking":2}` {
+		t.Errorf("the metadata are %q", labels)
+	}
+}

@@ -60,7 +60,7 @@ func (r *Room) trackLife(before *Room, now Millis) {
 	}
 	r.Doubted = 0
 	if restored := a.restored; a.Pages+len(a.Stays)+len(restored) > 0 {
-		*a = Attendance{Observed: now, Suspended: a.Suspended, Remains: a.Remains} // the owner may still remember the earlier room
+		*a = Attendance{Named: a.Named, Observed: now, Suspended: a.Suspended, Remains: a.Remains} // the owner may still remember the earlier room
 		a.addRestored(restored)
 	}
 }

@@ -46,7 +46,8 @@ func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay, doubtful [
 	c.compareRivals()
 	bills, visits = c.takeSent()
 	c.takeStays()
-	c.takeSpans()
+	c.takeSpans(false)
+	c.takeSpans(true)
 	outbox := Outbox{}
 	for _, l := range c.lessons {
 		mayRepeat := !whole && (l.isBilled() || !l.seen) // what a damaged page has billed, under another ID
@@ -122,7 +123,7 @@ func (c *recovery) findLessons() {
 		}
 		for _, begun := range e.Lessons {
 			l := c.lesson(begun.Started)
-			if l.Number, l.Named, l.seen = begun.Number, l.Named && !l.seen || begun.Named, true; begun.Seen != 0 {
+			if l.Number, l.Named, l.seen = begun.Number, l.Named && !l.seen || begun.Named, true; begun.Since != 0 {
 				l.labels = append(l.labels, begun)
 			}
 		}
@@ -168,7 +169,7 @@ func (c *recovery) takeSent() (bills []Batch, visits []Stay) {
 			}
 			l := c.lesson(bill.Started)
 			l.sent, l.Named = l.sent || !bill.Further, l.Named || bill.Lesson != 0
-			l.labels = append(l.labels, Begun{Metadata: b.Metadata, Seen: bill.At})
+			l.labels = append(l.labels, Begun{Metadata: b.Metadata, Since: bill.labelledAt() - 1})
 			for _, s := range bill.Stays {
 				visits = append(visits, c.cover(s)...)
 			}
@@ -233,8 +234,8 @@ func (c *recovery) lessonOf(s Stay) *lostLesson {
 
 func (l *lostLesson) isBilled() bool { return l.sent || len(l.stored) > 0 && !l.suspended }
 
-// takeSpans adds the time that only books have.
-func (c *recovery) takeSpans() {
+// takeSpans adds the time that only books have: the class's, or the watchers' beside that.
+func (c *recovery) takeSpans(watchers bool) {
 	type heard struct {
 		Span
 		by Entry
@@ -242,7 +243,7 @@ func (c *recovery) takeSpans() {
 	var all []heard
 	for _, e := range c.entries {
 		for _, s := range e.Spans {
-			if !c.room.roleIn(s).Watches() {
+			if c.room.roleIn(s).Watches() == watchers {
 				all = append(all, heard{s, e})
 			}
 		}
@@ -250,6 +251,9 @@ func (c *recovery) takeSpans() {
 	slices.SortStableFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until)) })
 	for _, span := range slices.Concat(all, all) { // a standby's is believed only once the owner's has lengthened the visit
 		parts, _ := c.room.heardParts(span.by, span.Span, c.covered)
+		if watchers {
+			parts, _ = c.room.besideClass(parts, Entry{}, c.covered)
+		}
 		for _, l := range c.lessons {
 			if l.seen {
 				parts = cut(parts, l.Started, l.Started)
@@ -296,7 +300,7 @@ func (c *recovery) bill(l *lostLesson, o *Outbox) Batch {
 		l.found = scratch.endAgain(l.Begun, slices.Concat(l.stored, l.found))[len(l.stored):]
 	}
 	*o = scratch.Outbox
-	return Batch{Room: c.room.ID, Outbox: c.room.OutboxName(), Events: o.Events, Metadata: c.metadataOf(l)}
+	return c.labelledAs(l).batch(c.room.OutboxName(), o.Events)
 }
 
 // endAgain sends a lesson's start, its leaves and its end under their own IDs. It returns the stays as they are billed.
@@ -311,18 +315,19 @@ func (r *Room) endAgain(l Begun, stays []Stay) []Stay {
 	return a.Stays
 }
 
-// metadataOf returns the room's as it was at a lesson's end.
-func (c *recovery) metadataOf(l *lostLesson) string {
-	ended := l.Started
-	for _, s := range slices.Concat(l.stored, l.found) {
-		ended = max(ended, s.Until)
-	}
+// labelledAs returns the room with the metadata that it had in a lesson.
+func (c *recovery) labelledAs(l *lostLesson) Room {
 	if len(l.labels) == 0 {
-		return c.room.PastMetadata.At(ended, c.room.Metadata)
+		return c.room
 	}
-	slices.SortStableFunc(l.labels, func(a, b Begun) int { return cmp.Compare(a.Seen, b.Seen) })
-	later := slices.IndexFunc(append(l.labels, Begun{Seen: never}), func(label Begun) bool { return label.Seen > ended })
-	return l.labels[max(0, later-1)].Metadata
+	slices.SortStableFunc(l.labels, func(a, b Begun) int { return cmp.Compare(a.Since, b.Since) })
+	r := Room{ID: c.room.ID, Metadata: l.labels[0].Metadata}
+	for _, label := range l.labels {
+		if label.Metadata != r.Metadata {
+			r.Metadata, r.PastMetadata = label.Metadata, append(r.PastMetadata, PastMetadata{{r.Metadata, label.Since}}...)
+		}
+	}
+	return r
 }
 
 // PutBack stores the visits that Recover gave, once its bills are safe. That ends the wait of a suspended lesson.

@@ -81,14 +81,24 @@ type Begun struct {
 	// Number is its Outbox.Lesson, after which its bill is named.
 	Number uint64 `json:"n,omitempty"`
 	Named  bool   `json:"named,omitempty"`
-	// Metadata is the room's when it was Seen. A book has neither, since it is written so often.
+	// Metadata has been the room's Since then. A book has neither, since it is written so often.
 	Metadata string `json:"metadata,omitempty"`
-	Seen     Millis `json:"seen,omitempty"`
+	Since    Millis `json:"since,omitempty"`
 }
 
 // Running returns the record's lesson, which is zero between two.
 func (r Room) Running() Begun {
 	return Begun{Started: r.Attendance.Started, Number: r.Outbox.Lesson, Named: r.Attendance.Named}
+}
+
+// Labelled is Running, with the metadata.
+func (r Room) Labelled() Begun {
+	l := r.Running()
+	l.Metadata, l.Since = r.Metadata, l.Started
+	for _, past := range r.PastMetadata {
+		l.Since = max(l.Since, past.Until)
+	}
+	return l
 }
 
 func (e Entry) lastLesson() (last Begun) {
