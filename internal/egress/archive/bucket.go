@@ -137,12 +137,26 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 
 func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if answer := minio.ToErrorResponse(err); answer.Code == minio.NoSuchKey && answer.RequestID == "" {
+		err = cmp.Or(b.expectUnlisted(ctx, name), err)
+	}
 	if err != nil {
 		return nil, b.failure(name, err)
 	}
 	defer body.Close()
 	data, err := io.ReadAll(body)
 	return data, b.failure(name, err)
+}
+
+// expectUnlisted checks a 404 that may be a proxy's. An erasure takes a missing file for a hidden one, and removes the classmates' share with it.
+func (b *bucket) expectUnlisted(ctx context.Context, name string) error {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + name, MaxKeys: 1}) {
+		if object.Err != nil || object.Key == b.prefix+name {
+			return fmt.Errorf("the server answers 404, but its listing does not agree (%v)", cmp.Or(object.Err, errors.New("it has the file"))) //nolint:errorlint // it must not pass for a missing file
+		}
+		break // the file itself would come first
+	}
+	return ctx.Err()
 }
 
 func (b *bucket) list(ctx context.Context, name string, options minio.ListObjectsOptions) (objects []minio.ObjectInfo, err error) {

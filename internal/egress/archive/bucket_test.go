@@ -39,6 +39,24 @@ func TestAWriteThatMeetsAnotherLearnsWhoHasWon(t *testing.T) {
 	}
 }
 
+func TestAProxysNotFoundIsNoMissingFile(t *testing.T) {
+	standIn(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Query().Get("prefix") {
+		case "listed":
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>listed</Key></Contents></ListBucketResult>")
+		case "gone":
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>gone-too</Key></Contents></ListBucketResult>")
+		default:
+			http.NotFound(w, r)
+		}
+	})
+	for _, name := range []string{"listed", "gone", "unknown"} {
+		if _, err := must(Open("s3://lessons")).Read(t.Context(), name); err == nil || errors.Is(err, fs.ErrNotExist) != (name == "gone") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestABucketsKeyMayEndInANewlineButMustBeOneLine(t *testing.T) {
 	server := standIn(t, func(http.ResponseWriter, *http.Request) {})
 	if keys := must(must(bucketKeys()).GetWithContext(nil)); keys.AccessKeyID != "id" || keys.SecretAccessKey != "secret" || ServerOf("s3://lessons") != server {
