@@ -71,23 +71,25 @@ type Config struct {
 
 // Cluster is one node's part in the cluster. It is safe for concurrent use.
 type Cluster struct {
-	config     Config
-	name       string
-	origin     time.Time // of now
-	sealer     sealer
-	outlet     *outlet
-	peerHTTP   *http.Client
-	mirrors    callstream.Client
-	line       *line.Line[*joiner]
-	lookingUp  atomic.Int64 // dials
-	readiness  *latest.Reading[readiness]
-	applying   roomLocks
-	departures departures
-	controls   controls
-	links      links
-	claims     recorders.Claims
-	holdings   recorders.Holdings
-	ports      portCheck // for checkPorts alone
+	config    Config
+	name      string
+	origin    time.Time // of now
+	sealer    sealer
+	outlet    *outlet
+	peerHTTP  *http.Client
+	mirrors   callstream.Client
+	line      *line.Line[*joiner]
+	lookingUp atomic.Int64 // dials
+	readiness *latest.Reading[readiness]
+	// unregistered is why the store has yet to take this node's entry.
+	unregistered atomic.Pointer[error]
+	applying     roomLocks
+	departures   departures
+	controls     controls
+	links        links
+	claims       recorders.Claims
+	holdings     recorders.Holdings
+	ports        portCheck // for checkPorts alone
 	// portsSilent says that no witness reached this relay in the last round.
 	portsSilent, keysDisputed atomic.Bool
 	// questions maps each open question to the channel for its answer.

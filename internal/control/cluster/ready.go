@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/plan"
@@ -26,7 +27,9 @@ func (c *Cluster) Ready(ctx context.Context) error {
 	r, _ := c.readiness.Get()
 	ctx, cancel := context.WithTimeout(ctx, max(readyWithin, 2*r.readWithin)) // it reads twice
 	defer cancel()
-	if !c.hasJoined() {
+	if why := c.unregistered.Load(); why != nil {
+		return cmp.Or(c.config.Store.Ready(ctx), fmt.Errorf("%w: %w", errStarting, *why))
+	} else if !c.hasJoined() {
 		return cmp.Or(c.config.Store.Ready(ctx), errStarting)
 	}
 	if r.refusal != nil {

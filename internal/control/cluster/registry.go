@@ -83,10 +83,11 @@ func (c *Cluster) followRegistry(ctx context.Context, caughtUp func(), fail func
 			fail(err)
 			return
 		}
-		if !wait.Sleep(ctx, registerAgainAfter) {
+		if c.unregistered.Store(new(err)); !wait.Sleep(ctx, registerAgainAfter) {
 			return
 		}
 	}
+	c.unregistered.Store(nil)
 	entries := map[string]store.Relay{}
 	c.config.Store.WatchRelays(ctx, func(batch store.Batch[store.Relay]) {
 		c.enforceVersion(ctx, batch.Put)

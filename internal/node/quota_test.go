@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
+	"github.com/brightbay/brightrelay/internal/store/storetest"
+)
+
+func TestANodeThatStartsBesideAFullEtcdSaysSoAndJoinsOnceThereIsSpace(t *testing.T) {
+	t.Parallel()
+	s, address := newSite(t), freeAddress(t)
+	keys := storetest.External(t, address)
+	s.store = ""
+	launch := func(name string) *local {
+		return s.launch(name, "--store-endpoints", address,
+			"--store-ca", keys.Path(pki.CAFile), "--store-cert", keys.Path(pki.NodeCertFile), "--store-key", keys.Path(pki.NodeKeyFile))
+	}
+	first := launch("first")
+	eventually(t, "the first is not ready", func(context.Context) error { return expectStatus(s.http, first.url+"/readyz", http.StatusOK) })
+	makeRoom(t, first.api, "maths", "ann")
+
+	own := must(tls.LoadX509KeyPair(keys.Path(pki.NodeCertFile), keys.Path(pki.NodeKeyFile)))
+	etcd := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: keys.Authority(), Certificates: []tls.Certificate{own}}))))
+	defer etcd.Close()
+	alarm := func(action pb.AlarmRequest_AlarmAction) {
+		eventually(t, "etcd takes no alarm", func(ctx context.Context) error {
+			_, err := pb.NewMaintenanceClient(etcd).Alarm(ctx, &pb.AlarmRequest{Action: action, Alarm: pb.AlarmType_NOSPACE, MemberID: 1})
+			return err
+		})
+	}
+	alarm(pb.AlarmRequest_ACTIVATE)
+	second := launch("second")
+	eventually(t, "it does not name the quota", func(context.Context) error {
+		response, err := s.http.Get(second.url + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), "quota") {
+			return errors.New(string(text))
+		}
+		return nil
+	})
+	knownbug.Expect(t, "full-etcd-stops-a-restart", func(t testing.TB) {
+		if _, err := second.api.Room(context.Background(), "maths"); err != nil {
+			t.Error("it serves no read:", err)
+		}
+	})
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	eventually(t, "the second is not ready", func(context.Context) error { return expectStatus(s.http, second.url+"/readyz", http.StatusOK) })
+}
