@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store/member"
@@ -61,6 +62,8 @@ type Config struct {
 	External []string
 	// ExternalTLS is asked at each handshake. It is nil for an etcd without TLS.
 	ExternalTLS func() *tls.Config
+	// Simulated, unless nil, answers in that etcd's place, so that a model can run in virtual time. It serves no watch.
+	Simulated grpc.UnaryClientInterceptor
 
 	// HoldAlone is how long a node that embeds the only member makes no call, once that has started.
 	// A cluster that counts the node as its own can say so meanwhile.
@@ -182,6 +185,11 @@ func (c Config) validate() error {
 }
 
 func (s *Store) connect(c Config) error {
+	if c.Simulated != nil {
+		conn, err := grpc.NewClient("passthrough:///simulated", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(c.Simulated))
+		s.endpoints = []*endpoint{{conn: conn}}
+		return err
+	}
 	for _, address := range c.External {
 		if err := s.addEndpoint("", address, c.ExternalTLS); err != nil {
 			return err
