@@ -72,6 +72,6 @@ A model that did not build the books checked these four arguments. [Its runs](te
 - **A backup from mid-lesson.** A cluster that died at the backup and one that finished the lesson leave the same file, and the first needs its bill. The repeat has the same ID, is marked, and is never too long. [More](bugs/restore-shortens-bill.md).
 - **No store and no disk.** A lesson that ran on and one that ended with the quorum leave the same bytes. Signed receipts in the clients would not help those who have left. One standby's disk is enough. [More](bugs/stop-ends-a-visit-as-exact.md).
 - **An event with no sound copy.** A batch that held one bill then looks like one that held another. Bills are made again from the visits while the room exists. [More](bugs/damaged-backlog-batch.md).
-- **A snapshot, and a client that missed its lesson's end.** It looks like a client after a plain restart. Unlike the other three, this one can be closed, but only by splitting the lesson, its recording and its bill at every restart of all nodes. No design gives both.
+- **A snapshot that no disk shows.** It looks like a plain restart. Unlike the other three, this one can be closed, but only by splitting the lesson, its recording and its bill at every restart of all nodes. No design gives both.
   The case needs a snapshot, the lesson's end, a stop, the return and a start, all within 15 s. [More](bugs/snapshot-reuses-bill-id.md).
   It is one case of a wider one, [a return that no running node can see](rollbacks.md#the-assumption), whose argument no second model has checked.

@@ -38,8 +38,8 @@ func (s *site) awaitBook(after time.Time) {
 	})
 }
 
-// The only node has nowhere to hand its lesson, so its disk is left as a crash or a snapshot would show it.
-func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
+// The only node has nowhere to hand its lesson, so its disk is left as a crash would show it.
+func TestADiskShowsUntilWhenItsLessonRanAndAQuickRestartKeepsIt(t *testing.T) {
 	t.Parallel()
 	s, dir := newSite(t), t.TempDir()
 	first := s.start("first", "--data-dir", dir, "--drain-timeout", "1s")
@@ -66,16 +66,13 @@ func TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt(t *testing.T) {
 
 	first = s.start("first", "--data-dir", dir)
 	join(first, "bob")
-	records := s.openStore()
-	defer records.Close()
-	var now room.Room
-	eventually(t, "read the room", func(ctx context.Context) (err error) { now, err = records.Get(ctx, "maths"); return err })
-	if saved.Started == 0 || now.Attendance.Started <= saved.Started {
-		t.Errorf("%+v would be billed under the ID of %+v", now.Attendance, saved)
-	}
 	var read client.Attendance
 	eventually(t, "read the attendance", func(ctx context.Context) (err error) { read, err = first.api.Attendance(ctx, "maths"); return err })
-	if visits := read.Members[0].Stays; visits[len(visits)-1].Until.After(latest) {
-		t.Errorf("the cluster had stopped by %v, and the visits are %+v", latest, visits)
+	left, came := read.Members[0].Stays[len(read.Members[0].Stays)-1], read.Members[1].Stays[0]
+	if left.Until.After(latest) {
+		t.Errorf("the cluster had stopped by %v, and the visit is %+v", latest, left)
+	}
+	if isQuick := came.From.Sub(left.Until) <= room.LeaveAfter; left.Lesson == "" || isQuick != (came.Lesson == left.Lesson) {
+		t.Errorf("%+v follows %+v", came, left)
 	}
 }

@@ -57,7 +57,7 @@ type Backup struct {
 
 // Backup returns the first page of the present, or the one at a page's Next and revision.
 func (s *Store) Backup(ctx context.Context, next string, revision int64) (Backup, error) {
-	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision}
+	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, live: s}
 	b.books = func() (shelf, error) { return s.sharedShelf(ctx, layout.Books, b.revision, backupsBooksKeptFor) }
 	b.events, b.named = s.delivered != nil, s.Version() >= room.Lessons.Since
 	err := b.fill(ctx, backupPageBytes)
@@ -72,6 +72,7 @@ type backupReading struct {
 	reader
 	Backup
 	revision int64
+	live     *Store                // nil for a disk
 	books    func() (shelf, error) // all, at that revision
 	space    atomic.Int64          // in bytes
 	// These are as in room.Known.
@@ -122,11 +123,11 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 		reads.Go(func() error {
 			pages, err := b.pages(ctx, r, nil, b.revision)
 			known := room.Known{Entries: books.of(r), Pulse: books.pulse, Stays: room.StaysIn(pages), Damaged: err != nil || r.Restoring.Done > 0}
-			known.Events, known.Named = b.events, b.named
+			known.Events, known.Named, known.Live = b.events, b.named, b.live != nil
 			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
 				lacking[i], err = true, nil
 			}
-			rooms[i] = r.ForBackup(known)
+			rooms[i] = b.withLateBills(ctx, r, known.Entries).ForBackup(known)
 			b.space.Add(-int64(recordBytes + rooms[i].BillBytes()))
 			return err
 		})

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -45,32 +44,6 @@ func (s *Store) AddLateToDeleted(ctx context.Context, e room.Entry) (rest []room
 		e.Spans = rest
 	}
 	return rest, nil
-}
-
-// addRemains gives a backup the bills that AddLateToDeleted would make of the books.
-// It saves no remains, since they would not show what their store went on to bill.
-func (b *backupReading) addRemains(ctx context.Context, limit int) error {
-	found, err := b.pageAfter(ctx, layout.Remains, strings.TrimPrefix(b.Next, inRemains), limit, b.revision)
-	if err != nil {
-		return err
-	}
-	books, err := b.books()
-	if err != nil {
-		return err
-	}
-	for _, kv := range found.Kvs {
-		m := decodeOrZero[room.Remains](kv, b.note)
-		for _, e := range books.entries[m.Room] {
-			if late, _ := m.AddLate(e); len(late.Events) > 0 {
-				b.Backlog = append(b.Backlog, late)
-			}
-		}
-	}
-	b.Next = inRemains + found.last
-	if b.space.Add(-found.bytes()); !found.More {
-		b.Next = inJobs
-	}
-	return nil
 }
 
 func (s *Store) dropRemains(ctx context.Context) error {

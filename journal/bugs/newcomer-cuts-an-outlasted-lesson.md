@@ -12,7 +12,7 @@ By reading there was a second cause. An outage of just under 15 s makes a stop, 
 
 **Fix:** a stored visit that was heard since the stop spares the lesson too. An owner learns of each stop from its pulse, and stores the lessons that have outlasted it.
 
-**Test:** `TestANewcomerEndsNoLessonThatHasRunSinceItsNodeStarted` in `internal/store/room`. [Books](../books.md) have since replaced that fix.
+**Test:** `TestAStopEndsALessonOnlyByItsLength` in `internal/store/room`. [Books](../books.md) have since replaced that fix, and a newcomer [ends no lesson](reload-in-a-short-stop-splits-a-lesson.md).
 
 **Cost:** none beyond the write after an outage.
 

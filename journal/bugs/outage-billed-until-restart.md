@@ -10,7 +10,7 @@
 
 **Fix:** the first node to start stores when the cluster's pulse ceased, and nobody counts as present from then until that start. If other nodes ran on, [their sweep](lesson-never-billed.md) gives the bound. A room whose own relays [return later, or never](staged-start-bills-the-stop.md), has the same bound.
 
-**Test:** `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
+**Test:** `TestADiskShowsUntilWhenItsLessonRanAndAQuickRestartKeepsIt` in `internal/node`.
 
 **Cost:** a stop of over 15 s now ends the lesson, and those who return start another. Time without a quorum [may go unbilled](stop-ends-a-visit-as-exact.md) if all of the room's relays restart before the quorum is back.
 

@@ -27,6 +27,6 @@ The room's attendance then had 45 s for the tutor, and its bills 13 s. A deleted
 | A rebuild, where the relay was killed under its members and never forgotten | All but the last 0.9 s, as an estimate |
 | No rebuild | All, once |
 
-**[What stays open](backup-groups-late-time-differently.md):** an ordinary backup that is taken in the seconds between a book's arrival and its bill. If the store then groups that time differently, the two bills have different IDs, as they could before in a running lesson.
+**[What it left, until a later fix](backup-groups-late-time-differently.md):** an ordinary backup that is taken in the seconds between a book's arrival and its bill. If the store then groups that time differently, the two bills have different IDs, as they could before in a running lesson.
 
 **Tests:** `TestABackupBillsTheLateTimeOfALessonThatHasEnded` in `internal/store/room`, and `TestARebuildBillsLateTimeOnceAndAsTheStoreWould` in `internal/control/bills`.

@@ -99,7 +99,17 @@ func TestAnOwnerKeepsWhatItsLessonHasForgotten(t *testing.T) {
 	}
 }
 
-func TestAStopThatSplitsALessonIsNotBilledLate(t *testing.T) {
+func TestAShortStopKeepsALessonAndALongOneIsNotBilled(t *testing.T) {
+	if billed := billedAroundStop(t, 8*time.Second); len(billed) != 1 {
+		t.Errorf("a short one bills %+v", billed)
+	}
+	if billed := billedAroundStop(t, 16*time.Second); len(billed) != 2 || billed[0].Lesson == billed[1].Lesson || billed[1].From-billed[0].Until < 16_000 {
+		t.Errorf("a long one bills %+v", billed)
+	}
+}
+
+// billedAroundStop has Ann reload while all relays are down.
+func billedAroundStop(t *testing.T, stop time.Duration) []room.Stay {
 	w := newWorld(t, 0)
 	ann := w.pupils[0]
 	pass := func(d time.Duration, client string) {
@@ -120,13 +130,15 @@ func TestAStopThatSplitsALessonIsNotBilledLate(t *testing.T) {
 	for _, r := range w.relays {
 		r.crash(true, 0)
 	}
-	w.now, ann.at = w.now.Add(8*time.Second), nil
+	w.now, ann.at = w.now.Add(stop), nil
 	pass(10*time.Second, "ann/reloaded")
 	ann.at = nil
 	pass(2*time.Minute, "")
-	if billed, err := w.billed(); err != nil || len(billed) != 2 || billed[0].Lesson == billed[1].Lesson {
-		t.Errorf("it bills %+v, %v", billed, err)
+	billed, err := w.billed()
+	if err != nil {
+		t.Error(err)
 	}
+	return billed
 }
 
 // fickleStore takes books until it is told to refuse them.

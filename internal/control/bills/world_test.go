@@ -342,7 +342,6 @@ func (w *world) join(p *pupil) {
 		return
 	}
 	w.edit(func(rec *room.Room) {
-		before := rec.Clone()
 		if orphaned {
 			rec.Release()
 			rec.Owner = r.name
@@ -350,7 +349,6 @@ func (w *world) join(p *pupil) {
 			rec.Observe(r.keeper.Complete(*rec, r.presence()), w.now)
 		}
 		rec.AddClients([]string{p.client})
-		rec.EndStoppedLesson(before, r.presence(), []string{p.client}, r.started, w.now)
 	})
 	r.follow()
 	p.at = r

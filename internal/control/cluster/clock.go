@@ -27,7 +27,6 @@ func (c *Cluster) keepTime(ctx context.Context) error {
 func (c *Cluster) noteStart(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*writeWithin)
 	defer cancel()
-	c.started = c.config.Clock.Now()
 	until(ctx, func() bool { return c.keepTime(ctx) == nil })
 	c.bills.Start(ctx)
 }

@@ -104,9 +104,7 @@ type Cluster struct {
 	inCompanyUntil atomic.Int64
 	// yielding is held while the store is asked to yield to another.
 	yielding sync.Mutex
-	// started is by the cluster's clock. It is set before joined is closed.
-	started time.Time
-	bills   *bills.Keeper
+	bills    *bills.Keeper
 	// joined is closed once the node is registered and knows its rooms.
 	joined chan struct{}
 	// takeoverDue wakes the takeover loop.

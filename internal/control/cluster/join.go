@@ -149,16 +149,11 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 		return plan.ErrFull
 	}
 	c.observeBeforeJoin(r)
-	before := r.Clone()
 	for _, j := range party {
 		plan.ReleaseOrphan(r, j.orphan)
 	}
 	patient := party[0].spaceSoonAt.IsZero() || time.Since(party[0].spaceSoonAt) < spaceAwaited
-	err := ask(c, func(p *plan.Planner, now time.Duration) error {
+	return ask(c, func(p *plan.Planner, now time.Duration) error {
 		return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
 	})
-	if started := r.Attendance.Started; r.Owner == c.name && started != 0 && started.Time().Before(c.started) {
-		r.EndStoppedLesson(before, c.presence(r.ID), clients, c.started, c.config.Clock.Now())
-	}
-	return err
 }

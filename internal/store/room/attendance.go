@@ -124,6 +124,8 @@ type Attendance struct {
 	Stays   []Stay `json:"stays,omitempty"`
 	// Named says that the cluster has the feature Lessons.
 	Named bool `json:"named,omitempty"`
+	// ByPlace says that the running lesson began without it. Its leaves are named to the end as release 0.6 names them, by their stays' places.
+	ByPlace bool `json:"by_place,omitempty"`
 	// Observed is when the owner last stored what it knew.
 	Observed Millis `json:"observed,omitempty"`
 	// Admitted is when someone was last let in whose stay only their packet can begin.
@@ -176,6 +178,7 @@ func (a Attendance) Lesson() Millis {
 // NameLessons sets Named. Release 0.6 may have written a lesson that is running, and keeps no sign of a wait. So any of its stays may follow one.
 func (a *Attendance) NameLessons() {
 	if !a.Named && a.Started != 0 {
+		a.ByPlace = true
 		for i := range a.Stays {
 			a.Stays[i].Admitted = true
 		}
@@ -242,7 +245,7 @@ func (r *Room) startLesson(at Millis) {
 	}
 	a.addPage(a.finished())
 	a.Stays = slices.DeleteFunc(a.Stays, func(s Stay) bool { return s.Final })
-	if a.Started = at; a.Pages > 0 && a.Paged == 0 { // an earlier release wrote them, before this lesson
+	if a.Started, a.ByPlace = at, false; a.Pages > 0 && a.Paged == 0 { // an earlier release wrote them, before this lesson
 		a.Paged = at - 1
 	}
 	if r.Outbox.add(Event{Type: LessonStarted, At: at, Lesson: a.Lesson()}); r.Outbox.On {
@@ -297,7 +300,7 @@ func (r *Room) finish(i int) {
 		r.Doubted = max(r.Doubted, s.Until)
 	}
 	name := s.name()
-	if !r.Attendance.Named { // as release 0.6 would, where no stay leaves its place
+	if !r.Attendance.Named || r.Attendance.ByPlace {
 		name = fmt.Sprint(i, "_", s.From)
 	}
 	r.Outbox.addEnding(name, Event{Type: MemberLeft, At: s.Until, Member: s.Member, Lesson: s.Lesson, Stays: []Stay{*s}})
@@ -335,7 +338,7 @@ func (a Attendance) moved() (stays []Stay) {
 // moveFinished keeps each member's last stay, by which messages and late spans are judged. Release 0.6 would leave the others out of its bill.
 func (r *Room) moveFinished() {
 	a := &r.Attendance
-	if !a.Named || len(a.Stays) < stayPage {
+	if !a.Named || a.ByPlace || len(a.Stays) < stayPage {
 		return
 	}
 	var kept, gone []Stay

@@ -14,6 +14,8 @@ type Known struct {
 	Damaged bool
 	// Events and Named are what a change would set Outbox.On and Attendance.Named to. Between lessons, a record has neither.
 	Events, Named bool
+	// Live says that the store goes on. Only it may then bill late time, since how that is parted into bills depends on when each book comes.
+	Live bool
 }
 
 // Books implements Evidence.
@@ -27,6 +29,9 @@ func (r Room) ForBackup(known Known) Room {
 	r = r.Clone()
 	r.Ended, r.Predecessor = 0, "" // they rest on this store's revisions
 	r.Consult(known)
+	if !known.Live && slices.ContainsFunc(known.Entries, r.lags) {
+		r.recoverInBackup(known.Entries)
+	}
 	a, heard := &r.Attendance, r.withBooks(Hearing{}, never)
 	for i, s := range a.Stays {
 		if s.Final {
@@ -48,20 +53,38 @@ func (r Room) ForBackup(known Known) Room {
 	if len(running) > 0 {
 		earlier = slices.DeleteFunc(earlier, func(s Stay) bool { return s.Lesson == a.Started })
 	}
-	*a = Attendance{Started: a.Started, Named: a.Named, Observed: a.Observed, Stays: slices.Concat(earlier, running, a.Stays), Earlier: len(earlier)}
+	*a = Attendance{Started: a.Started, Named: a.Named, ByPlace: a.ByPlace, Observed: a.Observed, Stays: slices.Concat(earlier, running, a.Stays), Earlier: len(earlier)}
 	if r.Outbox.Lesson != 0 || len(r.Outbox.Events) > 0 {
 		r.Outbox.SavedAs = r.OutboxName()
 	}
 	return r
 }
 
-// addLateToBackup bills as the store would, so that both use the same IDs.
+// lags reports whether an entry has seen a lesson that the record has not reached, as on the disk of a member that stopped early.
+func (r Room) lags(e Entry) bool {
+	return e.Outruns(r) != 0 || r.Attendance.Started != 0 && e.lastLesson().Started > r.Attendance.Started
+}
+
+// recoverInBackup treats the time since the record was written as lost history. So each lesson is billed by itself, under the ID that it had there.
+func (r *Room) recoverInBackup(entries []Entry) {
+	r.Suspend(never, r.Attendance.Observed)
+	bills, visits, _ := r.Recover(entries)
+	for _, b := range bills {
+		r.Outbox.Events = append(r.Outbox.Events, b.Events...)
+	}
+	r.PutBack(visits)
+}
+
+// addLateToBackup bills as the store would. Of a live one's late time, it takes only the running lesson's, whose bill has one ID whatever it holds.
 func (r *Room) addLateToBackup(known Known) {
 	on, named := r.Outbox.On, r.Attendance.Named
 	if r.Attendance.Started == 0 {
 		r.Outbox.On, r.Attendance.Named = on || known.Events, named || known.Named
 	}
 	for _, e := range known.Entries {
+		if known.Live {
+			e.Spans = since(e.Spans, orNever(r.Attendance.Started))
+		}
 		r.AddLate(e)
 	}
 	r.Outbox.On, r.Attendance.Named = on, named

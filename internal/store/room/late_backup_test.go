@@ -3,9 +3,6 @@ package room
 import (
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestABackupBillsTheLateTimeOfALessonThatHasEnded(t *testing.T) {
@@ -21,45 +18,34 @@ func TestABackupBillsTheLateTimeOfALessonThatHasEnded(t *testing.T) {
 	}
 }
 
-// A lesson was billed to 100 s. A backup has some books, its store bills some and is lost, and the backup is restored.
-func TestLateTimeIsBilledOnceIfABackupAndItsStoreGroupItDifferently(t *testing.T) {
-	span := newClass().span
-	short, long, bob := span("ann", 0, 130), span("ann", 0, 150), span("bob", 0, 130)
-	for name, books := range map[string]struct {
-		saved, billed [][]Span
-		late, wrong   time.Duration
-	}{
-		"two books in another order":    {[][]Span{{short}, {long}}, [][]Span{{long}, {short}}, 50 * time.Second, 20 * time.Second},
-		"a book that has grown":         {[][]Span{{bob}}, [][]Span{{short, bob}}, 60 * time.Second, 30 * time.Second},
-		"a store that billed one book":  {[][]Span{{long}, {short}}, [][]Span{{short}}, 50 * time.Second, 20 * time.Second},
-		"a store that billed one visit": {[][]Span{{short, bob}}, [][]Span{{short}}, 60 * time.Second, 30 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newClass()
-			c.room.Attendance.Named = true
-			c.join("ann/1")
-			c.join("bob/1")
-			c.pass(100)
-			c.leave("ann/1")
-			c.leave("bob/1")
-			c.pass(60)
-			c.room.Outbox.Events = nil
-			known := Known{Events: true, Named: true}
-			for _, spans := range books.saved {
-				known.Entries = append(known.Entries, c.entry(Hearing{Spans: spans}))
+// A member of the store stops in the first lesson. The book has only the second, since the first has been billed.
+func TestADiskThatMissedALessonsEndBillsTheNextUnderItsOwnID(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(10)
+	disk, stored := c.room.Clone(), c.entry(c.heard)
+	c.write((*Room).EndLesson)
+	c.leave("ann/1")
+	c.pass(3)
+	c.join("ann/2")
+	c.join("bob/1")
+	c.pass(20)
+	book := NewEntry(c.room)
+	book.Spans, book.Lessons = []Span{c.spanAs(Tutor, "ann", 13, 33), c.spanAs(Student, "bob", 13, 33)}, []Begun{c.room.Running()}
+	book.Own(book.Spans[0].From, book.Spans[0].Until)
+	c.finishAll()
+	names := func() (all []string) {
+		for _, e := range c.room.Outbox.Events {
+			if e.Type == LessonEnded {
+				all = append(all, e.Name)
 			}
-			saved := c.room.ForBackup(known)
-			for _, spans := range books.billed {
-				c.addLate(spans...)
-			}
-			for _, e := range saved.LastEvents().Events { // an application drops an ID that it has had
-				if !slices.ContainsFunc(c.room.Outbox.Events, func(had Event) bool { return had.Name == e.Name }) {
-					c.room.Outbox.Events = append(c.room.Outbox.Events, e)
-				}
-			}
-			off := c.billed("ann") + c.billed("bob") - books.late
-			t.Log("the bills are off by", off)
-			knownbug.Over(t, "backup-groups-late-time-differently", "the error of the bills", off.Abs(), 0, books.wrong)
-		})
+		}
+		return all
+	}
+	want, wantNames := c.bills(), names()
+	saved := disk.ForBackup(Known{Entries: []Entry{stored, book}, Events: true, Named: true})
+	c.room.Outbox.Events = saved.LastEvents().Events
+	if c.bills() != want || !slices.Equal(names(), wantNames) || len(LessonsOf("", saved.Attendance.Stays)) != 2 {
+		t.Errorf("the rebuild bills %s as %q, and the lost store %s as %q", c.bills(), names(), want, wantNames)
 	}
 }

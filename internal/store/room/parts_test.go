@@ -144,26 +144,27 @@ func TestAnUnrecognisedBackupLengthensNoVisit(t *testing.T) {
 	}
 }
 
-func TestALessonFromBeforeAStopTakesInNoNewOne(t *testing.T) {
-	for client, bills := range map[string]int{"ann/1": 1, "ann/2": 2, "bob/1": 2} {
-		c := newClass()
-		c.join("ann/1")
-		c.pass(10)
-		c.now, c.clients = c.now.Add(2*time.Second), nil
-		c.move()
-		c.room.EndStoppedLesson(c.room.Clone(), Presence{}, []string{client}, c.now, c.now)
-		c.join(client)
-		c.pass(10)
-		c.leave(client)
-		c.pass(20)
-		names := map[string]bool{}
-		for _, e := range c.room.Outbox.Events {
-			if strings.HasSuffix(e.Name, "_end") {
-				names[e.Name] = true
+func TestAStopEndsALessonOnlyByItsLength(t *testing.T) {
+	for _, first := range []string{"ann/1", "ann/2", "bob/1"} {
+		for seconds, bills := range map[time.Duration]int{2: 1, 14: 1, 16: 2} {
+			c := newClass()
+			c.join("ann/1")
+			c.pass(10)
+			c.now, c.clients = c.now.Add(seconds*time.Second), nil
+			c.move()
+			c.write(func(r *Room) { r.Observe(Presence{}, c.now) })
+			c.join(first)
+			c.pass(10)
+			c.finishAll()
+			names := map[string]bool{}
+			for _, e := range c.room.Outbox.Events {
+				if strings.HasSuffix(e.Name, "_end") {
+					names[e.Name] = true
+				}
 			}
-		}
-		if len(names) != bills {
-			t.Errorf("with %s back, the bills have %d IDs: %s", client, len(names), c.events())
+			if len(names) != bills {
+				t.Errorf("with %s back after %d s, the bills have %d IDs: %s", first, seconds, len(names), c.events())
+			}
 		}
 	}
 }

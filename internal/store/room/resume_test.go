@@ -9,7 +9,7 @@ import (
 )
 
 // reusesID reports whether a client's bill passes for a repeat, if it is the first to join after a quick return to a snapshot.
-func reusesID(client string) bool {
+func reusesID(client string, diskShowsIt bool) bool {
 	c := newClass()
 	c.join("ann/1")
 	c.pass(10)
@@ -18,8 +18,9 @@ func reusesID(client string) bool {
 	c.write((*Room).Close)
 	c.pass(5)
 	sent := c.room.Outbox.Events
-	c.room, c.clients, c.heard = snapshot, nil, Hearing{}
-	c.write(func(r *Room) { r.EndStoppedLesson(r.Clone(), Presence{}, []string{client}, c.now, c.now) })
+	if c.room, c.clients, c.heard = snapshot, nil, (Hearing{}); diskShowsIt {
+		c.write(func(r *Room) { r.Suspend(MillisOf(c.now), MillisOf(c.now)) })
+	}
 	c.join(client)
 	c.pass(10)
 	c.leave(client)
@@ -29,40 +30,15 @@ func reusesID(client string) bool {
 }
 
 func TestAQuickReturnToASnapshotBillsNobodyUnderAnOldID(t *testing.T) {
-	if reusesID("bob/1") || reusesID("ann/2") {
-		t.Error("a newcomer's bill passes for a repeat")
-	}
-}
-
-func TestAClientThatMissedItsLessonsEndIsNotBilledUnderItsID(t *testing.T) {
-	knownbug.Expect(t, "snapshot-reuses-bill-id", func(t testing.TB) {
-		if reusesID("ann/1") {
-			t.Error("her bill passes for a repeat")
-		}
-	})
-}
-
-func TestANewcomerEndsNoLessonThatHasRunSinceItsNodeStarted(t *testing.T) {
-	for name, c := range map[string]struct {
-		stay   Stay
-		booked Millis
-		ends   bool
-	}{
-		"heard before":           {Stay{Until: 5000, Opened: 1}, 59_000, true},
-		"heard since":            {Stay{Until: 61_000, Opened: 1}, 0, false},
-		"heard since, by a book": {Stay{Until: 5000, Opened: 1}, 61_000, false},
-		"joined since":           {Stay{Until: 5000, Opened: 61_000}, 0, false},
-	} {
-		r := New("maths", Millis(0).Time())
-		_ = r.SetMember("ann", "", Student)
-		c.stay.Member, c.stay.From = "ann", 1
-		r.Attendance = Attendance{Started: 1, Stays: []Stay{c.stay}}
-		r.Consult(Known{Entries: []Entry{{Hearing: Hearing{Spans: []Span{{Member: "ann", From: 1, Until: c.booked}}}}}})
-		r.EndStoppedLesson(r.Clone(), Presence{}, []string{"ann/reloaded"}, Millis(60_000).Time(), Millis(62_000).Time())
-		if ended := r.Attendance.Started == 0; ended != c.ends || ended && r.Attendance.Stays[0].Until != c.booked {
-			t.Errorf("%s: the attendance is %+v", name, r.Attendance)
+	check := func(t testing.TB, diskShowsIt bool) {
+		for _, client := range []string{"bob/1", "ann/2", "ann/1"} {
+			if reusesID(client, diskShowsIt) {
+				t.Errorf("the bill of %s passes for a repeat", client)
+			}
 		}
 	}
+	check(t, true)
+	knownbug.Expect(t, "snapshot-reuses-bill-id", func(t testing.TB) { check(t, false) })
 }
 
 func TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled(t *testing.T) {

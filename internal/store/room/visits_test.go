@@ -251,3 +251,20 @@ func TestAVisitThatTheStoreMissedEndsAtItsMembersNewRole(t *testing.T) {
 		t.Error(c.bills())
 	}
 }
+
+func TestALeaveKeepsItsIDThroughARaiseOfTheVersion(t *testing.T) {
+	c := newClass()
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(5)
+	c.room.Outbox.Events = nil
+	before := c.backup()
+	c.write(func(r *Room) { r.Attendance.NameLessons() })
+	after := c.backup()
+	c.finishAll()
+	for _, saved := range []Room{before, after} {
+		if got := saved.LastEvents().Events; !slices.EqualFunc(got, c.room.Outbox.Events, func(a, b Event) bool { return a.Name == b.Name }) {
+			t.Errorf("a restore sends %+v, and the room %+v", got, c.room.Outbox.Events)
+		}
+	}
+}
