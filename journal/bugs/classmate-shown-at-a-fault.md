@@ -8,9 +8,9 @@
 
 **Cause:** a cut kept the tracks of anyone who ever taught, and hid them only where a roster had another role. In a fault there is no roster.
 
-**Fix:** another member is shown only in the spans in which a recorder knew them to be a tutor, and none knew otherwise. Videos that were made before are no longer served.
+**Fix:** another member is shown only in the spans in which a recorder knew them to be a tutor, and none knew otherwise. Where a file of notes is missing, the roster before it counts only if the next one has no other role for them. Videos that were made before are no longer served.
 
-**Test:** `TestAMembersExportNeitherShowsNorPlaysAFormerTutorAtAFault` and `TestAMembersCutHasNoTrackOfOneWhoTaughtOnlyBeforeTheyCame` in `internal/egress/recording`.
+**Test:** `TestAMembersExportNeitherShowsNorPlaysAFormerTutorAtAFault`, `TestAMembersCutTrustsNoRoleThatLostNotesMayHaveChanged` and `TestAMembersCutHasNoTrackOfOneWhoTaughtOnlyBeforeTheyCame` in `internal/egress/recording`.
 
 **Cost:** a member's video lacks the tutor while the recorder was cut off or stood still, even if frames of that time were stored.
 

@@ -68,7 +68,15 @@ func (r Recording) teaching(member string, unlessNoted bool) []Span {
 	spans := r.spansWhere(func(p person) bool {
 		return p.Member == member && (p.Role == room.Tutor || p.Role == "" && unlessNoted)
 	})
-	for _, other := range r.spansWhere(func(p person) bool { return p.Member == member && p.Role != room.Tutor && p.Role != "" }) {
+	others := r.spansWhere(func(p person) bool { return p.Member == member && p.Role != room.Tutor && p.Role != "" })
+	for _, unsure := range r.unsure() { // the missing notes may have told of the change that the next roster shows
+		after := func(s Span) bool { return s.Until > unsure.Until }
+		tutor, other := slices.IndexFunc(spans, after), slices.IndexFunc(others, after)
+		if other >= 0 && (tutor < 0 || others[other].From <= spans[tutor].From) {
+			others = union(append(others, unsure))
+		}
+	}
+	for _, other := range others {
 		var rest []Span
 		for _, span := range spans {
 			rest = append(rest, Span{span.From, min(span.Until, other.From)}, Span{max(span.From, other.Until), span.Until})
@@ -76,6 +84,27 @@ func (r Recording) teaching(member string, unlessNoted bool) []Span {
 		spans = slices.DeleteFunc(rest, func(s Span) bool { return s.Until <= s.From })
 	}
 	return spans
+}
+
+// unsure returns the times for which a roster stands only since no later notes are there, as after a recorder's death.
+func (r Recording) unsure() (spans []Span) {
+	for _, s := range r.sessions {
+		for i, state := range s.states {
+			if span := s.spanOf(i); state.unsure && span.From < span.Until {
+				span.shift(-r.Start.UnixMilli())
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
+// spanOf is the time until a state's next.
+func (s *stored) spanOf(state int) Span {
+	if state+1 < len(s.states) {
+		return Span{s.states[state].At, s.states[state+1].At}
+	}
+	return Span{s.states[state].At, s.Until}
 }
 
 // shownAt reports whether an export may have the track at a time of the recording.
@@ -128,10 +157,7 @@ func (r Recording) unheard(member string) (spans []Span) {
 	for _, s := range r.sessions {
 		for i, state := range s.states {
 			if p, _ := state.find(member); p.Unheard != 0 {
-				span := Span{max(p.Unheard, s.From), s.Until}
-				if i+1 < len(s.states) {
-					span.Until = s.states[i+1].At
-				}
+				span := Span{max(p.Unheard, s.From), s.spanOf(i).Until}
 				span.shift(-r.Start.UnixMilli())
 				spans = append(spans, span)
 			}
@@ -178,10 +204,7 @@ func (r Recording) lastHeard(member string, visit Span) int64 {
 func (r Recording) spansWhere(is func(person) bool) (spans []Span) {
 	for _, s := range r.sessions {
 		for i, state := range s.states {
-			span := Span{state.At, s.Until}
-			if i+1 < len(s.states) {
-				span.Until = s.states[i+1].At
-			}
+			span := s.spanOf(i)
 			if span.shift(-r.Start.UnixMilli()); state.Connected && !state.Paused && span.From < span.Until && slices.ContainsFunc(state.People, is) {
 				spans = append(spans, span)
 			}

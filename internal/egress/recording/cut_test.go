@@ -169,6 +169,28 @@ func TestAMembersCutHasNoTrackOfOneWhoTaughtOnlyBeforeTheyCame(t *testing.T) {
 	}
 }
 
+// The roster changes at 3 s, and the archive lacks the notes that say so.
+func TestAMembersCutTrustsNoRoleThatLostNotesMayHaveChanged(t *testing.T) {
+	for role, want := range map[room.Role]bool{room.Tutor: true, room.Student: false} {
+		for _, dies := range []bool{false, true} {
+			a, ben := newArchive(t), as(room.Student, sending("ben"))
+			s := newScriptOf(t, a, noon.UnixMilli(), noon.UnixMilli(), 1, 0, as(room.Tutor, ann), ben)
+			s.sound("ann", 0, 8000, false)
+			s.roster(3000, as(role, ann), ben, as(room.Student, sending("cy")))
+			if s.run(4000); dies {
+				newScriptOf(t, a, noon.UnixMilli(), noon.UnixMilli(), 1, 5000, as(role, ann), ben).finish(8000)
+			} else {
+				s.roster(7000, as(role, ann), ben)
+				s.finish(8000)
+			}
+			must(a.Remove(t.Context(), s.folder+"000002.json"))
+			if got := slices.ContainsFunc(must(recordings(a)[0].For("ben")).Tracks, func(t Track) bool { return t.shownAt(3500) }); got != want {
+				t.Errorf("she became a %s, and the recorder died: %t. She is shown: %t", role, dies, got)
+			}
+		}
+	}
+}
+
 func TestAMembersCutEndsWhenTheirLaptopShuts(t *testing.T) {
 	for name, c := range map[string]struct {
 		sound, muted, left, want int64

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -217,23 +218,25 @@ func readSession(ctx context.Context, a archive.Archive, folder string, erased r
 		return nil, err
 	}
 	s, all := &stored{segments: map[trackID][]Segment{}}, make([]notes, len(files))
-	noted := map[string]bool{}
+	noted, numbers := map[int]bool{}, make([]int, len(files))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readers)
 	for i, file := range files {
 		if id, segment, ok := parseSegment(folder, file.Name); ok && !erased.Take(id.member) {
 			s.segments[id] = append(s.segments[id], segment)
 			s.extend(segment.Span)
-		} else if name := notesName.FindStringSubmatch(strings.TrimPrefix(file.Name, folder)); name != nil && !noted[name[1]] {
-			noted[name[1]] = true // an erasure leaves two editions for a moment
-			reads.Go(func() error { return readNotes(ctx, a, file.Name, &all[i]) })
+		} else if name := notesName.FindStringSubmatch(strings.TrimPrefix(file.Name, folder)); name != nil {
+			if numbers[i], _ = strconv.Atoi(name[1]); !noted[numbers[i]] { // an erasure leaves two editions for a moment
+				noted[numbers[i]] = true
+				reads.Go(func() error { return readNotes(ctx, a, file.Name, &all[i]) })
+			}
 		}
 	}
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
 	var last notes
-	for _, each := range all {
+	for i, each := range all {
 		if each.Version != 0 {
 			last = each
 		}
@@ -243,6 +246,9 @@ func readSession(ctx context.Context, a archive.Archive, folder string, erased r
 			state.People = slices.DeleteFunc(state.People, func(p person) bool { return erased.Take(p.Member) })
 			s.states = append(s.states, state)
 			s.extend(Span{state.At, state.At})
+		}
+		if each.Version != 0 && !noted[numbers[i]+1] && len(s.states) > 0 {
+			s.states[len(s.states)-1].unsure = true
 		}
 	}
 	s.corrections = append(s.corrections, last.Provisional...)

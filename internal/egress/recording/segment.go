@@ -110,6 +110,9 @@ type state struct {
 	Connected bool     `json:"connected"`
 	People    []person `json:"people"`
 	Paused    bool     `json:"paused,omitempty"` // the recorder's process did not run
+
+	// unsure says that the archive lacks the notes that came next, if there were any.
+	unsure bool
 }
 
 type person struct {
