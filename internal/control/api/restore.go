@@ -86,19 +86,38 @@ func (s *server) restore(r *http.Request) (any, error) {
 	if !stored {
 		s.addParts(ctx, outcomes, parts, kept, isOwn)
 	}
-	var result RestoreResult
-	var written []room.Room
+	result, written, refusal, err := countRestored(outcomes, firsts, kept)
+	if err != nil {
+		return nil, err
+	}
+	if !stored && !isOwn {
+		if err := s.Store.RestoreBacklog(ctx, append(page.Backlog, displacedEvents(outcomes, parts)...)); err != nil {
+			return nil, err
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	if pending := s.awaitRestored(r, written); pending != nil {
+		pending.Stored = &result
+		return nil, pending
+	}
+	return result, nil
+}
+
+// countRestored returns a refusal if the cluster is too old for some rooms. That fails the call, so that no caller misses it.
+func countRestored(outcomes []store.Result, firsts []room.Room, kept map[string]bool) (result RestoreResult, written []room.Room, refusal *Error, _ error) {
 	var tooNew []string
-	var refusal compat.Error
+	var why compat.Error
 	for i, outcome := range outcomes {
 		switch first := firsts[i]; {
 		case errors.Is(outcome.Err, store.ErrUnreadable): // it may be newer than the backup, so only a deletion ends it
 			result.Unreadable = append(result.Unreadable, first.ID)
 		case errors.Is(outcome.Err, store.ErrNotFound): // it was deleted after an earlier call had restored it
-		case errors.As(outcome.Err, &refusal):
+		case errors.As(outcome.Err, &why):
 			tooNew = append(tooNew, first.ID)
 		case outcome.Err != nil:
-			return nil, outcome.Err
+			return result, nil, nil, outcome.Err
 		case first.Part.From > 0: // an earlier call has counted it
 		case kept[first.ID]:
 			if result.Kept++; displaces(outcome.Room, first) {
@@ -111,19 +130,10 @@ func (s *server) restore(r *http.Request) (any, error) {
 			written = append(written, outcome.Room)
 		}
 	}
-	if !stored && !isOwn {
-		if err := s.Store.RestoreBacklog(ctx, append(page.Backlog, displacedEvents(outcomes, parts)...)); err != nil {
-			return nil, err
-		}
+	if len(tooNew) > 0 {
+		refusal = &Error{Code: CodeVersion, Message: fmt.Sprintf("the rooms %q were not restored: %v", tooNew, why), Stored: new(result)}
 	}
-	if len(tooNew) > 0 { // it is a failure, so that no caller misses it
-		return nil, &Error{Code: CodeVersion, Message: fmt.Sprintf("the rooms %q were not restored: %v", tooNew, refusal), Stored: &result}
-	}
-	if pending := s.awaitRestored(r, written); pending != nil {
-		pending.Stored = &result
-		return nil, pending
-	}
-	return result, nil
+	return result, written, refusal, nil
 }
 
 // checkPage refuses a page that the cluster could not keep whole.
