@@ -185,6 +185,7 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	if whole && earlier.Open() { // a write that had seen the span would have closed that
 		takenIn = 0
 	}
+	takenIn = max(takenIn, a.Started) // time before the running lesson is another's, and is billed late
 	from := max(part.From, takenIn)
 	early := slices.ContainsFunc(stays, func(s Stay) bool {
 		return s.Member == span.Member && part.From < s.From && s.From <= from.add(accuracy)

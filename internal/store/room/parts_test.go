@@ -146,11 +146,11 @@ func TestAnUnrecognisedBackupLengthensNoVisit(t *testing.T) {
 
 func TestAStopEndsALessonOnlyByItsLength(t *testing.T) {
 	for _, first := range []string{"ann/1", "ann/2", "bob/1"} {
-		for seconds, bills := range map[time.Duration]int{2: 1, 14: 1, 16: 2} {
+		for seconds, bills := range map[int]int{2: 1, 14: 1, 16: 2} {
 			c := newClass()
 			c.join("ann/1")
 			c.pass(10)
-			c.now, c.clients = c.now.Add(seconds*time.Second), nil
+			c.now, c.clients = c.now.Add(time.Duration(seconds)*time.Second), nil
 			c.move()
 			c.write(func(r *Room) { r.Observe(Presence{}, c.now) })
 			c.join(first)

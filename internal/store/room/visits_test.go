@@ -268,3 +268,17 @@ func TestALeaveKeepsItsIDThroughARaiseOfTheVersion(t *testing.T) {
 		}
 	}
 }
+
+// A relay was cut off with its class, and becomes the owner again by a join.
+func TestTimeBeforeTheRunningLessonIsAnothers(t *testing.T) {
+	c := newLesson(Student)
+	c.clients, c.storeless = []string{"ann/1"}, true
+	c.pass(80)
+	c.storeless = false
+	c.join("bob/1")
+	c.pass(20)
+	c.finishAll()
+	if c.addLate(c.truth.Spans...); c.bills() != "80: bob student 80-100, ann tutor 80-100; 0: ann tutor 0-80" {
+		t.Error(c.bills())
+	}
+}
