@@ -47,5 +47,5 @@ func (n *node) deliverEvents(ctx context.Context) {
 	if n.events == nil {
 		return
 	}
-	n.events.Run(ctx, events.Sources{Owned: n.cluster.RoomsWithEvents, Leads: n.cluster.DeliversBacklog, Store: n.store})
+	n.events.Run(ctx, events.Sources{Owned: n.cluster.RoomsWithEvents, Leads: n.cluster.DeliversBacklog, Store: n.store, Tell: n.cluster.TellReceipts})
 }

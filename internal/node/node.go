@@ -239,7 +239,7 @@ func (n *node) startCluster(sockets *sockets) {
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, DataDir: n.DataDir, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
 	}
 	if n.events != nil {
-		config.OfferEvents, config.ReachesReceiver = n.events.Offer, n.events.Reaches
+		config.OfferEvents, config.NoteReceipts, config.ReachesReceiver = n.events.Offer, n.events.NoteReceipts, n.events.Reaches
 	}
 	n.cluster = cluster.New(config)
 	n.hub.Directory, n.reports.Cluster, n.reports.Registry = n.cluster, n.cluster, n.store

@@ -31,6 +31,7 @@ const (
 	passPath     = "/peer/v1/pass" // no call, but a connection
 	linksPath    = "/peer/v1/links"
 	staysPath    = "/peer/v1/stays"
+	receiptsPath = "/peer/v1/receipts"
 )
 
 // addressee is in every request. It guards against an address that has changed hands.
@@ -71,6 +72,7 @@ func (c *Cluster) serveCalls(ctx context.Context) {
 	handle(c, mux, reachPath, c.onReach)
 	handle(c, mux, signPath, c.onSigning)
 	handle(c, mux, staysPath, c.onStays)
+	handle(c, mux, receiptsPath, c.onReceipts)
 	handle(c, mux, linksPath, c.onLinks)
 	handle(c, mux, keeperPath, c.onKeeper)
 	mux.Handle("POST "+passPath, c.servePassages(ctx))

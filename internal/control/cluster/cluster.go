@@ -60,6 +60,8 @@ type Config struct {
 	Calls      net.Listener
 	// OfferEvents, unless nil, gets each record of this relay's own rooms. It must not wait.
 	OfferEvents func(room.Room)
+	// NoteReceipts, unless nil, gets those of the events that other relays have delivered. It must not wait.
+	NoteReceipts func([]string)
 	// ReachesReceiver, unless nil, reports whether this node can deliver them. It must not wait.
 	ReachesReceiver func() bool
 	// Reports is told of each move, and answers other nodes' keepers.

@@ -184,7 +184,7 @@ func (d *Dispatcher) remaining(stored store.StoredBatch) (b *batch, events []web
 	for _, e := range stored.Events {
 		switch {
 		case !slices.Contains(b.waiting, e.Number):
-		case d.outdone(b.outbox, e):
+		case d.receipts.has(receiptOf(b.outbox, e)) || d.outdone(b.outbox, e):
 			b.skip(e.Number)
 		default:
 			events = append(events, render(stored.Room, b.outbox, stored.PastMetadata.Of(e, stored.Metadata), e))

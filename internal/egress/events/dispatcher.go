@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,8 @@ type Sources struct {
 	// Leads reports whether this node should deliver the backlog. Two that both think so only cause repeats.
 	Leads func(context.Context) bool
 	Store Backlog
+	// Tell, unless nil, passes the Receipts of this relay's rooms to the nodes that may take over their events. It must not wait.
+	Tell func(_ context.Context, byRoom map[string][]string)
 }
 
 // Backlog is the store's.
@@ -49,19 +50,21 @@ type Dispatcher struct {
 	stored  atomic.Int64  // batches, if this node leads
 	dropped atomic.Uint64 // events
 
-	mu      sync.Mutex
-	rooms   map[string]*outbox // by name
-	batches map[string]*batch  // by key
-	turns   []*batch           // the same, in the order in which they were offered
-	awaited map[eventID]*batch
-	endings map[endingID]ending
+	mu       sync.Mutex
+	rooms    map[string]*outbox // by name
+	batches  map[string]*batch  // by key
+	turns    []*batch           // the same, in the order in which they were offered
+	awaited  map[eventID]*batch
+	endings  map[endingID]ending
+	receipts receipts
 }
 
 // outbox is what has been offered of a room's events: all up to a number, of which some are not yet done.
 type outbox struct {
+	room    string
 	offered uint64
-	waiting []uint64
-	missed  bool // by the last review
+	waiting map[uint64]string // their receipts, by number
+	missed  bool              // by the last review
 }
 
 type eventID struct {
@@ -75,7 +78,7 @@ func New(config webhook.Config) (d *Dispatcher, err error) {
 		log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), maxOffered: maxOffered,
 		rooms: map[string]*outbox{}, batches: map[string]*batch{}, awaited: map[eventID]*batch{}, endings: map[endingID]ending{},
 	}
-	config.Done = d.done
+	config.Done, d.receipts = d.done, receipts{untold: map[string][]string{}, due: make(chan struct{}, 1)}
 	d.sender, err = webhook.New(config)
 	return d, err
 }
@@ -86,6 +89,7 @@ func (d *Dispatcher) Run(ctx context.Context, from Sources) {
 	defer tasks.Wait()
 	tasks.Go(func() { d.sender.Run(ctx) })
 	tasks.Go(func() { d.drainBacklog(ctx, from) })
+	tasks.Go(func() { d.tellReceipts(ctx, from.Tell) })
 	for wait.Sleep(ctx, reviewEvery) {
 		d.review(from.Owned())
 	}
@@ -101,17 +105,21 @@ func (d *Dispatcher) Offer(r room.Room) {
 	defer d.mu.Unlock()
 	o := d.rooms[name]
 	if o == nil {
-		o = &outbox{}
+		o = &outbox{room: r.ID, waiting: map[uint64]string{}}
 		d.rooms[name] = o
 	}
 	o.missed = false
 	for _, e := range r.Outbox.Events {
-		if e.Number > o.offered {
+		if e.Number <= o.offered {
+			continue
+		}
+		if receipt := receiptOf(name, e); !d.receipts.has(receipt) {
 			if d.sender.Offer(render(r.ID, name, r.PastMetadata.Of(e, r.Metadata), e)) != nil {
 				return
 			}
-			o.offered, o.waiting = e.Number, append(o.waiting, e.Number)
+			o.waiting[e.Number] = receipt
 		}
+		o.offered = e.Number
 	}
 }
 
@@ -125,7 +133,7 @@ func (d *Dispatcher) review(owned []room.Room) {
 	for name, o := range d.rooms {
 		if o.missed {
 			delete(d.rooms, name)
-			for _, number := range o.waiting {
+			for number := range o.waiting {
 				if d.awaited[eventID{name, number}] == nil {
 					d.sender.Withdraw(name, number)
 				}
@@ -143,15 +151,15 @@ func (d *Dispatcher) Delivered(name string, number uint64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	o := d.rooms[name]
-	return o != nil && number <= o.offered && !slices.Contains(o.waiting, number)
+	return o != nil && number <= o.offered && o.waiting[number] == ""
 }
 
 func (d *Dispatcher) done(name string, number uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	isIt := func(n uint64) bool { return n == number }
-	if o := d.rooms[name]; o != nil {
-		o.waiting = slices.DeleteFunc(o.waiting, isIt)
+	if o := d.rooms[name]; o != nil && o.waiting[number] != "" {
+		d.receipts.issue(o.room, o.waiting[number])
+		delete(o.waiting, number)
 	}
 	d.settle(eventID{name, number})
 }
