@@ -58,7 +58,9 @@ type appeal struct {
 	resend witness.Mark
 	// origins are the packets from which its age may run: every copy of its number and of later ones.
 	origins []witness.Mark
-	trueAge time.Duration // zero unless a witness has given it
+	// forgotten says that they were no longer known, so that no witness can be asked.
+	forgotten bool
+	trueAge   time.Duration // zero unless a witness has given it
 }
 
 func (a *appeals) arrived(at time.Duration, number check.Number, datagram []byte, keyframe bool) {
@@ -72,8 +74,9 @@ func (a *appeals) mark() uint64 { return uint64(witness.MarkOf(a.inspecting.data
 
 func (a *appeals) lodge(late check.LateResend) {
 	lodged := &appeal{LateResend: late, relay: a.inspecting.relay, resend: witness.MarkOf(a.inspecting.datagram)}
+	lodged.forgotten = late.Origin < a.remembered
 	for _, u := range slices.Backward(a.uplink) {
-		if u.at < late.Origin || late.Origin < a.remembered {
+		if u.at < late.Origin || lodged.forgotten {
 			break
 		}
 		if u.SSRC == late.SSRC && int16(u.Seq-late.Seq) >= 0 {
@@ -112,7 +115,10 @@ func (a *Appealed) merge(other Appealed) {
 
 func (a *appeals) judge(promise *report.Promise) (heard Appealed) {
 	for _, appeal := range a.open {
-		if appeal.trueAge == 0 {
+		if appeal.forgotten {
+			promise.Unjudged++
+			continue
+		} else if appeal.trueAge == 0 {
 			promise.Violate("%s, and no witness saw it", appeal.Description)
 			continue
 		}

@@ -50,7 +50,7 @@ func TestOnlyAWitnessWhoSawItLeaveInTimeClearsALateResend(t *testing.T) {
 
 func TestAResendThatTheNetworkHeldForLongIsClearedOnlyIfItsOriginsAreRemembered(t *testing.T) {
 	const every, resend = 200 * time.Millisecond, 1 << 40
-	for packets, violations := range map[int]uint64{300: 0, leastUplinked + 300: 1} {
+	for packets, unjudged := range map[int]uint64{300: 0, leastUplinked + 300: 1} {
 		var a appeals
 		testimony := seen{resend: once(every)}
 		for i := range packets {
@@ -61,8 +61,8 @@ func TestAResendThatTheNetworkHeldForLongIsClearedOnlyIfItsOriginsAreRemembered(
 		a.lodge(check.LateResend{Number: check.Number{SSRC: 7}, Origin: 0, Limit: 2 * every})
 		a.open[0].hear(testimony)
 		var age report.Promise
-		if a.judge(&age); age.Violations != violations {
-			t.Errorf("after %d packets: %d violations, want %d", packets, age.Violations, violations)
+		if a.judge(&age); age.Violations != 0 || age.Unjudged != unjudged {
+			t.Errorf("after %d packets: %+v, want %d unjudged", packets, age, unjudged)
 		}
 	}
 }

@@ -290,6 +290,22 @@ func TestAThinStreamIsJudgedHoweverLongTheNetworkHoldsIt(t *testing.T) {
 	c.expect(t, 0, 0, 0)
 }
 
+func TestAForgottenPacketIsUnjudgedAndAnUnpublishedOneWrong(t *testing.T) {
+	const count, neverCame = 2 * keptRecords, 2*keptRecords - 5
+	c := newCall(roomy)
+	for seq := range uint16(count) {
+		if seq != neverCame {
+			c.tutor.Arrived(time.Duration(seq)*time.Second, marshal(published(seq, oneByteProfile)))
+		}
+	}
+	for _, seq := range []uint16{3, neverCame, count + 5} {
+		c.student.Sent(count*time.Second, relayed(published(seq, oneByteProfile)), 1000)
+	}
+	if c.expect(t, 2, 0, 0); c.Promises().Identical.Unjudged != 1 {
+		t.Errorf("got %+v", c.Promises().Identical)
+	}
+}
+
 func TestLongStreamsWrapInBoundedMemoryWithoutAllocating(t *testing.T) {
 	c := newCall(roomy)
 	arrived, sent := marshal(published(0, oneByteProfile)), relayed(published(0, oneByteProfile))

@@ -184,7 +184,7 @@ const (
 	FirstSend Kind = iota
 	Resend
 	Probe
-	Unknown // nothing that was published, which breaks a promise
+	Unknown // nothing that is known to have been published
 )
 
 // Sent takes a decrypted RTP packet as it leaves the relay for the member, before
@@ -243,8 +243,11 @@ func (m *Member) identify(at time.Duration, plain []byte) (packet, *record, Kind
 		return p, nil, Unknown
 	}
 	rec := from.stream.find(p.seq)
-	if rec == nil {
-		m.violate(identical, at, p, "no such packet reached the relay among its stream's last %d, or in the last %v", keptRecords, memory)
+	if rec == nil && from.stream.forgotten != 0 && from.stream.extend(p.seq) <= from.stream.forgotten {
+		identical.Unjudged++
+		return p, nil, Unknown
+	} else if rec == nil {
+		m.violate(identical, at, p, "no such packet reached the relay")
 		return p, nil, Unknown
 	}
 	fingerprint := p.withoutTransportSeq().fingerprint()

@@ -33,6 +33,7 @@ type stream struct {
 	video     bool
 	publisher *Member
 	highest   int64
+	forgotten int64    // the highest number whose record has made way
 	records   []record // a ring; its length is a power of two
 	// versions has the other fingerprints of a number that came with different
 	// bytes, as when a resend carries a new send time.
@@ -74,6 +75,7 @@ func (s *stream) claim(at time.Duration, number int64) *record {
 	for old := s.slot(number); old.number != 0; old = s.slot(number) {
 		if at-old.origin > memory && len(s.records) >= keptRecords || len(s.records) == maxRecords {
 			delete(s.versions, old.number)
+			s.forgotten = max(s.forgotten, old.number)
 			break
 		}
 		records := s.records

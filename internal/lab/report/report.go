@@ -44,6 +44,8 @@ type Promises struct {
 type Promise struct {
 	Checked    uint64 `json:"checked"`
 	Violations uint64 `json:"violations"`
+	// Unjudged counts what came too long after its publication to be checked. Any makes the run inconclusive.
+	Unjudged uint64 `json:"unjudged,omitempty"`
 	// Exercised says that the run put the promise to use. With nothing checked,
 	// such a run is inconclusive.
 	Exercised bool `json:"exercised"`
@@ -66,6 +68,7 @@ func (p *Promise) Violate(format string, args ...any) {
 func (p *Promise) Add(other Promise) {
 	p.Checked += other.Checked
 	p.Violations += other.Violations
+	p.Unjudged += other.Unjudged
 	p.Exercised = p.Exercised || other.Exercised
 	room := min(len(other.Examples), max(0, maxExamples-len(p.Examples)))
 	p.Examples = append(p.Examples, other.Examples[:room]...)

@@ -34,6 +34,7 @@ func TestVerdictAndTableSayTheSame(t *testing.T) {
 		"a missing row":     {func(r *Report) { r.Rooms = nil }, 1, "MISSED"},
 		"a violation":       {func(r *Report) { r.Promises.Age.Violate("resent at %d ms", 401) }, 1, "age: resent at 401 ms"},
 		"nothing checked":   {func(r *Report) { r.Promises.Resume.Exercised = true }, 3, "NOT CHECKED"},
+		"some unjudged":     {func(r *Report) { r.Promises.Add(Promises{Age: Promise{Unjudged: 2}}) }, 3, "2 NOT CHECKED"},
 		"dropped packets":   {func(r *Report) { r.Harness.SocketDrops = 1 }, 3, "WARNING"},
 		"a lagging harness": {func(r *Report) { r.Harness.LagP99MS, r.Total.FailedJoins = 80, 1 }, 3, "fell behind"},
 	} {

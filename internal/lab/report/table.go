@@ -123,6 +123,8 @@ func (r *Report) promiseRows() [][]string {
 		switch {
 		case p.Violations > 0:
 			result = "BROKEN"
+		case p.Unjudged > 0:
+			result = fmt.Sprint(p.Unjudged, " NOT CHECKED")
 		case p.unchecked():
 			result = "NOT CHECKED"
 		case p.Checked == 0:

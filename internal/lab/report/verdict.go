@@ -114,7 +114,7 @@ func (r *Report) unboundedRefusals(expectations []Expectation) (implied []Expect
 	return implied
 }
 
-func (p namedPromise) unchecked() bool { return p.Exercised && p.Checked == 0 }
+func (p namedPromise) unchecked() bool { return p.Exercised && p.Checked == 0 || p.Unjudged > 0 }
 
 func (h Harness) troubles() []string {
 	var troubles []string
