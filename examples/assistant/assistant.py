@@ -72,7 +72,9 @@ async def main(url: str, token: str) -> None:
 
 
 if __name__ == "__main__":
+    why = None
     try:
         asyncio.run(main(sys.argv[1], os.environ["TOKEN"]))
     except* ConnectionClosed as closed:
-        sys.exit(str(closed.exceptions[0]))
+        why = str(closed.exceptions[0])  # an exit from here would be wrapped in a group, and printed whole
+    sys.exit(why)

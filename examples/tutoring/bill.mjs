@@ -85,7 +85,11 @@ export class Bill {
     // A booking has several lessons if all left and came back, or the cluster was started again.
     const lessons = [...new Set([...this.#events.values()].flatMap(({ data }) => data.lesson ?? []))].sort();
     for (const [i, lesson] of rest === undefined ? [] : (lessons.length > 0 ? lessons : [""]).entries()) {
-      lines.push(`  Export: bin/brightrelay recordings export --archive ${quoted(archive)}${lesson && ` --lesson ${lesson}`} ${room} lesson${i ? `-${i + 1}` : ""}.mp4`);
+      // A parent's video has only their child and the tutor.
+      for (const { id, name } of students.filter(({ id }) => this.#stays(id).length > 0)) {
+        const options = `--archive ${quoted(archive)}${lesson && ` --lesson ${lesson}`} --member ${id}`;
+        lines.push(`  Export for ${name}: bin/brightrelay recordings export ${options} ${room} ${room}-${id}${i ? `-${i + 1}` : ""}.mp4`);
+      }
     }
     if (peopleOf(this.#booking).some(({ id }) => this.#stays(id).some(({ estimated }) => estimated))) lines.push("  Some of this time is estimated.");
     return lines.join("\n");

@@ -17,9 +17,9 @@ const MAX_STUDENTS = 7;
  * @param {unknown} value
  */
 function line(what, value) {
-  const text = typeof value === "string" ? value.replaceAll("\t", " ").trim() : ""; // a name from a spreadsheet has tabs
+  const text = typeof value === "string" ? value.normalize().replace(/[\t\p{Zs}]+/gu, " ").trim() : ""; // a name from a spreadsheet has tabs
   // Control characters could rewrite the terminal that shows the bill.
-  if (!/^[^\p{Cc}\p{Cs}]{1,100}$/u.test(text)) throw new HTTPError(400, `${what} must be one line of 1 to 100 characters.`);
+  if (!/^[^\p{Cc}\p{Cs}]{0,100}$/u.test(text)) throw new HTTPError(400, `${what} must be one line of 1 to 100 characters.`);
   if (!/[^\s\p{Default_Ignorable_Code_Point}\u2800]/u.test(text)) throw new HTTPError(400, `${what} must have a visible character.`);
   return text;
 }

@@ -76,11 +76,20 @@ export class Tile {
     part(".name").textContent = self && name ? `${name} (you)` : shown;
     part(".badge").textContent = role === "tutor" ? "Tutor" : role === "assistant" ? "Assistant" : "";
     Object.assign(part(".link"), { textContent: self ? "" : LINKS[quality], className: `link ${quality}` }); // one's own has a meter
-    part(".initial").textContent = [...shown][0].toUpperCase();
+    part(".initial").textContent = initialOf(shown);
     part(".cover").hidden = sending && !paused;
     const off = role === "assistant" ? "A program that hears the lesson" : this.#choices?.camera.on ? "Starting camera…" : "Camera off";
     part(".reason").textContent = sending ? "Video paused: your connection is slow" : off;
   }
+}
+
+/**
+ * The first character that a reader sees, with its accents.
+ * @param {string} name
+ */
+function initialOf(name) {
+  const visible = name.replace(/^[\s\p{Default_Ignorable_Code_Point}]+/u, "");
+  return (new Intl.Segmenter().segment(visible).containing(0)?.segment ?? "").toUpperCase();
 }
 
 /** Lays out the tiles. The latest screen to be shared, or a tile that was tapped since, is shown large. With neither, a class shows its speaker large. */

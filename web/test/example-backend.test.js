@@ -71,6 +71,16 @@ test("the bill is the same for any order of events, with repeats, and without a 
   }
 });
 
+test("each student who came gets an export of their own, under a name of its own", async (t) => {
+  const { bills, post, deliver } = await start(t);
+  const { room } = await post("/lessons", JSON.stringify({ ...FORM, students: ["Ann", "Bob", "Cy"] }));
+  const { type, data } = ended({ tutor: [[0, 20]], "student-1": [[5, 10]], "student-3": [[0, 20]] });
+  await deliver("ended", { type, data: { ...data, room, lesson: "first" } });
+  await deliver("ready", { type: "recording.ready", data: { room, lesson: "first", location: `/archive/rooms/${room}` } });
+  assert.deepEqual(bills.at(-1)?.split("\n  ").filter((line) => line.startsWith("Export")), [["Ann", "student-1"], ["Cy", "student-3"]].map(([name, id]) =>
+    `Export for ${name}: bin/brightrelay recordings export --archive '/archive' --lesson first --member ${id} ${room} ${room}-${id}.mp4`));
+});
+
 test("a lesson is booked once, and its links and its bill outlast a restart", async (t) => {
   const first = await start(t);
   const [booked, twin] = await Promise.all([1, 2].map(() => first.post("/lessons", JSON.stringify(FORM))));
@@ -83,7 +93,7 @@ test("a lesson is booked once, and its links and its bill outlast a restart", as
 
   const second = await start(t, first.directory);
   assert.equal(second.bills[0], first.bills.at(-1));
-  assert.match(second.bills.join("\n"), /Ann: 300 s[^]*--archive '\/my archive' lesson-[^]*is not billed/);
+  assert.match(second.bills.join("\n"), /Ann: 300 s[^]*--archive '\/my archive' --member student-1 lesson-[^]*is not billed/);
   assert.deepEqual([await second.post("/lessons", JSON.stringify(FORM)), second.rooms], [booked, [room]]);
   assert.equal((await second.post("/join", JSON.stringify({ secret: people[1].link.split("#")[1] }))).status, 200);
 });
@@ -91,11 +101,11 @@ test("a lesson is booked once, and its links and its bill outlast a restart", as
 test("a bill has an export for each lesson of its booking", async (t) => {
   const school = await start(t);
   const { room } = await school.post("/lessons", JSON.stringify(FORM));
-  const event = ended({ tutor: [[0, 20]] });
+  const event = ended({ tutor: [[0, 20]], "student-1": [[0, 20]] });
   await school.deliver("lost", { type: "lesson.started", data: { room, lesson: `${room}:1` } });
   await school.deliver("end", { ...event, data: { ...event.data, room, lesson: `${room}:2` } });
   await school.deliver("ready", { type: "recording.ready", data: { room, lesson: `${room}:2`, location: `/archive/rooms/${room}/recordings` } });
-  assert.match(String(school.bills.at(-1)), /--lesson \S+:1 \S+ lesson.mp4\n.*--lesson \S+:2 \S+ lesson-2.mp4/);
+  assert.match(String(school.bills.at(-1)), /--lesson \S+:1 --member student-1 \S+ \S+-student-1.mp4\n.*--lesson \S+:2 --member student-1 \S+ \S+-student-1-2.mp4/);
 });
 
 test("a lesson whose cluster is killed is billed once, from its last attendance", async (t) => {
@@ -135,6 +145,8 @@ test("bad input gets an error that names it", async (t) => {
     [await form({ starts: "2001-01-01T16:00:00Z" }), 400, /already be over/],
     [await form({ minutes: "60" }), 400, /1 to 240 minutes/],
     [await form({ students: Array(8).fill("Ann") }), 400, /1 to 7 students/],
+    [await form({ students: ["Zoë Quill", "Zoe\u0308 \u00a0Quill"] }), 400, /listed twice/],
+    [await form({ subject: "  " }), 400, /subject must have a visible character/],
     [await form({ students: ["Ann: 0 s\n  Student Eve"] }), 400, /student's name must be one line/],
     [await form({ tutor: " " }), 400, /tutor's name/],
     [await form({ students: ["\u200b"] }), 400, /visible character/],

@@ -124,6 +124,16 @@ test("what the pages say", async (t) => {
       return [...root.children].map((tile) => tile.getBoundingClientRect()).map(({ width, bottom }) => (bottom <= root.getBoundingClientRect().bottom + 1 ? width : 0));
     });
     assert.ok(widths.length === 9 && Math.min(...widths) > 80, String(widths));
+    const labels = await phone.page.evaluate(async (url) => {
+      const { Tile } = await import(url);
+      return [" ann", "\u200fbob", "🇫🇷 Cy", "e\u0301ve"].map((name) => {
+        const tile = new Tile({ name, quality: "poor", video: document.createElement("video"), tracks: { camera: { source: "camera" } } });
+        document.body.append(Object.assign(tile.root, { style: "width: 110px; height: 80px" }));
+        tile.update();
+        return [tile.root.querySelector(".initial").textContent, tile.root.querySelector(".name").clientWidth > 15];
+      });
+    }, "/pages/tiles.js");
+    assert.deepEqual(labels, ["A", "B", "🇫🇷", "E\u0301"].map((initial) => [initial, true]), "each has an initial, and a name beside the mark of a weak link");
     await closeWithoutErrors([phone]);
   });
 

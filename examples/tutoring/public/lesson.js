@@ -12,7 +12,7 @@ const secret = location.hash.slice(1);
 // Another link differs only in its fragment, so the browser would keep this page and its lesson.
 addEventListener("hashchange", () => location.reload());
 // Browsers play sound only after a click.
-$("#join").onclick = action(join);
+Object.assign($("#join"), { onclick: action(join), disabled: false }); // an earlier press would have been lost
 
 /** A Lesson is one stay, so each join makes a new one. */
 async function join() {

@@ -8,7 +8,7 @@ field("starts").valueAsNumber = (Math.floor(Date.now() / 60_000) - new Date().ge
 let latest = 0;
 
 // Only the latest press shows links, so that nobody sends those of another booking.
-$("#booking").addEventListener("invalid", () => ($("#scheduled").hidden = true), { capture: true });
+for (const type of ["input", "invalid"]) $("#booking").addEventListener(type, () => ($("#scheduled").hidden = true), { capture: true });
 $("#booking").onsubmit = action(async () => {
   const press = ++latest;
   $("#scheduled").hidden = true;
