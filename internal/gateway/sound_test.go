@@ -122,6 +122,23 @@ func TestASynthesizerThatIsFasterThanSpeechKeepsItsWordsAndPauses(t *testing.T) 
 	}
 }
 
+func TestASynthesizerThatIsSlowAndThenFastLosesNothing(t *testing.T) {
+	for _, slow := range []time.Duration{50, 60, 80, 90} { // in percent of real time
+		for _, fast := range []time.Duration{150, 300} {
+			for _, piece := range []int{1, 4} {
+				s, numbers, at := newStage(), upTo(200), time.Duration(0)
+				for n := 0; n < len(numbers); n += piece {
+					s.writeAt(at, numbered(numbers[n:n+piece]...))
+					at += time.Duration(piece) * frameTime * 100 / map[bool]time.Duration{true: slow, false: fast}[n < 80]
+				}
+				if s.runTo(10 * time.Second); !slices.Equal(s.said, numbers) {
+					t.Errorf("%d frames at a time, at %d%% and then %d%%: %d were said", piece, slow, fast, len(s.said))
+				}
+			}
+		}
+	}
+}
+
 func TestALiveStreamThatStartsBadlyCatchesUp(t *testing.T) {
 	for name, start := range map[string]struct {
 		at    func(due time.Duration) time.Duration

@@ -10,8 +10,8 @@ const (
 	mostUnspoken = 2 * time.Minute
 	// A program is live while it sends pieces of up to livePiece, no more than liveLead ahead of real time. It is then passing on a stream.
 	livePiece, liveLead = 120 * time.Millisecond, 300 * time.Millisecond
-	// steadyAfter is how much of a stream must have come no faster than real time before any is dropped. A synthesizer starts like a stream too.
-	steadyAfter = time.Second
+	// Nothing of a stream is dropped until steadyAfter of it has come within steadyDrift of real time. A synthesizer starts like a stream too.
+	steadyAfter, steadyDrift = time.Second, 60 * time.Millisecond
 	// longestStall is the gap after which a live program's next sound is a new stream.
 	longestStall = time.Second
 	// graceSlots is how late a live frame may still leave. A later one would lengthen the listeners' buffers for a minute.
@@ -33,7 +33,8 @@ type voice struct {
 	written  time.Time
 	lead     time.Duration // of the stream over real time
 	live     bool
-	steady   time.Duration // of the stream that came no faster than real time
+	steady   time.Duration // of the stream that came in real time
+	drift    time.Duration // of that part, behind real time
 	owed     int64         // slots that a stall has put the stream back by
 	speaking bool          // since sound last came to an empty queue
 	quiet    int           // frames in a row
@@ -60,9 +61,11 @@ func (v *voice) write(now time.Time, pcm []byte) (fits bool) {
 	if v.live && gap < longestStall {
 		v.lead = min(max(v.lead-gap, -longestStall), queued)
 	} else {
-		v.lead, v.owed, v.steady = queued, 0, 0
+		v.lead, v.owed, v.steady, v.drift = queued, 0, 0, piece-gap
 	}
-	if v.lead += piece; inStep {
+	if v.lead, v.drift = v.lead+piece, v.drift+gap-piece; v.steady < steadyAfter && v.drift.Abs() > steadyDrift {
+		v.steady, v.drift = 0, 0
+	} else if inStep {
 		v.steady += piece
 	}
 	v.unspoken, v.written, v.speaking, v.live = append(v.unspoken, pcm...), now, true, piece <= livePiece && v.lead <= liveLead
