@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
 	"github.com/brightbay/brightrelay/internal/track"
@@ -40,8 +42,23 @@ func (b roomBody) applyRules(rules *room.Rules) error {
 func applyMetadata(given json.RawMessage, record *room.Room) {
 	var compact bytes.Buffer
 	if json.Compact(&compact, given) == nil { // or else it was left out
-		record.Metadata = strings.TrimPrefix(compact.String(), "null")
+		record.Metadata = jsonString.ReplaceAllStringFunc(strings.TrimPrefix(compact.String(), "null"), unescaped)
 	}
+}
+
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// unescaped drops the escapes that a JSON string can do without, so that its size is the same from any library.
+func unescaped(quoted string) string {
+	var text string
+	if json.Unmarshal([]byte(quoted), &text) != nil || strings.ContainsRune(text, utf8.RuneError) { // which may stand for other bytes
+		return quoted
+	}
+	var plain strings.Builder
+	encoder := json.NewEncoder(&plain)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(text) // a Builder takes any string
+	return strings.TrimSpace(plain.String())
 }
 
 func applyTime(field string, given json.RawMessage, to *time.Time) error {
