@@ -84,7 +84,7 @@ func (c *Client) asTutor(ctx context.Context, call func(api *API, room string) e
 		return err
 	}
 	defer api.calls.HTTP.CloseIdleConnections()
-	api.calls.ByToken = true
+	api.calls.ByToken, api.calls.Strays = true, &c.strays
 	return call(api, room)
 }
 

@@ -114,7 +114,7 @@ func NewAPI(config APIConfig) (*API, error) {
 		config.HTTP.Transport = fresh.NewTransport(model, nil)
 	}
 	return &API{
-		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout, Settles: true},
+		calls: &apiclient.Client{URL: config.URLs[0], Others: slices.Clone(config.URLs[1:]), Key: key, HTTP: config.HTTP, Timeout: tryTimeout, Settles: true, Strays: &apiclient.Strays{}},
 		wait:  cmp.Or(config.Wait, defaultWait),
 	}, nil
 }

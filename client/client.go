@@ -23,6 +23,7 @@ import (
 	"github.com/pion/rtp/codecs"
 	"golang.org/x/time/rate"
 
+	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/client/choice"
 	"github.com/brightbay/brightrelay/internal/client/failover"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
@@ -53,6 +54,7 @@ type Client struct {
 	published []Source // one for each encoding
 	id        string
 	began     time.Duration
+	strays    apiclient.Strays // of its calls as a tutor
 
 	// Other goroutines reach the client through these.
 	mail     mailbox.Mailbox

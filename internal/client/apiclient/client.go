@@ -51,6 +51,8 @@ type Client struct {
 	HTTP   *http.Client // nil means http.DefaultClient
 	// Settles has a room settled before it is read, if a change to it has failed and may still land.
 	Settles bool
+	// Strays, with Settles, keeps a change that was given up from undoing the next. Clients of one caller share it.
+	Strays  *Strays
 	Timeout time.Duration // of one try; zero means HTTP's, or else DefaultTimeout
 	// ByToken says that Key is a tutor's token. A node from before tutors' controls refuses those, so every node is asked.
 	ByToken bool

@@ -42,8 +42,13 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 		return c.rotate(ctx, method, path, body, answer)
 	}
 	if method != http.MethodGet && recordPaths.MatchString(path) {
+		if !c.Strays.await(ctx, room) {
+			return ctx.Err()
+		}
+		began = time.Now()
 		err := c.rotate(ctx, method, path, body, answer)
 		c.doubts.note(room, began, err)
+		c.Strays.note(ctx, room, err)
 		return err
 	}
 	for doubted, until := range c.doubts.all() {
