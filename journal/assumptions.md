@@ -74,4 +74,4 @@ A model that did not build the books checked these four arguments. [Its runs](te
 - **An event with no sound copy.** A batch that held one bill then looks like one that held another. Bills are made again from the visits while the room exists. [More](bugs/damaged-backlog-batch.md).
 - **A snapshot that no disk shows.** It looks like a plain restart. Unlike the other three, this one can be closed, but only by splitting the lesson, its recording and its bill at every restart of all nodes. No design gives both.
   The case needs a snapshot, the lesson's end, a stop, the return and a start, all within 15 s. [More](bugs/snapshot-reuses-bill-id.md).
-  It is one case of a wider one, [a return that no running node can see](rollbacks.md#the-assumption), whose argument no second model has checked.
+  It is one case of a wider one, [a return that no running node can see](rollbacks.md#a-node-that-cannot-see-the-return), which is left only if every disk has gone back too.

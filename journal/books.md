@@ -86,20 +86,7 @@ My first rule looked only between two stored visits. One seed in 1,000 then had 
 
 ## A deleted room
 
-Late time is a book less the stored visits, so [a deletion lost it](bugs/late-time-of-a-deleted-room.md).
-
-**The rule:** a room's visits outlast it if some relay may have heard more. That is so if, in its last three days, a lesson had several owners or a visit's end was not seen.
-The write that deletes or replaces the room then stores its last 400 visits under `remains/`, for three days. A book of a room that is gone is judged against those by the same code, up to the deletion.
-
-| Option | Why not |
-| --- | --- |
-| Keep the visits in the record while a former owner is listed | One leaves that list on its clients' word, with its book unread. Then the record can go. |
-| Keep only how far each member was billed | It loses late time between two visits. |
-| Leave remains of every room | One more key for each lesson of an application that deletes its rooms, for three days. |
-| Recover from the ledgers | Every relay would hand in its disk for one room. |
-
-The model lost time in 41 of 150 runs, and now in none of 1,125. A relay that still has a span of a deleted room makes one more read of the store, which was not timed.
-Before cluster version 4, or with no webhook, nothing is left.
+Late time is a book less the stored visits, so [a deletion lost it](bugs/late-time-of-a-deleted-room.md). [A room's lives](lives.md) has the rule.
 
 ## Costs
 

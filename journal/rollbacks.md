@@ -21,7 +21,7 @@ All came from one guess, which [the design before](#the-design-before) made: tha
 
 | | |
 | --- | --- |
-| The ledger | A span leaves a book only for the relay's ledger, as the stored visit that covers it. The ledger also gets each lesson's number and metadata, and each bill before its first try. It is only appended to. |
+| The ledger | A span leaves a book only for the relay's ledger, as the stored visit that covers it. The ledger also gets each lesson's number, metadata and joins, and each bill before its first try. It is only appended to. |
 | Noticing | While a relay has a book, it writes a heartbeat to the store, and notes on its disk the last that the store took. An idle one notes the latest of the others, every 30 s. A store with an earlier one has gone back. So has one whose record lacks a lesson that a book saw. |
 | Suspending | From then on, any write takes a lesson that the snapshot has running out of its record, and sends nothing. Its people reconnect to a new lesson. |
 | Handing in | Each relay stores its ledger since the snapshot, and its last book, in 256 shares by room. Then its heartbeat says so. |
@@ -32,14 +32,21 @@ So a bill that left a full disk is repeated under its own ID, and no further bil
 
 A store that was rebuilt has another identity, and none of the rooms. It gets no ledger, since a restore ends the backup's lessons by itself.
 
-## The assumption
+## A node that cannot see the return
 
-A node that starts first, with no file from after the snapshot, sees a power cut. So does every node, if whole machines have gone back.
-After a power cut, a lesson must be billed without the relays that stay down, and one that returns must add what only it heard. After a snapshot, the first bill passes for a repeat, and the addition may be time that the lost bill had. The bytes are the same.
+A node that starts with no file from after the snapshot sees a power cut. It ends the snapshot's lessons under their own IDs, which is safe, since the receiver drops a repeat. Its book may then add a further bill, with time that the lost bill had.
+At first the promises assumed that away. Two rules have replaced the assumption.
 
-Only suspending every lesson at every restart would close that. Each ordinary bill would then wait for the last dead relay, and each lesson and recording would be split. One disk that has a later heartbeat is enough, if its node starts first.
+| Rule | Effect |
+| --- | --- |
+| Late time from before a stop of all nodes waits until every listed relay has started. | Any disk that shows the return does so before a further bill leaves. A relay that has run since before that time proves that there was no stop. |
+| If two bills have one ID, the time by which they differ is [doubtful](lives.md). | Only the receiver knows which it has kept, so the operator is shown both. This also covers a lesson that took in the next. |
 
-[A tester](testers-of-the-ledger.md#the-assumption) checked this. It held only once idle relays noted heartbeats too, which takes them up to 40 s.
+The first costs availability: after a power cut from which a relay does not return, further bills wait until it is forgotten. First bills do not wait. Neither rule adds a write.
+
+If every disk has gone back with the store, the bytes are those of a power cut, where the same book must be billed. No rule can give both answers.
+
+Release 0.7 kept no ledger. So its books' time in lost history joins a first bill whose ID the record has, and is otherwise doubtful. [The rollbacks that it noted](bugs/rollback-of-release-0.7.md) start no recovery.
 
 ## Options
 
@@ -47,6 +54,7 @@ Only suspending every lesson at every restart would close that. Each ordinary bi
 | --- | --- |
 | Books keep each span until its bill is delivered | Delivery is known only to the sender, and one refused event would hold three days of spans in a file that is written every 2 s. It also drops the billed visits, which a dead relay's book must be held against. |
 | IDs alone, with no bills in the ledger | Nothing then shows what the first bill held, so time that only a dead relay heard is lost. |
+| At most once, with the rest shown: bill lost history only under each lesson's first ID, and doubt all else | Judged on paper. It needs no ledger, which saves about 600 lines and the append before each bill. But it has the same blind start, and the first book sets the bill, so three of the four cases above would be shown and not billed. Its idea is kept for what no disk can settle. |
 | Each relay puts its visits back by itself | The first would send the lesson's bill with a part of it, and the receiver keeps the first. |
 | Note each bill's spans in the archive | The default cluster has none, and every bill would wait for one. |
 | Compare revisions | They grow past the old ones after the start, and etcd can bump them in a restore. |
@@ -91,7 +99,7 @@ The tester's rig then ran again on three processes, with three lessons in each c
 - **Spans were taken once each.** A standby's is not believed past an end that an owner saw, so the order mattered, in one seed of 2,000.
 - **One seed in 3,000 billed 2 s twice, by a fault of late time itself.** A bar lasted until the next visit, and a late visit from before the bar counted as that. The inverted cut then doubled a span. It needs no snapshot: `TestALateVisitBeforeABarLeavesThatBarInForce` billed 6 s twice, and 8 s in the waiting room.
 - **Relays appended to shared books.** Forty of them would rewrite each forty times: 6 GB for a day, by computation. Each now writes its own, and one transaction drops a share.
-- **Two seeds in 6,000 billed twice when no disk had a later heartbeat.** That is the assumption, and the model now keeps to it.
+- **Two seeds in 6,000 billed twice when no disk had a later heartbeat.** [That case](#a-node-that-cannot-see-the-return) cannot be told from a power cut, and the model now leaves it out.
 
 ## Costs and limits
 

@@ -15,9 +15,10 @@ func remainsOf(id, identity string) string { return layout.Remains + id + "/" + 
 
 // remainsOps stores those that a change has left, unless nobody would get their bills.
 func (s *Store) remainsOps(before *room.Room, m *room.Remains) []*pb.RequestOp {
-	if m == nil || s.delivered == nil && !before.Outbox.On || s.Version() < room.Lessons.Since {
+	if m == nil || s.delivered == nil && !before.Outbox.On {
 		return nil
 	}
+	m.Unnamed = s.Version() < room.Lessons.Since
 	return []*pb.RequestOp{jsonOp(fmt.Sprint(remainsOf(m.Room, m.Life.Identity), m.Until), m)}
 }
 

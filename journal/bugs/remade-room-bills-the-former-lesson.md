@@ -1,6 +1,6 @@
 # A room that is made again can bill its former lesson once more
 
-**State:** fixed. It was seen once on real processes, which have not confirmed the fix.
+**State:** fixed. Another model tester repeated it on real processes of f56a07b1, in 5 of 6 rooms, and that script now passes.
 
 **Found by:** [a model tester](../last-check-of-0.7.md), on 71988638, with cuts of one node at a time.
 
@@ -29,9 +29,9 @@ No log shows that call. The record points to it in three ways.
 
 Billing a deleted room's late time only sent the bill. A room that had stayed would have sent the same.
 
-**Fix:** what a relay has heard names its room's `Instance`, and counts for no other. A book's entry already did. Now a `Mirror` and a `Presence` do too.
+**Fix:** what a relay has heard names its room's [`Life`](../lives.md), and counts for no other. A book's entry already did. Now a `Mirror` and a `Presence` do too.
 The second was found by reading: an owner's write could read the next room's record, at the same epoch, before its lesson had it.
-A mirror from release 0.6 is judged by the record that comes with it.
+A mirror from release 0.6 is judged by the record that comes with it, and one from 0.7 counts from the life's start.
 
 **Not chosen:** dropping spans from before a room's creation. The joined span would still bill the time from then to the first join, and the stale list would still end the standby's sessions.
 

@@ -100,6 +100,9 @@ func (e *entry) count(isLate bool) {
 
 // BillLate offers the store what is due.
 func (k *Keeper) BillLate(ctx context.Context) {
+	if !k.config.HasStore() {
+		return
+	}
 	now := room.MillisOf(k.config.Now())
 	var due []*entry
 	var offers room.Book

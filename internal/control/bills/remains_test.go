@@ -53,12 +53,22 @@ func TestADeletionLosesNoSecondThatABookHasAndBillsNoneTwice(t *testing.T) {
 
 // Ann joined a minute ago, at a relay that was cut off at once. Two books have that minute.
 func TestARealStoreBillsADeletedRoomsLateTimeOnce(t *testing.T) {
+	for _, raised := range []bool{false, true} {
+		t.Run(fmt.Sprint("raised ", raised), func(t *testing.T) { testDeletedRoomsLateTime(t, raised) })
+	}
+}
+
+func testDeletedRoomsLateTime(t *testing.T, raised bool) {
 	t.Parallel()
 	s, ctx := storetest.New(t), t.Context()
 	patiently(t, func() (store.Relay, error) {
 		return s.UpdateRelay(ctx, "n0", func(entry *store.Relay) error { entry.Supports.Version = compat.Newest; return nil })
 	})
-	patiently(t, func() (any, error) { return nil, s.RaiseVersion(ctx, compat.Newest) })
+	var metadata string
+	if raised {
+		metadata = `{"booking":1}`
+		patiently(t, func() (any, error) { return nil, s.RaiseVersion(ctx, compat.Newest) })
+	}
 	for name, reopen := range afterDeletion {
 		update := func(change func(*room.Room)) room.Room {
 			return patiently(t, func() (room.Room, error) {
@@ -67,7 +77,7 @@ func TestARealStoreBillsADeletedRoomsLateTimeOnce(t *testing.T) {
 		}
 		joined := room.MillisOf(time.Now().Add(-time.Minute))
 		r := update(func(r *room.Room) {
-			r.Members, r.Owner, r.Metadata = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "1"}}, "n0", `{"booking":1}`
+			r.Members, r.Owner, r.Metadata = []room.Member{{ID: "ann", Role: room.Tutor, Incarnation: "1"}}, "n0", metadata
 			r.AddClients([]string{"ann/1"})
 			r.Outbox.On, r.Attendance.Started, r.Attendance.Stays = true, joined, []room.Stay{{Member: "ann", From: joined, Until: joined, Opened: joined}}
 		})
@@ -83,7 +93,7 @@ func TestARealStoreBillsADeletedRoomsLateTimeOnce(t *testing.T) {
 		var billed time.Duration
 		for _, b := range patiently(t, func() (store.BacklogPage, error) { return s.Backlog(ctx, "", 100) }).Batches {
 			for _, bill := range b.Events {
-				if b.Room == name && bill.Type == room.LessonEnded && b.Metadata == r.Metadata {
+				if b.Room == name && bill.Type == room.LessonEnded && b.Metadata == r.Metadata && bill.Lesson != 0 == raised {
 					billed += bill.Stays[0].Until.Time().Sub(bill.Stays[0].From.Time())
 				}
 			}

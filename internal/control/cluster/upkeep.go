@@ -19,7 +19,6 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	if ask(c, (*plan.Planner).Storeless) > writeWithin {
 		return
 	}
-	c.bills.BillLate(ctx) // first, since a deleted room goes with its last former owner, and not all leave remains
 	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
 		now := c.config.Clock.Now()
 		present := c.presence(r.ID)

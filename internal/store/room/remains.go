@@ -24,6 +24,8 @@ type Remains struct {
 	From  Millis `json:"from"`
 	Until Millis `json:"until"`
 	Stays []Stay `json:"stays"`
+	// Unnamed says that the cluster lacked the feature Lessons.
+	Unnamed bool `json:"unnamed,omitempty"`
 	// Last is as in an Outbox.
 	Last         uint64       `json:"last"`
 	Metadata     string       `json:"metadata,omitempty"`
@@ -62,7 +64,7 @@ func (r *Room) remains(before *Room, now Millis) *Remains {
 	for ; len(stays) > maxRemains; stays = stays[1:] {
 		from = max(from, stays[0].Until)
 	}
-	return &Remains{r.ID, before.Life(), from, now, stays, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
+	return &Remains{r.ID, before.Life(), from, now, stays, false, remainsNumbers + uint64(now), before.Metadata, before.PastMetadata}
 }
 
 // AddLate is a room's. It returns the events, and what it cannot judge of the entry's spans.
@@ -76,7 +78,7 @@ func (m *Remains) AddLate(e Entry) (_ Batch, rest []Span) {
 		until = m.Until
 	}
 	rest, e.Spans = cut(e.Spans, m.From, until), endedBy(e.Spans, until)
-	r.Began, r.Attendance, r.Outbox = m.From, Attendance{Named: true, Stays: m.Stays}, Outbox{On: true, Last: m.Last}
+	r.Began, r.Attendance, r.Outbox = m.From, Attendance{Named: !m.Unnamed, Stays: m.Stays}, Outbox{On: true, Last: m.Last}
 	r.AddLate(e)
 	m.Stays, m.Last = slices.Concat(m.Stays, StaysIn(r.Attendance.NewPages)), r.Outbox.Last
 	return r.batch(r.OutboxName(), r.Outbox.Events), rest
