@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestTheBookHeartbeatAndRecordsOfRelease07OpenWhole(t *testing.T) {
 	maths := patiently(t, func() (room.Room, error) { return s.Get(ctx, "maths") })
 	earlier := patiently(t, func() ([]room.Stay, error) { return s.EarlierStays(ctx, maths, nil) })
 	lacks := patiently(t, func() (bool, error) { lacks, _, err := s.LacksVisits(ctx, maths, 0, 0); return lacks, err })
-	if stays := append(earlier, maths.Attendance.Stays...); lacks || len(room.LessonsOf("maths", stays)) != 3 || lengthOf("ben", stays) != 17150*time.Millisecond {
+	if stays := slices.Concat(earlier, maths.Attendance.Stays); lacks || len(room.LessonsOf("maths", stays)) != 3 || lengthOf("ben", stays) != 17150*time.Millisecond {
 		t.Errorf("maths has %+v, and lacks some: %t", stays, lacks)
 	}
 	drama := patiently(t, func() (room.Room, error) {
