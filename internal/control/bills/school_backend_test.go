@@ -68,7 +68,7 @@ var calls = map[string]struct {
 	"drain":        {1, func(b *backend) { b.call("PUT", b.relayPath()+"/drain", nil, nil) }},
 	"undrain":      {1, func(b *backend) { b.call("DELETE", b.relayPath()+"/drain", nil, nil) }},
 	"forgetRelay":  {2, func(b *backend) { b.call("DELETE", b.relayPath(), nil, nil) }},
-	"raiseVersion": {1, func(b *backend) { b.call("PUT", "/v1/version", fields{"version": compat.Newest}, nil) }},
+	"raiseVersion": {}, // at raiseAt
 	"backup":       {2, (*backend).takeBackup},
 	"restore":      {1, (*backend).restore},
 	"claimLessons": {}, // the recorder makes it
@@ -119,6 +119,8 @@ func (s *school) useAPI() {
 	switch {
 	case !s.stored().isOpen() && s.oneIn(10), s.step == 0:
 		b.remake()
+	case s.isOlder() && s.step >= s.raiseAt:
+		b.call("PUT", "/v1/version", fields{"version": compat.Newest}, nil)
 	case s.oneIn(30):
 		if b.anyCall(); s.oneIn(2) {
 			b.soon(b.anyCall)
@@ -188,6 +190,9 @@ func (b *backend) memberPath() string { return roomPath + "/members/" + pick(b.s
 func (b *backend) relayPath() string { return "/v1/relays/" + pick(b.school, b.nodes...).name }
 
 func (b *backend) nextBooking() fields {
+	if b.isOlder() {
+		return nil
+	}
 	b.bookings++
 	return fields{"booking": b.bookings}
 }
@@ -195,6 +200,9 @@ func (b *backend) nextBooking() fields {
 func (b *backend) members() (members []fields) {
 	for i, id := range memberIDs {
 		role := pick(b.school, roles[i], roles[i], roles[i], pick(b.school, roles...))
+		if role == room.Assistant && b.isOlder() {
+			role = room.Observer
+		}
 		members = append(members, fields{"id": id, "role": role, "waiting": b.oneIn(6)})
 	}
 	return members

@@ -46,6 +46,8 @@ type truth struct {
 	joins       []packet
 	stamps      []stamped
 	doubted     []room.Span
+	// outlasted describes the pages that an owner has let in again after an end.
+	outlasted []string
 }
 
 // roleIn is empty for someone whose time is no attendance.
@@ -59,15 +61,17 @@ func roleIn(st *state, member string) room.Role {
 
 // serves reports whether a node carries a member as the store would have it do.
 func (n *node) serves(member string) bool {
-	stored, role := n.stored(), roleIn(n.held, member)
-	was, _ := stored.Member(member)
-	_, isSame := n.held.Admit(member, was.Incarnation)
-	return n.owns() && role != "" && role == roleIn(stored, member) && isSame && n.held.Ended == stored.Ended
+	role, last := roleIn(n.held, member), n.stored()
+	return n.owns() && role != "" && !slices.ContainsFunc(n.states[n.held.index:last.index+1], func(st *state) bool {
+		m, _ := st.Member(member)
+		_, isSame := n.held.Admit(member, m.Incarnation)
+		return !isSame || roleIn(st, member) != role || st.Ended != n.held.Ended || st != n.held && st.ShutAt(st.at)
+	})
 }
 
 func (t *truth) hear(p *person, n *node, isLeave bool) {
 	role := roleIn(n.held, p.id)
-	if role == "" || !p.gotIn {
+	if role == "" || p.gotIn == nil {
 		return
 	}
 	heard := packet{member: p.id, at: time.Now(), node: n, role: role, storedRole: roleIn(n.stored(), p.id), life: n.held.life}
@@ -155,7 +159,7 @@ func (s *school) judge() (wrong []string) {
 	for _, e := range s.received {
 		if first, isRepeat := bodies[e.id]; !isRepeat {
 			events, bodies[e.id] = append(events, e), e
-		} else if first.body != e.body {
+		} else if first.body != e.body && s.rebuildAt == 0 { // a restore ends a lesson under the ID that the lost store has used
 			v.add("two bodies", s.show(first), " and ", s.show(e))
 		}
 	}
@@ -166,10 +170,15 @@ func (s *school) judge() (wrong []string) {
 			s.judgeLesson(v, e)
 		}
 	}
-	s.judgePairs(v, events)
+	if s.rebuildAt == 0 {
+		s.judgePairs(v, events)
+	}
 	s.judgeVisits(v, room.InOrder(visits))
 	s.judgeOwed(v, visits)
 	s.judgeStamps(v, visits)
+	for _, page := range s.truth.outlasted {
+		v.add("outlasts an end", page)
+	}
 	for _, n := range s.nodes {
 		if left := n.keeper.Book(); len(left) > 0 {
 			v.add("left in a book", n.name, fmt.Sprintf(" %+v", left))
@@ -228,16 +237,20 @@ func (s *school) judgeLesson(v verdict, bill received) {
 func (s *school) judgePairs(v verdict, events []received) {
 	open := map[string]int{}
 	for _, e := range events {
-		switch lesson := fmt.Sprint("the lesson of ", s.second(e.Lesson)); {
+		lesson := fmt.Sprint(" in ", s.second(e.Lesson))
+		if s.raiseAt > 0 { // the earlier events name none
+			lesson = ""
+		}
+		switch {
 		case e.Type == room.LessonStarted:
-			open[lesson]++
+			open[fmt.Sprint("the lesson of ", s.second(e.At))]++
 		case e.Type == room.LessonEnded && !e.Further:
-			open[lesson]--
+			open[fmt.Sprint("the lesson of ", s.second(e.Started))]--
 		case e.Type == room.MemberJoined:
-			open[fmt.Sprint(e.Member, " at ", s.second(e.At), " in ", lesson)] += 2
+			open[fmt.Sprint(e.Member, " at ", s.second(e.At), lesson)] += 2
 		}
 		for _, visit := range e.Stays {
-			open[fmt.Sprint(visit.Member, " at ", s.second(visit.From), " in the lesson of ", s.second(e.Lesson))]--
+			open[fmt.Sprint(visit.Member, " at ", s.second(visit.From), lesson)]--
 		}
 	}
 	if maps.DeleteFunc(open, func(_ string, n int) bool { return n == 0 }); len(open) > 0 {
@@ -254,7 +267,7 @@ func (s *school) judgeVisits(v verdict, visits []room.Stay) {
 		}) {
 			v.add("billed twice", shown)
 		}
-		if until.Sub(from) <= slack {
+		if until.Sub(from) <= tick+slack {
 			continue
 		}
 		reached := map[int]time.Time{} // by life
@@ -309,7 +322,7 @@ func (s *school) judgeOwed(v verdict, visits []room.Stay) {
 func (s *school) judgeStamps(v verdict, visits []room.Stay) {
 	for _, each := range s.truth.stamps {
 		if slices.ContainsFunc(visits, func(visit room.Stay) bool {
-			return visit.Member == each.member && visit.Lesson != each.lesson && within(each.at, visit.From.Time(), visit.Until.Time(), -slack)
+			return visit.Member == each.member && cmp.Or(visit.Lesson, each.lesson) != each.lesson && within(each.at, visit.From.Time(), visit.Until.Time(), -slack)
 		}) {
 			v.add("in another lesson's "+each.what, each.member, " at ", each.at.Sub(s.start), " in ", s.second(each.lesson))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/bills"
@@ -98,6 +99,9 @@ func (n *node) boot() {
 	n.note(n.name, "starts")
 	_, err := n.store.UpdateRelay(n.Context(), n.name, func(r *store.Relay) error {
 		r.Started, r.Version = time.Now(), compat.Newest
+		if r.Supports = (store.Support{Version: compat.Newest, Started: r.Started}); n.isOlder() {
+			r.Version = compat.Floor
+		}
 		return nil
 	})
 	n.must(err)
@@ -311,6 +315,12 @@ func (s *school) isOrphan(r room.Room) bool {
 func (n *node) callStandby(a lesson.CallStandby) {
 	standby, record, hosted := n.node(a.Standby), n.held, lesson.Hosted{}
 	started := standby.started
+	if n.isOlder() {
+		for i, span := range a.Mirror.Hearing.Spans {
+			span.Term, span.Cut = 0, 0
+			a.Mirror.Hearing.Spans[i] = span
+		}
+	}
 	deliver := func() {
 		if standby.keeper == nil || standby.started != started || record == nil || standby.isCut() {
 			return
@@ -403,6 +413,10 @@ func (n *node) tend() {
 	if n.held.Closed && isSilent(n.held.Room) && n.owns() {
 		n.delete(func(r room.Room) bool { return r.Closed })
 	} else if change(new(n.held.Clone())) {
+		for _, client := range n.presence().Unlisted { // its join is stored only now
+			member, _, _ := strings.Cut(client, "/")
+			n.truth.joins = append(n.truth.joins, packet{member: member, at: time.Now()})
+		}
 		n.write(func(r *room.Room) { change(r) })
 	}
 }

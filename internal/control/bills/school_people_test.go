@@ -42,8 +42,10 @@ type page struct {
 	direct, silent bool
 	// blocked, unless nil, gets its signalling and none of its media.
 	blocked *node
-	// gotIn says that it has connected at an owner.
-	gotIn bool
+	// gotIn, unless nil, is the record under which it first connected at an owner.
+	gotIn *state
+	// isUnknown says that the store has never had it, and that its owner has gone: see journal/bugs/reload-outlasts-end.md.
+	isUnknown bool
 
 	channel *lesson.Channel
 	at      *node // that has accepted the channel
@@ -236,7 +238,14 @@ func (p *person) sendPacket(n *node) {
 	case own.up && n != p.at && own.Silence() < checksEvery, !own.up && p.at == nil:
 		return
 	}
-	own.heardAt, p.gotIn = time.Now(), p.gotIn || n.owns()
+	if own.heardAt = time.Now(); n.owns() {
+		p.isUnknown = p.isUnknown || p.gotIn != nil && p.gotIn.Tenure() != n.held.Tenure() && !slices.ContainsFunc(p.states[p.gotIn.index:], func(st *state) bool {
+			return st.Ended == p.gotIn.Ended && slices.Contains(st.Clients, p.key())
+		})
+		if p.gotIn = cmp.Or(p.gotIn, n.held); n.held.Ended > p.gotIn.Ended && !p.isUnknown {
+			p.truth.outlasted = append(p.truth.outlasted, fmt.Sprint(p.id, " at ", time.Since(p.start)))
+		}
+	}
 	if !own.up {
 		own.up = true
 		n.with(func(l *lesson.Lesson) { l.Connected(own.session) })

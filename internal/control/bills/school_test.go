@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store"
+	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -45,6 +46,8 @@ type school struct {
 	// These are drawn for each seed.
 	faulty     bool
 	storeEvery int // steps, for a book
+	// raiseAt, unless zero, is the step until which the cluster has version 3, and mirror calls have no stamps. At rebuildAt the store is lost.
+	raiseAt, rebuildAt int
 
 	etcd        *etcd
 	store       *store.Store
@@ -98,6 +101,12 @@ func TestEveryBillIsRightWhateverTheBackendDoes(t *testing.T) {
 func newSchool(t *testing.T, seed uint64) *school {
 	time.Sleep(30 * 365 * 24 * time.Hour) // virtual time begins in 2000
 	s := &school{T: t, random: rand.New(rand.NewPCG(seed, 3)), start: time.Now(), faulty: seed%4 > 0, storeEvery: []int{20, 20, 4}[seed%3]}
+	switch someStep := 100 + s.random.IntN(300); seed % 7 {
+	case 5:
+		s.raiseAt = someStep
+	case 6:
+		s.rebuildAt = someStep
+	}
 	s.states = []*state{{Room: room.Room{ID: roomID}, at: s.start}}
 	for _, name := range []string{"a", "b", "c"} {
 		s.nodes = append(s.nodes, &node{school: s, name: name})
@@ -206,7 +215,9 @@ func (s *school) anyNode() *node {
 func (s *school) play() {
 	for s.step = range int((busyFor + settlesFor) / tick) {
 		time.Sleep(time.Until(s.start.Add(time.Duration(s.step) * tick)))
-		s.pause()
+		if s.pause(); s.step == s.rebuildAt && s.step > 0 {
+			s.rebuild()
+		}
 		for _, n := range s.nodes {
 			n.wake()
 		}
@@ -238,6 +249,30 @@ func (s *school) play() {
 		n.owe(time.Now())
 	}
 }
+
+// rebuild stops every node, and restores a backup into an empty store before anyone uses that. What only the lost store had is owed no more.
+func (s *school) rebuild() {
+	if s.oneIn(2) { // as from a member's disk
+		s.backend.takeBackup()
+	}
+	for _, n := range s.nodes {
+		n.crash(true, 0)
+		n.upAt, n.healsAt, n.storeAt = time.Time{}, time.Time{}, time.Time{}
+	}
+	s.note("rebuild")
+	s.store.Close()
+	s.truth.owed, s.late = nil, nil
+	s.states = append(s.states, &state{Room: room.Room{ID: roomID}, life: s.states[len(s.states)-1].life, at: time.Now(), index: len(s.states)})
+	s.openStore()
+	for _, n := range s.nodes {
+		s.pause()
+		n.wake()
+	}
+	s.backend.restore()
+}
+
+// isOlder reports whether the cluster is yet to be raised to version 4.
+func (s *school) isOlder() bool { return s.raiseAt > 0 && s.store.Version() < compat.Newest }
 
 func (s *school) disturb() {
 	n, away := cmp.Or(pick(s, nil, s.node(s.stored().Owner)), pick(s, s.nodes...)), s.gap()

@@ -2,6 +2,7 @@ package lesson
 
 import (
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
@@ -17,6 +18,39 @@ func TestAClientThatWasAwayAsItsLessonWasEndedStartsNoOther(t *testing.T) {
 	for seen, want := range map[int64]*protocol.Error{0: nil, 6: errEnded, 7: errEnded, 8: nil} {
 		if got := Admissible(record, claims, "ann/1", protocol.Seen{Epoch: 1, Revision: seen}); got != want {
 			t.Errorf("one that has seen revision %d gets %v", seen, got)
+		}
+	}
+}
+
+// Ann reloads while the store is away, and her link is down when it returns. So she never learns a revision.
+func TestAReloadWithoutTheStoreDoesNotOutlastAnEnd(t *testing.T) {
+	for _, deviceIsStored := range []bool{false, true} {
+		for _, endsAfter := range []bool{false, true} {
+			p := newPair(t)
+			p.write((*room.Room).EndLesson) // an earlier lesson's
+			reloaded := p.reloadIsolated()
+			p.a.Connected(p.a.sessionOf("ann"))
+			p.a.end(p.a.sessionOf("ann"), nil)
+			p.write(func(r *room.Room) {
+				if r.Clients = nil; deviceIsStored {
+					r.SetDevices(p.a.Presence().Devices)
+				}
+				if endsAfter {
+					r.EndLesson()
+				}
+			})
+			again := p.channel("reloaded", time.Minute)
+			again.Join.Seen = protocol.Seen{Epoch: p.stored.Epoch, Revision: p.a.lastRevision(reloaded)}
+			p.a.wait(2 * upkeepEvery)
+			p.a.Join(again)
+			refusal := Admissible(p.stored, again.Claims, again.Client(), again.Join.Seen)
+			if refusal == nil {
+				p.write(func(r *room.Room) { r.AddClients([]string{again.Client()}) })
+			}
+			p.a.Admitted(again, Admission{Record: p.stored.Clone(), Route: p.route(), Refusal: refusal})
+			if got := p.a.verdict(again); (got == protocol.CodeClosed) != endsAfter || (got == "accepted") == endsAfter || (refusal != nil) != (endsAfter && deviceIsStored) {
+				t.Errorf("stored %t, ended %t: it is %q, and the store says %v", deviceIsStored, endsAfter, got, refusal)
+			}
 		}
 	}
 }

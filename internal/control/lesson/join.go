@@ -44,13 +44,22 @@ type Admission struct {
 // Admissible says why a client may neither join nor be sent a route, if that is so.
 func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
 	_, refusal := membership(record, claims)
-	if refusal == nil && (record.EndedFor(seen.AmongDevices()) || !fitsLesson(record, claims)) {
+	if refusal == nil && (wasEnded(record, record.Devices[claims.Member], client, seen) || !fitsLesson(record, claims)) {
 		return errEnded
 	}
 	if refusal == nil && record.IsReplaced(client, seen.AmongDevices()) {
 		return errReplaced
 	}
 	return refusal
+}
+
+// wasEnded reports whether a call has ended a client's lesson. One that was let in without the store has seen no revision, so its device has to say.
+func wasEnded(record room.Room, device room.Device, client string, seen protocol.Seen) bool {
+	revision := seen.AmongDevices()
+	if revision == 0 && device.Confirmed && device.Client == client {
+		revision = max(1, device.Since)
+	}
+	return record.EndedFor(revision)
 }
 
 // membership returns the member that a token names, or why they are not let in.
@@ -151,6 +160,8 @@ func (l *Lesson) enter(c *Channel) {
 	refusal := errMoving // the record may have changed since it was read
 	if late := l.outlived(c); late != nil {
 		refusal = late
+	} else if wasEnded(l.record, l.device(s.member()), s.client, c.Join.Seen) { // the store may lack that device
+		refusal = errEnded
 	} else if l.isOutrun(c) {
 		refusal = errOutrun
 	} else if l.owned() && !l.outstays(s) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
