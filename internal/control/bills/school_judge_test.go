@@ -228,7 +228,7 @@ func (s *school) judgeLesson(v verdict, bill received) {
 	}
 	for _, visit := range bill.Stays {
 		cameLate := visit.Role.Watches() && visit.From == visit.Until // while the lesson might still have gone on
-		if visit.Lesson != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-slack)) {
+		if cmp.Or(visit.Lesson, bill.Lesson) != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-slack)) {
 			v.add("a visit outside its lesson", s.show(bill))
 		}
 	}

@@ -157,15 +157,17 @@ func (l *Lesson) enter(c *Channel) {
 		mode: modeOf(c.Join.Standbys, c.Join.Keeps), joinedBy: c, sendsHello: c.Join.Hello,
 	}
 	s.features.Channel = c.Join.Socket != 0
-	refusal := errMoving // the record may have changed since it was read
-	if late := l.outlived(c); late != nil {
-		refusal = late
-	} else if wasEnded(l.record, l.device(s.member()), s.client, c.Join.Seen) { // the store may lack that device
+	refusal := l.outlived(c)
+	switch {
+	case refusal != nil:
+	case wasEnded(l.record, l.device(s.member()), s.client, c.Join.Seen): // the store may lack that device
 		refusal = errEnded
-	} else if l.isOutrun(c) {
+	case l.isOutrun(c):
 		refusal = errOutrun
-	} else if l.owned() && !l.outstays(s) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)) {
+	case l.owned() && !l.outstays(s) && (slices.Contains(l.record.Clients, s.client) || l.readmits(c)):
 		refusal = l.evictFor(s, c.Join.Age)
+	default: // the record has changed since it was read
+		refusal = errMoving
 	}
 	if refusal == nil {
 		if s, refusal = l.openFor(c, s); refusal != nil {
