@@ -42,7 +42,9 @@ At first the promises assumed that away. Two rules have replaced the assumption.
 | Late time from before a stop of all nodes waits until every listed relay has started. | Any disk that shows the return does so before a further bill leaves. A relay that has run since before that time proves that there was no stop. |
 | If two bills have one ID, the time by which they differ is [doubtful](lives.md). | Only the receiver knows which it has kept, so the operator is shown both. This also covers a lesson that took in the next. |
 
-The first costs availability: after a power cut from which a relay does not return, further bills wait until it is forgotten. First bills do not wait. Neither rule adds a write.
+With these, the model also lets the relay with the oldest files start first. All of 800 seeds were right, and no other seed found anything doubtful.
+
+The first rule costs availability: after a power cut from which a relay does not return, further bills wait until it is forgotten. First bills do not wait. Neither rule adds a write.
 
 If every disk has gone back with the store, the bytes are those of a power cut, where the same book must be billed. No rule can give both answers.
 

@@ -61,8 +61,8 @@ type Config struct {
 	HasStore func() bool
 	// Relays counts the cluster's.
 	Relays func() int
-	// IsAlive reports whether another relay has just answered. If it is nil, all have.
-	IsAlive func(relay string) bool
+	// Alive returns those of some other relays that answer. If it is nil, all do.
+	Alive func(ctx context.Context, relays []string) []string
 	// Sweeps reports whether this node settles the books of dead processes.
 	Sweeps func(context.Context) bool
 	// Doubted, which may be nil, is told of the spans that leave a book though no bill is known to have them.

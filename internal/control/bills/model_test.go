@@ -96,10 +96,14 @@ func (w *world) judge(billed []room.Stay, err error) error {
 			err = fmt.Errorf("%s's short gap at %v is not billed", s.Member, second(s.Until))
 		}
 	}
+	if len(w.doubtful) > 0 && !w.mayDoubt {
+		err = fmt.Errorf("%+v is doubtful", w.doubtful)
+	}
 	for member, packets := range w.owed {
 		for _, at := range packets {
 			near := func(s room.Stay) bool { return s.Member == member && s.From-accuracy <= at && at <= s.Until+accuracy }
-			isLong := !slices.ContainsFunc(billed, near) // what clocks and delays might leave over is not billed late
+			isShown := func(s room.Span) bool { return near(room.Stay{Member: s.Member, From: s.From, Until: s.Until}) }
+			isLong := !slices.ContainsFunc(billed, near) && !slices.ContainsFunc(w.doubtful, isShown) // what clocks and delays might leave over is not billed late
 			for before := at - accuracy - 500; before < at; before += 500 {
 				isLong = isLong && slices.Contains(packets, before)
 			}
@@ -204,7 +208,7 @@ func TestAReturnToASnapshotBillsNoSecondTwiceAndLosesNoneThatADiskHas(t *testing
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
-			w.keepsDisks = true
+			w.keepsDisks, w.mayDoubt = true, seed/16%2 == 1
 			fills, disksReturn, twice := seed%8 == 6, seed%8 == 7, seed%8 == 5
 			taken := 10 + w.random.IntN(200)
 			stop := taken + 50 + w.random.IntN(200)
@@ -250,9 +254,12 @@ func TestAReturnToASnapshotBillsNoSecondTwiceAndLosesNoneThatADiskHas(t *testing
 	}
 }
 
-// staggerStarts lets the relay with the latest heartbeat start first, and the others up to 70 s later.
+// staggerStarts lets the relay with the latest heartbeat start first, or the earliest if there may be doubt. The others start up to 70 s later.
 func (w *world) staggerStarts() {
 	first := slices.MaxFunc(w.relays, func(a, b *relay) int { return cmp.Compare(a.disk.beat.At, b.disk.beat.At) })
+	if w.mayDoubt {
+		first = slices.MinFunc(w.relays, func(a, b *relay) int { return cmp.Compare(a.disk.beat.At, b.disk.beat.At) })
+	}
 	for _, r := range w.relays {
 		r.upAt = w.now.Add(w.gap())
 	}

@@ -80,12 +80,13 @@ func (k *Keeper) heartbeat(ctx context.Context) error {
 	if err := k.config.Store.WriteHeartbeat(ctx, next); err != nil {
 		return err
 	}
-	all[next.Relay] = next
-	k.reviewStop(ctx, all)
 	next.Store = k.config.Store.Identity()
 	k.mu.Lock()
-	defer k.mu.Unlock()
 	k.beat = next
+	k.mu.Unlock()
+	if all[next.Relay] = next; len(k.book(k.isHeldBack)) > 0 { // or else the sweep is soon enough
+		k.reviewStop(ctx, all)
+	}
 	return nil
 }
 

@@ -112,7 +112,9 @@ func (n *node) boot() {
 	n.keeper = bills.StartOn(n.T, &n.disk, bills.Config{
 		Relay: n.name, Process: fmt.Sprint(n.started.UnixMilli()), Store: n.store, Now: n.timeOfDay,
 		HasStore: n.reachesStore, Sweeps: func(context.Context) bool { return true }, Doubted: n.truth.doubt,
-		IsAlive: func(name string) bool { return name == n.name || n.node(name).keeper != nil && !n.node(name).isCut() },
+		Alive: func(_ context.Context, names []string) []string {
+			return slices.DeleteFunc(names, func(name string) bool { return n.node(name).keeper == nil || n.node(name).isCut() })
+		},
 		Heard: func(string) (heard room.Hearing) {
 			n.with(func(l *lesson.Lesson) { heard = l.Heard() })
 			return heard

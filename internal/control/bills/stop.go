@@ -25,12 +25,7 @@ func (k *Keeper) reviewStop(ctx context.Context, all room.Heartbeats) {
 	if err != nil {
 		return // the next heartbeat is as good
 	}
-	stop := room.MillisOf(k.config.Now())
-	for _, relay := range listed {
-		if relay.Name == k.config.Relay || k.config.IsAlive == nil || k.config.IsAlive(relay.Name) {
-			stop = min(stop, room.MillisOf(relay.Started))
-		}
-	}
+	stop := k.runningSince(ctx, listed)
 	unstarted := slices.DeleteFunc(listed, func(relay store.Relay) bool {
 		h, beats := all[relay.Name] // release 0.6 writes none
 		return room.MillisOf(relay.Started) >= stop && (!beats || h.Damaged || !h.At.Time().Add(clocksDiffer).Before(stop.Time()))
@@ -43,6 +38,27 @@ func (k *Keeper) reviewStop(ctx context.Context, all room.Heartbeats) {
 	for _, relay := range unstarted {
 		k.unstarted = append(k.unstarted, relay.Name)
 	}
+}
+
+// runningSince is the start of the relay that has run the longest.
+func (k *Keeper) runningSince(ctx context.Context, listed []store.Relay) room.Millis {
+	slices.SortStableFunc(listed, func(a, b store.Relay) int { return a.Started.Compare(b.Started) })
+	var older []string
+	for _, relay := range listed {
+		if relay.Name == k.config.Relay {
+			break
+		}
+		older = append(older, relay.Name)
+	}
+	if len(older) > 0 && k.config.Alive != nil {
+		older = k.config.Alive(ctx, older)
+	}
+	for _, relay := range listed {
+		if relay.Name == k.config.Relay || slices.Contains(older, relay.Name) {
+			return room.MillisOf(relay.Started)
+		}
+	}
+	return room.MillisOf(k.config.Now())
 }
 
 // isHeldBack reports whether an earlier process's entry must not be billed late yet. It needs mu held.

@@ -49,6 +49,10 @@ type world struct {
 	// barred has the members who have been sent to wait.
 	barred map[string]bool
 
+	// doubtful is what keepers have shown as such, and mayDoubt says that the script gives them cause.
+	doubtful []room.Span
+	mayDoubt bool
+
 	relays []*relay
 	pupils []*pupil
 	// heard has every packet that any relay heard, and owed those of a member who counted, at a serving owner, that a surviving book has.
@@ -154,7 +158,11 @@ func (r *relay) boot() {
 	r.keeper = New(Config{
 		Relay: r.name, Process: fmt.Sprint(r.ms()), Dir: dir, Store: r, HasStore: r.hasStore,
 		Now: func() time.Time { return r.now }, Sweeps: func(context.Context) bool { return r.hasStore() },
-		Heard: func(string) room.Hearing { return r.hearing.Clone() },
+		Alive: func(_ context.Context, names []string) []string {
+			return slices.DeleteFunc(names, func(name string) bool { return r.relay(name).keeper == nil })
+		},
+		Doubted: func(e room.Entry) { r.doubtful = append(r.doubtful, e.Spans...) },
+		Heard:   func(string) room.Hearing { return r.hearing.Clone() },
 		Rooms: func() []room.Room {
 			return slices.DeleteFunc([]room.Room{r.record}, func(held room.Room) bool { return !slices.Contains(held.Relays(), r.name) })
 		},

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,11 +24,11 @@ func (c *Cluster) newKeeper() *bills.Keeper {
 		Doubted:  func(e room.Entry) { c.count("doubtful_visits", len(e.Spans)) },
 		HasStore: func() bool { return ask(c, (*plan.Planner).Storeless) <= writeWithin },
 		Relays:   func() int { return ask(c, func(p *plan.Planner, _ time.Duration) int { return len(p.Relays()) }) },
-		IsAlive: func(relay string) bool {
-			return ask(c, func(p *plan.Planner, now time.Duration) bool {
-				_, isAlive := p.Peers.ReportOf(now, relay)
-				return isAlive
-			})
+		Alive: func(ctx context.Context, relays []string) []string {
+			if !c.hasJoined() { // a start must not wait for the dead
+				return ask(c, (*plan.Planner).LivePeers)
+			}
+			return slices.Collect(maps.Keys(c.reports(ctx, relays...)))
 		},
 		Rooms: func() (held []room.Room) {
 			c.heldRooms(func(r *room.Room) bool { held = append(held, *r); return false })
