@@ -37,7 +37,7 @@ const settleQuery = "?settle=true"
 
 // do settles a room in doubt before anything is read of it, so that the answer shows all that will ever land.
 func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
-	room, began := roomPrefix.FindString(path), time.Now()
+	room := roomPrefix.FindString(path)
 	if !c.Settles {
 		return c.rotate(ctx, method, path, body, answer)
 	}
@@ -45,7 +45,7 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 		if !c.Strays.await(ctx, room) {
 			return ctx.Err()
 		}
-		began = time.Now()
+		began := time.Now()
 		err := c.rotate(ctx, method, path, body, answer)
 		c.doubts.note(room, began, err)
 		c.Strays.note(ctx, room, err)
@@ -58,7 +58,7 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 		if !wait.Sleep(ctx, time.Until(until)) {
 			return ctx.Err()
 		}
-		began = time.Now()
+		began := time.Now()
 		if err := c.rotate(ctx, http.MethodGet, doubted+settleQuery, nil, &struct{}{}); err != nil && !slices.Contains(unchangeable, CodeOf(err)) {
 			return err
 		}
