@@ -24,6 +24,7 @@ func TestPrograms(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, s *school, room string){
 		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "example": runExample, "slow": stopReading,
 		"unread": leaveAMessageUnread, "abandoned": abandonADial, "pieces": speakInOddPieces, "goodbye": sayGoodbye, "origin": sendAnOrigin,
+		"greeting": greetTooSoon,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
