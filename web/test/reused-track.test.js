@@ -11,7 +11,7 @@ function voiceOf(member, receiver) {
   const seat = new StreamSeat(false, () => {}, () => {});
   const entry = /** @type {any} */ ({ member, role: "student", tracks: [{ id: "microphone", source: "microphone", sending: true }] });
   seat.identify(entry);
-  seat.describe(entry);
+  seat.describe(entry, 0);
   seat.receive(/** @type {any} */ ({ microphone: [receiver] }), { loss: 0 });
   const { track } = seat.person.tracks.microphone;
   seat.clear();
