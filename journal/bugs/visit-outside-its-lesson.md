@@ -15,4 +15,4 @@
 **Cost:** an observer who is removed while the whole class is away for under 15 s is billed to the class's last packet, even if the class returns. At the 200th visit, a gap that is open at that moment is not bridged.
 Late time that began before any stored lesson is now a lesson of its own. It used to join one that began within 15 s after it.
 
-**Tests:** in `internal/store/room`, `TestAWatchersVisitEndsWithTheClasssTime`, `TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord`, `TestLateTimeGoesToTheLessonOfItsStart`, `TestTimeBeforeTheRunningLessonIsAnothers`, `TestAWatchersLateTimeIsBilledAsFarAsTheClasssReaches` and `TestAWatchersLateTimeWaitsForTheClassToBeHeard`.
+**Tests:** in `internal/store/room`, `TestAWatchersVisitEndsWithTheClasssTime`, `TestAFailedJoinKeepsNoWatchersVisitGoing`, `TestLateTimeJoinsNoLaterLessonBeforeLessonsHaveIDs`, `TestALessonThatNeverEndsKeepsEveryStayOnceInABoundedRecord`, `TestLateTimeGoesToTheLessonOfItsStart`, `TestTimeBeforeTheRunningLessonIsAnothers`, `TestAWatchersLateTimeIsBilledAsFarAsTheClasssReaches` and `TestAWatchersLateTimeWaitsForTheClassToBeHeard`.

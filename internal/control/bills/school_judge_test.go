@@ -227,7 +227,7 @@ func (s *school) judgeLesson(v verdict, bill received) {
 		v.add("a lesson that nobody held", s.show(bill))
 	}
 	for _, visit := range bill.Stays {
-		cameLate := visit.Role.Watches() && visit.From == visit.Until // while the lesson might still have gone on
+		cameLate := (visit.Role.Watches() || visit.Void) && visit.From == visit.Until // while the lesson might still have gone on
 		if cmp.Or(visit.Lesson, bill.Lesson) != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-slack)) {
 			v.add("a visit outside its lesson", s.show(bill))
 		}

@@ -63,6 +63,8 @@ type Stay struct {
 	Back Millis `json:"back,omitempty"`
 	// Admitted says that it began as its member came to count, or may have, so that the time before it was no gap.
 	Admitted bool `json:"admitted,omitempty"`
+	// Void says that it has no length, and was announced for a lesson that had ended: see undoAdmissions.
+	Void bool `json:"void,omitempty"`
 	// Recorded says that the room had Record set at some time in it.
 	Recorded bool `json:"recorded,omitempty"`
 	// Bill is the Name of its LessonEnded, and Further is that event's: see BillsAgain. A stay that left the record in mid-lesson has neither.
@@ -167,6 +169,9 @@ func (r Room) NeedsRecorder(at time.Time) bool {
 // holdsLesson is false for an observer, who neither starts a lesson nor prolongs it.
 func (s Stay) holdsLesson() bool { return !s.Final && !s.Role.Watches() }
 
+// showsClass reports whether its lesson lasted until its end.
+func (s Stay) showsClass() bool { return !s.Role.Watches() && !s.Void }
+
 // Lesson is what the running lesson's stays and events carry.
 func (a Attendance) Lesson() Millis {
 	if a.Named {
@@ -254,6 +259,7 @@ func (r *Room) startLesson(at Millis) {
 }
 
 // settle makes final the stays that are over. It ends the lesson with the last of its class who came before a time.
+// A watcher's ends no later than the class's last packet.
 func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
 	isLeaving := func(s Stay) bool { return !s.Final && isOver(s) }
@@ -261,7 +267,7 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 		!slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.holdsLesson() && s.From < before && !isOver(s) })
 	ended := a.Started
 	for _, s := range a.Stays {
-		if !s.Role.Watches() && (!ends || s.Final || isOver(s)) {
+		if s.showsClass() && (!ends || s.Final || isOver(s)) {
 			ended = max(ended, s.Until)
 		}
 	}
@@ -274,22 +280,12 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 		if !s.Role.Watches() || !isLeaving(s) && (s.Final || !ends || s.From >= before) {
 			continue
 		}
-		if ends || !a.classGoesOn(ended, s.Until) {
-			a.Stays[i].Until = max(s.From, min(s.Until, ended))
-		}
-		a.Stays[i].Opened = 0
+		a.Stays[i].Until, a.Stays[i].Opened = max(s.From, min(s.Until, ended)), 0
 		r.finish(i)
 	}
 	if ends {
 		r.endLesson(ended)
 	}
-}
-
-// classGoesOn reports whether the class, which was last heard at one time, is taken to be there at another.
-// An open stay that lags by over LeaveAfter has only not been observed.
-func (a Attendance) classGoesOn(heard, at Millis) bool {
-	isThere := slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() })
-	return isThere && (at <= heard.add(accuracy) || at > heard.add(LeaveAfter))
 }
 
 func (r *Room) finish(i int) {

@@ -10,6 +10,9 @@ func (r *Room) billLate(added, stored []Stay) bool {
 	a, lessons := &r.Attendance, LessonsOf(r.ID, stored)
 	if !a.Named { // nothing would show the application that two bills are of one lesson
 		lessons = slices.DeleteFunc(lessons, func(l Lesson) bool { return !l.Running })
+		for i := range lessons { // gaps alone may have joined it to an earlier one
+			lessons[i].ID.Started = a.Started
+		}
 	}
 	known, bills := len(lessons), map[int][]Stay{}
 	for _, s := range added {
@@ -20,7 +23,8 @@ func (r *Room) billLate(added, stored []Stay) bool {
 		if i < 0 {
 			i, lessons = len(lessons), append(lessons, Lesson{ID: LessonID{r.ID, s.From}})
 		}
-		lessons[i].Until, bills[i] = max(lessons[i].Until, s.Until), append(bills[i], s)
+		s.From = max(s.From, lessons[i].ID.Started)
+		lessons[i].Until, bills[i] = max(lessons[i].Until, s.Until), append(bills[i], s.after(stored))
 	}
 	for _, s := range added {
 		for i := 0; s.Role.Watches() && i < len(lessons); i++ {

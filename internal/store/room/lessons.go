@@ -39,8 +39,8 @@ func LessonsOf(roomID string, stays []Stay) (lessons []Lesson) {
 			lessons = append(lessons, Lesson{ID: LessonID{roomID, s.Lesson}, Until: s.Lesson})
 		}
 		l := &lessons[len(lessons)-1]
-		if l.Stays = append(l.Stays, s); !s.Role.Watches() {
-			l.Until, l.Running = max(l.Until, s.Until), l.Running || !s.Final
+		if l.Stays, l.Running = append(l.Stays, s), l.Running || s.holdsLesson(); s.showsClass() {
+			l.Until = max(l.Until, s.Until)
 		}
 	}
 	return lessons

@@ -213,10 +213,8 @@ func (r *Room) watchersStay(span, part Span, role Role, p Presence, at time.Time
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
 func (r *Room) replay(unstored []Stay, at time.Time) {
 	a := &r.Attendance
-	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool {
-		onlyAdmitted := s.Admitted && s.Due != 0
-		return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) || onlyAdmitted
-	})
+	unstored = append(unstored, r.undoAdmissions(unstored)...)
+	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) })
 	arrivals = append(arrivals, unstored...)
 	slices.SortStableFunc(arrivals, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
 	for _, s := range arrivals {
@@ -228,4 +226,27 @@ func (r *Room) replay(unstored []Stay, at time.Time) {
 		}
 	}
 	r.settle(never, func(s Stay) bool { return r.hasLeft(s, at) })
+}
+
+// undoAdmissions is for a record that lagged, and so took in an admission when its lesson was over. That lesson's member.joined has gone out, so the stay
+// is finished there, with no length. It returns those that had packets, to be begun anew.
+func (r *Room) undoAdmissions(unstored []Stay) (heard []Stay) {
+	a, isOver := &r.Attendance, false
+	for i, s := range a.Stays {
+		if s.Final || !s.Admitted || s.From <= max(a.Started, a.Observed) {
+			continue
+		}
+		isOver = isOver || !slices.ContainsFunc(slices.Concat(a.Stays, unstored), func(other Stay) bool {
+			return !other.Role.Watches() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
+		})
+		if !isOver {
+			continue
+		}
+		if !s.empty() {
+			heard = append(heard, s)
+		}
+		a.Stays[i].Until, a.Stays[i].Opened, a.Stays[i].Unseen, a.Stays[i].Void = s.From, 0, false, true
+		r.finish(i)
+	}
+	return heard
 }

@@ -25,9 +25,9 @@ func (r Room) BillsAgain(stays []Stay, since Millis) (bills []Batch) {
 			}
 			i := slices.IndexFunc(events, func(e Event) bool { return e.Name == name })
 			if i < 0 {
-				i, events = len(events), append(events, Event{Type: LessonEnded, Name: name, Lesson: s.Lesson, Started: s.Lesson, Further: s.Further})
+				i, events = len(events), append(events, Event{Type: LessonEnded, At: s.Lesson, Name: name, Lesson: s.Lesson, Started: s.Lesson, Further: s.Further})
 			}
-			if events[i].Stays = append(events[i].Stays, s); !s.Role.Watches() {
+			if events[i].Stays = append(events[i].Stays, s); s.showsClass() || s.Further {
 				events[i].At = max(events[i].At, s.Until)
 			}
 		}

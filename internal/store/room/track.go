@@ -18,9 +18,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 	now, a := r.trackMetadata(before, MillisOf(at)), &r.Attendance
 	reopened := !r.IsSame(*before)
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
-	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool {
-		return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0
-	})
+	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0 })
 	for i, s := range a.Stays {
 		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
 			s.Back, a.Stays[i].Back = now, now
@@ -31,6 +29,9 @@ func (r *Room) Track(before *Room, at time.Time) {
 		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
 		if s = before.barred(s, at); s != r.barred(s, at) || s.Barred == 0 && r.Ended > before.Ended {
 			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
+			if opens := MillisOf(r.Opens); r.HasLetIn(s.Member) && now < opens && opens < now.add(LeaveAfter) {
+				s.Back = opens // which no change will mark
+			}
 		} else if s.Barred == 0 && s.Open() {
 			s.Recorded = s.Recorded || r.Record
 		}

@@ -87,19 +87,41 @@ func TestNoCallOfTheAPIBeginsALesson(t *testing.T) {
 }
 
 func TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson(t *testing.T) {
-	c := newLesson(Student)
-	c.room.Members[1].Waiting, c.silent["bob"] = true, true
+	for isThere, want := range map[bool]string{
+		false: "ann left 100, ended 100 [ann 0-100] [bob 130-130]",
+		true:  "ann left 100, ended 100 [ann 0-100] [bob 130-130], started 130, bob joined 130, bob left 150, ended 150 [bob 130-150]",
+	} {
+		c := newLesson(Student)
+		c.room.Members[1].Waiting, c.silent["bob"] = true, !isThere
+		c.join("ann/1")
+		c.join("bob/1")
+		c.storeless = true
+		c.pass(100)
+		c.leave("ann/1")
+		c.pass(30)
+		c.write(func(r *Room) { r.Members[1].Waiting = false })
+		c.storeless = false
+		c.pass(20)
+		if c.finishAll(); c.events() != "started 0, ann joined 0, bob joined 130, bob left 130, "+want {
+			t.Error(c.events())
+		}
+	}
+}
+
+func TestAFailedJoinKeepsNoWatchersVisitGoing(t *testing.T) {
+	c := newLesson(Observer)
+	c.silent["ann"] = true
 	c.join("ann/1")
 	c.join("bob/1")
-	c.storeless = true
-	c.pass(100)
-	c.leave("ann/1")
-	c.pass(30)
-	c.write(func(r *Room) { r.Members[1].Waiting = false })
-	c.storeless = false
-	if c.finishAll(); strings.Count(c.events(), "started") != 1 {
-		t.Error(c.events())
+	for range 2 { // the same client tries again
+		c.pass(9)
+		c.write(func(r *Room) { r.Clients = []string{"bob/1"} })
+		c.write(func(r *Room) { r.AddClients([]string{"ann/1"}) })
 	}
+	c.write(func(r *Room) { r.RemoveMember("bob") })
+	c.leave("bob/1")
+	c.pass(1)
+	c.finishAll()
 	c.checkLessons(t)
 }
 
@@ -214,6 +236,7 @@ func TestAWatchersLateTimeWaitsForTheClassToBeHeard(t *testing.T) {
 func TestLateTimeGoesToTheLessonOfItsStart(t *testing.T) {
 	for want, late := range map[string][2]Millis{
 		"101: bob student 106-140": {106, 140},
+		"50: bob student 50-140":   {48, 140},
 		"50: bob student 60-140":   {60, 140},
 		"10: bob student 10-45":    {10, 45},
 		"130: bob student 130-140": {130, 140},
@@ -279,6 +302,36 @@ func TestTimeBeforeTheRunningLessonIsAnothers(t *testing.T) {
 	c.pass(20)
 	c.finishAll()
 	if c.addLate(c.truth.Spans...); c.bills() != "80: bob student 80-100, ann tutor 80-100; 0: ann tutor 0-80" {
+		t.Error(c.bills())
+	}
+}
+
+func TestLateTimeJoinsNoLaterLessonBeforeLessonsHaveIDs(t *testing.T) {
+	c := newLesson(Observer)
+	c.room.Attendance.Named = false
+	for _, client := range []string{"ann/1", "ann/2"} {
+		c.join(client)
+		c.pass(20)
+		if client == "ann/1" {
+			c.write((*Room).EndLesson)
+			c.leave(client)
+			c.pass(1)
+		}
+	}
+	c.addLate(c.spanAs(Observer, "bob", 5, 15))
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20; 21: ann tutor 21-41" {
+		t.Error(c.bills())
+	}
+}
+
+// A relay that is cut off goes on with the lesson.
+func TestLateTimeCountsAgainOnceARoomOpens(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(20)
+	c.write(func(r *Room) { r.Opens = c.now.Add(5 * time.Second) })
+	c.finishAll()
+	if c.addLate(c.spanAs(Tutor, "ann", 0, 50)); c.bills() != "0: ann tutor 0-20; 0: ann tutor 25-50" {
 		t.Error(c.bills())
 	}
 }
