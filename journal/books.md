@@ -25,7 +25,7 @@ A billed second lies between two packets that some relay wrote down.
 | Whose books are read? | Those of the lesson's owners. The record names them anyway, until `Owners` takes one over. So a takeover writes nothing for attendance, which the model checks. | All dead processes'. That needs a verdict inside the store, and misses a former owner that is alive. Reading all books is 3 MB for each node, just as a relay has died. |
 | How is a bill corrected? | A further bill with only the added visits. | A revision. The example billed a revised hour as 40 minutes under the same ID, and as 180 under a new one. |
 | Is a standby believed? | Unless it continues a visit whose end an owner saw. | Always: it may have missed that the member was sent to wait. |
-| Do new nodes write the pulse during an upgrade? | No. An older node's estimate is then shorter, and the books add the rest. | Keeping it would have kept most of the deleted code. |
+| Do new nodes write the pulse during an upgrade? | At first no, which [lost time in a rollback](bugs/rollback-bills-nothing.md). They now write it, and never estimate from their own. | Keeping all of it would have kept most of the deleted code. |
 
 The pulse is still read, for a visit of which no relay knows anything, since its owner ran 0.6. That is the one estimate that is left, and it ends with the last such node.
 

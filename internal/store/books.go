@@ -123,21 +123,6 @@ func (s shelf) of(r room.Room) (entries []room.Entry) {
 	return entries
 }
 
-// pulse is what release 0.6 stored in place of books.
-type pulse struct {
-	At      time.Time `json:"at"`
-	Stopped time.Time `json:"stopped"`
-	Idle    bool      `json:"idle"`
-}
-
-// ceased is when lessons were last known to run, or zero.
-func (p pulse) ceased() room.Millis {
-	if p.Idle && !p.Stopped.IsZero() {
-		return room.MillisOf(p.Stopped)
-	}
-	return max(0, room.MillisOf(p.At))
-}
-
 // shelf reads the books whose keys have a prefix. A revision of zero is the present.
 func (from reader) shelf(ctx context.Context, prefix string, revision int64) (shelf, error) {
 	const step = 8

@@ -189,6 +189,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		tasks.Go(func() { every(ctx, c.sweepEvery(), func(ctx context.Context) { _ = c.keepTime(ctx) }) })
 		tasks.Go(func() { c.bills.Run(ctx) })
 		tasks.Go(func() { every(ctx, plan.UpkeepEvery, c.bills.BillLate) })
+		tasks.Go(func() { every(ctx, pulseEvery, c.pulse) })
 		tasks.Go(func() { every(ctx, checkPortsEvery, c.checkPorts) })
 		tasks.Go(func() { every(ctx, reach.UnreachedEvery, c.checkReach) })
 		tasks.Go(func() { every(ctx, plan.CheckTokenKeysEvery, c.checkTokenKeys) })
