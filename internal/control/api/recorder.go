@@ -136,6 +136,9 @@ func (s *server) announceRecording(r *http.Request) (any, error) {
 	if over, err := s.isOver(r, take); !over || s.recordingsName().Moving || s.Cluster.Holdings().Held(id, take) {
 		return apiclient.Announcement{}, err
 	}
+	if waits, err := s.Store.TakeAwaitsRestore(r.Context(), id, room.Millis(take)); waits || err != nil {
+		return apiclient.Announcement{}, err
+	}
 	missing, err := s.Store.OtherPlaces(r.Context(), room.RecordingsArchive, s.Cluster.Holdings().Archives())
 	if err != nil {
 		return nil, err

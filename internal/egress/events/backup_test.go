@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,5 +99,24 @@ func TestLateTimeIsBilledOnceIfABackupAndItsStoreGroupItDifferently(t *testing.T
 		if billed != late || len(saved[id]) == 0 {
 			t.Errorf("%s is billed %v of %v, and its backup has %d bills", id, billed, late, len(saved[id]))
 		}
+	}
+}
+
+func TestATakeFromBeforeARebuildWaitsForItsRoom(t *testing.T) {
+	var ahead atomic.Int64
+	ctx, s := t.Context(), openStore(t, store.Config{Now: func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }}, compat.Newest)
+	take := room.MillisOf(time.Now().Add(-time.Hour))
+	waits := func(id string, started room.Millis) bool { return must(s.TakeAwaitsRestore(ctx, id, started)) }
+	if !waits("maths", take) || waits("maths", room.MillisOf(time.Now().Add(time.Second))) {
+		t.Error("only a take that is older than the store should wait")
+	}
+	saved := room.New("maths", take.Time())
+	saved.Attendance.Stays = []room.Stay{{Member: "ann", Lesson: take, From: take, Until: take + 8000}}
+	must(s.Upsert(ctx, "maths", func(r *room.Room) error { r.Restore(saved, time.Now(), 1); return nil }))
+	if waits("maths", take) || !waits("art", take) {
+		t.Error("only the restored room's take should be announced")
+	}
+	if ahead.Store(int64(7 * time.Hour)); waits("art", take) {
+		t.Error("a take whose room never comes waits for good")
 	}
 }
