@@ -19,24 +19,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 	reopened := !r.IsSame(*before)
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
 	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0 })
-	for i, s := range a.Stays {
-		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
-			s.Back, a.Stays[i].Back = now, now
-		}
-		if s.Final {
-			continue
-		}
-		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
-		if s = before.barred(s, at); s != r.barred(s, at) || s.Barred == 0 && r.Ended > before.Ended {
-			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
-			if opens := MillisOf(r.Opens); r.HasLetIn(s.Member) && now < opens && opens < now.add(LeaveAfter) {
-				s.Back = opens // which no change will mark
-			}
-		} else if s.Barred == 0 && s.Open() {
-			s.Recorded = s.Recorded || r.Record
-		}
-		a.Stays[i] = s
-	}
+	r.trackBars(before, at, now)
 	if deserted || overrun {
 		a.Stays = r.closed(func(s Stay) bool { return deserted || s.Barred != 0 }, at)
 	}
@@ -68,6 +51,29 @@ func (r *Room) Track(before *Room, at time.Time) {
 	r.trackOwners(before)
 	r.moveFinished()
 	a.evidence = nil
+}
+
+// trackBars cuts the stays that a change ends, and notes when their members count again. Now is the change's date.
+func (r *Room) trackBars(before *Room, at time.Time, now Millis) {
+	a := &r.Attendance
+	for i, s := range a.Stays {
+		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
+			s.Back, a.Stays[i].Back = now, now
+		}
+		if s.Final {
+			continue
+		}
+		s.Role = cmp.Or(s.Role, before.roleOf(s.Member))
+		if s = before.barred(s, at); s != r.barred(s, at) || s.Barred == 0 && r.Ended > before.Ended {
+			s.Barred, s.Cut = now, now // also if the change closes the room as of an earlier time
+			if opens := MillisOf(r.Opens); r.HasLetIn(s.Member) && now < opens && opens < now.add(LeaveAfter) {
+				s.Back = opens // which no change will mark
+			}
+		} else if s.Barred == 0 && s.Open() {
+			s.Recorded = s.Recorded || r.Record
+		}
+		a.Stays[i] = s
+	}
 }
 
 // NoteStranded is for a room that has no live relay. In time that ends its lesson. Its events go to the backlog.
