@@ -1,6 +1,6 @@
 # A page that was reloaded without the store outlasted an end
 
-**State:** fixed while the room stays with its owner, and open if it has moved.
+**State:** fixed while the room stays with its owner, and open if that has lost it or restarted.
 
 **Found by:** a tester (a model), on f56a07b1. The [model of bills](../model-of-bills.md) then found the case of a move, in 13 of 600 seeds.
 
@@ -14,6 +14,6 @@
 
 **Cost:** none.
 
-**Still open:** if the owner was cut off and the room has moved, only the former owner knows the page. If the page reaches the heir before that relay learns of the end, it begins a lesson. `TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd` is expected to fail.
+**Still open:** if the owner was cut off and the room has moved, only the former owner knows the page. If the page reaches the heir before that relay learns of the end, it begins a lesson. So it does if the owner restarts before it has the store again. `TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd` is expected to fail.
 
 **What was weighed for that:** such a page's dial has an epoch and no revision. So has a newcomer's that any relay has given a hint. Refusing earlier epochs would close the door on a newcomer whom the former owner had hinted. Refusing pages older than the end would do so to one who waits in the line while the lesson before is ended. A cure needs the client to say that it has been welcomed.

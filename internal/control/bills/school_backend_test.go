@@ -52,7 +52,7 @@ var calls = map[string]struct {
 	make   func(*backend)
 }{
 	"putRoom":   {12, (*backend).putRoom},
-	"endLesson": {5, func(b *backend) { b.call("POST", roomPath+"/end", nil, nil) }},
+	"endLesson": {5, (*backend).endLesson},
 	"putMember": {6, func(b *backend) { b.call("PUT", b.memberPath(), fields{"role": pick(b.school, roles...)}, nil) }},
 	"setPermissions": {6, func(b *backend) {
 		b.call("PATCH", b.memberPath(), pick(b.school, fields{"waiting": true}, fields{"waiting": false}, fields{"waiting": false}, fields{"may_publish": []string{}}), nil)
@@ -239,6 +239,13 @@ func (b *backend) putRoom() {
 		})
 	}
 	b.call("PUT", roomPath, change, nil)
+}
+
+// endLesson often readies the room for its next booking at once.
+func (b *backend) endLesson() {
+	if b.call("POST", roomPath+"/end", nil, nil); b.oneIn(2) {
+		b.soon(b.remake)
+	}
 }
 
 func (b *backend) deleteRoom() {

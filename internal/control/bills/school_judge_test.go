@@ -15,12 +15,8 @@ import (
 
 // The judge has what a receiver has, which drops repeated IDs, and the school's own list of the packets.
 
-const (
-	// accuracy is that of a visit's ends.
-	accuracy = 3 * time.Second
-	// slack is for the clocks, and for the milliseconds between a write and the school's note of it.
-	slack = mostSkew + 20*time.Millisecond
-)
+// accuracy is that of a visit's ends.
+const accuracy = 3 * time.Second
 
 // packet is one that a relay heard of a member who counted, by that relay's record.
 type packet struct {
@@ -209,7 +205,7 @@ func (s *school) judgeBooking(v verdict, e received) {
 				until = next.at
 			}
 		}
-		if st.isOpen() && st.Metadata == e.metadata && within(at.Time(), st.at, until, slack) {
+		if st.isOpen() && st.Metadata == e.metadata && within(at.Time(), st.at, until, s.slack) {
 			return
 		}
 	}
@@ -219,7 +215,7 @@ func (s *school) judgeBooking(v verdict, e received) {
 func (s *school) judgeLesson(v verdict, bill received) {
 	wasHeld := bill.Further || slices.ContainsFunc(bill.Stays, func(visit room.Stay) bool {
 		isSign := func(p packet) bool {
-			return p.member == visit.Member && within(p.at, visit.From.Time(), visit.Until.Time(), slack)
+			return p.member == visit.Member && within(p.at, visit.From.Time(), visit.Until.Time(), s.slack)
 		}
 		return !visit.Role.Watches() && (slices.ContainsFunc(s.truth.joins, isSign) || slices.ContainsFunc(s.truth.heard, isSign))
 	})
@@ -228,7 +224,7 @@ func (s *school) judgeLesson(v verdict, bill received) {
 	}
 	for _, visit := range bill.Stays {
 		cameLate := (visit.Role.Watches() || visit.Void) && visit.From == visit.Until // while the lesson might still have gone on
-		if cmp.Or(visit.Lesson, bill.Lesson) != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-slack)) {
+		if cmp.Or(visit.Lesson, bill.Lesson) != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > s.slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-s.slack)) {
 			v.add("a visit outside its lesson", s.show(bill))
 		}
 	}
@@ -263,16 +259,16 @@ func (s *school) judgeVisits(v verdict, visits []room.Stay) {
 	for i, visit := range visits {
 		shown, from, until := s.showVisit(visit), visit.From.Time(), visit.Until.Time()
 		if slices.ContainsFunc(visits[:i], func(o room.Stay) bool {
-			return o.Member == visit.Member && min(o.Until, visit.Until).Time().Sub(from) > slack
+			return o.Member == visit.Member && min(o.Until, visit.Until).Time().Sub(from) > s.slack
 		}) {
 			v.add("billed twice", shown)
 		}
-		if until.Sub(from) <= tick+slack {
+		if until.Sub(from) <= tick+s.slack {
 			continue
 		}
 		reached := map[int]time.Time{} // by life
 		for _, p := range s.truth.heard {
-			if last := cmp.Or(reached[p.life], from); p.member == visit.Member && (p.role == visit.Role || p.storedRole == visit.Role) && within(p.at, from, last.Add(room.LeaveAfter+accuracy), slack) {
+			if last := cmp.Or(reached[p.life], from); p.member == visit.Member && (p.role == visit.Role || p.storedRole == visit.Role) && within(p.at, from, last.Add(room.LeaveAfter+accuracy), s.slack) {
 				reached[p.life] = p.at
 			}
 		}
@@ -304,7 +300,7 @@ func (s *school) judgeOwed(v verdict, visits []room.Stay) {
 	for _, p := range slices.SortedStableFunc(slices.Values(s.truth.owed), func(a, b packet) int { return a.at.Compare(b.at) }) {
 		own := run[p.member]
 		if len(own) > 0 && p.at.Sub(own[len(own)-1]) > 2*tick || p.role.Watches() || slices.ContainsFunc(visits, func(visit room.Stay) bool {
-			return visit.Member == p.member && visit.Role == p.role && within(p.at, visit.From.Time(), visit.Until.Time(), slack)
+			return visit.Member == p.member && visit.Role == p.role && within(p.at, visit.From.Time(), visit.Until.Time(), s.slack)
 		}) {
 			run[p.member] = nil
 		} else if run[p.member] = append(own, p.at); p.at.Sub(run[p.member][0]) > accuracy+2*time.Second {
@@ -322,7 +318,7 @@ func (s *school) judgeOwed(v verdict, visits []room.Stay) {
 func (s *school) judgeStamps(v verdict, visits []room.Stay) {
 	for _, each := range s.truth.stamps {
 		if slices.ContainsFunc(visits, func(visit room.Stay) bool {
-			return visit.Member == each.member && cmp.Or(visit.Lesson, each.lesson) != each.lesson && within(each.at, visit.From.Time(), visit.Until.Time(), -slack)
+			return visit.Member == each.member && cmp.Or(visit.Lesson, each.lesson) != each.lesson && within(each.at, visit.From.Time(), visit.Until.Time(), -s.slack)
 		}) {
 			v.add("in another lesson's "+each.what, each.member, " at ", each.at.Sub(s.start), " in ", s.second(each.lesson))
 		}

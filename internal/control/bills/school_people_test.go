@@ -43,7 +43,8 @@ type page struct {
 	// blocked, unless nil, gets its signalling and none of its media.
 	blocked *node
 	// gotIn, unless nil, is the record under which it first connected at an owner.
-	gotIn *state
+	gotIn   *state
+	gotInAt time.Time
 	// isUnknown says that the store has never had it, and that its owner has gone: see journal/bugs/reload-outlasts-end.md.
 	isUnknown bool
 
@@ -239,12 +240,7 @@ func (p *person) sendPacket(n *node) {
 		return
 	}
 	if own.heardAt = time.Now(); n.owns() {
-		p.isUnknown = p.isUnknown || p.gotIn != nil && p.gotIn.Tenure() != n.held.Tenure() && !slices.ContainsFunc(p.states[p.gotIn.index:], func(st *state) bool {
-			return st.Ended == p.gotIn.Ended && slices.Contains(st.Clients, p.key())
-		})
-		if p.gotIn = cmp.Or(p.gotIn, n.held); n.held.Ended > p.gotIn.Ended && !p.isUnknown {
-			p.truth.outlasted = append(p.truth.outlasted, fmt.Sprint(p.id, " at ", time.Since(p.start)))
-		}
+		p.noteOwner(n)
 	}
 	if !own.up {
 		own.up = true
@@ -252,6 +248,20 @@ func (p *person) sendPacket(n *node) {
 	}
 	if p.truth.hear(p, n, false); n == p.at {
 		n.with(func(l *lesson.Lesson) { l.Receive(p.channel, protocol.Message{Type: protocol.TypePing}) })
+	}
+}
+
+// noteOwner follows each packet that an owner hears.
+func (p *person) noteOwner(n *node) {
+	if p.gotIn == nil {
+		p.gotIn, p.gotInAt = n.held, time.Now()
+	}
+	isListed := func(st *state) bool { return st.Ended == p.gotIn.Ended && slices.Contains(st.Clients, p.key()) }
+	if p.gotIn.Tenure() != n.held.Tenure() || n.started.After(p.gotInAt) {
+		p.isUnknown = !slices.ContainsFunc(p.states[p.gotIn.index:], isListed)
+	}
+	if n.held.Ended > p.gotIn.Ended && !p.isUnknown {
+		p.truth.outlasted = append(p.truth.outlasted, fmt.Sprint(p.id, " at ", time.Since(p.start)))
 	}
 }
 

@@ -46,6 +46,8 @@ type school struct {
 	// These are drawn for each seed.
 	faulty     bool
 	storeEvery int // steps, for a book
+	// slack is for the clocks, and for the milliseconds between a write and the school's note of it.
+	slack time.Duration
 	// raiseAt, unless zero, is the step until which the cluster has version 3, and mirror calls have no stamps. At rebuildAt the store is lost.
 	raiseAt, rebuildAt int
 
@@ -109,10 +111,11 @@ func newSchool(t *testing.T, seed uint64) *school {
 	}
 	s.states = []*state{{Room: room.Room{ID: roomID}, at: s.start}}
 	for _, name := range []string{"a", "b", "c"} {
-		s.nodes = append(s.nodes, &node{school: s, name: name})
+		n := &node{school: s, name: name}
 		if seed%5 == 4 {
-			s.nodes[len(s.nodes)-1].skew = s.between(0, mostSkew)
+			n.skew = s.between(0, mostSkew)
 		}
+		s.nodes, s.slack = append(s.nodes, n), max(s.slack, n.skew+20*time.Millisecond)
 	}
 	for _, id := range memberIDs {
 		s.people = append(s.people, &person{school: s, id: id})
@@ -294,6 +297,7 @@ func (s *school) disturb() {
 			n.storeAt = s.storeBackAt.Add(pick(s, 0, s.between(0, 6*time.Second)))
 		}
 		s.note("outage for", away)
+		s.after(away+s.between(0, 8*time.Second), pick(s, s.backend.endLesson, s.backend.deleteRoom, s.backend.anyCall)) // a call that has waited
 	case dice < 14:
 		n.lagsUntil = time.Now().Add(s.between(time.Second, 5*time.Second))
 		s.note("the watch of", n.name, "lags for", time.Until(n.lagsUntil))
