@@ -242,13 +242,13 @@ func (s *server) checkCopy(ctx context.Context, id string, kind room.Copy) error
 	switch {
 	case kind == room.OwnFolder:
 		return nil
-	case kind != room.MovedFolder && kind != room.CopiedFolder:
-		return invalid("copy", "must be %s or %s", room.MovedFolder, room.CopiedFolder)
+	case kind != room.MovedFolder && kind != room.EmptyFolder:
+		return invalid("copy", "must be %s or %s", room.MovedFolder, room.EmptyFolder)
 	case !holdings.Complete():
 		return store.UnavailableError("this node has yet to hear every recorder")
 	}
 	h, err := s.Store.Holder(ctx, id)
-	if err == nil && (holdings.HearsSpool(id) || h.Spooled && kind == room.CopiedFolder) {
+	if err == nil && (holdings.HearsSpool(id) || kind == room.EmptyFolder && (h.Spooled || holdings.HasFiles(id))) {
 		return &Error{Code: apiclient.CodeRelayAlive, Message: "that spool is in use, or has files that its copy may lack"}
 	}
 	return err

@@ -152,12 +152,12 @@ func TestACopyOfASpoolForgetsNoOriginalThatRunsOrHasFiles(t *testing.T) {
 	for id, spooled := range map[string]bool{"runs": false, "full": true, "moved": true, "empty": false} {
 		must(t, errOf(r.Work(ctx, room.Holder{ID: id, Kind: room.RecorderSpool, Host: "first", Place: "/spool/0", Spooled: spooled})))
 	}
-	wantCode(t, "before any recorder is heard", r.ForgetOriginal(ctx, "empty", "heir", room.CopiedFolder), CodeUnavailable)
+	wantCode(t, "before any recorder is heard", r.ForgetOriginal(ctx, "empty", "heir", room.EmptyFolder), CodeUnavailable)
 	for _, c := range []struct {
 		id   string
 		kind room.Copy
 		want Code
-	}{{"runs", room.MovedFolder, CodeRelayAlive}, {"full", room.CopiedFolder, CodeRelayAlive}, {"moved", room.MovedFolder, ""}, {"empty", room.CopiedFolder, ""}} {
+	}{{"runs", room.MovedFolder, CodeRelayAlive}, {"full", room.EmptyFolder, CodeRelayAlive}, {"moved", room.MovedFolder, ""}, {"empty", room.EmptyFolder, ""}} {
 		var err error = &Error{Code: CodeUnavailable}
 		for ; CodeOf(err) == CodeUnavailable; time.Sleep(100 * time.Millisecond) {
 			r.cluster.holdings.Report("runs.recorder", apiclient.Holdings{})

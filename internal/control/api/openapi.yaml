@@ -237,7 +237,7 @@ paths:
       summary: Declare a disk or an archive wiped, or gone for good
       parameters:
         - {name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}
-        - {name: copy, in: query, schema: {type: string, enum: [moved, copied]}, description: "For `brightrelay record`, if the heir may have only a copy. The answer is `relay_alive` if the original may have other files."}
+        - {name: copy, in: query, schema: {type: string, enum: [moved, empty]}, description: "For `brightrelay record`, if the heir may have only a copy. The answer is `relay_alive` if the original may have other files."}
       responses:
         "204": {description: No erasure waits for it. The archive applies again those that did.}
         default: {$ref: "#/components/responses/Error"}

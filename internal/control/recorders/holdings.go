@@ -146,6 +146,17 @@ func (h *Holdings) HearsSpool(id string) bool {
 	return h.runs(func(recorder string) bool { return spoolOf(recorder) == id })
 }
 
+// HasFiles reports whether a spool had any when its recorder was last heard. That needs no store.
+func (h *Holdings) HasFiles(id string) bool {
+	defer h.lock()()
+	for name, r := range h.reports {
+		if spoolOf(name) == id && r.unstored > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *Holdings) runs(which func(recorder string) bool) bool {
 	defer h.lock()()
 	for name, r := range h.reports {

@@ -26,7 +26,8 @@ type holding struct {
 }
 
 func newHolding(t *testing.T, page int, stuck ...string) *holding {
-	h := &holding{registry: &archivetest.Registry{Page: page}, stuck: map[string]bool{}}
+	h := &holding{registry: &archivetest.Registry{}, stuck: map[string]bool{}}
+	h.registry.SetPage(page)
 	for _, id := range stuck {
 		h.stuck[id] = true
 	}

@@ -54,21 +54,28 @@ func (f *lockedFolder) readLineage() {
 	}
 }
 
+// isCopy is certain. The original is then another disk, of which this one knows nothing.
+func (f *lockedFolder) isCopy() bool { return f.Birth != "" && f.Birth != Birth(f.directory, lockFile) }
+
+// kind is for a folder that may be the very one.
 func (f *lockedFolder) kind() room.Copy {
-	switch isSame := f.Birth == "" || f.Birth == Birth(f.directory, lockFile); {
-	case f.holder == "", isSame && f.host == hostname:
+	switch {
+	case f.holder == "", f.host == hostname:
 		return room.OwnFolder
-	case isSame && len(f.files) > 0:
+	case len(f.files) > 0:
 		return room.MovedFolder
 	}
-	return room.CopiedFolder
+	return room.EmptyFolder
 }
 
 // succeed takes over from a folder whose files are all in this spool.
 func (s *Spools) succeed(f *lockedFolder) {
+	if f.isCopy() {
+		return
+	}
 	kind := f.kind()
 	for _, former := range append(slices.Clone(f.Formers), Former{ID: f.holder, Recorder: f.label.Recorder}) {
-		if former.Copy != room.CopiedFolder && kind != room.OwnFolder {
+		if former.Copy != room.EmptyFolder && kind != room.OwnFolder {
 			former.Copy = kind
 		}
 		if former.ID != "" && former.ID != s.Holder && !slices.ContainsFunc(s.Formers, func(known Former) bool { return known.ID == former.ID }) {

@@ -120,7 +120,7 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 			label.Archive = f.label.Archive
 		}
 		s := &Spools{label: label, own: f, Holder: "recorder-" + rand.Text()[:12]}
-		if f.holder != "" && f.kind() == room.OwnFolder {
+		if f.holder != "" && !f.isCopy() && f.kind() == room.OwnFolder {
 			s.Holder = f.holder
 		}
 		s.label.Recorder = s.Holder + "." + label.Recorder

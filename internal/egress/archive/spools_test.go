@@ -143,7 +143,7 @@ func TestOnlyTheVeryFolderOnTheSameMachineKeepsItsID(t *testing.T) {
 		want                            room.Copy
 	}{
 		{false, false, false, room.OwnFolder}, {true, false, false, room.OwnFolder}, {true, false, true, room.MovedFolder},
-		{false, false, true, room.CopiedFolder}, {false, true, false, room.CopiedFolder}, {true, true, true, room.CopiedFolder},
+		{false, false, true, room.EmptyFolder}, {hasFiles: false, isCopied: true}, {hasFiles: true, isCopied: true, isElsewhere: true},
 	} {
 		dir := t.TempDir()
 		original := must(OpenSpools(a, dir, label, 100, nil))
@@ -161,8 +161,8 @@ func TestOnlyTheVeryFolderOnTheSameMachineKeepsItsID(t *testing.T) {
 		check(t, next.Close())
 		again := must(OpenSpools(a, dir, label, 100, nil))
 		check(t, again.Close())
-		formers, keeps := []Former{{original.Holder, c.want, original.Label().Recorder}}, c.want == room.OwnFolder
-		if keeps {
+		formers, keeps := []Former{{original.Holder, c.want, original.Label().Recorder}}, !c.isCopied && !c.isElsewhere
+		if keeps || c.isCopied {
 			formers = nil
 		}
 		if keeps != (next.Holder == original.Holder) || keeps != (len(next.Replaced) > 0) || again.Holder != next.Holder || !slices.Equal(again.Formers, formers) {

@@ -79,16 +79,16 @@ func (h Holder) Inherits(gone Holder, heir string) bool {
 	return h.ID != gone.ID && gone.ID != UnknownHolders.ID && (h.ID == heir || h.Kind == gone.Kind.Archive() && gone.Kind != h.Kind)
 }
 
-// Copy says why a spool that has taken over another's folder may be only a copy of it.
+// Copy says how far to trust a spool that has taken over another's folder. On another machine, a volume's image looks like the volume.
 type Copy string
 
 const (
-	// OwnFolder is none: it is the very folder, on the same machine.
+	// OwnFolder is on the same machine.
 	OwnFolder Copy = ""
-	// MovedFolder has files, and looks like the very folder on another machine.
+	// MovedFolder has come from another, with files.
 	MovedFolder Copy = "moved"
-	// CopiedFolder is any other. Its original may have files that it lacks.
-	CopiedFolder Copy = "copied"
+	// EmptyFolder has come with none, as an autoscaler's image does.
+	EmptyFolder Copy = "empty"
 )
 
 // Validate is for one from a backup or a recorder.

@@ -19,8 +19,6 @@ import (
 type Registry struct {
 	// Down makes a holder's calls fail.
 	Down atomic.Bool
-	// Page, unless zero, bounds the jobs of one answer.
-	Page int
 
 	mu        sync.Mutex
 	counter   room.JobCounter
@@ -28,6 +26,7 @@ type Registry struct {
 	jobs      room.Jobs
 	holders   map[string]*record
 	revisions int64
+	page      int
 	dated     []room.Erasure
 }
 
@@ -64,13 +63,18 @@ func (r *Registry) Add(j room.Job, now time.Time) room.Job {
 // Restore adds a job that has its number, and some dated erasures.
 func (r *Registry) Restore(jobs room.Jobs, dated ...room.Erasure) {
 	_ = r.call(func() {
-		r.jobs, r.dated = append(jobs, r.jobs...), append(r.dated, dated...)
-		for _, h := range r.holders {
-			if len(jobs) > 0 {
-				r.write(h, h.SetBack(jobs[0].Number-1))
-			}
-		}
+		r.dated = append(r.dated, dated...)
+		r.restore(jobs)
 	})
+}
+
+func (r *Registry) restore(jobs room.Jobs) {
+	r.jobs = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(jobs, r.jobs)), func(a, b room.Job) int { return cmp.Compare(a.Number, b.Number) }))
+	for _, h := range r.holders {
+		if len(jobs) > 0 {
+			r.write(h, h.SetBack(jobs[0].Number-1))
+		}
+	}
 }
 
 // Jobs returns those that are kept.
@@ -125,7 +129,10 @@ func (r *Registry) read(ranges room.JobRanges, limit int) (pages []room.JobPage,
 	return pages, nil
 }
 
-func (r *Registry) pageSize() int { return cmp.Or(r.Page, math.MaxInt) }
+// SetPage bounds the jobs of one answer, unless it is given zero.
+func (r *Registry) SetPage(jobs int) { _ = r.call(func() { r.page = jobs }) }
+
+func (r *Registry) pageSize() int { return cmp.Or(r.page, math.MaxInt) }
 
 func (r *Registry) after(cursor room.JobNumber) room.Work {
 	pages, _ := r.read(room.JobRanges{{cursor + 1, room.MaxJobNumber}}, r.pageSize())
