@@ -29,8 +29,7 @@ func (n *node) prepareReports() (err error) {
 		Relay: n.Name, DiskBytes: int64(n.ReportDiskMB) * 1e6, Keep: time.Duration(n.ReportDays) * 24 * time.Hour, Now: n.clock.Now, Log: n.log,
 	}
 	_, isMember := n.members[n.Name]
-	config.HasStore = isMember || len(n.members)+len(n.StoreEndpoints) == 0
-	config.Leaves = !n.staysListed && !config.HasStore
+	config.Leaves = !n.staysListed && !isMember && len(n.members)+len(n.StoreEndpoints) > 0
 	if n.Archive != "" {
 		if config.Archive, err = archive.Open(n.Archive); err != nil {
 			return wrong("archive", "%w", err)

@@ -1,6 +1,6 @@
 # A second crash cuts a report short
 
-**State.** Fixed. Samples are lost only if their relay's disk does not return before the next erasure, and its partner dies too. The report then says so.
+**State.** Fixed. Samples are lost only if their relay's disk does not return, and its partner dies too. The report then says so. The key that is described below has since been given up: see [why](../drafts-are-held.md).
 
 **Found by.** A model tester, once, at 2ed203ca: [its report](../testers-of-2ed203ca-operator.md).
 
@@ -33,7 +33,7 @@ The hard part was erasure. A relay with a working archive keeps no report on its
 | Log to the archive | One file has many rooms, so each erasure would rewrite files of every relay. |
 | **Encrypt the log with a key in the store, which each erasure deletes** | Chosen. A dead disk's log is void at once. A live relay writes its own anew, without what was erased. No backup has the key. |
 
-**Test.** `TestAReportOutlastsTwoCrashesAtOnce`, `TestADraftThatIsCutShortGivesWhatItHas` and `TestAnErasureVoidsADeadRelaysDraftAndALiveOneKeepsOtherRooms` in `internal/egress/report`. `TestALoneNodesReportOutlastsItsCrash` in `internal/lab/control` kills a real node.
+**Test.** `TestAReportOutlastsTwoCrashesAtOnce`, `TestADraftThatIsCutShortGivesWhatItHas` and `TestAnErasureWaitsForADraft` in `internal/egress/report`. `TestALoneNodesReportOutlastsItsCrash` in `internal/lab/control` kills a real node.
 
 **Cost.** Any erasure voids every dead relay's draft, and a live one's for up to 10 s. A run of erasures has it written anew for at most a twentieth of the time, so it can be void for longer. etcd's history keeps a deleted key for some minutes. The CPU on a full relay was not measured.
 

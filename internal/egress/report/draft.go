@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -11,6 +12,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -22,11 +24,7 @@ import (
 )
 
 // The draft is a write-ahead log of the parts that are only in memory, from which a relay's next process writes them.
-// It is encrypted with a key that each erasure deletes from the store. So a disk that has only a draft is no holder,
-// and a dead relay holds up no erasure. See journal/bugs/second-crash-cuts-a-report.md.
-//
-// A store member's disk would keep that key. So it uses none, and is a holder while it has a draft, which then outlasts the store.
-// See journal/draft-on-a-store-member.md.
+// A disk is a holder while it has one. See journal/bugs/second-crash-cuts-a-report.md, and journal/drafts-are-held.md.
 
 const (
 	appendEvery = time.Second
@@ -50,32 +48,54 @@ type draftEntry struct {
 
 // draft is used by keepDraft alone.
 type draft struct {
-	key        string
-	counter    room.JobNumber // when the key was read
-	cipher     cipher.AEAD
 	file       *os.File // nil while it must be written anew
 	writtenAt  time.Time
 	restsUntil time.Time
 	removed    bool
 }
 
+// draftState is what the Keeper knows of the file. It needs mu held.
+type draftState struct {
+	// rooms has all that the file may have. It is nil until an earlier process's has been replaced.
+	rooms map[string]bool
+	// jobs counts those that were learned for such rooms. The file was last written anew, or removed, when that was applied.
+	jobs, applied int
+}
+
+func (d *draftState) mayHave(id string) bool { return d.rooms == nil || d.rooms[id] }
+
+func (d *draftState) add(id string) {
+	if d.rooms != nil {
+		d.rooms[id] = true
+	}
+}
+
+func (d *draftState) learn(j room.Job) {
+	if d.mayHave(j.Room) {
+		d.jobs++
+	}
+}
+
 // noteForDraft must come before the entry is added. It needs mu held.
 func (k *Keeper) noteForDraft(from source, e quality.Entry) {
 	if k.config.Draft != "" && len(k.undrafted) < maxUnsent {
 		k.undrafted = append(k.undrafted, draftEntry{e, k.open[from] == nil})
+		k.drafted.add(e.Room)
 	}
 }
 
 // keepDraft writes once more after its end, when the parts have been written.
 func (k *Keeper) keepDraft(ctx context.Context, written <-chan struct{}) {
-	d := &draft{}
+	d, isRecovered := &draft{}, false
 	for wait.Sleep(ctx, appendEvery) {
-		_ = k.renewKey(ctx, d) // with no store, no erasure deletes the last one either
-		k.writeDraft(ctx, d)
+		if isRecovered = isRecovered || k.recoverDraft(ctx) == nil; isRecovered {
+			k.writeDraft(ctx, d)
+		}
 	}
 	<-written
-	d.close()
-	k.writeDraft(context.WithoutCancel(ctx), d)
+	if d.close(); isRecovered {
+		k.writeDraft(context.WithoutCancel(ctx), d)
+	}
 	d.close()
 }
 
@@ -86,34 +106,7 @@ func (d *draft) close() {
 	}
 }
 
-func (k *Keeper) renewKey(ctx context.Context, d *draft) error {
-	if d.cipher != nil && (d.counter >= k.Counter() || k.config.HasStore) || time.Now().Before(d.restsUntil) {
-		return nil
-	}
-	soon, cancel := context.WithTimeout(ctx, appendEvery)
-	defer cancel()
-	key, counter, err := k.Registry.DraftKey(soon)
-	if err == nil {
-		err = k.learn(soon, counter) // nothing that was erased may be written under this key
-	}
-	if err != nil {
-		return err
-	}
-	if d.counter = counter; key == d.key {
-		return nil
-	}
-	if d.cipher == nil {
-		if err := k.recoverDraft(ctx, key); err != nil {
-			return err
-		}
-	}
-	if d.key, d.cipher = key, cipherOf(key); k.config.HasStore {
-		d.cipher = cipherOf(noKey)
-	}
-	d.close()
-	return nil
-}
-
+// noKey leaves the cipher only to find a torn write. Release 0.7 took a key from the store.
 const noKey = ""
 
 func cipherOf(key string) cipher.AEAD {
@@ -124,24 +117,26 @@ func cipherOf(key string) cipher.AEAD {
 }
 
 func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
-	if d.cipher == nil || d.file == nil && time.Now().Before(d.restsUntil) && !k.stopping.Load() {
+	rests := time.Now().Before(d.restsUntil) && !k.stopping.Load()
+	if d.file == nil && rests {
 		return
 	}
-	var entries []draftEntry
 	var sealed, open []*part
 	k.mu.Lock()
-	knows := k.jobsLearned.Load()
-	isStale := k.config.HasStore && k.draftKnew.Load() < knows && time.Now().After(d.restsUntil)
-	anew := d.file == nil || isStale || time.Since(d.writtenAt) > rewriteEvery || len(k.undrafted) >= maxUnsent
-	entries, k.undrafted = k.undrafted, nil
+	entries, jobs := k.undrafted, k.drafted.jobs
+	isStale := k.drafted.applied < jobs && !rests
+	anew := d.file == nil || isStale || time.Since(d.writtenAt) > rewriteEvery || len(entries) >= maxUnsent
 	idle := len(k.sealed) == 0 && !k.reliesOnPartner()
-	if anew {
+	if k.undrafted = nil; anew {
 		sealed = slices.Clone(k.sealed)
 		for from, p := range k.open {
 			if from.process == k.process {
 				open = append(open, p.frozen())
 			}
 		}
+	}
+	for _, p := range slices.Concat(sealed, open) {
+		k.drafted.add(p.Room)
 	}
 	k.mu.Unlock()
 
@@ -154,7 +149,7 @@ func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
 			_ = k.removeDraft(d)
 		}
 	case len(entries) > 0:
-		if _, err = d.file.Write(d.seal(frame{Entries: entries})); err == nil {
+		if _, err = d.file.Write(seal(frame{Entries: entries})); err == nil {
 			err = d.file.Sync()
 		}
 	}
@@ -163,7 +158,20 @@ func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
 		k.warn.Do(func() { k.config.Log.Warn("reports' latest samples are only in memory", "error", err) })
 	}
 	if d.removed || anew && err == nil {
-		k.draftKnew.Store(knows)
+		k.noteReplaced(jobs, slices.Concat(sealed, open))
+	}
+}
+
+// noteReplaced says that the draft has no more than some parts, from which so many jobs have been taken.
+func (k *Keeper) noteReplaced(jobs int, parts []*part) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.drafted.rooms, k.drafted.applied = map[string]bool{}, jobs
+	for _, p := range parts {
+		k.drafted.add(p.Room)
+	}
+	for _, e := range k.undrafted {
+		k.drafted.add(e.Room)
 	}
 }
 
@@ -178,41 +186,46 @@ func (k *Keeper) removeDraft(d *draft) error {
 }
 
 func (k *Keeper) rewriteDraft(ctx context.Context, d *draft, sealed, open []*part) (err error) {
-	if d.close(); k.config.HasStore {
-		defer k.begin(k.config.Disk, "")()
-		ctx, cancel := context.WithTimeout(ctx, appendEvery)
-		defer cancel()
-		if err := k.enlist(ctx); err != nil {
-			return err
-		}
+	d.close()
+	defer k.begin(k.config.Disk, anyRoom)()
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	if err := k.enlist(ctx); err != nil {
+		return err
 	}
 	began := time.Now()
 	first := frame{Sealed: k.filesOf(sealed), Open: k.filesOf(open)}
 	d.removed, d.restsUntil = false, time.Now().Add(restFactor*time.Since(began))
-	if err = durable.WritePrivate(k.config.Draft, d.seal(first)); err == nil {
+	if err = durable.WritePrivate(k.config.Draft, seal(first)); err == nil {
 		d.writtenAt = time.Now()
 		d.file, err = os.OpenFile(k.config.Draft, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	return err
 }
 
-// holdsDraft reports whether the disk has one that no erasure makes unreadable.
+// anyRoom is that of a draft's write.
+const anyRoom = ""
+
 func (k *Keeper) holdsDraft() bool {
 	_, err := os.Stat(k.config.Draft)
-	return k.config.HasStore && !errors.Is(err, fs.ErrNotExist)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// awaitDraft returns nil once the disk holds no draft, or one that was written with every job that is now known.
-func (k *Keeper) awaitDraft(ctx context.Context) error {
+// awaitDraft returns nil once the disk has no draft with anything of a room that the known jobs take.
+func (k *Keeper) awaitDraft(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, writeWithin)
 	defer cancel()
-	isBeingWritten := func(w *writing) bool { return w.room == "" }
-	for known := k.jobsLearned.Load(); k.draftKnew.Load() < known && (k.isWriting(isBeingWritten) || k.holdsDraft()); {
-		if !wait.Sleep(ctx, appendEvery/20) {
+	for jobs := math.MaxInt; ; {
+		k.mu.Lock()
+		jobs = min(jobs, k.drafted.jobs)
+		isClean := !k.drafted.mayHave(id) || k.drafted.applied >= jobs
+		k.mu.Unlock()
+		if isClean || !k.isWriting(func(w *writing) bool { return w.room == anyRoom }) && !k.holdsDraft() {
+			return nil
+		} else if !wait.Sleep(ctx, appendEvery/20) {
 			return errors.New("the draft of the reports is still to be written anew")
 		}
 	}
-	return nil
 }
 
 // frozen returns a copy that later entries leave alone. It shares the packed samples, which only grow.
@@ -234,14 +247,14 @@ func (k *Keeper) filesOf(parts []*part) (files [][]byte) {
 	return files
 }
 
-func (d *draft) seal(f frame) []byte {
+func seal(f frame) []byte {
 	var plain bytes.Buffer
 	_ = gob.NewEncoder(&plain).Encode(f) // it has only plain fields
-	sealed := d.cipher.Seal(nil, nil, plain.Bytes(), nil)
+	sealed := cipherOf(noKey).Seal(nil, nil, plain.Bytes(), nil)
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
 }
 
-// framesOf stops at a write that a crash cut short. It finds none if an erasure has taken the key.
+// framesOf stops at a write that a crash cut short. It finds none under another key.
 func framesOf(data []byte, sealer cipher.AEAD) (frames []frame) {
 	const lengthSize = 4
 	for len(data) >= lengthSize {
@@ -257,15 +270,19 @@ func framesOf(data []byte, sealer cipher.AEAD) (frames []frame) {
 }
 
 // recoverDraft has the last process's parts written. Some may have been, and a reader drops what it gets twice.
-func (k *Keeper) recoverDraft(ctx context.Context, key string) error {
+func (k *Keeper) recoverDraft(ctx context.Context) error {
 	data, err := os.ReadFile(k.config.Draft)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	dated := map[string]time.Time{} // release 0.6 may have run since, and it leaves a draft and its key alone
-	if err := k.Registry.EachErasure(ctx, func(e room.Erasure) error { dated[e.Room] = e.At; return nil }); err != nil {
+	key, _, err := k.Registry.DraftKey(ctx)
+	dated := map[string]time.Time{} // release 0.6 may have run since, and it leaves a draft alone
+	if err == nil {
+		err = cmp.Or(k.learn(ctx, room.MaxJobNumber), k.Registry.EachErasure(ctx, func(e room.Erasure) error { dated[e.Room] = e.At; return nil }))
+	}
+	if err != nil {
 		return err
 	}
 	last := &Keeper{open: map[source]*part{}}

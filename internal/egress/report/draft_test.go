@@ -3,6 +3,8 @@ package report
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"encoding/gob"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -77,51 +79,56 @@ func cutCopy(t *testing.T, path string) string {
 	return copied
 }
 
-func TestAnErasureVoidsADeadRelaysDraftAndALiveOneKeepsOtherRooms(t *testing.T) {
+func TestADraftOutlastsAnotherRoomsErasure(t *testing.T) {
 	withDrafts(t, func(t *testing.T, a, b, c *relay) {
 		a.teach(40 * time.Second)
+		whole := summary(c)
+		killAtOnce(a, b, c)
 		c.registry().Add(room.Job{Room: "another", Reports: true}, time.Now())
-		a.teach(followEvery + 2*appendEvery)
-		if crash(t, a, b, c); len(c.latest().Members) == 0 || len(c.latest().Missing) > 0 {
-			t.Fatalf("another room's erasure left %+v", c.latest())
-		}
-
-		time.Sleep(time.Hour)
-		a.teach(40 * time.Second)
 		for _, r := range []*relay{a, b, c} {
-			r.dead.Store(true)
+			r.restart(t)
 		}
-		a.kill()
-		key, _, _ := c.registry().DraftKey(t.Context())
-		draft := must(os.ReadFile(a.config.Draft))
-		c.registry().Add(room.Job{Room: "maths", Reports: true}, time.Now())
-		next, _, _ := c.registry().DraftKey(t.Context())
-		if len(framesOf(draft, cipherOf(key))) == 0 || len(framesOf(draft, cipherOf(next))) > 0 || bytes.Contains(draft, []byte("maths")) {
-			t.Error("the store's key does not decide whether the draft can be read")
+		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
+			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
 		}
 	})
 }
 
-// withMembers gives each relay a member of the store, and an archive.
-func withMembers(t *testing.T, test func(t *testing.T, a, b, c *relay)) {
-	synctest.Test(t, func(t *testing.T) {
-		a, b, c := startRelays(t, directory(t), func(c *Config) { c.Draft, c.HasStore = filepath.Join(t.TempDir(), "draft"), true })
-		test(t, a, b, c)
+func TestTheDraftOfVersion07IsRecovered(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(40 * time.Second)
+		whole := summary(c)
+		killAtOnce(a, b, c)
+		key, _, _ := c.registry().DraftKey(t.Context())
+		var keyed []byte
+		for _, f := range framesOf(must(os.ReadFile(a.config.Draft)), cipherOf(noKey)) {
+			var plain bytes.Buffer
+			must(0, gob.NewEncoder(&plain).Encode(f))
+			sealed := cipherOf(key).Seal(nil, nil, plain.Bytes(), nil)
+			keyed = append(binary.BigEndian.AppendUint32(keyed, uint32(len(sealed))), sealed...)
+		}
+		must(0, os.WriteFile(a.config.Draft, keyed, 0o600))
+		for _, r := range []*relay{a, b, c} {
+			r.restart(t)
+		}
+		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
+			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
+		}
 	})
 }
 
 func (r *relay) draftedRooms() (rooms []string) {
 	last := NewKeeper(r.config)
 	last.Registry = &archivetest.Registry{}
-	must(0, last.recoverDraft(context.Background(), noKey))
+	must(0, last.recoverDraft(context.Background()))
 	for _, p := range last.sealed {
 		rooms = append(rooms, p.Room)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(rooms)))
 }
 
-func TestAnErasureWaitsForTheDraftOfAStoreMember(t *testing.T) {
-	withMembers(t, func(t *testing.T, a, _, c *relay) {
+func TestAnErasureWaitsForADraft(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, _, c *relay) {
 		waitsForA := func(j room.Job) bool {
 			return slices.ContainsFunc(c.registry().Waiting(j), func(h room.Holder) bool { return h.Host == "a" })
 		}
@@ -133,23 +140,23 @@ func TestAnErasureWaitsForTheDraftOfAStoreMember(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		if rooms := a.draftedRooms(); !slices.Equal(rooms, []string{"maths"}) {
-			t.Errorf("a running member has confirmed, and its draft has %q", rooms)
+			t.Errorf("a running relay has confirmed, and its draft has %q", rooms)
 		}
 		a.kill()
 		j = c.start(room.Job{})
 		if time.Sleep(time.Hour); !waitsForA(j) || len(a.draftedRooms()) == 0 {
-			t.Errorf("it waits for %v, and the dead member's draft has %q", c.registry().Waiting(j), a.draftedRooms())
+			t.Errorf("it waits for %v, and the dead relay's draft has %q", c.registry().Waiting(j), a.draftedRooms())
 		}
 		a.restart(t)
 		time.Sleep(time.Minute)
-		if expectNothing(t, a, c); waitsForA(room.Job{Number: room.MaxJobNumber}) || len(a.draftedRooms()) > 0 {
+		if expectNothing(t, a, c); waitsForA(j) || waitsForA(room.Job{Number: room.MaxJobNumber}) && a.config.Archive != nil || len(a.draftedRooms()) > 0 {
 			t.Errorf("the holders are %v, and the draft has %q", c.registry().Holders(), a.draftedRooms())
 		}
 	})
 }
 
-func TestAStoreMembersDraftOutlastsTheStore(t *testing.T) {
-	withMembers(t, func(t *testing.T, a, b, c *relay) {
+func TestADraftOutlastsTheStore(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
 		a.teach(40 * time.Second)
 		whole, rebuilt := summary(c), &archivetest.Registry{}
 		killAtOnce(a, b, c)

@@ -15,7 +15,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Invariant: a disk that has a report is listed as a holder. With an archive that works it has none, but for a store member's draft.
+// Invariant: a disk that has a report is listed as a holder. With an archive that works it has none, but for its draft.
 
 // diskIDs has one empty file, whose name is the disk's ID as a holder. It stays for good, so that any backup's list can end.
 // Under diskUsers, another is named by that ID, the relay that uses it and the archive.Birth of the first.
@@ -84,7 +84,7 @@ func (k *Keeper) diskHolding(ctx context.Context) (archive.Holding, error) {
 		Place: disk, Notes: archive.ReportNotes, Behind: k.dropUnjudged,
 		Apply: func(ctx context.Context, disk archive.Archive, j room.Job) error {
 			err := k.heedRestored(ctx, j)
-			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)), k.awaitDraft(ctx))
+			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)), k.awaitDraft(ctx, j.Room))
 		},
 	}, nil
 }

@@ -38,7 +38,7 @@ func (l lockable) Remove(ctx context.Context, name string) (int, error) {
 	return l.Archive.Remove(ctx, name)
 }
 
-// term is three real Keepers, the first two of which may be store members, through erasures and faults.
+// term is three real Keepers, through erasures and faults.
 type term struct {
 	t            *testing.T
 	random       *rand.Rand
@@ -50,7 +50,6 @@ type term struct {
 	backup       *archivetest.Backup
 	isRebuilt    bool
 	spread       room.Jobs
-	keys         []string            // of drafts, as a store member's disk keeps them
 	unsafe       map[*relay][]func() // the tags that a crash may take
 }
 
@@ -75,7 +74,7 @@ func newTerm(t *testing.T, seed uint64) *term {
 		shared = lockable{flaky{directory(t), &m.down}, &m.locked}
 	}
 	m.locked.Store(seed%3 == 2)
-	m.relays = startInZones(t, shared, func(c *Config) { c.Draft, c.HasStore = filepath.Join(t.TempDir(), "draft"), c.Relay != "c" }, "", "", "")
+	m.relays = startInZones(t, shared, func(c *Config) { c.Draft = filepath.Join(t.TempDir(), "draft") }, "", "", "")
 	m.registry = m.relays[0].registry()
 	m.registry.SetPage(3)
 	time.Sleep(2 * time.Second)
@@ -196,7 +195,7 @@ func (m *term) pass(length time.Duration) {
 		if done := m.done(); !slices.Equal(done, judged) {
 			for _, r := range m.relays {
 				m.judge.Gone(done, "the disk or the archive of "+r.name, []byte(stored(r)))
-				m.judge.Gone(done, "the draft of "+r.name, m.drafted(r))
+				m.judge.Gone(done, "the draft of "+r.name, drafted(r))
 			}
 			judged = done
 		}
@@ -226,23 +225,14 @@ func (m *term) expectDoneButFor(isStuck func(room.Job) bool) {
 	}
 }
 
-// drafted returns what anyone with the relay's disk and the store can read.
-func (m *term) drafted(r *relay) (text []byte) {
-	key, _, _ := m.registry.DraftKey(m.t.Context())
-	m.keys = slices.Compact(append(m.keys, key))
-	keys := []string{noKey, key}
-	if r.config.HasStore {
-		keys = append(keys, m.keys...)
-	}
+func drafted(r *relay) (text []byte) {
 	data, _ := os.ReadFile(r.config.Draft)
-	for _, key := range keys {
-		for _, f := range framesOf(data, cipherOf(key)) {
-			for _, file := range slices.Concat(f.Sealed, f.Open) {
-				text = append(text, must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(file)))))...)
-			}
-			for _, e := range f.Entries {
-				text = append(text, e.Event.Reason...)
-			}
+	for _, f := range framesOf(data, cipherOf(noKey)) {
+		for _, file := range slices.Concat(f.Sealed, f.Open) {
+			text = append(text, must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(file)))))...)
+		}
+		for _, e := range f.Entries {
+			text = append(text, e.Event.Reason...)
 		}
 	}
 	return text

@@ -71,7 +71,7 @@ func (k *Keeper) know(jobs room.Jobs, counter, dropped room.JobNumber) {
 	for _, j := range jobs {
 		if !slices.ContainsFunc(k.jobs[j.Room], func(l learned) bool { return l.Number == j.Number }) {
 			k.jobs[j.Room] = append(k.jobs[j.Room], learned{j, time.Now()})
-			k.jobsLearned.Add(1)
+			k.drafted.learn(j)
 		}
 	}
 	for key, p := range k.open {

@@ -34,8 +34,6 @@ type Config struct {
 	DiskPath string
 	// Draft, unless empty, is the file that keeps what is still to be written.
 	Draft string
-	// HasStore says that a member of the store is on the same disk.
-	HasStore bool
 	// With no DiskBytes, Disk is only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
@@ -94,22 +92,20 @@ type Keeper struct {
 	// namedSince, once it is known, is the Since of the jobs' counter.
 	namedSince atomic.Int64
 
-	warn, warnErasing  rate.Sometimes
-	dropped, failed    atomic.Uint64
-	partner            partner          // for copy alone
-	daySizes           map[string]int64 // for sweep alone
-	notesSweptAt       time.Time        // for sweep alone
-	uploadFailed       bool             // for sweep alone
-	reshuffled         atomic.Bool      // replicas have come or gone, so daySizes is out of date
-	diskUsed           atomic.Int64
-	measured           atomic.Bool // diskUsed includes what earlier processes wrote
-	toArchive, toDisk  *archive.Guard
-	expiring, learning archive.Turns
-	stopping, emptied  atomic.Bool
-	counter            atomic.Int64 // as in Counter; it changes under mu
-	// jobsLearned counts them. The draft was last written anew, or removed, when that was draftKnew.
-	jobsLearned, draftKnew  atomic.Uint64
-	archiveListed           atomic.Bool // as a holder
+	warn, warnErasing       rate.Sometimes
+	dropped, failed         atomic.Uint64
+	partner                 partner          // for copy alone
+	daySizes                map[string]int64 // for sweep alone
+	notesSweptAt            time.Time        // for sweep alone
+	uploadFailed            bool             // for sweep alone
+	reshuffled              atomic.Bool      // replicas have come or gone, so daySizes is out of date
+	diskUsed                atomic.Int64
+	measured                atomic.Bool // diskUsed includes what earlier processes wrote
+	toArchive, toDisk       *archive.Guard
+	expiring, learning      archive.Turns
+	stopping, emptied       atomic.Bool
+	counter                 atomic.Int64 // as in Counter; it changes under mu
+	archiveListed           atomic.Bool  // as a holder
 	diskChore, archiveChore archive.Chore
 
 	listing archive.Turns // guards the next two
@@ -121,6 +117,7 @@ type Keeper struct {
 	sealed    []*part // these no longer change, and wait to be written
 	unsent    Copy
 	undrafted []draftEntry
+	drafted   draftState
 	holder    string               // the process that took the last Copy
 	uncopied  bool                 // some entries were too many to wait in unsent
 	unshared  []*part              // sealed ones that no other relay has
