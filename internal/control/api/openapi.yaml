@@ -255,7 +255,7 @@ paths:
       operationId: confirmWork
       summary: For `brightrelay record`, move a holder's cursor
       requestBody:
-        content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, seen: {type: integer}, failed: {type: array, items: {type: array, items: {type: integer}}}, failure: {type: string}}}}}
+        content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, seen: {type: integer}, turn: {type: integer}, failed: {type: array, items: {type: array, items: {type: integer}}}, failure: {type: string}}}}}
       responses:
         "204": {description: "It has moved, unless the holder has changed since that revision."}
         default: {$ref: "#/components/responses/Error"}

@@ -102,7 +102,7 @@ func (h Holding) CatchUp(ctx context.Context) (room.JobNumber, error) {
 		}
 		before := work.Progress()
 		moved := progress.Cursor != work.Cursor || progress.Seen != before.Seen || !slices.Equal(progress.Failed, before.Failed)
-		if moved || progress.Failure != work.Failure {
+		if moved || progress.Turn != before.Turn || progress.Failure != work.Failure {
 			err = cmp.Or(err, h.Registry.Confirm(ctx, h.Holder.ID, progress))
 		}
 		if err != nil || !moved && (!tried || work.Owed == nil) {
@@ -136,9 +136,13 @@ func (r *round) apply(ctx context.Context, work room.Work) (p room.Progress, tri
 	}
 	p.Pass(work.Counter.Dropped)
 	for _, retry := range next.Retries {
-		if r.failed[retry.Job.Number] || r.retries >= mostRetries || isOver() {
+		if r.retries >= mostRetries || isOver() {
+			break
+		} else if r.failed[retry.Job.Number] {
 			continue
-		} else if err := try(retry.Job); err == nil {
+		}
+		p.Turn = retry.Job.Number
+		if err := try(retry.Job); err == nil {
 			p.Mend(retry.Around)
 		} else if r.retries++; p.Failure == "" || retry.Around[0] <= p.Cursor+1 {
 			p.Failure = failureOf(err)

@@ -86,7 +86,7 @@ func TestOnlyStuckJobsStayOwedHoweverManyThereAre(t *testing.T) {
 				}
 			}
 			for rounds := 0; h.owed() != stuck; rounds++ {
-				if _, _ = h.CatchUp(t.Context()); rounds > 5000 || len(h.owed()) < len(stuck) || h.registry.Holders()[0].Progress().Validate() != nil {
+				if _, _ = h.CatchUp(t.Context()); rounds > 2 || len(h.owed()) < len(stuck) || h.registry.Holders()[0].Progress().Validate() != nil {
 					t.Fatalf("seed %d: %q are stuck, and %q owed by %+v", seed, stuck, h.owed(), h.registry.Holders())
 				}
 			}
@@ -136,7 +136,7 @@ func (n earlierNode) Work(ctx context.Context, h room.Holder) (room.Work, error)
 }
 
 func (n earlierNode) Confirm(ctx context.Context, id string, p room.Progress) error {
-	if p.Seen != 0 || p.Failed != nil {
+	if p.Seen+p.Turn != 0 || p.Failed != nil {
 		return errors.New("no such field")
 	}
 	return n.Registry.Confirm(ctx, id, p)

@@ -181,6 +181,8 @@ func (h *termHost) runs() bool { return h.way.Load() != killed }
 func (h *termHost) RoundTrip(r *http.Request) (*http.Response, error) {
 	if strings.HasPrefix(r.URL.Path, "/v1/takes/") { // announcements have a model of their own
 		return nil, fs.ErrClosed
+	} else if r.URL.Query().Get("recorder") != "" || r.Method == http.MethodPatch { // so a spool is listed before its first claim, and confirms nothing at once
+		time.Sleep(10 * time.Millisecond)
 	}
 	answer, err := h.machine.RoundTrip(r)
 	if err == nil && r.Method == http.MethodPatch && h.term.losesAnswer.Swap(false) {

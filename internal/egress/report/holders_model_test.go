@@ -105,7 +105,7 @@ func (m *term) play() (kept int) {
 func pick[T any](random *rand.Rand, all []T) T { return all[random.IntN(len(all))] }
 
 func (m *term) step() {
-	switch r := pick(m.random, m.relays); m.random.IntN(16) {
+	switch r := pick(m.random, m.relays); m.random.IntN(17) {
 	case 0, 1, 2, 3, 4:
 		m.teach(r)
 	case 5, 6, 7, 8:
@@ -136,6 +136,17 @@ func (m *term) step() {
 		if m.isRebuilt {
 			m.registry.RestoreBackup(m.backup)
 		}
+	case 16:
+		m.overtake(pick(m.random, termRooms))
+	}
+}
+
+// overtake has a child's erasure fail, and a classmate's come before its retry.
+func (m *term) overtake(id string) {
+	for i, child := range termChildren {
+		m.down.Store(i == 0)
+		m.judge.Asked(m.registry.Add(room.Job{Room: id, Member: child}, time.Now()))
+		m.pass(2 * time.Second)
 	}
 }
 

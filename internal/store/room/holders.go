@@ -36,6 +36,8 @@ type Holder struct {
 	Cursor JobNumber `json:"cursor"`
 	Seen   JobNumber `json:"seen,omitempty"`
 	Failed JobRanges `json:"failed,omitempty"`
+	// Turn is the last of those that it has tried again.
+	Turn JobNumber `json:"turn,omitempty"`
 	// Spooled says that a recorder's files do not reach the archive.
 	Spooled bool `json:"spooled,omitempty"`
 	// Failure is why it could not apply one.
@@ -55,12 +57,12 @@ func (h Holder) Owes(j Job) bool {
 
 // Progress has no Revision.
 func (h Holder) Progress() Progress {
-	return Progress{Cursor: h.Cursor, Seen: h.Seen, Failed: h.Failed, Failure: h.Failure}
+	return Progress{Cursor: h.Cursor, Seen: h.Seen, Failed: h.Failed, Turn: h.Turn, Failure: h.Failure}
 }
 
 // With returns the holder with other progress.
 func (h Holder) With(p Progress) Holder {
-	h.Cursor, h.Seen, h.Failed, h.Failure = p.Cursor, p.Seen, p.Failed, p.Failure
+	h.Cursor, h.Seen, h.Failed, h.Turn, h.Failure = p.Cursor, p.Seen, p.Failed, p.Turn, p.Failure
 	return h
 }
 
@@ -119,6 +121,7 @@ type Work struct {
 func (w Work) Progress() Progress {
 	p := Progress{Revision: w.Revision, Cursor: w.Cursor, Failure: w.Failure}
 	if w.Owed != nil {
+		p.Turn = w.Owed.Turn
 		p.set(max(w.Cursor, w.Owed.Seen), w.Owed.Failed)
 	}
 	return p

@@ -2,7 +2,6 @@ package room
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -55,12 +54,13 @@ type Progress struct {
 	Cursor  JobNumber `json:"cursor"`
 	Seen    JobNumber `json:"seen,omitempty"`
 	Failed  JobRanges `json:"failed,omitempty"`
+	Turn    JobNumber `json:"turn,omitempty"`
 	Failure string    `json:"failure,omitempty"`
 }
 
 // Validate is for one from a recorder.
 func (p Progress) Validate() error {
-	if p.Cursor < 0 || p.LastSeen() > MaxJobNumber {
+	if p.Cursor < 0 || p.LastSeen() > MaxJobNumber || p.Turn < 0 || p.Turn > MaxJobNumber {
 		return &FieldError{"cursor", "must be 0, or the number of an erasure"}
 	} else if len(p.Failure) > MaxFailure {
 		return &FieldError{"failure", fmt.Sprintf("must have up to %d bytes", MaxFailure)}
@@ -119,6 +119,7 @@ type Retry struct {
 type Owed struct {
 	Seen   JobNumber `json:"seen,omitempty"`
 	Failed JobRanges `json:"failed,omitempty"`
+	Turn   JobNumber `json:"turn,omitempty"`
 	// Unseen has the next jobs that it has not tried, and Retries some of the Failed.
 	Unseen  JobPage `json:"unseen"`
 	Retries []Retry `json:"retries,omitempty"`
@@ -133,24 +134,27 @@ type JobPage struct {
 // JobReader returns a page of each range.
 type JobReader func(ranges JobRanges, limit int) ([]JobPage, error)
 
-// Owed begins its retries at a random place, so that each failed job gets its turn. Next has the jobs after the cursor.
+// Owed has the retries that follow Turn, with none left out between them. Next has the jobs after the cursor.
 func (p Progress) Owed(next JobPage, limit int, read JobReader) (*Owed, error) {
 	if len(p.Failed) == 0 {
 		return &Owed{Unseen: next}, nil
 	}
-	unseen, err := read(JobRanges{{p.Seen + 1, MaxJobNumber}}, limit)
+	ranges := slices.Concat(p.Failed.without(JobRange{0, p.Turn}), p.Failed.without(JobRange{p.Turn + 1, MaxJobNumber}))
+	ranges = ranges[:min(len(ranges), rangesAtOnce)]
+	pages, err := read(JobRanges{{p.Seen + 1, MaxJobNumber}, ranges[0]}, limit)
 	if err != nil {
 		return nil, err
 	}
-	some := p.Failed[rand.IntN(len(p.Failed))]
-	turn := some[0] + rand.N(some[1]-some[0]+1)
-	ranges := slices.Concat(p.Failed.without(JobRange{0, turn - 1}), p.Failed.without(JobRange{turn, MaxJobNumber}))
-	ranges = ranges[:min(len(ranges), rangesAtOnce)]
-	pages, err := read(ranges, max(1, limit/len(ranges)))
-	owed := &Owed{Seen: p.Seen, Failed: p.Failed, Unseen: unseen[0]}
+	owed := &Owed{Seen: p.Seen, Failed: p.Failed, Turn: p.Turn, Unseen: pages[0]}
+	if pages = pages[1:]; len(ranges) > 1 && !pages[0].More {
+		var rest []JobPage
+		rest, err = read(ranges[1:], max(1, limit/len(ranges)))
+		pages = append(pages, rest...)
+	}
 	for i, page := range pages {
-		owed.Retries = append(owed.Retries, page.retries(ranges[i])...)
-		if len(page.Jobs) == 0 && !page.More && slices.Contains(p.Failed, ranges[i]) {
+		if owed.Retries = append(owed.Retries, page.retries(ranges[i])...); page.More {
+			break
+		} else if len(page.Jobs) == 0 && slices.Contains(p.Failed, ranges[i]) {
 			owed.Failed = owed.Failed.without(ranges[i])
 		}
 	}
