@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -186,7 +187,7 @@ func (h *termHost) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer, err := h.machine.RoundTrip(r)
 	if err == nil && r.Method == http.MethodPatch && h.term.losesAnswer.Swap(false) {
-		return nil, fmt.Errorf("the answer is lost: %v", answer.Body.Close())
+		return nil, errors.Join(fs.ErrClosed, answer.Body.Close())
 	}
 	return answer, err
 }

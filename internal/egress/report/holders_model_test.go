@@ -25,10 +25,17 @@ import (
 
 var holderSeeds, firstHolderSeed = flag.Uint64("holder-seeds", 6, "for the model of holders"), flag.Uint64("first-holder-seed", 0, "of those")
 
-// lockable keeps the reports of the room "locked" for as long as it is told to.
+// lockable keeps the reports of the room "locked" for as long as it is told to. While it refuses, it takes no room's file.
 type lockable struct {
 	archive.Archive
-	locked *atomic.Bool
+	locked, refuses *atomic.Bool
+}
+
+func (l lockable) Create(ctx context.Context, name string, data []byte) error {
+	if l.refuses.Load() && slices.ContainsFunc(termRooms, func(id string) bool { return strings.Contains(name, "/"+id+"/") }) {
+		return errDown
+	}
+	return l.Archive.Create(ctx, name, data)
 }
 
 func (l lockable) Remove(ctx context.Context, name string) (int, error) {
@@ -40,17 +47,17 @@ func (l lockable) Remove(ctx context.Context, name string) (int, error) {
 
 // term is three real Keepers, through erasures and faults.
 type term struct {
-	t            *testing.T
-	random       *rand.Rand
-	judge        *archivetest.Judge
-	registry     *archivetest.Registry
-	relays       []*relay
-	down, locked atomic.Bool // the archive
-	lesson       room.Millis
-	backup       *archivetest.Backup
-	isRebuilt    bool
-	spread       room.Jobs
-	unsafe       map[*relay][]func() // the tags that a crash may take
+	t                     *testing.T
+	random                *rand.Rand
+	judge                 *archivetest.Judge
+	registry              *archivetest.Registry
+	relays                []*relay
+	down, locked, refuses atomic.Bool // the archive
+	lesson                room.Millis
+	backup                *archivetest.Backup
+	isRebuilt             bool
+	spread                room.Jobs
+	unsafe                map[*relay][]func() // the tags that a crash may take
 }
 
 var termRooms, termChildren = []string{"maths", "art", "locked"}, []string{"ann", "ben"}
@@ -71,7 +78,7 @@ func newTerm(t *testing.T, seed uint64) *term {
 	m := &term{t: t, random: rand.New(rand.NewPCG(seed, 0)), judge: &archivetest.Judge{T: t, Costs: time.Minute}, unsafe: map[*relay][]func(){}}
 	var shared archive.Archive
 	if seed%3 > 0 {
-		shared = lockable{flaky{directory(t), &m.down}, &m.locked}
+		shared = lockable{flaky{directory(t), &m.down}, &m.locked, &m.refuses}
 	}
 	m.locked.Store(seed%3 == 2)
 	m.relays = startInZones(t, shared, func(c *Config) { c.Draft = filepath.Join(t.TempDir(), "draft") }, "", "", "")
@@ -144,7 +151,7 @@ func (m *term) step() {
 // overtake has a child's erasure fail, and a classmate's come before its retry.
 func (m *term) overtake(id string) {
 	for i, child := range termChildren {
-		m.down.Store(i == 0)
+		m.refuses.Store(i == 0)
 		m.judge.Asked(m.registry.Add(room.Job{Room: id, Member: child}, time.Now()))
 		m.pass(2 * time.Second)
 	}
