@@ -1,21 +1,26 @@
 # After one burst, a slow receiver of webhooks never catches up
 
-**State:** open. A model found it, and 0.7 has it.
+**State:** fixed. A model found it, and 0.7 has it.
 
 **How it showed:** a receiver with one worker took 200 ms an event. A hundred lessons ended together, and then events came at a third of its rate. Ten minutes later the backlog had doubled, and bills were 257 s late. None was lost.
 
-**Cause:** a sender has probes, or up to 448 requests at once. Most of those time out in the receiver's queue, which handles them all the same. The first probe that succeeds starts that again.
+**Cause:** a sender had probes, or up to 448 requests at once. Most of those time out in the receiver's queue, which handles them all the same. The first probe that succeeds starts that again.
 
-**Test:** `TestASlowReceiverCatchesUpAfterABurst` is expected to fail.
+**Fix:** a window, which is wide open until requests of three rooms in a row time out. It then starts at 1, and grows with each answer that is not much slower than its type's quickest. The nearer the answers are to the timeout, the slower it grows.
+News may pass it in each type's reserve, as before, so a type that hangs holds up no other.
 
-**Three windows that failed,** each in that test with more senders:
+**Cost:** the first burst still overloads such a receiver once. After timeouts, one with many workers that takes 10 s for each event needs some minutes to get all 448 requests again.
+
+**Its limit:** in virtual time, that receiver catches up with 1 to 20 senders, in 40 runs of 40, and not in ten minutes with 40. Their probes alone take a third of its time. In a cluster, a finished lesson's events pass to one sender within minutes.
+
+**Tests:** `TestASlowReceiverCatchesUpAfterABurst`, `TestAReceiverWithOneWorkerCatchesUpWithManySenders` and `TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage` in `internal/egress/webhook`.
+
+**Windows that failed,** each in the first test with more senders:
 
 | The window shrinks | Catches up with | Why it was not kept |
 | --- | --- | --- |
 | when answers take 5 s over their type's quickest | 1 and 3 senders, not 6 | A sender whose first answer was already queued takes that for the quickest. |
 | at that, and at a run of timeouts | Not 6 | It also failed `TestAReceiverThatFailsSomeTypesOrRoomsGetsTheRestAtOnce`. |
 | [only at timeouts, as TCP's](../variants/webhook-window.patch) | 1, 3 and 6, not 12 | That test again: a type that hangs fills the small window, and holds up the others. |
-
-**Next:** the last one, with no count of a request that a later one has overtaken, since that is in no queue.
-
-**Workaround:** answer at once, and do the work from a queue of your own.
+| at a run of timeouts, and doubles while answers are near the quickest | 1 and 3, not 10 | A queue of 8 s passed for the quickest, and the next round doubled it. |
+| the same, with growth by the time that is left | 1 to 20 | A receiver with many slow workers got 108 of 3,000 events in four minutes. So a window of 4 with no sign of a queue now doubles, and only timeouts shut it. |

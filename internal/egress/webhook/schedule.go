@@ -8,11 +8,11 @@ import (
 )
 
 // A receiver may fail everything, or only some types or rooms, and only a try can tell which. So failures hold back
-// what is like them: first the retries, and then new events of the types that fail. Any other answer releases all.
+// what is like them: first the retries, and then new events of the types that fail. Any other answer releases all, through a window.
 const (
 	// maxInFlight carries 6,000 events a second to a receiver that takes 70 ms for each.
 	maxInFlight = 512
-	// Past sharedInFlight, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
+	// Past the window, which is sharedInFlight at most, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
 	sharedInFlight, laneReserve = maxInFlight - 64, 8
 	// newsFor is how long an event counts as news.
 	newsFor = time.Minute
@@ -30,6 +30,7 @@ type schedule struct {
 	types    map[string]*lane // events that have had no try, the newest first
 	retries  lane             // the others, in the order in which they are due
 	inFlight int
+	window   window
 	trouble  trouble
 }
 
@@ -65,6 +66,7 @@ type delivery struct {
 	room  *record
 	lane  *lane
 	due   time.Time // if it has been tried
+	sent  time.Time
 	tries int
 	index int // in its lane's queue, or -1
 }
@@ -100,6 +102,7 @@ func (s *schedule) next(now, timeOfDay time.Time) *delivery {
 		}
 	}
 	if d != nil {
+		d.sent = now
 		d.unqueue()
 		s.countInFlight(d, 1)
 	}
@@ -114,7 +117,7 @@ func (s *schedule) countInFlight(d *delivery, n int) {
 
 // unheld returns the first event of the lane that has the fewest in flight, among those that need not wait.
 func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
-	shared := s.inFlight < sharedInFlight
+	shared := s.window.hasRoom(s.inFlight)
 	if s.retryDue(now) && shared && !s.trouble.failing() {
 		best = s.retries.queue[0]
 	}
@@ -188,6 +191,7 @@ func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	s.countInFlight(d, -1)
 	t, kind := &s.trouble, s.types[d.event.Type]
 	if !result.down {
+		s.window.answered(d.event.Type, now.Sub(d.sent), s.inFlight+1)
 		*t, kind.failures, d.room.failures = trouble{}, 0, 0
 		return
 	}
@@ -196,6 +200,9 @@ func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	}
 	if d.room.failures == 0 {
 		t.rooms++
+	}
+	if t.rooms >= downAfter && now.Sub(d.sent) >= answerWithin {
+		s.window.shut()
 	}
 	t.failures++
 	kind.failures++

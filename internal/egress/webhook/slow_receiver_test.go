@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 var kinds = []string{"lesson.started", "member.joined", "member.left", "lesson.ended"}
@@ -43,9 +41,7 @@ func TestASlowReceiverCatchesUpAfterABurst(t *testing.T) {
 		stop()
 		time.Sleep(answerWithin)
 	})
-	knownbug.Expect(t, "slow-receiver-drowns", func(t testing.TB) {
-		if accepted != burst+later {
-			t.Errorf("it has accepted %d of %d requests", accepted, requests)
-		}
-	})
+	if accepted != burst+later {
+		t.Errorf("it has accepted %d of %d requests", accepted, requests)
+	}
 }
