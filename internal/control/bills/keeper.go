@@ -250,7 +250,9 @@ func (k *Keeper) note() {
 		for _, e := range k.entries[r.ID] {
 			if e.IsOf(r) {
 				if followed[e], e.held = true, true; !e.recalled {
-					k.label(e, r)
+					if k.label(e, r); hasStore {
+						e.Checked, e.Lesson = now, max(e.Lesson, r.Outbox.Lesson)
+					}
 				}
 				e.urgent = e.urgent && r.Owner != k.config.Relay // or it will store them as the owner
 				e.count(k.review(e, r, now) && hasStore)

@@ -360,3 +360,26 @@ func TestALessonOfLostHistoryComesBackWithItsWatchersJoinsAndBookings(t *testing
 		t.Errorf("the metadata are %q", labels)
 	}
 }
+
+// The snapshot has a lesson that is then billed, and the next runs until the stop. The operator changes releases in that stop.
+func TestBooksShowALessonOfLostHistoryToEitherRelease(t *testing.T) {
+	w, restore := inALesson(t, 0, true)
+	w.end()
+	first := w.total("ann")
+	w.pass(30, true)
+	number := w.stored.Outbox.Lesson
+	w.stopAll(restore)
+	for _, r := range w.relays {
+		for i, e := range r.disk.book {
+			if e.Lesson != number || e.Checked == 0 {
+				t.Errorf("release 0.7 would not see lesson %d in %+v", number, e)
+			}
+			r.disk.book[i].Life, r.disk.book[i].Lessons = room.Life{}, nil
+		}
+		r.disk.lines = nil
+	}
+	w.restart(w.relays...)
+	if second := lengthOf("ann", w.received[fmt.Sprint(number, "_end")].Events[0].Stays); second < 26*time.Second || w.total("ann") != first+second {
+		t.Errorf("from that release's books it bills %+v", w.received)
+	}
+}

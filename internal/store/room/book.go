@@ -24,6 +24,9 @@ type Entry struct {
 	Owned []Span `json:"owned,omitempty"`
 	// Lessons are those that it saw running, in order.
 	Lessons []Begun `json:"lessons,omitempty"`
+	// Release 0.7 has only Lesson, the Number of the last. It also needs Checked, which is when the relay last had the record and the store.
+	Lesson  uint64 `json:"lesson,omitempty"`
+	Checked Millis `json:"checked,omitempty"`
 
 	// Only a ledger has the rest: the visits for which spans left the book, and the bills that the node tried to send, one in each Batch.
 	Stays []Stay  `json:"stays,omitempty"`

@@ -51,7 +51,7 @@ func (r Room) Recover(entries []Entry) (bills []Batch, visits []Stay, doubtful [
 	outbox := Outbox{}
 	for _, l := range c.lessons {
 		mayRepeat := !whole && (l.isBilled() || !l.seen) // what a damaged page has billed, under another ID
-		if mayRepeat || r.Created.IsZero() && !l.sent && !c.isComplete(l) {
+		if mayRepeat || r.Created.IsZero() && !l.sent && (l.Number == 0 || !c.isComplete(l)) {
 			c.doubt(l.found...)
 			continue
 		}
@@ -126,6 +126,12 @@ func (c *recovery) findLessons() {
 			if l.Number, l.Named, l.seen = begun.Number, l.Named && !l.seen || begun.Named, true; begun.Since != 0 {
 				l.labels = append(l.labels, begun)
 			}
+		}
+	}
+	for _, e := range c.entries {
+		if last := e.lastNumbered(); last.Number != 0 && !slices.ContainsFunc(c.lessons, func(l *lostLesson) bool { return l.Number == last.Number }) {
+			l := c.lesson(last.Started)
+			l.Number, l.seen = last.Number, true
 		}
 	}
 }

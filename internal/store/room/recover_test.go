@@ -49,3 +49,13 @@ func TestTheTakeOfASuspendedLessonLastsUntilThen(t *testing.T) {
 		t.Errorf("it is %+v", ended)
 	}
 }
+
+// The lesson began in an outage, so no disk has its number.
+func TestALessonWithNoIDInARoomThatTheSnapshotLacksIsDoubtful(t *testing.T) {
+	c := newClass()
+	e := NewEntry(c.room)
+	e.Spans, e.Since = []Span{c.span("ann", 10, 40)}, MillisOf(c.start)
+	if bills, _, doubtful := (Room{ID: e.Room, Identity: e.Identity}).Recover([]Entry{e}); len(bills) > 0 || len(doubtful) != 1 {
+		t.Errorf("it bills %+v, and %+v is doubtful", bills, doubtful)
+	}
+}

@@ -108,9 +108,14 @@ func (e Entry) lastLesson() (last Begun) {
 	return last
 }
 
+// lastNumbered is lastLesson, also from release 0.7. That gives only a number, which is the start or a little more.
+func (e Entry) lastNumbered() Begun {
+	return cmp.Or(e.lastLesson(), Begun{Started: Millis(e.Lesson), Number: e.Lesson})
+}
+
 // Outruns returns the start of a lesson that the entry has seen and the record has not reached, or zero. Only a store that has gone back has such a record.
 func (e Entry) Outruns(r Room) Millis {
-	if last := e.lastLesson(); e.IsOf(r) && r.Outbox.Last < last.Number {
+	if last := e.lastNumbered(); e.IsOf(r) && r.Outbox.Last < last.Number {
 		return last.Started
 	}
 	return 0
