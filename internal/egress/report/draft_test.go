@@ -3,8 +3,6 @@ package report
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"encoding/gob"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -94,25 +92,25 @@ func TestADraftOutlastsAnotherRoomsErasure(t *testing.T) {
 	})
 }
 
+// withKey is a store in which release 0.7 has left the key of its drafts.
+type withKey struct {
+	*archivetest.Registry
+	key string
+}
+
+func (s withKey) DraftKey(context.Context) (string, room.JobNumber, error) { return s.key, 0, nil }
+
+// That release wrote the draft, after 40 s of Ann's samples.
 func TestTheDraftOfVersion07IsRecovered(t *testing.T) {
-	withDrafts(t, func(t *testing.T, a, b, c *relay) {
-		a.teach(40 * time.Second)
-		whole := summary(c)
-		killAtOnce(a, b, c)
-		key, _, _ := c.registry().DraftKey(t.Context())
-		var keyed []byte
-		for _, f := range framesOf(must(os.ReadFile(a.config.Draft)), cipherOf(noKey)) {
-			var plain bytes.Buffer
-			must(0, gob.NewEncoder(&plain).Encode(f))
-			sealed := cipherOf(key).Seal(nil, nil, plain.Bytes(), nil)
-			keyed = append(binary.BigEndian.AppendUint32(keyed, uint32(len(sealed))), sealed...)
-		}
-		must(0, os.WriteFile(a.config.Draft, keyed, 0o600))
-		for _, r := range []*relay{a, b, c} {
-			r.restart(t)
-		}
-		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
-			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
+	withDrafts(t, func(t *testing.T, a, _, c *relay) {
+		a.kill()
+		time.Sleep(time.Minute)
+		must(0, os.WriteFile(a.config.Draft, must(os.ReadFile("testdata/0.7-draft/report-draft")), 0o600))
+		a.Registry = withKey{c.registry(), string(must(os.ReadFile("testdata/0.7-draft/key")))}
+		a.restart(t)
+		time.Sleep(time.Minute)
+		if members := c.latest().Members; len(members) != 1 || members[0].Name != ann.Name || members[0].Totals.Seconds != 40 {
+			t.Errorf("got %+v", members)
 		}
 	})
 }
