@@ -15,7 +15,11 @@ import (
 func (s *Store) WriteHeartbeat(ctx context.Context, h room.Heartbeat) error {
 	key := layout.Heartbeats + h.Relay
 	s.noteLost(room.Heartbeats{h.Relay: h})
-	done, err := s.transact(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unwrittenSince(key, h.Revision)}, Success: []*pb.RequestOp{jsonOp(key, h)}})
+	writes := []*pb.RequestOp{jsonOp(key, h)}
+	if (room.Heartbeats{h.Relay: h}).Since(h.Answered).Noticed != 0 { // the lost history may have listed some
+		writes = append(writes, unknownHoldersOp())
+	}
+	done, err := s.transact(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unwrittenSince(key, h.Revision)}, Success: writes})
 	if err == nil && !done.Succeeded {
 		return ErrUnavailable
 	}

@@ -27,6 +27,10 @@ func (s *Store) holderIn(kv *mvccpb.KeyValue) room.Holder {
 	return h
 }
 
+func unknownHoldersOp() *pb.RequestOp {
+	return jsonOp(layout.Holders+room.UnknownHolders.ID, room.UnknownHolders)
+}
+
 // Holders returns them all, by ID.
 func (s *Store) Holders(ctx context.Context) ([]room.Holder, error) {
 	return readAll(ctx, s, layout.Holders, func(kv *mvccpb.KeyValue) (room.Holder, error) { return s.holderIn(kv), nil })

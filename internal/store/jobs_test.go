@@ -161,3 +161,20 @@ func TestAnotherStoresBackupMakesErasuresWaitForTheOperatorOnce(t *testing.T) {
 	}
 	s.expectWaiting(j)
 }
+
+func TestAStoreThatHasGoneBackMakesErasuresWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	j := s.add(room.Job{})
+	s.apply(room.RelayDisk, room.RecorderSpool, room.ReportsArchive, room.RecordingsArchive)
+	beat := func(answered room.Millis) {
+		h := patiently(t, func() (room.Heartbeats, error) { return s.Heartbeats(t.Context()) })["n0"]
+		h.Relay, h.Answered, h.Rollbacks = "n0", answered, []room.Rollback{{From: 1, Until: 2, Noticed: 3}}
+		must(t, s.WriteHeartbeat(t.Context(), h))
+	}
+	beat(0)
+	s.expectWaiting(j, room.UnknownHolders.ID)
+	must(t, s.ForgetHolder(t.Context(), room.UnknownHolders.ID, ""))
+	beat(3)
+	s.expectWaiting(j)
+}

@@ -86,7 +86,7 @@ func (s *Store) BeginRestore(ctx context.Context, origin Origin, isOwn bool, now
 			for relay, url := range origin.URLs {
 				record.URLs[name+"/"+relay] = url
 			}
-			if writes = append(writes, jsonOp(layout.Holders+room.UnknownHolders.ID, room.UnknownHolders)); s.Version() >= room.Erasing.Since {
+			if writes = append(writes, unknownHoldersOp()); s.Version() >= room.Erasing.Since {
 				counter.Since = now
 				writes = append(writes, jsonOp(layout.LastJob, counter))
 			}

@@ -8,8 +8,8 @@
 
 **Cause.** A restore knew only the backup's holders.
 
-**Fix.** The first restore of another store's backup lists `unknown-holders`, in the transaction that begins its wait for relays. Only the operator forgets it. The command and each pending erasure say how. See [the design](../disks-and-jobs.md).
+**Fix.** The first restore of another store's backup lists `unknown-holders`, in the transaction that begins its wait for relays. So does a relay that finds that the store has gone back, as to a snapshot: that case was found by reading. Only the operator forgets it. The command and each pending erasure say how. See [the design](../disks-and-jobs.md).
 
-**Test.** `TestAnotherStoresBackupMakesErasuresWaitForTheOperatorOnce` in `internal/store`, and both models of holders.
+**Test.** `TestAnotherStoresBackupMakesErasuresWaitForTheOperatorOnce` and `TestAStoreThatHasGoneBackMakesErasuresWaitForTheOperator` in `internal/store`, and both models of holders.
 
 **Cost.** One more step in every rebuild. Until it, erasures are applied and stay `pending`, and no job is dropped.

@@ -44,10 +44,10 @@ type Holder struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-// UnknownHolders stands for the disks that began to keep files after a restored backup was made. Only the operator forgets it.
+// UnknownHolders stands for the disks that began to keep files after a restored backup or snapshot was made. Only the operator forgets it.
 var UnknownHolders = Holder{
 	ID: "unknown-holders", Kind: RelayDisk,
-	Place: "any disk that the restored backup does not list: once every disk of a recorder or a relay is in use again or wiped, run `brightrelay holders forget unknown-holders`",
+	Place: "any disk that the restored store may not list: once every disk of a recorder or a relay is in use again or wiped, run `brightrelay holders forget unknown-holders`",
 }
 
 // Owes reports whether a job waits for the holder.
