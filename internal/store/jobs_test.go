@@ -169,7 +169,7 @@ func TestAStoreThatHasGoneBackMakesErasuresWaitForTheOperator(t *testing.T) {
 	s.apply(room.RelayDisk, room.RecorderSpool, room.ReportsArchive, room.RecordingsArchive)
 	beat := func(answered room.Millis) {
 		h := patiently(t, func() (room.Heartbeats, error) { return s.Heartbeats(t.Context()) })["n0"]
-		h.Relay, h.Answered, h.Rollbacks = "n0", answered, []room.Rollback{{From: 1, Until: 2, Noticed: 3}}
+		h.Relay, h.Answered, h.Rollbacks = "n0", answered, []room.Rollback{{From: 1, Until: 2, Noticed: 3, Recovers: true}}
 		must(t, s.WriteHeartbeat(t.Context(), h))
 	}
 	beat(0)
