@@ -12,6 +12,7 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/clienthooks"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -73,22 +74,27 @@ func (g *guest) survives(t testing.TB, faults int, strike func(relay string) (he
 		g.locked(func() { failed = g.relay })
 		began, resumed := time.Now(), false
 		heal := strike(failed)
-		for ; !resumed && time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+		for ; !resumed && time.Since(began) < patience; time.Sleep(10 * time.Millisecond) {
 			g.locked(func() { resumed = g.relay != failed && g.frames > 0 })
 		}
+		took := time.Since(began)
 		if heal(); !resumed {
-			t.Fatalf("no video within 3 s of fault %d", fault)
+			t.Fatalf("no video after fault %d", fault)
+		} else if took > 3*time.Second {
+			timed.Missed(t, "video came %v after fault %d", took, fault)
 		}
 		time.Sleep(time.Second)
 	}
 }
 
 func TestAFaultAfterTwoMovesInARowIsSurvivedThoughSignallingStalls(t *testing.T) {
+	timed.Test(t)
 	cluster, b := stallAfterJoining(t, 3)
 	b.survives(t, 6, func(relay string) func() { return cluster.Named(relay).Pause() })
 }
 
 func TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls(t *testing.T) {
+	timed.Test(t)
 	cluster, b := stallAfterJoining(t, 3)
 	restart := func(relay string) (heal func()) {
 		node := cluster.Named(relay)
@@ -105,6 +111,7 @@ func TestAFaultAfterTwoRestartsInARowIsSurvivedThoughSignallingStalls(t *testing
 
 // With five relays, a former owner is seldom the next standby.
 func TestAMoveToARelayThatIsNewToTheRoomIsSurvivedThoughSignallingStalls(t *testing.T) {
+	timed.Test(t)
 	cluster, b := stallAfterJoining(t, 5)
 	pause := func(relay string) func() { return cluster.Named(relay).Pause() }
 	b.survives(t, 5, pause)
@@ -121,6 +128,7 @@ func (s socketless) Write(request []byte) (int, error) {
 }
 
 func TestAnOwnerThatFailsWithAStandbysAnswerIsSurvivedThoughSignallingStalls(t *testing.T) {
+	timed.Test(t)
 	cluster := startLesson(t, 3)
 	join(t, cluster, "a", true)
 	onOffer := make(chan func(), 1)
@@ -172,6 +180,7 @@ func (p counted) Send(datagram []byte) {
 
 // The former owner is cut from the cluster, so it goes on as the owner, and the clients still reach it.
 func TestAKeptConnectionCarriesNothingAndIsClosedWhileItsRelayHasNotHeardOfTheMove(t *testing.T) {
+	timed.Test(t)
 	cluster := startLesson(t, 3)
 	join(t, cluster, "a", true)
 	var toFirst atomic.Int64
@@ -190,10 +199,9 @@ func TestAKeptConnectionCarriesNothingAndIsClosedWhileItsRelayHasNotHeardOfTheMo
 	defer cluster.Named(owner).Isolate()()
 	b.await(t, "video from another relay", func() bool { next = b.relay; return next != owner && b.frames > 0 })
 	sent := toFirst.Load()
-	for began := time.Now(); !closed.Load(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > 3*time.Second {
-			t.Fatalf("%s goes on sending, and its connection is still open", owner)
-		}
+	began := time.Now()
+	if b.await(t, "the former owner's connection to close", closed.Load); time.Since(began) > 3*time.Second {
+		timed.Missed(t, "%s went on sending, and its connection stayed open for %v", owner, time.Since(began))
 	}
 	must(t, func(ctx context.Context) error { return cluster.Named(next).API().RemoveMember(ctx, roomID, "a") })
 	b.locked(func() {
@@ -223,6 +231,7 @@ func (p mortal) Send(datagram []byte) {
 }
 
 func TestAClientWhoseFlowsHaveAllDiedGetsNewConnectionsWithItsStandbysToo(t *testing.T) {
+	timed.Test(t)
 	cluster := startLesson(t, 3)
 	join(t, cluster, "a", true)
 	var changed atomic.Bool
@@ -239,11 +248,12 @@ func TestAClientWhoseFlowsHaveAllDiedGetsNewConnectionsWithItsStandbysToo(t *tes
 	b.locked(func() { b.frames = 0 })
 	b.await(t, "two more", func() bool { frames = b.frames; return reopened.Load() >= 3 })
 	if frames > 120 { // the client's own checks of an idle connection take far longer
-		t.Errorf("it played %d frames beside dead standby connections", frames)
+		timed.Missed(t, "it played %d frames beside dead standby connections", frames)
 	}
 }
 
 func TestClientsWithNoStandbysLeaveAnOwnerThatSendsAndDoesNotHear(t *testing.T) {
+	timed.Test(t)
 	cluster := startLesson(t, 3)
 	cold := clienthooks.Conduct{NoStandby: true}
 	a, b := joinAs(t, cluster, "a", true, cold), joinAs(t, cluster, "b", true, cold)

@@ -27,3 +27,5 @@ A waiting lane spins. A host steals nothing from an idle core, so a sleeping run
 | `TestShortRoundsFindNothing` | That no round could be judged was a plain failure. | It is a miss of time: a failure on a calm host, and no verdict on a busy one. |
 | `TestATicketIsOneDial…` | A dial may be told `queued` before its answer, and a ticket may get 204. | The package's `post` leaves out the first, and asks again after the second. |
 | `TestThePromisesHoldOnTURN` | The bench read its clock after a witness had answered, so a slow answer made the witness seem to have started late. | Both read their clocks as the question is asked. |
+| The seven of `client/moves_test.go`, and `TestANodeThatIsCutOffHoldsNoClient` | Their bounds of 3 and 10 s were plain failures. One resume missed with half of three cores taken. | The bounds are the same, and marked as checks of time. A resume that never comes fails on any host. |
+| The Python example's | A stall puts a gap into speech, and the recognizer heard "forty the five". | It is a test of its own, and the words are a check of time. No caption or no answer fails on any host. |

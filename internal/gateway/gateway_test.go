@@ -16,13 +16,14 @@ import (
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 )
 
 func TestPrograms(t *testing.T) {
 	s := newSchool(t, 1).withGateway(t, "--max-programs=50")
 	for name, test := range map[string]func(t *testing.T, s *school, room string){
-		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "example": runExample, "slow": stopReading,
+		"talk": talk, "obey": obey, "err": makeMistakes, "limits": meetLimits, "slow": stopReading,
 		"unread": leaveAMessageUnread, "abandoned": abandonADial, "pieces": speakInOddPieces, "goodbye": sayGoodbye, "origin": sendAnOrigin,
 		"greeting": greetTooSoon,
 	} {
@@ -203,8 +204,12 @@ func meetLimits(t *testing.T, s *school, room string) {
 	aide.ends("unavailable", `"final":false`)
 }
 
-// runExample asks the Python example a question in a synthetic voice, and has the same recognizer read its answer.
-func runExample(t *testing.T, s *school, room string) {
+// It asks in a synthetic voice, and has the same recognizer read the answer. A stall puts a gap into either, which is misheard.
+func TestTheExampleAnswersAQuestion(t *testing.T) {
+	timed.Test(t)
+	const room = "example"
+	s := newSchool(t, 1).withGateway(t)
+	s.newRoom(t, room)
 	for _, program := range []string{"flite", "pocketsphinx_continuous"} {
 		archivetest.Need(t, program)
 	}
@@ -217,7 +222,10 @@ func runExample(t *testing.T, s *school, room string) {
 	t.Cleanup(func() { _ = example.Wait() }) // it is killed
 	ann.told(`"member":"aide"`)
 	ann.say(append(make([]byte, 64_000), question[44:]...))
-	ann.told(`"from":"aide"`, `"topic":"chat"`, "ann: ", "nine times five")
+	if caption := ann.told(`"from":"aide"`, `"topic":"chat"`, "ann: "); !strings.Contains(caption, "nine times five") {
+		timed.Missed(t, "the caption is %s", caption)
+		return
+	}
 
 	recognizer := exec.CommandContext(t.Context(), "pocketsphinx_continuous", "-infile", "/dev/stdin", "-logfn", "/dev/null")
 	ann.await("the whole answer", func() bool {
@@ -229,8 +237,8 @@ func runExample(t *testing.T, s *school, room string) {
 		return true
 	})
 	words, err := recognizer.Output()
-	if !strings.Contains(string(words), "forty five") {
-		t.Errorf("the answer is %q: %v", words, err)
+	if must(t, err); !strings.Contains(string(words), "forty five") {
+		timed.Missed(t, "the answer is %q", words)
 	}
 
 	// No pause ends the turn of one who mutes at once.

@@ -150,15 +150,18 @@ func (p *program) await(what string, holds func() bool) {
 }
 
 // told waits for an event with all the parts, and forgets those up to it.
-func (p *program) told(parts ...string) {
+func (p *program) told(parts ...string) (event string) {
 	p.t.Helper()
 	p.await(fmt.Sprint(parts), func() bool {
 		i := slices.IndexFunc(p.events, func(e string) bool {
 			return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(e, part) })
 		})
-		p.events = p.events[i+1:]
+		if i >= 0 {
+			event, p.events = p.events[i], p.events[i+1:]
+		}
 		return i >= 0
 	})
+	return event
 }
 
 // ends waits for an error, and for the close that repeats it.

@@ -13,6 +13,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/lab/harness"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
+	"github.com/brightbay/brightrelay/internal/lab/timed"
 )
 
 func awaitMetric(t *testing.T, c *harness.Cluster, n *harness.Node, sample string) {
@@ -75,6 +76,7 @@ func TestACrowdIsNotTurnedAwayByAStoreThatStandsStillForLong(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffHoldsNoClient(t *testing.T) {
+	timed.Test(t)
 	t.Parallel()
 	c := harnesstest.Start(t, 3, "--shards", "1")
 	tokens := makeRoom(t, c.Nodes[0].API(), "maths", "ann", "bob")
@@ -84,7 +86,7 @@ func TestANodeThatIsCutOffHoldsNoClient(t *testing.T) {
 	early := dial(t, n.URL, joinAs(tokens["ann"]))
 	early.expectEnd(protocol.CodeUnavailable)
 	if took := time.Since(cutAt); took > 10*time.Second {
-		t.Errorf("a dial that came with the cut was held for %v", took)
+		timed.Missed(t, "a dial that came with the cut was held for %v", took)
 	}
 	if m := dial(t, n.URL, joinAs(tokens["bob"])).next(protocol.TypeQueued); m.Type == protocol.TypeQueued {
 		t.Error("a later dial is told to wait")

@@ -11,7 +11,7 @@
 **Fix:** one reader (`internal/store/backup.go`) gives rooms, attendance and backlog, from a store or a disk. A page states its program's version, and the command takes an older one's for incomplete. A restore refuses a page that the cluster cannot keep. It adds missing visits to a room that exists, corrects those of which the backup knows more, and names a room whose ID another has taken.
 While lessons run, their owners write the time to one key every 2 s. `--from-disk` ends open visits when the next write was due.
 
-**Test:** the tests in `cmd/brightrelay/bills_test.go`, one of which opens a disk and a backup that a952c4fe wrote. `TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder` in `internal/store/room`, and `TestADiskShowsUntilWhenItsLessonRanAndTakesNoLaterOneForIt` in `internal/node`.
+**Test:** the tests in `cmd/brightrelay/bills_test.go`, one of which opens a disk and a backup that a952c4fe wrote. `TestBackupsOfOneLessonGiveItsTrueVisitsInAnyOrder` in `internal/store/room`, and `TestADiskShowsUntilWhenItsLessonRanAndAQuickRestartKeepsIt` in `internal/node`.
 
 **Cost:** while lessons run, each owner reads the store every 2 s, and the cluster writes about once a second at most. Earlier releases refuse a backup that has a backlog.
 A disk of a952c4fe has no such key. Its open visits end, as estimates, 2 s after the last write to any room.
