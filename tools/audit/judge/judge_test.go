@@ -435,6 +435,11 @@ func TestAWeakRoundIsInconclusive(t *testing.T) {
 		"an empty capture": func(r *record.Record) { r.Captures = [][]record.Sighting{nil} },
 		"stalled":          func(r *record.Record) { r.Stalls = []record.Span{span(2000, 3000)} },
 		"short of CPU":     func(r *record.Record) { r.Crowded = []record.Span{span(2000, 6000)} },
+		"stale in a stall": func(r *record.Record) {
+			late := &r.Sessions[bobNew].Received[5]
+			r.Stalls = []record.Span{{From: late.At + 1000*ms, To: late.At + 1150*ms}}
+			late.At += 3050 * ms
+		},
 		"late in a stall": func(r *record.Record) {
 			r.Stalls = []record.Span{span(7000, 7150)}
 			silence(r.Sessions[bobNew], record.Video, 0, 8000*ms)

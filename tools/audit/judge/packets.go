@@ -140,7 +140,8 @@ func (t *trial) keyframeFirst() *Check {
 				return
 			}
 			if age := packet.At - sent.born; age > ResumeLimit {
-				c.fail(packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
+				stalled := t.stalled(record.Span{From: sent.born, To: packet.At})
+				t.failUnlessStalled(c, age-stalled <= ResumeLimit, packet.At, "%s forwarded a packet to %v at the age of %v", session.Relay, session.Person, age)
 			}
 			if packet.Kind != record.Video {
 				return
