@@ -121,7 +121,7 @@ func (s *school) useAPI() {
 		b.remake()
 	case s.isOlder() && s.step >= s.raiseAt:
 		b.call("PUT", "/v1/version", fields{"version": compat.Newest}, nil)
-	case s.oneIn(30):
+	case s.oneIn(s.callsEvery):
 		if b.anyCall(); s.oneIn(2) {
 			b.soon(b.anyCall)
 		}
@@ -129,7 +129,7 @@ func (s *school) useAPI() {
 }
 
 func (b *backend) soon(do func()) {
-	if b.oneIn(3) {
+	if b.oneIn(2) {
 		b.pause()
 		do()
 	} else {

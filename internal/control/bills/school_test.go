@@ -46,6 +46,7 @@ type school struct {
 	// These are drawn for each seed.
 	faulty     bool
 	storeEvery int // steps, for a book
+	callsEvery int // steps, on average
 	// slack is for the clocks, and for the milliseconds between a write and the school's note of it.
 	slack time.Duration
 	// raiseAt, unless zero, is the step until which the cluster has version 3, and mirror calls have no stamps. At rebuildAt the store is lost.
@@ -103,6 +104,7 @@ func TestEveryBillIsRightWhateverTheBackendDoes(t *testing.T) {
 func newSchool(t *testing.T, seed uint64) *school {
 	time.Sleep(30 * 365 * 24 * time.Hour) // virtual time begins in 2000
 	s := &school{T: t, random: rand.New(rand.NewPCG(seed, 3)), start: time.Now(), faulty: seed%4 > 0, storeEvery: []int{20, 20, 4}[seed%3]}
+	s.callsEvery = pick(s, 12, 30, 60)
 	switch someStep := 100 + s.random.IntN(300); seed % 7 {
 	case 5:
 		s.raiseAt = someStep
