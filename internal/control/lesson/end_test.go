@@ -54,3 +54,17 @@ func TestAReloadWithoutTheStoreDoesNotOutlastAnEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerThatHasMissedAnEndBringsNoGuestBack(t *testing.T) {
+	c := newClass(t, room.Rules{}, "ann")
+	c.stored.EndLesson()
+	c.stored.Revision++
+	c.b.Apply(c.stored.Clone(), c.route())
+	c.a.Remirror()
+	c.mirror()
+	c.stored.Promote("b", 2)
+	c.stored.Revision++
+	if c.b.Apply(c.stored.Clone(), c.route()); c.b.sessionOf("ann") != nil {
+		t.Error("the heir serves her")
+	}
+}

@@ -121,6 +121,9 @@ func (l *Lesson) Host(m Mirror) (Hosted, error) {
 	l.followTutors(m.Tutors)
 	l.audiences = m.Audiences
 	l.takeComings(m.Comings)
+	if l.record.EndedFor(m.Revision) { // the owner has yet to learn that, and a session opened now would outlast the end
+		m.Guests = nil
+	}
 	for _, s := range slices.Clone(l.sessions) {
 		if !slices.ContainsFunc(m.Guests, func(g Guest) bool { return g.Client == s.client && !g.Reopen }) {
 			l.end(s, errNoGuest)
