@@ -10,6 +10,6 @@
 
 **Fix.** A disk is a holder while it has a draft, and confirms a job once the draft has been written without what that takes. See [the design](../drafts-are-held.md).
 
-**Test.** `TestAnErasureWaitsForADraft`, and the model of reports' holders. It replaces `TestAnErasureVoidsADeadRelaysDraftAndALiveOneKeepsOtherRooms`, which asserted the design with the key.
+**Test.** `TestAnErasureWaitsForADraft`, and the model of reports' holders. It replaces the test that asserted the design with the key.
 
 **Cost.** A relay with a `data-dir` that dies in a lesson holds erasures `pending` until it is back or forgotten. The erasure of a room whose report is unwritten takes up to a second longer.

@@ -93,7 +93,9 @@ func oneOf[T any](random *rand.Rand, all ...T) T { return all[random.IntN(len(al
 
 func (m *term) step() {
 	i, id := m.random.IntN(len(m.hosts)), oneOf(m.random, termRooms...)
-	switch h := m.hosts[i]; m.random.IntN(20) {
+	kind := m.random.IntN(20)
+	m.t.Logf("%d: step %d, with host %d and %s", time.Now().UnixMilli(), kind, i, id)
+	switch h := m.hosts[i]; kind {
 	case 0, 1, 2, 3, 4:
 		if h.runs() && h.service.enlisted.Load() {
 			now := time.Now().UnixMilli()

@@ -92,7 +92,7 @@ func (j *Judge) Kept(data []byte) (kept int) {
 		if !t.isSafe || slices.ContainsFunc(j.asked, func(job askedJob) bool { return job.isFor(t) && t.at.Before(job.at.Add(j.Costs)) }) {
 			continue
 		} else if kept++; !found[number] {
-			j.T.Fatalf("%s of %s is lost from %v ago, after %+v", t.child, t.room, time.Since(t.at), j.asked)
+			j.T.Fatalf("%s of %s is lost from %d, in the lesson %d", t.child, t.room, t.at.UnixMilli(), t.lesson)
 		}
 	}
 	return kept
