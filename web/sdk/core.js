@@ -2,7 +2,7 @@ import { RelayClock } from "./connections/clock.js";
 import { Preparation } from "./connections/preparation.js";
 import { JOIN_TIMEOUT_MS } from "./connections/dials.js";
 import { Relays } from "./connections/relays.js";
-import { LocalDevices } from "./devices/local.js";
+import { LOCAL, LocalDevices } from "./devices/local.js";
 import { SMALL } from "./devices/publisher.js";
 import { Emitter } from "./emitter.js";
 import { LessonError } from "./errors.js";
@@ -109,6 +109,10 @@ export class LessonCore extends Emitter {
   /** Vue wraps only plain objects in a Proxy, through which private fields cannot be reached. */
   get [Symbol.toStringTag]() {
     return "Lesson";
+  }
+
+  get [LOCAL]() {
+    return this.#local;
   }
 
   get state() {
@@ -345,6 +349,7 @@ export class LessonCore extends Emitter {
    * @param {boolean | MediaTrack} [sound]
    */
   async #set(kind, source, sound) {
+    if (this.#state === "ended" && !source) this.#local.defer(kind, false); // a mute between two stays holds in the next
     this.#requireNotEnded();
     await this.#local.set(kind, /** @type {Source} */ (source), this.me.mayPublish, /** @type {boolean | MediaStreamTrack} */ (sound));
   }
@@ -391,7 +396,7 @@ export class LessonCore extends Emitter {
   }
 
   #relaysChanged() {
-    this.#local.noticeEnd();
+    this.#local.look();
     const relays = this.#relays;
     if (relays?.owner && relays.member) this.#people.update(relays.owner, relays.member, relays.paths);
     const denials = this.#local.followPermissions(this.#people);

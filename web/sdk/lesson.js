@@ -1,7 +1,7 @@
 import { check } from "./check/check.js";
 import { peakOf } from "./check/devices.js";
 import { LessonCore } from "./core.js";
-import { Blank } from "./devices/blank.js";
+import { Blank, hasFrame } from "./devices/blank.js";
 import { watchPicture } from "./devices/picture.js";
 import { StillTracks } from "./devices/still.js";
 import { Upright } from "./devices/upright.js";
@@ -53,7 +53,7 @@ export class Lesson extends LessonCore {
  */
 function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
-  runOn({ page: { isComputer, blank: () => new Blank(), peakOf, watchPicture, timeArrivals } });
+  runOn({ page: { isComputer, blank: () => new Blank(), hasFrame, peakOf, watchPicture, timeArrivals } });
   const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(), new Upright(publish), new CameraStamps()];
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {

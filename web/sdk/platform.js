@@ -12,6 +12,7 @@
  * @typedef {object} PageParts
  * @property {() => boolean} isComputer
  * @property {() => {track: MediaStreamTrack, stop: () => void}} blank
+ * @property {(track: MediaStreamTrack, onFrame: () => void) => boolean} hasFrame
  * @property {(track: MediaStreamTrack, enough: number) => Promise<number | undefined>} peakOf
  * @property {(track: MediaStreamTrack, signal: AbortSignal, onLook: (changed: boolean) => void) => void} watchPicture
  * @property {(receiver: RTCRtpReceiver) => void} timeArrivals

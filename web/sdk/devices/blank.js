@@ -25,3 +25,30 @@ export class Blank {
     this.#pen.fillRect(0, 0, this.#pen.canvas.width, this.#pen.canvas.height);
   }
 }
+
+/** The listeners of each track that has yet to give a frame, and `true` once it has. @type {WeakMap<MediaStreamTrack, Set<() => void> | true>} */
+const watched = new WeakMap();
+
+/**
+ * Whether a track is known to have given a frame.
+ * @param {MediaStreamTrack} track
+ * @param {() => void} onFrame if it has not, this is called when it does
+ */
+export function hasFrame(track, onFrame) {
+  const known = watched.get(track);
+  if (known === true) return true;
+  const listeners = (known ?? new Set()).add(onFrame);
+  if (known) return false;
+  watched.set(track, listeners);
+  const video = document.createElement("video");
+  Object.assign(video, { muted: true, srcObject: new MediaStream([track]) });
+  // This listener keeps the element for as long as the track lasts.
+  track.addEventListener("ended", () => (video.srcObject = null));
+  video.addEventListener("loadeddata", () => {
+    watched.set(track, true);
+    video.srcObject = null;
+    for (const listener of listeners) listener();
+  });
+  video.play().catch(() => {}); // it is emptied at its first frame
+  return false;
+}

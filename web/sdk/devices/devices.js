@@ -24,11 +24,17 @@ const PROBLEMS = {
   NotFoundError: "missing",
   OverconstrainedError: "missing",
 };
+/** React Native gives the name as the message, and aborts when it finds no device. @type {Record<string, string>} */
+const NATIVE_PROBLEMS = { ...PROBLEMS, AbortError: "missing" };
 
-/** The microphone, the camera or the screen. Each call notes the wish at once, and what is open follows it. */
+/** The microphone, the camera or the screen, and the only record of its user's wish. Each call notes that at once, and what is open follows it. */
 export class Device {
   /** @type {MediaStreamTrack | null} what to publish */
   track = null;
+  /** @type {boolean | undefined} a wish that has yet to be acted on, unless a call or a lock comes first */
+  deferred;
+  /** @type {number | undefined} when its user last switched it on, as a mark of the stay's clock */
+  askedAt;
 
   /** It is on, or opening. */
   #on = false;
@@ -42,6 +48,9 @@ export class Device {
   #mask;
   /** @type {{id: string, track: MediaStreamTrack, settings: MediaTrackSettings, sound?: MediaStreamTrack} | undefined} the device that we opened, and what it was */
   #opened;
+  /** @type {MediaStreamTrack | undefined} the page's sound, if the microphone under it has closed with a stay. Nothing would show that it is silent. */
+  #orphan;
+  #released = Promise.resolve();
   #request = 0;
   #kind;
   #onChange;
@@ -56,10 +65,15 @@ export class Device {
     this.#onChange = onChange;
   }
 
+  /** Whether its user wants it on, if they have said. A lock or a failure says no for them, and the end of a stay says nothing. */
+  get wish() {
+    return this.deferred ?? (this.#on || (this.#unset ? undefined : false));
+  }
+
   /** What to publish beside a screen. */
   get sound() {
     const wanted = this.track && this.#working?.sound;
-    const sound = wanted === true ? this.#opened?.sound : wanted;
+    const sound = wanted === true ? this.track === this.#opened?.track && this.#opened.sound : wanted;
     return sound && sound.readyState === "live" ? sound : null;
   }
 
@@ -73,9 +87,9 @@ export class Device {
     if (typeof sound !== "boolean" && sound?.kind !== "audio") throw new LessonError("screen_unsupported", "a screen's audio is true, false or a track of audio");
     const [request, before] = [++this.#request, this.#choice];
     if (typeof source === "string") this.#choice = { id: source };
-    else this.#unset = false;
+    else [this.#unset, this.deferred] = [false, undefined];
     if (source === false || source === null) return this.#switchOff();
-    if (typeof source === "object") this.#choice = { id: before.id, own: source, sound };
+    if (typeof source === "object") [this.#choice, this.#orphan] = [{ id: before.id, own: source, sound }, undefined];
     if (typeof source === "string" && !this.#on && !this.#unset) {
       if (source !== this.#opened?.id) this.#stop();
       return;
@@ -89,7 +103,7 @@ export class Device {
       if (source === true && choice.own?.readyState === "live" && this.#mask?.doubted) {
         const moves = await this.#mask.moves();
         if (request !== this.#request) return;
-        if (!moves) throw maskLost();
+        if (!moves) throw maskLost("camera");
       }
       await this.#start(choice, source !== true || Boolean(this.#working), request);
     } catch (error) {
@@ -105,9 +119,14 @@ export class Device {
    */
   inherit(former) {
     if (this.#request > 0) return;
-    // The page's sound may have been made from the microphone that has closed, and nothing would show that.
-    this.#choice = this.#kind === "camera" ? former.#choice : { id: former.#choice.id };
-    this.#mask = former.#mask;
+    [this.#choice, this.#mask, this.#orphan] = [former.#choice, former.#mask, former.#orphan];
+  }
+
+  /** Acts on the deferred wish. That was for the chosen source, so no device opens in place of the page's track. */
+  async resume() {
+    if (!this.deferred || this.#choice.own?.readyState !== "ended") return this.set(Boolean(this.deferred));
+    this.set(false);
+    throw new LessonError(`${this.#kind}_missing`, `the ${this.#kind}'s track has ended`);
   }
 
   /** From now on others would see and hear, so naming a device no longer switches it on. */
@@ -146,6 +165,7 @@ export class Device {
 
   /** Releases it for good. */
   close() {
+    if (this.#kind === "microphone" && this.#opened) this.#orphan = this.#choice.own;
     this.release();
     this.#mask?.close();
   }
@@ -160,11 +180,12 @@ export class Device {
     if (source.readyState === "ended") throw new LessonError(`${this.#kind}_missing`, `the ${this.#kind}'s track has ended`);
   }
 
-  /** An unmute never shows the bare camera in place of the page's track, whatever has become of that. */
+  /** An unmute never sends the bare device in place of the page's track, whatever has become of that. */
   #keepMask() {
+    if (this.#orphan === this.#choice.own && this.#orphan?.readyState === "live") throw maskLost("microphone");
     if (!this.#mask || this.#mask.dropped) return;
     const own = this.#mask.track;
-    if (own.readyState === "ended") throw maskLost();
+    if (own.readyState === "ended") throw maskLost("camera");
     this.#choice = { id: this.#choice.id, own };
   }
 
@@ -201,7 +222,7 @@ export class Device {
 
   /** @param {LessonError} [lost] */
   #switchOff(lost) {
-    [this.#on, this.#working] = [false, undefined];
+    [this.#on, this.#working, this.deferred] = [false, undefined, undefined];
     // An open microphone unmutes without clipping the first word. A camera's light must go out.
     if (this.#kind !== "microphone") this.#stop();
     this.#use(null, lost);
@@ -230,7 +251,7 @@ export class Device {
       // The page may make its track from ours, as a blur does. One that is a capture itself needs no other.
       const { groupId, displaySurface } = own.getSettings();
       const [isOurs, isCapture] = [own === this.#opened?.track, Boolean(groupId || displaySurface)];
-      if (!isOurs && isCapture) this.#stop();
+      if (!isOurs && (isCapture || this.#kind === "screen")) this.#stop(sound); // a screen's pick ends with its share
       if (own !== this.#mask?.track) this.#setMask(this.#kind === "camera" && !isOurs && !isCapture ? new Mask(own, Boolean(this.#opened)) : undefined);
       return this.#air(own, { id, own, sound });
     }
@@ -242,7 +263,7 @@ export class Device {
         this.#use(null);
       }
       opened = await this.#open(id, sound === true).catch((error) => this.#openAfter(error, id, exact, request));
-      if (request !== this.#request) return stop(opened);
+      if (request !== this.#request) return this.#shut([opened.track, opened.sound]);
       this.#stop();
       this.#opened = opened;
       if (this.#kind !== "screen") opened.track.addEventListener("ended", ({ target }) => target === this.#opened?.track && this.#unplugged());
@@ -277,7 +298,8 @@ export class Device {
     [this.#on, this.#working] = [true, working];
     if (this.#kind === "screen") track.contentHint ||= "detail";
     if (this.sound) this.sound.contentHint ||= "music";
-    this.#use(track);
+    if (track === this.track) this.#onChange(); // its sound may be another
+    else this.#use(track);
   }
 
   /** @param {string} id */
@@ -286,6 +308,7 @@ export class Device {
     if (!devices || (this.#kind === "screen" && !devices.getDisplayMedia)) {
       throw new LessonError(`${this.#kind}_unsupported`, `no ${this.#kind} here: it needs https and a browser that has one`);
     }
+    if (platform.native) await this.#released;
     const chosen = id ? { deviceId: { exact: id } } : {};
     try {
       const stream = await (this.#kind === "screen"
@@ -294,8 +317,9 @@ export class Device {
       const [track, sound] = [...stream.getTracks()].sort((a, b) => b.kind.localeCompare(a.kind)); // the picture first
       return { id, track, settings: track.getSettings(), sound };
     } catch (cause) {
-      const problem = PROBLEMS[/** @type {Error} */ (cause).name] ?? "busy";
-      throw new LessonError(`${this.#kind}_${problem}`, `cannot open the ${this.#kind}: ${cause}`, { cause });
+      const { name, message } = /** @type {Error} */ (cause);
+      const problem = PROBLEMS[name] ?? NATIVE_PROBLEMS[message] ?? "busy";
+      throw new LessonError(`${this.#kind}_${problem}`, `cannot open the ${this.#kind}: ${name}: ${message}`, { cause });
     }
   }
 
@@ -311,21 +335,24 @@ export class Device {
     this.#onChange(lost);
   }
 
-  #stop() {
-    if (this.#opened) this.#mask?.cameraClosed();
-    if (this.#opened) stop(this.#opened);
-    this.#opened = undefined;
+  /** @param {Choice["sound"]} [kept] */
+  #stop(kept) {
+    const opened = this.#opened;
+    if (!opened) return;
+    this.#mask?.cameraClosed();
+    this.#shut([opened.track, opened.sound === kept ? undefined : opened.sound]);
+    this.#opened = opened.sound && opened.sound === kept ? opened : undefined;
+  }
+
+  /** @param {(MediaStreamTrack | undefined)[]} tracks that we opened */
+  #shut(tracks) {
+    for (const track of tracks) track?.stop();
+    // React Native holds a device until its track is released. Android crashes if the preview's stream still has it, as it does until this change is told.
+    this.#released = Promise.resolve().then(() => tracks.forEach((track) => track && Reflect.get(track, "release")?.call(track)));
   }
 }
 
-/** @param {{track: MediaStreamTrack, sound?: MediaStreamTrack}} opened */
-function stop({ track, sound }) {
-  for (const each of sound ? [track, sound] : [track]) {
-    each.stop();
-    Reflect.get(each, "release")?.call(each); // React Native holds the device until then
-  }
-}
-
-function maskLost() {
-  return new LessonError("camera_missing", "your track for the camera stopped with the camera: use setEffect, give another, or call its stop() to open the bare camera");
+/** @param {"microphone" | "camera"} kind */
+function maskLost(kind) {
+  return new LessonError(`${kind}_missing`, `your track for the ${kind} stopped with the ${kind}: use setEffect, give another, or call its stop() to open the bare ${kind}`);
 }

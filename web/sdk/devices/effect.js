@@ -15,6 +15,10 @@ export class EffectStage {
   #effect = null;
   /** @type {MediaStreamTrack | null} */
   #input = null;
+  /** @type {MediaStreamTrack | undefined} the effect's copy of the input */
+  #clone;
+  /** The input's `enabled`, as last seen. */
+  #enabled = true;
   #run = new AbortController();
   #applied = Promise.resolve();
   /** @type {LessonError | undefined} the latest */
@@ -68,15 +72,23 @@ export class EffectStage {
     if (this.#failure !== before && !this.track) throw this.#failure;
   }
 
-  /** Call it now and then, as a track that the page stops fires no event. */
-  noticeEnd() {
+  /** Call it now and then, as a track that the page stops or disables fires no event. */
+  look() {
+    this.#followEnabled();
     if (this.#effect && this.track?.readyState === "ended" && this.#input?.readyState === "live") this.#fail(new Error("its track has ended"));
+  }
+
+  /** Only a change is passed on, since the page may have disabled the result itself. */
+  #followEnabled() {
+    if (!this.#input || !this.#clone || this.#input.enabled === this.#enabled) return;
+    this.#enabled = this.#clone.enabled = this.#input.enabled;
+    if (this.track) this.track.enabled = this.#enabled;
   }
 
   #restart() {
     const [effect, input, former] = [this.#effect, this.#input, this.#run];
     const { signal } = (this.#run = new AbortController());
-    this.track = effect ? null : input;
+    [this.track, this.#clone] = [effect ? null : input, undefined];
     former.abort();
     if (!effect || !input) return;
     this.#applied = new Promise((resolve) => {
@@ -92,13 +104,16 @@ export class EffectStage {
    */
   async #apply(effect, input, signal) {
     // A clone ends whatever is piped from it, and leaves the device open for the next effect.
-    const made = effect(stoppedAt(signal, input.clone()), signal);
+    [this.#clone, this.#enabled] = [stoppedAt(signal, input.clone()), input.enabled];
+    const made = effect(this.#clone, signal);
     const waits = "then" in Object(made); // any kind of promise. Without one, the others see no moment of a mute.
     const track = waits ? await made : /** @type {MediaStreamTrack} */ (made);
     if (track?.kind !== input.kind || track.readyState !== "live") throw new TypeError(`it must return a new, live track of ${input.kind}`);
     stoppedAt(signal, track);
     if (signal.aborted) return;
     track.contentHint ||= input.contentHint;
+    this.#followEnabled();
+    track.enabled &&= this.#enabled;
     this.track = track;
     if (waits) this.#onReady();
   }

@@ -24,6 +24,7 @@ import { platform } from "../platform.js";
  * @property {boolean} onDemand the relay says when it is needed
  * @property {RTCRtpSender} sender
  * @property {MediaStreamTrack | null} track the last that the sender was given, which its own `track` shows only later
+ * @property {MediaStreamTrack | null} [device] whose pictures that track has
  * @property {SoundSender} [sound] unless it is a video
  * @property {number} keyframeRequests
  * @property {number} [bytesSent] as last seen
@@ -98,6 +99,7 @@ export class Publisher {
   #blank;
   /** A sender takes one change at a time. */
   #applying = Promise.resolve();
+  #onFrame = () => void (this.#output && this.#apply().catch(() => {})); // the next `send` says what is wrong
 
   /**
    * Takes the publishing m-lines of an offer, before it is answered.
@@ -199,11 +201,13 @@ export class Publisher {
 
   /**
    * Once Firefox's sender has had a track, it needs frames even while it is inactive: its device's, or else a Blank's.
+   * It repeats its last picture until the next comes, which may be the bare camera's. So a new device takes over only once it has a frame.
    * @param {Line} line
    */
   #videoTrack(line) {
     const fed = !USES_LIBWEBRTC_SESSIONS && line.track && this.#output;
-    const device = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
+    const due = fed ? this.#device(line) : line.rank > 0 ? this.#sent(line) : this.#source(line);
+    const device = (line.device = fed && due && due !== line.device && platform.page?.hasFrame(due, this.#onFrame) === false ? null : due);
     const track = line.rank > 0 ? (this.#cloneOf(device && (platform.native || needsOneTrack(device)) ? null : device) ?? device) : device;
     return track ?? ((fed && (this.#blank ??= platform.page?.blank())?.track) || null);
   }

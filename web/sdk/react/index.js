@@ -1,6 +1,7 @@
 // The SDK for React. The hooks serve React Native too, given the Lesson of ../native.
 
 import { createElement, forwardRef, useEffect, useImperativeHandle, useMemo, useRef, useState, useSyncExternalStore } from "react";
+import { LOCAL } from "../devices/local.js";
 import { Lesson } from "../lesson.js";
 
 export { LessonError } from "../errors.js";
@@ -8,7 +9,7 @@ export { LessonError } from "../errors.js";
 /** @import { LessonCore, LessonState } from "../core.js" */
 /** @import { LessonError } from "../errors.js" */
 /** @import { Track } from "../index.js" */
-/** @typedef {Pick<LessonCore<any, any>, "state" | "me" | "people" | "recording" | "awaitsTutor" | "closes" | "on" | "join" | "leave" | "setCamera" | "setMicrophone" | "inherit">} AnyLesson */
+/** @typedef {Pick<LessonCore<any, any>, "state" | "me" | "people" | "recording" | "awaitsTutor" | "closes" | "on" | "join" | "leave" | "inherit" | typeof LOCAL>} AnyLesson */
 
 /**
  * @template {AnyLesson} L
@@ -57,7 +58,11 @@ export function useLesson({ url = [], token, forceTurn, camera, microphone, crea
     // One that waited for its token goes on, with the devices that were chosen meanwhile.
     if (held.current?.state !== "idle") {
       const made = create?.() ?? /** @type {L} */ (/** @type {AnyLesson} */ (new Lesson()));
-      if (held.current) made.inherit(/** @type {any} */ (held.current));
+      if (held.current) {
+        made.inherit(/** @type {any} */ (held.current));
+        made[LOCAL].keepWishes(held.current[LOCAL]);
+      }
+      receiveOnlyShown(made);
       held.current = made;
       made.on("ended", noting(made, "error"));
       made.on("deviceerror", noting(made, "deviceError"));
@@ -70,8 +75,8 @@ export function useLesson({ url = [], token, forceTurn, camera, microphone, crea
   }, [ticket]);
   useEffect(() => () => held.current?.leave(), []);
 
-  useDevice(lesson, "camera", camera, (of, on) => of.setCamera(on).catch(noting(of, "deviceError")));
-  useDevice(lesson, "microphone", microphone, (of, on) => of.setMicrophone(on).catch(noting(of, "deviceError")));
+  useDevice(held, lesson, "camera", camera, (of) => noting(of, "deviceError"));
+  useDevice(held, lesson, "microphone", microphone, (of) => noting(of, "deviceError"));
 
   const status = useReading(lesson, LESSON_EVENTS, IDLE, ({ state, me, recording, awaitsTutor, closes }, last, detail) => {
     if (detail?.self === false) return last;
@@ -81,27 +86,39 @@ export function useLesson({ url = [], token, forceTurn, camera, microphone, crea
 }
 
 /**
- * Switches a device whenever `wanted` changes. One that has gone off since, by a mute or a lock, is off in the next stay too.
+ * Makes each change of `wanted` the device's wish. A new stay acts on its wish once it has been rendered, so that the page can set an effect first.
  * @template {AnyLesson} L
- * @param {L | undefined} lesson
+ * @param {{current: L | undefined}} held the latest stay
+ * @param {L | undefined} lesson the one that was rendered
  * @param {"camera" | "microphone"} source
  * @param {boolean | undefined} wanted
- * @param {(lesson: L, on: boolean) => void} set
+ * @param {(lesson: L) => (error: LessonError) => void} noting
  */
-function useDevice(lesson, source, wanted, set) {
-  const last = useRef({ wanted, wentOff: false });
+function useDevice(held, lesson, source, wanted, noting) {
+  const before = useRef(/** @type {boolean | undefined} */ (undefined));
   useEffect(() => {
-    if (last.current.wanted !== wanted) last.current = { wanted, wentOff: false };
-    if (!lesson || lesson.state === "ended" || wanted === undefined) return undefined;
-    set(lesson, wanted && !last.current.wentOff);
-    const track = lesson.me.tracks[source];
-    let { sending } = track;
-    return lesson.on("changed", () => {
-      if (lesson.state === "ended" || track.sending === sending) return;
-      ({ sending } = track);
-      last.current.wentOff = !sending;
-    });
+    if (wanted !== before.current && wanted !== undefined) held.current?.[LOCAL].defer(source, wanted);
+    before.current = wanted;
+    if (lesson && lesson.state !== "ended") lesson[LOCAL].resume(source).catch(noting(lesson));
   }, [lesson, wanted]);
+}
+
+/**
+ * A video that no element shows stops coming, as it does after its last `<Video>` has gone. An app has no elements.
+ * @param {AnyLesson} lesson
+ */
+function receiveOnlyShown(lesson) {
+  const begun = new WeakSet();
+  /** @param {import("../index.js").Person} person */
+  const notice = ({ self, tracks }) => {
+    for (const track of self ? [] : [tracks.camera, tracks.screen]) {
+      if (!track.sending || !track.attach || begun.has(track)) continue;
+      begun.add(track);
+      track.attach(document.createElement("video"))();
+    }
+  };
+  lesson.on("joined", notice);
+  lesson.on("changed", notice);
 }
 
 /**

@@ -21,6 +21,19 @@ export function likeReactNative() {
   MediaStreamTrack.prototype.clone = MediaStream.prototype.clone = () => {
     throw new Error("Not implemented.");
   };
+  const released = new WeakSet();
+  Object.assign(MediaStreamTrack.prototype, { release() { released.add(this); } });
+  Object.assign(MediaStream.prototype, {
+    /** On Android this ends the app. @this {MediaStream} */
+    release() {
+      if (this.getTracks().some((track) => released.has(track))) setTimeout(() => { throw new Error("MediaStreamTrack has been disposed."); });
+    },
+  });
+  for (const name of /** @type {const} */ (["getUserMedia", "getDisplayMedia"])) {
+    const open = navigator.mediaDevices[name].bind(navigator.mediaDevices);
+    // What it rejects with is no Error, and has the reason as its message.
+    navigator.mediaDevices[name] = (wish) => open(wish).catch(({ name: reason }) => Promise.reject({ name: "DOMException", message: reason === "NotFoundError" ? "AbortError" : reason }));
+  }
   const { setParameters } = RTCRtpSender.prototype;
   RTCRtpSender.prototype.setParameters = async function (parameters) {
     if ("degradationPreference" in parameters && !parameters.degradationPreference) throw new TypeError("Cannot read property 'toUpperCase' of undefined");
