@@ -1,13 +1,14 @@
-import { load, save } from "./saved.js";
+import { LOCAL } from "../sdk/devices/local.js";
+import { load, loadShared, save, saveShared } from "./saved.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 
 /** What the person has chosen for a device. The buttons, the lists and the next load of the page go by this, and not by what is open. */
 export class Choice extends EventTarget {
-  /** It is on, or starting. */
-  on = false;
   /** The device that they picked, or "" for the default. */
   id = "";
+  /** When they last switched it on, by the time of day. A lock that has ended since keeps it off in the next page too. */
+  #at = 0;
   #calls = 0;
   #lesson;
   #device;
@@ -23,7 +24,13 @@ export class Choice extends EventTarget {
     this.#lesson = lesson;
     this.#device = device;
     this.#report = report;
-    lesson.on("changed", ({ self }) => self && this.#settle());
+    lesson.on("changed", ({ self }) => self && this.#tell());
+    lesson.on("deviceerror", () => this.#tell());
+  }
+
+  /** It is on, or starting. A device that failed or was unplugged is off. */
+  get on() {
+    return this.#lesson[LOCAL].wants(this.#device);
   }
 
   get starting() {
@@ -31,25 +38,24 @@ export class Choice extends EventTarget {
   }
 
   /**
-   * Does what they chose before a reload. A first visit starts with the device on.
+   * Does what they chose before a reload. A new tab starts with the device on, as of the last time that this browser switched it on.
    * @param {Promise<unknown>} ready until then it is only shown as starting
    */
   async resume(ready) {
-    const { on, id } = load(this.#device, { on: true, id: "" }, { on: false, id: "" });
+    const local = this.#lesson[LOCAL];
+    const { on, id, at } = load(this.#device, /** @type {{on: boolean, id: string, at?: number}} */ ({ on: true, id: "" }), { on: false, id: "" });
+    this.#date(at ?? loadShared(this.#sharedKey, Date.now()));
     this.#ask(false); // or the id would switch it on
     this.pick(id);
-    if (!on) return;
-    this.on = true;
-    this.#calls++;
+    local.defer(this.#device, on, Math.max(0, Date.now() - this.#at));
     this.#tell();
     await ready;
-    this.#calls--;
-    this.switch(this.on);
+    if (this.#lesson.state !== "ended") this.#follow(local.resume(this.#device));
   }
 
   /** @param {boolean} on */
   switch(on) {
-    this.on = on;
+    if (on) this.#date(Date.now());
     this.#ask(on);
   }
 
@@ -60,35 +66,42 @@ export class Choice extends EventTarget {
     this.#ask(id, () => this.id === id && (this.id = before));
   }
 
+  get #sharedKey() {
+    return `brightrelay-${this.#device}-on-at`;
+  }
+
+  /** @param {number} at */
+  #date(at) {
+    this.#at = at;
+    saveShared(this.#sharedKey, Math.max(at, loadShared(this.#sharedKey, at)));
+  }
+
   /**
    * @param {boolean | string} source
    * @param {() => void} [undo]
    */
-  async #ask(source, undo) {
+  #ask(source, undo) {
     const lesson = this.#lesson;
-    this.#calls++;
-    const asked = this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source);
-    this.#tell();
-    try {
-      await asked;
-    } catch (error) {
-      undo?.();
-      if (this.on) this.#report(error);
-    } finally {
-      this.#calls--;
-      this.#settle();
-    }
+    this.#follow(this.#device === "screen" ? lesson.setScreen(Boolean(source), { audio: true }) : lesson[this.#device === "camera" ? "setCamera" : "setMicrophone"](source), undo);
   }
 
-  /** A device that failed or was unplugged is off, and stays so until they press its button. */
-  #settle() {
-    if (this.#lesson.state === "ended") return; // that releases the devices, and is no choice
-    if (this.#calls === 0) this.on = Boolean(this.#lesson.devices[this.#device]);
+  /**
+   * @param {Promise<void>} call
+   * @param {() => void} [undo]
+   */
+  async #follow(call, undo) {
+    const request = ++this.#calls;
+    this.#tell();
+    await call.catch((error) => {
+      undo?.();
+      if (this.on || request === this.#calls) this.#report(error); // they may have switched it off meanwhile
+    });
     this.#tell();
   }
 
   #tell() {
-    save(this.#device, { on: this.on, id: this.id });
+    if (this.#lesson.state === "ended") return;
+    save(this.#device, { on: this.on, id: this.id, at: this.#at });
     this.dispatchEvent(new Event("change"));
   }
 }

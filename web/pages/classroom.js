@@ -175,8 +175,8 @@ if (link.has("token") || link.has("invite")) {
   find("#name-field", HTMLElement).hidden = !link.has("invite");
   find("#name", HTMLInputElement).value = load("name", "");
   find("#preview", HTMLElement).append(myTile.root);
-  const observes = link.has("invite") ? Promise.resolve(false) : describeLesson(linkedMember());
-  const choices = setUpControls(lesson, link.has("overlay"), observes);
+  const unneeded = link.has("invite") ? Promise.resolve(false) : describeLesson(linkedMember());
+  const choices = setUpControls(lesson, link.has("overlay"), unneeded);
   myTile.follow(choices);
   setUpCheck(lesson, choices, () => member(true));
   if (!link.has("invite")) prepare();

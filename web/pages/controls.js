@@ -29,6 +29,8 @@ export function showProblem(about, text) {
   showProblems();
 }
 
+const mayUseAgain = (/** @type {string} */ device) => `You may use your ${device} again. It stays off until you press its button.`;
+
 /** @param {unknown} error */
 function showDeviceProblem(error) {
   if (!(error instanceof LessonError)) throw error;
@@ -53,14 +55,18 @@ async function showIfBlocked(device) {
  * Wires the buttons, the settings and the overlay, and starts the devices.
  * @param {Lesson} lesson
  * @param {boolean} overlay whether the overlay starts open
- * @param {Promise<boolean>} observes whether this member only watches
+ * @param {Promise<boolean>} unneeded whether no device is needed, as this member only watches or the link is dead
  */
-export function setUpControls(lesson, overlay, observes) {
+export function setUpControls(lesson, overlay, unneeded) {
   find("button", HTMLElement, notice).addEventListener("click", () => {
     problems.clear();
     showProblems();
   });
-  lesson.on("deviceerror", (error) => lesson.me.role !== "observer" && showDeviceProblem(error));
+  lesson.on("deviceerror", (error) => {
+    const lifted = lesson.me.mayPublish.find((device) => error.code === `${device}_forbidden`);
+    if (lifted) showProblem(lifted, mayUseAgain(lifted));
+    else if (lesson.me.role !== "observer") showDeviceProblem(error);
+  });
 
   const microphone = toggle(lesson, "microphone", ["Mute", "Unmute"]);
   const camera = toggle(lesson, "camera", ["Stop video", "Start video"]);
@@ -75,8 +81,8 @@ export function setUpControls(lesson, overlay, observes) {
   setUpOverlay(lesson, overlay);
   const choices = { microphone, camera };
   for (const device of /** @type {const} */ (["microphone", "camera"])) {
-    const known = observes.then((watches) => {
-      if (!watches) return void showIfBlocked(device);
+    const known = unneeded.then((off) => {
+      if (!off) return void showIfBlocked(device);
       choices[device].switch(false);
       showProblem(device, "");
     });
@@ -119,16 +125,20 @@ function setUpOverlay(lesson, open) {
 function toggle(lesson, device, labels) {
   const button = find(`#${device}`, HTMLButtonElement);
   const choice = new Choice(lesson, device, showDeviceProblem);
-  let wasLive = false;
+  let [wasLive, wasAllowed] = [false, true];
   const show = () => {
+    // It would fill everyone's page at the admission.
+    const waits = device === "screen" && lesson.me.waiting;
+    if (waits && choice.on) return choice.switch(false);
     if (lesson.devices[device] && !wasLive) showProblem(device, ""); // it may come back by itself
     if (device === "screen" && !choice.on) showProblem("screen_audio", "");
     wasLive = Boolean(lesson.devices[device]);
     const [allowed, observes] = [lesson.me.mayPublish.includes(device), lesson.me.role === "observer"];
     if (observes) showProblem(device, "");
-    else if (allowed && button.disabled) showProblem(device, `You may use your ${device} again. It stays off until you press its button.`);
-    else if (!allowed && !button.disabled) showProblem(device, device === "screen" && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
-    button.disabled = !allowed;
+    else if (allowed && !wasAllowed) showProblem(device, mayUseAgain(device));
+    else if (!allowed && wasAllowed) showProblem(device, device === "screen" && !choice.on ? "" : deviceProblem(`${device}_forbidden`));
+    wasAllowed = allowed;
+    button.disabled = !allowed || waits;
     button.hidden = observes || (device === "screen" && !navigator.mediaDevices?.getDisplayMedia);
     find("span", HTMLElement, button).textContent = allowed ? labels[choice.on ? 0 : 1] : "Locked";
     find("small", HTMLElement, button).hidden = !choice.starting;

@@ -27,7 +27,7 @@ async function askUntilRead(...[urls, token, done]) {
 
 /**
  * @param {{urls: string[], token: string | null}} member
- * @returns {Promise<boolean>} whether they are known to be an observer. A join ends the wait, and says what is wrong with the link.
+ * @returns {Promise<boolean>} whether they are known to be an observer, or the link to be dead. A join ends the wait, and says what is wrong with the link.
  */
 export async function describeLesson({ urls, token }) {
   const done = new AbortController();
@@ -40,7 +40,7 @@ export async function describeLesson({ urls, token }) {
     const { title, advice } = ending(reply.error.code, reply.error.at ? new Date(reply.error.at) : undefined);
     setText(find("h1", HTMLElement, lobby), title);
     Object.assign(find("#dead-link", HTMLElement), { textContent: advice, hidden: false });
-    return false;
+    return true;
   }
   if (reply?.check) {
     find("#will-record", HTMLElement).hidden = !reply.check.record;

@@ -9,6 +9,7 @@ const DEVICE_PROBLEMS = {
   unsupported: "This browser can't use the $ on this page.",
   forbidden: "Your tutor has turned your $ off.",
   screen_audio_unavailable: "This classroom can't share sound yet. The others see your screen, but don't hear it.",
+  screen_audio_forbidden: "Your tutor has muted you, so your screen is shared without its sound.",
   screen_forbidden: "Your tutor has stopped your screen sharing.",
   screen_denied: "Nothing was shared. If you did pick a screen, allow this browser to record it in your system's settings.",
   screen_refused: "Your system is blocking screen sharing. Allow this browser to record the screen in its settings.",

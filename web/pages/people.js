@@ -215,7 +215,7 @@ export function setUpPeople(lesson, hands) {
   const end = find("#end-lesson", HTMLElement);
   end.addEventListener("click", () => askToEnd(lesson));
   const update = () => {
-    end.hidden = lesson.me.role !== "tutor";
+    end.hidden = lesson.me.role !== "tutor" || lesson.me.waiting;
     for (const row of rows.values()) row.update();
     showSigns(lesson, hands);
     noteMoves();

@@ -16,6 +16,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/lab/harness/harnesstest"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/internal/track"
 )
 
 func TestMain(m *testing.M) { harnesstest.Main(m) }
@@ -121,6 +122,40 @@ func TestTheLinkSeatsATutorAndStudentsAndNobodyElse(t *testing.T) {
 	r, err := (&api.Client{URL: info.API, Key: info.APIKey}).Room(t.Context(), info.Room)
 	if err != nil || len(r.Members) != 2 || r.Members[0].Role != room.Tutor || r.Members[1].Role != room.Student {
 		t.Errorf("the room is %+v: %v", r, err)
+	}
+	expectNodesToEnd(t, cmd, info, syscall.SIGINT)
+}
+
+func TestAReloadEscapesNoLockAndNoWait(t *testing.T) {
+	t.Parallel()
+	cmd, info := start(t)
+	_, invite, _ := strings.Cut(info.Link, "#invite=")
+	client := &api.Client{URL: info.API, Key: info.APIKey}
+	join := func(former api.Token) (token api.Token) {
+		t.Helper()
+		response, err := http.Post(info.API+"/dev/join", "application/json", strings.NewReader(fmt.Sprintf(`{"invite":%q,"former":%q}`, invite, former.Token)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = json.NewDecoder(response.Body).Decode(&token)
+		if response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("join: %s, %v", response.Status, err)
+		}
+		return token
+	}
+	join(api.Token{})
+	student := join(api.Token{})
+	allowed := []track.Source{track.Camera}
+	if _, err := client.PutMember(t.Context(), info.Room, api.Member{ID: "guest-2", MayPublish: allowed, Waiting: new(true)}); stored(err) != nil {
+		t.Fatal(err)
+	}
+	join(join(student))
+	r, err := client.Room(t.Context(), info.Room)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m := r.Members[len(r.Members)-1]; m.ID != "guest-4" || !slices.Equal(m.MayPublish, allowed) || m.Waiting == nil || !*m.Waiting {
+		t.Errorf("after two reloads the student is %+v", m)
 	}
 	expectNodesToEnd(t, cmd, info, syscall.SIGINT)
 }

@@ -73,22 +73,22 @@ func (l *lobby) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (l *lobby) admit(ctx context.Context, name, former string, check bool) (token api.Token, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for id, held := range l.seats {
-		if held.token == former { // it need not be held any longer, but a copy of the tab may still be connected
-			l.seats[id] = seat{}
-		}
-	}
 	client := liveNode(ctx, l.cluster).API()
+	was, err := l.giveUpSeat(ctx, client, former)
+	if err != nil {
+		return token, err
+	}
 	present, err := l.freeSeats(ctx, client)
 	if err != nil {
 		return token, err
 	}
 	l.joined++
-	member := api.Member{ID: fmt.Sprint("guest-", l.joined), Name: name, Role: room.Student}
+	member := api.Member{ID: fmt.Sprint("guest-", l.joined), Name: name, Role: room.Student, MayPublish: was.MayPublish, Waiting: was.Waiting}
 	if name == "" {
 		member.Name = fmt.Sprint("Guest ", l.joined)
 	}
-	if !check && !slices.ContainsFunc(present, func(m api.Member) bool { return m.Role == room.Tutor }) {
+	waits := was.Waiting != nil && *was.Waiting // nobody could let such a tutor in
+	if !check && !waits && !slices.ContainsFunc(present, func(m api.Member) bool { return m.Role == room.Tutor }) {
 		member.Role = room.Tutor
 	}
 	if _, err := client.PutMember(ctx, roomID, member); stored(err) != nil {
@@ -100,6 +100,24 @@ func (l *lobby) admit(ctx context.Context, name, former string, check bool) (tok
 	l.seats[member.ID] = seat{time.Now(), token.Token}
 	token.URLs, err = l.links.urls(roomID, member.ID, token.URLs)
 	return token, err
+}
+
+// giveUpSeat returns the member that a tab had before, if any, so that a reload escapes no lock and no wait.
+func (l *lobby) giveUpSeat(ctx context.Context, client *api.Client, token string) (was api.Member, err error) {
+	for id, held := range l.seats {
+		if held.token != token {
+			continue
+		}
+		l.seats[id] = seat{token: token} // it need not be held any longer, but a copy of the tab may still be connected
+		r, err := client.Room(ctx, roomID)
+		if i := slices.IndexFunc(r.Members, func(m api.Member) bool { return m.ID == id }); i >= 0 {
+			return r.Members[i], nil
+		}
+		if api.CodeOf(err) != api.CodeNotFound {
+			return was, err
+		}
+	}
+	return was, nil
 }
 
 // freeSeats makes the room if need be, removes members who have left if it is
