@@ -72,7 +72,7 @@ func (s *Store) MoveArchive(ctx context.Context, replaces string, next room.Arch
 		return err
 	}
 	if replaces == next.ID {
-		err := s.rewind(ctx, 0, func(h room.Holder) bool { return h.Kind == next.Kind && !next.HasCopied(h) })
+		err := s.rewind(ctx, room.Progress{}, func(h room.Holder) bool { return h.Kind == next.Kind && !next.HasCopied(h) })
 		if err != nil {
 			return err
 		}

@@ -107,19 +107,19 @@ func (s *Store) changeHolder(ctx context.Context, id string, change func(h *room
 }
 
 // rewind also writes a record whose cursor is no further, so that Work from before it confirms nothing.
-func (s *Store) rewind(ctx context.Context, to room.JobNumber, which func(room.Holder) bool) error {
+func (s *Store) rewind(ctx context.Context, to room.Progress, which func(room.Holder) bool) error {
 	holders, err := s.Holders(ctx)
 	var writes errgroup.Group
 	writes.SetLimit(RoomsAtOnce)
 	for _, h := range slices.DeleteFunc(holders, func(h room.Holder) bool { return !which(h) }) {
 		writes.Go(func() error {
-			return s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { *h = h.SetBack(to); return true })
+			return s.changeHolder(ctx, h.ID, func(h *room.Holder, _ int64) bool { *h = h.Owing(to); return true })
 		})
 	}
 	return errors.Join(err, writes.Wait())
 }
 
-// ForgetHolder declares one empty. What it had yet to erase may have gone to an archive or to its heir, if it has one, so those go back to its cursor.
+// ForgetHolder declares one empty. What it had yet to erase may have gone to an archive or to its heir, if it has one, so those come to owe it.
 func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
 	key := layout.Holders + id
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
@@ -129,7 +129,7 @@ func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
 		gone := s.holderIn(current[0])
 		owed, err := s.JobsAfter(ctx, gone.Cursor)
 		if err == nil && len(owed.Jobs) > 0 {
-			err = s.rewind(ctx, gone.Cursor, func(h room.Holder) bool { return h.Inherits(gone, heir) })
+			err = s.rewind(ctx, gone.Progress(), func(h room.Holder) bool { return h.Inherits(gone, heir) })
 		}
 		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, err
 	})

@@ -195,7 +195,7 @@ func (s *Store) MarkSpread(ctx context.Context, j room.Job) error {
 
 // RepeatJobs has every holder apply them all again.
 func (s *Store) RepeatJobs(ctx context.Context) error {
-	return s.rewind(ctx, 0, func(room.Holder) bool { return true })
+	return s.rewind(ctx, room.Progress{}, func(room.Holder) bool { return true })
 }
 
 // DropJobs forgets those that every holder has passed, but for the last few.
@@ -238,7 +238,7 @@ func (s *Store) RestoreJobs(ctx context.Context, jobs room.Jobs) error {
 		return err
 	}
 	first := slices.MinFunc(jobs, func(a, b room.Job) int { return cmp.Compare(a.Number, b.Number) })
-	return s.rewind(ctx, first.Number-1, func(room.Holder) bool { return true })
+	return s.rewind(ctx, room.Progress{Cursor: first.Number - 1}, func(room.Holder) bool { return true })
 }
 
 // addJobs ends a backup. Its last page has the holders.

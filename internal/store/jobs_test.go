@@ -178,3 +178,16 @@ func TestAStoreThatHasGoneBackMakesErasuresWaitForTheOperator(t *testing.T) {
 	beat(3)
 	s.expectWaiting(j)
 }
+
+func TestAnArchiveInheritsOnlyWhatAForgottenSpoolOwes(t *testing.T) {
+	t.Parallel()
+	s := newErasing(t)
+	stuck, later := s.add(room.Job{}), s.add(room.Job{})
+	s.apply(room.RelayDisk, room.ReportsArchive, room.RecordingsArchive)
+	p := s.work(room.RecorderSpool).Progress()
+	p.Fail(stuck.Number)
+	p.Pass(later.Number)
+	must(t, errors.Join(s.Confirm(t.Context(), "recorder", p), s.ForgetHolder(t.Context(), "recorder", "")))
+	s.expectWaiting(stuck, "recordings")
+	s.expectWaiting(later)
+}

@@ -201,8 +201,8 @@ func (s *Service) applyToSpool(ctx context.Context, _ archive.Archive, j room.Jo
 	for _, f := range s.ledger.voidedBy(j, func(e *entry) bool { return len(e.unchecked) > 0 }) {
 		err = cmp.Or(err, s.ledger.review(ctx, f))
 	}
-	// What only these keys or a lock forbid is the archive's own to confirm.
-	if failed := archive.UnlessLocked(Apply(ctx, s.Archive, j)); j.Member == "" || !errors.Is(failed, fs.ErrPermission) {
+	// What only these keys forbid is the archive's own to confirm. A locked file is not, since it may have come after the archive's word.
+	if failed := Apply(ctx, s.Archive, j); j.Member == "" || !errors.Is(failed, fs.ErrPermission) {
 		err = cmp.Or(err, failed)
 	}
 	if err = cmp.Or(err, s.studio.stopFor(ctx, j)); err == nil {

@@ -125,6 +125,7 @@ func (m *term) step() {
 		m.addHost()
 	case 18:
 		m.registry.Rebuild(m.backup)
+		must(m.registry.RaiseCounter(m.t.Context(), room.JobCounter{Last: room.JobNumber(time.Now().UnixMilli())})) // as each relay does at its start
 		time.Sleep(time.Second)
 		m.registry.RestoreBackup(m.backup)
 		m.isRebuilt = true
@@ -269,4 +270,29 @@ func (m *term) archived() (data []byte) {
 		data = append(data, must(m.archive.Read(m.t.Context(), file.Name))...)
 	}
 	return data
+}
+
+func TestALockedFileThatComesAfterTheArchivesWordKeepsItsErasurePending(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		m := &term{world: w, judge: &archivetest.Judge{T: t}}
+		m.locked.Store(true)
+		writer := m.run(t.TempDir())
+		m.run(t.TempDir())
+		time.Sleep(time.Second)
+		now := time.Now().UnixMilli()
+		writer.service.start(writer.ctx, apiclient.Claim{Room: "locked", Take: now, Lesson: now}, nil)
+		time.Sleep(time.Second)
+		writer.way.Store(hung)
+		time.Sleep(2 * time.Second)
+		j := m.registry.Add(room.Job{Room: "locked", Member: "ann"}, time.Now())
+		m.judge.Asked(j)
+		w.wantWaiting(j, time.Second, room.RecorderSpool)
+		writer.way.Store(sound)
+		if m.pass(time.Minute); len(m.done()) > 0 {
+			t.Error("it is done")
+		}
+		m.locked.Store(false)
+		m.pass(2 * time.Minute)
+		m.expectDoneButFor(func(room.Job) bool { return false })
+	})
 }

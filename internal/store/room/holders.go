@@ -66,12 +66,15 @@ func (h Holder) With(p Progress) Holder {
 	return h
 }
 
-// SetBack returns the holder as owing every job after a number.
-func (h Holder) SetBack(to JobNumber) Holder {
+// Owing returns the holder as owing all that some other progress leaves, too.
+func (h Holder) Owing(other Progress) Holder {
 	p := h.Progress()
-	p.SetBack(to)
+	p.Inherit(other)
 	return h.With(p)
 }
+
+// SetBack returns the holder as owing every job after a number.
+func (h Holder) SetBack(to JobNumber) Holder { return h.Owing(Progress{Cursor: to}) }
 
 // Plain returns the holder as it is shown and backed up: owing every job after its cursor.
 func (h Holder) Plain() Holder { return h.With(Progress{Cursor: h.Cursor, Failure: h.Failure}) }

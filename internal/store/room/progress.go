@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -106,6 +107,17 @@ func (p *Progress) Mend(r JobRange) { p.set(p.LastSeen(), p.Failed.without(r)) }
 // SetBack makes every job after a number unseen.
 func (p *Progress) SetBack(to JobNumber) {
 	p.set(min(p.LastSeen(), to), p.Failed.without(JobRange{to + 1, MaxJobNumber}))
+}
+
+// Inherit adds all that another holder owes.
+func (p *Progress) Inherit(other Progress) {
+	p.SetBack(other.LastSeen())
+	failed := p.Failed
+	for _, r := range other.Failed.without(JobRange{p.LastSeen() + 1, MaxJobNumber}) {
+		failed = append(failed.without(r), r)
+	}
+	slices.SortFunc(failed, func(a, b JobRange) int { return cmp.Compare(a[0], b[0]) })
+	p.set(p.LastSeen(), failed)
 }
 
 // Retry is a job that has failed.

@@ -182,7 +182,7 @@ func (r *Registry) ForgetHolder(_ context.Context, id, heir string) error {
 		delete(r.holders, id)
 		for _, h := range r.holders {
 			if gone != nil && r.jobs.Last() > gone.Cursor && h.Inherits(gone.Holder, heir) {
-				r.write(h, h.SetBack(gone.Cursor))
+				r.write(h, h.Owing(gone.Progress()))
 			}
 		}
 	})
