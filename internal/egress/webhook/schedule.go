@@ -12,7 +12,7 @@ import (
 const (
 	// maxInFlight carries 6,000 events a second to a receiver that takes 70 ms for each.
 	maxInFlight = 512
-	// Past the window, which is sharedInFlight at most, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
+	// Past sharedInFlight or the window, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
 	sharedInFlight, laneReserve = maxInFlight - 64, 8
 	// newsFor is how long an event counts as news.
 	newsFor = time.Minute
@@ -73,7 +73,12 @@ type delivery struct {
 
 // isNews reports whether an event is recent, and nothing speaks against its room.
 func (d *delivery) isNews(timeOfDay time.Time) bool {
-	return d.tries == 0 && *d.room == record{} && timeOfDay.Sub(d.event.Timestamp) < newsFor
+	return d.isRecent(timeOfDay) && d.room.inFlight == 0
+}
+
+// isRecent is isNews, but for the room's other requests.
+func (d *delivery) isRecent(timeOfDay time.Time) bool {
+	return d.tries == 0 && d.room.failures == 0 && timeOfDay.Sub(d.event.Timestamp) < newsFor
 }
 
 func (s *schedule) add(d *delivery) {
@@ -102,7 +107,7 @@ func (s *schedule) next(now, timeOfDay time.Time) *delivery {
 		}
 	}
 	if d != nil {
-		d.sent = now
+		d.sent, s.window.sent = now, append(s.window.sent, d)
 		d.unqueue()
 		s.countInFlight(d, 1)
 	}
@@ -117,8 +122,9 @@ func (s *schedule) countInFlight(d *delivery, n int) {
 
 // unheld returns the first event of the lane that has the fewest in flight, among those that need not wait.
 func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
-	shared := s.window.hasRoom(s.inFlight)
-	if s.retryDue(now) && shared && !s.trouble.failing() {
+	shared := s.inFlight < sharedInFlight
+	open := shared && s.window.hasRoom()
+	if s.retryDue(now) && open && !s.trouble.failing() {
 		best = s.retries.queue[0]
 	}
 	for _, l := range s.types {
@@ -126,8 +132,8 @@ func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
 		if l.Len() == 0 || held || best != nil && best.lane.inFlight < l.inFlight {
 			continue
 		}
-		if shared || l.inFlight < laneReserve && l.queue[0].isNews(timeOfDay) {
-			best = l.queue[0]
+		if d := l.queue[0]; open || l.inFlight < laneReserve && (d.isNews(timeOfDay) || shared && d.isRecent(timeOfDay)) {
+			best = d
 		}
 	}
 	return best
@@ -135,6 +141,15 @@ func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
 
 func (s *schedule) retryDue(now time.Time) bool {
 	return s.retries.Len() > 0 && !s.retries.queue[0].due.After(now)
+}
+
+func (s *schedule) hasDue(now time.Time) bool {
+	for _, l := range s.types {
+		if l.Len() > 0 {
+			return true
+		}
+	}
+	return s.retryDue(now)
 }
 
 // probe returns the event that is likeliest to be accepted, if it is time for one.
@@ -189,9 +204,10 @@ func (s *schedule) idleFor(now time.Time) time.Duration {
 // ended takes the outcome of a try.
 func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	s.countInFlight(d, -1)
+	s.window.ended(d, !result.down)
 	t, kind := &s.trouble, s.types[d.event.Type]
 	if !result.down {
-		s.window.answered(d.event.Type, now.Sub(d.sent), s.inFlight+1)
+		s.window.answered(d.event.Type, now.Sub(d.sent), s.hasDue(now))
 		*t, kind.failures, d.room.failures = trouble{}, 0, 0
 		return
 	}

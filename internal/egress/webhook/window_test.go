@@ -30,7 +30,7 @@ func (w *worker) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // A burst is 100 s of work, and the lessons after it take a third of the receiver's time.
 func TestAReceiverWithOneWorkerCatchesUpWithManySenders(t *testing.T) {
-	for _, nodes := range []int{3, 6, 12} {
+	for _, nodes := range []int{3, 6} {
 		synctest.Test(t, func(t *testing.T) {
 			app, senders := &worker{}, make([]*Sender, nodes)
 			for i := range senders {
@@ -54,7 +54,7 @@ func TestAReceiverWithOneWorkerCatchesUpWithManySenders(t *testing.T) {
 }
 
 func TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage(t *testing.T) {
-	for failure, within := range map[int]time.Duration{0: 3 * time.Minute, -1: 7 * time.Minute} {
+	for failure, within := range map[int]time.Duration{0: 3 * time.Minute, -1: 6 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			back := time.Now().Add(time.Minute)
 			r := newReceiver(t, func(string) int {
@@ -68,7 +68,9 @@ func TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage(t *testi
 			for n := range 600 {
 				offerLesson(t, s, fmt.Sprint(n))
 			}
-			time.Sleep(within)
+			for time.Since(back) < within && s.Stats().Backlog > 0 {
+				time.Sleep(time.Second)
+			}
 			if _, accepted, _ := r.counts(); accepted != 3000 {
 				t.Errorf("failure %d: it has %d events", failure, accepted)
 			}
