@@ -55,8 +55,12 @@ func (m Member) MayPublish() track.SourceSet { return m.Role.Sources() &^ m.Deni
 func (r *Room) CountDenials(before Room, now time.Time) {
 	for i, m := range r.Members {
 		if was, existed := before.Admit(m.ID, m.Incarnation); existed {
-			counted := was.Denials.Plus(was.MayPublish() ^ m.MayPublish())
-			r.Members[i].Denials = counted.RaisedTo(track.DenialsAt(now), was.MayPublish()&^m.MayPublish())
+			lost := was.MayPublish() &^ m.MayPublish()
+			if m.Waiting && !was.Waiting { // a share must not return with them, even if their client misses the wait
+				lost |= track.SetOf(track.Screen)
+			}
+			counted := was.Denials.Plus(lost | m.MayPublish()&^was.MayPublish())
+			r.Members[i].Denials = counted.RaisedTo(track.DenialsAt(now), lost)
 			r.Members[i].Unlocked = was.Unlocked.With(m.MayPublish()&^was.MayPublish(), now)
 		}
 	}
