@@ -237,7 +237,7 @@ func (r *Room) undoAdmissions(unstored []Stay) (heard []Stay) {
 			continue
 		}
 		isOver = isOver || !slices.ContainsFunc(slices.Concat(a.Stays, unstored), func(other Stay) bool {
-			return !other.Role.Watches() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
+			return other.holdsLesson() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
 		})
 		if !isOver {
 			continue

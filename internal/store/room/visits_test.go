@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // newLesson has Ann as the tutor, and Bob in a role.
@@ -41,7 +43,7 @@ func (c *class) bills() string {
 }
 
 // checkLessons wants each visit to lie in the lesson that bills it, and its member.joined to name that one.
-func (c *class) checkLessons(t *testing.T) {
+func (c *class) checkLessons(t testing.TB) {
 	t.Helper()
 	joined := map[Stay]bool{}
 	for _, e := range c.room.Outbox.Events {
@@ -334,4 +336,19 @@ func TestLateTimeCountsAgainOnceARoomOpens(t *testing.T) {
 	if c.addLate(c.spanAs(Tutor, "ann", 0, 50)); c.bills() != "0: ann tutor 0-20; 0: ann tutor 25-50" {
 		t.Error(c.bills())
 	}
+}
+
+func TestAJoinNamesItsOwnLessonThoughTheLastIsNotSettled(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(20)
+	c.write((*Room).EndLesson)
+	c.leave("ann/1")
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.join("bob/1")
+	c.pass(20)
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20; 20: bob student 20-40" {
+		t.Error(c.bills())
+	}
+	knownbug.Expect(t, "join-announced-in-the-last-lesson", c.checkLessons)
 }
