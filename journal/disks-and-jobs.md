@@ -49,6 +49,6 @@ An archive notes the last job that it has tried, so one that is put back behind 
 
 The last two passed at first. A call took no virtual time, so a new spool had caught up before anyone looked. And an archive that is wholly down also refuses its own cursor, so the jobs stayed in order: it takes one that refuses only some files.
 
-The first 1,000 seeds for recordings failed six times. One was [a real bug](bugs/locked-file-after-the-archives-word.md). In the others a new recorder lost its first seconds to the note of a job that a rebuild had forgotten, because the model did not raise the counter to the time, as each relay does at its start.
+The first 1,000 seeds for recordings failed six times. One was [a real bug](bugs/locked-file-after-the-archives-word.md). In the others a new recorder lost its first seconds to the note of a job that a rebuild had forgotten, because the model did not raise the counter to the time, as each relay does at its start. After both changes, each model passed 1,000 new seeds.
 
 The store's part is a stand-in that shares the pure methods of `room.Holder` and `room.Progress`. The models have no links, no moves of the archive, no hidden versions, no image of a whole volume and no files of earlier releases. Those have only their own tests.
