@@ -63,8 +63,8 @@ var calls = map[string]struct {
 		b.call("PATCH", roomPath+"/budget", fields{"max_age_ms": 200 + b.random.IntN(200)}, nil)
 	}},
 	"makeToken":    {1, func(b *backend) { b.call("POST", b.memberPath()+"/token", fields{"ttl_seconds": 86400 + b.step}, nil) }},
-	"eraseReport":  {1, func(b *backend) { b.call("DELETE", roomPath+"/report", nil, nil) }},
-	"erase":        {1, func(b *backend) { b.call("POST", "/v1/erasures", fields{"room": roomID}, nil) }},
+	"eraseReport":  {1, func(b *backend) { b.erase("DELETE", roomPath+"/report", nil) }},
+	"erase":        {1, func(b *backend) { b.erase("POST", "/v1/erasures", fields{"room": roomID}) }},
 	"drain":        {1, func(b *backend) { b.call("PUT", b.relayPath()+"/drain", nil, nil) }},
 	"undrain":      {1, func(b *backend) { b.call("DELETE", b.relayPath()+"/drain", nil, nil) }},
 	"forgetRelay":  {2, func(b *backend) { b.call("DELETE", b.relayPath(), nil, nil) }},
@@ -255,6 +255,13 @@ func (b *backend) deleteRoom() {
 	}
 	b.call("DELETE", roomPath, nil, nil)
 	b.soon(pick(b.school, b.remake, b.remake, b.restore, func() {}))
+}
+
+// erase would wait for seconds below version 4, and the school stands still during a call.
+func (b *backend) erase(method, path string, body any) {
+	if !b.isOlder() {
+		b.call(method, path, body, nil)
+	}
 }
 
 func (b *backend) takeBackup() {

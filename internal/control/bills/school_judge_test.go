@@ -80,9 +80,9 @@ func (t *truth) hear(p *person, n *node, isLeave bool) {
 	}
 }
 
-// stamp leaves out a relay that has lost the room. Two may then hold a lesson each.
+// stamp leaves out a relay that has lost the room. Two may then hold a lesson each. Below version 4 no lesson has an ID.
 func (t *truth) stamp(n *node, what, member string, lesson room.Millis) {
-	if n.owns() && n.serves(member) && n.held.Tenure() == n.stored().Tenure() {
+	if !n.isOlder() && n.owns() && n.serves(member) && n.held.Tenure() == n.stored().Tenure() {
 		t.stamps = append(t.stamps, stamped{packet{member: member, at: time.Now()}, what, lesson})
 	}
 }
