@@ -13,5 +13,6 @@
 **Tests:** `TestAStandbyHearsOnlyThoseWhoHaveConnectedAtTheOwner`, `TestAnHeirHearsAGuestFromTheTakeoverOn` and `TestAStandbyLearnsThatAGuestHasConnectedAgain` in `internal/control/lesson`.
 
 **Cost:** no write. The word goes with the next round of mirroring, within 2 s. A join had that round already, for its new span. A client that connects again within 15 s now causes one too.
+In three alternating runs of `tools/joincost` on three shared cores, a join cost the relays 21.7, 23.5 and 29.8 ms without this and [the reports' foresight](report-names-a-lesson-that-is-over.md), and 23.3, 18.6 and 24.9 ms with both. That is within the noise.
 
 **What was not chosen:** a round at the moment of connecting. It would add a call to each standby for every join, and gain only the first 2 s at a standby whose owner dies in them. The heir's first packet bridges those anyway.
