@@ -21,7 +21,8 @@ func post(url, path string, join protocol.Join) []protocol.Message {
 // postWith leaves out that a dial has had to wait, which any may on a busy machine.
 func postWith(client *http.Client, url, path string, join protocol.Join) (messages []protocol.Message) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-		response := must(client.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token)))
+		response, err := client.Post(join.PostURL(url, path), "text/plain", strings.NewReader(join.Token))
+		must(0, err)
 		answered := response.StatusCode != http.StatusNoContent
 		if answered {
 			must(0, json.NewDecoder(response.Body).Decode(&messages))
