@@ -94,11 +94,17 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 	p.end, p.news, p.mouth, p.ears = end, make(chan any, mostNews), newMouth(p.rate), map[speaker]*ear{}
 	p.answered, p.joined, p.pingNow = make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
 	go func() { end(p.read(ctx)) }()
-	go p.ping(ctx)
+	go func() {
+		if p.socket.Ping(context.Background()) == nil {
+			p.noteAnswer()
+		}
+	}()
 	// A request can outlive its caller, as in a paused gateway's queue. Its join would replace that member's live stay.
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	case <-time.After(mostBehind):
+		return errTooSlow
 	case <-p.answered:
 	}
 	var leave func()
@@ -113,6 +119,7 @@ func (p *program) run(g *Gateway, r *http.Request) (err error) {
 
 	go func() { end(p.mouth.run(ctx, p.lesson, p.metrics, func() { p.note(event{"type": "spoken"}) })) }()
 	go p.tellNews(ctx)
+	go p.ping(ctx) // no sooner, since a pong may wait behind a frame that waits for the join
 	select {
 	case <-ctx.Done():
 		if failureOf(context.Cause(ctx)) == errLeft {
@@ -244,7 +251,6 @@ func (p *program) ping(ctx context.Context) {
 		written, overdue := p.messagesWritten.Load(), time.AfterFunc(mostBehind, func() { p.end(errTooSlow) })
 		if p.socket.Ping(context.Background()) == nil { // a broken socket ends the reading too
 			p.messagesRead.Store(written)
-			p.noteAnswer()
 		}
 		overdue.Stop()
 		select {

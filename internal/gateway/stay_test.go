@@ -73,3 +73,16 @@ func sendAnOrigin(t *testing.T, s *school, room string) {
 		t.Errorf("it got %s: %v", first, err)
 	}
 }
+
+// Its pong waits behind its sound, which waits for the join.
+func TestAProgramThatSpeaksAtOnceIsNotBlamedForASlowJoin(t *testing.T) {
+	t.Parallel()
+	s := newSchool(t, 1).withGateway(t)
+	s.newRoom(t, "maths")
+	socket := s.open(t, "maths", "aide", http.Header{})
+	defer s.Nodes[0].Pause()()
+	aide := &program{t: t, socket: socket}
+	aide.say(tone(600, 0.02, 16_000))
+	go aide.read()
+	aide.ends("unavailable", `"final":false`)
+}

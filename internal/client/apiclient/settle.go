@@ -45,10 +45,10 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 		if !c.Strays.await(ctx, room) {
 			return ctx.Err()
 		}
-		began := time.Now()
+		began, end := time.Now(), c.Strays.begin(ctx, room)
 		err := c.rotate(ctx, method, path, body, answer)
 		c.doubts.note(room, began, err)
-		c.Strays.note(ctx, room, err)
+		end(err)
 		return err
 	}
 	for doubted, until := range c.doubts.all() {

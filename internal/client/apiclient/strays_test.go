@@ -49,3 +49,37 @@ func TestARoomsNextChangeWaitsOutOneThatWasCancelled(t *testing.T) {
 		}
 	})
 }
+
+// slowToReturn is heldUp, for a caller whose goroutine runs late.
+type slowToReturn struct{ heldUp }
+
+func (s slowToReturn) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := s.heldUp.RoundTrip(r)
+	if err != nil {
+		time.Sleep(time.Millisecond)
+	}
+	return response, err
+}
+
+func TestAChangeWaitsOutACancelledOneThatHasYetToReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, began := slowToReturn{heldUp{map[string]time.Time{}}}, time.Now()
+		c := &Client{URL: "http://node", HTTP: &http.Client{Transport: node}, Timeout: 7 * time.Second, Settles: true, Strays: &Strays{}}
+		ctx, cancel := context.WithCancel(t.Context())
+		returned := make(chan error)
+		go func() { returned <- c.RemoveMember(ctx, "maths", "ann") }()
+		leaves := func(member string, want time.Duration) {
+			err := c.RemoveMember(t.Context(), "maths", member)
+			if at := node.arrivals["/v1/rooms/maths/members/"+member].Sub(began); err != nil || at != want {
+				t.Errorf("the removal of %s left after %v, want %v: %v", member, at, want, err)
+			}
+		}
+		time.Sleep(time.Second)
+		leaves("bob", time.Second)
+		cancel()
+		leaves("cy", c.Timeout)
+		if <-returned == nil {
+			t.Error("the cancelled call succeeded")
+		}
+	})
+}

@@ -42,23 +42,25 @@ func (b roomBody) applyRules(rules *room.Rules) error {
 func applyMetadata(given json.RawMessage, record *room.Room) {
 	var compact bytes.Buffer
 	if json.Compact(&compact, given) == nil { // or else it was left out
-		record.Metadata = jsonString.ReplaceAllStringFunc(strings.TrimPrefix(compact.String(), "null"), unescaped)
+		record.Metadata = jsonEscape.ReplaceAllStringFunc(strings.TrimPrefix(compact.String(), "null"), unescaped)
 	}
 }
 
-var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+// jsonEscape takes a pair of surrogates as one.
+var jsonEscape = regexp.MustCompile(`\\u(?i:d[89ab]..\\ud[c-f]..|....)|\\.`)
 
-// unescaped drops the escapes that a JSON string can do without, so that its size is the same from any library.
-func unescaped(quoted string) string {
+// unescaped is an escape's shortest form, so that JSON's size is the same from any library.
+func unescaped(escape string) string {
 	var text string
-	if json.Unmarshal([]byte(quoted), &text) != nil || strings.ContainsRune(text, utf8.RuneError) { // which may stand for other bytes
-		return quoted
+	_ = json.Unmarshal([]byte(`"`+escape+`"`), &text) // Compact has checked it
+	switch char, _ := utf8.DecodeRuneInString(text); {
+	case char == utf8.RuneError: // which may stand for half a pair
+		return escape
+	case char < ' ' || char == '"' || char == '\\':
+		quoted, _ := json.Marshal(text)
+		return string(quoted[1 : len(quoted)-1])
 	}
-	var plain strings.Builder
-	encoder := json.NewEncoder(&plain)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(text) // a Builder takes any string
-	return strings.TrimSpace(plain.String())
+	return text
 }
 
 func applyTime(field string, given json.RawMessage, to *time.Time) error {
