@@ -149,12 +149,12 @@ func (p *person) leave() {
 	p.note(p.id, "leaves")
 	for _, n := range p.nodes {
 		if n == p.at && p.reaches(n) {
-			n.with(func(l *lesson.Lesson) {
-				l.Receive(p.channel, protocol.Message{Type: protocol.TypeLeave, Epoch: p.seen.Epoch})
-			})
 			if own := p.peerAt(n); own != nil && own.up {
 				p.truth.hear(p, n, true)
 			}
+			n.with(func(l *lesson.Lesson) {
+				l.Receive(p.channel, protocol.Message{Type: protocol.TypeLeave, Epoch: p.seen.Epoch})
+			})
 		} else if p.reaches(n) && p.peerAt(n) != nil {
 			n.with(func(l *lesson.Lesson) { l.Leave(p.id, p.key()) })
 		}
