@@ -43,7 +43,10 @@ type Delivery struct {
 func (c *Client) Send(m Message) *Delivery {
 	d := &Delivery{client: c, settled: make(chan struct{})}
 	to, content := slices.Clone(m.To), message.Content{Topic: m.Topic, Data: bytes.Clone(m.Data), Text: m.Text}
-	c.mail.Post(func() { c.messages.Send(c.now, to, content, d.settle) })
+	// The next Poll may have read its clock before this call. Dated by that, the message would skip someone who has just come.
+	c.mail.Post(func() {
+		c.mail.Post(func() { c.messages.Send(c.now, to, content, d.settle) })
+	})
 	return d
 }
 

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// A relay may die before it has noted an Audience. So a sender also tells the next relay how old its messages are,
-// and that leaves out whoever has come since. An age that is slow on its way makes a message look younger, never older.
+// A message is for those who were there when it was sent. It may have waited in its sender's queue or link since, or at a relay
+// that died before it had noted an Audience. So a sender tells each next relay how old its messages are, and any relay that asks.
+// That leaves out whoever has come since. An age that is slow on its way makes a message look younger, never older.
 
 const (
 	// Of more than mostAges messages, those within one ageStep share an age.
@@ -54,7 +55,7 @@ func (x *Exchange) takeAges(from *mailbox, r *reader) {
 		dates = append(dates, date{seq, by})
 	}
 	longestTrip := x.now.Sub(cmp.Or(from.asked, x.Began))
-	from.dates, from.undated = dates, nil
+	from.dates, from.undated, from.tellsAges = dates, nil, true
 	for _, box := range x.mailboxes {
 		if box == from || box.Came.Latest.IsZero() {
 			continue
@@ -68,11 +69,36 @@ func (x *Exchange) takeAges(from *mailbox, r *reader) {
 		}
 	}
 	if from.undated == nil {
-		from.asks, from.asked = 0, time.Time{}
+		from.endAsking()
+	} else {
+		x.askAges(from)
+	}
+}
+
+// awaitDate holds a sender's messages back from a client who may have come while one with no date was on its way.
+func (x *Exchange) awaitDate(p *post, box *mailbox) {
+	from, came := p.from, box.Came.Latest
+	_, dated := from.sentBy(p.seq)
+	cameFirst := !came.After(from.datedUntil) || !came.After(from.Came.Earliest) || x.now.Sub(came) > Lifetime
+	if dated || p.noted || cameFirst || from.Link == nil || slices.Contains(from.undated, box.Member) {
 		return
 	}
+	if from.undated = append(from.undated, box.Member); from.asks == 0 {
+		x.askAges(from)
+	}
+}
+
+func (x *Exchange) askAges(from *mailbox) {
 	from.asks, from.asked = from.asks+1, x.now
 	from.Link.Send(Repost(x.Epoch))
+}
+
+// endAsking takes the last ask for answered.
+func (b *mailbox) endAsking() {
+	if b.asks > 0 {
+		b.datedUntil = b.asked
+	}
+	b.asks, b.asked, b.undated = 0, time.Time{}, nil
 }
 
 // withhold takes back what may be from before a client came: one sender's, or with nil everyone's.

@@ -189,6 +189,8 @@ func (x *Exchange) Receive(now time.Time, member string, value []byte) error {
 		// The outcome of a repeat is on its way. After a gap, a Repost is.
 		if seq > box.accepted && after <= box.accepted {
 			x.accept(&post{Content: content, from: box, seq: seq, expires: now.Add(Lifetime), named: to != nil}, to)
+		} else if seq <= box.accepted && !box.tellsAges {
+			box.endAsking() // its ages would have come first, so its messages count from their arrival
 		}
 	case kindReceipt:
 		if epoch, numbers := r.number(), r.numbers(window/valueCost+1); epoch == x.Epoch && numbers != nil {
@@ -279,6 +281,7 @@ func (x *Exchange) address(p *post, box *mailbox) {
 		p.miss(box.Member)
 	default:
 		p.awaited++
+		x.awaitDate(p, box)
 		box.add(from, &item{post: p, withheld: p.mayPredate(box)}).held = x.undecided(from, box.Member) || x.suspended(from, box.Member)
 	}
 }

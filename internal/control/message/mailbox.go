@@ -44,6 +44,9 @@ type mailbox struct {
 	asks      int      // for fresher ages, so far
 	undated   []string // the recipients who wait for those
 	asked     time.Time
+	tellsAges bool
+	// datedUntil is when it was last asked and has answered. A message with no date was sent after that.
+	datedUntil time.Time
 
 	// As a recipient.
 	queues     []*queue

@@ -21,6 +21,7 @@ type page struct {
 	link           Downlink // unless nil, what a relay has of down
 	old            bool     // it sends no resume and no ages of either kind, as version 0.5
 	stalled        bool
+	mute           bool // what it sends waits in its link
 	waited         bool
 	came           Coming
 	got            []*letter
@@ -31,7 +32,7 @@ type page struct {
 type letter struct {
 	from *page
 	seq  int
-	// audience has the pages that it could reach when a relay first took it. One is false once it has left or been barred.
+	// audience has the pages that it could reach when it was sent. One is false once it has left or been barred.
 	audience map[*page]bool
 	settled  bool
 	failure  *Error
@@ -132,7 +133,8 @@ func (s *school) run(d time.Duration) {
 				p.Receive(s.now, up{p.up}, 0, p.down.take(1)[0])
 			}
 			p.Flush(s.now, up{p.up})
-			for _, value := range p.up.take(1000) {
+			for !p.mute && len(p.up.values) > 0 {
+				value := p.up.take(1)[0]
 				if p.old && (value[0] == kindResume || value[0] == kindAges || value[0] == kindOwnAge) {
 					continue
 				}
