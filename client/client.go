@@ -85,6 +85,7 @@ type Client struct {
 	messages     *messenger
 	made         uint64 // endpoints so far
 	dials        uint32
+	firstDials   []string // their URLs, until the first welcome
 
 	preparing bool         // so the machine stands still
 	prepared  *preparation // or nil

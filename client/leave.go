@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/brightbay/brightrelay/internal/control/protocol"
@@ -12,6 +13,10 @@ import (
 // sayLeave closes the sockets. If the owner has died, the room's changes wait until another node has this word.
 func (c *Client) sayLeave() {
 	epoch, route := c.machine.IsolatedEpoch(), c.machine.Route()
+	var untold []string
+	if c.room == "" && epoch == 0 { // a dial with no answer may have arrived, and its close would pass for a crash
+		untold = slices.Clone(c.firstDials)
+	}
 	var anyOpen, openElsewhere bool
 	for _, s := range c.sockets {
 		if epoch == 0 || s.relay == route.Owner.ID {
@@ -23,17 +28,21 @@ func (c *Client) sayLeave() {
 		s.close()
 	}
 	if !anyOpen && route.Owner.ID != "" {
-		c.postLeave(route.Owner, epoch)
+		untold = append(untold, route.Owner.URL)
 	}
 	if !openElsewhere && epoch == 0 {
 		for _, standby := range route.Standbys {
-			c.postLeave(standby, 0)
+			untold = append(untold, standby.URL)
 		}
+	}
+	slices.Sort(untold)
+	for _, url := range slices.Compact(untold) {
+		c.postLeave(url, epoch)
 	}
 }
 
-func (c *Client) postLeave(relay protocol.Relay, epoch uint64) {
-	p, token := c.newPoster(relay.URL, protocol.Join{Client: c.id}), c.token
+func (c *Client) postLeave(url string, epoch uint64) {
+	p, token := c.newPoster(url, protocol.Join{Client: c.id}), c.token
 	address := fmt.Sprint(p.join.PostURL(p.url, protocol.Path), "&epoch=", epoch)
 	c.running.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), farewellTimeout)

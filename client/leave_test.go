@@ -25,6 +25,29 @@ func TestAClientWhoseOnlySocketIsWithTheOwnerPostsItsLeaveToTheStandbys(t *testi
 	leaveBeforeAStandbyAnswers(t, true)
 }
 
+func TestAJoinThatIsGivenUpPostsItsLeaveWhereItHasDialled(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	left := make(chan struct{})
+	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if _, _ = io.ReadAll(r.Body); r.Method == http.MethodPost && r.URL.Path == protocol.Path {
+			close(left)
+			return
+		}
+		giveUp()
+		<-r.Context().Done()
+	}))
+	defer node.Close()
+	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL}, Token: "token"}); !errors.Is(err, context.Canceled) {
+		t.Fatal("the join ended with", err)
+	}
+	select {
+	case <-left:
+	case <-time.After(20 * time.Second):
+		t.Error("the node got no leave")
+	}
+}
+
 func leaveBeforeAStandbyAnswers(t *testing.T, ownerKeepsSocket bool) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()

@@ -24,7 +24,9 @@ func (c *Client) join() protocol.Join {
 
 func (c *Client) dial(dial failover.Action) {
 	s, join := newSocket(dial.URL), c.join()
-	c.sockets[s.url] = s
+	if c.sockets[s.url] = s; c.room == "" && !slices.Contains(c.firstDials, s.url) {
+		c.firstDials = append(c.firstDials, s.url)
+	}
 	join.Connection, join.Unreached, join.Seen = dial.Connection, dial.Unreached, c.machine.Seen()
 	join.Seen.First = join.Seen.Revision != 0 && c.room == "" && join.Age < longestJoinSleep
 	owner := c.machine.Route().Owner

@@ -103,6 +103,31 @@ test("the packed SDK on another origin", async (t) => {
     await tab.page.close();
   });
 
+  await t.test("a page that leaves before its dial is answered posts its leave there", async () => {
+    const { members: [{ urls, token }] } = await cluster.room({});
+    const tab = await Tab.open(browser, application);
+    const { dialled, posted } = await tab.page.evaluate(async (sdk, options) => {
+      /** @type {Lesson} */
+      const lesson = new (await import(sdk)).Lesson();
+      /** @type {string[]} */
+      const posted = [];
+      navigator.sendBeacon = (url) => posted.push(new URL(url).port) > 0;
+      const dialled = await new Promise((resolve) => {
+        window.WebSocket = class extends WebSocket {
+          constructor(/** @type {string | URL} */ url, /** @type {string | string[] | undefined} */ protocols) {
+            super(url, protocols);
+            resolve(new URL(url).port);
+          }
+        };
+        lesson.join(options).catch(() => {});
+      });
+      lesson.leave();
+      return { dialled, posted };
+    }, `${cluster.info.api}/sdk/index.js`, { url: urls, token });
+    assert.ok(posted.includes(dialled), `it dialled ${dialled}, and posted to [${posted}]`);
+    await tab.page.close();
+  });
+
   await t.test("a join outlasts its time limit by as long as the browser has worked on an offer", async () => {
     const { members: [{ urls, token }] } = await cluster.room({});
     const tab = await Tab.open(browser, application);

@@ -27,11 +27,9 @@ func (c *Cluster) forwardLeaves(ctx context.Context, leaves []room.Departure) {
 	}
 }
 
-// tellOwnerOfLeaves passes on those of a room's departures that are the leaves of its owner's clients.
+// tellOwnerOfLeaves passes on those of a room's departures that are leaves. A client that is not listed may have a dial under way.
 func (c *Cluster) tellOwnerOfLeaves(r room.Room, departures []room.Departure) {
-	leaves := slices.DeleteFunc(slices.Clone(departures), func(d room.Departure) bool {
-		return d.Below != room.EveryEpoch || !slices.Contains(r.Clients, d.Client)
-	})
+	leaves := slices.DeleteFunc(slices.Clone(departures), func(d room.Departure) bool { return d.Below != room.EveryEpoch })
 	if len(leaves) > 0 && r.Owner != "" {
 		c.tellOnce(tell{addressee: addressee{r.Owner}, Leaves: leaves})
 	}

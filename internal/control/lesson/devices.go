@@ -134,8 +134,9 @@ func (l *Lesson) claimDevice(s *Session) {
 	l.devices[s.member()] = l.device(s.member()).Confirm(s.client, s.revision)
 }
 
-// Leave takes the "leave" of a client that has no channel. The caller has its departure stored.
+// Leave takes the "leave" of a client that has no channel. It may have overtaken that client's dial. The caller has its departure stored.
 func (l *Lesson) Leave(member, client string) {
+	l.left[client] = l.now
 	if s := l.sessionOf(member); s != nil && s.client == client {
 		l.leave(s)
 	} else if s == nil && l.device(member).Client == client { // its session may have ended with its socket
@@ -143,6 +144,16 @@ func (l *Lesson) Leave(member, client string) {
 		l.releaseDevice(member, client)
 		l.reviewTutors(member)
 		l.updateMessages()
+	}
+}
+
+// releaseLeavers follows a new record, which may be of the write that admitted a dial whose client had left.
+func (l *Lesson) releaseLeavers() {
+	for _, member := range l.record.Members {
+		device := l.device(member.ID)
+		if _, hasLeft := l.left[device.Client]; hasLeft && l.owned() {
+			l.devices[member.ID] = device.Leave(device.Client)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (l *Lesson) outsideHours() *protocol.Error {
 // enforceHours ends the lesson on time, with no help from the store. It must follow each record and each upkeep.
 func (l *Lesson) enforceHours() {
 	if refusal := l.outsideHours(); refusal != nil {
-		if len(l.sessions) > 0 {
+		if l.shutAt = l.now; len(l.sessions) > 0 {
 			l.EndAll(refusal)
 			l.Remirror()
 		}

@@ -97,6 +97,7 @@ type Lesson struct {
 	deafness               deafness
 	steppedDown            uint64 // the epoch for which this relay last did
 	isolatedAt             time.Time
+	shutAt                 time.Time // when the room was last outside its hours
 	busyAt, keepaliveAt    time.Time
 	forgotten              bool
 }

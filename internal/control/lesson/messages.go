@@ -86,12 +86,12 @@ func (l *Lesson) parties() (parties []message.Party) {
 		l.hear(s)
 	}
 	for _, member := range l.record.Members {
-		s, client := l.sessionOf(member.ID), l.device(member.ID).Client
+		s, device := l.sessionOf(member.ID), l.device(member.ID)
 		switch {
 		case s != nil && s.features.Messages:
 			parties = append(parties, l.partyOf(s))
-		case s == nil && client != "":
-			parties = append(parties, message.Party{Member: member.ID, Client: client, Gone: l.isGone(member.ID, time.Time{}), Came: l.comingOf(member.ID)})
+		case s == nil && device.Client != "" && !wasEnded(l.record, device, device.Client, protocol.Seen{}):
+			parties = append(parties, message.Party{Member: member.ID, Client: device.Client, Gone: l.isGone(member.ID, time.Time{}), Came: l.comingOf(member.ID)})
 		}
 	}
 	return parties
@@ -109,8 +109,8 @@ func (l *Lesson) partyOf(s *Session) message.Party {
 	return party
 }
 
-// isGone reports whether others have been heard without a member for so long that messages no longer wait for them.
-// Their absence began no earlier than heard.
+// isGone reports whether others have been heard without a member for so long that messages no longer wait for them,
+// or the room has been shut since. Their absence began no earlier than heard.
 func (l *Lesson) isGone(member string, heard time.Time) bool {
 	if l.hearing.since.After(heard) && l.wasAwaited(member, l.tookOver()) {
 		heard = l.hearing.since // they may be on their way from the last owner
@@ -118,7 +118,7 @@ func (l *Lesson) isGone(member string, heard time.Time) bool {
 	if last := l.hearing.last[member]; last.After(heard) {
 		heard = last
 	}
-	return l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.Spans, func(other room.Span) bool {
+	return !heard.After(l.shutAt) || l.since(heard) > awaitAtMost || slices.ContainsFunc(l.hearing.Spans, func(other room.Span) bool {
 		until := other.Until.Time()
 		return min(until.Sub(other.From.Time()), l.since(heard)-l.config.TimeOfDay().Sub(until)) > awaitFor
 	})

@@ -84,6 +84,26 @@ func (c *chat) dial(id string) {
 	c.a.updateMessages()
 }
 
+func (c *chat) newPage(id string) *Channel {
+	dial := &Channel{Join: c.channels[id].Join, Claims: c.channels[id].Claims, Arrived: c.a.now}
+	dial.Join.Client, dial.Join.Age, dial.Join.Seen = "reloaded", 0, protocol.Seen{}
+	return dial
+}
+
+func (c *chat) admit(dial *Channel) {
+	c.write(func(r *room.Room) { r.AddClients([]string{dial.Client()}) })
+	c.a.Admitted(dial, Admission{Record: c.stored.Clone(), Route: c.route()})
+}
+
+func (c *chat) comeAgain(ids ...string) {
+	for _, id := range ids {
+		dial := c.newPage(id)
+		c.a.Join(dial)
+		c.admit(dial)
+		c.a.Connected(c.a.sessionOf(id))
+	}
+}
+
 // restart gives the room to a new process, which the students reach first.
 func (c *chat) restart() {
 	c.a, c.calls = newRig("a", room.Room{}), 0
@@ -178,6 +198,30 @@ func TestWhoGetsAMessageAndWhatItsSenderIsTold(t *testing.T) {
 		{"from one who is then removed", "[] pending", func(c *chat) { c.send("ann"); c.write(func(r *room.Room) { r.RemoveMember("ann") }) }},
 		{"from one who then leaves", "[bob mum tom] pending", func(c *chat) { c.send("ann"); c.a.Leave("ann", "ann/laptop") }},
 		{"to one who then leaves", "[mum tom] ok", func(c *chat) { c.send("ann"); c.a.Leave("bob", "bob/laptop") }},
+		{"past one who was away as the last lesson was ended", "[mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.write((*room.Room).EndLesson)
+			c.comeAgain("tom", "ann", "mum")
+			c.send("ann")
+		}},
+		{"past one who was away as the room shut", "[mum tom] ok", func(c *chat) {
+			c.cutOff("bob")
+			c.write(func(r *room.Room) { r.Closes = c.a.now })
+			c.write(func(r *room.Room) { r.Closes = time.Time{} })
+			c.a.wait(time.Second)
+			c.comeAgain("tom", "ann", "mum")
+			c.send("ann")
+		}},
+		{"past one whose leave overtook their dial", "[mum tom] ok", func(c *chat) {
+			c.a.Leave("bob", "bob/laptop")
+			c.write(func(r *room.Room) { r.SetDevices(c.a.Presence().Devices) })
+			c.a.forgetTenure()
+			dial := c.newPage("bob")
+			c.a.Join(dial)
+			c.a.Leave("bob", dial.Client())
+			c.admit(dial)
+			c.send("ann")
+		}},
 		{"without the tutor", "[mum] ok", func(c *chat) { c.a.Leave("tom", "tom/laptop"); c.send("ann") }},
 		{"into a short outage", "[bob mum tom] ok", func(c *chat) { c.cutOff("bob"); c.send("ann"); c.run(14 * time.Second); c.enter("bob") }},
 		{"into the longest short one, and the time to connect again", "[bob mum tom] ok", func(c *chat) {

@@ -40,6 +40,7 @@ func (l *Lesson) Apply(record room.Room, route protocol.Route) {
 	}
 	l.forgetSince(old)
 	l.forgetDepartures()
+	l.releaseLeavers()
 	if route.Owner.ID != "" && rerouted {
 		l.broadcastRoute()
 	}

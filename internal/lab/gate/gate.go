@@ -189,8 +189,9 @@ func (g *Gate) listenMedia(node, address string) (string, error) {
 
 // signal carries one WebSocket until either end closes it.
 func (g *Gate) signal(w http.ResponseWriter, r *http.Request, node string) {
-	if target, err := url.Parse(node); err == nil && (strings.HasPrefix(r.URL.Path, "/v1/") && r.URL.Path != protocol.Path || r.URL.Path == "/speedtest") {
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r) // a tutor's calls
+	isDial := r.Method == http.MethodGet && r.URL.Path == protocol.Path
+	if target, err := url.Parse(node); err == nil && (strings.HasPrefix(r.URL.Path, "/v1/") && !isDial || r.URL.Path == "/speedtest") {
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r) // tickets, leaves and a tutor's calls
 		return
 	}
 	join, refusal := protocol.ParseJoin(r)

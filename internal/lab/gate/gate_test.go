@@ -16,6 +16,29 @@ import (
 	"github.com/brightbay/brightrelay/internal/lab/scenario"
 )
 
+func TestAPostedLeaveCrossesTheLink(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	defer node.Close()
+	g, err := New(Member{t.TempDir(), "room", "member"}, scenario.Link{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	urls, err := g.URLs([]string{node.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, urls[0]+protocol.Path+"?client=a-client", nil)
+	response, err := new(http.Transport).RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		t.Errorf("the answer is %s", response.Status)
+	}
+}
+
 func TestSignallingAndMediaCrossTheLink(t *testing.T) {
 	const delay = 50 * time.Millisecond
 	check := func(err error) {

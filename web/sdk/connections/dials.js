@@ -19,6 +19,8 @@ export class Dials {
   #dialler = new Dialler();
   #made = 0;
   #welcomed = false;
+  /** @type {Set<string>} the URLs dialled, until the first welcome */
+  #firstDials = new Set();
   #inLineMs = 0;
   #queuedAt = -Infinity;
 
@@ -53,6 +55,7 @@ export class Dials {
     const query = queryOf({ client: this.#client, age, keeps, socket: id, connection, prepared, unreached, seen, first });
     const socket = new Socket(url, { token: this.token, query }, hooks);
     this.#dialler.dial(socket);
+    if (!this.#welcomed) this.#firstDials.add(url);
     return socket;
   }
 
@@ -80,6 +83,7 @@ export class Dials {
   /** For a welcome that the client has taken. */
   noteWelcome() {
     this.#welcomed = true;
+    this.#firstDials.clear();
   }
 
   /** @param {Relay[]} relays those that it may have to dial again */
@@ -100,7 +104,9 @@ export class Dials {
     const untold = open.length === 0 && owner ? [epoch ? isolated.url : owner.url] : [];
     // The owner may die before it has stored the word.
     if (!epoch && !open.some(({ relay }) => relay && relay !== owner?.id)) untold.push(...standbys.map(({ url }) => url));
-    for (const url of untold) {
+    // A dial with no answer may have arrived, and its close would pass for a crash.
+    if (!epoch) untold.push(...this.#firstDials);
+    for (const url of new Set(untold)) {
       // A browser whose user has turned beacons off has no such method.
       globalThis.navigator?.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.token);
     }
