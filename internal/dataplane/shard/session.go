@@ -121,6 +121,7 @@ func (s *Session) Stats() (stats media.PeerStats, ok bool) {
 	s.shard.call(func() {
 		if ok = s.peer != nil; ok {
 			stats = s.peer.Stats()
+			s.doubtWidth(stats.Down.Lost + stats.Up.Lost)
 		}
 	})
 	return stats, ok

@@ -11,6 +11,8 @@ const (
 	// provingSmallReplies with no large one show that size is the cause. A round has up to probesPerRound of
 	// both, so they span four rounds at least. At 15% loss each way, chance does that once in many millions.
 	provingSmallReplies, probesPerRound = 12, 5
+	// wideForSamples spares a lossy link a large probe with each sample.
+	wideForSamples = 3
 )
 
 // width is what probes have shown of the size that one address can be sent.
@@ -18,10 +20,22 @@ type width struct {
 	addr         netip.AddrPort
 	smallReplies int
 	wide         bool
+	lost         int // packets in both directions, before these probes
+	samples      int // since it proved wide
+}
+
+// doubtWidth has a wide path probed again once it has lost a packet, as one that narrows must.
+func (s *Session) doubtWidth(lost int) {
+	if w := &s.width; w.wide {
+		if w.samples++; w.samples >= wideForSamples && lost != w.lost {
+			*w = width{addr: w.addr, lost: lost}
+			s.provenWide.Store(false)
+		}
+	}
 }
 
 // Narrow reports whether the session's path has proved too narrow for video. Each call probes it,
-// until that is known, so call it every few seconds. Loss is no sign: video that cannot pass is soon not sent.
+// until that is known, so call it and Stats every few seconds. Loss is no proof: video that cannot pass is soon not sent.
 func (s *Session) Narrow() (narrow bool) {
 	if s.provenWide.Load() {
 		return false
