@@ -21,4 +21,4 @@ The Go client now dates a message by a reading of the clock that follows the cal
 - A time in each post needs the offset between two clocks. That drifts, and jumps when a device sleeps, and a message that looks too old is lost with no error. It also leaves released clients as they are.
 - Asking every sender at each coming hides the round trip, but sends values to classes that never write.
 
-**What is left:** The dates are as exact as the link's shortest trip. If a sender's connection ends between the message and its answer, the message counts from its arrival.
+**What is left:** The dates are as exact as the link's shortest trip. If a sender is gone for good before it answers, its message counts from its arrival.

@@ -38,6 +38,18 @@ func TestAMessageThatWaitedInItsLinkReachesNoLatecomer(t *testing.T) {
 	}
 }
 
+func TestAMessageWaitsForItsDateThroughANewConnection(t *testing.T) {
+	s, _, late := stall(t, time.Second)
+	sender := s.pages[0]
+	sender.stalled = true
+	s.run(step)
+	sender.up, sender.down, sender.stalled = &pipe{}, &pipe{}, false
+	s.update()
+	if s.run(time.Second); !slices.Equal(s.pages[3].got, []*letter{late}) {
+		t.Errorf("the newcomer has %d messages", len(s.pages[3].got))
+	}
+}
+
 func TestOnlyTheFirstMessageToANewcomerWaitsForItsDate(t *testing.T) {
 	s, _, _ := stall(t, time.Second)
 	s.run(time.Second)

@@ -110,6 +110,9 @@ func (b *mailbox) follow(party Party, now time.Time) {
 			q.items = append(unconfirmed, q.items...)
 		}
 		b.flight, b.flightCost, b.unanswered, b.nudgeDue = nil, 0, 0, false
+		b.asks, b.asked = 0, time.Time{} // the next link begins with ages
+	}
+	if party.Gone || len(b.posts) == 0 && !b.tellsAges {
 		b.asks, b.asked, b.undated = 0, time.Time{}, nil
 	}
 	b.Party = party
