@@ -64,11 +64,19 @@ func TestATicketAndTheControlChannelAreEnoughToJoin(t *testing.T) {
 	}
 }
 
+// isPostedLeave finds the request with which a join is given up.
+func isPostedLeave(r *http.Request) bool {
+	return r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, protocol.Path)
+}
+
 func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
 	t.Parallel()
 	var told atomic.Bool
 	var later atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isPostedLeave(r) {
+			return
+		}
 		if told.Load() {
 			later.Add(1)
 		}
@@ -95,6 +103,9 @@ func TestANewcomerWhoIsToldThatTheClusterIsBusyAsksForNoTicket(t *testing.T) {
 	t.Parallel()
 	var dials, tickets atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isPostedLeave(r) {
+			return
+		}
 		if strings.HasPrefix(r.URL.Path, "/slow") {
 			if r.Method == http.MethodPost {
 				tickets.Add(1)

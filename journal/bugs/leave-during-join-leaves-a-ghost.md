@@ -16,3 +16,4 @@
 
 **What failed:** The post alone changed nothing in the real case, and nor did the node's part. Both were blamed on a race, until a log showed that no post had reached a node at all.
 Waiting for no unconfirmed device was ruled out by reading. Confirmation is stored lazily, so after a failover a member who is there can look unconfirmed.
+Sparing the post where a socket was open, and so had carried a `leave`, brought one ghost back in ten tries. That loss was not traced.
