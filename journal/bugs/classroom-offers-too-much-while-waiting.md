@@ -8,7 +8,7 @@
 
 **Cause:** the buttons went by permissions and the role alone.
 
-**Fix:** Share is disabled while its user waits, and ends a share that was begun during the join. End lesson is hidden. A dead link opens no device. On a phone the waiting list scrolls within a fifth of the page, and labels are 12 px.
+**Fix:** Share is disabled while its user waits, and ends a share that was begun during the join. End lesson is hidden. A dead link opens no device. On a phone the waiting list scrolls within a fifth of the page, and labels are 12 px from a width of 375 px.
 
 **Cost:** none. The SDK still lets a page share while it waits.
 

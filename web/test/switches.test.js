@@ -11,7 +11,7 @@ import { until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
 /**
- * Runs in a page, and joins. `colours` gets the middle of each picture that is shown.
+ * Runs in a page, and joins. `colours` gets what each picture that is shown is of. A canvas is twice as wide as high, as no camera's picture is.
  * @param {{urls: string[], token: string}} ticket
  */
 async function join({ urls, token }) {
@@ -19,10 +19,10 @@ async function join({ urls, token }) {
   const [colours, eye] = [new Set(), document.createElement("canvas").getContext("2d")];
   lesson.on("joined", (/** @type {{video: HTMLVideoElement}} */ { video }) => {
     document.body.prepend(video);
-    video.requestVideoFrameCallback(function look() {
+    video.requestVideoFrameCallback(function look(_, { width, height }) {
       eye?.drawImage(video, 0, 0, 1, 1);
-      const [red, , blue] = eye?.getImageData(0, 0, 1, 1).data ?? [];
-      colours.add(red > 128 ? "red" : blue > 128 ? "blue" : "black");
+      const [red, green, blue] = eye?.getImageData(0, 0, 1, 1).data ?? [];
+      colours.add(Math.max(red, green, blue) < 40 ? "black" : width / height > 1.9 ? "canvas" : "camera");
       video.requestVideoFrameCallback(look);
     });
   });
@@ -56,13 +56,13 @@ test("switches", async (t) => {
       return tab;
     }));
     const colours = async () => /** @type {string[]} */ (await viewer.page.evaluate("[...colours]"));
-    await sender.page.evaluate('window.bare = canvas("red"), bare.draw(), document.body.append(lesson.me.video), lesson.setCamera(bare)');
+    await sender.page.evaluate("document.body.append(lesson.me.video), lesson.setCamera(true)");
     await until("bare pictures", () => sender.page.evaluate("lesson.me.video.currentTime > 1"));
     await sender.page.evaluate('lesson.setEffect("camera", () => (window.late = canvas("blue")))');
     await change(id, { waiting: false });
     await until("a picture", colours, (seen) => seen.length > 0);
     await sender.page.evaluate("late.draw()");
-    assert.ok(!(await until("the effect's picture", colours, (seen) => seen.includes("blue"))).includes("red"));
+    assert.ok(!(await until("the effect's picture", colours, (seen) => seen.includes("canvas"))).includes("camera"));
     await closeWithoutErrors([viewer, sender]);
   });
 
