@@ -29,9 +29,9 @@ Such a part's stamp is the number of a narrower job of its own room. An earlier 
 The clause is in the filter, so readers hide such a child as soon as their node is upgraded. A relay purges its own disk at its start, and each hour.
 The test's archive was written by 0.7's own code. A child who returned after her erasure keeps that later lesson.
 
-Version 0.7's notes of an erasure with no keys name only sessions. The repair takes the note's own time for the erasure's, if that is within four hours of the session. A later one may be a move's copy, and would void what was rightly recorded afterwards.
+Version 0.7's notes of an erasure with no keys name only sessions. The repair takes the note's own time for the erasure's, if that is within four hours of the session and the archive's first marker is older than the session. Any other may be a move's copy, and would void what was rightly recorded afterwards. The four hours alone [were not enough](bugs/again-after-a-move.md).
 
 ## What it cannot do
 
 - A part that began after a job was made, and before its relay had heard of it, is not doubted.
-- An erasure with no keys that runs during a move is no job, so nothing waits for the move. Run `--again` after both.
+- An erasure with no keys is no job, so nothing waits for a move. [The move applies it](bugs/keyless-erasures-and-moves.md) if it came before the switch. After that, `FROM` is a former archive.

@@ -60,6 +60,9 @@ func (m *moveArchive) Run(c *archiveCommand) error {
 	progress.Do(func() {})
 	move := archive.Move{
 		Names: all.Names, Only: room.HolderKind(m.Only), Filters: []archive.FilterOf{recording.Filter, report.Filter},
+		Sweeps: map[room.HolderKind]func(context.Context, archive.Archive, string) error{
+			room.RecordingsArchive: recording.SweepRoom, room.ReportsArchive: report.SweepRoom,
+		},
 		Rename: func(replaces string, next room.ArchiveName) error {
 			_, err := ask(&c.Admin, func(ctx context.Context, api *apiclient.Client) (any, error) {
 				return nil, api.MoveArchive(ctx, replaces, next)

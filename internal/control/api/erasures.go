@@ -105,7 +105,7 @@ func (s *server) checkNoOlderSession(ctx context.Context, id string) error {
 }
 
 // timeOf runs from the end of the lesson before to that of a lesson's report. So it has those who came early, and those who were refused.
-// Where the room's visits are gone or damaged nothing parts its lessons' times, and an erasure must not leave any.
+// Where the room's visits are gone or damaged only its reports part its lessons' times, and in doubt an erasure must not leave any.
 func (s *server) timeOf(ctx context.Context, id room.LessonID) (from, until room.Millis, err error) {
 	from, until = room.MillisOf(id.Started.Time().Add(-quality.MaxPeriod)), room.MillisOf(s.Clock.Now())
 	record, err := s.Store.Get(ctx, id.Room)
@@ -128,6 +128,8 @@ func (s *server) timeOf(ctx context.Context, id room.LessonID) (from, until room
 	}
 	if i > 0 {
 		from = max(from, min(lessons[i-1].Until, id.Started))
+	} else if i < 0 {
+		from, until = s.narrowed(ctx, id, max(0, from), until)
 	}
 	return max(0, from), until, nil
 }

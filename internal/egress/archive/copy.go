@@ -75,7 +75,9 @@ type copier struct {
 	filterOf FilterOf
 	// withJobs is false for a former archive. Its jobs may be another cluster's, whose numbers would void this one's recordings.
 	withJobs bool
-	workers  *errgroup.Group
+	// withClearings is false for a backup too. An erasure with no keys is of one archive, and the cluster's keeps its own files.
+	withClearings bool
+	workers       *errgroup.Group
 
 	mu       sync.Mutex
 	copied   Copied
@@ -120,13 +122,27 @@ func (c *copier) do(stop context.CancelFunc, task func() error) {
 // isLocal is true of what belongs to one place: its markers, its cursors, and files that are half written. No escaped name begins with a dot.
 func isLocal(name string) bool { return name == bucketMarkers || path.Base(name)[0] == '.' }
 
+func (c *copier) staysBehind(f File) bool {
+	return isLocal(f.Name) || !c.withJobs && isNote(f.Name, jobNote) || !c.withClearings && isNote(f.Name, sessionNote)
+}
+
+// filter obeys the target's notes, and the source's if those stay behind.
+func (c *copier) filter(ctx context.Context, folder string) (Filter, error) {
+	target, err := c.filterOf(ctx, c.to, folder)
+	if err != nil || c.withClearings {
+		return target, err
+	}
+	source, err := c.filterOf(ctx, c.from, folder)
+	return target.then(source), err
+}
+
 func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	files, folders, unlisted := c.from.level(ctx, folder)
 	sizes := map[string]int64{}
-	if files = slices.DeleteFunc(files, func(f File) bool { return isLocal(f.Name) || !c.withJobs && isJobNote(f.Name) }); len(files) > 0 {
+	if files = slices.DeleteFunc(files, c.staysBehind); len(files) > 0 {
 		there, _, err := c.to.level(ctx, folder)
 		if err != nil {
 			return err
@@ -135,7 +151,7 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 			sizes[file.Name] = file.Size
 		}
 	}
-	filter := sync.OnceValues(func() (Filter, error) { return c.filterOf(ctx, c.to, folder) })
+	filter := sync.OnceValues(func() (Filter, error) { return c.filter(ctx, folder) })
 	for _, file := range files {
 		if size, has := sizes[file.Name]; has && size == file.Size {
 			c.count(0, 0)
@@ -149,7 +165,7 @@ func (c *copier) copyFolder(ctx context.Context, stop context.CancelFunc, folder
 	return unlisted
 }
 
-// copyFile writes what the target's erasures leave of a file. There has the sizes of those that its folder had.
+// copyFile writes what erasures leave of a file. There has the sizes of those that its folder had.
 func (c *copier) copyFile(ctx context.Context, original string, filterOf func() (Filter, error), there map[string]int64) error {
 	filter, err := filterOf()
 	if err := cmp.Or(ctx.Err(), err); err != nil {

@@ -27,11 +27,12 @@ const (
 // Of is the folder of one room's notes.
 func (n NoteFolder) Of(id string) string { return string(n) + Escape(id) + "/" }
 
-const sessionNote, periodMark = "session-", "~"
+const jobNote, sessionNote, periodMark = "job-", "session-", "~"
 
-func isJobNote(name string) bool {
+// isNote reports whether a file is a note whose own name begins so.
+func isNote(name, kind string) bool {
 	folder := NoteFolder(path.Dir(path.Dir(name)) + "/")
-	return (folder == RecordingNotes || folder == ReportNotes) && strings.HasPrefix(path.Base(name), "job-")
+	return (folder == RecordingNotes || folder == ReportNotes) && strings.HasPrefix(path.Base(name), kind)
 }
 
 // Notes are one room's.
@@ -56,7 +57,7 @@ func (n NoteFolder) Read(ctx context.Context, a Archive, id string) (notes Notes
 		_, _ = fmt.Sscanf(period, "%d-%d", &j.From, &j.Until) // or else it has none
 		if session, is := strings.CutPrefix(name, sessionNote); is {
 			notes.Sessions, notes.Made = append(notes.Sessions, session), append(notes.Made, file.Made)
-		} else if fields, _ := fmt.Sscanf(name, "job-%d-%d%s", &j.Number, &j.Lesson, &j.Member); fields >= 2 {
+		} else if fields, _ := fmt.Sscanf(name, jobNote+"%d-%d%s", &j.Number, &j.Lesson, &j.Member); fields >= 2 {
 			notes.Jobs = append(notes.Jobs, j)
 		}
 	}
@@ -76,15 +77,43 @@ func (n NoteFolder) Rooms(ctx context.Context, a Archive) (map[string]bool, erro
 	return rooms, err
 }
 
+// cleared returns the rooms of which this archive alone has been erased.
+func (n NoteFolder) cleared(ctx context.Context, a Archive) (map[string]bool, error) {
+	files, err := a.Files(ctx, string(n))
+	rooms := map[string]bool{}
+	for _, file := range files {
+		if isNote(file.Name, sessionNote) {
+			rooms[Unescape(path.Base(path.Dir(file.Name)))] = true
+		}
+	}
+	return rooms, err
+}
+
 // Filter returns what erasures leave of a file: no name, the file itself, or less under another name. It calls read only if anything may be left.
 type Filter func(name string, read func() ([]byte, error)) (left string, data []byte, err error)
+
+// then passes what is left through another. Either may be nil.
+func (f Filter) then(next Filter) Filter {
+	if f == nil {
+		return next
+	} else if next == nil {
+		return f
+	}
+	return func(name string, read func() ([]byte, error)) (string, []byte, error) {
+		left, data, err := f(name, read)
+		if left == "" || err != nil {
+			return "", nil, err
+		}
+		return next(left, func() ([]byte, error) { return data, nil })
+	}
+}
 
 // FilterOf reads an archive's notes for one folder. It returns nil for one that is not of its kind.
 type FilterOf func(ctx context.Context, a Archive, folder string) (Filter, error)
 
 // Apply leaves the note of a job, and then erases.
 func (n NoteFolder) Apply(ctx context.Context, a Archive, j room.Job, erase func() error) error {
-	note := fmt.Sprintf("%sjob-%d-%d%s", n.Of(j.Room), j.Number, j.Lesson, j.Aliased().Member)
+	note := fmt.Sprintf("%s%d-%d%s", n.Of(j.Room)+jobNote, j.Number, j.Lesson, j.Aliased().Member)
 	if j.Until != 0 {
 		note += fmt.Sprintf("%s%d-%d", periodMark, j.From, j.Until)
 	}

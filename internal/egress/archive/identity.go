@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -87,6 +88,22 @@ func mark(ctx context.Context, a Archive, more ...string) ([]string, error) {
 		}
 	}
 	return ids, err
+}
+
+// FirstMarked is when an archive got the first of its markers, or zero. What happened before that was copied there, with the times of the copy.
+func FirstMarked(ctx context.Context, a Archive) (first time.Time, err error) {
+	for _, name := range []string{marker, bucketMarkers} {
+		files, failed := a.Files(ctx, name)
+		if !errors.Is(failed, fs.ErrPermission) {
+			err = cmp.Or(err, failed)
+		}
+		for _, file := range files {
+			if first.IsZero() || file.Made.Before(first) {
+				first = file.Made
+			}
+		}
+	}
+	return first, err
 }
 
 // RequireMarker has a directory count as down while it lacks its marker. It is for one that is known to have been used.

@@ -18,7 +18,7 @@ const noticeWithin = 3 * time.Second
 // Unannounced holds a mark for each take whose event has yet to be stored.
 const Unannounced = "unannounced/"
 
-// Move changes which archive is the cluster's. It removes and replaces nothing, and may be repeated after any failure.
+// Move changes which archive is the cluster's. It removes and replaces nothing but what was erased, and may be repeated after any failure.
 type Move struct {
 	// Names are the cluster's, as they are.
 	Names []room.ArchiveName
@@ -35,6 +35,8 @@ type Move struct {
 	Progress func(Copied)
 	// Filters has one for each kind of file.
 	Filters []FilterOf
+	// Sweeps apply an archive's notes of one room to its files of a kind.
+	Sweeps map[room.HolderKind]func(ctx context.Context, a Archive, id string) error
 }
 
 func (m Move) names() []room.ArchiveName {
@@ -145,6 +147,9 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (_ Copi
 	}
 	switches := slices.ContainsFunc(names, from.has)
 	c := &copier{from: from.lister, to: to.lister, progress: m.Progress, filterOf: m.filterOf, withJobs: switches}
+	c.withClearings = slices.ContainsFunc(names, func(n room.ArchiveName) bool { // a copy has the ID too, so only the place tells which is in use
+		return from.has(n) && (!to.has(n) || n.Location == PlaceOf(source.Location))
+	})
 	for _, name := range names {
 		id, unlisted := m.enlist(ctx, name, from, target)
 		if unlisted != nil {
@@ -156,7 +161,11 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (_ Copi
 		if err := m.hold(ctx, from, target, names); err != nil {
 			return c.copied, err
 		}
-		if err := c.pass(ctx, m.contents()...); err != nil {
+		folders := m.contents()
+		for _, name := range names { // again, since a repeat after the switch would leave them behind
+			folders = append(folders, string(notesOf(name.Kind)))
+		}
+		if err := c.pass(ctx, folders...); err != nil {
 			return c.copied, fmt.Errorf("the cluster still has its archive, and erasures wait for the copy until it is moved to or forgotten: %w", err)
 		}
 		if err := m.switchTo(ctx, from, target, names); err != nil {
@@ -178,6 +187,9 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (_ Copi
 		return c.copied, fmt.Errorf("%s has no files: mount it", fromLocation)
 	}
 	for _, name := range names {
+		err = errors.Join(err, m.sweep(ctx, to.lister, name.Kind))
+	}
+	for _, name := range names {
 		if err == nil && len(from.ids) > 0 {
 			name.Copied, name.Moving = withPlace(name.Copied, source), false
 		}
@@ -193,6 +205,16 @@ func (m Move) filterOf(ctx context.Context, a Archive, folder string) (Filter, e
 		}
 	}
 	return nil, nil
+}
+
+// sweep applies the erasures with no keys to what was copied before their notes. They are no jobs, so nobody else would.
+func (m Move) sweep(ctx context.Context, a Archive, kind room.HolderKind) error {
+	rooms, err := notesOf(kind).cleared(ctx, a)
+	var sweeps Removals
+	for id := range rooms {
+		sweeps.Go(func() error { return m.Sweeps[kind](ctx, a, id) })
+	}
+	return cmp.Or(err, UnlessLocked(sweeps.Wait()))
 }
 
 func notesOf(kind room.HolderKind) NoteFolder {

@@ -45,23 +45,28 @@ func Clear(ctx context.Context, a archive.Archive, id string) (files int, err er
 }
 
 func clearLessons(ctx context.Context, a archive.Archive, id string, last, until int64) error {
-	return archive.RecordingNotes.ApplySession(ctx, a, id, fmt.Sprintf(clearedNote, last, until), func() error { return sweepRoom(ctx, a, id) })
+	return archive.RecordingNotes.ApplySession(ctx, a, id, fmt.Sprintf(clearedNote, last, until), func() error { return SweepRoom(ctx, a, id) })
 }
 
 // Sweep applies every erasure that an archive has a note of again.
 func Sweep(ctx context.Context, a archive.Archive) error {
 	noted, err := archive.RecordingNotes.Rooms(ctx, a)
 	rooms, unlisted := a.Folders(archive.WithHidden(ctx), archive.Rooms)
+	marked, unread := archive.FirstMarked(ctx, a)
+	if unread != nil {
+		return unread
+	}
 	var sweeps archive.Removals
 	for _, folder := range rooms {
 		if id := archive.RoomOf(folder); noted[id] {
-			sweeps.Go(func() error { return archive.Worse(widenClearings(ctx, a, id), sweepRoom(ctx, a, id)) })
+			sweeps.Go(func() error { return archive.Worse(widenClearings(ctx, a, id, marked), SweepRoom(ctx, a, id)) })
 		}
 	}
 	return cmp.Or(err, unlisted, sweeps.Wait())
 }
 
-func sweepRoom(ctx context.Context, a archive.Archive, id string) error {
+// SweepRoom applies those of one room.
+func SweepRoom(ctx context.Context, a archive.Archive, id string) error {
 	notes, err := archive.RecordingNotes.Read(ctx, a, id)
 	if err != nil {
 		return err
@@ -83,12 +88,14 @@ func removeClosings(ctx context.Context, a archive.Archive, id string) error {
 }
 
 // widenClearings notes the lessons of which version 0.7 noted only some sessions. Such a note's time is its erasure's,
-// unless the archive has been moved since, so one that came long after its session is passed over.
-func widenClearings(ctx context.Context, a archive.Archive, id string) error {
+// unless it is a copy. So one is passed over if its session is older than the archive, or long before it.
+func widenClearings(ctx context.Context, a archive.Archive, id string, marked time.Time) error {
 	notes, err := archive.RecordingNotes.Read(ctx, a, id)
 	for i, name := range notes.Sessions {
 		f, isSession := folderOf(recordingsFolder(id) + name + "/")
-		if until := notes.Made[i].UnixMilli() - skewMS; isSession && f.take != 0 && f.clearedUntil(notes) <= f.began && until-f.began < longestLessonMS {
+		until := notes.Made[i].UnixMilli() - skewMS
+		mayBeCopied := f.began < marked.UnixMilli() || until-f.began >= longestLessonMS
+		if isSession && f.take != 0 && f.clearedUntil(notes) <= f.began && !mayBeCopied {
 			err = archive.Worse(err, clearLessons(ctx, a, id, cmp.Or(f.lesson, f.take), until))
 		}
 	}

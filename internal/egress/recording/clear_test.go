@@ -84,3 +84,27 @@ func TestASweepRemovesWhatTheNotesCoverAndNothingElse(t *testing.T) {
 		t.Errorf("the rosters and tracks have %q, beside %v", left, must(a.Files(ctx, videosFolder(roomID))))
 	}
 }
+
+func TestASweepTakesNoCopiedNotesTimeForItsErasures(t *testing.T) {
+	ctx, dir := t.Context(), t.TempDir()
+	a := must(archive.Open(dir))
+	speak(t, a, "cleared", 0, 0, 0, 1000)
+	cleared := path.Base(must(listFolders(ctx, a, roomID))[0].name)
+	speak(t, a, "afterwards", 0, 0, 30_000, 31_000)
+	check(t, archive.RecordingNotes.ApplySession(ctx, a, roomID, cleared, func() error { return nil }))
+	check(t, a.Create(ctx, ".brightrelay-archive", nil))
+	for _, copied := range []string{".brightrelay-archive", archive.RecordingNotes.Of(roomID) + "session-" + cleared} {
+		check(t, os.Chtimes(filepath.Join(dir, copied), at(3600_000), at(3600_000)))
+	}
+	check(t, Sweep(ctx, a))
+	if left := speakersIn(dir); !slices.Equal(left, []string{"afterwards"}) {
+		t.Errorf("it has the sound of %q", left)
+	}
+}
+
+func speakersIn(dir string) (members []string) {
+	for _, name := range must(filepath.Glob(dir + "/rooms/*/recordings/*/*/microphone")) {
+		members = append(members, filepath.Base(filepath.Dir(name)))
+	}
+	return members
+}

@@ -1,9 +1,11 @@
 package recording
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -61,6 +63,57 @@ func TestATakeThatRunsThroughAMoveIsWholeInTheNewArchiveWhenItIsAnnounced(t *tes
 	}
 }
 
+// moveOf is for a cluster whose recordings are in a directory.
+func moveOf(t *testing.T, dir string) archive.Move {
+	check(t, os.WriteFile(filepath.Join(dir, ".brightrelay-archive-1"), nil, 0o600))
+	names := []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1", Location: dir}}
+	return archive.Move{
+		Names: names, Filters: []archive.FilterOf{Filter}, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {},
+		Sweeps: map[room.HolderKind]func(context.Context, archive.Archive, string) error{room.RecordingsArchive: SweepRoom},
+		Hold:   func(room.Holder) error { return nil },
+		Forget: func(string) error { return nil },
+		Rename: func(_ string, next room.ArchiveName) error { names[0] = next; return nil },
+	}
+}
+
+func TestClearingABackupTakesNothingFromThePresentArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(at(3600_000)))
+		ctx, dir, backupDir := t.Context(), t.TempDir(), t.TempDir()
+		present, backup, move := must(archive.Open(dir)), must(archive.Open(backupDir)), moveOf(t, dir)
+		speak(t, present, "ben", 0, 0, 0, 1000)
+		check(t, os.CopyFS(backupDir, os.DirFS(dir)))
+		check(t, backup.Create(ctx, ".brightrelay-archive", nil))
+		must(Clear(ctx, backup, roomID))
+		speak(t, backup, "void", 0, 0, 2000, 3000)
+		must(move.Copy(ctx, backupDir, dir))
+		check(t, Sweep(ctx, present))
+		if left := speakersIn(dir); !slices.Equal(left, []string{"ben"}) {
+			t.Errorf("it has the sound of %q", left)
+		}
+	})
+}
+
+func TestClearingTheArchiveWhileItMovesTakesWhatHasBeenCopied(t *testing.T) {
+	for _, seeded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(at(3600_000)))
+			ctx, from, to := t.Context(), t.TempDir(), t.TempDir()
+			former, move := must(archive.Open(from)), moveOf(t, from)
+			speak(t, former, "ann", 0, 0, 0, 1000)
+			if seeded {
+				check(t, os.CopyFS(to, os.DirFS(from)))
+			}
+			check(t, former.Create(ctx, ".brightrelay-archive", nil))
+			move.Switched = func(room.HolderKind) { must(Clear(ctx, former, roomID)) }
+			must(move.Copy(ctx, from, to))
+			if left := speakersIn(to); left != nil {
+				t.Errorf("seeded by hand: %t. It has the sound of %q", seeded, left)
+			}
+		})
+	}
+}
+
 func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, from, to := t.Context(), t.TempDir(), t.TempDir()
@@ -72,11 +125,7 @@ func TestARepeatedMoveBringsBackNoSoundThatWasErased(t *testing.T) {
 			check(t, former.Create(ctx, videosOf(room.LessonID{Room: roomID, Started: room.MillisOf(at(started))})+"0-a/piece", nil))
 		}
 		check(t, former.Create(ctx, videosOf(room.LessonID{Room: "other", Started: 1})+"0-a/piece", nil))
-		check(t, os.WriteFile(filepath.Join(from, ".brightrelay-archive-1"), nil, 0o600))
-		move := archive.Move{Names: []room.ArchiveName{{Kind: room.RecordingsArchive, ID: "1"}}, Filters: []archive.FilterOf{Filter}, Switched: func(room.HolderKind) {}, Progress: func(archive.Copied) {}}
-		move.Hold = func(room.Holder) error { return nil }
-		move.Forget = func(string) error { return nil }
-		move.Rename = func(_ string, next room.ArchiveName) error { move.Names[0] = next; return nil }
+		move := moveOf(t, from)
 		must(move.Copy(ctx, from, to))
 		check(t, Apply(ctx, present, room.Job{Number: 1, Room: roomID, Member: "ann"}))
 		check(t, Apply(ctx, present, room.Job{Number: 2, Room: roomID, Lesson: room.MillisOf(at(60_000))}))

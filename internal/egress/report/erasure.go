@@ -25,16 +25,22 @@ type Erased struct {
 	Jobs room.Jobs `json:"jobs,omitempty"`
 	// Until is the last dated erasure of an earlier release.
 	Until time.Time `json:"erased,omitzero"`
-	// Cleared says how far the archive alone was erased, for each lesson that relays may then have held: see Clear.
+	// Cleared says how far the archive alone was erased, for a lesson and all before it: see Clear.
 	Cleared map[room.Millis]time.Time `json:"cleared,omitempty"`
 }
 
 // until returns the time up to which a file's entries are erased, or zero.
 func (e Erased) until(file room.Stamp) time.Time {
+	last := e.Cleared[file.Lesson]
 	if isUnstamped(file) {
-		return e.Until
+		last = e.Until
 	}
-	return e.Cleared[file.Lesson]
+	for lesson, until := range e.Cleared {
+		if cmp.Or(file.Lesson, file.Began) <= lesson && until.After(last) {
+			last = until
+		}
+	}
+	return last
 }
 
 func (e *Erased) clear(lesson room.Millis, until time.Time) {
@@ -219,7 +225,7 @@ func Filter(ctx context.Context, a archive.Archive, folder string) (archive.Filt
 const clearedNote = "%d-%d"
 
 // Clear removes all that an archive now has of a room's reports, and counts the files.
-// It notes by name the lessons that may have more in a relay's memory, so no wrong clock can void a later one.
+// It notes by name the lessons that may have more in a relay's memory, so no wrong clock can void a later one. Each note binds the earlier lessons too.
 func Clear(ctx context.Context, a archive.Archive, id string) (files int, err error) {
 	remove := func() error {
 		folders, err := days(archive.WithHidden(ctx), a)
@@ -230,20 +236,22 @@ func Clear(ctx context.Context, a archive.Archive, id string) (files int, err er
 		return err
 	}
 	names, _, err := list(ctx, a, id, time.Time{})
-	now, latest, unfinished := room.MillisOf(time.Now()), room.Millis(0), map[room.Millis]bool{}
+	now, latest, unfinished := room.MillisOf(time.Now()), room.Millis(0), map[room.Millis]room.Millis{}
 	for _, name := range names {
 		lesson := stampOf(name).Lesson
 		if latest = max(latest, lesson); isBegun(name) {
-			unfinished[lesson] = true
+			unfinished[lesson] = now
+		} else if covers, _, _ := parseName(name); lesson == 0 { // strays have no lesson to go by
+			unfinished[0] = max(unfinished[0], room.MillisOf(covers.Until))
 		}
 	}
 	if len(names) == 0 { // some may be hidden
 		err = errors.Join(err, remove())
 		return files, err
 	}
-	unfinished[latest] = true // its next part may have no note yet
-	for lesson := range unfinished {
-		err = errors.Join(err, archive.ReportNotes.ApplySession(ctx, a, id, fmt.Sprintf(clearedNote, lesson, now), remove))
+	unfinished[latest] = now // its next part may have no note yet
+	for lesson, until := range unfinished {
+		err = errors.Join(err, archive.ReportNotes.ApplySession(ctx, a, id, fmt.Sprintf(clearedNote, lesson, until), remove))
 	}
 	return files, err
 }

@@ -38,6 +38,11 @@ func (k *Keeper) repairDisk(ctx context.Context) error {
 	return err
 }
 
+// SweepRoom applies an archive's notes of one room again.
+func SweepRoom(ctx context.Context, a archive.Archive, id string) error {
+	return purge(ctx, a, id, Erased{})
+}
+
 // Sweep applies every erasure that an archive has a note of again.
 func Sweep(ctx context.Context, a archive.Archive) error {
 	noted, err := archive.ReportNotes.Rooms(ctx, a)

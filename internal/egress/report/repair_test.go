@@ -122,3 +122,33 @@ func TestNoWrongClockMakesAPartSeemOvertaken(t *testing.T) {
 		t.Error("a part of version 0.7 is lost, since the counter was ahead")
 	}
 }
+
+func TestNoReportOfARoomThatWasClearedComesBackFromABackup(t *testing.T) {
+	ctx, a, now := t.Context(), directory(t), time.Now().UTC().Truncate(time.Second)
+	stray := func(at time.Time) file {
+		p := must(decode(aClass(1, at, "refused").data))
+		p.Lesson = 0
+		return p.file()
+	}
+	passes := func(f file) bool {
+		filter := must(Filter(ctx, a, f.name[:strings.LastIndex(f.name, "/")+1]))
+		left, _, err := filter(f.name, func() ([]byte, error) { return f.data, nil })
+		return must(left, err) != ""
+	}
+	backup := []file{aClass(1, now.Add(-3*time.Hour), "ann"), stray(now.Add(-150 * time.Minute)), aClass(1, now.Add(-2*time.Hour), "ann"), stray(now.Add(-time.Hour))}
+	for _, f := range backup {
+		must(0, a.Create(ctx, f.name, f.data))
+	}
+	must(Clear(ctx, a, "maths"))
+	for _, f := range backup {
+		if passes(f) {
+			t.Errorf("%s comes back", f.name)
+		}
+	}
+	// The command's clock may be ahead, so these may be of after it.
+	for _, f := range []file{aClass(1, now.Add(-time.Minute), "ben"), stray(now.Add(-time.Minute))} {
+		if !passes(f) {
+			t.Errorf("%s is lost", f.name)
+		}
+	}
+}

@@ -23,9 +23,11 @@ func (e Erased) straying(file room.Stamp, covers quality.Period) room.Jobs {
 
 // dropStrays changes an unpacked part, and reports whether it had any.
 func (p *part) dropStrays(jobs room.Jobs) (had bool) {
+	held := p.heldUntil()
 	takes := func(member string, at time.Time) bool {
 		taken := slices.ContainsFunc(jobs, func(j room.Job) bool {
-			return j.Takes(member) && periodOf(j).Overlaps(quality.Period{From: at, Until: at})
+			inEarlier := j.From < p.Lesson && !at.After(held) // a deleted room's job does not know when that ended
+			return j.Takes(member) && periodOf(j).Overlaps(quality.Period{From: at, Until: at}) && !inEarlier
 		})
 		had = had || taken
 		return taken
@@ -40,6 +42,18 @@ func (p *part) dropStrays(jobs room.Jobs) (had bool) {
 		p.Members[i].Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return (all || e.Type == quality.Refused) && takes(m.ID, e.Time) })
 	}
 	return had
+}
+
+// heldUntil is the last time at which an unpacked part has anyone in its lesson.
+func (p *part) heldUntil() (last time.Time) {
+	for _, m := range p.Members {
+		for _, s := range m.Samples {
+			if !s.Waiting && s.Time.After(last) {
+				last = s.Time
+			}
+		}
+	}
+	return last
 }
 
 // neverGotIn reports whether a member came, and only waited. One who merely leaves in a part was in its lesson.

@@ -69,3 +69,22 @@ func TestALessonsErasureTakesWaitsAndRefusalsThatNameTheLessonBefore(t *testing.
 		}
 	})
 }
+
+// A deleted room's visits are gone, so its lesson's job reaches back over the lessons before.
+func TestALessonsErasureInADeletedRoomSparesWhatWasWithinAnEarlierLesson(t *testing.T) {
+	began := time.Now().UTC().Truncate(time.Second)
+	k, from := &Keeper{open: map[source]*part{}}, source{room: "maths", relay: "a", lesson: room.MillisOf(began)}
+	add := func(member string, e quality.Entry) {
+		e.Room, e.Erasure, e.Person = "maths", 1, quality.Person{ID: member}
+		k.add(from, e)
+	}
+	add("during", quality.Entry{Event: &quality.Event{Type: quality.Refused, Time: began.Add(time.Second)}})
+	add("tutor", quality.Entry{Sample: &quality.Sample{Time: began.Add(2 * time.Second), DurationMS: 2000}})
+	add("afterwards", quality.Entry{Event: &quality.Event{Type: quality.Refused, Time: began.Add(3 * time.Second)}})
+	a, first, next := directory(t), k.open[from].file(), began.Add(time.Hour)
+	must(0, a.Create(t.Context(), first.name, first.data))
+	j := room.Job{Number: 2, Room: "maths", Lesson: room.MillisOf(next), From: room.MillisOf(next.Add(-quality.MaxPeriod)), Until: room.MillisOf(next)}
+	if must(0, Apply(t.Context(), a, j)); membersIn(t, a) != "during tutor" {
+		t.Errorf("the first lesson has %q", membersIn(t, a))
+	}
+}
