@@ -204,6 +204,16 @@ func meetLimits(t *testing.T, s *school, room string) {
 	aide.ends("unavailable", `"final":false`)
 }
 
+// No stall excuses a wrong sum, as one does a misheard word.
+func TestTheExampleMultiplies(t *testing.T) {
+	archivetest.Need(t, "pocketsphinx_continuous") // which is installed with the example's library
+	ask := exec.CommandContext(t.Context(), "/usr/bin/python3", "-Bc", `import assistant; print(assistant.answer("what is nine times five"))`)
+	ask.Dir = "../../examples/assistant"
+	if answer, err := ask.CombinedOutput(); string(answer) != "The answer is 45.\n" {
+		t.Errorf("it says %q: %v", answer, err)
+	}
+}
+
 // It asks in a synthetic voice, and has the same recognizer read the answer. A stall puts a gap into either, which is misheard.
 func TestTheExampleAnswersAQuestion(t *testing.T) {
 	timed.Test(t)
