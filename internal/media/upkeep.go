@@ -16,7 +16,7 @@ func (d *downlink) upkeep(now time.Duration) {
 	d.followMotion(now)
 	d.watchSilence(now)
 	d.path.Upkeep(now)
-	d.estimator.Upkeep()
+	d.estimator.Upkeep(now)
 	d.repair.Upkeep(d.mediaBytes)
 	d.watchOpenings(now)
 	d.repair.KeepForMending(slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
@@ -118,5 +118,23 @@ func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 		d.dueAt = 0
 	case d.allocator.Short() && !d.path.Windowed && d.path.Overdue() <= 0 && d.estimator.ProbeForReturn(now):
 		d.dueAt = 0
+	case !d.path.Windowed && d.path.Overdue() <= 0:
+		if limit := d.unreachedLimit(now); limit > 0 && d.estimator.ProbePast(now, limit) {
+			d.dueAt = 0
+		}
 	}
+}
+
+// unreachedLimit is the rate for whose sake publishers are held back, if what they send cannot show that the link has grown. Else it is zero.
+func (d *downlink) unreachedLimit(now time.Duration) unit.Rate {
+	holdsPages := func(sub *subscription) bool {
+		return sub.stream.showsScreen() && sub.heeded() && sub.pageLimit(now) < screenLimit
+	}
+	switch {
+	case slices.ContainsFunc(d.subscriptions, holdsPages):
+		return d.estimator.Proven(now, 0)
+	case d.allocator.Slows() && d.estimator.Unreached(d.repair.Demand):
+		return d.estimator.Estimate()
+	}
+	return 0
 }

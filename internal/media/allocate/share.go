@@ -75,6 +75,11 @@ func (a *Allocator) ShareOut(usable, fill unit.Rate) {
 	a.short = limited || a.holdsBack()
 }
 
+// Slows reports whether any video's share is under the usual rate.
+func (a *Allocator) Slows() bool {
+	return a.short && slices.ContainsFunc(a.claims, func(c *Claim) bool { return c.slowable() && c.share < UsualVideo*resumeMargin })
+}
+
 // OnStarvedKeyframe takes a keyframe of the top rung that the budget could not repair. With no lower rung,
 // only a lower rate makes the next one smaller. A picture that has yet to appear has no time for steps.
 func (c *Claim) OnStarvedKeyframe(opening bool) {

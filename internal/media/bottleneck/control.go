@@ -17,6 +17,8 @@ const (
 	growth, ramp = 0.003, 40
 	// Under what the link is known to carry, a share grows as it otherwise does after ripest ramps. Each new trouble leaves this much of that knowledge.
 	ripest, stillKnown = 4, 0.8
+	// What a cut has taught lapses within a ramp, after lapsesAfter calm rounds. A share that nobody uses would never be tested otherwise.
+	lapsesAfter = 50
 	// bearsFor is for how many rounds a queue that cuts did not shorten is borne, before they are tried again.
 	bearsFor = 100
 	// leastShare carries sound, pictureShare also the least picture, and at ampleShare the link has room for all.
@@ -158,6 +160,9 @@ func (c *control) grow(l load) {
 		if c.rate < c.known/unit.Rate(l.members) { // A dip has passed, or lost reports made a cut too deep.
 			ripe = ripest
 		}
+	}
+	if near := cut * cut; l.total < c.carried.Times(near) || l.total.Times(near) > c.carried { // Near it, the members test the link themselves.
+		ripe = max(ripe, min(ripest*float64(c.sinceCut-lapsesAfter)/ramp, ripest))
 	}
 	if c.rate = c.rate.Times(1 + growth*(1+ripe*ripe)); c.rate > ampleShare {
 		c.rate = 0

@@ -19,6 +19,7 @@ type group struct {
 	sure    bool
 	doubt   int
 	steered bool // for a round at least
+	unused  int  // rounds in which nothing has arrived
 	control
 }
 
@@ -87,7 +88,10 @@ func (g *group) endRound(least int) {
 			least--
 		}
 	}
-	if least > 0 {
+	if g.unused++; l.total > 0 {
+		g.unused = 0
+	}
+	if least > 0 || g.unused > lapsesAfter {
 		g.control = newControl(0)
 	}
 	if least > 0 || l.total == 0 {

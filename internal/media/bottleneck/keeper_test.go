@@ -215,3 +215,16 @@ func BenchmarkKeeper(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/people, "ns/person")
 }
+
+func TestAShareLapsesWhileNobodyUsesIt(t *testing.T) {
+	const within = int(32 * time.Second / Round)
+	for name, calm := range map[string]Sample{"sound alone": {Sent: 10, Rate: leastShare / 2}, "nothing": {}} {
+		c := newCrowd(8)
+		if c.play(census*2, func(int) Sample { return c.sawtooth(10) }); c.held() == 0 {
+			t.Fatal("nobody has a share")
+		}
+		if c.play(within, func(int) Sample { return calm }); c.held() > 0 {
+			t.Errorf("with %s, %d still have a share", name, c.held())
+		}
+	}
+}

@@ -233,7 +233,7 @@ func (e *Estimator) steer(now, elapsed time.Duration, sender Sender) {
 		}
 		e.raise(e.floor(), byFloor)
 	// Media that was cut down to fit may be too thin to fill the pacer, and tests the link by growing.
-	case (sender.Tested || e.wanting) && e.clear() && e.estimate < demand*maxGain:
+	case (sender.Tested || e.wanting) && e.clear() && !e.Unreached(demand):
 		e.set(e.estimate+e.growth(now, demand).Times(elapsed.Seconds()), byGrowth)
 	}
 }

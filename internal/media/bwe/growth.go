@@ -48,6 +48,9 @@ func (e *Estimator) Proven(now time.Duration, load unit.Rate) unit.Rate {
 	return min(e.estimate, proven)
 }
 
+// Unreached reports an estimate that so little media cannot make grow.
+func (e *Estimator) Unreached(demand unit.Rate) bool { return e.estimate >= demand*maxGain }
+
 // LimitedLately reports whether the link has shown a limit that is still respected.
 func (e *Estimator) LimitedLately(now time.Duration) bool {
 	return e.limitedAt != 0 && now-e.limitedAt < limitMemory

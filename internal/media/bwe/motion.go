@@ -40,7 +40,7 @@ type motionMeter struct {
 	thin    time.Duration // for how long it has been full at under leastFloor
 	carried unit.Rate     // the most in a span since the last move, fading
 
-	movedAt, restlessAt time.Duration // times of sending, or zero
+	judgedAt, movedAt, restlessAt time.Duration // times of sending, or zero
 }
 
 // add takes a packet that has arrived a gap after the one that was sent just before it.
@@ -48,7 +48,6 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 	if m.bytes, m.span, m.busy = m.bytes+size, m.span+gap, m.busy+min(gap, waited); m.span < motionSpan {
 		return
 	}
-	within := func(span, of time.Duration) bool { return of != 0 && sent-of < span }
 	if m.stuck += motionSpan; waited < unbearableQueue {
 		m.stuck = 0
 	}
@@ -69,16 +68,26 @@ func (m *motionMeter) add(sent, gap, waited time.Duration, size int) {
 		m.slow, m.carried, m.longest = true, 0, 0
 	}
 	m.longest = max(m.longest, waited)
+	m.judgedAt = sent
+	m.lapse(sent)
+	m.carried = max(unit.RateOf(m.bytes, m.span), m.carried.Times(1-float64(m.span)/float64(limitMemory)))
+	m.bytes, m.span, m.busy = 0, 0, 0
+}
+
+// lapse takes the time on the sender's clock, whether packets come or not.
+func (m *motionMeter) lapse(now time.Duration) {
+	within := func(at time.Duration) bool { return at != 0 && now-at < limitMemory }
 	switch {
-	case within(limitMemory, m.restlessAt):
+	case within(m.restlessAt):
 		m.motion = Restless
-	case within(limitMemory, m.movedAt):
+	case within(m.movedAt):
 		m.motion = Moved
 	default:
 		m.motion = Steady
 	}
-	m.carried = max(unit.RateOf(m.bytes, m.span), m.carried.Times(1-float64(m.span)/float64(limitMemory)))
-	m.bytes, m.span, m.busy = 0, 0, 0
+	if !within(m.judgedAt) { // A camera that comes back would otherwise end a move of long ago.
+		m.slow, m.carried = false, 0
+	}
 }
 
 // ownsQueue is false on TCP, whose stalls look like moves, and in a group.

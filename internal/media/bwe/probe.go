@@ -32,12 +32,14 @@ type prober struct {
 	random   *rand.Rand
 	nextAt   time.Duration
 	returnAt time.Duration // the earliest for one that is forReturn
+	doubtAt  time.Duration // and for one that is pastLimit
 	probe
 }
 
 type probe struct {
 	target    unit.Rate
 	forReturn bool // to the rate before a fall
+	pastLimit bool // that the media does not reach
 	length    time.Duration
 	endsAt    time.Duration // zero if none is under way
 
@@ -74,14 +76,30 @@ func (e *Estimator) ProbePace() unit.Rate { return e.prober.target }
 
 // ProbeFor starts a probe that can raise the estimate to wanted, unless it is a bad time for one.
 func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool) {
-	p := &e.prober
 	if !e.mayProbe(now) {
 		return false
 	}
-	target := max(min(wanted/probePassed, e.estimate*maxProbeGain), minProbe)
-	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(e.estimate/max(target-e.estimate, 1))))
-	p.probe = probe{target: target, length: length, endsAt: now + length}
+	e.prober.start(now, e.estimate, wanted)
 	return true
+}
+
+// ProbePast starts a probe of a limit that holds publishers back, once nothing has met it for a growthRamp.
+// Media that reaches a limit has tested it by then. Slides, or a thin video beside a slowed one, never do.
+func (e *Estimator) ProbePast(now time.Duration, limit unit.Rate) (started bool) {
+	p := &e.prober
+	if min(now-e.limitedAt, e.overload.age) < growthRamp || now < p.doubtAt || !e.mayProbe(now) {
+		return false
+	}
+	p.start(now, limit, limit*fallBy)
+	p.pastLimit, p.doubtAt = true, now+growthRamp
+	return true
+}
+
+// start probes for wanted, on a link that is known to carry known.
+func (p *prober) start(now time.Duration, known, wanted unit.Rate) {
+	target := max(min(wanted/probePassed, known*maxProbeGain), minProbe)
+	length := time.Duration(min(float64(probeLength), float64(probeQueue)*float64(known/max(target-known, 1))))
+	p.probe = probe{target: target, length: length, endsAt: now + length}
 }
 
 func (e *Estimator) mayProbe(now time.Duration) bool {
@@ -109,6 +127,9 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 	}
 	if passed {
 		e.raise(min(p.target, arrived), byProbe)
+		if p.pastLimit {
+			e.limitedTo, p.doubtAt = max(e.limitedTo, min(p.target, arrived)), now+returnGap
+		}
 		return true
 	}
 	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))

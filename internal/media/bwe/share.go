@@ -53,8 +53,11 @@ func (e *Estimator) TakeSample() bottleneck.Sample { return e.sampler.take(&e.ar
 // TakeSample returns what the link has shown since the last call.
 func (u *Uplink) TakeSample() bottleneck.Sample { return u.sampler.take(&u.received) }
 
-// Upkeep measures what arrives.
-func (e *Estimator) Upkeep() { e.arrived.Roll() }
+// Upkeep measures what arrives, and lets a motion lapse.
+func (e *Estimator) Upkeep(now time.Duration) {
+	e.arrived.Roll()
+	e.delay.motion.lapse(now)
+}
 
 // SetShare takes the word of the link's group. One that lets go of a link has found it to be another's, or roomy again.
 // The estimate is then free, as far as the link's own rate is not known to be low.

@@ -22,7 +22,7 @@ type trainMeter struct {
 	train                 stretch
 	lastSent, lastArrival time.Duration
 	lastWaited            time.Duration
-	measuredAt            time.Duration
+	measuredAt, halvedAt  time.Duration
 	fallen                bool
 }
 
@@ -31,12 +31,29 @@ func (m *trainMeter) add(sent, arrived, waited time.Duration, size int) {
 	sending, arriving := sent-m.lastSent, arrived-m.lastArrival
 	if sending >= 0 && sending <= m.lastWaited && arriving >= 0 && arriving < longestOnWire {
 		if m.train.bytes > trainMemory || m.fallen && m.train.arriving > trainSpan && m.train.bytes > 2*leastTrain {
-			m.train.halve()
+			m.halve(arrived)
 		}
 		m.train.add(size, sending, arriving)
 		m.measuredAt = arrived
 	}
 	m.lastSent, m.lastArrival, m.lastWaited = sent, arrived, waited
+}
+
+func (m *trainMeter) halve(now time.Duration) {
+	m.train.halve()
+	m.halvedAt = now
+}
+
+// lapse takes the rate that arrives with no queue, or zero. On a link that is back few packets catch up, so new trains would not displace the old.
+func (m *trainMeter) lapse(now time.Duration, unqueued unit.Rate) {
+	switch rate := m.rate(now); {
+	case rate > 0 && unqueued > rate*liftedAt:
+		m.train = stretch{}
+	case !m.fallen:
+		m.halvedAt = now
+	case now-m.halvedAt > growthRamp/2:
+		m.halve(now)
+	}
 }
 
 // addReported is add for a downlink that moves. follows says that no packet was lost just before this one.

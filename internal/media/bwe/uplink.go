@@ -172,9 +172,15 @@ func (u *Uplink) OnPacket(now time.Duration, absSendTime uint32, size int) {
 // Upkeep judges the queue.
 func (u *Uplink) Upkeep(now, rtt time.Duration) {
 	u.beside.Roll()
+	u.delay.motion.lapse(now + u.lead)
 	if u.received.Roll(); u.received.Rate() == 0 || now-u.timedAt > queueHolds { // What was last seen of the link no longer holds.
 		u.delay.queue = 0
 	}
+	var unqueued unit.Rate
+	if u.clear() && !u.WasFullSince(now-aftermath) {
+		unqueued = u.received.Rate()
+	}
+	u.trains.lapse(now, unqueued)
 	u.link = u.policer.under(u.trains.rate(now))
 	u.tolerated = u.tolerance()
 	switch elapsed := u.observe(now); {
