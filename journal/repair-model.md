@@ -192,7 +192,7 @@ Random loss never lowers *E*. Only the first loss of a run counts as evidence, s
 Every 200 ms, a relay reports its troubled people's waits, losses and rates to the keeper of their network: a /24, or a /48 in IPv6. Eight relays are keepers. They store nothing, and the next goes on from a failed one's shares.
 
 - **A group** is people whose waits or losses over 3.2 s have a concordance of 2/3, as in RFC 8382. The more strangers there are, the longer they must agree. A newcomer is on trust for 1.6 s.
-- **Its share** replaces each member's *E*, or caps it on TCP and on a narrower link. It falls by 12% a second under a common wait of 20 ms or 3% more loss, and otherwise grows: by 28% a second while the link is known to carry more. Members' shares differ by up to 12%, and sound beyond one stream comes on top.
+- **Its share** replaces each member's *E*, or caps it on TCP and on a narrower link. It falls by 12% a second under a common wait of 20 ms or 3% more loss, and otherwise grows: by 28% a second while the link is known to carry more, or [has been calm for 18 s](lapsing-limits.md) and far from where it was full. Members' shares differ by up to 12%, and sound beyond one stream comes on top.
 - **Two cuts in vain** show a download or a radio, whose wait and loss the group then bears.
 
 ### A fall

@@ -1434,3 +1434,39 @@
   with: "false &&"
   package: internal/lab/edgecases
   test: TestALinkThatHasMovedLosesNoMoreSoundInAFall
+- name: unreached-limit-probed
+  file: upkeep.go
+  text: "limit > 0 && d.estimator.ProbePast"
+  with: "false && d.estimator.ProbePast"
+  package: internal/lab/edgecases
+  test: TestEveryVideoIsBackAfterADip/classmate
+- name: probe-lifts-page-limit
+  file: bwe/probe.go
+  text: "if p.pastLimit {"
+  with: "if false {"
+  package: internal/lab/edgecases
+  test: TestEveryVideoIsBackAfterADip/slides_go
+- name: share-lapses
+  file: bottleneck/control.go
+  text: "c.sinceCut-lapsesAfter"
+  with: "0"
+  package: internal/media/bottleneck
+  test: TestAShareLapsesWhileNobodyUsesIt
+- name: unused-share-lapses
+  file: bottleneck/group.go
+  text: " || g.unused > lapsesAfter"
+  with: ""
+  package: internal/media/bottleneck
+  test: TestAShareLapsesWhileNobodyUsesIt
+- name: trains-lapse
+  file: bwe/uplink.go
+  text: "u.trains.lapse(now, unqueued)"
+  with: "_ = unqueued"
+  package: internal/lab/edgecases
+  test: TestEveryVideoIsBackAfterADip/twice
+- name: motion-lapses
+  file: bwe/uplink.go
+  text: "u.delay.motion.lapse(now + u.lead)"
+  with: ""
+  package: internal/lab/edgecases
+  test: TestACoverEndsThoughTheLinkThatMovedSendsNothing
