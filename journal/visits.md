@@ -25,6 +25,7 @@
 - That an admitted visit with no packet should never move its lesson's end. In 72 of the model's 1,000 seeds, a visit then lay after that end. Only one that the owner has undone is left out now.
 - That a watcher may outlast an open visit of the class by 3 s, for idle connections. It did so after the lesson's end in 2 of 1,500 seeds, and the rule is simpler without it.
 - That an open visit which lags by over 15 s has only not been observed. A join that keeps failing looks the same.
+- That only unfinished visits show whether the class reached an admission. A lost owner's are finished first, so the admission was undone, and nothing was left to end the lesson. The model lost that bill in 1 of 700 seeds. `settle` now also ends a lesson that nobody holds.
 
 ## What remains
 

@@ -15,4 +15,6 @@ The record may lag, and show a class that left long ago. `undoAdmissions` then f
 
 **Cost:** one more write by the owner for an admission within 15 s after the class has left.
 
-**Tests:** `TestNoCallOfTheAPIBeginsALesson` and `TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson` in `internal/store/room`.
+`Track` also dates no change before the start of an unfinished visit. By a clock that was behind, an `end` could leave an admission after it, as a lesson of its own.
+
+**Tests:** `TestAClockThatIsBehindLeavesNoAdmissionAfterItsLessonsEnd`, `TestNewRolesThatNoOwnerHasObservedKeepTheLessonAndItsBill`, `TestNoCallOfTheAPIBeginsALesson` and `TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson` in `internal/store/room`.

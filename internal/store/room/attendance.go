@@ -263,7 +263,8 @@ func (r *Room) startLesson(at Millis) {
 func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
 	isLeaving := func(s Stay) bool { return !s.Final && isOver(s) }
-	ends := a.Started != 0 && slices.ContainsFunc(a.Stays, isLeaving) &&
+	allFinished := len(a.Stays) > 0 && !slices.ContainsFunc(a.Stays, Stay.holdsLesson) // by undoAdmissions
+	ends := a.Started != 0 && (allFinished || slices.ContainsFunc(a.Stays, isLeaving)) &&
 		!slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.holdsLesson() && s.From < before && !isOver(s) })
 	ended := a.Started
 	for _, s := range a.Stays {

@@ -134,7 +134,7 @@ func TestAttendance(t *testing.T) {
 				c.write(func(r *Room) { r.Opens, r.Closes = r.Closes, c.now.Add(time.Hour) })
 				c.join("bob/1")
 			},
-			"bob joined 100, ann left 100, ended 100 [ann 0-100], started 100, bob left 200, ended 200 [bob 100-200]",
+			"ann left 100, ended 100 [ann 0-100], started 100, bob joined 100, bob left 200, ended 200 [bob 100-200]",
 		},
 		"next week's hours in mid-lesson": {
 			func(c *class) { c.write(func(r *Room) { r.Opens = c.now.AddDate(0, 0, 7) }); c.leave("ann/1") }, "ann left 100, ended 100 [ann 0-100]",

@@ -237,7 +237,8 @@ func (r *Room) undoAdmissions(unstored []Stay) (heard []Stay) {
 			continue
 		}
 		isOver = isOver || !slices.ContainsFunc(slices.Concat(a.Stays, unstored), func(other Stay) bool {
-			return other.holdsLesson() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
+			other.Barred = cmp.Or(other.Barred, other.Cut) // which a final one has lost
+			return !other.Role.Watches() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
 		})
 		if !isOver {
 			continue

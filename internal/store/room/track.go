@@ -16,6 +16,11 @@ const (
 // Track brings the attendance into line with a change of the record. It ends no stay of which the owner may know more.
 func (r *Room) Track(before *Room, at time.Time) {
 	now, a := r.trackMetadata(before, MillisOf(at)), &r.Attendance
+	for _, s := range a.Stays { // no stay is cut before another's start, whichever clock dated that
+		if !s.Final && s.From <= MillisOf(at).add(MaxSkew) {
+			now = max(now, s.From)
+		}
+	}
 	reopened := !r.IsSame(*before)
 	deserted, overrun := reopened || r.releasedSince(before), len(a.Stays)-len(a.finished()) > maxAwaited
 	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0 })
@@ -156,15 +161,17 @@ func (a Attendance) current(member string, now Millis) *Stay {
 	return nil
 }
 
-// trackJoin holds a member's stay open, or begins an empty one. A full lesson waits for their packet, since only its owner can cut the other stays.
+// trackJoin holds a member's stay open, or begins an empty one. In a lesson that is full, or over but not settled,
+// their first packet does, since only its owner can end it.
 func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 	a := &r.Attendance
+	goesOn := func(s Stay) bool { return s.holdsLesson() && s.Barred == 0 && (s.Open() || now <= s.leftAt()) }
 	switch s := a.current(member, now); {
 	case s != nil:
 		if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
 			s.Due = max(now, s.From.add(accuracy))
 		}
-	case !a.isFull():
+	case !a.isFull() && (a.Started == 0 || slices.ContainsFunc(a.Stays, goesOn)):
 		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now})
 	}
 }

@@ -350,5 +350,51 @@ func TestAJoinNamesItsOwnLessonThoughTheLastIsNotSettled(t *testing.T) {
 	if c.finishAll(); c.bills() != "0: ann tutor 0-20; 20: bob student 20-40" {
 		t.Error(c.bills())
 	}
+	c.checkLessons(t)
+}
+
+// Ann has left, and the record still has her visit open.
+func TestAJoinNamesItsOwnLessonThoughTheRecordLags(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.storeless = true
+	c.pass(20)
+	c.leave("ann/1")
+	c.pass(30)
+	c.storeless = false
+	c.join("bob/1")
+	c.pass(20)
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20; 50: bob student 50-70" {
+		t.Error(c.bills())
+	}
 	knownbug.Expect(t, "join-announced-in-the-last-lesson", c.checkLessons)
+}
+
+func TestAClockThatIsBehindLeavesNoAdmissionAfterItsLessonsEnd(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Members[1].Waiting, c.silent["bob"] = true, true
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(20)
+	c.write(func(r *Room) { r.Members[1].Waiting = false })
+	c.now = c.now.Add(-200 * time.Millisecond)
+	c.write((*Room).EndLesson)
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20, bob student 20-20" {
+		t.Error(c.bills())
+	}
+	c.checkLessons(t)
+}
+
+// The owner is lost, so the old visits are finished from its book before anyone observes the new ones.
+func TestNewRolesThatNoOwnerHasObservedKeepTheLessonAndItsBill(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(20)
+	c.move()
+	c.write(func(r *Room) { r.Members[0].Role = Student })
+	c.write(func(r *Room) { r.Release(); r.Owner = "r2" })
+	c.pass(20)
+	if c.finishAll(); c.bills() != "0: ann tutor 0-20, ann student 20-40" {
+		t.Error(c.bills())
+	}
 }
