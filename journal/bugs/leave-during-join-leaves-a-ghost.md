@@ -8,7 +8,7 @@
 
 **Cause:** There were three. A client told only open sockets and the relays of a route, though its dial had reached a node. A node dropped a leave that had overtaken its dial. And `dev`'s emulated links refused every posted leave.
 
-**Fix:** Before its first welcome, a client posts its leave to every URL that it has dialled. A node passes each leave to the owner, whether or not the client is listed. The owner remembers it for 15 s, refuses that client's dial, and frees the device that the dial's write named. The emulated links pass the post on.
+**Fix:** Before its first welcome, a client posts its leave to every URL that it has dialled, by `fetch` where there are no beacons. A node passes each leave to the owner, whether or not the client is listed. The owner remembers it for 15 s, refuses that client's dial, and frees the device that the dial's write named. The emulated links pass the post on.
 
 **Test:** The case "past one whose leave overtook their dial" of `TestWhoGetsAMessageAndWhatItsSenderIsTold` in `internal/control/lesson`, `TestAJoinThatIsGivenUpPostsItsLeaveWhereItHasDialled` in `client`, `TestAPostedLeaveCrossesTheLink` in `internal/lab/gate`, and "a page that leaves before its dial is answered" in `web/test/sdk.test.js`.
 

@@ -8,10 +8,10 @@
 
 **Cause.** The SDK called `navigator.sendBeacon`, which that setting removes.
 
-**Fix.** It sends no beacon there.
+**Fix.** It posts the leave with `fetch` there.
 
 **Test.** `web/test/sdk.test.js`: "a browser without beacons".
 
-**Cost.** The relays take such a client for one that vanished.
+**Cost.** A page that is closing may not get to send that, and the relays then take it for one that vanished.
 
 **What failed.** Nothing.

@@ -69,13 +69,18 @@ test("the packed SDK on another origin", async (t) => {
   await t.test("a browser without beacons can leave with no open socket", async () => {
     const tab = await enter((await cluster.room({})).members[0]);
     await tab.isWarm();
-    const state = await within(tab, (lesson) => {
+    const [state, posted] = await within(tab, (lesson) => {
       Reflect.deleteProperty(Navigator.prototype, "sendBeacon");
+      let posted = false;
+      window.fetch = async (url, options) => {
+        posted ||= options?.method === "POST" && String(url).includes("/v1/signal?client=");
+        return new Response();
+      };
       Object.defineProperty(WebSocket.prototype, "readyState", { value: WebSocket.CLOSED });
       lesson.leave();
-      return lesson.state;
+      return [lesson.state, posted];
     });
-    assert.equal(state, "ended");
+    assert.deepEqual([state, posted], ["ended", true]);
     await tab.page.close();
   });
 

@@ -107,8 +107,10 @@ export class Dials {
     // A dial with no answer may have arrived, and its close would pass for a crash.
     if (!epoch) untold.push(...this.#firstDials);
     for (const url of new Set(untold)) {
-      // A browser whose user has turned beacons off has no such method.
-      globalThis.navigator?.sendBeacon?.(`${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`, this.token);
+      const address = `${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`;
+      // React Native and Node.js have no beacons, and a browser's user may turn them off.
+      if (typeof globalThis.navigator?.sendBeacon === "function") navigator.sendBeacon(address, this.token);
+      else fetch(address, { method: "POST", body: this.token, mode: "no-cors", credentials: "omit" }).catch(() => {});
     }
     for (const socket of sockets) {
       if (!epoch) socket.send({ type: "leave" });
