@@ -7,6 +7,7 @@ import { serve } from "./lib/application.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { buildReactPage } from "./lib/clients.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
+import { knownBug } from "./lib/known-bug.js";
 import { until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -82,6 +83,14 @@ test("switches", async (t) => {
     await student.click("#join");
     await student.shows(/first one here[^]*\bMute\s+Stop video/);
     await closeWithoutErrors([student]);
+  });
+
+  await t.test("so does a browser that has never shown the classroom", knownBug("new-browser-undoes-a-lifted-mute"), async (t) => {
+    const { id, members } = await cluster.room({}, {});
+    for (const may_publish of [["camera"], ["camera", "microphone"]]) await change(id, { may_publish });
+    const student = await Tab.join(browser, api, members[1]);
+    t.after(() => closeWithoutErrors([student]));
+    assert.match(await student.shows("first one here"), /Unmute/);
   });
 
   await t.test("a lock of the microphone silences a shared screen, and nobody shares or ends the lesson while they wait", async () => {
