@@ -155,7 +155,7 @@ func TestAnOwnerThatFailsWithAStandbysAnswerIsSurvivedThoughSignallingStalls(t *
 		return <-heal
 	})
 	if givenUp.Load() {
-		t.Error("it waited out the connection's set-up, and made another")
+		timed.Missed(t, "it waited out the connection's set-up, and made another")
 	}
 }
 

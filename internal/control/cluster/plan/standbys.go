@@ -23,10 +23,30 @@ const (
 // standbysOf lists the usable relays over which an owner's first standbys should be spread.
 func (p *Planner) standbysOf(now time.Duration, owner string, usable func(string) bool) []string {
 	unshunned := func(name string) bool { return usable(name) && !p.shunsAsStandby(now, name) }
-	if names := p.ring.standbys(owner, unshunned); len(names) > 0 {
+	names := p.ring.standbys(owner, unshunned)
+	if len(names) == 0 {
+		return p.ring.standbys(owner, usable)
+	} else if p.haveSpaceFor(now, owner, names) {
 		return names
 	}
-	return p.ring.standbys(owner, usable)
+	// One whose trouble is over is then a smaller risk than a death that overloads the rest.
+	return p.ring.standbys(owner, func(name string) bool {
+		r, _ := p.reportOf(now, name)
+		return unshunned(name) || usable(name) && !r.Starved && !r.Lossy && !r.Missed
+	})
+}
+
+// haveSpaceFor reports whether some relays could carry all of an owner's rooms between them.
+func (p *Planner) haveSpaceFor(now time.Duration, owner string, names []string) bool {
+	own, _ := p.reportOf(now, owner)
+	left := own.Reserved
+	for _, name := range names {
+		r, _ := p.reportOf(now, name)
+		if left -= max(0, r.Capacity-r.Reserved); left <= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // lineup chooses the standbys of this relay's rooms. The slack covers its death only while the first

@@ -1,0 +1,14 @@
+# A relay that had been starved for a moment left its peers no slack for a minute
+
+**State:** fixed. The cluster's simulator found it, when a change to mirror calls shifted its draws.
+
+**How it showed:** on disks that sync in 450 ms, a takeover's handshakes starved one of three relays briefly. It was then shunned, so each of the other two had all of its first standbys on the other, which could not have carried them.
+One seed in 60 showed that before the change, and another after it.
+
+**Fix:** a relay whose trouble is over is passed over as a standby only while the rest have space for all of the owner's rooms.
+
+**Test:** `TestLoadEvensOutAfterARelayReturns`, with three relays and seed 1.
+
+**Cost:** in a small, full cluster a room may fail over to a relay that was starved within the last minute.
+
+**A lead:** of those 60 seeds, 11 and 18 now end with rooms that still move after their time. None did before the change to mirror calls. That was not traced.
