@@ -114,6 +114,9 @@ func (r Room) lateParts(e Entry, span Span, own, all []Stay) (parts []Span, unde
 	if span.From = max(span.From, r.Began); span.From > span.Until {
 		return nil, false
 	}
+	if r.Began != 0 { // a restored stay was another life's, which may have billed what follows it
+		own = slices.DeleteFunc(slices.Clone(own), func(s Stay) bool { return s.Final && s.Until < r.Began })
+	}
 	parts, undecided = r.heardParts(e, span, own)
 	if parts = slices.DeleteFunc(parts, Span.isLeftOver); !r.roleIn(span).Watches() {
 		return parts, undecided

@@ -3,6 +3,7 @@ package room
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestABackupBillsTheLateTimeOfALessonThatHasEnded(t *testing.T) {
@@ -47,5 +48,28 @@ func TestADiskThatMissedALessonsEndBillsTheNextUnderItsOwnID(t *testing.T) {
 	c.room.Outbox.Events = saved.LastEvents().Events
 	if c.bills() != want || !slices.Equal(names(), wantNames) || len(LessonsOf("", saved.Attendance.Stays)) != 2 {
 		t.Errorf("the rebuild bills %s as %q, and the lost store %s as %q", c.bills(), names(), want, wantNames)
+	}
+}
+
+// The backup lacks Ann's last 4 s, which the deleted room has billed. She is back 10 s after that backup, at a relay that is then cut off.
+func TestLateTimeOfARestoredRoomContinuesNoRestoredVisit(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named = true
+	c.join("ann/1")
+	c.pass(40)
+	c.write(func(r *Room) { r.Observe(c.presence(), c.now) })
+	saved := c.backup()
+	c.pass(4)
+	c.write(func(r *Room) { r.Closed, r.Members = true, nil })
+	c.leave("ann/1")
+	c.pass(1)
+	c.write(func(r *Room) { r.Restore(saved, c.now, 0) })
+	c.pass(5)
+	c.join("ann/2")
+	c.silent["ann"] = true
+	c.leave("ann/2")
+	c.pass(60)
+	if c.addLate(c.span("ann", 50, 80)); c.billed("ann").Round(time.Second) != 74*time.Second {
+		t.Error(c.events())
 	}
 }

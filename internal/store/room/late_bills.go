@@ -7,8 +7,9 @@ import (
 
 // billLate gives each of some finished stays to the lesson of its start, or else begins one with it. It reports whether it has billed any.
 func (r *Room) billLate(added, stored []Stay) bool {
-	a, lessons := &r.Attendance, LessonsOf(r.ID, stored)
-	if !a.Named { // nothing would show the application that two bills are of one lesson
+	a := &r.Attendance
+	lessons := slices.DeleteFunc(LessonsOf(r.ID, stored), func(l Lesson) bool { return !l.Running && l.Until < r.Began }) // a restore has brought those
+	if !a.Named {                                                                                                         // nothing would show the application that two bills are of one lesson
 		lessons = slices.DeleteFunc(lessons, func(l Lesson) bool { return !l.Running })
 		for i := range lessons { // gaps alone may have joined it to an earlier one
 			lessons[i].ID.Started = a.Started
