@@ -40,6 +40,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Streams that send nothing, and numbers that jump](muted-streams.md)
 - [Keeping SRTP in step without renumbering](srtp-rollover.md)
 - [The deadline filter](deadline-filter.md)
+- [What a link has taught lapses, or is probed](lapsing-limits.md)
 
 ## Bandwidth, and what each viewer gets
 
@@ -75,6 +76,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [One rule for the order of a camera's frames](frame-order.md)
 - [Pictures that must not be shown](withdrawn-pictures.md)
 - [How the SDK's worker reaches a page](worker-as-a-string.md)
+- [One wish for each device](one-wish-for-each-device.md)
 
 ## Joining and connections
 
@@ -210,6 +212,13 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [WHIP](whip.md)
 - [Programs in a lesson: a role, and a gateway](gateway.md)
 - [The example application, and a last check of these features](example.md)
+- [Only a disk speaks for itself, and each job is confirmed by itself](disks-and-jobs.md)
+- [A disk with a draft is a holder](drafts-are-held.md)
+- [A room's lives, and time in doubt](lives.md)
+- [Erasures in any order, and one filter into an archive](one-filter.md)
+- [Receipts for delivered events](receipts.md)
+- [A link's video is a cache](videos-as-a-cache.md)
+- [A visit's lesson, role and booking](visits.md)
 
 ## Testing and measuring
 
@@ -306,3 +315,10 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A model tested the rules for hitches](testers-of-hitches.md)
 - [A model reviewed the last fixes and changed tests](testers-of-the-last-fixes.md)
 - [A model made the last check of 0.7, on a4fe2285](last-check-of-0.7.md)
+- [The first fixes after 0.7](fixes-after-0.7.md)
+- [A model of bills with the whole API](model-of-bills.md)
+- [Tester 3: clients and connectors](testers-after-0.7-connectors.md)
+- [A record of clients against the promises, at d1aaae46](testers-after-0.7-promises.md)
+- [The upgrade from f56a07b1, its rollback, and the operator's tools](testers-after-0.7-upgrade.md)
+- [A tester of the one filter](testers-of-one-filter.md)
+- [A test of the fixes for programs, and of the tests for a busy host](testers-of-programs-and-busy-hosts.md)

@@ -60,6 +60,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A member list that was written back undid mutes, admissions and removals](stale-list-undoes-a-change.md)
 - [A rename demoted a tutor, and an empty name was ignored](write-changes-unnamed-fields.md)
 - [A failed change can take effect after a read that does not show it](failed-change-lands-after-the-read.md)
+- [In Go, a cancelled change could land after the next one](cancelled-call-undoes-the-next.md)
+- [In Go, a change made right after a cancel could still be undone](change-right-after-a-cancel.md)
+- [A retried erasure took what was recorded after it](retry-erases-twice.md)
 
 ## Backup and salvage
 
@@ -185,6 +188,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A node believed one etcd member that ran alone from an old copy](one-endpoint-from-a-snapshot.md)
 - [An idle external etcd that was far away had half of a modest load refused](slow-external-etcd.md)
 - [A read from an external etcd 3.4 showed a removed member](stale-read-from-external-etcd.md)
+- [A node cannot start while an external etcd is at its quota](full-etcd-stops-a-restart.md)
 
 ## Failover: detection and standbys
 
@@ -292,6 +296,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A short stall refuses lessons for good on nearly empty relays](stall-refuses-lessons.md)
 - [A busy standby waits for a relay that forwards nothing to shed](waits-for-an-empty-relay-to-shed.md)
 - [A short burst of loss makes a sound cluster refuse lessons](burst-of-loss-refuses-lessons.md)
+- [Behind a crowd, a student who reloads stays out of a running lesson](crowd-holds-back-a-reload.md)
+- [New lessons get `full` beside an empty relay](full-beside-an-empty-relay.md)
+- [A relay that had been starved for a moment left its peers no slack for a minute](shunned-standby-leaves-no-slack.md)
+- [Disks that sync in 0.2 s let in six people a second](slow-disks-shut-the-line.md)
+- [A slow store keeps the places of people who have left](slow-store-keeps-places.md)
 
 ## Joining, reconnecting and changing device
 
@@ -326,6 +335,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A needless resend cost a student on TURN their connection](needless-resend-resets-turn.md)
 - [A member whose session ended before the quorum was lost cannot return until it is back](dropped-before-the-quorum.md)
 - [A member who reloads while reconnecting during a store outage cannot return](reload-while-reconnecting-stays-out.md)
+- [Someone who left during their join stayed in the lesson](leave-during-join-leaves-a-ghost.md)
+- [A node of release 0.7 could undo a takeover](release-0.7-undoes-a-handover.md)
+- [A page that was reloaded without the store outlasted an end](reload-outlasts-end.md)
+- [After a restore, erasures waited for IDs that no disk had](restore-lists-ghost-holders.md)
+- [An owner that had missed an end brought its guests back](stale-mirror-outlasts-end.md)
+- [An upgraded standby refused every mirror call of release 0.7](standby-refuses-release-0.7.md)
 
 ## Retransmission and bandwidth
 
@@ -371,6 +386,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A Go viewer or the recorder kept asking for a still slide](still-slide-keyframes.md)
 - [With addresses on several devices, a relay dropped most late resends on all but one](second-device-loses-resends.md)
 - [A keyframe that lacked nothing kept a small budget's tokens](whole-keyframe-keeps-tokens.md)
+- [One dip slowed a lesson or a school for minutes](one-dip-slows-lessons-for-minutes.md)
+- [A Go member whose path narrowed during a lesson lost all video](path-that-narrows-loses-all-video.md)
+- [A school takes over 8 s to be back after one dip](schools-take-over-8-s-after-a-dip.md)
+- [A member with a device on each side of a cut has two bursts](two-devices-have-two-budgets.md)
 
 ## Pictures in the browser
 
@@ -421,6 +440,23 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A mute that came and went in an outage left the devices on the air](missed-mute-leaves-devices-on.md)
 - [A Go program that switched on right after a mute's end was switched off again](prompt-unmute-is-undone.md)
 - [A pause in speech showed as "reconnecting"](pause-passes-for-a-fault.md)
+- [A gateway that had been paused put a live assistant out for good](abandoned-dial-ousts-an-assistant.md)
+- [An Android app should have crashed whenever its camera went off](android-releases-a-track-before-its-stream.md)
+- [A canvas from Chromium loses its palest and darkest tones](board-loses-light-greys.md)
+- [A gateway blamed a program for its own slow join](early-sound-is-too-slow.md)
+- [An effect went on sending a track that the page had disabled](effect-ignores-a-disabled-track.md)
+- [Three ordinary habits of a program lost its words or its stay](gateway-refuses-ordinary-programs.md)
+- [An assistant's greeting loses its first words](greeting-loses-its-start.md)
+- [Firefox repeated the bare picture until an effect first drew](late-effect-sends-a-bare-frame.md)
+- [A student whom the tutor had muted was heard through a shared tab](muted-student-heard-through-a-tab.md)
+- [A browser that has never shown the classroom is heard after a lifted mute](new-browser-undoes-a-lifted-mute.md)
+- [A newly loaded classroom was heard after a mute, with no press of Unmute](new-page-undoes-a-lifted-mute.md)
+- [A new token switched a React page's devices on or off](new-token-changes-a-device.md)
+- [In Node.js, a track of someone who has left carries the next person](node-hears-one-child-as-another.md)
+- [A share came back after a wait that its page had missed](share-survives-send-back.md)
+- [A synthesizer that was slow and then fast lost a quarter of its speech](slow-synthesizer-loses-words.md)
+- [A tab's sound was left out before cluster version 4](tab-sound-before-version-4.md)
+- [A tab was still heard after a board had taken its place](tab-sound-outlives-its-share.md)
 
 ## The classroom page
 
@@ -441,6 +477,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A tutor who locked a camera lifted a lock on the microphone](old-boxes-lift-a-lock.md)
 - [A tutor's page did not fail over while it asked about a removal](remove-question-stops-the-page.md)
 - [A student's reload moved the rows under People, and the tutor unlocked another child's microphone](people-rows-move.md)
+- [The classroom offered Share and End lesson to someone who waited](classroom-offers-too-much-while-waiting.md)
+- [The example's export for a group showed every child](example-exports-every-child.md)
+- [During a rolling upgrade, the SDK does not load from the cluster's URL](sdk-through-a-balancer.md)
+- [A React page received videos that it never showed](videos-never-shown-still-come.md)
 
 ## The Go client
 
@@ -500,6 +540,31 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A reload during a short stop of all nodes splits the lesson](reload-in-a-short-stop-splits-a-lesson.md)
 - [A room's deletion lost the time that only an absent relay had heard](late-time-of-a-deleted-room.md)
 - [While a recovery waited, reads of attendance left out its visits](reads-during-a-recovery.md)
+- [A call of the API began a lesson that nobody held](api-call-begins-a-lesson.md)
+- [A node that could not see a return to a snapshot billed time twice](blind-start-bills-twice.md)
+- [A deletion or a takeover repeated events that were delivered](delivered-events-come-again.md)
+- [An event named another booking](event-names-another-booking.md)
+- [Heard time left a book with no bill and no word](heard-time-dropped-in-silence.md)
+- [A late heartbeat made a sound store seem to have gone back](heartbeat-goes-back.md)
+- [A join can be announced under the lesson before its own](join-announced-in-the-last-lesson.md)
+- [Up to 15 s of late time were lost after a change of hours](late-time-after-new-hours.md)
+- [A restored room's late time continued a restored visit](late-time-continues-a-restored-visit.md)
+- [A cut-off relay's time is billed in the lesson after an end](late-time-crosses-an-end.md)
+- [A Go program's shortest mutes, and its halting catch-ups, were dated wrongly](mute-or-stall.md)
+- [A raise of the cluster version renamed a lesson's leaves](raise-renames-leaves.md)
+- [After a rebuild, a recording's event named no lesson](rebuild-announces-no-lesson.md)
+- [A rebuild made two lessons one, and the second went unbilled](rebuild-merges-two-lessons.md)
+- [Relays that carry only one school refuse outsiders](relays-of-one-school-refuse-others.md)
+- [A room that was deleted and restored billed its last lesson twice](restored-room-is-billed-twice.md)
+- [After a rollback to release 0.6, a running lesson's time was not billed](rollback-bills-nothing.md)
+- [The upgrade of a cluster that had been rebuilt refused attendance](rollback-of-release-0.7.md)
+- [After one burst, a slow receiver of webhooks never catches up](slow-receiver-drowns.md)
+- [A return to a snapshot lost an observer's visit](snapshot-loses-an-observer.md)
+- [A return to a snapshot that came with an upgrade or a rollback billed wrongly](snapshot-with-another-release.md)
+- [A relay's evidence was merged across a change of role, and across an end](spans-merge-across-roles-and-ends.md)
+- [A standby billed people who never got in](standby-bills-who-never-got-in.md)
+- [Time was billed under a role that its member did not have](visit-changes-its-role.md)
+- [A visit lay outside the lesson that billed it](visit-outside-its-lesson.md)
 
 ## Lesson reports
 
@@ -523,6 +588,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Old Chromium hid its loss, and its link was called good](old-chromium-hides-its-loss.md)
 - [After a change of `archive`, earlier lessons' reports say that nobody was there](former-archives-reports-vanish.md)
 - [One lesson's report lists every lesson that its room has kept](report-lists-every-kept-lesson.md)
+- [A report that 0.6 had erased came back with the upgrade](erased-report-returns-with-the-upgrade.md)
+- [A rebuild lost the running lessons' reports](rebuild-loses-reports.md)
+- [A report's entries named a lesson that was over](report-names-a-lesson-that-is-over.md)
+- [A repeated restore deleted every room's reports](second-restore-deletes-reports.md)
+- [A plain upgrade from 0.6 lost reports](upgrade-loses-reports.md)
 
 ## Messages and recordings
 
@@ -610,6 +680,42 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A repeat of `recording.ready` can have a later `timestamp`](recording-ready-repeats-with-a-later-time.md)
 - [Erasures failed after a change of volume, and the advice did not help](former-volume-cannot-be-forgotten.md)
 - [Two miscounts of attendance, seen only in virtual time](two-miscounts-in-virtual-time.md)
+- [`recordings erase --again` deleted what was recorded after an erasure](again-after-a-move.md)
+- [Two of a bucket's answers were misread](bucket-answers-misread.md)
+- [A child's link showed a classmate at a fault](classmate-shown-at-a-fault.md)
+- [An erasure was done while a dead member's disk had the report and its key](dead-member-keeps-draft-and-key.md)
+- [A lesson's erasure took waits and refused joins from an earlier lesson](deleted-rooms-erasure-takes-earlier-events.md)
+- [The next lesson's messages waited for a member of the lesson before](ended-lesson-fails-next-message.md)
+- [An erasure that was overtaken left a child in a report](erasure-overtaken-keeps-a-child.md)
+- [Each retry of an erasure showed its locked files again](erasure-retry-shows-locked-files.md)
+- [Under Object Lock, an expiry hid no media](expire-hides-no-locked-lesson.md)
+- [A restore of the archive that failed brought an erased child back](failed-restore-undoes-an-erasure.md)
+- [The gateway confirmed messages that its program never got](gateway-confirms-unread-messages.md)
+- [A machine's image spoke for its original's spool](image-unlists-a-full-spool.md)
+- [An erasure with no keys missed a later session of the same lesson](keyless-erase-misses-a-session.md)
+- [A move spread an erasure with no keys too far, or not far enough](keyless-erasures-and-moves.md)
+- [A killed decoder left a link's tile blank for good](killed-decoder-blanks-a-link.md)
+- [A lesson's erasure left the waits and refusals before it](lesson-erasure-leaves-a-wait.md)
+- [A lesson's `recording` was no path](lesson-names-no-folder.md)
+- [A link died of erasures in other rooms](link-dies-of-other-erasures.md)
+- [A link was ready while a take of its lesson waited in a spool, and another died of other rooms' erasures](link-ignores-a-later-take.md)
+- [A link kept a cut video after its lesson's files were back](link-keeps-a-cut-video.md)
+- [An erasure was done while Object Lock kept a file that had come late](locked-file-after-the-archives-word.md)
+- [One request for a link made 400 reads of the archive](many-ranges-read-the-archive.md)
+- [A child who only listened had no link after an erasure](muted-child-has-no-link.md)
+- [A near uplink that lost 45% in short bursts froze more than in 0.6](near-uplink-freezes-in-bursts.md)
+- [Each new recorder repeated every erasure](new-recorder-repeats-all-erasures.md)
+- [The commands of 0.6 dropped erasures and lessons, and exited 0](older-commands-drop-erasures-and-lessons.md)
+- [One stuck erasure held up all later ones](one-stuck-erasure-holds-all.md)
+- [The version was raised beside a recorder of 0.6](raise-beside-an-old-recorder.md)
+- [A link was ready, and its download broke off](ready-link-does-not-play.md)
+- [A recorder outlasted its lesson](recorder-outlasts-its-lesson.md)
+- [A repeated restore barred the erasure of lessons](repeated-restore-bars-erasures.md)
+- [After a restore, an erasure was done while a spool had the child](restore-forgets-a-later-disk.md)
+- [A restore stopped at one room that the cluster was too old for](restore-stops-at-a-newer-room.md)
+- [A change of role lost a message when the relay died](role-change-loses-message.md)
+- [A message that waited in its sender's link reached someone who came later](stalled-message-reaches-latecomer.md)
+- [A video had other colours than its lesson](video-has-other-colours.md)
 
 ## Security, and clients that misbehave
 
@@ -662,6 +768,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A `DELETE` took any body, and `ttl_seconds: 0` gave six hours](wrong-input-accepted.md)
 - [A list of one space gave a member microphone and camera](blank-list-allows-sources.md)
 - [A command with several nodes stopped at a lost one](commands-stop-at-a-lost-node.md)
+- [Metadata of 1.6 KB was refused as over 4 KiB](metadata-counts-its-escapes.md)
+- [Metadata that 0.7 takes was refused for its line separators](metadata-grows-by-a-separator.md)
+- [A list passed for one setting, and a newline spoiled a key](settings-take-any-shape.md)
 
 ## Logs, alerts and the operator's page
 
@@ -712,3 +821,5 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The test of full disks took a stall of the machine for their doing](full-disk-test-blames-a-stall.md)
 - [Two tests of moves measured the machine](stalled-microphone-fails-a-check.md)
 - [The stand-in was compared with a browser that the machine had stalled](stand-in-compared-with-a-stalled-browser.md)
+- [The bench blamed a relay for packets that it had forgotten](bench-blames-what-it-forgot.md)
+- [The test of a throttled viewer filled its own send buffer](throttled-test-fills-its-buffer.md)

@@ -1,6 +1,6 @@
 # The cover's picture stepped back in time
 
-**State:** fixed
+**State:** fixed, but seen [once more](#once-more).
 
 **Found by:** The browser test of the cover, which was then loosened to excuse it. A model-run review of loosened checks listed it.
 
@@ -17,3 +17,7 @@
 **What failed:** The bounds at first allowed a large frame 30 ms more on its way, and so could be 22 ms short. Between frames 33 ms apart that never shows, but a busy camera gave two 17 ms apart, and 1 of 62 runs stepped back by that. The earliest time now has no such allowance, and a large frame must be 30 ms further past the latest, which may skip one more at a return. `web/test/adapt.test.js` plays frames 10 ms apart.
 
 The first version read `receiveTime` from a decoded frame's metadata, which in Chromium 156 has only `rtpTimestamp`. So it did nothing, and the browser test passed all the same, three times, though it held up a camera frame for 400 ms just before a stall. Only a wrong offset that the test injects showed that. Rewriting timestamps at the sender was not built, since its sender reports would then disagree with its frames.
+
+## Once more
+
+In a run of all tests at the lowest priority, on a machine that other work kept full, the case in VP8 went from a large frame to a small one of 250 ms before. That is open, and has not been traced.
