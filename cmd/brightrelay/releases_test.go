@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -48,4 +49,16 @@ func TestABackupOfVersion06NamesItsArchiveAndHoldsTheFormerOne(t *testing.T) {
 	if len(names) != 2 || names[0].ID != id || names[1].ID != id || !slices.ContainsFunc(holders, func(h room.Holder) bool { return h.Place == "/srv/former" }) {
 		t.Errorf("the names are %+v, and the holders %+v", names, holders)
 	}
+}
+
+// That release's command made the file from a disk of cluster version 4, which had a pending erasure.
+func TestWhatVersion06SalvagedOfALaterStoreIsRefused(t *testing.T) {
+	captureOutput(t)
+	s := emptyStore(t, compat.Newest)
+	err := (&restoreCommand{Admin: serveAPI(t, s), File: "testdata/salvaged-by-0.6.json", EarlierNodesStopped: true}).Run()
+	knownbug.Expect(t, "older-salvage-drops-erasures", func(t testing.TB) {
+		if err == nil {
+			t.Error("it is restored without its erasure")
+		}
+	})
 }

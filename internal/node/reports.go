@@ -48,7 +48,7 @@ func (n *node) prepareReports() (err error) {
 			n.log.Warn("this node keeps no reports on its disk", "error", err)
 		}
 	}
-	if config.Disk != nil && config.DiskBytes > 0 {
+	if config.Disk != nil {
 		config.Draft = filepath.Join(n.DataDir, "report-draft")
 	}
 	n.reports = report.NewKeeper(config)

@@ -11,12 +11,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/recovery"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -212,4 +214,30 @@ func TestACopyOfAStoreKeepsItsOwnPastAndAnyLaterBackupShowsThatItIsOne(t *testin
 	later.NoWait = true
 	expectAnswer(t, n.restore(t, later), api.CodePending, restoresWait)
 	expectAnswer(t, n.removeAnn(t), api.CodePending, restoresWait)
+}
+
+func TestAnErasureWaitsForASpoolThatASnapshotLacks(t *testing.T) {
+	t.Parallel()
+	s, dir, snapshot := newSite(t), t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+	s.start("first", "--data-dir", dir).stop()
+	must(0, os.CopyFS(snapshot, os.DirFS(dir)))
+	n := s.start("first", "--data-dir", dir)
+	eventually(t, "list a spool", func(ctx context.Context) error {
+		_, err := n.api.Work(ctx, room.Holder{ID: "spool", Kind: room.RecorderSpool, Place: "/spool/0"})
+		return err
+	})
+	n.stop()
+
+	n = s.start("first", "--data-dir", snapshot)
+	var holders []room.Holder
+	eventually(t, "read the holders", func(ctx context.Context) error {
+		list, err := n.api.Holders(ctx)
+		holders = list.Holders
+		return err
+	})
+	knownbug.Expect(t, "unnoticed-snapshot-forgets-a-spool", func(t testing.TB) {
+		if !slices.ContainsFunc(holders, func(h room.Holder) bool { return h.ID == "spool" || h.ID == room.UnknownHolders.ID }) {
+			t.Errorf("the holders are %v", holders)
+		}
+	})
 }

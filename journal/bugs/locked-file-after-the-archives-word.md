@@ -1,6 +1,6 @@
 # An erasure was done while Object Lock kept a file that had come late
 
-**State.** Fixed for recordings. By reading, a report's part that is on its way at the very moment of a job can do the same. Nobody has shown that.
+**State.** Fixed. [A report's part did the same](locked-part-after-the-archives-word.md).
 
 **Found by.** The model of recordings' holders, in 1 of 1,000 seeds. It was not shown on the real programs.
 

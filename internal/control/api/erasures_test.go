@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -241,4 +242,17 @@ func TestTheRaiseWaitsForARecorderThatThisNodeHasYetToHear(t *testing.T) {
 	wantCode(t, "at the node's start", r.RaiseVersion(ctx, room.Erasing.Since), CodeUnavailable)
 	servesSince = began.Add(-time.Minute)
 	r.raiseToNewest()
+}
+
+func TestTheRaiseWaitsForARecorderThatIsPaused(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	s := r.stores.Stores[0]
+	must(t, s.NoteOlderRecorder(ctx, room.MillisOf(time.Now().Add(-2*recorders.HeardAllAfter))))
+	r.handler = NewHandler(Config{Store: s, Cluster: &fakeCluster{}, APIKeys: []string{r.Key}})
+	err := r.RaiseVersion(ctx, room.Erasing.Since)
+	knownbug.Expect(t, "raise-beside-a-paused-recorder", func(t testing.TB) {
+		if CodeOf(err) != CodeVersion {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -64,6 +64,27 @@ func (h Holding) register(ctx context.Context) (work room.Work, own room.JobNumb
 	}
 }
 
+// Reopen has the holder owe some jobs again, since a file that they take has come after it may have applied them.
+// A job that the store no longer has never shows as owed, so the tries are counted.
+func (h Holding) Reopen(ctx context.Context, jobs room.Jobs) error {
+	const tries = 5
+	for try := range tries {
+		work, err := h.Register(ctx)
+		p := work.Progress()
+		isApplied := func(j room.Job) bool { return !h.Holder.With(p).Owes(j) }
+		if err != nil || try > 0 && !slices.ContainsFunc(jobs, isApplied) { // the first write voids any round that is under way
+			return err
+		}
+		for _, j := range jobs {
+			p.Inherit(room.Progress{Seen: p.LastSeen(), Failed: room.JobRanges{{j.Number, j.Number}}})
+		}
+		if err := h.Registry.Confirm(ctx, h.Holder.ID, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 const (
 	// confirmEvery, a holder says what it has applied, and looks for new jobs. Those come before the ones that have failed.
 	confirmEvery = 2 * time.Second

@@ -126,7 +126,7 @@ func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
 	entries, jobs := k.undrafted, k.drafted.jobs
 	isStale := k.drafted.applied < jobs && !rests
 	anew := d.file == nil || isStale || time.Since(d.writtenAt) > rewriteEvery || len(entries) >= maxUnsent
-	idle := len(k.sealed) == 0 && !k.reliesOnPartner()
+	idle := !k.writesDisk() || len(k.sealed) == 0 && !k.reliesOnPartner()
 	if k.undrafted = nil; anew {
 		sealed = slices.Clone(k.sealed)
 		for from, p := range k.open {
@@ -207,8 +207,21 @@ func (k *Keeper) rewriteDraft(ctx context.Context, d *draft, sealed, open []*par
 const anyRoom = ""
 
 func (k *Keeper) holdsDraft() bool {
+	if k.config.Draft == "" {
+		return false
+	}
+	torn, unlisted := durable.Leftovers(k.config.Draft)
 	_, err := os.Stat(k.config.Draft)
-	return !errors.Is(err, fs.ErrNotExist)
+	return len(torn) > 0 || unlisted != nil || !errors.Is(err, fs.ErrNotExist)
+}
+
+// removeTorn loses nothing, since the draft that such a file was to replace is still there.
+func (k *Keeper) removeTorn() error {
+	torn, err := durable.Leftovers(k.config.Draft)
+	for _, path := range torn {
+		err = cmp.Or(err, os.Remove(path))
+	}
+	return err
 }
 
 // awaitDraft returns nil once the disk has no draft with anything of a room that the known jobs take.
@@ -271,6 +284,9 @@ func framesOf(data []byte, sealer cipher.AEAD) (frames []frame) {
 
 // recoverDraft has the last process's parts written. Some may have been, and a reader drops what it gets twice.
 func (k *Keeper) recoverDraft(ctx context.Context) error {
+	if err := k.removeTorn(); err != nil {
+		return err
+	}
 	data, err := os.ReadFile(k.config.Draft)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -314,6 +330,8 @@ func (k *Keeper) recoverDraft(ctx context.Context) error {
 			parts = append(parts, p)
 		}
 	}
-	k.sealed = append(parts, k.sealed...)
+	if k.sealed = append(parts, k.sealed...); len(k.places()) == 0 {
+		k.unshared = append(k.unshared, parts...)
+	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -188,6 +189,57 @@ func TestADraftBringsBackNothingThatAnEarlierReleaseHasErased(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); len(c.latest().Members) > 0 {
 			t.Errorf("got %+v", c.latest().Members)
+		}
+	})
+}
+
+func TestADraftThatACrashLeftUnderItsTemporaryNameIsRemoved(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(10 * time.Second)
+		killAtOnce(a, b, c)
+		dir := filepath.Dir(a.config.Draft)
+		must(0, os.Rename(a.config.Draft, filepath.Join(dir, ".draft8282414632516985256")))
+		j := c.registry().Add(room.Job{Room: "maths"}, time.Now())
+		for _, r := range []*relay{a, b, c} {
+			r.restart(t)
+		}
+		for len(c.registry().Waiting(j)) > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if left := must(os.ReadDir(dir)); len(left) > 0 {
+			t.Errorf("the erasure is done, and the disk has %v", left)
+		}
+	})
+}
+
+func TestADiskThatTakesNoMoreGivesUpItsDraft(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(40 * time.Second)
+		whole := summary(c)
+		killAtOnce(a, b, c)
+		a.restart(t, func(c *Config) { c.DiskBytes = 0 })
+		b.restart(t)
+		c.restart(t)
+		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
+			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
+		}
+		if a.teach(10 * time.Second); a.holdsDraft() {
+			t.Error("it has a draft")
+		}
+	})
+}
+
+// That release opens a draft with the store's key.
+func TestVersion07CanOpenADraft(t *testing.T) {
+	var frames []frame
+	withDrafts(t, func(t *testing.T, a, _, _ *relay) {
+		a.teach(10 * time.Second)
+		key, _, _ := a.registry().DraftKey(t.Context())
+		frames = framesOf(must(os.ReadFile(a.config.Draft)), cipherOf(key))
+	})
+	knownbug.Expect(t, "rollback-loses-a-draft", func(t testing.TB) {
+		if len(frames) == 0 {
+			t.Error("the store's key opens nothing")
 		}
 	})
 }

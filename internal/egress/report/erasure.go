@@ -169,16 +169,21 @@ func (f file) after(e Erased) file {
 }
 
 // write stores what erasures have left of a file. It looks for one afterwards too, so that none is undone whichever comes first.
-func write(ctx context.Context, a archive.Archive, f file, known func() Erased) error {
+// If a lock keeps the file, its jobs go to reopen, since the archive may have confirmed them before it came.
+func write(ctx context.Context, a archive.Archive, f file, known func() Erased, reopen func(context.Context, room.Jobs) error) error {
 	for stored := false; ; stored = true {
 		noted, err := notedIn(ctx, a, roomOf(f.name))
 		if err != nil {
 			return err
 		}
-		left := f.after(noted.and(known()))
+		e := noted.and(known())
+		left := f.after(e)
 		switch {
 		case left.name != f.name:
-			err = archive.UnlessLocked(replace(ctx, a, f.name, left)) // an earlier try may have written it
+			if err = replace(ctx, a, f.name, left); errors.Is(err, archive.ErrLocked) { // an earlier try may have written it
+				covers, _, _ := parseName(f.name)
+				err = reopen(ctx, append(e.Jobs.Voiding(stampOf(f.name)), e.straying(stampOf(f.name), covers)...))
+			}
 		case stored:
 			return nil
 		default:
@@ -294,7 +299,8 @@ func purgeFile(ctx context.Context, a archive.Archive, name string, e Erased) er
 	}
 	if left := (file{name, data}).after(e); left.name != name {
 		if err = replace(ctx, a, name, left); err == nil && left.name != "" {
-			err = write(ctx, a, left, func() Erased { return e }) // for a job that came meanwhile
+			stillOwed := func(context.Context, room.Jobs) error { return archive.ErrLocked }
+			err = write(ctx, a, left, func() Erased { return e }, stillOwed) // for a job that came meanwhile
 		}
 	}
 	return err

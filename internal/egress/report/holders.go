@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/egress/archive"
+	"github.com/brightbay/brightrelay/internal/platform/wait"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -62,12 +63,17 @@ func (k *Keeper) userOf(ctx context.Context, id string) (relay, birth string) {
 	return relay, birth
 }
 
-// isCopyOf is true for another relay's ID, unless the very disk has come here with its reports, and that relay has ended.
+// isCopyOf is true for an ID that was born on another disk. So it is for another relay's, unless the disk has its reports and that relay has ended.
 func (k *Keeper) isCopyOf(ctx context.Context, id string) (bool, error) {
 	relay, birth := k.userOf(ctx, id)
-	if relay == "" || relay == k.config.Relay {
+	switch {
+	case relay == "":
 		return false, nil
-	} else if birth != archive.Birth(k.config.Disk, diskIDs+id) || k.diskIsEmpty(ctx) {
+	case birth != archive.Birth(k.config.Disk, diskIDs+id):
+		return true, nil
+	case relay == k.config.Relay:
+		return false, nil
+	case k.diskIsEmpty(ctx):
 		return true, nil
 	}
 	alive, _, err := k.Cluster.Living(ctx)
@@ -210,6 +216,19 @@ func (k *Keeper) enlistArchive(ctx context.Context) error {
 	}
 	k.archiveListed.CompareAndSwap(false, err == nil)
 	return err
+}
+
+// reopen has the archive owe some jobs again. It keeps trying, since the write that it ends holds them pending meanwhile.
+func (k *Keeper) reopen(ctx context.Context, jobs room.Jobs) error {
+	for {
+		h, err := k.archiveHolding(ctx)
+		if err == nil {
+			err = h.Reopen(ctx, jobs)
+		}
+		if err == nil || !wait.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 func (k *Keeper) tendArchive(ctx context.Context) error {

@@ -34,7 +34,7 @@ type Config struct {
 	DiskPath string
 	// Draft, unless empty, is the file that keeps what is still to be written.
 	Draft string
-	// With no DiskBytes, Disk is only read and emptied.
+	// With no DiskBytes, Disk and Draft are only read and emptied.
 	DiskBytes int64
 	// Leaves says that the relay takes itself off the list when it stops, so its disk may never be seen again.
 	Leaves bool

@@ -24,7 +24,7 @@ func (k *Keeper) writeIn(ctx context.Context, place archive.Archive, f file) err
 	defer cancel()
 	id := roomOf(f.name)
 	return k.keep(ctx, place, id, func(ctx context.Context) error {
-		return write(ctx, place, f, func() Erased { return k.erased(id) })
+		return write(ctx, place, f, func() Erased { return k.erased(id) }, k.reopen)
 	})
 }
 

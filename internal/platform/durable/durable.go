@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -62,6 +63,21 @@ func write(path string, old fs.FileInfo, data ...[]byte) error {
 		return err
 	}
 	return SyncDirs(dir)
+}
+
+// Leftovers returns the paths of what writes of a file have yet to rename, or never will after a crash.
+func Leftovers(path string) (found []string, _ error) {
+	dir, name := filepath.Dir(path), filepath.Base(path)
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.TrimRight(entry.Name(), "0123456789") == "."+name {
+			found = append(found, filepath.Join(dir, entry.Name()))
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return found, err
 }
 
 // keepReaders lets a service go on reading a file that someone else replaces.
