@@ -13,7 +13,7 @@ The Go client now dates a message by a reading of the clock that follows the cal
 
 **Test:** `TestAMessageThatWaitedInItsLinkReachesNoLatecomer` and `TestMessagesOnStallingLinksReachThoseWhoWereThere` in `internal/control/message`. The real case went from 3 wrong rooms of 6 to none.
 
-**Cost:** A sender's first message to someone who came within the last 30 s, and after the sender, waits one round trip. It waits three if it was sent within a round trip of their coming. The sender posts its pending messages again each time. Other recipients do not wait.
+**Cost:** A sender's first message to someone who came within the last 30 s, and after the sender, waits one round trip. It waits three if it was sent within a round trip of their coming. A sender of release 0.7 [posts its pending messages again](newcomer-stalls-a-busy-sender.md) each time.
 
 **Other options,** which were ruled out by reasoning:
 

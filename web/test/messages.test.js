@@ -88,6 +88,15 @@ test("a page that is asked says what it has, even if that is nothing", () => {
   assert.deepEqual(state.sent, [write(RESUME, new Uint8Array())]);
 });
 
+test("a page that is asked only for ages posts nothing again", () => {
+  const { endpoint, uplink, state } = newEndpoint();
+  endpoint.send("x");
+  endpoint.flush(uplink);
+  endpoint.receive(uplink, 1, write(REPOST, 1, 0, 1));
+  endpoint.flush(uplink);
+  assert.deepEqual(state.sent.map(([kind]) => kind), [POST, RESUME, AGES]);
+});
+
 test("a page tells each new relay its messages' audience and what it has, before it posts again", () => {
   const { endpoint, uplink, state } = newEndpoint();
   endpoint.send("x");

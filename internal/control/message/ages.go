@@ -90,7 +90,7 @@ func (x *Exchange) awaitDate(p *post, box *mailbox) {
 
 func (x *Exchange) askAges(from *mailbox) {
 	from.asks, from.asked = from.asks+1, x.now
-	from.Link.Send(Repost(x.Epoch))
+	from.Link.Send(agesAsk(x.Epoch))
 }
 
 // endAsking takes the last ask for answered.

@@ -102,3 +102,29 @@ func TestMessagesOnStallingLinksReachThoseWhoWereThere(t *testing.T) {
 		})
 	}
 }
+
+// All that a sender has sent stays pending while one recipient is silent. Posting that again would hold up the others for seconds.
+func TestANewcomerMakesASenderPostNothingAgain(t *testing.T) {
+	s := newSchool(t, 4)
+	sender := s.pages[0]
+	s.pages[2].stalled = true
+	s.send(sender, 1)
+	s.run(time.Second)
+	s.load(3)
+	s.run(time.Second)
+	late := s.send(sender, 1)
+	s.run(step)
+	sender.mute = true
+	s.run(step)
+	var kinds []byte
+	for _, value := range sender.up.values {
+		kinds = append(kinds, value[0])
+	}
+	if !slices.Equal(kinds, []byte{kindResume, kindAges}) {
+		t.Errorf("it answers with values of the kinds %v", kinds)
+	}
+	sender.mute = false
+	if s.run(time.Second); !slices.Equal(s.pages[3].got, []*letter{late}) {
+		t.Errorf("the newcomer has %d messages", len(s.pages[3].got))
+	}
+}

@@ -174,7 +174,9 @@ func (e *Endpoint) Receive(now time.Duration, from Uplink, epoch uint64, value [
 			take = func() { e.nudge = number }
 		}
 	case kindRepost:
-		take = func() { e.posted, e.resumed = 0, false }
+		if take = func() { e.posted, e.resumed = 0, false }; len(r.rest) > 0 && r.number() == 1 {
+			take = func() { e.resumed = false }
+		}
 	case kindAudience:
 		audience := r.bytes()
 		take = func() { e.audience = slices.Clone(audience) }

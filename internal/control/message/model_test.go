@@ -130,7 +130,11 @@ func (s *school) run(d time.Duration) {
 		}
 		for _, p := range s.pages {
 			for !p.stalled && len(p.down.values) > 0 {
-				p.Receive(s.now, up{p.up}, 0, p.down.take(1)[0])
+				value := p.down.take(1)[0]
+				if p.old && value[0] == kindRepost {
+					value = Repost(s.x.Epoch) // it reads no further
+				}
+				p.Receive(s.now, up{p.up}, 0, value)
 			}
 			p.Flush(s.now, up{p.up})
 			for !p.mute && len(p.up.values) > 0 {

@@ -202,3 +202,6 @@ func (r *reader) content() Content {
 
 // Repost returns the value that asks a client to post again all that has had no outcome.
 func Repost(epoch uint64) []byte { return writer{kindRepost}.number(epoch).number(0) }
+
+// agesAsk returns a Repost that draws only the resume and the ages. A client that does not read its last field posts again too.
+func agesAsk(epoch uint64) []byte { return writer(Repost(epoch)).number(1) }

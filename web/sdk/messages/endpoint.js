@@ -170,6 +170,7 @@ export class Endpoint {
         return () => this.#settle(seq, code ? failure(code, members) : undefined);
       }
       case REPOST:
+        if (reader.hasMore && reader.number() === 1) return () => (this.#resumed = false); // the relay has the posts, and wants their ages
         return () => ([this.#posted, this.#resumed] = [0, false]);
       case AUDIENCE: {
         const audience = reader.bytes();

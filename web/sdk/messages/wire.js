@@ -55,6 +55,10 @@ export class Reader {
     this.#value = value;
   }
 
+  get hasMore() {
+    return this.#at < this.#value.length;
+  }
+
   number() {
     for (let number = 0, scale = 1; this.#at < this.#value.length; scale *= 128) {
       const byte = this.#value[this.#at++];
