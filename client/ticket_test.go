@@ -64,17 +64,19 @@ func TestATicketAndTheControlChannelAreEnoughToJoin(t *testing.T) {
 	}
 }
 
-// isPostedLeave finds the request with which a join is given up.
-func isPostedLeave(r *http.Request) bool {
-	return r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, protocol.Path)
+// isPostedLeave finds the request with which a join is given up. One that comes while the join goes on counts as any other.
+func isPostedLeave(join context.Context, r *http.Request) bool {
+	return join.Err() != nil && r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, protocol.Path)
 }
 
 func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
 	t.Parallel()
 	var told atomic.Bool
 	var later atomic.Int32
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isPostedLeave(r) {
+		if isPostedLeave(ctx, r) {
 			return
 		}
 		if told.Load() {
@@ -92,8 +94,6 @@ func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
 		}
 	}))
 	defer node.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
 	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL, node.URL + "/other"}, Token: "token"}); err == nil || !told.Load() || later.Load() > 0 {
 		t.Errorf("it made %d more requests, and ended with %v", later.Load(), err)
 	}
@@ -102,8 +102,10 @@ func TestAClientThatIsToldQueuedMakesNoOtherRequest(t *testing.T) {
 func TestANewcomerWhoIsToldThatTheClusterIsBusyAsksForNoTicket(t *testing.T) {
 	t.Parallel()
 	var dials, tickets atomic.Int32
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isPostedLeave(r) {
+		if isPostedLeave(ctx, r) {
 			return
 		}
 		if strings.HasPrefix(r.URL.Path, "/slow") {
@@ -119,8 +121,6 @@ func TestANewcomerWhoIsToldThatTheClusterIsBusyAsksForNoTicket(t *testing.T) {
 		}
 	}))
 	defer node.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
 	if _, err := client.Join(ctx, client.Config{URLs: []string{node.URL, node.URL + "/slow"}, Token: "token"}); err == nil || dials.Load() == 0 || tickets.Load() > 0 {
 		t.Errorf("its %d slow dials asked for %d tickets, and it ended with %v", dials.Load(), tickets.Load(), err)
 	}
