@@ -130,7 +130,8 @@ func (s *socket) postHello(hello protocol.Hello) {
 		return
 	}
 	s.ticket = nil
-	if t.settle(); t.asked.Load() && !t.unwelcome.Load() && hello.SDP != "" {
+	spared := t.unwelcome.Load() && s.out.Load() != nil // a busy relay needs no hello, if a WebSocket can take the answer
+	if t.settle(); t.asked.Load() && !spared && hello.SDP != "" {
 		go func() {
 			if response, err := t.post(s.ctx, protocol.HelloPath, hello.Marshal()); err == nil {
 				response.Body.Close()

@@ -47,6 +47,7 @@ type Machine struct {
 	redirects      int    // `elsewhere`s in this search, since the owner last changed
 	guide          string // the URL that gave the last `elsewhere`, unless it has failed since
 	busyUntil      time.Duration
+	admitted       bool // a welcome has come since the last word that set busyUntil
 	wasLost        bool
 	tries          tries
 	othersTook     time.Duration // from a dial to its answer, which shows how slow the link is

@@ -213,8 +213,9 @@ func (m *Machine) queued() bool {
 	return len(m.connections) == 0 && slices.ContainsFunc(m.sockets, m.inLine)
 }
 
-// ToldBusy reports whether a node has lately said `queued` or `unavailable`. A slow dial is then more likely load than loss.
-func (m *Machine) ToldBusy() bool { return m.now < m.busyUntil }
+// ToldBusy reports whether a node has lately said `queued` or `unavailable`, and none has welcomed the client since.
+// A slow dial is then more likely load than loss.
+func (m *Machine) ToldBusy() bool { return m.now < m.busyUntil && !m.admitted }
 
 func (m *Machine) noteAnswer(s *socket) {
 	if s.url == m.route.Owner.URL {

@@ -68,7 +68,7 @@ func (m *Machine) onSocket(s *socket, event Event) {
 	case Refused:
 		m.refused(s, event.Code, event.Final)
 	case Queued:
-		s.queuedUntil, m.busyUntil = m.now+protocol.QueuedHolds, m.now+busyHolds
+		s.queuedUntil, m.busyUntil, m.admitted = m.now+protocol.QueuedHolds, m.now+busyHolds, false
 		if m.queued() {
 			m.keepOneLine()
 		}
@@ -102,7 +102,7 @@ func (m *Machine) welcomed(s *socket, relay, id string) {
 			m.expectOffer(standby.ID) // its first offer brings them
 		}
 	}
-	s.relay, m.busyAnswers = relay, 0
+	s.relay, m.busyAnswers, m.admitted = relay, 0, true
 	if relay == m.route.Owner.ID {
 		m.tries = tries{}
 	}
@@ -122,7 +122,7 @@ func (m *Machine) refused(s *socket, code protocol.Code, final bool) {
 	}
 	if code == protocol.CodeUnavailable {
 		m.busyAnswers++
-		m.busyUntil = m.now + busyHolds
+		m.busyUntil, m.admitted = m.now+busyHolds, false
 	}
 	// Before its welcome, a node that is merely busy says nothing about the connection.
 	// Nor does "elsewhere" about a kept one: it may be from before the room named that relay again.
@@ -173,7 +173,7 @@ func (m *Machine) awaitsRoute(s *socket) bool { return m.assumed || s.epoch < m.
 
 func (m *Machine) welcomeTime(s *socket) time.Duration {
 	// A newcomer to a busy cluster may be waiting to be accepted, and a new dial would begin that wait again.
-	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries || m.ToldBusy() && len(m.connections) == 0 {
+	if s.url != m.route.Owner.URL || m.tries.failed >= enoughTries || m.now < m.busyUntil && len(m.connections) == 0 {
 		return welcomeWithin
 	}
 	return min(max(quickTry, 2*m.othersTook), welcomeWithin)
