@@ -434,3 +434,17 @@ func TestAClassThatSendsNoMessagesIsSentNoValues(t *testing.T) {
 		t.Errorf("the relay has done %+v", c.a.actions)
 	}
 }
+
+func TestTheWriteThatAdmitsALeaversDialLeavesThemNoDevice(t *testing.T) {
+	c := newChat(t)
+	c.a.Leave("bob", "bob/laptop")
+	c.write(func(r *room.Room) { r.SetDevices(c.a.Presence().Devices) })
+	clear(c.a.devices)
+	dial := c.newPage("bob")
+	c.a.Join(dial)
+	c.a.Leave("bob", dial.Client())
+	c.admit(dial)
+	if stored, known := c.stored.Devices["bob"].Client, c.a.device("bob").Client; stored != dial.Client() || known != "" {
+		t.Errorf("the record names %q, and the owner %q", stored, known)
+	}
+}
