@@ -71,3 +71,20 @@ func TestADamagedPageCostsOnlyItselfAndNoPageOutlastsADamagedRoom(t *testing.T) 
 		t.Error("a read that crossed its deletion found it")
 	}
 }
+
+// The change has read the record, and the deletion comes before it reads the pages.
+func TestAChangeThatCrossesADeletionTakesNoPageForDamaged(t *testing.T) {
+	t.Parallel()
+	s, raw := startRaw(t)
+	ctx := t.Context()
+	r := patiently(t, func() (room.Room, error) {
+		return s.Upsert(ctx, "a", func(r *room.Room) error { r.Attendance.Pages = 1; return nil })
+	})
+	raw.put("attendance/a/00000000", `{"stays":[{"m":"ann"}]}`)
+	patiently(t, func() (any, error) { return nil, s.Delete(ctx, "a", func(room.Room) bool { return true }) })
+	e, failed := room.NewEntry(r), s.Consult(ctx, &r)
+	e.Spans = []room.Span{{Member: "ann", Role: room.Student, From: 60_000, Until: 120_000}}
+	if _, doubtful := r.AddLate(e); failed() == nil {
+		t.Errorf("the change holds, and doubts %+v", doubtful)
+	}
+}

@@ -192,9 +192,12 @@ func (e *evidence) Books() (entries []room.Entry, pulse room.Millis) {
 }
 
 func (e *evidence) Earlier(since room.Millis) (_ []room.Stay, whole bool) {
-	pages, err := e.store.reader().pages(e.ctx, *e.of, Since(since), 0)
+	stays, err := e.store.EarlierStays(e.ctx, *e.of, Since(since))
+	if errors.Is(err, ErrNotFound) { // another try finds what has become of the room
+		err = ErrUnavailable
+	}
 	if !errors.Is(err, ErrUnreadable) {
 		e.err = cmp.Or(e.err, err)
 	}
-	return room.StaysIn(pages), err == nil
+	return stays, err == nil
 }

@@ -197,8 +197,15 @@ func dropOutdated(m *quality.Member) {
 		next, _ := slices.BinarySearchFunc(arrivals, at.Add(time.Millisecond), func(e quality.Event, at time.Time) int { return e.Time.Compare(at) })
 		return next > 0 && arrivals[next-1].Relay != relay
 	}
+	isServed := func(s quality.Sample) bool { return s.SilentMS == 0 && s.MediaBps > 0 }
+	stayed := map[string]time.Time{} // by relay: an arrival was lost, or the room moved without the member
+	for _, s := range m.Samples {
+		if isServed(s) && elsewhere(s.Relay, s.Start()) && s.Time.After(stayed[s.Relay]) {
+			stayed[s.Relay] = s.Time
+		}
+	}
 	m.Samples = slices.DeleteFunc(m.Samples, func(s quality.Sample) bool {
-		return elsewhere(s.Relay, s.Time) && (s.SilentMS > 0 || s.MediaBps == 0 || !elsewhere(s.Relay, s.Start())) // or else an arrival was lost
+		return elsewhere(s.Relay, s.Time) && (!isServed(s) || s.Time.After(stayed[s.Relay]))
 	})
 	m.Events = slices.DeleteFunc(m.Events, func(e quality.Event) bool { return e.Type == quality.Left && elsewhere(e.Relay, e.Time) })
 }

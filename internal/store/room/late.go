@@ -232,11 +232,14 @@ func (r Room) heardParts(e Entry, span Span, stays []Stay) (parts []Span, undeci
 			parts = append(parts, part)
 		}
 	}
-	// A connection outlasts a move by some seconds, in which its member may cease to count. One that lasts longer is being served.
+	// A connection outlasts a move by some seconds, in which its member may cease to count. One that lasts longer has been served all along, with that change pending.
 	for _, s := range stays {
 		if s.Member == span.Member && s.Cut >= span.From {
 			next := nextStay(Stay{Member: s.Member, From: max(s.From, s.Cut-1)}, stays) // not a late one from before the bar
-			parts = cut(parts, s.Cut, max(s.Cut, min(s.Cut.add(LeaveAfter), orNever(s.Back), next)))
+			back, longest := min(orNever(s.Back), next), s.Cut.add(LeaveAfter)
+			if isServed := back >= longest && span.Until > longest.add(accuracy); !isServed {
+				parts = cut(parts, s.Cut, max(s.Cut, min(longest, back)))
+			}
 		}
 	}
 	parts, waits := withShortGaps(span, slices.DeleteFunc(parts, func(part Span) bool { return part.Until <= part.From }), stays)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // endLife makes a change, and returns what that leaves.
@@ -97,4 +99,26 @@ func TestEvidenceOfRelease07CountsFromALifesStart(t *testing.T) {
 	if h.Merge(Hearing{Spans: heard}); !c.room.Life().Takes(Life{}) || !slices.Equal(h.Spans, []Span{c.span("ann", 30, 50)}) {
 		t.Errorf("it takes %+v", h.Spans)
 	}
+}
+
+// Release 0.7 restores a room with its earlier Identity and Created, and notes no Began.
+func TestARestoreByRelease07BillsNothingAgain(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named = true
+	c.join("ann/1")
+	c.pass(40)
+	saved := c.backup()
+	c.pass(60)
+	c.write(func(r *Room) { r.Closed, r.Members = true, nil })
+	c.leave("ann/1")
+	c.pass(1)
+	c.write(func(r *Room) { r.Restore(saved, c.now, 0) })
+	c.room.Began = 0
+	c.pass(30)
+	c.addLate(c.span("ann", 0, 100))
+	knownbug.Expect(t, "restore-beside-release-0.7-bills-twice", func(t testing.TB) {
+		if c.billed("ann") != 100*time.Second {
+			t.Error(c.events())
+		}
+	})
 }

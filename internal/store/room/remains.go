@@ -10,6 +10,8 @@ import (
 const (
 	// RemainsLast is as long as a relay's ledger keeps the same visits.
 	RemainsLast = 72 * time.Hour
+	// judgedWithin is ample for a relay to offer a span whose visit left the record before its book saw that.
+	judgedWithin = 6 * LeaveAfter
 	// maxRemains bounds a value of the store.
 	maxRemains = 2 * MaxStays
 	// remainsNumbers keeps their events apart from those of a room that has taken over the outbox.
@@ -45,7 +47,8 @@ func (r *Room) trackDoubt(before *Room, lifeEnds bool, now Millis) {
 	sharedLessonEnds := started != 0 && started != r.Attendance.Started && len(before.Bookkeepers()) > 1
 	formerGoes := started == 0 && len(r.Former) < len(before.Former) // in a lesson, Owners keeps it
 	mayBeServed := len(before.Clients)+len(before.Former) > 0 || before.Attendance.AnyoneThere()
-	if sharedLessonEnds || formerGoes || lifeEnds && mayBeServed {
+	mayBeInBook := r.Attendance.pagedSince(now.add(-judgedWithin))
+	if sharedLessonEnds || formerGoes || lifeEnds && (mayBeServed || mayBeInBook) {
 		r.Doubted = now
 	}
 }

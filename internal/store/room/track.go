@@ -62,7 +62,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 func (r *Room) trackBars(before *Room, at time.Time, now Millis) {
 	a := &r.Attendance
 	for i, s := range a.Stays {
-		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
+		if s.Back == 0 && now < s.Cut.add(LeaveAfter) && r.IsSame(*before) && r.counts(s.Member, at) && !before.counts(s.Member, at) {
 			s.Back, a.Stays[i].Back = now, now
 		}
 		if s.Final {

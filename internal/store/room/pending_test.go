@@ -1,0 +1,75 @@
+package room
+
+import (
+	"testing"
+	"time"
+)
+
+// Ann's relay is cut off at 10 s, and serves her until 60 s. A call that bars her is stored at 12 s, and is pending all that time.
+func TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson(t *testing.T) {
+	for name, call := range map[string]func(*Room){
+		"end":       (*Room).EndLesson,
+		"deletion":  (*Room).Close,
+		"removal":   func(r *Room) { r.Members = r.Members[1:] },
+		"send back": func(r *Room) { r.Members[0].Waiting = true },
+	} {
+		c := newClass()
+		c.room.Attendance.Named, c.room.Revision = true, 7
+		c.join("ann/1")
+		c.pass(10)
+		c.silent["ann"] = true
+		c.pass(2)
+		c.write(call)
+		c.pass(60)
+		c.addLate(c.span("ann", 0, 60))
+		if lessons := LessonsOf(c.room.ID, append(StaysIn(c.room.Attendance.NewPages), c.room.Attendance.Stays...)); c.billed("ann") != time.Minute || len(lessons) != 1 {
+			t.Errorf("%s: %s", name, c.events())
+		}
+	}
+}
+
+// Likewise, but the room is deleted at 10 s and restored at 14 s.
+func TestTheNextLifesMembersLeaveNoHoleInLateTime(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named = true
+	saved := c.backup()
+	c.join("ann/1")
+	c.pass(10)
+	e := NewEntry(c.room)
+	e.Spans, e.Owned = []Span{c.span("ann", 0, 60)}, []Span{c.span("", 0, 60)}
+	c.write(func(r *Room) { r.Observe(Presence{Clients: c.clients, Hearing: Hearing{Spans: []Span{c.span("ann", 0, 10)}}}, c.now) })
+	c.write((*Room).Close)
+	c.now = c.now.Add(4 * time.Second)
+	m := c.endLife(func(r *Room) { r.Restore(saved, c.now, 0) })
+	if late, _ := m.AddLate(e); lengthBilled(late) != 50_000 {
+		t.Errorf("it bills %+v", late.Events)
+	}
+}
+
+// The next lesson moves Ann's first visit to a page before her relay's book has seen it in the record.
+func TestADeletionKeepsTheVisitsThatHaveJustLeftTheRecord(t *testing.T) {
+	for seconds, leaves := range map[int]bool{3: true, 120: false} {
+		c := newClass()
+		c.room.Attendance.Named, c.room.Revision = true, 7
+		c.join("ann/1")
+		c.pass(10)
+		e := NewEntry(c.room)
+		e.Spans, e.Owned = []Span{c.span("ann", 0, 10)}, []Span{c.span("", 0, 10)}
+		c.write((*Room).EndLesson)
+		c.leave("ann/1")
+		c.pass(1)
+		c.join("bob/1")
+		c.pass(seconds)
+		c.leave("bob/1")
+		c.pass(20)
+		m := c.endLife((*Room).Delete)
+		if m != nil != leaves {
+			t.Fatalf("after %d s it leaves %+v", seconds, m)
+		}
+		if leaves {
+			if late, rest := m.AddLate(e); len(late.Events)+len(rest) > 0 {
+				t.Errorf("it bills %+v, and doubts %+v", late.Events, rest)
+			}
+		}
+	}
+}
