@@ -50,7 +50,7 @@ The rule about calls failed no seed of 300 at first. Calls came every 15 s, and 
 - [A page that was reloaded on a former owner outlasts an end](bugs/reload-outlasts-end.md). That is open, and the judge passes over such pages.
 - Late time of a restored room continued a restored visit, and billed 1.5 s twice.
 - A change of roles, new hours and a deletion within a second left a lesson with no bill.
-- [A cut-off relay's time is billed in the lesson after an end](bugs/late-time-crosses-an-end.md). That is open.
+- [A cut-off relay's time is billed in the lesson after an end](bugs/late-time-crosses-an-end.md).
 
 It does not yet pass 3,000 new seeds. Seeds 10,000 to 12,999 had 13 failures, of which at least five were the model's own faults. With the cures of the others above, 2 of seeds 20,000 to 20,999 fail, each for a sample that names another lesson than its bill.
 

@@ -190,7 +190,9 @@ func (r *Room) stayFrom(span, part Span, stays []Stay, p Presence, at time.Time)
 	early := slices.ContainsFunc(stays, func(s Stay) bool {
 		return s.Member == span.Member && part.From < s.From && s.From <= from.add(accuracy)
 	})
-	if early || part.From >= orNever(earlier.Barred) || part.Until <= takenIn || r.ClosedBy(part.From.Time()) {
+	// A relay that had missed an end went on with the lesson before it.
+	missedEnd := 0 < span.Term && span.Term < r.Term() && span.From <= earlier.Cut
+	if early || missedEnd || part.From >= orNever(earlier.Barred) || part.Until <= takenIn || r.ClosedBy(part.From.Time()) {
 		return Stay{}, false
 	}
 	if whole { // its stay may be in an earlier lesson's page

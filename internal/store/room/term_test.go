@@ -3,8 +3,6 @@ package room
 import (
 	"strings"
 	"testing"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // Ann's relay is cut off at 30 s and serves her until 40 s. The lesson is ended at 33 s, and she joins the next at 42 s.
@@ -25,9 +23,7 @@ func TestTimeFromBeforeAnEndIsNotBilledInTheNextLesson(t *testing.T) {
 	c.pass(20)
 	c.leave("ann/2")
 	c.pass(30)
-	knownbug.Expect(t, "late-time-crosses-an-end", func(t testing.TB) {
-		if !strings.Contains(c.events(), "started 42") {
-			t.Error(c.events())
-		}
-	})
+	if !strings.Contains(c.events(), "started 42") {
+		t.Error(c.events())
+	}
 }
