@@ -37,7 +37,9 @@ func TestTheNextLifesMembersLeaveNoHoleInLateTime(t *testing.T) {
 	c.pass(10)
 	e := NewEntry(c.room)
 	e.Spans, e.Owned = []Span{c.span("ann", 0, 60)}, []Span{c.span("", 0, 60)}
-	c.write(func(r *Room) { r.Observe(Presence{Clients: c.clients, Hearing: Hearing{Spans: []Span{c.span("ann", 0, 10)}}}, c.now) })
+	c.write(func(r *Room) {
+		r.Observe(Presence{Clients: c.clients, Hearing: Hearing{Spans: []Span{c.span("ann", 0, 10)}}}, c.now)
+	})
 	c.write((*Room).Close)
 	c.now = c.now.Add(4 * time.Second)
 	m := c.endLife(func(r *Room) { r.Restore(saved, c.now, 0) })
