@@ -10,6 +10,6 @@
 
 **Fix:** none was built. An upgraded relay could tell such a restore by its members' new incarnations, but that would not stop the old standby. Only another `Identity` or `Created` would, and a pending deletion and a restore in parts depend on those.
 
-**Way round:** during an upgrade, wait a minute between deleting a room and restoring it.
+**Way round:** during an upgrade, wait a minute between deleting a room and restoring it. By reading, books have dropped that time by then.
 
 **Test:** `TestARestoreByRelease07BillsNothingAgain` in `internal/store/room` is expected to fail.
