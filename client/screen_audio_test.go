@@ -3,11 +3,14 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAScreensSoundIsApartFromTheVoiceAndOnlyForProgramsThatAsk(t *testing.T) {
@@ -62,4 +65,46 @@ func TestAScreensSoundIsApartFromTheVoiceAndOnlyForProgramsThatAsk(t *testing.T)
 	b.Close()
 	b, heard = listen(false)
 	hears(b, heard, "the voice alone, for a program that knows no other", true, false)
+}
+
+func TestALockOfTheMicrophoneSilencesAScreen(t *testing.T) {
+	cluster := startLesson(t, 3)
+	a := enter(t, cluster, "a", client.Config{Publish: []client.Source{client.Microphone, client.Screen, client.ScreenAudio}})
+	a.SetTrackState(client.TrackState{Screen: true, ScreenAudio: true})
+	var latest atomic.Uint32
+	go func() {
+		for n := uint32(1); a.Status() != client.Closed; n++ {
+			latest.Store(n)
+			_ = a.WriteScreenAudio(n*960, 30, binary.BigEndian.AppendUint32([]byte{0xf8}, n))
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	var heard atomic.Uint32
+	b := &watcher{}
+	must(t, func(ctx context.Context) error {
+		token, err := cluster.Nodes[0].API().Token(ctx, roomID, "b", 0)
+		if err != nil {
+			return err
+		}
+		b.Client, err = client.Join(ctx, client.Config{URLs: cluster.URLs(), Token: token.Token, MoreSources: true, OnFrame: func(f *client.Frame) {
+			if f.Stream.Track == client.ScreenAudio {
+				heard.Store(binary.BigEndian.Uint32(f.Data[1:]))
+			}
+		}})
+		return err
+	})
+	t.Cleanup(b.Close)
+	b.await(t, "the screen's sound", func() bool { return heard.Load() > 0 })
+	must(t, func(ctx context.Context) error {
+		_, err := cluster.Nodes[0].API().SetPermissions(ctx, roomID, "a", client.Permissions{MayPublish: []client.Source{client.Screen}})
+		return err
+	})
+	locked := latest.Load()
+	knownbug.Expect(t, "relay-passes-a-muted-members-screen-sound", func(t testing.TB) {
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if heard.Load() > locked {
+				t.Fatal("sound that was written after the lock is heard")
+			}
+		}
+	})
 }

@@ -8,8 +8,11 @@ import { chromium, firefox } from "./lib/browser.js";
 import { buildReactPage } from "./lib/clients.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
 import { knownBug } from "./lib/known-bug.js";
-import { until, WEB } from "./lib/support.js";
+import { sleep, until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
+
+/** A page dates a press by the relay's time, and so too early by however long a stall held up the word of that time. */
+const CLOCK_ERROR_MS = 5000;
 
 /**
  * Runs in a page, and joins. `colours` gets what each picture that is shown is of. A canvas is twice as wide as high, as no camera's picture is.
@@ -20,11 +23,18 @@ async function join({ urls, token }) {
   const [colours, eye] = [new Set(), document.createElement("canvas").getContext("2d")];
   lesson.on("joined", (/** @type {{video: HTMLVideoElement}} */ { video }) => {
     document.body.prepend(video);
-    video.requestVideoFrameCallback(function look(_, { width, height }) {
-      eye?.drawImage(video, 0, 0, 1, 1);
-      const [red, green, blue] = eye?.getImageData(0, 0, 1, 1).data ?? [];
-      colours.add(Math.max(red, green, blue) < 40 ? "black" : width / height > 1.9 ? "canvas" : "camera");
+    video.requestVideoFrameCallback(function look() {
       video.requestVideoFrameCallback(look);
+      let frame; // one for both size and colour, as the element may go on to the next picture between two readings
+      try {
+        frame = new VideoFrame(video);
+      } catch {
+        return; // it has been emptied since
+      }
+      eye?.drawImage(frame, 0, 0, 1, 1);
+      const [red, green, blue] = eye?.getImageData(0, 0, 1, 1).data ?? [];
+      colours.add(Math.max(red, green, blue) < 40 ? "black" : frame.displayWidth / frame.displayHeight > 1.9 ? "canvas" : "camera");
+      frame.close();
     });
   });
   /** A canvas's track, which has no frame before `draw`. @param {string} fillStyle */
@@ -35,6 +45,19 @@ async function join({ urls, token }) {
   }
   Object.assign(window, { lesson, colours, canvas });
   await lesson.join({ url: urls, token });
+}
+
+/** Runs in a page. How many frames come in 3 s, or null if the page is not on one working connection throughout, whose statistics alone compare. */
+async function framesThatCome() {
+  const lesson = Reflect.get(window, "lesson");
+  let steady = lesson.state === "connected";
+  const unlisten = lesson.on("state", () => (steady = false));
+  const before = await lesson.getStats();
+  await new Promise((later) => setTimeout(later, 3000));
+  const after = await lesson.getStats();
+  unlisten();
+  const frames = (/** @type {RTCStatsReport} */ stats) => [...stats.values()].reduce((sum, { framesReceived = 0 }) => sum + framesReceived, 0);
+  return steady && before && after ? frames(after) - frames(before) : null;
 }
 
 /** Runs before the classroom. */
@@ -57,11 +80,13 @@ test("switches", async (t) => {
       return tab;
     }));
     const colours = async () => /** @type {string[]} */ (await viewer.page.evaluate("[...colours]"));
-    await sender.page.evaluate("document.body.append(lesson.me.video), lesson.setCamera(true)");
+    await sender.page.evaluate('lesson.on("state", () => (window.stalled = true)), document.body.append(lesson.me.video), lesson.setCamera(true)');
     await until("bare pictures", () => sender.page.evaluate("lesson.me.video.currentTime > 1"));
     await sender.page.evaluate('lesson.setEffect("camera", () => (window.late = canvas("blue")))');
     await change(id, { waiting: false });
-    await until("a picture", colours, (seen) => seen.length > 0);
+    // After a failover the sender is one that never had the camera, and it has nothing to repeat.
+    const moved = () => sender.page.evaluate("window.stalled && connections.some((one) => one.getSenders().some(({ track }) => track === late))");
+    await until("a picture", async () => (await colours()).length > 0 || moved());
     await sender.page.evaluate("late.draw()");
     assert.ok(!(await until("the effect's picture", colours, (seen) => seen.includes("canvas"))).includes("camera"));
     await closeWithoutErrors([viewer, sender]);
@@ -78,6 +103,7 @@ test("switches", async (t) => {
       await student.click("#join");
       await student.shows(/may use your microphone again[^]*Unmute\s+Stop video/);
     }
+    await sleep(CLOCK_ERROR_MS);
     await student.click("#microphone");
     await student.page.reload();
     await student.click("#join");
@@ -118,12 +144,11 @@ test("switches", async (t) => {
     await viewer.shows(/^connected/);
     await sender.page.evaluate('window.board = canvas("red"), board.draw(), lesson.setScreen(board)'); // the page has a <Video> only for cameras
     await until("the share", () => viewer.page.evaluate("lesson.people[0]?.screen"));
-    await until("the screen to stop coming", () => viewer.page.evaluate(`(async () => {
-      const frames = async () => [...(await lesson.getStats()).values()].reduce((sum, { framesReceived = 0 }) => sum + framesReceived, 0);
-      const before = await frames();
-      await new Promise((later) => setTimeout(later, 3000));
-      return (await frames()) === before;
-    })()`));
+    await until("the screen to stop coming", () => viewer.page.evaluate(framesThatCome), (frames) => frames === 0);
+    await until("the screen to come when it is asked for", async () => {
+      await viewer.page.evaluate('lesson.people[0]?.tracks.screen.view("large")');
+      return viewer.page.evaluate(framesThatCome);
+    }, (frames) => Number(frames) > 0);
     await closeWithoutErrors([sender, viewer]);
   });
 

@@ -36,11 +36,16 @@ func TestWhatWaitsInTURNLeavesOnlyIfItStillMay(t *testing.T) {
 	denying := func(source track.Source) media.Access {
 		return media.Access{Denied: track.SetOf(source)}
 	}
+	lockSharedSound := func(s, _ *Session) {
+		s.shard.call(func() { s.offered = []track.Track{{Source: track.ScreenAudio, Encodings: s.offered[0].Encodings}} })
+		s.SetAccess(denying(track.Screen))
+	}
 	for name, c := range map[string]struct {
 		change func(speaker, listener *Session)
 		leaves bool
 	}{
 		"a mute":              {change: func(s, _ *Session) { s.SetAccess(denying(track.Microphone)) }},
+		"a screen's sound":    {change: lockSharedSound},
 		"a removal":           {change: func(s, _ *Session) { s.Close() }},
 		"a hidden speaker":    {change: func(s, l *Session) { l.SetAccess(media.Access{Hidden: []string{s.ID()}}) }},
 		"another track's bar": {change: func(s, _ *Session) { s.SetAccess(denying(track.Camera)) }, leaves: true},
