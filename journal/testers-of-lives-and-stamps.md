@@ -20,6 +20,7 @@ A backend used 10 to 14 permanent rooms for about two minutes. It ended, deleted
 | Upgrades from 0.7 and rollbacks, nine in all | 138 | 37 | 29 | Right. 22 doubts of deleted rooms. |
 | The same, with kills and a pause | 198 | 65 | 41 | 4 s billed twice, and three doubts |
 | After the first fixes: four cuts with the class | 119 | 35 | 22 | Right, and no doubt |
+| After all fixes: cuts, kills and pauses, drawn at random | 145 | 59 | 40 | Right, and no doubt |
 
 The checker also complained of three things that are right: a further bill that adjoins the first, a restored visit that ends at its backup, and a lesson of one packet between an admission and a leave.
 
