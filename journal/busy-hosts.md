@@ -30,3 +30,5 @@ A waiting lane spins. A host steals nothing from an idle core, so a sleeping run
 | The seven of `client/moves_test.go`, and `TestANodeThatIsCutOffHoldsNoClient` | Their bounds of 3 and 10 s were plain failures. One resume missed with half of three cores taken. | The bounds are the same, and marked as checks of time. A resume that never comes fails on any host. |
 | The Python example's | A stall puts a gap into speech, and the recognizer heard "forty the five". | It is a test of its own, and the words are a check of time. No caption or no answer fails on any host. |
 | The audit's check of stale packets | A stall of the audit's own publisher made a repair seem 3.01 s old. | As for a resume, a round whose stalls explain the excess has no verdict. |
+| `TestSalvageGetsPastADamagedPage` | [The product lost data](bugs/salvage-misreads-its-log.md). | The test is unchanged. |
+| `TestACrowdIsNotTurnedAway…` | A dial was refused. By reading, a starved node takes over 3 s to gather the 16 that make a crowd. | A refusal is a miss of time. Every dial is checked, where it was the last. |

@@ -122,12 +122,20 @@ func hasLaterWrite(data []byte) bool {
 }
 
 // recordsIn goes by the form of each record, and not by the lengths. Only its checksum shows that one is true.
+// It does not look inside a true one, since a transaction's comparison has that form too.
 func recordsIn(data []byte) iter.Seq[*walpb.Record] {
 	return func(yield func(*walpb.Record) bool) {
+		var sum uint32
 		for at := frameAlign; at < len(data); at += frameAlign {
-			if record := recordAt(data[at:]); record != nil && !yield(record) {
+			record := recordAt(data[at:])
+			if record == nil {
+				continue
+			} else if !yield(record) {
 				return
+			} else if follows(record, sum) {
+				at += (proto.Size(record) - 1) / frameAlign * frameAlign
 			}
+			sum = record.GetCrc()
 		}
 	}
 }
