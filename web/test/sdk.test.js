@@ -43,6 +43,7 @@ test("the packed SDK on another origin", async (t) => {
   }
 
   const { id, members } = await cluster.room({ name: "Ada" }, { name: "Bo" }, { name: "Cy" });
+  await cluster.api("PUT", `rooms/${id}`, { video: "best" }); // or a camera's cap would fall 6 s after its keyframe
   const [ada, bo] = [await enter(members[0]), await enter(members[1])];
   const adaToBo = () => within(bo, ({ people: [{ audioMuted, videoMuted, screen }] }) => ({ audioMuted, videoMuted, screen }));
 
