@@ -119,22 +119,22 @@ func (d *downlink) raiseOrProbe(now time.Duration, proven bool) {
 	case d.allocator.Short() && !d.path.Windowed && d.path.Overdue() <= 0 && d.estimator.ProbeForReturn(now):
 		d.dueAt = 0
 	case !d.path.Windowed && d.path.Overdue() <= 0:
-		if limit := d.unreachedLimit(now); limit > 0 && d.estimator.ProbePast(now, limit) {
+		if limit, forPages := d.unreachedLimit(now); limit > 0 && d.estimator.ProbePast(now, limit, forPages) {
 			d.dueAt = 0
 		}
 	}
 }
 
 // unreachedLimit is the rate for whose sake publishers are held back, if what they send cannot show that the link has grown. Else it is zero.
-func (d *downlink) unreachedLimit(now time.Duration) unit.Rate {
+func (d *downlink) unreachedLimit(now time.Duration) (limit unit.Rate, forPages bool) {
 	holdsPages := func(sub *subscription) bool {
 		return sub.stream.showsScreen() && sub.heeded() && sub.pageLimit(now) < screenLimit
 	}
 	switch {
 	case slices.ContainsFunc(d.subscriptions, holdsPages):
-		return d.estimator.Proven(now, 0)
+		return d.estimator.Proven(now, d.repair.Demand), true // A probe under the load would hold the cameras back.
 	case d.allocator.Slows() && d.estimator.Unreached(d.repair.Demand):
-		return d.estimator.Estimate()
+		return d.estimator.Estimate(), false
 	}
-	return 0
+	return 0, false
 }

@@ -52,6 +52,7 @@ type control struct {
 	cuts     int       // since the link was last calm
 	carried  unit.Rate // the most at any of those
 	known    unit.Rate // what the link is taken to carry with no queue
+	filledAt unit.Rate // the share that last filled it after a long calm
 	members  int       // in the last round
 	grown    int       // rounds since a cut, or since the link was last far from full
 	// vain says that the last cut was obeyed, and did not help. before is the share without it.
@@ -161,12 +162,23 @@ func (c *control) grow(l load) {
 			ripe = ripest
 		}
 	}
-	if near := cut * cut; l.total < c.carried.Times(near) || l.total.Times(near) > c.carried { // Near it, the members test the link themselves.
-		ripe = max(ripe, min(ripest*float64(c.sinceCut-lapsesAfter)/ramp, ripest))
-	}
+	ripe = max(ripe, c.lapsed(l))
 	if c.rate = c.rate.Times(1 + growth*(1+ripe*ripe)); c.rate > ampleShare {
 		c.rate = 0
 	}
+}
+
+// lapsed is how ripe a share is for having been calm for long. At full speed, all paused pictures would resume before the link could answer.
+func (c *control) lapsed(l load) float64 {
+	const near, wary = cut * cut, 1.5
+	ripe := min(ripest*float64(c.sinceCut-lapsesAfter)/ramp, ripest)
+	switch {
+	case l.total >= c.carried.Times(near) && l.total.Times(near) <= c.carried: // The members test the link themselves.
+		return 0
+	case c.rate > c.filledAt.Times(near) && c.rate.Times(cut) < c.filledAt:
+		return min(ripe, wary)
+	}
+	return ripe
 }
 
 // backOff cuts the share, unless two cuts in a row have been in vain. A link that shrinks explains only one.
@@ -211,6 +223,9 @@ func (c *control) wasInVain(l load) bool {
 }
 
 func (c *control) cutTo(rate unit.Rate, l load) {
+	if c.cuts == 0 && c.sinceCut > lapsesAfter {
+		c.filledAt = c.rate
+	}
 	if c.rate = max(rate, leastShare); !c.vain {
 		c.before = c.rate
 	}

@@ -22,6 +22,10 @@ const (
 	probeGap = 300 * ms
 	// probePassed is the share of its rate at which a probe must arrive.
 	probePassed = 0.85
+	// A short probe fits in a policer's bucket, and a page does not. So one for pages doubles in length while it passes, and counts only at provingLength or provingBytes.
+	provingLength, provingBytes = 640 * ms, 150_000
+	// A radio fails a longer one by chance. If it fails provingTries times, it has emptied such a bucket, and the next waits policedRest.
+	provingTries, policedRest = 3, 24 * time.Second
 	// newsHolds is how long the last report may keep a probe back. A link that is sent nothing,
 	// not even sound, is not reported on, and only a probe can show that its trouble is over.
 	newsHolds = 2 * feedback.MaxReportGap
@@ -33,6 +37,9 @@ type prober struct {
 	nextAt   time.Duration
 	returnAt time.Duration // the earliest for one that is forReturn
 	doubtAt  time.Duration // and for one that is pastLimit
+	// passedFor is the length of the last of those that passed and was too short to count. failures is how many have failed since.
+	passedFor time.Duration
+	failures  int
 	probe
 }
 
@@ -40,6 +47,7 @@ type probe struct {
 	target    unit.Rate
 	forReturn bool // to the rate before a fall
 	pastLimit bool // that the media does not reach
+	forPages  bool // which that limit holds back
 	length    time.Duration
 	endsAt    time.Duration // zero if none is under way
 
@@ -85,13 +93,17 @@ func (e *Estimator) ProbeFor(now time.Duration, wanted unit.Rate) (started bool)
 
 // ProbePast starts a probe of a limit that holds publishers back, once nothing has met it for a growthRamp.
 // Media that reaches a limit has tested it by then. Slides, or a thin video beside a slowed one, never do.
-func (e *Estimator) ProbePast(now time.Duration, limit unit.Rate) (started bool) {
+func (e *Estimator) ProbePast(now time.Duration, limit unit.Rate, forPages bool) (started bool) {
 	p := &e.prober
 	if min(now-e.limitedAt, e.overload.age) < growthRamp || now < p.doubtAt || !e.mayProbe(now) {
 		return false
 	}
+	if !forPages || now-p.doubtAt > returnGap { // What passed a while ago says nothing of the link now.
+		p.passedFor = 0
+	}
 	p.start(now, limit, limit*fallBy)
-	p.pastLimit, p.doubtAt = true, now+growthRamp
+	p.length = min(max(p.length, 2*p.passedFor), provingLength)
+	p.pastLimit, p.forPages, p.endsAt, p.doubtAt = true, forPages, now+p.length, now+growthRamp
 	return true
 }
 
@@ -125,6 +137,9 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 	if p.forReturn {
 		return e.concludeReturn(arrived, passed)
 	}
+	if p.forPages && p.goesOn(now, passed) {
+		return false
+	}
 	if passed {
 		e.raise(min(p.target, arrived), byProbe)
 		if p.pastLimit {
@@ -133,5 +148,22 @@ func (e *Estimator) ConcludeProbe(now time.Duration, path *feedback.Path) (passe
 		return true
 	}
 	p.nextAt = now + probeGap + time.Duration(p.random.Int64N(int64(probeGap)))
+	return false
+}
+
+// goesOn takes the outcome of a probe for pages, and reports whether another must follow.
+func (p *prober) goesOn(now time.Duration, passed bool) bool {
+	switch {
+	case passed && p.length < provingLength && p.target.BytesIn(p.length) < provingBytes:
+		p.passedFor, p.failures, p.doubtAt = p.length, 0, now
+		return true
+	case !passed && p.passedFor > 0:
+		if p.failures++; p.failures < provingTries {
+			p.doubtAt = now
+			return true
+		}
+		p.doubtAt = now + policedRest
+	}
+	p.passedFor = 0
 	return false
 }
