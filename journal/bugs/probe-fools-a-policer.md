@@ -7,7 +7,8 @@ On real processes the tutor made 7.4 and 7.8 keyframes a minute, for 2.6 and 2.9
 
 **Cause:** a probe of 44 ms fits in the bucket and passes. The proven rate doubles, the limit on pages goes, and the next page overflows.
 
-**Fix so far:** a probe for pages doubles in length while it passes, and counts only at 640 ms or 150 kB. If a longer one fails three times, the next waits 24 s.
+**Fix so far:** a probe for pages doubles in length while it passes, and counts only at 640 ms or 150 kB. If a longer one fails three times, the next waits 24 s. None goes at less than the load.
+On real processes the tutor then made 2.3 keyframes a minute, and 4.7 with another seed, before the rule on the load.
 **Cost:** a link that is back gets about 1.3 s of padding for each doubling, where it got 44 ms.
 
 **What remains:** the long probes empty the bucket, so a page that comes just then may still break. That is by reading.
@@ -21,7 +22,8 @@ On real processes the tutor made 7.4 and 7.8 keyframes a minute, for 2.6 and 2.9
 | A rest of 24 s after a limit comes back | 4.4 | |
 | Probes that double | 3.7 | |
 | Those, and the rest after one failure | 1.5 | A radio fails them by chance, and slides stayed slow for over 50 s |
-| Those, and the rest after three failures | 2.8 | Chosen |
+| Those, and the rest after three failures | 2.5 | Chosen |
+| The same, at twice the last limit whatever the load | 2.8 | It held cameras back: 7.4% frozen after a dip, for 6.5% |
 | The same for cameras too | 2.8 | One of 70 stories took 34 s |
 
-**Test:** `TestAProbeDoesNotMistakeAPolicersBucketForRoom` in `internal/lab/edgecases` is expected to fail. It has 3.1 keyframes a minute, and its ceiling of 5 catches the 7.7 without the fix.
+**Test:** `TestAProbeDoesNotMistakeAPolicersBucketForRoom` in `internal/lab/edgecases` is expected to fail. It has about 3 keyframes a minute, and its ceiling of 5 catches the 7.7 without the fix.

@@ -1,6 +1,6 @@
 # A school that stays tight floods its link when its share lapses
 
-**State:** halved, and open. A model found it while testing [lapsing limits](../lapsing-limits.md), which had made it worse.
+**State:** lessened, and open. A model found it while testing [lapsing limits](../lapsing-limits.md), which had made it worse.
 
 **How it shows:** eight students share 3 Mbit/s with a buffer of 400 ms, and their tutors send a steady 1.5 Mbit/s. About every 20 s all pictures resume at once, sound waits up to 400 ms, and all pause again.
 On real processes, sound waited over 150 ms in 2.0% and 5.3% of the seconds. Before shares lapsed it did in none, but pictures were then tried only once in 100 s.
@@ -8,6 +8,7 @@ On real processes, sound waited over 150 ms in 2.0% and 5.3% of the seconds. Bef
 **Cause:** a lapsing share grows by 5% in a round, and the members' shares differ by 24%. So all pictures resume within a second, before the link can answer.
 
 **Fix so far:** the group remembers the share that last filled the link after a long calm, and passes that share at 1% a round. The first flood remains, and later ones are smaller.
+On real processes the figure was then 2.0% and 1.0%. Two runs are too few to be sure of a gain.
 **Cost:** a school that dips twice may be back up to 6 s later, by reckoning. Seventy drawn stories were all back within 32 s.
 
 **Tried,** on six such schools in `sim`, with two seeds each:
