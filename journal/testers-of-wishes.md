@@ -19,6 +19,8 @@ Three more ways for a stall to fail the file came from reading, and none was see
 | The same | After a failover the new sender never had the camera, and sends no picture to wait for. | That also ends the wait. |
 | A lifted mute | A page's reading of the relay's clock is late by the welcome's delay, so a press soon after the lift counts as before it. | The press comes 5 s later. |
 
+The file then passed with 30% and with 50% stolen. With their fixes taken out of the SDK, the Firefox case and the React case still fail.
+
 The other test that the change touched, `like-react-native.js`, only gained checks.
 
 ## Finds
