@@ -1,6 +1,6 @@
 # A pending call dropped 15 s of heard time, and began a lesson
 
-**State:** fixed.
+**State:** fixed, except for a class that goes on for under 18 s.
 
 **Found by:** a tester (a model), on real processes, first in a random round.
 
