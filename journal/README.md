@@ -322,3 +322,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [The upgrade from f56a07b1, its rollback, and the operator's tools](testers-after-0.7-upgrade.md)
 - [A tester of the one filter](testers-of-one-filter.md)
 - [A test of the fixes for programs, and of the tests for a busy host](testers-of-programs-and-busy-hosts.md)
+- [A test of dated messages, early leaves and narrowing paths](testers-of-dated-messages.md)
+- [A tester's half hour on holders, drafts and restores](testers-of-holders.md)
+- [Testing the limits that lapse](testers-of-lapsing-limits.md)
+- [A tester of rooms' lives and stamps](testers-of-lives-and-stamps.md)
+- [A tester's look at one wish for each device](testers-of-wishes.md)

@@ -47,7 +47,7 @@ Each group of fixes then had a tester of its own, who also mended what they foun
 | [Programs and busy hosts](testers-of-programs-and-busy-hosts.md) | Three finds, all fixed. |
 | [Messages](testers-of-dated-messages.md) | Two are fixed. One was ours, and stays for clients of 0.7. |
 | [Devices](testers-of-wishes.md) | One is fixed, and [a screen's sound under a lock](bugs/relay-passes-a-muted-members-screen-sound.md) is open. |
-| [Limits that lapse](testers-of-lapsing-limits.md) | Two regressions of ours, both lessened and still open. |
+| [Limits that lapse](testers-of-lapsing-limits.md) | Two regressions of ours, both lessened and still open: [a tight school's sound](bugs/tight-school-floods-itself.md), and [slides behind a policer](bugs/probe-fools-a-policer.md). |
 
 Every group's tester found something, and three found bugs that the fixes had brought.
 

@@ -390,6 +390,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A Go member whose path narrowed during a lesson lost all video](path-that-narrows-loses-all-video.md)
 - [A school takes over 8 s to be back after one dip](schools-take-over-8-s-after-a-dip.md)
 - [A member with a device on each side of a cut has two bursts](two-devices-have-two-budgets.md)
+- [A probe takes a policer's bucket for room, and pages break](probe-fools-a-policer.md)
 
 ## Pictures in the browser
 
@@ -481,6 +482,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The example's export for a group showed every child](example-exports-every-child.md)
 - [During a rolling upgrade, the SDK does not load from the cluster's URL](sdk-through-a-balancer.md)
 - [A React page received videos that it never showed](videos-never-shown-still-come.md)
+- [After a return to a snapshot that no node notices, an erasure is done beside a full spool](unnoticed-snapshot-forgets-a-spool.md)
 
 ## The Go client
 
@@ -565,6 +567,16 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A standby billed people who never got in](standby-bills-who-never-got-in.md)
 - [Time was billed under a role that its member did not have](visit-changes-its-role.md)
 - [A visit lay outside the lesson that billed it](visit-outside-its-lesson.md)
+- [A Go client with no WebSocket resumed late on a slow standby](go-client-spares-a-slow-standby.md)
+- [A join stalled a busy sender's messages to everyone](newcomer-stalls-a-busy-sender.md)
+- [An ordinary deletion raised `AttendanceInDoubt`](ordinary-deletion-raises-doubt.md)
+- [A pending call dropped 15 s of heard time, and began a lesson](pending-call-drops-heard-time.md)
+- [A copy of a relay's disk confirmed for its original](relay-image-under-the-same-name.md)
+- [The relay passes on the screen's sound of a member whose microphone is locked](relay-passes-a-muted-members-screen-sound.md)
+- [While a relay runs 0.7, a deletion and a quick restore still bill twice](restore-beside-release-0.7-bills-twice.md)
+- [A salvage lost the end of a sound log](salvage-misreads-its-log.md)
+- [A screen's sound that waited in TURN still left after a lock of the screen](screen-sound-waits-in-turn-past-a-lock.md)
+- [A school that stays tight floods its link when its share lapses](tight-school-floods-itself.md)
 
 ## Lesson reports
 
@@ -593,6 +605,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A report's entries named a lesson that was over](report-names-a-lesson-that-is-over.md)
 - [A repeated restore deleted every room's reports](second-restore-deletes-reports.md)
 - [A plain upgrade from 0.6 lost reports](upgrade-loses-reports.md)
+- [A relay that was cut off with its class left a hole in the report](cut-leaves-a-hole-in-a-report.md)
 
 ## Messages and recordings
 
@@ -716,6 +729,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A change of role lost a message when the relay died](role-change-loses-message.md)
 - [A message that waited in its sender's link reached someone who came later](stalled-message-reaches-latecomer.md)
 - [A video had other colours than its lesson](video-has-other-colours.md)
+- [A clone of a volume cannot be told from the volume](clone-passes-for-its-disk.md)
+- [An erasure was done while a stray draft had the child](draft-outlasts-its-erasure.md)
+- [An erasure was done while Object Lock kept a report's part that had come late](locked-part-after-the-archives-word.md)
+- [The `backup --from-disk` of 0.6 drops erasures, and exits 0](older-salvage-drops-erasures.md)
+- [The version is raised beside a paused recorder of 0.6](raise-beside-a-paused-recorder.md)
+- [A rollback to 0.7 after two crashes loses the running lessons' reports](rollback-loses-a-draft.md)
 
 ## Security, and clients that misbehave
 
