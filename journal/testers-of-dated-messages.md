@@ -28,7 +28,8 @@ Nobody else has checked these fixes.
 - The two edited tests in `client/ticket_test.go` excused a posted leave at any time, so they were less strict. They now excuse it only once the join has ended.
 - The new Go tests of dates, shut rooms, posted leaves and probes fail without their fixes. The case of the leave that overtakes its dial passed without `releaseLeavers`, which now has a test of its own.
 - The two new or edited cases of `web/test/sdk.test.js` passed with half the CPU taken. They were not played without their fixes.
-- Two older cases of that file failed in the same run. "two people see and hear each other" read a camera's cap of 600 kbit/s, and "a page whose only open socket is with the owner" saw no post.
+- Two older cases of that file failed under that load, and were wrong. "two people see and hear each other" read a cap that falls by design after 6 s, so its room now has `video: "best"`.
+  "a page whose only open socket is with the owner" failed whenever a stall had cut the owner from the store. A page must then tell no standby, so the case now judges the first leave that names no epoch. Nobody else has checked these two edits.
 
 ## Leads
 

@@ -86,27 +86,33 @@ test("the packed SDK on another origin", async (t) => {
   });
 
   await t.test("a page whose only open socket is with the owner posts its leave to the standbys", async () => {
-    const room = await cluster.room({});
-    const tab = await enter(room.members[0]);
-    await tab.isWarm();
     const port = (/** @type {{url: string}} */ { url }) => new URL(url).port;
-    const { owner, posted } = await tab.page.evaluate((nodes) => {
-      /** @type {Lesson} */
-      const lesson = Reflect.get(window, "lesson");
-      const owner = nodes.find(({ id }) => id === lesson.relay)?.port;
-      /** @type {string[]} */
-      const posted = [];
-      navigator.sendBeacon = (url) => posted.push(new URL(url).port) > 0;
-      Object.defineProperty(WebSocket.prototype, "readyState", {
-        get() {
-          return new URL(this.url).port === owner ? WebSocket.OPEN : WebSocket.CONNECTING;
-        },
-      });
-      lesson.leave();
-      return { owner, posted };
-    }, cluster.info.nodes.map((node) => ({ id: node.id, port: port(node) })));
+    const enterAndLeave = async () => {
+      const tab = await enter((await cluster.room({})).members[0]);
+      await tab.isWarm();
+      const left = await tab.page.evaluate((nodes) => {
+        /** @type {Lesson} */
+        const lesson = Reflect.get(window, "lesson");
+        const owner = nodes.find(({ id }) => id === lesson.relay)?.port;
+        /** @type {string[]} */
+        const posted = [];
+        let isolated = false;
+        navigator.sendBeacon = (url) => posted.push(new URL(url).port) > 0;
+        WebSocket.prototype.send = (text) => void (isolated ||= String(text).includes('"type":"leave","epoch"'));
+        Object.defineProperty(WebSocket.prototype, "readyState", {
+          get() {
+            return new URL(this.url).port === owner ? WebSocket.OPEN : WebSocket.CONNECTING;
+          },
+        });
+        lesson.leave();
+        return { owner, posted, isolated };
+      }, cluster.info.nodes.map((node) => ({ id: node.id, port: port(node) })));
+      await tab.page.close();
+      return left;
+    };
+    // A stall can cut an owner from the store. A page then names the epoch, and must tell no standby.
+    const { owner, posted } = await until("a leave while the owner has the store", enterAndLeave, ({ isolated }) => !isolated, 120_000);
     assert.deepEqual([owner, ...posted].sort(), cluster.info.nodes.map(port).sort());
-    await tab.page.close();
   });
 
   await t.test("a page that leaves before its dial is answered posts its leave there", async () => {
