@@ -130,9 +130,11 @@ func recordsIn(data []byte) iter.Seq[*walpb.Record] {
 			record := recordAt(data[at:])
 			if record == nil {
 				continue
-			} else if !yield(record) {
+			}
+			if !yield(record) {
 				return
-			} else if follows(record, sum) {
+			}
+			if follows(record, sum) {
 				at += (proto.Size(record) - 1) / frameAlign * frameAlign
 			}
 			sum = record.GetCrc()
