@@ -16,4 +16,4 @@ And `trackBars` noted a member as back when the room's next life had one with th
 
 **Cost:** none.
 
-**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`.
+**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`. `TestAShortTimeServedWhileACallIsPendingIsBilled` is expected to fail.

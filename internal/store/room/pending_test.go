@@ -3,6 +3,8 @@ package room
 import (
 	"testing"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // Ann's relay is cut off at 10 s, and serves her until 60 s. A call that bars her is stored at 12 s, and is pending all that time.
@@ -28,7 +30,21 @@ func TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson(t *testing.T) {
 	}
 }
 
-// Likewise, but the room is deleted at 10 s and restored at 14 s.
+// Likewise, but the relay serves her only until 25 s.
+func TestAShortTimeServedWhileACallIsPendingIsBilled(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named, c.room.Revision = true, 7
+	c.join("ann/1")
+	c.pass(10)
+	c.silent["ann"] = true
+	c.pass(2)
+	c.write((*Room).EndLesson)
+	c.pass(60)
+	c.addLate(c.span("ann", 0, 25))
+	knownbug.Over(t, "pending-call-drops-heard-time", "the time unbilled", 25*time.Second-c.billed("ann"), 0, 15*time.Second)
+}
+
+// Her relay serves her until 60 s, though the room is deleted at 10 s and restored at 14 s.
 func TestTheNextLifesMembersLeaveNoHoleInLateTime(t *testing.T) {
 	c := newClass()
 	c.room.Attendance.Named = true

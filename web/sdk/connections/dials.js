@@ -109,7 +109,7 @@ export class Dials {
     for (const url of new Set(untold)) {
       const address = `${url.replace("ws", "http")}/v1/signal?client=${this.#client}${epoch ? `&epoch=${epoch}` : ""}`;
       // React Native and Node.js have no beacons, and a browser's user may turn them off.
-      if (typeof globalThis.navigator?.sendBeacon === "function") navigator.sendBeacon(address, this.token);
+      if (typeof globalThis.navigator?.sendBeacon === "function") globalThis.navigator.sendBeacon(address, this.token);
       else fetch(address, { method: "POST", body: this.token, mode: "no-cors", credentials: "omit" }).catch(() => {});
     }
     for (const socket of sockets) {
