@@ -74,12 +74,15 @@ Against d1aaae46, the source without tests gained about 5,800 lines and lost 4,8
 | --- | --- |
 | Half of three cores taken, on the packages that had changed first | 39 jobs passed and 3 failed: the client's moves, the Python example and a test's name in the journal. All are mended. |
 | All of CI on 093c908c, at the lowest priority on a full machine | 7 jobs failed. Four are mended: the lint, the simulation's seed, the webhook's test and the journal's names. Two missed only checks of time. [A cover's step back](bugs/cover-steps-back.md#once-more) is open and not traced. |
-| Half of ten cores taken, on the Go packages that had changed | The salvage and the crowd's test failed, and are mended. The audit had no verdict. |
+| Half of ten cores taken, on the Go packages that had changed | The salvage and the crowd's test failed, and are mended. The audit had no verdict. The run was stopped before `internal/lab/control` had ended. |
+| Half of three and of eight cores taken, on 14 jobs of Go and 8 of the SDK that had changed since | All passed. |
 | Half of four cores taken, on `web/test/sdk.test.js` | Two cases of 0.7 failed, and are mended. One read a cap that falls by design, and one expected a post that a page must not make while its owner has no store. |
+| All of CI on 8a01b658, on a quiet machine, in 18 minutes | 5,638 tests passed and one failed: the SDK named `navigator` where React Native may have none. That is mended. |
 
 ## Not done
 
 - The known bugs' scripts were not all played on the starting point before the work was divided. Most were played there by whoever fixed them, but not those of rows 3.1 and 4.1.
 - The scripts of earlier releases' bugs were not played again as a whole.
+- Not every changed test has run with half of the CPU taken.
 - Table 5, the bugs known before, was not begun.
 - Whether the failure of `web/test/repair.test.js` in an earlier CI was row 4.1 is not confirmed.
