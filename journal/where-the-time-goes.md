@@ -22,6 +22,9 @@ With [one limit on intake](intake.md), cheaper waiting and [fewer packets](lulls
 
 With [cheaper reads beside successions](reads-beside-successions.md) and [hitches that close no relay](hitches.md), does the store on 120 relays still stop after a zone's loss? One machine cannot hold 120 relays with their 74,000 people. The budget allows one run, and this is the largest gap.
 
+With [the new rules for bills](fixes-after-0.7.md), no run has had webhooks on. Is every bill of the peak right by the load generators' own clocks, do identical and age hold with a checker that forgets nothing, and where does the time go now? That takes 40 relays and 120 generators, once before the work on speed and again after it.
+The tunnels leave 40 relays no slack. So do the same people pass on more and smaller relays, whose networks have a third to spare, through the eight faults and through a zone's loss?
+
 ## The table
 
 This is `peak` at full size, with default settings and all eight faults: 40 relays of 8 cores, and load generators of 3 or 4, on EPYC virtual machines. `tools/rig/peak` samples every machine once a second, and `tools/phases` prints most of the rows.

@@ -1,15 +1,14 @@
-// Sink stands for a company's backend in a run of `peak-turnover`. It takes every webhook, and prints each second how many it has had.
+// Sink stands for a company's backend in a run of the peak. It takes every webhook, and prints it as a line of JSON for `billcheck`.
 //
 //	sink ADDRESS
 package main
 
 import (
-	"fmt"
+	"encoding/json"
 	"io"
 	"log"
 	"net/http"
 	"os"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,16 +16,18 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: sink ADDRESS")
 	}
-	var taken atomic.Int64
-	go func() {
-		for now := range time.Tick(time.Second) {
-			fmt.Println(now.Unix(), taken.Load())
+	lines := log.New(os.Stdout, "", 0)
+	server := http.Server{Addr: os.Args[1], ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var line []byte
+		body, err := io.ReadAll(r.Body)
+		if err == nil {
+			line, err = json.Marshal(map[string]any{"came": time.Now(), "id": r.Header.Get("Webhook-Id"), "event": json.RawMessage(body)})
 		}
-	}()
-	server := http.Server{Addr: os.Args[1], ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if _, err := io.Copy(io.Discard, r.Body); err == nil {
-			taken.Add(1)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
 		}
+		lines.Printf("%s", line)
 	})}
 	log.Fatal(server.ListenAndServe())
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,7 @@ type person struct {
 	refusal                error         // with which a relay ended the stay
 	lastMedia              time.Duration // when a relay last sent any
 	removal                removal
+	presence               presence
 	resumption
 }
 
@@ -176,6 +178,7 @@ func (p *person) takeReport(c *client.Client, q client.Quality) {
 func (p *person) connected(c *client.Client, relay string, epoch uint64) {
 	if p.speaker == nil {
 		p.lesson.worker.run.joined.Add(1)
+		p.presence.in = p.lesson.worker.now
 	}
 	p.speaker = c
 	p.lesson.servedBy(p, relay, epoch)
@@ -283,7 +286,7 @@ func (p *person) fallSilent() {
 	if !p.left && p.down != nil {
 		p.noteSilence()
 	}
-	p.left = true
+	p.left, p.presence.left = true, cmp.Or(p.presence.left, p.lesson.worker.now)
 	p.standin.Leave(p.lesson.worker.now)
 }
 

@@ -48,7 +48,8 @@ type Part struct {
 	Appealed    Appealed
 	SocketDrops uint64
 	People      int
-	Joined      []Joined // of one machine, so a merge has none
+	Joined      []Joined   // of one machine, so a merge has none
+	Presences   []Presence // likewise
 
 	Notes, Troubles, Crashes []string
 }
@@ -97,6 +98,7 @@ func (r *run) result(start time.Duration, cost Cost) *Result {
 				part.Split++
 			}
 			for _, p := range l.people {
+				part.Presences = append(part.Presences, p.present())
 				if p.refusal != nil && !p.removal.asked {
 					part.Refusals[p.refusal.Error()]++
 				}

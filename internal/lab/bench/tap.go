@@ -91,6 +91,7 @@ func (t *tap) fromRelay(at time.Duration, datagram []byte) (plain []byte) {
 	kind := transport.Classify(datagram)
 	if kind == transport.RTP || kind == transport.RTCP {
 		t.lastHeard = at
+		t.person.presence.hear(at)
 	}
 	switch {
 	case kind == transport.STUN && checkID(datagram) == t.check:
