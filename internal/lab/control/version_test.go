@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"os/exec"
@@ -40,11 +41,25 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 			t.Fatalf("%s: got %v, want %q", line, err, why)
 		}
 	}
+	hasNewest := strings.Contains(s.expect("relays list", "cluster version [34]"), "cluster version 4\n")
 	for _, node := range nodes {
 		replace(node, present)
 	}
-	s.expect("relays list", "cluster version 3; once you need no roll back")
+	backup := filepath.Join(t.TempDir(), "backup.json")
+	saved, err := s.tryWith(*previous, "backup "+backup)
+	if err != nil || !strings.Contains(saved, "saved 1 room") {
+		t.Fatalf("until the version rises, the previous command should make a backup: %q, %v", saved, err)
+	}
 	last := nodes[2]
+	if hasNewest { // so nothing can rise, and every node may go back
+		for _, node := range nodes {
+			s.expect("relays list", "cluster version 4\n")
+			replace(node, *previous)
+		}
+		s.call("after").end()
+		return
+	}
+	s.expect("relays list", "cluster version 3; once you need no roll back")
 	replace(last, *previous)
 	s.expect("relays list", "still to upgrade to 4: "+last.Name)
 	refused("relays raise-version 4", last.Name)
@@ -55,10 +70,16 @@ func TestThePreviousProgramRunsUntilTheVersionRisesAndThenTakesNoLesson(t *testi
 	heal()
 	s.awaitReady()
 	s.expect("relays list --url "+last.URL, "cluster version 4\n")
-	backup := filepath.Join(t.TempDir(), "backup.json")
-	if _, err := s.tryWith(*previous, "backup "+backup); err != nil {
+	earlier, err := os.ReadFile(backup)
+	must(t, err)
+	_, refusal := s.tryWith(*previous, "backup "+backup)
+	if kept, _ := os.ReadFile(backup); refusal == nil || !bytes.Equal(kept, earlier) {
+		t.Error("the previous command would drop the lessons, so it should fail and keep the earlier backup: ", refusal)
+	}
+	if _, err := s.tryWith(*previous, "rooms show lesson"); err != nil {
 		t.Error("rooms that use no new feature should stay readable: ", err)
 	}
+	s.expect("backup "+backup, "saved 1 room")
 
 	restart(last, *previous)
 	brief, cancel := context.WithTimeout(t.Context(), 15*time.Second) // longer than a node waits before it starts alone
