@@ -16,4 +16,15 @@ An earlier entry rejected this option, since a relay's death then leaves erasure
 
 The first build wrote the draft anew for every job, and confirmed only after that. A full relay rests between rewrites, so erasures of long-ended lessons would have waited for seconds. The relay now knows which rooms its draft has, and only their jobs wait.
 
-The cipher stays, with a fixed key. It finds a torn write, and 0.7's drafts open with the same code. Each job still deletes the store's key, for relays of 0.7.
+## A draft carries its key
+
+The first build kept the cipher, to find a torn write, with a fixed key. [A rollback to 0.7 then lost the draft](bugs/rollback-loses-a-draft.md), since that release tries only the store's key and stops at the first frame that it cannot open.
+
+| Option | Verdict |
+| --- | --- |
+| Two drafts, one under each key | By reasoning: twice the writes and syncs. |
+| The store's key, with a copy in a second file | By reasoning: the two files cannot change at once, and 0.7 would leave the copy behind. |
+| The key at the file's end | By reasoning: each append overwrites it, so a torn one loses all. |
+| **The key in the nonces of three empty frames at the start** | Chosen. 0.7 opens them and finds nothing. The file stays whole by itself, so every rule for holders is as it was. |
+
+A relay that cannot read the store's key uses a random one until it can.

@@ -95,7 +95,7 @@ type draftKey struct {
 	Key string `json:"key"`
 }
 
-// DraftKey returns the secret with which relays of release 0.7 encrypt their unwritten reports, and the counter of the jobs. Each job deletes it, and no backup has it.
+// DraftKey returns the secret with which relays seal their unwritten reports, and the counter of the jobs. Each job deletes it, and no backup has it.
 func (s *Store) DraftKey(ctx context.Context) (key string, counter room.JobNumber, err error) {
 	_, err = s.swap(ctx, []string{layout.DraftKey, layout.LastJob}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		key, counter = decodeOrZero[draftKey](current[0], s.noteUnreadable).Key, decodeOrZero[room.JobCounter](current[1], s.noteUnreadable).Last

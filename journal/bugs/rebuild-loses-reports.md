@@ -8,8 +8,8 @@
 
 **Cause.** The draft's key was in the store, and in no backup. Any erasure also deleted it, and with it every dead relay's draft.
 
-**Fix.** A draft needs no key. See [the design](../drafts-are-held.md).
+**Fix.** A draft needs no key from the store. See [the design](../drafts-are-held.md).
 
 **Test.** `TestADraftOutlastsTheStore`, `TestADraftOutlastsAnotherRoomsErasure` and `TestTheDraftOfVersion07IsRecovered`.
 
-**Cost.** A rollback to 0.7 straight after a crash does not read the draft.
+**Cost.** At first, [a rollback to 0.7 straight after a crash did not read the draft](rollback-loses-a-draft.md).

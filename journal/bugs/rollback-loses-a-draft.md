@@ -1,13 +1,15 @@
-# A rollback to 0.7 after two crashes loses the running lessons' reports
+# A rollback to 0.7 after two crashes lost the running lessons' reports
 
-**State.** Open.
+**State.** Fixed. No release had it.
 
 **Found by.** A model tester, on the real programs.
 
-**How it showed.** All three nodes were killed in a lesson, and started again as 0.7. The report had no members, and `missing` named the loss. Started again as this release, they kept it.
+**How it showed.** All three nodes were killed in a lesson, and started again as 0.7. The report had no members, and `missing` named the loss.
 
-**Cause.** 0.7 opens a draft with the store's key, and this release writes it with [a fixed one](../drafts-are-held.md). A relay that stops by SIGTERM leaves no draft, and one crash is covered by its partner.
+**Cause.** 0.7 opens a draft with the store's key. This release wrote it with [a fixed one](../drafts-are-held.md), so that it outlasts [a rebuild](rebuild-loses-reports.md).
 
-**Why it is open.** Writing with the store's key brings back [the loss in a rebuild](rebuild-loses-reports.md). Each frame could be written under both keys, but 0.7 stops at the first frame that it cannot open, so that takes a second file. It was not built. Start a crashed node once as this release before you roll it back.
+**Fix.** A draft is sealed with the store's key again, and [carries that key itself](../drafts-are-held.md#a-draft-carries-its-key).
 
-**Test.** `TestVersion07CanOpenADraft` is expected to fail.
+**Test.** `TestVersion07CanOpenADraft` and `TestADraftWithNoHeaderAndNoKeyIsRecovered`.
+
+**Cost.** Each erasure has every relay read the key and write its draft anew, as in 0.7. That is held to a twentieth of a core, and only the erasure of a room in the draft waits for it.

@@ -1,14 +1,9 @@
 package report
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/gob"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"maps"
@@ -34,24 +29,14 @@ const (
 	restFactor = 20
 )
 
-// frame is one write to the draft. The first has the files of parts, and the others have entries.
-type frame struct {
-	Sealed, Open [][]byte
-	Entries      []draftEntry
-}
-
-type draftEntry struct {
-	quality.Entry
-	// Begins a part. So a part that is recovered merges its samples as its partner's copy does.
-	Begins bool
-}
-
 // draft is used by keepDraft alone.
 type draft struct {
 	file       *os.File // nil while it must be written anew
 	writtenAt  time.Time
 	restsUntil time.Time
 	removed    bool
+	key        draftKey
+	keyedAt    room.JobNumber // the counter when that was read, or -1
 }
 
 // draftState is what the Keeper knows of the file. It needs mu held.
@@ -86,9 +71,10 @@ func (k *Keeper) noteForDraft(from source, e quality.Entry) {
 
 // keepDraft writes once more after its end, when the parts have been written.
 func (k *Keeper) keepDraft(ctx context.Context, written <-chan struct{}) {
-	d, isRecovered := &draft{}, false
+	d, isRecovered := &draft{key: keyOf(rand.Text()), keyedAt: -1}, false
 	for wait.Sleep(ctx, appendEvery) {
 		if isRecovered = isRecovered || k.recoverDraft(ctx) == nil; isRecovered {
+			k.renewKey(ctx, d)
 			k.writeDraft(ctx, d)
 		}
 	}
@@ -106,14 +92,21 @@ func (d *draft) close() {
 	}
 }
 
-// noKey leaves the cipher only to find a torn write. Release 0.7 took a key from the store.
-const noKey = ""
-
-func cipherOf(key string) cipher.AEAD {
-	sum := sha256.Sum256([]byte(key))
-	block, _ := aes.NewCipher(sum[:]) // the size is right
-	sealer, _ := cipher.NewGCMWithRandomNonce(block)
-	return sealer
+// renewKey follows the store's key, which each job deletes. A draft needs none from there, but release 0.7 tries no other after a rollback.
+func (k *Keeper) renewKey(ctx context.Context, d *draft) {
+	if d.keyedAt >= k.Counter() || time.Now().Before(d.restsUntil) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, appendEvery)
+	defer cancel()
+	text, counter, err := k.Registry.DraftKey(ctx)
+	if err != nil || k.learn(ctx, counter) != nil { // nothing that was erased may be written under this key
+		return
+	}
+	if d.keyedAt = counter; d.key != keyOf(text) {
+		d.key = keyOf(text)
+		d.close()
+	}
 }
 
 func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
@@ -149,7 +142,7 @@ func (k *Keeper) writeDraft(ctx context.Context, d *draft) {
 			_ = k.removeDraft(d)
 		}
 	case len(entries) > 0:
-		if _, err = d.file.Write(seal(frame{Entries: entries})); err == nil {
+		if _, err = d.file.Write(d.key.seal(frame{Entries: entries})); err == nil {
 			err = d.file.Sync()
 		}
 	}
@@ -196,7 +189,7 @@ func (k *Keeper) rewriteDraft(ctx context.Context, d *draft, sealed, open []*par
 	began := time.Now()
 	first := frame{Sealed: k.filesOf(sealed), Open: k.filesOf(open)}
 	d.removed, d.restsUntil = false, time.Now().Add(restFactor*time.Since(began))
-	if err = durable.WritePrivate(k.config.Draft, seal(first)); err == nil {
+	if err = durable.WritePrivate(k.config.Draft, d.key.header(), d.key.seal(first)); err == nil {
 		d.writtenAt = time.Now()
 		d.file, err = os.OpenFile(k.config.Draft, os.O_WRONLY|os.O_APPEND, 0)
 	}
@@ -260,28 +253,6 @@ func (k *Keeper) filesOf(parts []*part) (files [][]byte) {
 	return files
 }
 
-func seal(f frame) []byte {
-	var plain bytes.Buffer
-	_ = gob.NewEncoder(&plain).Encode(f) // it has only plain fields
-	sealed := cipherOf(noKey).Seal(nil, nil, plain.Bytes(), nil)
-	return append(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), sealed...)
-}
-
-// framesOf stops at a write that a crash cut short. It finds none under another key.
-func framesOf(data []byte, sealer cipher.AEAD) (frames []frame) {
-	const lengthSize = 4
-	for len(data) >= lengthSize {
-		size, rest := int(binary.BigEndian.Uint32(data)), data[lengthSize:]
-		plain, err := sealer.Open(nil, nil, rest[:min(size, len(rest))], nil)
-		var f frame
-		if err != nil || gob.NewDecoder(bytes.NewReader(plain)).Decode(&f) != nil {
-			break
-		}
-		frames, data = append(frames, f), rest[size:]
-	}
-	return frames
-}
-
 // recoverDraft has the last process's parts written. Some may have been, and a reader drops what it gets twice.
 func (k *Keeper) recoverDraft(ctx context.Context) error {
 	if err := k.removeTorn(); err != nil {
@@ -302,7 +273,8 @@ func (k *Keeper) recoverDraft(ctx context.Context) error {
 		return err
 	}
 	last := &Keeper{open: map[source]*part{}}
-	for _, f := range slices.Concat(framesOf(data, cipherOf(key)), framesOf(data, cipherOf(noKey))) {
+	// Release 0.7 wrote no header, and nor did the builds after it that took no key.
+	for _, f := range framesOf(data, ownKey(data), keyOf(key), keyOf("")) {
 		for i, file := range slices.Concat(f.Sealed, f.Open) {
 			if p, err := decode(file); err == nil && i < len(f.Sealed) {
 				last.sealed = append(last.sealed, p.unpacked())

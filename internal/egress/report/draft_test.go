@@ -14,7 +14,6 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
 	"github.com/brightbay/brightrelay/internal/egress/archive/archivetest"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -229,17 +228,53 @@ func TestADiskThatTakesNoMoreGivesUpItsDraft(t *testing.T) {
 	})
 }
 
-// That release opens a draft with the store's key.
+// That release tries only the store's key, and takes all that it opens.
 func TestVersion07CanOpenADraft(t *testing.T) {
-	var frames []frame
-	withDrafts(t, func(t *testing.T, a, _, _ *relay) {
+	withDrafts(t, func(t *testing.T, a, _, c *relay) {
+		opened := func() (rooms []string) {
+			key, _, _ := a.registry().DraftKey(t.Context())
+			for _, f := range framesOf(must(os.ReadFile(a.config.Draft)), keyOf(key)) {
+				for _, file := range slices.Concat(f.Sealed, f.Open) {
+					rooms = append(rooms, must(decode(file)).Room)
+				}
+				for _, e := range f.Entries {
+					rooms = append(rooms, e.Room)
+				}
+			}
+			return slices.Compact(slices.Sorted(slices.Values(rooms)))
+		}
+		a.Add(quality.Entry{Room: "art", Person: ann, Event: &quality.Event{Type: quality.Joined}})
 		a.teach(10 * time.Second)
-		key, _, _ := a.registry().DraftKey(t.Context())
-		frames = framesOf(must(os.ReadFile(a.config.Draft)), cipherOf(key))
+		for _, step := range []struct {
+			erased string
+			want   []string
+		}{{"", []string{"art", "maths"}}, {"another", []string{"art", "maths"}}, {"art", []string{"maths"}}} {
+			if step.erased != "" {
+				must(c.Spread(t.Context(), c.registry().Add(room.Job{Room: step.erased}, time.Now())))
+			}
+			if a.teach(4 * time.Second); !slices.Equal(opened(), step.want) {
+				t.Errorf("after erasing %q, the store's key opens %q", step.erased, opened())
+			}
+		}
 	})
-	knownbug.Expect(t, "rollback-loses-a-draft", func(t testing.TB) {
-		if len(frames) == 0 {
-			t.Error("the store's key opens nothing")
+}
+
+func TestADraftWithNoHeaderAndNoKeyIsRecovered(t *testing.T) {
+	withDrafts(t, func(t *testing.T, a, b, c *relay) {
+		a.teach(40 * time.Second)
+		whole := summary(c)
+		killAtOnce(a, b, c)
+		var bare []byte
+		data := must(os.ReadFile(a.config.Draft))
+		for _, f := range framesOf(data, ownKey(data))[headerFrames:] {
+			bare = append(bare, keyOf("").seal(f)...)
+		}
+		must(0, os.WriteFile(a.config.Draft, bare, 0o600))
+		for _, r := range []*relay{a, b, c} {
+			r.restart(t)
+		}
+		if time.Sleep(time.Minute); !bytes.Equal(summary(c), whole) {
+			t.Errorf("the report was %.300s and is %.300s", whole, summary(c))
 		}
 	})
 }

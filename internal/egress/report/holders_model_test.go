@@ -245,7 +245,7 @@ func (m *term) expectDoneButFor(isStuck func(room.Job) bool) {
 
 func drafted(r *relay) (text []byte) {
 	data, _ := os.ReadFile(r.config.Draft)
-	for _, f := range framesOf(data, cipherOf(noKey)) {
+	for _, f := range framesOf(data, ownKey(data)) {
 		for _, file := range slices.Concat(f.Sealed, f.Open) {
 			text = append(text, must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(file)))))...)
 		}
