@@ -26,9 +26,9 @@ func Cores() int { return int(math.Ceil(cores)) }
 // with that Config.Shards. Call it before Start.
 func TuneRuntime(shards int) {
 	// A busy shard hardly ever gives up its P, so signalling and handshakes need
-	// others. The collector takes a quarter of all Ps, and must fit in these too.
+	// others. The collector takes a quarter of all Ps, and must fit in these too. One more is for the reader of the devices' queues.
 	shards = cmp.Or(shards, Cores())
-	runtime.GOMAXPROCS(max(Cores(), shards+max(2, shards/2)))
+	runtime.GOMAXPROCS(max(Cores(), shards+max(2, shards/2)) + 1)
 	tuned = true
 	priority.Enable()
 }

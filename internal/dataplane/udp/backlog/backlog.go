@@ -6,7 +6,6 @@ package backlog
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"net/netip"
 	"sync"
@@ -39,15 +38,13 @@ const (
 type Watch struct {
 	now     func() time.Duration
 	kernel  *kernel
-	reader  sync.WaitGroup
+	reader  reader
 	devices devices // the reader's
 	latest  atomic.Pointer[reading]
 	waitsAt atomic.Int64 // no sender waits before this
 
-	mu      sync.Mutex
-	pending chan struct{} // closed when the reading under way ends
-	used    uint32        // the device that senders have asked about, or everyDevice if there were several
-	closed  bool
+	mu   sync.Mutex
+	used uint32 // the device that senders have asked about, or everyDevice if there were several
 }
 
 // reading is not changed once it is published.
@@ -104,6 +101,8 @@ func Open(now func() time.Duration) (*Watch, error) {
 		return nil, err
 	}
 	w := &Watch{now: now, kernel: k, used: noDevice}
+	w.reader.read = func(device uint32) { _ = w.read(device) } // after a failure the last reading ages, which lengthens every wait
+	w.reader.afterRead = w.listIfDue
 	w.latest.Store(&reading{})
 	if err := errors.Join(w.list(), w.read(everyDevice)); err != nil {
 		k.close()
@@ -128,29 +127,9 @@ func (w *Watch) Wait(sender *Sender, from netip.Addr, ahead int) time.Duration {
 
 // refresh starts a reading, and returns it if it comes soon enough. Otherwise it returns the last.
 func (w *Watch) refresh(device uint32) *reading {
-	w.mu.Lock()
-	device = w.widen(device)
-	if w.pending == nil && !w.closed {
-		pending := make(chan struct{})
-		w.pending = pending
-		w.reader.Go(func() {
-			_ = w.read(device) // after a failure the last reading ages, which lengthens every wait
-			close(pending)
-			if w.now()-w.devices.listedAt > listEvery {
-				_ = w.list() // the last list serves until one succeeds
-			}
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.pending = nil
-		})
-	}
-	pending := w.pending
-	w.mu.Unlock()
-	if began := w.now(); pending != nil && began >= time.Duration(w.waitsAt.Load()) {
-		select {
-		case <-pending:
-		case <-time.After(longestWait):
-		}
+	number := w.reader.ask(w.widen(device))
+	if began := w.now(); began >= time.Duration(w.waitsAt.Load()) {
+		w.reader.await(number, longestWait)
 		w.waitsAt.Store(int64(began + waitShare*min(w.now()-began, 2*longestWait)))
 	}
 	return w.latest.Load()
@@ -158,6 +137,8 @@ func (w *Watch) refresh(device uint32) *reading {
 
 // widen returns what to read for a device. A sender waits for only one reading, so that must serve all devices in use.
 func (w *Watch) widen(device uint32) uint32 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	switch {
 	case device == everyDevice:
 		return everyDevice
@@ -167,6 +148,12 @@ func (w *Watch) widen(device uint32) uint32 {
 		w.used = everyDevice
 	}
 	return w.used
+}
+
+func (w *Watch) listIfDue() {
+	if w.now()-w.devices.listedAt > listEvery {
+		_ = w.list() // the last list serves until one succeeds
+	}
 }
 
 func (w *Watch) list() error {
@@ -184,12 +171,16 @@ func (w *Watch) read(device uint32) error {
 		return err
 	}
 	r := &reading{at: now, devices: w.devices, queues: queues}
-	if device != everyDevice {
-		r.at, r.queues = last.at, maps.Clone(last.queues)
-		delete(r.queues, device)
-	}
 	for device, q := range queues {
-		r.queues[device] = q.after(last.queues[device])
+		queues[device] = q.after(last.queues[device])
+	}
+	if device != everyDevice {
+		r.at = last.at
+		for other, q := range last.queues {
+			if other != device {
+				queues[other] = q
+			}
+		}
 	}
 	w.latest.Store(r)
 	return nil
@@ -259,9 +250,6 @@ func (r *reading) wait(sender *Sender, from netip.Addr, ahead int, now time.Dura
 
 // Close ends the readings.
 func (w *Watch) Close() {
-	w.mu.Lock()
-	w.closed = true
-	w.mu.Unlock()
-	w.reader.Wait()
+	w.reader.close()
 	w.kernel.close()
 }

@@ -86,7 +86,7 @@ ip addr add 192.0.2.2 dev two; tc qdisc add dev two root pfifo`
 	}{{first, second, false}, {second, first, true}, {first, second, true}} {
 		now += 10 * ms
 		w.Wait(nil, step.from, 0)
-		w.reader.Wait()
+		w.reader.running.Wait()
 		own, _ := w.latest.Load().wait(nil, step.from, 0, now)
 		if other, _ := w.latest.Load().wait(nil, step.other, 0, now); own != 0 || (other == 0) != step.readsOther {
 			t.Errorf("step %d: the empty queues hold packets for %v and %v", i, own, other)

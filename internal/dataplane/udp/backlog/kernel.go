@@ -3,15 +3,16 @@
 package backlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"net/netip"
-	"strings"
+	"slices"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/jsimonetti/rtnetlink/v2"
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,8 +34,14 @@ const (
 )
 
 type kernel struct {
-	lists  *rtnetlink.Conn
-	qdiscs *netlink.Conn
+	lists *rtnetlink.Conn
+	// qdiscs is a plain socket, since a netlink.Conn costs several times the kernel's work for each reading.
+	qdiscs int
+	asked  uint32 // the last request's number
+
+	// Scratch space, valid within one reading.
+	reply  [longestReply]byte
+	listed []qdisc
 }
 
 type devices struct {
@@ -48,14 +55,14 @@ func dial() (k *kernel, err error) {
 	if k.lists, err = rtnetlink.Dial(nil); err != nil {
 		return nil, err
 	}
-	if k.qdiscs, err = netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{MessageBufferSize: longestReply}); err != nil {
+	if k.qdiscs, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE); err != nil {
 		_ = k.lists.Close()
 		return nil, err
 	}
 	return k, nil
 }
 
-func (k *kernel) close() { _, _ = k.lists.Close(), k.qdiscs.Close() }
+func (k *kernel) close() { _, _ = k.lists.Close(), unix.Close(k.qdiscs) }
 
 func (k *kernel) devices(now time.Duration) (devices, error) {
 	links, linksErr := k.lists.Link.List()
@@ -80,67 +87,114 @@ func (k *kernel) devices(now time.Duration) (devices, error) {
 	return d, errors.Join(linksErr, addressesErr)
 }
 
-// queues reads one device, or everyDevice. It asks for a list either way, since Linux tells every listener
-// on the machine its answer about one queue. An older kernel lists all devices regardless.
+// queues reads one device, or everyDevice.
 func (k *kernel) queues(now time.Duration, device uint32) (map[uint32]queue, error) {
-	order, request := binary.NativeEndian, make([]byte, headerSize)
-	order.PutUint32(request[deviceAt:], device)
-	request = order.AppendUint16(order.AppendUint16(request, unix.SizeofRtAttr), invisibleAttribute)
-	replies, err := k.qdiscs.Execute(netlink.Message{
-		Header: netlink.Header{Type: unix.RTM_GETQDISC, Flags: netlink.Request | netlink.Dump}, Data: request,
-	})
-	if err != nil {
+	if err := k.list(device); err != nil {
 		return nil, err
 	}
-	queues, lines, hasParts := map[uint32]queue{}, map[lineID]qdisc{}, map[[2]uint32]bool{}
-	for _, reply := range replies {
-		if len(reply.Data) < headerSize || device != everyDevice && order.Uint32(reply.Data[deviceAt:]) != device {
-			continue
+	queues := map[uint32]queue{}
+	for rest := k.listed; len(rest) > 0; { // the kernel lists device by device
+		end := slices.IndexFunc(rest, func(q qdisc) bool { return q.id.device != rest[0].id.device })
+		if end < 0 {
+			end = len(rest)
 		}
-		id := lineID{order.Uint32(reply.Data[deviceAt:]), order.Uint32(reply.Data[parentAt:]), order.Uint32(reply.Data[handleAt:])}
-		q, err := parseQdisc(reply.Data[headerSize:])
-		if err != nil {
-			return nil, err
+		if whole, ok := queueOf(now, rest[:end]); ok {
+			queues[rest[0].id.device] = whole
 		}
-		if q.kind == "noqueue" || id.parent == ingress {
-			continue
-		}
-		if lines[id] = q; id.parent == root {
-			queues[id.device] = queue{handle: id.handle, held: q.held, latest: mark{now, q.sent}, lines: map[lineID]line{}}
-		} else {
-			hasParts[[2]uint32{id.device, id.parent & majorMask}] = true
-		}
-	}
-	// A default queue has no handle, and so no parts unless it is the root.
-	maps.DeleteFunc(lines, func(id lineID, _ qdisc) bool {
-		return hasParts[[2]uint32{id.device, id.handle}] && (id.handle != 0 || id.parent == root)
-	})
-	counts := map[uint32]int{}
-	for id := range lines {
-		counts[id.device]++
-	}
-	for id, q := range lines {
-		if whole, ok := queues[id.device]; ok {
-			whole.lines[id] = line{held: q.held, sent: q.sent, opaque: q.kind == "netem" || strings.HasSuffix(q.kind, "fifo") && counts[id.device] == 1}
-		}
+		rest = rest[end:]
 	}
 	return queues, nil
 }
 
-type qdisc struct {
-	kind string
-	held int
-	sent uint64
-}
-
-func parseQdisc(data []byte) (q qdisc, err error) {
-	attributes, err := netlink.UnmarshalAttributes(data)
-	for _, a := range attributes {
-		if a.Type == kindAttribute {
-			q.kind = unix.ByteSliceToString(a.Data)
-		} else if a.Type == statsAttribute && len(a.Data) >= statsSize {
-			q.held, q.sent = int(binary.NativeEndian.Uint32(a.Data[heldAt:])), binary.NativeEndian.Uint64(a.Data[sentAt:])
+// queueOf puts one device's qdiscs together.
+func queueOf(now time.Duration, qdiscs []qdisc) (whole queue, ok bool) {
+	lines := make([]qdisc, 0, 8)
+	for _, q := range qdiscs {
+		if q.id.parent == root {
+			whole, ok = queue{handle: q.id.handle, held: q.held, latest: mark{now, q.sent}}, true
+		}
+		// A default queue has no handle, and so no parts unless it is the root.
+		isPart := func(p qdisc) bool { return p.id.parent != root && p.id.parent&majorMask == q.id.handle }
+		if q.id.handle == 0 && q.id.parent != root || !slices.ContainsFunc(qdiscs, isPart) {
+			lines = append(lines, q)
 		}
 	}
-	return q, err
+	whole.lines = make(map[lineID]line, len(lines))
+	for _, q := range lines {
+		whole.lines[q.id] = line{held: q.held, sent: q.sent, opaque: q.netem || q.fifo && len(lines) == 1}
+	}
+	return whole, ok
+}
+
+// list fills listed. It asks for a list even of one device, since Linux tells every listener
+// on the machine its answer about one queue. An older kernel lists all devices regardless.
+func (k *kernel) list(device uint32) error {
+	k.asked, k.listed = k.asked+1, k.listed[:0]
+	request := struct {
+		unix.NlMsghdr
+		_, device uint32
+		_         [3]uint32
+		invisible unix.RtAttr
+	}{device: device, invisible: unix.RtAttr{Len: unix.SizeofRtAttr, Type: invisibleAttribute}}
+	request.NlMsghdr = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.RTM_GETQDISC, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP, Seq: k.asked}
+	if _, err := unix.Write(k.qdiscs, unsafe.Slice((*byte)(unsafe.Pointer(&request)), request.Len)); err != nil {
+		return err
+	}
+	for { // the kernel makes each part of its answer in the call before
+		n, err := unix.Read(k.qdiscs, k.reply[:])
+		if err != nil {
+			return err
+		}
+		replies, err := syscall.ParseNetlinkMessage(k.reply[:n])
+		if err != nil {
+			return err
+		}
+		for _, reply := range replies {
+			switch kind := reply.Header.Type; {
+			case reply.Header.Seq != k.asked: // left by a reading that failed
+			case kind == unix.NLMSG_DONE || kind == unix.NLMSG_ERROR:
+				return errorIn(reply.Data)
+			case len(reply.Data) >= headerSize:
+				if q, holds := parseQdisc(reply.Data); holds && (device == everyDevice || q.id.device == device) {
+					k.listed = append(k.listed, q)
+				}
+			}
+		}
+	}
+}
+
+// errorIn takes the message that ends an answer.
+func errorIn(end []byte) error {
+	if len(end) < 4 || binary.NativeEndian.Uint32(end) == 0 {
+		return nil
+	}
+	return unix.Errno(-int32(binary.NativeEndian.Uint32(end)))
+}
+
+type qdisc struct {
+	id          lineID
+	netem, fifo bool
+	held        int
+	sent        uint64
+}
+
+// parseQdisc also reports whether it is one that can hold outgoing packets.
+func parseQdisc(data []byte) (q qdisc, holds bool) {
+	order := binary.NativeEndian
+	q.id = lineID{order.Uint32(data[deviceAt:]), order.Uint32(data[parentAt:]), order.Uint32(data[handleAt:])}
+	var kind []byte
+	for rest := data[headerSize:]; len(rest) >= unix.SizeofRtAttr; {
+		size := min(max(int(order.Uint16(rest)), unix.SizeofRtAttr), len(rest))
+		switch value := rest[unix.SizeofRtAttr:size]; order.Uint16(rest[2:]) {
+		case kindAttribute:
+			kind = bytes.TrimRight(value, "\x00")
+		case statsAttribute:
+			if len(value) >= statsSize {
+				q.held, q.sent = int(order.Uint32(value[heldAt:])), order.Uint64(value[sentAt:])
+			}
+		}
+		rest = rest[min((size+unix.RTA_ALIGNTO-1)&^(unix.RTA_ALIGNTO-1), len(rest)):]
+	}
+	q.netem, q.fifo = string(kind) == "netem", bytes.HasSuffix(kind, []byte("fifo"))
+	return q, string(kind) != "noqueue" && q.id.parent != ingress
 }

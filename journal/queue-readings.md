@@ -1,0 +1,1 @@
+# Reading the device's queue without Go's scheduler
