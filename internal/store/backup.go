@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 
@@ -18,7 +17,7 @@ const (
 	backupPageBytes = 2 << 20
 	// recordBytes is what a room counts for, apart from its attendance.
 	recordBytes = 2 << 10
-	// RoomsAtOnce have their attendance read or written side by side.
+	// RoomsAtOnce have their attendance written side by side.
 	RoomsAtOnce = 16
 	// inBacklog begins a cursor that is past the rooms. No ID has it.
 	inBacklog = "/"
@@ -57,7 +56,7 @@ type Backup struct {
 
 // Backup returns the first page of the present, or the one at a page's Next and revision.
 func (s *Store) Backup(ctx context.Context, next string, revision int64) (Backup, error) {
-	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, live: s}
+	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, live: s, readMany: s.transact}
 	b.books = func() (shelf, error) { return s.sharedShelf(ctx, layout.Books, b.revision, backupsBooksKeptFor) }
 	b.events, b.named = s.delivered != nil, s.Version() >= room.Lessons.Since
 	err := b.fill(ctx, backupPageBytes)
@@ -75,14 +74,17 @@ type backupReading struct {
 	live     *Store                // nil for a disk
 	books    func() (shelf, error) // all, at that revision
 	space    atomic.Int64          // in bytes
+	// readMany is nil for a disk, whose reads do not wait.
+	readMany func(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error)
 	// These are as in room.Known.
 	events, named bool
 }
 
 func (b *backupReading) fill(ctx context.Context, bytes int64) error {
-	const longestStep = 512
+	const firstStep, longestStep = 2 * RoomsAtOnce, 1024 // a few rooms may fill the page
 	b.space.Store(bytes)
-	for step := 2 * RoomsAtOnce; ; step = min(2*step, longestStep) { // a few rooms may fill the page
+	for step := firstStep; ; {
+		before := b.space.Load()
 		add := b.addRooms
 		switch {
 		case strings.HasPrefix(b.Next, inRemains):
@@ -99,6 +101,12 @@ func (b *backupReading) fill(ctx context.Context, bytes int64) error {
 		} else if b.Next == "" || b.space.Load() <= 0 {
 			return b.addCounter(ctx)
 		}
+		// The next step should fill the page, if its records are like these.
+		left := b.space.Load()
+		step = firstStep + int(min(left/max(1, (before-left)/int64(step)), longestStep-firstStep))
+		if strings.Trim(b.Next, "/") == "" { // another kind begins
+			step = firstStep
+		}
 	}
 }
 
@@ -114,23 +122,15 @@ func (b *backupReading) addRooms(ctx context.Context, limit int) error {
 	}
 	rooms, lacking := page.Rooms, make([]bool, len(page.Rooms))
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(RoomsAtOnce)
-	for i, r := range rooms {
+	reads.SetLimit(runsAtOnce)
+	for first := 0; first < len(rooms); {
 		if b.space.Load() <= 0 {
-			page.endAfter(i)
+			page.endAfter(first)
 			break
 		}
-		reads.Go(func() error {
-			pages, err := b.pages(ctx, r, nil, b.revision)
-			known := room.Known{Entries: books.of(r), Pulse: books.pulse, Stays: room.StaysIn(pages), Damaged: err != nil || r.Restoring.Done > 0}
-			known.Events, known.Named, known.Live = b.events, b.named, b.live != nil
-			if lacking[i] = r.Restoring.Done > 0; errors.Is(err, ErrUnreadable) {
-				lacking[i], err = true, nil
-			}
-			rooms[i] = b.withLateBills(ctx, r, known.Entries).ForBackup(known)
-			b.space.Add(-int64(recordBytes + rooms[i].BillBytes()))
-			return err
-		})
+		run, lacks := runOf(rooms[first:]), lacking[first:]
+		first += len(run)
+		reads.Go(func() error { return b.complete(ctx, run, books, lacks) })
 	}
 	if err := reads.Wait(); err != nil {
 		return err
