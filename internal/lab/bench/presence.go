@@ -13,17 +13,22 @@ type Presence struct {
 	In           time.Time `json:",omitzero"` // zero if media never flowed
 	// Heard is when a relay last sent them anything, and Left when they stopped trying or their removal was asked for.
 	Heard, Left time.Time
-	Silence     time.Duration // the longest between two packets from relays
+	Silence     time.Duration // the longest between two of their packets, in either direction
 }
 
 // presence is what a person keeps for that.
-type presence struct{ in, heard, left, silence time.Duration }
+type presence struct {
+	in, left     time.Duration
+	heard, spoke gaps
+}
 
-func (p *presence) hear(at time.Duration) {
-	if p.heard != 0 {
-		p.silence = max(p.silence, at-p.heard)
+type gaps struct{ last, longest time.Duration }
+
+func (g *gaps) add(at time.Duration) {
+	if g.last != 0 {
+		g.longest = max(g.longest, at-g.last)
 	}
-	p.heard = max(p.heard, at)
+	g.last = max(g.last, at)
 }
 
 func (p *person) present() Presence {
@@ -35,5 +40,6 @@ func (p *person) present() Presence {
 		return zero.Add(at).Round(time.Millisecond)
 	}
 	own := p.presence
-	return Presence{p.lesson.id, p.member, wall(p.joinedAt), wall(own.in), wall(own.heard), wall(own.left), own.silence.Round(time.Millisecond)}
+	silence := max(own.heard.longest, own.spoke.longest)
+	return Presence{p.lesson.id, p.member, wall(p.joinedAt), wall(own.in), wall(own.heard.last), wall(own.left), silence.Round(time.Millisecond)}
 }

@@ -78,6 +78,7 @@ func (t *tap) toRelay(at time.Duration, datagram []byte, holds published) {
 	if kind != transport.RTP {
 		return
 	}
+	t.person.presence.spoke.add(at)
 	l := t.person.lesson
 	if r := l.worker.run; !r.witnessed() {
 		t.person.checked.DigestArrived(at+r.options.Attach.transit(), holds.Digest)
@@ -91,7 +92,7 @@ func (t *tap) fromRelay(at time.Duration, datagram []byte) (plain []byte) {
 	kind := transport.Classify(datagram)
 	if kind == transport.RTP || kind == transport.RTCP {
 		t.lastHeard = at
-		t.person.presence.hear(at)
+		t.person.presence.heard.add(at)
 	}
 	switch {
 	case kind == transport.STUN && checkID(datagram) == t.check:
