@@ -1,4 +1,5 @@
 // Command joincost measures what a join costs the relays, their store and the client, with TLS.
+// It counts the packets of the whole network namespace, so give it one of its own: unshare -n sh -c 'ip link set lo up; joincost'.
 // Silent Go clients with the SDK's tracks join at a steady rate, and the cost of merely being there is taken off.
 package main
 
@@ -7,10 +8,8 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"os"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/client"
@@ -55,16 +54,16 @@ func run(ctx context.Context) error {
 	idle := func() error { time.Sleep(idleFor); return nil }
 	var phases [3]usage
 	for i, phase := range []func() error{idle, func() error { return join(ctx, cluster, tokens) }, idle} {
-		if phases[i], err = measure(cluster, phase); err != nil {
+		if phases[i], err = measure(ctx, cluster, phase); err != nil {
 			return err
 		}
 	}
 	empty, joining, full := phases[0], phases[1], phases[2]
 	halfRamp := (joining.seconds - settleFor.Seconds()) / 2
-	for i, name := range []string{"relays", "store", "clients"} {
+	for i, name := range figures {
 		resting := empty.rate(i)*halfRamp + full.rate(i)*(joining.seconds-halfRamp)
-		each := 1000 / float64(len(tokens))
-		fmt.Printf("%s: %.2f ms a join, then %.2f ms a second\n", name, (joining.cpu[i]-resting)*each, (full.rate(i)-empty.rate(i))*each)
+		people := float64(len(tokens))
+		fmt.Printf("%s: %.2f a join, then %.2f a second\n", name, (joining.counts[i]-resting)/people, (full.rate(i)-empty.rate(i))/people)
 	}
 	return nil
 }
@@ -96,6 +95,7 @@ func invite(ctx context.Context, api *apiclient.Client) (tokens []apiclient.Toke
 }
 
 func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Token) error {
+	log.Printf("%d people join", len(tokens))
 	var joins errgroup.Group
 	if *profiles != "" {
 		seconds := len(tokens) / *rate
@@ -116,47 +116,4 @@ func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Toke
 	}
 	defer time.Sleep(settleFor)
 	return joins.Wait()
-}
-
-// usage is the seconds of CPU that the relays, the store's members and this program took in so many seconds.
-type usage struct {
-	cpu     [3]float64
-	seconds float64
-}
-
-func (u usage) rate(i int) float64 { return u.cpu[i] / u.seconds }
-
-func measure(cluster *harness.Cluster, phase func() error) (u usage, err error) {
-	pids := [3][]int{2: {os.Getpid()}}
-	for _, node := range cluster.Nodes {
-		if pids[0] = append(pids[0], node.PID()); node.StorePID() != 0 {
-			pids[1] = append(pids[1], node.StorePID())
-		}
-	}
-	add := func(sign float64) error {
-		for i, kind := range pids {
-			for _, pid := range kind {
-				process, err := procfs.NewProc(pid)
-				if err != nil {
-					return err
-				}
-				stat, err := process.Stat()
-				if err != nil {
-					return err
-				}
-				u.cpu[i] += sign * stat.CPUTime()
-			}
-		}
-		return nil
-	}
-	began := time.Now()
-	if err := add(-1); err != nil {
-		return u, err
-	}
-	if err := phase(); err != nil {
-		return u, err
-	}
-	u.seconds = time.Since(began).Seconds()
-	err = add(1)
-	return u, err
 }

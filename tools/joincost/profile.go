@@ -22,21 +22,25 @@ func saveProfiles(ctx context.Context, node *harness.Node, seconds int) error {
 }
 
 func saveProfile(ctx context.Context, node *harness.Node, kind, suffix string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/debug/pprof/"+kind, nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+node.API().Key)
-	response, err := node.API().HTTP.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
+	profile, err := get(ctx, node, "/debug/pprof/"+kind)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(*profiles, node.Name+suffix), profile, 0o644)
+}
+
+func get(ctx context.Context, node *harness.Node, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+node.API().Key)
+	response, err := node.API().HTTP.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
 }
 
 func saveOwnProfile(seconds int) error {
