@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"time"
 
@@ -94,22 +95,22 @@ func etcdConfig(name string, members map[string]string, dir string, log *zap.Log
 		MaxConcurrentStreams:       maxStreams,
 		BackendFreelistType:        bolt.FreelistMapType,
 		Logger:                     log,
+		// For a warning that newZap drops, etcd would print each slow request as text. In an overload all are slow.
+		WarningApplyDuration: math.MaxInt64, WarningUnaryRequestDuration: math.MaxInt64,
 
-		SnapshotCount:               defaults.SnapshotCount,
-		MaxSnapFiles:                defaults.MaxSnapFiles,
-		MaxTxnOps:                   defaults.MaxTxnOps,
-		MaxRequestBytes:             defaults.MaxRequestBytes,
-		MaxLearners:                 defaults.MaxLearners,
-		StrictReconfigCheck:         defaults.StrictReconfigCheck,
-		AuthToken:                   defaults.AuthToken,
-		BcryptCost:                  defaults.BcryptCost,
-		TokenTTL:                    defaults.AuthTokenTTL,
-		DowngradeCheckTime:          defaults.DowngradeCheckTime,
-		WarningApplyDuration:        defaults.WarningApplyDuration,
-		WarningUnaryRequestDuration: defaults.WarningUnaryRequestDuration,
-		V2Deprecation:               defaults.V2DeprecationEffective(),
-		ServerFeatureGate:           defaults.ServerFeatureGate,
-		Metrics:                     defaults.Metrics,
+		SnapshotCount:       defaults.SnapshotCount,
+		MaxSnapFiles:        defaults.MaxSnapFiles,
+		MaxTxnOps:           defaults.MaxTxnOps,
+		MaxRequestBytes:     defaults.MaxRequestBytes,
+		MaxLearners:         defaults.MaxLearners,
+		StrictReconfigCheck: defaults.StrictReconfigCheck,
+		AuthToken:           defaults.AuthToken,
+		BcryptCost:          defaults.BcryptCost,
+		TokenTTL:            defaults.AuthTokenTTL,
+		DowngradeCheckTime:  defaults.DowngradeCheckTime,
+		V2Deprecation:       defaults.V2DeprecationEffective(),
+		ServerFeatureGate:   defaults.ServerFeatureGate,
+		Metrics:             defaults.Metrics,
 	}, err
 }
 
