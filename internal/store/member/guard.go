@@ -66,7 +66,7 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 	var mended [][]byte
 	for i, revision := range revisions {
 		kv, err := disk.ParseRecord(revision, records[i])
-		if err == nil && end == nil && hasTwin(from, revision) {
+		if err == nil && end == nil && !g.isLatest(kv.Key, revision) && hasTwin(from, revision) {
 			err = errDamaged
 		}
 		if err == nil && disk.IsIntact(revision, kv) && g.isAsFirstSeen(revision, records[i]) {
@@ -92,6 +92,12 @@ func (g *guard) read(from backend.UnsafeReader, bucket backend.Bucket, key, end 
 		g.badScans.Add(1)
 	}
 	return revisions, mended
+}
+
+// isLatest reports whether the index has a key's present value at that place. The record is then the one that was asked for.
+func (g *guard) isLatest(key, revision []byte) bool {
+	index, isHashed := any(*g.index).(*hashedIndex)
+	return isHashed && index.present(key).modified == mvcc.BytesToRev(revision)
 }
 
 // hasTwin reports whether two records of one transaction claim the same place in it. No sum

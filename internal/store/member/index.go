@@ -117,6 +117,13 @@ func (x *hashedIndex) Tombstone(key []byte, revision mvcc.Revision) error {
 	return nil
 }
 
+func (x *hashedIndex) present(key []byte) keyState {
+	hash := x.hash(key)
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.live[hash]
+}
+
 func (x *hashedIndex) Get(key []byte, at int64) (modified, created mvcc.Revision, version int64, err error) {
 	hash := x.hash(key)
 	x.mu.RLock()
