@@ -147,7 +147,7 @@ func (s *Store) AssignedToOthers(ctx context.Context, known []string) (others []
 			return nil, err
 		}
 		for _, kv := range found.Kvs {
-			if !isNotice(kv.Key) {
+			if !layout.IsNotice(kv.Key) {
 				others = append(others, holderOf(kv))
 			}
 		}

@@ -87,13 +87,11 @@ type assignment struct {
 	succession room.Succession
 }
 
-func isNotice(key []byte) bool { return strings.HasSuffix(string(key), "/"+layout.Notice) }
-
 func decodeAssignment(kv *mvccpb.KeyValue) (a assignment, err error) {
 	switch a.record.Revision = kv.ModRevision; {
 	case strings.HasPrefix(string(kv.Key), layout.Successions):
 		a.succession = successionIn(kv.Key)
-	case isNotice(kv.Key):
+	case layout.IsNotice(kv.Key):
 		a.succession, err = decodeJSON[room.Succession](kv)
 	default:
 		a.record, err = decodeRoom(kv)
@@ -107,7 +105,7 @@ func (s *Store) readAssigned(ctx context.Context, relay string) (*pb.RangeRespon
 	if err != nil {
 		return nil, err
 	}
-	copies := slices.DeleteFunc(found.Responses[0].GetResponseRange().Kvs, func(kv *mvccpb.KeyValue) bool { return isNotice(kv.Key) })
+	copies := slices.DeleteFunc(found.Responses[0].GetResponseRange().Kvs, func(kv *mvccpb.KeyValue) bool { return layout.IsNotice(kv.Key) })
 	return &pb.RangeResponse{Header: found.Header, Kvs: append(copies, found.Responses[1].GetResponseRange().Kvs...)}, nil
 }
 

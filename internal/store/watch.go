@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/brightbay/brightrelay/internal/platform/wait"
+	"github.com/brightbay/brightrelay/internal/store/layout"
+	"github.com/brightbay/brightrelay/internal/store/member"
 )
 
 const (
@@ -87,7 +89,11 @@ func (w *watcher[T]) follow(ctx context.Context) {
 	for i := range endpoints {
 		unwatched <- endpoints[(first+i)%len(endpoints)]
 	}
-	for range len(endpoints)/2 + 1 {
+	for i := range len(endpoints)/2 + 1 {
+		ctx := ctx
+		if i > 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, member.SpareHeader, "1")
+		}
 		streams.Go(func() {
 			for open := w.stream; ctx.Err() == nil; wait.Sleep(ctx, rewatchPause) {
 				e := <-unwatched
@@ -211,7 +217,7 @@ func (w *watcher[T]) deliver(batch Batch[T], events []*mvccpb.Event) {
 		last[string(event.Kv.Key)] = event
 	}
 	for _, event := range events {
-		if last[string(event.Kv.Key)] != event && !isNotice(event.Kv.Key) {
+		if last[string(event.Kv.Key)] != event && !layout.IsNotice(event.Kv.Key) {
 			continue
 		}
 		if event.Type == mvccpb.Event_PUT {

@@ -70,6 +70,9 @@ func FenceOf(key string) string {
 	return fmt.Sprintf("%s%04x", fences, crc32.ChecksumIEEE([]byte(key))%count)
 }
 
+// IsNotice reports whether a key among a relay's copies is that of a succession's notice.
+func IsNotice(key []byte) bool { return strings.HasSuffix(string(key), "/"+Notice) }
+
 // IsMark reports whether a key is written with no value, and so with no checksum.
 func IsMark(key string) bool {
 	return key == Sweep || key == Barrier || strings.HasPrefix(key, Receipts) || strings.HasPrefix(key, fences)

@@ -66,7 +66,7 @@ func (m *server) newClientServer(etcd *running) *grpc.Server {
 	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
 		grpc.InTapHandle(m.refuseMisdirected),
 		grpc.ChainUnaryInterceptor(refuseUnsupported, refuseOverQuota, refuseLost, newIntake().intercept, arrearsOf(etcd).intercept, m.dateLabel),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		grpc.ChainStreamInterceptor(gatherSpares, func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			return handle(service, gaplessStream{stream, etcd, etcd.badScans.Load()})
 		}),
 		grpc.NumStreamWorkers(uint32(16*runtime.GOMAXPROCS(0))), // their stacks are grown already
