@@ -33,3 +33,23 @@ Such a client gets a sign of life after 160 ms. And once it has reported everyth
 | All | 56.2 | 50.8 |
 
 **The cost.** A cut between a relay and a client on a spotless link, who is sent only thin media, is found up to 160 ms later. With a camera there is always a report due, so nothing changes.
+
+## Probes only for a report that is overdue
+
+In the next run of the peak a person still cost about 1.3 probes a second, and as many replies. They rose with the queues, just when the network had no room for them.
+The silence counted from a packet's departure, so a round trip of 60 ms and a report's timer used up the 120 ms. And newcomers and lossy links had no lull at all.
+
+That second condition was a wrong guess. A lull only moves the start of the silence, and a client is called unheard after as many unanswered probes as before. So there is now one rule for every link:
+a silence counts from when the next report could have come, and from 160 ms after the last at the latest. Signs of life still need a spotless link.
+
+`peak` at 1/160 of its size on three relays, one run each. Entries are probes a second for each person, and each has a reply.
+
+| | Before | After |
+| --- | --- | --- |
+| In the first 10 s | 1.7 | 0.10 |
+| At rest | 0.64 | 0.09 |
+| With 60 ms more in the round trip, before the relay rations | 1.1 | 0.10 |
+
+**The cost.** A cut from a client with thin media is now found up to 160 ms later on a lossy link too. With a camera it is later by at most the gap between two packets.
+
+**Not built.** Sending the periodic report in place of a sign of life would save 0.3 packets of a person's 57 (computed). Blind resends are 0.3 at rest. They rise to 0.8 while a queue grows, and end once the relay rations.

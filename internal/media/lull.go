@@ -3,7 +3,8 @@ package media
 import "time"
 
 // Thin media, such as a muted class's, has lulls between its packets. Signs of life and probes would fill them with as many
-// again. A link that loses nothing needs fewer, since one is sure to arrive. See journal/lulls.md.
+// again. A link that loses nothing needs fewer signs, since one is sure to arrive, and none needs a probe while it owes no report.
+// See journal/lulls.md.
 const (
 	// lull leaves room for jitter under the 250 ms at which a client checks its paths.
 	lull = 160 * ms
@@ -16,12 +17,11 @@ func (p *Peer) spotless(now time.Duration) bool {
 	return now-max(path.LostAt, p.joinedAt) > spotlessAfter && now-path.ConfirmedAt() < reportsWithin
 }
 
-// Lull is for how long after its last report a peer's silence says nothing, unless it is sent more media meanwhile.
-func (p *Peer) Lull(now time.Duration) time.Duration {
-	if p.down.path.AllReported() && p.spotless(now) {
-		return lull
-	}
-	return 0
+// SilentFrom is when a peer's silence begins to say something: once the next report could have come, and at most a lull after the last.
+// While it is awaitingMedia, the next packet may bring that forward.
+func (p *Peer) SilentFrom() (from time.Duration, awaitingMedia bool) {
+	path := &p.down.path
+	return min(max(path.ReportableAt(), path.ConfirmedAt()), path.ConfirmedAt()+lull), path.AllReported()
 }
 
 func (p *Peer) needsSignOfLife(now time.Duration) bool {

@@ -7,11 +7,11 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 )
 
-func TestOnlyASpotlessLinkThatHasReportedEverythingHasLulls(t *testing.T) {
+func TestOnlyASpotlessLinkGetsFewerSignsOfLife(t *testing.T) {
 	const every, packets = 200 * ms, 100
 	for name, c := range map[string]struct {
 		lost, lastReported int
-		lulls              bool
+		few                bool
 	}{
 		"spotless":          {-1, packets, true},
 		"lost one long ago": {10, packets, true},
@@ -32,7 +32,7 @@ func TestOnlyASpotlessLinkThatHasReportedEverythingHasLulls(t *testing.T) {
 				if viewer.down.path.AllReported() || i >= c.lastReported {
 					continue
 				}
-				if viewer.Lull(p.now) != 0 {
+				if _, lulled := viewer.SilentFrom(); lulled {
 					t.Fatalf("%s: a lull while a report is due", name)
 				}
 				arrival := p.now
@@ -44,8 +44,43 @@ func TestOnlyASpotlessLinkThatHasReportedEverythingHasLulls(t *testing.T) {
 				reported++
 			}
 		}
-		if lulls, few := viewer.Lull(p.now) > 0, out.packets <= 6; lulls != c.lulls || few != c.lulls {
-			t.Errorf("%s: a lull of %v, and %d RTCP packets in a second", name, viewer.Lull(p.now), out.packets)
+		if few := out.packets <= 6; few != c.few {
+			t.Errorf("%s: %d RTCP packets in a second", name, out.packets)
 		}
 	}
+}
+
+func TestASilenceCountsFromWhenAReportCouldHaveCome(t *testing.T) {
+	const rtt = 100 * ms
+	p := newPair(t, DefaultBudget)
+	viewer := p.room.Join(p.now, PeerConfig{Output: &rtcpCounter{}})
+	viewer.viewAll(p.now, p.publisher)
+	send := func() time.Duration {
+		p.publish(true)
+		p.now += TickInterval
+		p.room.Tick(p.now)
+		return p.now
+	}
+	report := func(number uint16, sentAt time.Duration) {
+		p.now = sentAt + rtt
+		packet, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Base: number, Count: uint8(number), Arrivals: []time.Duration{p.now}})
+		viewer.ReceiveRTCP(p.now, packet)
+	}
+	expect := func(when string, want time.Duration, wantLull bool) {
+		if from, lulled := viewer.SilentFrom(); from != want || lulled != wantLull {
+			t.Errorf("%s: silent from %v (lull: %t), want %v", when, from, lulled, want)
+		}
+	}
+	first, second := send(), send()
+	report(0, first)
+	expect("with a packet on its way", second+rtt, false)
+	report(1, second)
+	expect("owing nothing", p.now+lull, true)
+	third := send()
+	expect("after an early packet", third+rtt, false)
+	report(2, third)
+	reportedAt := p.now
+	p.now += lull - rtt/2
+	send()
+	expect("after a late packet", reportedAt+lull, false)
 }

@@ -57,7 +57,7 @@ type output struct{ *Session }
 
 func (o output) SendRTP(header, payload []byte, index uint64, expires time.Duration) {
 	if o.lulled {
-		o.endLull()
+		o.noteSilentFrom()
 	}
 	packet := o.sender.SealRTP(o.shard.outbox.Buffer(), header, payload, index)
 	if o.dropClosedLeg(); o.leg != nil {

@@ -22,7 +22,7 @@ const (
 
 // Contact says when a session's path last worked both ways. Reading it never waits for the shard.
 type Contact struct {
-	// SinceFeedback is the time since the client reported a packet as received, or since its media began. It leaves out a lull: see media.Peer.Lull.
+	// SinceFeedback is the time since the client reported a packet as received, or since its media began. It leaves out a lull: see media.Peer.SilentFrom.
 	SinceFeedback time.Duration
 	// SinceAny also counts the replies to probes.
 	SinceAny time.Duration
@@ -56,9 +56,8 @@ func (s *Session) noteFeedback(arrival time.Duration) {
 	if at <= s.reportedAt {
 		return
 	}
-	lull := s.peer.Lull(arrival)
-	s.reportedAt, s.lulled = at, lull > 0
-	s.fedBack.Store(int64(at + lull))
+	s.reportedAt = at
+	s.noteSilentFrom()
 	if queued := s.peer.Queued(); queued != s.queued.Load() {
 		s.queued.Store(queued)
 	}
@@ -67,10 +66,11 @@ func (s *Session) noteFeedback(arrival time.Duration) {
 	}
 }
 
-// endLull counts the client's silence from a packet that it should report.
-func (s *Session) endLull() {
-	s.lulled = false
-	s.fedBack.Store(min(s.fedBack.Load(), int64(udp.Now())))
+// noteSilentFrom follows a report, and the first packet that the client is sent in a lull.
+func (s *Session) noteSilentFrom() {
+	from, lulled := s.peer.SilentFrom()
+	s.fedBack.Store(int64(from))
+	s.lulled = lulled
 }
 
 // SinceMedia is the time since the client's last SRTP or SRTCP, or since the session was opened. A firewall may pass checks alone.

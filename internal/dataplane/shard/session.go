@@ -42,7 +42,7 @@ type Session struct {
 	legAt     netip.AddrPort
 	mediaAt   atomic.Int64 // its last authentic SRTP or SRTCP
 	handshake *transport.Handshake
-	lulled    bool // fedBack has a lull added
+	lulled    bool // it owes no report, and fedBack has a whole lull added
 
 	reportedAt         time.Duration   // when fedBack has none
 	srtp               srtpState       // the memory of sender and receiver

@@ -9,6 +9,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media/meter"
+	"github.com/brightbay/brightrelay/internal/media/unit"
 	"github.com/brightbay/brightrelay/internal/media/window"
 )
 
@@ -145,6 +146,17 @@ func (p *Path) Patience() time.Duration { return p.RTT() + p.reportGap + reportJ
 
 // AllReported says whether reports have covered every send.
 func (p *Path) AllReported() bool { return p.unreported == p.sends.End() }
+
+// ReportableAt is about the soonest that a report can come on a send that none has covered. It is unit.Never if there is no such send.
+func (p *Path) ReportableAt() time.Duration {
+	switch {
+	case p.AllReported():
+		return unit.Never
+	case p.unreported < p.sends.First():
+		return 0
+	}
+	return p.sends.At(p.unreported).At + p.RTT()
+}
 
 // ProbeUnreported says whether reports have yet to cover the last probe. On a far link they may not have reached its start.
 func (p *Path) ProbeUnreported() bool { return p.unreported < p.probeEnd }
