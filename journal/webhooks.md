@@ -36,7 +36,7 @@ With only a back-off for each event, a full backlog makes 550 requests a second 
 What waits goes as probes, a quarter of the trouble's length apart, and at most 30 s. They take turns at blaming the rooms and the types. A new event of an untroubled room
 may take two probes early, so it seldom waits, and the rate stays the same. Any other answer releases everything.
 
-Each type has its own queue, with the newest event first, and eight requests in reserve for new events. So tries that hang cannot take all 512. A redirect is a failure, since a login page answers 200.
+Each type has its own queue, with the newest event first, and eight requests in reserve for new events. So tries that hang cannot take all 512. [A window](webhook-window.md) bounds the rest. A redirect is a failure, since a login page answers 200.
 
 In virtual time, every event came through a day of each of five kinds of failure, within 11 minutes of its end.
 

@@ -6,14 +6,17 @@
 
 **Cause:** a sender had probes, or up to 448 requests at once. Most of those time out in the receiver's queue, which handles them all the same. The first probe that succeeds starts that again.
 
-**Fix:** a window, which is wide open until requests of three rooms in a row time out. It then starts at 1, and grows with each answer that is not much slower than its type's quickest. The nearer the answers are to the timeout, the slower it grows.
+**First fix:** a window, which is wide open until requests of three rooms in a row time out. It then starts at 1, and grows with each answer that is not much slower than its type's quickest. The nearer the answers are to the timeout, the slower it grows.
 Recent events may pass it in each type's reserve, and a request that a later one has overtaken does not count. So a type that hangs holds up no other.
 
 **Cost:** the first burst still overloads such a receiver once. After timeouts, one with many workers that takes 10 s for each event needs some minutes to get all 448 requests again.
 
 **Its limit:** in virtual time, that receiver catches up within ten minutes with up to 12 senders, and with 20 in 49 runs of 57. With 40 it did not, since their probes alone take a third of its time. In a cluster, a finished lesson's events pass to one sender within minutes.
 
-**Tests:** `TestASlowReceiverCatchesUpAfterABurst`, `TestAReceiverWithOneWorkerCatchesUpWithManySenders` and `TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage` in `internal/egress/webhook`.
+**Second fix:** each node began with 448 requests, let 40 recent events pass its window, and probed four times a second after timeouts. All of that grew with the nodes.
+[The window now starts small, and follows the time of the answers](../webhook-window.md). That receiver catches up with 40 and 60 senders. The entry has the cost.
+
+**Tests:** `TestOneWorkerCatchesUpAfterABurstFromFortyNodes`, `TestABurstFromFortyNodesKeepsABackendBusyAndWithinTheTimeout`, `TestABackendThatHasBecomeSlowWithNoQueueStillGetsManyRequests`, `TestASlowReceiverCatchesUpAfterABurst`, `TestAReceiverWithOneWorkerCatchesUpWithManySenders` and `TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage` in `internal/egress/webhook`.
 
 **Windows that failed,** each in the first test with more senders:
 

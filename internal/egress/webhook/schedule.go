@@ -12,7 +12,7 @@ import (
 const (
 	// maxInFlight carries 6,000 events a second to a receiver that takes 70 ms for each.
 	maxInFlight = 512
-	// Past sharedInFlight or the window, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
+	// Past sharedInFlight, a lane may fill only its laneReserve, and with news alone. So requests that hang cannot take every place.
 	sharedInFlight, laneReserve = maxInFlight - 64, 8
 	// newsFor is how long an event counts as news.
 	newsFor = time.Minute
@@ -38,6 +38,7 @@ type schedule struct {
 type lane struct {
 	queue
 	record
+	passing *delivery // in flight, past the window
 }
 
 // record is how the tries of one type or room are going.
@@ -50,13 +51,15 @@ type record struct {
 type trouble struct {
 	failures, rooms, probes int
 	since, nextProbe        time.Time
+	took                    time.Duration // the last one
 }
 
 func (t trouble) failing() bool { return t.failures >= downAfter }
 
 // pause is a small part of the trouble so far, so that a receiver that is often up is soon found so.
+// It grows with a slow failure, or probes would fill the queue in which that one timed out.
 func (t trouble) pause(now time.Time) time.Duration {
-	return min(max(now.Sub(t.since)/4, firstProbe), lastProbe)
+	return min(max(now.Sub(t.since)/4, t.took*time.Duration(min(1+t.probes, 2)), firstProbe), lastProbe)
 }
 
 type delivery struct {
@@ -101,6 +104,9 @@ func (s *schedule) next(now, timeOfDay time.Time) *delivery {
 		return nil
 	}
 	d := s.unheld(now, timeOfDay)
+	if d != nil && s.inFlight < sharedInFlight && !s.window.hasRoom() {
+		d.lane.passing = d
+	}
 	if t := &s.trouble; d == nil && t.failing() {
 		if d = s.probe(now, timeOfDay); d != nil {
 			t.probes, t.nextProbe = t.probes+1, now.Add(max(0, t.nextProbe.Sub(now))+spread(t.pause(now)))
@@ -132,7 +138,10 @@ func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
 		if l.Len() == 0 || held || best != nil && best.lane.inFlight < l.inFlight {
 			continue
 		}
-		if d := l.queue[0]; open || l.inFlight < laneReserve && (d.isNews(timeOfDay) || shared && d.isRecent(timeOfDay)) {
+		d := l.queue[0]
+		// One answer is enough to show that what fills the window only hangs.
+		mayPass := l.passing == nil && !s.window.queues && (l.failures == 0 || s.trouble.failures == 0) && d.isRecent(timeOfDay)
+		if open || shared && mayPass || !shared && l.inFlight < laneReserve && d.isNews(timeOfDay) {
 			best = d
 		}
 	}
@@ -204,10 +213,15 @@ func (s *schedule) idleFor(now time.Time) time.Duration {
 // ended takes the outcome of a try.
 func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	s.countInFlight(d, -1)
-	s.window.ended(d, !result.down)
-	t, kind := &s.trouble, s.types[d.event.Type]
+	if d.lane.passing == d {
+		d.lane.passing = nil
+	}
+	t, kind, took := &s.trouble, s.types[d.event.Type], now.Sub(d.sent)
 	if !result.down {
-		s.window.answered(d.event.Type, now.Sub(d.sent), s.hasDue(now))
+		othersWait := s.hasDue(now)
+		if s.window.answered(d, took, othersWait); !othersWait && len(s.window.sent) == 0 {
+			s.window.rest()
+		}
 		*t, kind.failures, d.room.failures = trouble{}, 0, 0
 		return
 	}
@@ -217,9 +231,8 @@ func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	if d.room.failures == 0 {
 		t.rooms++
 	}
-	if t.rooms >= downAfter && now.Sub(d.sent) >= answerWithin {
-		s.window.shut()
-	}
+	s.window.failed(d, took)
+	t.took = took
 	t.failures++
 	kind.failures++
 	d.room.failures++

@@ -102,7 +102,7 @@ func New(config Config) (*Sender, error) {
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Sender{config: config, work: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}, outboxes: map[string]*outbox{}}
-	s.wake, s.schedule = mailbox.Ring(s.work), schedule{types: map[string]*lane{}, window: window{size: sharedInFlight}}
+	s.wake, s.schedule = mailbox.Ring(s.work), schedule{types: map[string]*lane{}, window: newWindow()}
 	// A redirect may turn the request into a GET, whose success would pass for a delivery.
 	s.client = http.Client{Transport: config.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return s, nil

@@ -1,52 +1,68 @@
 package webhook
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
-// provenWindow requests that are answered as quickly as one show that the receiver has no queue, however slow it is.
-const provenWindow = 4
+const (
+	// firstWindow is small, since every node's burst comes at the same moment.
+	firstWindow = 4
+	// mostGain is how many places one answer may add.
+	mostGain = 7
+)
 
-// window bounds the requests in flight, since one that times out in a receiver's queue still takes its time. See journal/bugs/slow-receiver-drowns.md.
+// window bounds the requests in flight, since one that times out in a receiver's queue still takes its time.
+// All nodes see that one queue, and scale their windows by it. So they need not know of each other. See journal/webhook-window.md.
 type window struct {
 	size float64
 	// sent has the requests that may be in that queue, in order. One that a later one has overtaken only hangs.
 	sent []*delivery
-	// quickest has each type's best answer since the window shut.
+	// quickest has each type's time with no queue.
 	quickest map[string]time.Duration
+	// queues says that the last answer was late.
+	queues bool
 }
 
-// shut is for a receiver that answers nothing in time.
-func (w *window) shut() { w.size, w.quickest = 1, map[string]time.Duration{} }
+func newWindow() window { return window{size: firstWindow, quickest: map[string]time.Duration{}} }
 
 func (w *window) hasRoom() bool { return float64(len(w.sent)) < w.size }
 
-func (w *window) ended(d *delivery, isAnswered bool) {
-	if i := slices.Index(w.sent, d); isAnswered {
-		w.sent = slices.Delete(w.sent, 0, i+1)
-	} else if i >= 0 {
-		w.sent = slices.Delete(w.sent, i, i+1)
+// rest is for a sender with nothing to do. What its window has learnt is of a receiver that had other work.
+func (w *window) rest() { w.size = min(w.size, firstWindow) }
+
+func (w *window) failed(d *delivery, took time.Duration) {
+	i := slices.Index(w.sent, d)
+	if i < 0 {
+		return
+	}
+	if w.sent = slices.Delete(w.sent, i, i+1); took >= answerWithin {
+		w.size = max(1, w.size/2)
+		for kind := range w.quickest { // it may have taken a queue for the receiver's own time
+			w.quickest[kind] /= 2
+		}
 	}
 }
 
-// answered opens the window further for events that wait, unless the request has been in a queue.
-// A queue grows with all senders' windows, so each round takes only a part of the time that is left before a timeout.
-func (w *window) answered(kind string, took time.Duration, othersWait bool) {
-	if w.size >= sharedInFlight {
-		return
+// answered scales the window, over a round of answers, towards the size at which they would take the time that it aims for.
+func (w *window) answered(d *delivery, took time.Duration, othersWait bool) {
+	w.sent = slices.Delete(w.sent, 0, slices.Index(w.sent, d)+1)
+	best, known := w.quickest[d.event.Type]
+	if !known || took < best {
+		best = took
+	} else if w.size < 2*firstWindow { // the receiver itself may have become slower
+		best += (took - best) / 4
 	}
-	if best, known := w.quickest[kind]; !known || took < best {
-		w.quickest[kind] = took
+	w.quickest[d.event.Type] = best
+	left := answerWithin - best
+	aim := best + left*3/5 // a lower one would starve a receiver that is slow with no queue
+	// The root is for the other nodes, whose new requests this answer does not yet show.
+	gain := math.Sqrt(aim.Seconds()/max(took, time.Millisecond).Seconds()) - 1
+	if took-best <= left/20 && w.size >= firstWindow { // there is no queue, however slow the receiver is
+		gain = max(gain, 1)
 	}
-	best := w.quickest[kind]
-	switch queued, allowed := took-best, answerWithin-best; {
-	case queued > allowed/2:
-		w.size = max(1, w.size-0.5)
-	case queued > allowed/4 || !othersWait:
-	case queued <= allowed/20 && w.size >= provenWindow:
-		w.size++
-	default:
-		w.size += min(1, (answerWithin-took).Seconds()/took.Seconds()/4)
+	if w.queues = took > aim; w.queues || othersWait {
+		w.size = min(max(1, w.size+min(gain, mostGain)), sharedInFlight)
 	}
 }
