@@ -47,7 +47,7 @@ The rule about calls failed no seed of 300 at first. Calls came every 15 s, and 
 - An admission while all relays were down was announced in one lesson and billed in the next.
 - A watcher's visit could outlast its lesson by 15 s, and below version 4 late time went to a later lesson.
 - [An owner that had missed an end brought its guests back](bugs/stale-mirror-outlasts-end.md).
-- [A page that was reloaded on a former owner outlasts an end](bugs/reload-outlasts-end.md). That is open, and the judge passes over such pages.
+- [A page that was reloaded on a former owner outlasts an end](bugs/reload-outlasts-end.md).
 - Late time of a restored room continued a restored visit, and billed 1.5 s twice.
 - A change of roles, new hours and a deletion within a second left a lesson with no bill.
 - [A cut-off relay's time is billed in the lesson after an end](bugs/late-time-crosses-an-end.md).

@@ -40,14 +40,18 @@ func (s *Store) EndedTake(ctx context.Context, id string, started room.Millis) (
 	return decodeOrZero[room.Take](found.Kvs[0], s.noteUnreadable), nil // its recording must be announced either way
 }
 
-// AnnounceTake stores a batch with a take's event, and forgets the take.
+// AnnounceTake stores a batch with a take's event, and forgets the take. A mark beside that keeps a repeat from storing the event again with another time.
 func (s *Store) AnnounceTake(ctx context.Context, started room.Millis, b room.Batch) error {
 	take, err := s.recallTake(ctx, b.Room, started)
 	if err != nil {
 		return err
 	}
 	b.Events[0].Lesson, b.Metadata = take.Lesson, take.Metadata
-	_, err = s.transact(ctx, &pb.TxnRequest{Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)))})
+	mark := takeKey(b.Outbox, b.Events[0].Started)
+	_, err = s.transact(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{unwrittenSince(mark, 0)},
+		Success: append(batchOps(b), deleteOp(takeKey(b.Room, started)), putOp(mark, []byte("{}"))),
+	})
 	return err
 }
 

@@ -9,7 +9,7 @@
 **Cause:** the record lists clients until their owner's next write. `trackAdmission` began a visit for one of them whenever any visit was open or under 15 s old, even one that `end` had cut. `replay` then made a lesson of it. A new role just after `end` did the same.
 
 **Fix:** an admission or a new role begins a visit only if a tutor's or a student's was open and uncut before the change, and the change is no `end`. Otherwise the member's first packet begins it.
-The record may lag, and show a class that left long ago. `undoAdmissions` then finishes the visit with no length, in the lesson that its `member.joined` has named, and any packets begin a new one.
+The record may lag, and show a class that left long ago. That [has a rule of its own](join-announced-in-the-last-lesson.md).
 
 **What failed:** at first such a visit only started no lesson. With no packet it moved its lesson's end to the admission, and with packets its leave named another lesson than its join, in 2 of the model's 1,500 seeds.
 

@@ -1,15 +1,20 @@
-# A join can be announced under the lesson before its own
+# A join was announced under the lesson before its own
 
-**State:** open. Its visit, its `member.left` and its bill are right.
+**State:** fixed.
 
 **Found by:** the seeded model of bills, in 3 of 1,200 seeds, each with a fault at the room's owner.
 
-**How it shows:** a lesson is over, but its owner has not yet stored that. Someone joins, and their `member.joined` names that lesson. The next write ends it, and starts another with their visit.
+**How it showed:** a lesson is over, but its owner has not yet stored that. Someone joins, and their `member.joined` names that lesson. The next write ends it, and starts another with their visit.
 
 **Cause:** a join first has the owner store what it knows, which ends such a lesson. A node that does not yet serve the record's epoch skips that, and `Track` announces the visit at once.
 
-**What is fixed:** if the record itself shows that the lesson is over, as after `end`, the visit waits for its first packet. It stays open if the record still shows the class, and a new role can then be announced wrongly too.
+An admission or a new role did the same. Its visit was then finished with no length and marked `Void`, and was listed in a bill that had ended before it.
 
-**Way out:** begin no visit at any join that the owner has not observed, and leave it to the first packet. Finishing it with no length, as for [an admission](api-call-begins-a-lesson.md), would list the next student in the last bill. Neither was built.
+**Fix:** an open visit no longer shows that a lesson goes on. Only a packet or a dial of the class within the last 15 s does, and otherwise the member's first packet begins the visit.
+A join at the owner has just stored such a packet. Any other change reads the owner's book, which is at most 13.5 s old while that owner has the store. `undoAdmissions` and `Void` are deleted, and so is the judge's exemption.
 
-**Test:** `TestAJoinNamesItsOwnLessonThoughTheRecordLags` in `internal/store/room` is expected to fail. `TestAJoinNamesItsOwnLessonThoughTheLastIsNotSettled` guards the rest.
+**Options:** leaving every admission to its first packet needs no book, but adds a write to each, and messages go by the visit's start. Having the owner hold the event back fails if an heir with less evidence then withdraws one that has gone out.
+
+**Cost:** no write. An admission or a new role reads one book if the room has had no write for 15 s. A node shares that read for a second, and a book of 750 rooms has 81 KB.
+
+**Tests:** `TestAJoinNamesItsOwnLessonThoughTheRecordLags`, `TestAJoinNamesItsOwnLessonThoughTheLastIsNotSettled`, `TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson` and `TestAnAdmissionToALessonThatGoesOnNeedsNoWriteOfItsOwner` in `internal/store/room`.

@@ -1,6 +1,6 @@
 # A pending call dropped 15 s of heard time, and began a lesson
 
-**State:** fixed, except for a class that goes on for under 18 s.
+**State:** fixed.
 
 **Found by:** a tester (a model), on real processes, first in a random round.
 
@@ -12,8 +12,14 @@ And `trackBars` noted a member as back when the room's next life had one with th
 
 **Fix:** a span that outlasts those 15 s, by more than a visit's accuracy, is billed whole. It then adjoins its lesson, and makes a further bill of that. Only a member of the same life can be back.
 
-**What remains:** if the class goes on for under 18 s after the call, its time ends at the call. A relay's book cannot tell that from a connection that only lingers.
+**Second fix:** that left out a class that went on for under 18 s, since a book could not tell it from a connection that only lingers. A client that moves closes its channel with the former owner, and one that stays keeps it.
+So an owner with no store notes each member's last packet beside an open channel, as the span's `Served`. A bar cuts only what follows that.
+The model now owes every packet that an owner with no store has served, whatever the record says by then.
 
-**Cost:** none.
+**What was weighed:** the record's list of a former owner's clients says who has not moved, but not when they did, and the visit may be in a page by then. Pings would add a round trip for each person in each second of an outage.
 
-**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`. `TestAShortTimeServedWhileACallIsPendingIsBilled` is expected to fail.
+**Limits:** a member whose channel is down as well goes by the first rule. One whose close of the channel is lost is billed until their client closes the connection.
+
+**Cost:** 23 bytes in a span, while its owner has no store.
+
+**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson`, `TestAShortTimeServedWhileACallIsPendingIsBilled` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`, and `TestAnOwnerWithNoStoreNotesUntilWhenItHadEachClientsChannel` in `internal/control/lesson`.

@@ -1,6 +1,6 @@
 # A page that was reloaded without the store outlasted an end
 
-**State:** fixed while the room stays with its owner, and open if that has lost it or restarted.
+**State:** fixed.
 
 **Found by:** a tester (a model), on f56a07b1. The [model of bills](../model-of-bills.md) then found the case of a move, in 13 of 600 seeds.
 
@@ -8,12 +8,15 @@
 
 **Cause:** `end` keeps out each client that has seen an earlier revision. One that an owner lets in without the store has seen none, like a newcomer.
 
-**Fix:** `wasEnded` in `internal/control/lesson/join.go` goes by the member's device for such a client. The owner confirms that device, and it has the revision of the page before.
+**First fix:** `wasEnded` went by the member's device for such a client. Only the owner that had let it in knew that device, so the page still began a lesson if the room had moved, or that owner had restarted.
 
-**Test:** `TestAReloadWithoutTheStoreDoesNotOutlastAnEnd` in `internal/control/lesson`.
+**Fix:** that owner gives the page a new token, which names the client and the owner's revision. Any node then knows whether an end came after it. Every released client takes a new token, and the claim means nothing for another page.
+The rule about devices is deleted, and the model's judge no longer passes over such pages.
 
-**Cost:** none.
+Seed 2,185 then showed an owner that learnt of an end by its own write, which also listed the page. That gave the page a revision after the end. `noteListed` now leaves out a page that the end takes.
 
-**Still open:** if the owner was cut off and the room has moved, only the former owner knows the page. If the page reaches the heir before that relay learns of the end, it begins a lesson. So it does if the owner restarts before it has the store again. `TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd` is expected to fail.
+**What was weighed:** such a page's dial has an epoch and no revision, but so has that of a newcomer whom any relay has given a hint. A route with the owner's revision would make the page seem earlier than a device that it came after.
 
-**What was weighed for that:** such a page's dial has an epoch and no revision. So has a newcomer's that any relay has given a hint. Refusing earlier epochs would close the door on a newcomer whom the former owner had hinted. Refusing pages older than the end would do so to one who waits in the line while the lesson before is ended. A cure needs the client to say that it has been welcomed.
+**Cost:** one signature for each join without the store. While the relays' token keys disagree, no token is given, and a node of 0.7 ignores the claim.
+
+**Tests:** `TestAReloadWithoutTheStoreDoesNotOutlastAnEnd`, `TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd` and `TestAReloadOnAnOwnerThatHasMissedAnEndDoesNotOutlastIt` in `internal/control/lesson`.

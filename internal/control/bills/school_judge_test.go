@@ -37,7 +37,7 @@ type stamped struct {
 }
 
 type truth struct {
-	// heard may be billed. owed must be: an owner served it by a record that was still right, and a book that has it was not lost.
+	// heard may be billed. owed must be: an owner served it by a record that was still right or with no store to learn better from, and a book that has it was not lost.
 	heard, owed []packet
 	joins       []packet
 	stamps      []stamped
@@ -71,7 +71,7 @@ func (t *truth) hear(p *person, n *node, isLeave bool) {
 		return
 	}
 	heard := packet{member: p.id, at: time.Now(), node: n, role: role, storedRole: roleIn(n.stored(), p.id), life: n.held.life}
-	if t.heard = append(t.heard, heard); isLeave || n != p.at || !n.serves(p.id) {
+	if t.heard = append(t.heard, heard); isLeave || n != p.at || !n.serves(p.id) && (!n.owns() || n.reachesStore()) {
 		return
 	}
 	n.served = append(n.served, heard)
@@ -223,7 +223,7 @@ func (s *school) judgeLesson(v verdict, bill received) {
 		v.add("a lesson that nobody held", s.show(bill))
 	}
 	for _, visit := range bill.Stays {
-		cameLate := (visit.Role.Watches() || visit.Void) && visit.From == visit.Until // while the lesson might still have gone on
+		cameLate := visit.Role.Watches() && visit.From == visit.Until // while the lesson might still have gone on
 		if cmp.Or(visit.Lesson, bill.Lesson) != bill.Lesson || visit.Until.Time().Sub(bill.At.Time()) > s.slack && !cameLate || visit.From.Time().Before(bill.Started.Time().Add(-s.slack)) {
 			v.add("a visit outside its lesson", s.show(bill))
 		}
@@ -300,7 +300,7 @@ func (s *school) judgeOwed(v verdict, visits []room.Stay) {
 	for _, p := range slices.SortedStableFunc(slices.Values(s.truth.owed), func(a, b packet) int { return a.at.Compare(b.at) }) {
 		own := run[p.member]
 		if len(own) > 0 && p.at.Sub(own[len(own)-1]) > 2*tick || p.role.Watches() || slices.ContainsFunc(visits, func(visit room.Stay) bool {
-			return visit.Member == p.member && visit.Role == p.role && within(p.at, visit.From.Time(), visit.Until.Time(), s.slack)
+			return visit.Member == p.member && (visit.Role == p.role || visit.Role == p.storedRole) && within(p.at, visit.From.Time(), visit.Until.Time(), s.slack)
 		}) {
 			run[p.member] = nil
 		} else if run[p.member] = append(own, p.at); p.at.Sub(run[p.member][0]) > accuracy+2*time.Second {

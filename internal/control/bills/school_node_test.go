@@ -3,6 +3,7 @@ package bills_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -65,9 +66,17 @@ func (n *node) hasStore() bool { return n.keeper != nil && n.reachesStore() }
 
 func (n *node) owns() bool { return n.held != nil && n.held.Owner == n.name }
 
-func (n *node) SessionID() string                                 { return fmt.Sprint(n.name, n.random.Uint32()) }
-func (*node) ICEServers(string) []protocol.ICEServer              { return nil }
-func (*node) Renew(c token.Claims, _ bool) (string, token.Claims) { return "", c }
+func (n *node) SessionID() string                    { return fmt.Sprint(n.name, n.random.Uint32()) }
+func (*node) ICEServers(string) []protocol.ICEServer { return nil }
+
+func (n *node) Renew(c token.Claims, outdated bool) (string, token.Claims) {
+	if !outdated {
+		return "", c
+	}
+	text, err := json.Marshal(c)
+	n.must(err)
+	return string(text), c
+}
 
 // wake begins each step.
 func (n *node) wake() {
@@ -217,8 +226,17 @@ func (n *node) open() {
 	if n.lesson == nil {
 		n.lesson = lesson.New(lesson.Config{
 			Room: roomID, Relay: n.name, Credentials: n, Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), TimeOfDay: n.timeOfDay,
-			Emit: func(a lesson.Action) { n.actions = append(n.actions, a) }, OpenMedia: func(lesson.MediaConfig) lesson.Media { return fakeMedia{n} },
+			Emit: n.emit, OpenMedia: func(lesson.MediaConfig) lesson.Media { return fakeMedia{n} },
 		}, time.Now())
+	}
+}
+
+// emit drops a lesson at once when that asks to be forgotten, as the hub does.
+func (n *node) emit(a lesson.Action) {
+	if _, forgets := a.(lesson.Forget); forgets {
+		n.lesson = nil
+	} else {
+		n.actions = append(n.actions, a)
 	}
 }
 
@@ -260,8 +278,6 @@ func (n *node) carryOut() {
 			if a.Sample != nil && a.Unheard < tick && a.Lesson != 0 {
 				n.truth.stamp(n, "report", a.Person.ID, room.Millis(a.Lesson))
 			}
-		case lesson.Forget:
-			n.lesson = nil
 		}
 	}
 }

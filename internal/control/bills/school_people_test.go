@@ -2,6 +2,7 @@ package bills_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -43,10 +44,7 @@ type page struct {
 	// blocked, unless nil, gets its signalling and none of its media.
 	blocked *node
 	// gotIn, unless nil, is the record under which it first connected at an owner.
-	gotIn   *state
-	gotInAt time.Time
-	// isUnknown says that the store has never had it, and that its owner has gone: see journal/bugs/reload-outlasts-end.md.
-	isUnknown bool
+	gotIn *state
 
 	channel *lesson.Channel
 	at      *node // that has accepted the channel
@@ -171,7 +169,7 @@ func (p *person) hangUp() {
 }
 
 func (p *person) newChannel(connection string) *lesson.Channel {
-	p.channel = &lesson.Channel{Claims: p.claims, Arrived: time.Now(), Carrier: p, Join: protocol.Join{
+	p.channel = &lesson.Channel{Claims: p.claims, Arrived: time.Now(), Key: lesson.CurrentKey, Carrier: p, Join: protocol.Join{
 		Client: p.client, Age: time.Since(p.opened), Seen: p.seen, Tracks: track.None, Standbys: !p.direct, Keeps: !p.direct, Connection: connection,
 	}}
 	return p.channel
@@ -215,6 +213,9 @@ func (p *person) accepted(c *lesson.Channel, n *node) {
 }
 
 func (p *person) receive(c *lesson.Channel, m protocol.Message) {
+	if c == p.channel && !p.silent && m.Type == protocol.TypeToken {
+		p.must(json.Unmarshal([]byte(m.Token), &p.claims))
+	}
 	if c == p.channel && !p.silent && m.Route != nil && !p.seen.After(*m.Route) {
 		p.seen.Epoch, p.seen.Revision = m.Route.Epoch, m.Route.Revision
 	}
@@ -253,14 +254,7 @@ func (p *person) sendPacket(n *node) {
 
 // noteOwner follows each packet that an owner hears.
 func (p *person) noteOwner(n *node) {
-	if p.gotIn == nil {
-		p.gotIn, p.gotInAt = n.held, time.Now()
-	}
-	isListed := func(st *state) bool { return st.Ended == p.gotIn.Ended && slices.Contains(st.Clients, p.key()) }
-	if p.gotIn.Tenure() != n.held.Tenure() || n.started.After(p.gotInAt) {
-		p.isUnknown = !slices.ContainsFunc(p.states[p.gotIn.index:], isListed)
-	}
-	if n.held.Ended > p.gotIn.Ended && !p.isUnknown {
+	if p.gotIn = cmp.Or(p.gotIn, n.held); n.held.Ended > p.gotIn.Ended {
 		p.truth.outlasted = append(p.truth.outlasted, fmt.Sprint(p.id, " at ", time.Since(p.start)))
 	}
 }

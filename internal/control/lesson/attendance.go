@@ -57,8 +57,18 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 		return
 	}
 	heard := room.MillisOf(now.Add(-ago))
+	goesOn := func(last room.Span) bool {
+		return last.Member == s.member() && heard.Time().Sub(last.Until.Time()) <= goneAfter
+	}
+	if l.record.ClosedBy(heard.Time()) && !slices.ContainsFunc(h.Spans, goesOn) { // or it would bridge a silence before the bell
+		return
+	}
 	member, _ := l.record.Member(s.member())
-	h.Hear(room.Span{Member: member.ID, Role: member.Role, Term: l.record.Term(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended})
+	span := room.Span{Member: member.ID, Role: member.Role, Term: l.record.Term(), From: heard, Until: heard, Listened: room.MillisOf(now), Ended: ended}
+	if l.owned() && s.channel != nil && l.isIsolated() { // a client that has moved closes its channel
+		span.Served = heard
+	}
+	h.Hear(span)
 }
 
 // listen must be called every few seconds.
@@ -68,7 +78,9 @@ func (l *Lesson) listen() {
 	for _, s := range l.sessions {
 		l.hear(s)
 	}
-	if l.owned() {
+	if l.owned() && l.isIsolated() {
+		h.WatchIsolated(l.record.Epoch, h.listened, now)
+	} else if l.owned() {
 		h.Watch(h.listened, now)
 	}
 	h.listened = now

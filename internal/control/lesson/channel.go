@@ -22,7 +22,7 @@ type Channel struct {
 
 	session *Session // that it was accepted for, also after another has taken its place
 	dial    dial     // until then
-	oldKey  bool     // its client may hold a token of a key that is being rotated out
+	oldKey  bool     // its client may hold a token of a key that is being rotated out, or one with other claims
 	// The client's last ping message, and this relay's last Ping of a quiet channel. Its ID is zero once it is answered.
 	pingedAt, checkedAt time.Time
 	checkID             uint64
@@ -150,7 +150,7 @@ func (l *Lesson) attach(s *Session, c *Channel) {
 	})
 	l.emit(Accept{c})
 	// A standby cannot know what the owner will give the client meanwhile. But no relay trades a token for one of an older key.
-	c.oldKey = c.Key == EarlierKey || c.Key == CurrentKey && !l.owned()
+	c.oldKey = c.Key == EarlierKey || c.Key == CurrentKey && !l.owned() || s.claims.Readmitted != c.Claims.Readmitted
 	l.renewToken(s)
 }
 

@@ -40,6 +40,7 @@ func TestAReloadWithoutTheStoreDoesNotOutlastAnEnd(t *testing.T) {
 				}
 			})
 			again := p.channel("reloaded", time.Minute)
+			again.Claims = p.a.lastClaims(reloaded)
 			again.Join.Seen = protocol.Seen{Epoch: p.stored.Epoch, Revision: p.a.lastRevision(reloaded)}
 			p.a.wait(2 * upkeepEvery)
 			p.a.Join(again)
@@ -48,10 +49,40 @@ func TestAReloadWithoutTheStoreDoesNotOutlastAnEnd(t *testing.T) {
 				p.write(func(r *room.Room) { r.AddClients([]string{again.Client()}) })
 			}
 			p.a.Admitted(again, Admission{Record: p.stored.Clone(), Route: p.route(), Refusal: refusal})
-			if got := p.a.verdict(again); (got == protocol.CodeClosed) != endsAfter || (got == "accepted") == endsAfter || (refusal != nil) != (endsAfter && deviceIsStored) {
+			if got := p.a.verdict(again); (got == protocol.CodeClosed) != endsAfter || (got == "accepted") == endsAfter || (refusal != nil) != endsAfter {
 				t.Errorf("stored %t, ended %t: it is %q, and the store says %v", deviceIsStored, endsAfter, got, refusal)
 			}
 		}
+	}
+}
+
+// Ann reloads on an owner that is cut off. Its heir ends the lesson, and she reaches the heir first.
+func TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd(t *testing.T) {
+	p := newPair(t)
+	p.write((*room.Room).EndLesson) // an earlier lesson's
+	reloaded := p.reloadIsolated()
+	claims, seen := p.a.lastClaims(reloaded), protocol.Seen{Epoch: p.stored.Epoch, Revision: p.a.lastRevision(reloaded)}
+	p.stored.Promote("b", 2)
+	if refusal := Admissible(p.stored, claims, reloaded.Client(), seen); refusal != nil {
+		t.Errorf("before the end, the heir answers %v", refusal)
+	}
+	p.stored.EndLesson()
+	if refusal := Admissible(p.stored, claims, reloaded.Client(), seen); refusal != errEnded {
+		t.Errorf("the heir answers %v", refusal)
+	}
+	if refusal := Admissible(p.stored, claims, "ann/next", protocol.Seen{Epoch: 1}); refusal != nil {
+		t.Errorf("her next page, with that token and a hint, gets %v", refusal)
+	}
+}
+
+// The owner learns of the end by its own write, which lists the page.
+func TestAReloadOnAnOwnerThatHasMissedAnEndDoesNotOutlastIt(t *testing.T) {
+	p := newPair(t)
+	reloaded := p.reloadIsolated()
+	p.stored.EndLesson()
+	p.stored.Revision++
+	if p.write(func(r *room.Room) { r.AddClients([]string{reloaded.Client()}) }); p.a.sessionOf("ann") != nil {
+		t.Error("it still serves her")
 	}
 }
 

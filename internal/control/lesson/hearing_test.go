@@ -49,6 +49,44 @@ func TestAStandbyHearsOnlyThoseWhoHaveConnectedAtTheOwner(t *testing.T) {
 	}
 }
 
+func TestAnOwnerWithNoStoreNotesUntilWhenItHadEachClientsChannel(t *testing.T) {
+	p := newPair(t)
+	c := p.connect()
+	p.a.Connected(p.a.sessionOf("ann"))
+	served := func(isolated bool) room.Millis {
+		for range 5 {
+			if isolated {
+				p.a.Isolated()
+			}
+			p.a.wait(time.Second)
+		}
+		return p.a.Heard().Spans[0].Served
+	}
+	if at := served(false); at != 0 {
+		t.Errorf("with the store, it is %d", at)
+	}
+	until := served(true)
+	if until != room.MillisOf(p.a.config.TimeOfDay()) {
+		t.Errorf("without, it is %d", until)
+	}
+	if watched := p.a.Heard().Watched; len(watched) != 2 || watched[0].Epoch != 0 || watched[1].Epoch != p.stored.Epoch {
+		t.Errorf("it has watched %+v", watched)
+	}
+	if p.a.Closed(c); served(true) != until || p.a.Heard().Spans[0].Until <= until {
+		t.Errorf("once she has moved, it has %+v", p.a.Heard().Spans)
+	}
+}
+
+// The relay is held up past the bell, and reads a packet before it looks at the hours.
+func TestAPacketAfterTheBellBridgesNoSilenceBeforeIt(t *testing.T) {
+	c := newClass(t, room.Rules{Closes: dawn.Add(10 * time.Second)}, "ann")
+	c.run(4 * time.Second)
+	c.a.SetTime(c.a.now.Add(8 * time.Second))
+	if got := spansAt(c.a, "ann"); got != "[student 0 4]" {
+		t.Errorf("it has %s", got)
+	}
+}
+
 func TestAnHeirHearsAGuestFromTheTakeoverOn(t *testing.T) {
 	c := reachOnlyTheStandby(t)
 	c.write(func(r *room.Room) { r.Promote("b", 2) })

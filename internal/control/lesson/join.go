@@ -44,7 +44,7 @@ type Admission struct {
 // Admissible says why a client may neither join nor be sent a route, if that is so.
 func Admissible(record room.Room, claims token.Claims, client string, seen protocol.Seen) *protocol.Error {
 	_, refusal := membership(record, claims)
-	if refusal == nil && (wasEnded(record, record.Devices[claims.Member], client, seen) || !fitsLesson(record, claims)) {
+	if refusal == nil && (wasEnded(record, claims, client, seen) || !fitsLesson(record, claims)) {
 		return errEnded
 	}
 	if refusal == nil && record.IsReplaced(client, seen.AmongDevices()) {
@@ -53,11 +53,11 @@ func Admissible(record room.Room, claims token.Claims, client string, seen proto
 	return refusal
 }
 
-// wasEnded reports whether a call has ended a client's lesson. One that was let in without the store has seen no revision, so its device has to say.
-func wasEnded(record room.Room, device room.Device, client string, seen protocol.Seen) bool {
+// wasEnded reports whether a call has ended a client's lesson. One that was let in without the store has seen no revision, so its token has to say.
+func wasEnded(record room.Room, claims token.Claims, client string, seen protocol.Seen) bool {
 	revision := seen.AmongDevices()
-	if revision == 0 && device.Confirmed && device.Client == client {
-		revision = max(1, device.Since)
+	if revision == 0 && claims.Readmitted.Client == client {
+		revision = claims.Readmitted.Revision
 	}
 	return record.EndedFor(revision)
 }
@@ -160,7 +160,7 @@ func (l *Lesson) enter(c *Channel) {
 	refusal := l.outlived(c)
 	switch {
 	case refusal != nil:
-	case wasEnded(l.record, l.device(s.member()), s.client, c.Join.Seen): // the store may lack that device
+	case wasEnded(l.record, c.Claims, s.client, c.Join.Seen): // since the store was read
 		refusal = errEnded
 	case l.isOutrun(c):
 		refusal = errOutrun
@@ -180,6 +180,8 @@ func (l *Lesson) enter(c *Channel) {
 	}
 	if !slices.Contains(l.record.Clients, s.client) {
 		s.unlisted, s.revision = true, c.Join.Seen.Revision
+		// A route with this relay's revision would also date it among its member's devices: see noteListed.
+		s.claims.Readmitted = token.Readmitted{Client: s.client, Revision: l.record.Revision}
 	}
 	// One whom an owner welcomed without the store has seen an epoch, but no revision.
 	isNew := c.Join.Seen.First || c.Join.Seen == protocol.Seen{}

@@ -46,8 +46,8 @@ type Credentials interface {
 	// SessionID returns one that nobody can guess.
 	SessionID() string
 	ICEServers(sessionID string) []protocol.ICEServer
-	// Renew returns a new token if the client's is about to expire, or may be of an old key. Otherwise the token is empty.
-	Renew(claims token.Claims, oldKey bool) (string, token.Claims)
+	// Renew returns a new token if the client's is about to expire, or is outdated, as by an old key. Otherwise the token is empty.
+	Renew(claims token.Claims, outdated bool) (string, token.Claims)
 }
 
 // Lesson is one room on this relay.

@@ -90,7 +90,7 @@ func (l *Lesson) parties() (parties []message.Party) {
 		switch {
 		case s != nil && s.features.Messages:
 			parties = append(parties, l.partyOf(s))
-		case s == nil && device.Client != "" && !wasEnded(l.record, device, device.Client, protocol.Seen{}):
+		case s == nil && device.Client != "" && !l.record.EndedOn(device):
 			parties = append(parties, message.Party{Member: member.ID, Client: device.Client, Gone: l.isGone(member.ID, time.Time{}), Came: l.comingOf(member.ID)})
 		}
 	}

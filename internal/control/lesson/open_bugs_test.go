@@ -41,17 +41,3 @@ func TestNoSendFailsForOneWhoWasLetInJustAsTheOwnerFailed(t *testing.T) {
 		}
 	})
 }
-
-// Ann reloads on an owner that is cut off. Its heir ends the lesson, and she reaches the heir first.
-func TestAReloadOnAFormerOwnerDoesNotOutlastAnEnd(t *testing.T) {
-	p := newPair(t)
-	reloaded := p.reloadIsolated()
-	seen := protocol.Seen{Epoch: p.stored.Epoch, Revision: p.a.lastRevision(reloaded)}
-	p.stored.Promote("b", 2)
-	p.stored.EndLesson()
-	knownbug.Expect(t, "reload-outlasts-end", func(t testing.TB) {
-		if refusal := Admissible(p.stored, reloaded.Claims, reloaded.Client(), seen); refusal != errEnded {
-			t.Errorf("the heir answers %v", refusal)
-		}
-	})
-}

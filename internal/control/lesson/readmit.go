@@ -59,6 +59,8 @@ func (l *Lesson) Isolated() {
 	}
 }
 
+func (l *Lesson) isIsolated() bool { return l.since(l.isolatedAt) <= isolatedFor }
+
 // readmits reports whether a channel may enter without the store.
 func (l *Lesson) readmits(c *Channel) bool {
 	held, seen := l.reservations[c.Claims.Member], c.Join.Seen
@@ -67,10 +69,10 @@ func (l *Lesson) readmits(c *Channel) bool {
 	return (held.open || isBack) && !seen.After(l.route) && Admissible(l.record, c.Claims, c.Client(), seen) == nil
 }
 
-// noteListed gives a readmitted client its place among its member's devices, once the store has it.
+// noteListed gives a readmitted client its place among its member's devices, once the store has it, unless an end that this relay had missed takes it.
 // Until then this relay's revision may be stale, and would make it seem earlier than a device that it came after.
 func (l *Lesson) noteListed(s *Session) {
-	if s.unlisted && slices.Contains(l.record.Clients, s.client) {
+	if s.unlisted && slices.Contains(l.record.Clients, s.client) && !l.record.EndedFor(s.claims.Readmitted.Revision) {
 		s.unlisted, s.revision = false, l.record.Revision
 		if l.route.Owner.ID != "" {
 			l.sendRoute(s)

@@ -16,6 +16,7 @@ func (p *pair) reloadIsolated() *Channel {
 	p.a.Isolated()
 	p.a.Vacate("ann", first.Client(), p.stored.Epoch)
 	reloaded := p.channel("reloaded", 0)
+	reloaded.Key = CurrentKey
 	if p.a.Join(reloaded); p.a.verdict(reloaded) != "accepted" {
 		p.t.Fatalf("the reload is %q", p.a.verdict(reloaded))
 	}
@@ -90,6 +91,7 @@ func TestOneWhoReloadsWhileReconnectingWithoutTheStoreCanReturn(t *testing.T) {
 	p.a.Isolated()
 	p.a.Closed(first) // its leave is lost with its link
 	reloaded := p.channel("reloaded", 0)
+	reloaded.Key = CurrentKey
 	p.a.Join(reloaded)
 	knownbug.Expect(t, "reload-while-reconnecting-stays-out", func(t testing.TB) {
 		if verdict := p.a.verdict(reloaded); verdict != "accepted" {

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -98,9 +99,26 @@ func (r *rig) verdict(c *Channel) (verdict protocol.Code) {
 	return verdict
 }
 
-func (r *rig) SessionID() string                                 { r.ids++; return fmt.Sprint(r.config.Relay, r.ids) }
-func (*rig) ICEServers(string) []protocol.ICEServer              { return nil }
-func (*rig) Renew(c token.Claims, _ bool) (string, token.Claims) { return "", c }
+func (r *rig) SessionID() string                    { r.ids++; return fmt.Sprint(r.config.Relay, r.ids) }
+func (*rig) ICEServers(string) []protocol.ICEServer { return nil }
+
+// Renew gives the claims as JSON, and only for a client that was readmitted.
+func (*rig) Renew(c token.Claims, outdated bool) (string, token.Claims) {
+	if !outdated || c.Readmitted.Client == "" {
+		return "", c
+	}
+	text, _ := json.Marshal(c)
+	return string(text), c
+}
+
+// lastClaims are those of the token that a channel's client now has.
+func (r *rig) lastClaims(c *Channel) token.Claims {
+	claims := c.Claims
+	for _, m := range r.sent(c, protocol.TypeToken) {
+		_ = json.Unmarshal([]byte(m.Token), &claims)
+	}
+	return claims
+}
 
 type fakeMedia struct {
 	active bool

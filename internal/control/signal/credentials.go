@@ -25,10 +25,10 @@ func (c credentials) ICEServers(sessionID string) []protocol.ICEServer {
 	return c.Config.ICEServers(sessionID)
 }
 
-func (c credentials) Renew(claims token.Claims, oldKey bool) (string, token.Claims) {
+func (c credentials) Renew(claims token.Claims, outdated bool) (string, token.Claims) {
 	if now := c.Clock.Now(); claims.Expires.Sub(now) <= renewBefore {
 		claims.Expires = now.Add(renewFor)
-	} else if !oldKey || !c.keysAgree() { // some relay would refuse the new one
+	} else if !outdated || !c.keysAgree() { // some relay would refuse the new one
 		return "", claims
 	}
 	signed, err := c.Tokens.Sign(claims)

@@ -18,7 +18,7 @@ import (
 const (
 	// MinKeyLength is the size of HMAC-SHA256's output, as RFC 7518 requires.
 	MinKeyLength = 32
-	// maxLength is three times the longest token that Sign makes.
+	// maxLength is twice the longest token that Sign makes.
 	maxLength = 1536
 	audience  = "brightrelay"
 )
@@ -35,13 +35,22 @@ type Claims struct {
 	Expires                   time.Time
 	// Lesson, unless zero, is the start of the only lesson that it is for. A recorder's has the one that names its files.
 	Lesson int64 `json:",omitempty"`
+	// Readmitted is zero in a token of the API.
+	Readmitted Readmitted `json:",omitzero"`
+}
+
+// Readmitted names a client that an owner let in without the store, and the revision that the owner then had.
+type Readmitted struct {
+	Client   string `json:"client"`
+	Revision int64  `json:"revision"`
 }
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Room        string `json:"room"`
-	Incarnation string `json:"inc"`
-	Lesson      int64  `json:"lesson,omitempty"`
+	Room        string     `json:"room"`
+	Incarnation string     `json:"inc"`
+	Lesson      int64      `json:"lesson,omitempty"`
+	Readmitted  Readmitted `json:"readmitted,omitzero"`
 }
 
 // Keyring signs with its first key and accepts all of them, so that keys can be
@@ -113,6 +122,7 @@ func (k *Keyring) Sign(c Claims) (string, error) {
 		Room:        c.Room,
 		Incarnation: c.Incarnation,
 		Lesson:      c.Lesson,
+		Readmitted:  c.Readmitted,
 	})
 	t.Header["kid"] = k.signingID
 	return t.SignedString(k.keys[k.signingID])
@@ -158,7 +168,7 @@ func (k *Keyring) read(text string) genuine {
 	if err != nil || c.ExpiresAt == nil || !slices.Contains(c.Audience, audience) {
 		return genuine{}
 	}
-	t := genuine{digest: digest, claims: Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time, Lesson: c.Lesson}}
+	t := genuine{digest: digest, claims: Claims{Room: c.Room, Member: c.Subject, Incarnation: c.Incarnation, Expires: c.ExpiresAt.Time, Lesson: c.Lesson, Readmitted: c.Readmitted}}
 	if t.keyID, _ = parsed.Header["kid"].(string); c.NotBefore != nil {
 		t.notBefore = c.NotBefore.Time
 	}

@@ -11,7 +11,7 @@ import (
 
 var (
 	now            = time.Unix(1_800_000_000, 0)
-	claims         = Claims{Room: "room", Member: "pupil", Incarnation: "abc", Expires: now.Add(time.Hour)}
+	claims         = Claims{Room: "room", Member: "pupil", Incarnation: "abc", Expires: now.Add(time.Hour), Readmitted: Readmitted{"pupil/page", 7}}
 	oldKey, newKey = strings.Repeat("o", MinKeyLength), strings.Repeat("n", MinKeyLength)
 )
 

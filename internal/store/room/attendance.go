@@ -63,8 +63,6 @@ type Stay struct {
 	Back Millis `json:"back,omitempty"`
 	// Admitted says that it began as its member came to count, or may have, so that the time before it was no gap.
 	Admitted bool `json:"admitted,omitempty"`
-	// Void says that it has no length, and was announced for a lesson that had ended: see undoAdmissions.
-	Void bool `json:"void,omitempty"`
 	// Recorded says that the room had Record set at some time in it.
 	Recorded bool `json:"recorded,omitempty"`
 	// Bill is the Name of its LessonEnded, and Further is that event's: see BillsAgain. A stay that left the record in mid-lesson has neither.
@@ -102,6 +100,14 @@ func (s Stay) due() Millis {
 		return s.Due
 	}
 	return s.Until.add(LeaveAfter)
+}
+
+// lastSign is its last packet. A dial holds an empty one open, so that someone who keeps trying causes no events.
+func (s Stay) lastSign() Millis {
+	if s.empty() {
+		return max(s.Until, s.Opened)
+	}
+	return s.Until
 }
 
 // leftAt is when a stay that is not open could no longer go on. That is not before its end, whichever clock barred it.
@@ -168,9 +174,6 @@ func (r Room) NeedsRecorder(at time.Time) bool {
 
 // holdsLesson is false for an observer, who neither starts a lesson nor prolongs it.
 func (s Stay) holdsLesson() bool { return !s.Final && !s.Role.Watches() }
-
-// showsClass reports whether its lesson lasted until its end.
-func (s Stay) showsClass() bool { return !s.Role.Watches() && !s.Void }
 
 // Lesson is what the running lesson's stays and events carry.
 func (a Attendance) Lesson() Millis {
@@ -263,12 +266,11 @@ func (r *Room) startLesson(at Millis) {
 func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 	a := &r.Attendance
 	isLeaving := func(s Stay) bool { return !s.Final && isOver(s) }
-	allFinished := len(a.Stays) > 0 && !slices.ContainsFunc(a.Stays, Stay.holdsLesson) // by undoAdmissions
-	ends := a.Started != 0 && (allFinished || slices.ContainsFunc(a.Stays, isLeaving)) &&
+	ends := a.Started != 0 && slices.ContainsFunc(a.Stays, isLeaving) &&
 		!slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.holdsLesson() && s.From < before && !isOver(s) })
 	ended := a.Started
 	for _, s := range a.Stays {
-		if s.showsClass() && (!ends || s.Final || isOver(s)) {
+		if !s.Role.Watches() && (!ends || s.Final || isOver(s)) {
 			ended = max(ended, s.Until)
 		}
 	}

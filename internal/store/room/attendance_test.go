@@ -154,7 +154,7 @@ func TestAttendance(t *testing.T) {
 				c.write(func(r *Room) { r.Members = nil })
 				c.now = c.now.Add(time.Second)
 			},
-			"bob joined 100, ann left 99, ended 99 [ann 0-99], started 100, bob left 100, ended 100 [bob 100-100]",
+			"bob joined 100, ann left 100, bob left 100, ended 100 [ann 0-100] [bob 100-100]",
 		},
 		"dials that never connect": {
 			func(c *class) {

@@ -65,7 +65,7 @@ func (e Entry) Doubtful(spans []Span) []Span {
 }
 
 // Own adds a time in which the relay owned the room.
-func (e *Entry) Own(from, until Millis) { e.Owned = addTime(e.Owned, from, until) }
+func (e *Entry) Own(from, until Millis) { e.Owned = addTime(e.Owned, 0, from, until) }
 
 // Keep leaves it with some spans, and with what bears on those.
 func (e *Entry) Keep(spans []Span) {
@@ -154,16 +154,22 @@ func (r *Room) trackOwners(before *Room) {
 	}
 }
 
-// withBooks adds to some evidence what the lesson's owners have written down.
-func (r *Room) withBooks(h Hearing, now Millis) Hearing {
-	if r.Attendance.evidence == nil {
-		return h
+// inBooks adds to some evidence what the lesson's owners have written down. It also returns the pulse.
+func (a Attendance) inBooks(h Hearing) (_ Hearing, pulse Millis) {
+	if a.evidence == nil {
+		return h, 0
 	}
-	entries, pulse := r.Attendance.evidence.Books()
+	entries, pulse := a.evidence.Books()
 	h = h.Clone()
 	for _, e := range entries {
 		h.Merge(e.Hearing)
 	}
+	return h, pulse
+}
+
+// withBooks is inBooks for stays that are about to end.
+func (r *Room) withBooks(h Hearing, now Millis) Hearing {
+	h, pulse := r.Attendance.inBooks(h)
 	r.readPulse(h, min(pulse, now))
 	return h
 }

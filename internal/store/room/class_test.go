@@ -17,6 +17,7 @@ type class struct {
 	truth      Hearing // all that any owner has heard
 	forgot     bool    // some of it
 	book       Hearing // of the owners that have gone, as the store has it
+	kept       Hearing // the present owner's, likewise
 	storeless  bool
 	writes     int
 }
@@ -42,7 +43,7 @@ func (c *class) entry(h Hearing) Entry {
 	return Entry{Room: c.room.ID, Identity: c.room.Identity, Created: c.room.Created, Hearing: h.Clone(), Owned: []Span{{Until: never}}}
 }
 
-func (c *class) known() Known { return Known{Entries: []Entry{c.entry(c.book)}} }
+func (c *class) known() Known { return Known{Entries: []Entry{c.entry(c.book), c.entry(c.kept)}} }
 
 // backup has the owner's book too.
 func (c *class) backup(earlier ...Stay) Room {
@@ -113,6 +114,9 @@ func (c *class) pass(seconds int) {
 	for range 4 * seconds {
 		c.now = c.now.Add(time.Second / 4)
 		p := c.presence()
+		if !c.storeless && c.now.Sub(c.start)%(10*time.Second) == 0 {
+			c.kept = c.heard.Clone()
+		}
 		if !c.storeless && (!slices.Equal(c.room.Clients, c.clients) || c.room.NeedsObserving(p, c.now)) {
 			c.write(func(r *Room) { r.Observe(p, c.now); r.Clients = slices.Clone(c.clients) })
 		}

@@ -31,10 +31,14 @@ type Span struct {
 	Until Millis `json:"until"`
 	// Listened is when the member last had a connection on which they could have been heard.
 	Listened Millis `json:"listened,omitempty"`
+	// Served, unless zero, is their last packet to an owner that had no store and still had their channel. No change of the record had reached them by then.
+	Served Millis `json:"served,omitempty"`
 	// Cut, unless zero, is when they next ceased to count. No packet from then on continues the span.
 	Cut Millis `json:"cut,omitempty"`
 	// Ended says that they left or ceased to count while they had that connection.
 	Ended bool `json:"ended,omitempty"`
+	// Epoch is set only in a Watched time in which the owner had no store, so that the room may have moved on.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Term is never zero, and rises with each call that ends the room's lesson.
@@ -42,7 +46,7 @@ func (r Room) Term() int64 { return r.Ended + 1 }
 
 // hasStampOf takes a stamp that an earlier release has left out to match any.
 func (s Span) hasStampOf(other Span) bool {
-	return s.Member == other.Member && cmp.Or(s.Role, other.Role) == cmp.Or(other.Role, s.Role) && cmp.Or(s.Term, other.Term) == cmp.Or(other.Term, s.Term)
+	return s.Member == other.Member && s.Epoch == other.Epoch && cmp.Or(s.Role, other.Role) == cmp.Or(other.Role, s.Role) && cmp.Or(s.Term, other.Term) == cmp.Or(other.Term, s.Term)
 }
 
 // Hear adds a span.
@@ -58,10 +62,23 @@ func (h *Hearing) Cut(member string, at Millis) {
 }
 
 // Watch adds a time in which this relay owned the room.
-func (h *Hearing) Watch(from, until Millis) { h.Watched = addTime(h.Watched, from, until) }
+func (h *Hearing) Watch(from, until Millis) { h.WatchIsolated(0, from, until) }
 
-func addTime(times []Span, from, until Millis) []Span {
-	return addSpan(times, Span{From: min(from, until), Until: until, Listened: until, Ended: true})
+// WatchIsolated adds one in which it served an epoch, and could not tell whether that was the last.
+func (h *Hearing) WatchIsolated(epoch uint64, from, until Millis) {
+	h.Watched = addTime(h.Watched, epoch, from, until)
+}
+
+// watchedSince leaves out what an isolated owner watched before an epoch. Its heir may have heard more meanwhile.
+func (h Hearing) watchedSince(epoch uint64) Hearing {
+	if isVoid := func(w Span) bool { return w.Epoch != 0 && w.Epoch < epoch }; slices.ContainsFunc(h.Watched, isVoid) {
+		h.Watched = slices.DeleteFunc(slices.Clone(h.Watched), isVoid)
+	}
+	return h
+}
+
+func addTime(times []Span, epoch uint64, from, until Millis) []Span {
+	return addSpan(times, Span{From: min(from, until), Until: until, Listened: until, Ended: true, Epoch: epoch})
 }
 
 // Merge adds another relay's evidence. A Hearing that has a Life takes nothing of another's.
@@ -73,7 +90,7 @@ func (h *Hearing) Merge(other Hearing) {
 		h.Hear(s)
 	}
 	for _, w := range other.Watched {
-		h.Watch(w.From, w.Until)
+		h.WatchIsolated(w.Epoch, w.From, w.Until)
 	}
 }
 
@@ -134,8 +151,8 @@ func addSpan(spans []Span, s Span) []Span {
 // joined keeps what either span says of the end that they then share.
 func (s Span) joined(other Span) Span {
 	both := Span{
-		Member: s.Member, Role: cmp.Or(s.Role, other.Role), Term: cmp.Or(s.Term, other.Term),
-		From: min(s.From, other.From), Until: max(s.Until, other.Until), Listened: max(s.Listened, other.Listened),
+		Member: s.Member, Role: cmp.Or(s.Role, other.Role), Term: cmp.Or(s.Term, other.Term), Epoch: s.Epoch,
+		From: min(s.From, other.From), Until: max(s.Until, other.Until), Listened: max(s.Listened, other.Listened), Served: max(s.Served, other.Served),
 	}
 	for _, each := range [...]Span{s, other} {
 		both.Ended = both.Ended || each.Ended && each.Listened >= both.Until

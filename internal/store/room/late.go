@@ -117,7 +117,7 @@ func (r Room) lateParts(e Entry, span Span, own, all []Stay) (parts []Span, unde
 	if r.Began != 0 { // a restored stay was another life's, which may have billed what follows it
 		own = slices.DeleteFunc(slices.Clone(own), func(s Stay) bool { return s.Final && s.Until < r.Began })
 	}
-	parts, undecided = r.heardParts(e, span, own)
+	parts, undecided = r.heardParts(e, span, own, all)
 	if parts = slices.DeleteFunc(parts, Span.isLeftOver); !r.roleIn(span).Watches() {
 		return parts, undecided
 	}
@@ -153,7 +153,7 @@ func (r Room) besideClass(parts []Span, e Entry, stays []Stay) (shared []Span, w
 }
 
 // withShortGaps adds to a span's parts each gap after a finished stay that they show to be no absence. It waits for a return that nobody may have heard.
-func withShortGaps(span Span, parts []Span, stays []Stay) (_ []Span, waits bool) {
+func withShortGaps(span Span, parts []Span, stays, all []Stay) (_ []Span, waits bool) {
 	var earlier Millis // no gap before this start reaches the span
 	for _, s := range stays {
 		if s.Member == span.Member && s.From < span.From && !s.empty() {
@@ -165,8 +165,9 @@ func withShortGaps(span Span, parts []Span, stays []Stay) (_ []Span, waits bool)
 			continue
 		}
 		known := slices.Clone(stays)
-		for _, part := range slices.DeleteFunc(slices.Clone(parts), Span.isLeftOver) { // each is about to be a stay
-			if part.From > last.Until && part.From <= last.Until.add(LeaveAfter) {
+		for _, part := range slices.DeleteFunc(slices.Clone(parts), Span.isLeftOver) { // each is about to be a stay, in the last lesson that had begun
+			beginsBetween := func(s Stay) bool { return last.Lesson < s.Lesson && s.Lesson <= part.From.add(accuracy) }
+			if part.From > last.Until && part.From <= last.Until.add(LeaveAfter) && !slices.ContainsFunc(all, beginsBetween) {
 				known = append(known, Stay{Member: span.Member, Role: span.Role, Lesson: last.Lesson, From: part.From, Until: part.Until})
 			}
 		}
@@ -216,7 +217,7 @@ func isBridged(gap Span, parts []Span) bool {
 func (s Span) isLeftOver() bool { return s.Until <= s.From.add(accuracy) }
 
 // heardParts is lateParts with the short ones, and with all of a watcher's.
-func (r Room) heardParts(e Entry, span Span, stays []Stay) (parts []Span, undecided bool) {
+func (r Room) heardParts(e Entry, span Span, stays, all []Stay) (parts []Span, undecided bool) {
 	for _, part := range uncovered(span, stays) {
 		follows := func(test func(Stay) bool) bool {
 			return slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && s.From <= part.From && test(s) })
@@ -232,16 +233,18 @@ func (r Room) heardParts(e Entry, span Span, stays []Stay) (parts []Span, undeci
 			parts = append(parts, part)
 		}
 	}
-	// A connection outlasts a move by some seconds, in which its member may cease to count. One that lasts longer has been served all along, with that change pending.
+	// A connection outlasts a move by some seconds, in which its member may cease to count. That is no attendance, unless they were served with the change pending.
+	// One that lasts longer has been, even with no channel.
 	for _, s := range stays {
 		if s.Member == span.Member && s.Cut >= span.From {
 			next := nextStay(Stay{Member: s.Member, From: max(s.From, s.Cut-1)}, stays) // not a late one from before the bar
 			back, longest := min(orNever(s.Back), next), s.Cut.add(LeaveAfter)
-			if isServed := back >= longest && span.Until > longest.add(accuracy); !isServed {
-				parts = cut(parts, s.Cut, max(s.Cut, min(longest, back)))
+			from, until := max(s.Cut, span.Served), max(s.Cut, min(longest, back))
+			if outlasts := back >= longest && span.Until > longest.add(accuracy); from <= until && !outlasts {
+				parts = cut(parts, from, until)
 			}
 		}
 	}
-	parts, waits := withShortGaps(span, slices.DeleteFunc(parts, func(part Span) bool { return part.Until <= part.From }), stays)
+	parts, waits := withShortGaps(span, slices.DeleteFunc(parts, func(part Span) bool { return part.Until <= part.From }), stays, all)
 	return parts, undecided || waits
 }

@@ -39,7 +39,7 @@ func LessonsOf(roomID string, stays []Stay) (lessons []Lesson) {
 			lessons = append(lessons, Lesson{ID: LessonID{roomID, s.Lesson}, Until: s.Lesson})
 		}
 		l := &lessons[len(lessons)-1]
-		if l.Stays, l.Running = append(l.Stays, s), l.Running || s.holdsLesson(); s.showsClass() {
+		if l.Stays, l.Running = append(l.Stays, s), l.Running || s.holdsLesson(); !s.Role.Watches() {
 			l.Until = max(l.Until, s.Until)
 		}
 	}
@@ -102,3 +102,6 @@ func (r *Room) EndLesson() { r.Ended = r.Revision }
 
 // EndedFor reports whether a call has ended the lesson of a client that has had a revision of the room. Zero is a newcomer's.
 func (r Room) EndedFor(revision int64) bool { return 0 < revision && revision <= r.Ended }
+
+// EndedOn is EndedFor for the client that a member used last.
+func (r Room) EndedOn(d Device) bool { return d.Confirmed && r.EndedFor(max(1, d.Since)) }

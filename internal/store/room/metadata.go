@@ -77,7 +77,7 @@ func (r *Room) trackMetadata(before *Room, now Millis) Millis {
 	if len(past) > 0 {
 		dated = max(now, past[len(past)-1].Until)
 	}
-	if mayHaveEvents := a.Pages+len(a.Stays)+len(before.Clients) > 0; r.Metadata != before.Metadata && mayHaveEvents && r.IsSame(*before) {
+	if mayHaveEvents := a.Pages+len(a.Stays)+len(before.Clients)+len(before.Former) > 0; r.Metadata != before.Metadata && mayHaveEvents && r.IsSame(*before) {
 		for _, s := range a.Stays {
 			dated = max(dated, s.From+1, s.Until, s.Cut)
 		}

@@ -161,3 +161,20 @@ func TestAnEventLeavesTheRecordBeforeItsMetadataDoes(t *testing.T) {
 		}
 	}
 }
+
+// Ann waits on a relay that is cut off, so the room has no visit yet. That relay begins a lesson, which is billed after the next booking.
+func TestALessonOfAFormerOwnerAloneKeepsItsBooking(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Metadata, c.room.Former = "first", []Former{{Relay: "r0", Clients: []string{"ann/1"}}}
+	c.pass(60)
+	c.write(func(r *Room) { r.Metadata = "next" })
+	c.addLate(c.spanAs(Tutor, "ann", 10, 50))
+	for _, e := range c.room.Outbox.Events {
+		if got := c.room.PastMetadata.Of(e, c.room.Metadata); got != "first" {
+			t.Errorf("%s has %q", e.Type, got)
+		}
+	}
+	if len(c.room.Outbox.Events) == 0 {
+		t.Error("it is not billed")
+	}
+}

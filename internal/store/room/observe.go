@@ -62,6 +62,7 @@ func (r *Room) NeedsObserving(p Presence, at time.Time) bool {
 // review returns the record's stays as the owner sees them, and then those that no join has stored.
 func (r *Room) review(p Presence, at time.Time) []Stay {
 	stays := slices.Clone(r.Attendance.Stays)
+	p.Hearing = p.Hearing.watchedSince(r.Epoch - 1) // an heir has watched the rest itself
 	for i, s := range stays {
 		if !s.Final {
 			stays[i] = r.follow(s, stays, p, at)
@@ -85,10 +86,7 @@ func (r *Room) follow(s Stay, others []Stay, p Presence, at time.Time) Stay {
 	next = min(next, resumed)
 
 	connected := hasClient(p.Clients, s.Member)
-	heard := s.Until
-	if s.empty() { // a dial holds it open, so that someone who keeps trying causes no events
-		heard = max(heard, s.Opened)
-	}
+	heard := s.lastSign()
 	switch {
 	case s.Barred != 0 || next != never || !connected || now > heard.add(LeaveAfter):
 		if s.empty() && s.Open() && (next != never || now > s.From.add(LeaveAfter)) {
@@ -121,7 +119,11 @@ func extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
 		if span.Member != s.Member || span.Until < s.From || span.From >= limit {
 			continue
 		}
-		newRole := last.Role == s.Role && span.Role.isNot(s.Role) && span.From >= s.Until
+		otherRole := span.Role.isNot(s.Role) && span.From >= s.Until
+		newRole := otherRole && last.Role == s.Role
+		if otherRole && !newRole && s.Barred != 0 { // it follows the bar, by a clock that is behind
+			continue
+		}
 		if span.From > s.due() || newRole {
 			resumed = span.From
 			break
@@ -215,7 +217,6 @@ func (r *Room) watchersStay(span, part Span, role Role, p Presence, at time.Time
 // replay stores new stays and makes others final, in order of time. So where lessons end does not depend on when it runs.
 func (r *Room) replay(unstored []Stay, at time.Time) {
 	a := &r.Attendance
-	unstored = append(unstored, r.undoAdmissions(unstored)...)
 	arrivals := slices.DeleteFunc(slices.Clone(a.Stays), func(s Stay) bool { return !s.holdsLesson() || s.From <= max(a.Started, a.Observed) })
 	arrivals = append(arrivals, unstored...)
 	slices.SortStableFunc(arrivals, func(a, b Stay) int { return cmp.Compare(a.From, b.From) })
@@ -228,28 +229,4 @@ func (r *Room) replay(unstored []Stay, at time.Time) {
 		}
 	}
 	r.settle(never, func(s Stay) bool { return r.hasLeft(s, at) })
-}
-
-// undoAdmissions is for a record that lagged, and so took in an admission when its lesson was over. That lesson's member.joined has gone out, so the stay
-// is finished there, with no length. It returns those that had packets, to be begun anew.
-func (r *Room) undoAdmissions(unstored []Stay) (heard []Stay) {
-	a, isOver := &r.Attendance, false
-	for i, s := range a.Stays {
-		if s.Final || !s.Admitted || s.From <= max(a.Started, a.Observed) {
-			continue
-		}
-		isOver = isOver || !slices.ContainsFunc(slices.Concat(a.Stays, unstored), func(other Stay) bool {
-			other.Barred = cmp.Or(other.Barred, other.Cut) // which a final one has lost
-			return !other.Role.Watches() && other.From < s.From && (other.Open() || other.leftAt() >= s.From)
-		})
-		if !isOver {
-			continue
-		}
-		if !s.empty() {
-			heard = append(heard, s)
-		}
-		a.Stays[i].Until, a.Stays[i].Opened, a.Stays[i].Unseen, a.Stays[i].Void = s.From, 0, false, true
-		r.finish(i)
-	}
-	return heard
 }

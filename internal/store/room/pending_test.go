@@ -3,8 +3,6 @@ package room
 import (
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // Ann's relay is cut off at 10 s, and serves her until 60 s. A call that bars her is stored at 12 s, and is pending all that time.
@@ -30,18 +28,23 @@ func TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson(t *testing.T) {
 	}
 }
 
-// Likewise, but the relay serves her only until 25 s.
+// Likewise, but her connection lasts only until 25 s. She has used it until then, or has moved to the heir before or after the call.
 func TestAShortTimeServedWhileACallIsPendingIsBilled(t *testing.T) {
-	c := newClass()
-	c.room.Attendance.Named, c.room.Revision = true, 7
-	c.join("ann/1")
-	c.pass(10)
-	c.silent["ann"] = true
-	c.pass(2)
-	c.write((*Room).EndLesson)
-	c.pass(60)
-	c.addLate(c.span("ann", 0, 25))
-	knownbug.Over(t, "pending-call-drops-heard-time", "the time unbilled", 25*time.Second-c.billed("ann"), 0, 15*time.Second)
+	for served, want := range map[Millis]time.Duration{25: 25 * time.Second, 20: 20 * time.Second, 11: 10 * time.Second} {
+		c := newClass()
+		c.room.Attendance.Named, c.room.Revision = true, 7
+		c.join("ann/1")
+		c.pass(10)
+		c.silent["ann"] = true
+		c.pass(2)
+		c.write((*Room).EndLesson)
+		c.pass(60)
+		heard := c.span("ann", 0, 25)
+		heard.Served = c.span("ann", 0, served).Until
+		if c.addLate(heard); c.billed("ann") != want {
+			t.Errorf("served until %d s: %s", served, c.events())
+		}
+	}
 }
 
 // Her relay serves her until 60 s, though the room is deleted at 10 s and restored at 14 s.

@@ -256,7 +256,7 @@ func (c *recovery) takeSpans(watchers bool) {
 	}
 	slices.SortStableFunc(all, func(a, b heard) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until)) })
 	for _, span := range slices.Concat(all, all) { // a standby's is believed only once the owner's has lengthened the visit
-		parts, _ := c.room.heardParts(span.by, span.Span, c.covered)
+		parts, _ := c.room.heardParts(span.by, span.Span, c.covered, c.covered)
 		if watchers {
 			parts, _ = c.room.besideClass(parts, Entry{}, c.covered)
 		}

@@ -26,7 +26,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 	classIsThere := !deserted && r.Ended <= before.Ended && slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.Open() && s.holdsLesson() && before.barred(s, at).Barred == 0 })
 	r.trackBars(before, at, now)
 	if deserted || overrun {
-		a.Stays = r.closed(func(s Stay) bool { return deserted || s.Barred != 0 }, at)
+		a.Stays = r.closed(func(s Stay) bool { return deserted || s.Barred != 0 }, before.Epoch, at)
 	}
 	if reopened {
 		r.settleAll()
@@ -88,17 +88,17 @@ func (r *Room) NoteStranded(at time.Time) {
 	if a.Lost = cmp.Or(a.Lost, now); a.AnyoneThere() && now < a.Lost.add(strandedFor) {
 		return
 	}
-	a.Stays = r.closed(func(Stay) bool { return true }, at)
+	a.Stays = r.closed(func(Stay) bool { return true }, r.Epoch, at)
 	r.replay(nil, at)
 }
 
-// closed returns the record's stays, with some ended where the books do. It is for when no owner will say more.
-func (r Room) closed(which func(Stay) bool, at time.Time) []Stay {
+// closed returns the record's stays, with some ended where the books do. It is for when the owner of an epoch will say no more.
+func (r Room) closed(which func(Stay) bool, epoch uint64, at time.Time) []Stay {
 	inDoubt := func(s Stay) bool { return (s.Open() || s.Unseen) && which(s) }
 	if r.Attendance.Stays = slices.Clone(r.Attendance.Stays); !slices.ContainsFunc(r.Attendance.Stays, inDoubt) {
 		return r.Attendance.Stays
 	}
-	p, stays := Presence{Hearing: r.withBooks(Hearing{}, MillisOf(at))}, r.Attendance.Stays
+	p, stays := Presence{Hearing: r.withBooks(Hearing{}, MillisOf(at)).watchedSince(epoch)}, r.Attendance.Stays
 	for i, s := range stays {
 		if inDoubt(s) {
 			stays[i] = r.follow(s, stays, p, at)
@@ -161,17 +161,37 @@ func (a Attendance) current(member string, now Millis) *Stay {
 	return nil
 }
 
-// trackJoin holds a member's stay open, or begins an empty one. In a lesson that is full, or over but not settled,
+// lasts reports whether one of some stays has had a packet or a dial within LeaveAfter, which shows that its lesson is not over.
+// An open stay does not, since the record lags for as long as its owner cannot write. It stores what only the books show.
+func (r *Room) lasts(which func(Stay) bool, now Millis) bool {
+	a := &r.Attendance
+	isRecent := func(s Stay) bool { return s.holdsLesson() && which(s) && now <= s.lastSign().add(LeaveAfter) }
+	if slices.ContainsFunc(a.Stays, isRecent) {
+		return true
+	}
+	for i, s := range a.Stays {
+		if !s.holdsLesson() || !s.Open() || !which(s) {
+			continue
+		}
+		heard, _ := a.inBooks(Hearing{})
+		if s, _ = extend(s, heard, min(nextStay(s, a.Stays), orNever(s.Barred)), now); isRecent(s) {
+			a.Stays[i].Until, a.Stays[i].Due = s.Until, s.Due
+			return true
+		}
+	}
+	return false
+}
+
+// trackJoin holds a member's stay open, or begins an empty one. In a lesson that is full, or may be over,
 // their first packet does, since only its owner can end it.
 func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 	a := &r.Attendance
-	goesOn := func(s Stay) bool { return s.holdsLesson() && s.Barred == 0 && (s.Open() || now <= s.leftAt()) }
 	switch s := a.current(member, now); {
 	case s != nil:
 		if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
 			s.Due = max(now, s.From.add(accuracy))
 		}
-	case !a.isFull() && (a.Started == 0 || slices.ContainsFunc(a.Stays, goesOn)):
+	case !a.isFull() && (a.Started == 0 || r.lasts(func(s Stay) bool { return s.Barred == 0 }, now)):
 		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now})
 	}
 }
@@ -180,7 +200,7 @@ func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 // So it begins an empty stay only in a lesson that goes on anyway. In any other case their first packet does.
 func (r *Room) trackAdmission(member string, classIsThere bool, now Millis) {
 	a := &r.Attendance
-	if !classIsThere || a.Started == 0 || a.isFull() {
+	if !classIsThere || a.Started == 0 || a.isFull() || !r.lasts(func(s Stay) bool { return s.Barred == 0 || s.Barred == now }, now) {
 		a.Observed = cmp.Or(a.Observed, now.add(-accuracy)) // or an owner of release 0.6 would mark the stay as an estimate
 		a.Admitted = now
 	} else if a.current(member, now) == nil {

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // newLesson has Ann as the tutor, and Bob in a role.
@@ -90,8 +88,8 @@ func TestNoCallOfTheAPIBeginsALesson(t *testing.T) {
 
 func TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson(t *testing.T) {
 	for isThere, want := range map[bool]string{
-		false: "ann left 100, ended 100 [ann 0-100] [bob 130-130]",
-		true:  "ann left 100, ended 100 [ann 0-100] [bob 130-130], started 130, bob joined 130, bob left 150, ended 150 [bob 130-150]",
+		false: "ann left 100, ended 100 [ann 0-100]",
+		true:  "ann left 100, ended 100 [ann 0-100], started 130, bob joined 130, bob left 150, ended 150 [bob 130-150]",
 	} {
 		c := newLesson(Student)
 		c.room.Members[1].Waiting, c.silent["bob"] = true, !isThere
@@ -104,8 +102,76 @@ func TestAnAdmissionThatALaggingRecordLetsThroughBeginsNoLesson(t *testing.T) {
 		c.write(func(r *Room) { r.Members[1].Waiting = false })
 		c.storeless = false
 		c.pass(20)
-		if c.finishAll(); c.events() != "started 0, ann joined 0, bob joined 130, bob left 130, "+want {
+		if c.finishAll(); c.events() != "started 0, ann joined 0, "+want {
 			t.Error(c.events())
+		}
+	}
+}
+
+func TestAnAdmissionToALessonThatGoesOnNeedsNoWriteOfItsOwner(t *testing.T) {
+	c := newLesson(Student)
+	c.room.Members[1].Waiting = true
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(109)
+	c.write(func(r *Room) { r.Members[1].Waiting = false })
+	writes := c.writes
+	if c.pass(20); c.writes != writes || c.events() != "started 0, ann joined 0, bob joined 109" {
+		t.Errorf("%d more writes, and %s", c.writes-writes, c.events())
+	}
+}
+
+// Bob is first heard in his third role, by a clock that is behind the change's.
+func TestAPacketInTheNextRoleLengthensNoVisit(t *testing.T) {
+	c := newLesson(Observer)
+	c.silent["bob"] = true
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(2)
+	c.write(func(r *Room) { r.Members[1].Role = Student })
+	c.pass(2)
+	c.write(func(r *Room) { r.Members[1].Role = Tutor })
+	c.now = c.now.Add(-100 * time.Millisecond)
+	clear(c.silent)
+	c.listen()
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.pass(6)
+	if c.finishAll(); !strings.Contains(c.bills(), "bob student 2-2,") {
+		t.Error(c.bills())
+	}
+	c.checkLessons(t)
+}
+
+// A stop of 12 s has split the lesson. Bob's first packet after it was in the next, where only a late book has his time.
+func TestAShortGapCarriesNoLateTimeIntoTheLessonBefore(t *testing.T) {
+	c := newLesson(Student)
+	c.join("bob/1")
+	c.pass(10)
+	c.leave("bob/1")
+	c.write(func(r *Room) { r.Observe(c.presence(), c.now); r.Clients = nil; r.settleAll() })
+	c.pass(12)
+	c.join("ann/1")
+	c.pass(30)
+	c.finishAll()
+	if c.addLate(c.spanAs(Student, "bob", 23, 50)); c.bills() != "0: bob student 0-10; 22: ann tutor 22-52; 22: bob student 23-50" {
+		t.Error(c.bills())
+	}
+}
+
+// The owner is cut off at 10 s, and hears nothing more. Its heir serves Ann until it dies, and the store has only the first owner's book.
+func TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd(t *testing.T) {
+	for _, hasMoved := range []bool{false, true} {
+		c := newLesson(Student)
+		c.join("ann/1")
+		c.pass(10)
+		c.book, c.heard = c.heard, Hearing{}
+		c.now = c.now.Add(time.Minute)
+		c.book.WatchIsolated(c.room.Epoch, MillisOf(c.start)+10_000, MillisOf(c.now))
+		if c.clients = nil; hasMoved {
+			c.write(func(r *Room) { r.Promote("r2", r.Epoch+1) })
+		}
+		if c.write((*Room).Release); strings.HasSuffix(c.events(), "[ann 0-10~]") != hasMoved {
+			t.Errorf("moved %t: %s", hasMoved, c.events())
 		}
 	}
 }
@@ -367,7 +433,7 @@ func TestAJoinNamesItsOwnLessonThoughTheRecordLags(t *testing.T) {
 	if c.finishAll(); c.bills() != "0: ann tutor 0-20; 50: bob student 50-70" {
 		t.Error(c.bills())
 	}
-	knownbug.Expect(t, "join-announced-in-the-last-lesson", c.checkLessons)
+	c.checkLessons(t)
 }
 
 func TestAClockThatIsBehindLeavesNoAdmissionAfterItsLessonsEnd(t *testing.T) {

@@ -1,0 +1,23 @@
+# Five wrong bills that the model of bills found
+
+**State:** fixed.
+
+**Found by:** the [model of bills](../model-of-bills.md), in about one seed of 700. None was tried on real processes.
+
+| Seed | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 20,213 | Visits of 54 s were billed as 2 s, with exact ends. A standby's book had the rest and was not believed, so its next 5 s became a lesson of their own. | An owner that was cut off went on noting that it watched the room, and heard nobody. That passed for a silence while its heir, whose book was missing, served the class. | A time watched with no store names its epoch. It counts only for that owner and its heir. |
+| 20,367 | A stop of 12 s split a lesson, and a member's whole time in the second was billed in the first. | A short gap after a visit was filled if late time followed it, and that time was taken to be of the same lesson. | No gap is filled across another lesson's start. |
+| 31,479 | A visit with no packet was billed 2 s. | Its role changed, and the first packet in the next role was dated before that, by a clock 70 ms behind. | A packet in another role lengthens no visit that has been cut. |
+| 32,416 | 5.7 s of silence before the bell were billed. | The relay was held up, and read a packet from after the bell before it looked at the hours. | Such a packet counts only within 3 s of the last. |
+| 40,983 | A lesson's start had the next booking's metadata. | A room kept no earlier metadata while it had neither visits nor clients. A former owner had both. | A former owner counts too. |
+
+Seed 2,167 was the model's own fault. It dropped a forgotten lesson some time after the hub would have, and sessions opened in between were lost.
+
+**What was weighed for the first:** cutting the watched time when the owner learns of the move. Its book may be in the store by then, or on the disk of a process that has died.
+
+**What failed:** the packet in the next role at first ended the visit at its own date. The next visit then began after its lesson's end, in 5 of 3,000 seeds.
+
+**Cost:** a few bytes in a book during an outage. A visit whose end only an owner with no store saw is marked `estimated` after two moves.
+
+**Tests:** `TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd`, `TestAShortGapCarriesNoLateTimeIntoTheLessonBefore`, `TestAPacketInTheNextRoleLengthensNoVisit` and `TestALessonOfAFormerOwnerAloneKeepsItsBooking` in `internal/store/room`, and `TestAPacketAfterTheBellBridgesNoSilenceBeforeIt` in `internal/control/lesson`.
