@@ -214,7 +214,7 @@ func (m *member) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		select {
 		case d := <-m.deliveries:
 			if m.writing = m.release(d.Parcel); m.writing {
-				return copy(buffer, d.Packet), net.UDPAddrFromAddrPort(d.from), nil
+				return copy(buffer, d.Packet), d.from, nil
 			}
 			m.taken <- struct{}{}
 		case <-m.closed:

@@ -178,9 +178,9 @@ func TestTheShardIsToldOfAResetAndNotOfAClose(t *testing.T) {
 func TestAPacketOnABondSaysHowLongTheOtherConnectionsHaveHeldTheirs(t *testing.T) {
 	hub, shard := tunnel.NewHub(), closeAtEnd(t, must(net.ListenPacket("udp", "127.0.0.1:0")))
 	b := &bond{outlet: &outlet{
-		PacketConn: closeAtEnd(t, must(net.ListenPacket("udp", "127.0.0.1:0"))),
-		ports:      []MediaPort{{Advertised: addrPort(shard.LocalAddr()), Local: addrPort(shard.LocalAddr())}},
-		all:        &mediaPorts{tunnels: hub},
+		UDPConn: closeAtEnd(t, must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))),
+		ports:   []MediaPort{{Advertised: addrPort(shard.LocalAddr()), Local: addrPort(shard.LocalAddr())}},
+		all:     &mediaPorts{tunnels: hub},
 	}}
 	_, quick := acceptOne(t)
 	client, stalled := acceptOne(t)

@@ -51,7 +51,8 @@ type route struct{ from, to string }
 type connection struct {
 	net.Conn
 	raw    syscall.RawConn
-	fd     int32 // only as a name
+	local  *net.TCPAddr // pion asks for it with every packet
+	fd     int32        // only as a name
 	owner  *connections
 	closer *time.Timer
 
@@ -91,7 +92,8 @@ func (c *connections) admit(accepted net.Conn) *connection {
 	if socket, ok := accepted.(syscall.Conn); ok {
 		raw, _ = socket.SyscallConn()
 	}
-	conn := &connection{Conn: accepted, raw: raw, owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
+	local, _ := netip.ParseAddrPort(accepted.LocalAddr().String())
+	conn := &connection{Conn: accepted, raw: raw, local: net.TCPAddrFromAddrPort(local), owner: c, emptyAt: udp.Now(), requests: rate.NewLimiter(requestsPerSecond, requestBurst)}
 	if raw == nil || c.sweep.add(conn) != nil {
 		c.refused.Add(1)
 		return nil
@@ -132,10 +134,7 @@ func (c *connections) anyOpen() bool {
 }
 
 // LocalAddr has the type that pion needs, which the API's wrapper on a shared port hides.
-func (c *connection) LocalAddr() net.Addr {
-	addr, _ := netip.ParseAddrPort(c.Conn.LocalAddr().String())
-	return net.TCPAddrFromAddrPort(addr)
-}
+func (c *connection) LocalAddr() net.Addr { return c.local }
 
 // keep spares a connection that has an allocation. It returns nil if that has closed.
 func (c *connections) keep(from, to net.Addr) *connection {

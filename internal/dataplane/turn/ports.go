@@ -84,7 +84,11 @@ func (m *mediaPorts) openOutlet(network string, port int, cut func()) (*outlet, 
 	_ = conn.SetReadBuffer(socketBuffer) // the shards warn if the system allows less
 	local := addrPort(conn.LocalAddr())
 	leg := m.tunnels.Open(local, netip.AddrPortFrom(ports[0].Advertised.Addr(), local.Port()), cut)
-	return &outlet{PacketConn: conn, ports: ports, all: m, leg: leg}, nil
+	o := &outlet{UDPConn: conn, ports: ports, all: m, leg: leg}
+	for _, port := range ports {
+		o.advertised = append(o.advertised, net.UDPAddrFromAddrPort(port.Advertised))
+	}
+	return o, nil
 }
 
 // attach gives an allocation's socket its client. Until then it forwards nothing.
@@ -111,12 +115,13 @@ func (m *mediaPorts) AllocateConn(pion.AllocateConnConfig) (net.Conn, error) {
 
 // outlet is the socket behind a relayed address. It translates between advertised and local addresses, and drops what has neither.
 type outlet struct {
-	net.PacketConn
+	*net.UDPConn
 	// ports are those of the allocation's family. One socket may be advertised in both,
 	// and a client has no permission for a reply that bears the other's address.
-	ports []MediaPort
-	all   *mediaPorts
-	leg   *tunnel.Leg
+	ports      []MediaPort
+	advertised []net.Addr // theirs, in pion's form
+	all        *mediaPorts
+	leg        *tunnel.Leg
 
 	first    sync.Once
 	overIPv4 bool // its first client came so
@@ -132,18 +137,18 @@ func (o *outlet) takesFamilyOf(client net.Addr) bool {
 // delivery is a shard's packet, and that shard's advertised address.
 type delivery struct {
 	tunnel.Parcel
-	from netip.AddrPort
+	from net.Addr
 }
 
 func (o *outlet) receive(buffer []byte) (delivery, error) {
 	for {
-		n, from, err := o.ReadFrom(buffer)
+		n, from, err := o.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return delivery{}, err
 		}
-		port := slices.IndexFunc(o.ports, func(port MediaPort) bool { return port.Local == addrPort(from) })
+		port := slices.IndexFunc(o.ports, func(port MediaPort) bool { return port.Local == unmap(from) })
 		if parcel := o.leg.Unpack(buffer[:n]); port >= 0 && !parcel.Stray {
-			return delivery{parcel, o.ports[port].Advertised}, nil
+			return delivery{parcel, o.advertised[port]}, nil
 		}
 		o.all.refused.Add(1)
 	}
@@ -151,7 +156,7 @@ func (o *outlet) receive(buffer []byte) (delivery, error) {
 
 func (o *outlet) Close() error {
 	o.leg.Close()
-	return o.PacketConn.Close()
+	return o.UDPConn.Close()
 }
 
 // relaySocket is one allocation.
@@ -160,6 +165,7 @@ type relaySocket struct {
 	user    string
 	relayed net.Addr
 	client  atomic.Pointer[connection]
+	stamped []byte // forward's scratch space
 }
 
 func (r *relaySocket) open(o *outlet) {
@@ -178,7 +184,8 @@ func (r *relaySocket) forward(packet []byte, to net.Addr, othersHeldSince time.D
 		if client := r.client.Load(); client != nil && port.Advertised == addrPort(to) {
 			arrival := client.arrival
 			arrival.Held.Others = max(0, arrival.At-othersHeldSince)
-			_, err := r.PacketConn.WriteTo(r.all.tunnels.StampArrival(slices.Clip(packet), arrival), net.UDPAddrFromAddrPort(port.Local))
+			r.stamped = r.all.tunnels.StampArrival(append(r.stamped[:0], packet...), arrival)
+			_, err := r.WriteToUDPAddrPort(r.stamped, port.Local)
 			return len(packet), err
 		}
 	}
@@ -195,7 +202,7 @@ func (r *relaySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 			return 0, nil, err
 		}
 		if r.release(d.Parcel) {
-			return len(d.Packet), net.UDPAddrFromAddrPort(d.from), nil
+			return len(d.Packet), d.from, nil
 		}
 	}
 }
@@ -241,6 +248,9 @@ func (r *relaySocket) Close() error {
 // addrPort is zero for anything but a UDP address.
 func addrPort(addr net.Addr) netip.AddrPort {
 	udp, _ := addr.(*net.UDPAddr)
-	both := udp.AddrPort()
-	return netip.AddrPortFrom(both.Addr().Unmap(), both.Port())
+	return unmap(udp.AddrPort())
+}
+
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 }

@@ -61,7 +61,7 @@ func (c *connection) queueWait() time.Duration {
 	sentAt, unsent := udp.Now()-time.Duration(c.info().Last_data_sent)*time.Millisecond-kernelTick, 1
 	c.control(func(fd int) { unsent = backlog.Unsent(fd) })
 	c.resends.sender.Look(udp.Now(), sentAt, unsent)
-	return c.owner.edge.QueueWait(&c.resends.sender, c.LocalAddr().(*net.TCPAddr).AddrPort().Addr(), 0)
+	return c.owner.edge.QueueWait(&c.resends.sender, c.local.AddrPort().Addr(), 0)
 }
 
 // takesResend reports whether one with so much time left can be followed. With no filter, its acknowledgement must fit that time.

@@ -49,18 +49,6 @@ func (c *connection) configure() {
 	})
 }
 
-// poll returns those of the events that have come, and any error or end. It also has the kernel wake Go's poller at the next.
-func poll(fd uintptr, events int16) int16 {
-	socket := []unix.PollFd{{Fd: int32(fd), Events: events}}
-	for {
-		if _, err := unix.Poll(socket, 0); err != unix.EINTR {
-			return socket[0].Revents
-		}
-	}
-}
-
-func ready(fd uintptr, events int16) bool { return poll(fd, events) != 0 }
-
 // readDated keeps `arrival` at the earliest that is possible for the bytes that it returns.
 func (c *connection) readDated(b []byte) (int, error) {
 	if began := udp.Now(); c.awaitBytes() {
@@ -78,16 +66,6 @@ func (c *connection) readDated(b []byte) (int, error) {
 		c.readInOrder.Store(c.order.segments)
 	}
 	return n, err
-}
-
-// info is zero for a closed connection.
-func (c *connection) info() (info unix.TCPInfo) {
-	c.control(func(fd int) {
-		if found, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *found
-		}
-	})
-	return info
 }
 
 // aborted tells a reset from a close, even if a write has taken its error.
@@ -120,18 +98,6 @@ func (c *connection) heldSince() time.Duration {
 	return time.Duration(c.passedOnAt.Load())
 }
 
-// awaitBytes returns once there is something to read, and reports whether it had to wait.
-func (c *connection) awaitBytes() (waited bool) {
-	c.readerWaits.Store(true)
-	defer c.readerWaits.Store(false)
-	_ = c.raw.Read(func(fd uintptr) bool {
-		some := ready(fd, unix.POLLIN)
-		waited = waited || !some
-		return some
-	})
-	return waited
-}
-
 // awaitAllSent reports whether the kernel has sent all that it was given, now or within a time.
 // A connection that has ended is writable too, but sends nothing more.
 func (c *connection) awaitAllSent(within time.Duration) bool {
@@ -140,14 +106,8 @@ func (c *connection) awaitAllSent(within time.Duration) bool {
 	}
 	// A deadline would also fail pion's own writes, and a TLS connection does not survive that.
 	return c.drained.wait(within, func() {
-		_ = c.raw.Write(func(fd uintptr) bool { return ready(fd, unix.POLLOUT) })
+		_ = c.raw.Write(func(fd uintptr) bool { return poll(fd, unix.POLLOUT) != 0 })
 	}) && c.writability()&^unix.POLLOUT == 0
-}
-
-func (c *connection) writability() int16 {
-	events := int16(unix.POLLHUP) // once it is closed
-	c.control(func(fd int) { events = poll(uintptr(fd), unix.POLLOUT) })
-	return events
 }
 
 // sendsBy reports whether a packet would leave by then: both of TCP's windows have room, and the pause that pacing makes after the last one ends in time.
