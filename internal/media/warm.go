@@ -37,6 +37,42 @@ func (r *Room) ListState(l *prefetch.List) {
 	}
 }
 
+// ListTimers lists the memory that a tick reads to find nothing due.
+func (r *Room) ListTimers(l *prefetch.List) {
+	prefetch.Add(l, r)
+	for _, p := range r.peers {
+		prefetch.AddBefore(l, p, &p.desynced)
+		prefetch.AddBefore(l, &p.joinedAt, &p.up.heardAt)
+		prefetch.AddBefore(l, &p.down, &p.down.subscriptions)
+		prefetch.Add(l, &p.down.bucket)
+	}
+}
+
+// WarmDue prepares the cache for a tick at about that time that follows no arrival. It begins from what ListTimers lists.
+func (r *Room) WarmDue(now time.Duration) {
+	for _, p := range r.peers {
+		if now < min(p.upkeepAt, p.down.dueAt, r.releaseAt) {
+			continue
+		}
+		prefetch.Slice(p.down.subscriptions)
+		if now >= p.upkeepAt {
+			prefetch.Value(p)
+			prefetch.Slice(p.down.claims)
+		}
+		for _, s := range p.up.streams {
+			prefetch.Value(s)
+		}
+		for _, sub := range p.down.subscriptions {
+			prefetch.Value(sub)
+		}
+		if now >= p.upkeepAt {
+			for _, c := range p.down.claims {
+				prefetch.Value(c)
+			}
+		}
+	}
+}
+
 // WarmRings prepares the cache for the records of packets that a tick at about that time will read. It reads
 // only what ListState lists.
 func (r *Room) WarmRings(now time.Duration) {

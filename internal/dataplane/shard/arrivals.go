@@ -38,6 +38,7 @@ type turn struct {
 	media    *media.Room
 	arrivals []*arrival
 	state    prefetch.List // as of the last sweep
+	timers   prefetch.List // the part of it that a turn with nothing to do reads
 	restsIn  int           // the tick that passes it by
 }
 

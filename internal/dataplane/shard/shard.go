@@ -46,7 +46,8 @@ type shard struct {
 	core      *media.Core
 	active    []turn
 	state     prefetch.List // of all active rooms
-	lines     []*arrival    // their arrivals
+	timers    prefetch.List
+	lines     []*arrival // their arrivals
 	byUfrag   map[string]*Session
 	byProbe   map[probeKey]*Session
 	byAddr    map[netip.AddrPort]holder

@@ -28,8 +28,22 @@ func (s *shard) busy(i int) *turn {
 	return &s.active[i]
 }
 
+// idle returns a turn that has no arrivals, and mostly nothing to do.
+func (s *shard) idle(i int) *turn {
+	if i < 0 || i >= len(s.active) || len(s.active[i].arrivals) > 0 || s.rests(&s.active[i]) {
+		return nil
+	}
+	return &s.active[i]
+}
+
 // warmFrom prepares a turn, which may lie before the first, and those that follow. Each step reads only what the one before asked for.
 func (s *shard) warmFrom(i int) {
+	if t := s.idle(i + warmAhead); t != nil {
+		t.timers.Warm()
+	}
+	if t := s.idle(i); t != nil {
+		t.media.WarmDue(s.receivedAt)
+	}
 	if t := s.busy(i + warmAhead); t != nil {
 		prefetch.Slice(t.state)
 		prefetch.Slice(t.arrivals)
@@ -55,7 +69,7 @@ func (s *shard) warmFrom(i int) {
 // listState finds the memory that each turn reads. It also puts the turns' lists side by side.
 func (s *shard) listState() {
 	const arrivalsEach = 8 // of a peer in a turn, with few exceptions
-	s.state, s.lines = s.state[:0], s.lines[:0]
+	s.state, s.timers, s.lines = s.state[:0], s.timers[:0], s.lines[:0]
 	s.deliverAll()
 	var state prefetch.List
 	for i := range s.active {
@@ -71,6 +85,10 @@ func (s *shard) listState() {
 		}
 		s.state = append(s.state, state...)
 		t.state = s.state[len(s.state)-len(state):]
+		state = state[:0]
+		t.media.ListTimers(&state)
+		s.timers = append(s.timers, state...)
+		t.timers = s.timers[len(s.timers)-len(state):]
 		start := len(s.lines)
 		s.lines = append(s.lines, make([]*arrival, arrivalsEach*t.peers)...)
 		t.arrivals = s.lines[start:start:len(s.lines)]
