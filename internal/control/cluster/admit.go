@@ -3,7 +3,9 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
@@ -21,7 +23,11 @@ const judgeWithin = 2 * detect.DeadAfter
 // leastCrowd is a third of a second of a relay's share of the rush.
 const leastCrowd = 16
 
-var errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
+var (
+	errStarting error = store.UnavailableError("this relay has not joined the cluster yet")
+	// errGuessed goes with a route that the store has not confirmed.
+	errGuessed = fmt.Errorf("%w", store.ErrUnavailable)
+)
 
 // Admit implements signal.Directory. It lets nobody in without asking the store, since
 // this relay may have lost the room without knowing it.
@@ -37,14 +43,11 @@ func (c *Cluster) Readmit(ctx context.Context, claims token.Claims, client strin
 }
 
 func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Route, error) {
-	claims, client, seen := j.claims, j.client, j.seen
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
-	if seen.Epoch == 0 && !ask(c, (*plan.Planner).ExpectsStore) {
-		if route := c.guessRoute(claims, client, func() room.Room { return c.peek(ctx, claims.Room) }); route.Owner.ID != "" {
-			return room.Room{}, route, store.ErrUnavailable
-		}
+	if c.guessRoutes(ctx, []*joiner{j}) {
+		return room.Room{}, j.guess, errGuessed
 	}
 	if r, route, ok := c.repeatRoute(j); ok {
 		return r, route, nil
@@ -62,6 +65,8 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 		}
 	}
 	switch {
+	case errors.Is(err, errGuessed):
+		return r, j.guess, err
 	case errors.Is(err, store.ErrNotFound):
 		return r, protocol.Route{}, protocol.NewError(protocol.CodeNoRoom, "there is no such room")
 	case errors.Is(err, plan.ErrFull):
@@ -81,12 +86,17 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 // found the owner, which one that names a connection does all the same.
 func (c *Cluster) Holds(roomID string, join protocol.Join) bool {
 	switch {
-	case c.sendsOn(roomID):
+	case c.sendsOn(roomID), c.readmitsTo(roomID):
 		return false
 	case c.hasCrowd():
 		return (!join.Seen.Welcomed() || join.Connection != "" || c.owns(roomID)) && ask(c, (*plan.Planner).HoldsCrowd)
 	}
 	return !join.Seen.Welcomed() && ask(c, (*plan.Planner).ExpectsStore)
+}
+
+// readmitsTo reports whether a lesson runs here without the store. A dial that is not let in may be once it is made again.
+func (c *Cluster) readmitsTo(roomID string) bool {
+	return len(c.ownedRecord(roomID).Clients) > 0 && ask(c, (*plan.Planner).Storeless) > writeWithin
 }
 
 // hasCrowd reports whether so many wait here that refusing them would add to the cluster's trouble.
@@ -95,13 +105,28 @@ func (c *Cluster) hasCrowd() bool { return c.Waiting() >= leastCrowd }
 // Waiting counts the dials that wait for the store.
 func (c *Cluster) Waiting() int { return c.line.Len() + int(c.lookingUp.Load()) }
 
+// guessRoutes gives each newcomer to a running lesson its route without the store, if that is away. It reports whether any has one.
+func (c *Cluster) guessRoutes(ctx context.Context, party []*joiner) (found bool) {
+	if ask(c, (*plan.Planner).ExpectsStore) {
+		return false
+	}
+	read := sync.OnceValue(func() room.Room { return c.peek(ctx, party[0].claims.Room) })
+	for _, j := range party {
+		if j.seen.Epoch == 0 {
+			j.guess = c.guessRoute(j.claims, j.client, read)
+			found = found || j.guess.Owner.ID != ""
+		}
+	}
+	return found
+}
+
 // peek seldom reads an empty room again, since no lesson can begin in an outage and a crowd may be waiting.
 func (c *Cluster) peek(ctx context.Context, id string) room.Room {
 	const emptyFor = 10 * time.Second // the member that said so may be behind
 	if at, empty := c.emptyInOutage.Load(id); empty && c.now()-at.(time.Duration) < emptyFor {
 		return room.Room{}
 	}
-	r, err := c.config.Store.Peek(ctx, id) // if it fails, the client's next dial tries again
+	r, err := c.config.Store.Peek(ctx, id) // if it fails, so will the dial's call, and then it is tried again
 	if err == nil && len(r.Clients) == 0 {
 		c.emptyInOutage.Store(id, c.now())
 	}

@@ -31,6 +31,8 @@ func upsert(t *testing.T, s *store.Store, change store.Change) room.Room {
 	}
 }
 
+func partyOf(j *joiner) *line.Party[*joiner] { return &line.Party[*joiner]{Dials: []*joiner{j}} }
+
 // A change to a room without clients does not wait for its owner, which may have just lost the store.
 func TestAnOwnerTurnsNobodyAwayByARecordThatTheStoreHasNotConfirmed(t *testing.T) {
 	members := storetest.NewCluster(t, 1)
@@ -54,7 +56,7 @@ func TestADialThatResumesASessionWritesNothingAtItsNewOwner(t *testing.T) {
 	owner := New(Config{Self: store.Relay{Name: "owner"}, Keys: members.Keys, Store: members.Client(), Clock: wallclock.New(time.Now)})
 	maths := room.Room{ID: "maths", Owner: "owner", Clients: []string{"ann/tab"}, Members: []room.Member{{ID: "ann"}}}
 	after, ann := maths.Clone(), &joiner{claims: token.Claims{Room: "maths", Member: "ann"}, client: "ann/tab", resumes: true}
-	if err := owner.join([]*joiner{ann}, &after); err != nil || ann.refusal != nil || !reflect.DeepEqual(after, maths) {
+	if err := owner.join(partyOf(ann), &after); err != nil || ann.refusal != nil || !reflect.DeepEqual(after, maths) {
 		t.Errorf("it got %v and %v, and made %+v", err, ann.refusal, after)
 	}
 }
@@ -87,7 +89,10 @@ func TestANodeThatWasPausedDoesNotRefuseALessonThatHasBegunMeanwhile(t *testing.
 	c.planner.StoreProbed(c.now()+time.Hour, true)
 
 	j := &joiner{claims: token.Claims{Room: "maths", Member: ann.ID, Incarnation: ann.Incarnation}, client: "tab"}
-	if r, err := c.wait(t.Context(), j, line.First); err != nil || r.Owner != "other" {
+	go every(t.Context(), plan.ReportLag, func(context.Context) {
+		c.line.Review(func(line.Memory) bool { return true })
+	})
+	if r, err := c.wait(t.Context(), j, line.Unread); err != nil || r.Owner != "other" {
 		t.Errorf("got %v, on %q", err, r.Owner)
 	}
 }
@@ -96,7 +101,7 @@ func TestOnlyAClientThatHasBeenWelcomedPassesTheLine(t *testing.T) {
 	c := nodeBeside(t)
 	c.name = "self" // or it would own every room that has no owner
 	for seen, want := range map[protocol.Seen]line.Rank{
-		{}: line.First, {Epoch: 1, Revision: 1, First: true}: line.Riding, {Epoch: 1, Revision: 1}: line.Passing,
+		{}: line.Unread, {Epoch: 1, Revision: 1, First: true}: line.Unread, {Epoch: 1, Revision: 1}: line.Passing,
 	} {
 		if got := c.rank(&joiner{claims: token.Claims{Room: "maths"}, seen: seen}); got != want {
 			t.Errorf("one that has seen %+v has rank %d, and not %d", seen, got, want)

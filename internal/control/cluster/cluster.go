@@ -82,6 +82,7 @@ type Cluster struct {
 	mirrors   callstream.Client
 	line      *line.Line[*joiner]
 	lookingUp atomic.Int64 // dials
+	reviewing sync.Mutex   // the line
 	readiness *latest.Reading[readiness]
 	// unregistered is why the store has yet to take this node's entry.
 	unregistered atomic.Pointer[error]
@@ -180,6 +181,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		close(c.joined)
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
+		tasks.Go(func() { every(ctx, detect.PingEvery, c.reviewSpace) })
 		tasks.Go(func() { c.shareLinks(ctx) })
 		tasks.Go(func() { every(ctx, reach.UnheardEvery, c.reportUnheard) })
 		tasks.Go(func() { every(ctx, plan.WarnEvery, c.warnIfIsolated) })

@@ -20,7 +20,7 @@ const (
 func (c *Cluster) health() plan.Health {
 	load := c.config.Engine.Load()
 	h := plan.Health{Starved: load.Starved, Saturated: load.Saturated, Capacity: load.Capacity, Reserve: load.Capacity - load.Limit, Cores: load.Cores}
-	h.Filling, h.Lagging, h.Margin = load.Filling, load.Lagging, load.Capacity-load.Survivable
+	h.Lagging, h.Margin = load.Lagging, load.Capacity-load.Survivable
 	for _, s := range c.config.Engine.Status() {
 		h.Stall, h.Streams, h.Busy = max(h.Stall, s.Overdue), h.Streams+s.Streams, append(h.Busy, s.Busy)
 		h.Shed = append(h.Shed, s.Shed)
@@ -78,10 +78,10 @@ func (c *Cluster) probeStore(ctx context.Context) {
 // warnIfIsolated tells clients that their room may have moved without this relay
 // knowing. One that has no standby connection would never hear of it otherwise.
 func (c *Cluster) warnIfIsolated(context.Context) {
+	c.config.Hub.TellStoreAnswered(time.Now().Add(-ask(c, (*plan.Planner).Storeless)))
 	if ask(c, (*plan.Planner).Isolated) {
 		c.config.Hub.TellIsolated()
 	} else {
 		c.emptyInOutage.Clear()
-		c.config.Hub.TellStoreAnswered(time.Now().Add(-ask(c, (*plan.Planner).Storeless)))
 	}
 }

@@ -18,14 +18,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-const (
-	// spaceAwaited lets a crowd that fits all in, within the time that a join may take. Each class that opens
-	// shows the capacity to be higher, and so does each moment without joins.
-	spaceAwaited = 6 * plan.ReportLag
-	// mostFailures of its own calls end a dial's wait, since a store that answers probes may still take no write.
-	// In a crowd it then rests for longer, and waits on.
-	mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, time.Second
-)
+// mostFailures of its own calls end a dial's wait, since a store that answers probes may still take no write.
+// In a crowd it then rests for longer, and waits on.
+const mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, time.Second
 
 // joiner is a client that asks to be let into a room.
 type joiner struct {
@@ -39,11 +34,11 @@ type joiner struct {
 	orphan room.Room
 
 	// These belong to the line's calls until the wait has ended well.
-	spaceSoonAt time.Time // when that was first the answer
-	failures    int
-	refusal     *protocol.Error // by the record as it was last read
-	room        room.Room
-	err         error
+	failures int
+	refusal  *protocol.Error // by the record as it was last read
+	room     room.Room
+	guess    protocol.Route // beside an err
+	err      error
 }
 
 func (c *Cluster) rank(j *joiner) line.Rank {
@@ -52,12 +47,21 @@ func (c *Cluster) rank(j *joiner) line.Rank {
 		case j.seen.Welcomed() && (r.Standby != c.name || p.Peers.Verdict(now, r.Owner) != detect.Alive):
 			return line.Passing
 		case r.Owner == c.name:
-			return line.Owned
-		case r.Owner != "" || j.seen.Epoch != 0:
-			return line.Riding
+			return c.rankToWrite(p, r)
 		}
-		return line.First
+		return line.Unread
 	})
+}
+
+// rankToWrite is for a room that has no owner, or this one, or is about to lose its own.
+func (c *Cluster) rankToWrite(p *plan.Planner, r room.Room) line.Rank {
+	switch {
+	case len(r.Clients) > 0 || p.HasBegun(r, c.config.Clock.Now()):
+		return line.Running
+	case r.Owner != "":
+		return line.Owned
+	}
+	return line.Unplaced
 }
 
 // wait returns the room as the store has it once the joiner's turn has come.
@@ -67,67 +71,138 @@ func (c *Cluster) wait(ctx context.Context, j *joiner, rank line.Rank) (room.Roo
 		return room.Room{}, err
 	case err != nil:
 		return room.Room{}, c.config.Store.WhyUnavailable()
+	case j.guess.Owner.ID != "":
+		return room.Room{}, errGuessed
 	case j.refusal != nil && j.room.Revision != 0: // with no record from the store, it may rest on one that is out of date
 		return j.room, j.refusal
 	}
 	return j.room, j.err
 }
 
-// admitParties is the line's call to the store.
-func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (answered bool) {
-	var known []room.Room
-	byRoom, full := map[string]*line.Party[*joiner]{}, map[string]*bool{}
-	for _, party := range parties {
-		known, byRoom[party.Room], full[party.Room] = append(known, c.ownedRecord(party.Room)), party, new(bool)
+// admitParties is the line's call to the store. A write starts from the record that the read gave, so a room is read once however long it waits.
+func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (outcome line.Outcome) {
+	type asked struct {
+		*line.Party[*joiner]
+		edited, full bool // by the latest try
 	}
-	var failed atomic.Bool
+	var known []room.Room
+	byRoom := map[string]*asked{}
+	for _, party := range parties {
+		known, byRoom[party.Room] = append(known, c.startOf(party)), &asked{Party: party}
+	}
+	var failures atomic.Int64
+	var wrote, unplaced atomic.Bool
 	update := c.config.Store.UpdateJoined
 	if parties[0].Passes { // a member that is overloaded refuses the others
 		update = c.config.Store.UpdateKnown
 	}
 	update(context.Background(), known, func(r *room.Room) error {
-		err := c.join(byRoom[r.ID].Dials, r)
-		if *full[r.ID] = errors.Is(err, plan.ErrFull); *full[r.ID] {
+		a, used := byRoom[r.ID], r.Used
+		err := c.join(a.Party, r)
+		if a.edited, a.full = !r.Used.Equal(used), errors.Is(err, plan.ErrFull); a.full {
 			return nil // the refusal is stored
 		}
 		return err
 	}, func(results []store.Result) {
 		for _, result := range results {
-			if result.Err == nil && *full[result.ID] {
+			switch a := byRoom[result.ID]; {
+			case store.IsPassing(result.Err):
+				failures.Add(1)
+			case result.Err == nil && a.full:
 				result.Err = plan.ErrFull
-			} else if store.IsPassing(result.Err) {
-				failed.Store(true)
+			case result.Err == nil && a.edited:
+				wrote.Store(true)
 			}
-			c.settle(byRoom[result.ID], result)
+			if c.settle(byRoom[result.ID].Party, result) {
+				unplaced.Store(true)
+			}
 		}
 	})
-	return !failed.Load()
+	if unplaced.Load() {
+		c.reviewSpace(context.Background())
+	}
+	switch {
+	case 2*int(failures.Load()) >= len(parties):
+		return line.Failed
+	case wrote.Load():
+		return line.Wrote
+	}
+	return line.Read
 }
 
-func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) {
-	slowed := store.IsPassing(result.Err) || errors.Is(result.Err, plan.ErrNoRelay) && c.config.Store.Busy()
-	switch oldest := party.Dials[0]; {
-	case errors.Is(result.Err, plan.ErrSpaceSoon):
-		since := cmp.Or(oldest.spaceSoonAt, time.Now())
-		for _, j := range party.Dials {
-			j.spaceSoonAt = since
-		}
-		party.Again(plan.ReportLag)
-	case slowed && oldest.failures+1 < mostFailures:
-		oldest.failures++
-		party.Again(restAfterFailure)
-	case (slowed || errors.Is(result.Err, plan.ErrNoRelay) || errors.Is(result.Err, plan.ErrUndecided)) && c.hasCrowd():
-		party.Again(restInCrowd)
+// startOf is the record from which a party's call starts. With just an ID, that begins with a read.
+func (c *Cluster) startOf(party *line.Party[*joiner]) room.Room {
+	switch owned := c.ownedRecord(party.Room); {
+	case party.Reads:
+		return room.Room{ID: party.Room}
+	case party.Record.Revision > owned.Revision:
+		return party.Record
 	default:
-		for _, j := range party.Dials {
-			j.room, j.err = result.Room, result.Err
-		}
-		party.Done()
+		return owned
 	}
 }
 
+// settle ends a party's part in a call, and reports whether it now waits for space.
+func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) (unplaced bool) {
+	switch err := result.Err; {
+	case errors.Is(err, errForLine), errors.Is(err, plan.ErrNotNow):
+		rank := line.Unplaced
+		if errors.Is(err, errForLine) {
+			rank = ask(c, func(p *plan.Planner, _ time.Duration) line.Rank { return c.rankToWrite(p, result.Room) })
+		}
+		if rank == line.Unplaced && party.Record.ID == "" && c.line.Len() > line.MaxDials {
+			finish(party, store.Result{Err: line.ErrFull})
+			return false
+		}
+		if party.Record = result.Room; rank == line.Unplaced && result.Room.Owner == c.name && result.Room.Revision != 0 {
+			c.apply(result.Room) // it can be passed on only once the planner has had it for a while
+		}
+		party.Next(rank)
+		return rank == line.Unplaced
+	case store.IsPassing(err):
+		go c.retry(party, result)
+	default:
+		finish(party, result)
+	}
+	return false
+}
+
+// retry is for a party whose call has failed. Those of a running lesson do not wait for the store, but are sent to where it was last known to be.
+func (c *Cluster) retry(party *line.Party[*joiner], result store.Result) {
+	switch oldest := party.Dials[0]; {
+	case c.guessRoutes(context.Background(), party.Dials):
+		finish(party, result)
+	case oldest.failures+1 < mostFailures:
+		oldest.failures++
+		party.Again(restAfterFailure)
+	case c.hasCrowd():
+		party.Again(restInCrowd)
+	default:
+		finish(party, result)
+	}
+}
+
+func finish(party *line.Party[*joiner], result store.Result) {
+	for _, j := range party.Dials {
+		j.room, j.err = result.Room, result.Err
+	}
+	party.Done()
+}
+
+// reviewSpace lets the lessons go on for which there is an answer by now.
+func (c *Cluster) reviewSpace(context.Context) {
+	c.reviewing.Lock()
+	defer c.reviewing.Unlock()
+	var review plan.Review
+	c.line.Review(func(m line.Memory) bool {
+		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Answers(now, &review, m.Record, m.Waited) })
+	})
+}
+
 // join makes sure that a room has an owner, and lists the members' clients if that is this relay.
-func (c *Cluster) join(party []*joiner, r *room.Room) error {
+// For a party that only Reads, it gives errForLine if that takes a write.
+func (c *Cluster) join(whole *line.Party[*joiner], r *room.Room) error {
+	party := whole.Dials
 	var clients []string
 	outsideHours := lesson.OutsideHours(r.Rules, c.config.Clock.Now())
 	for _, j := range party {
@@ -148,12 +223,16 @@ func (c *Cluster) join(party []*joiner, r *room.Room) error {
 	if len(r.Clients) == 0 && plan.WasRefused(*r, c.config.Clock.Now(), time.Since(party[0].cameAt)) {
 		return plan.ErrFull
 	}
+	if whole.Reads && (r.Owner == "" || r.Owner == c.name) {
+		return errForLine
+	}
 	c.observeBeforeJoin(r)
 	for _, j := range party {
 		plan.ReleaseOrphan(r, j.orphan)
 	}
-	patient := party[0].spaceSoonAt.IsZero() || time.Since(party[0].spaceSoonAt) < spaceAwaited
+	wall := c.config.Clock.Now()
 	return ask(c, func(p *plan.Planner, now time.Duration) error {
-		return p.Admit(now, c.config.Clock.Now(), r, clients, patient)
+		whole.Waited = max(whole.Waited, p.WaitedElsewhere(now, wall, *r))
+		return p.AdmitOrRefuse(now, wall, r, clients, whole.Waited)
 	})
 }

@@ -72,5 +72,5 @@ func (c *Cluster) lookUp(ctx context.Context, j *joiner, rank line.Rank) (room.R
 	case r.Owner == "" || j.seen.After(protocol.Route{Epoch: r.Epoch, Revision: r.Revision}):
 		return r, errForLine
 	}
-	return r, c.join([]*joiner{j}, new(r.Clone()))
+	return r, c.join(&line.Party[*joiner]{Dials: []*joiner{j}}, new(r.Clone()))
 }

@@ -32,7 +32,7 @@ func crowdedNode(t *testing.T, name string, members *storetest.Cluster) *Cluster
 		c.planner.Peers.Judge(c.now(), relay.Name)
 		c.planner.Peers.Pong(c.now()+time.Hour, relay.Name, detect.Report{}, detect.Testimony{}) // so that it never lapses
 	}
-	c.line = line.New(func([]*line.Party[*joiner]) bool { <-t.Context().Done(); return false })
+	c.line = line.New(func([]*line.Party[*joiner]) line.Outcome { <-t.Context().Done(); return line.Failed })
 	for i := range leastCrowd {
 		go func() { _ = c.line.Wait(t.Context(), fmt.Sprint(i), line.First, nil) }()
 	}

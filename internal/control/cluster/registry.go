@@ -64,6 +64,7 @@ func (c *Cluster) register(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	_, err = c.config.Store.UpdateRelay(ctx, c.name, func(entry *store.Relay) error {
 		earlier := *entry
 		*entry = c.ownEntry(max(cluster, earlier.Version))
@@ -72,6 +73,8 @@ func (c *Cluster) register(ctx context.Context) error {
 	})
 	if errors.Is(err, store.ErrUnreadable) { // nothing of the old entry is kept, so the next try may start from none
 		return errors.Join(err, c.config.Store.DeleteRelay(ctx, c.name))
+	} else if err == nil {
+		c.line.NoteWrite(time.Since(began))
 	}
 	return err
 }

@@ -21,6 +21,8 @@ type reservation struct {
 	client string
 	// open says that the client has left, and has told no other node. Any of the member's clients may come in its place.
 	open bool
+	// at is when the member was last here.
+	at time.Time
 }
 
 // dropout is a client whose session has just ended for its silence. The store may already be away, so it stays listed until StoreAnswered.
@@ -35,9 +37,16 @@ func (l *Lesson) noteDropout(s *Session) {
 	}
 }
 
-// StoreAnswered says how long ago a quorum did. It is repeated in place of Isolated.
+// StoreAnswered says how long ago a call began that a quorum has answered. It is repeated, also beside Isolated.
+// Whoever had gone by then did not go in an outage, and loses their place, however often the store is slow.
 func (l *Lesson) StoreAnswered(ago time.Duration) {
 	maps.DeleteFunc(l.dropouts, func(_ string, gone dropout) bool { return l.since(gone.at) > ago })
+	maps.DeleteFunc(l.reservations, func(member string, held reservation) bool {
+		if s := l.sessionOf(member); s != nil && s.role == Active {
+			return s.client != held.client && slices.Contains(l.record.Clients, s.client) // the one who came in its place is listed
+		}
+		return l.since(held.at) > ago
+	})
 }
 
 // Isolated says that this relay cannot reach the store. It is repeated for as long as that lasts.
@@ -45,16 +54,18 @@ func (l *Lesson) Isolated() {
 	l.isolatedAt = l.now
 	for member, gone := range l.dropouts {
 		if _, held := l.reservations[member]; !held {
-			l.reservations[member] = reservation{client: gone.client}
+			l.reservations[member] = reservation{client: gone.client, at: gone.at}
 		}
 	}
 	for _, s := range l.sessions {
 		if s.role != Active {
 			continue
 		}
-		if !l.reservations[s.member()].open {
-			l.reservations[s.member()] = reservation{client: s.client}
+		held := l.reservations[s.member()]
+		if held.at = l.now; !held.open {
+			held.client = s.client
 		}
+		l.reservations[s.member()] = held
 		l.send(s, protocol.Message{Type: protocol.TypeIsolated})
 	}
 }
@@ -87,7 +98,7 @@ func (l *Lesson) Vacate(member, client string, epoch uint64) bool {
 	if epoch != l.record.Epoch || held.client != client && !held.open {
 		return false
 	}
-	held.open = true
+	held.open, held.at = true, l.now
 	l.reservations[member] = held
 	l.Leave(member, client)
 	return true

@@ -13,12 +13,14 @@ const (
 	Patience = 2500 * time.Millisecond
 	// queuedAfter is longer than a healthy admission, and well before a client asks by other ways.
 	queuedAfter = 50 * time.Millisecond
+	// longestHold is as long as the SDK waits in line.
+	longestHold = 100 * time.Second
 )
 
 // Hold returns the context of a dial's wait, which ends after Patience. Each time that
-// tell reports that it has told the client `queued`, the dial gets that long again.
+// tell reports that it has told the client `queued`, the dial gets that long again, up to longestHold.
 func Hold(client context.Context, tell func() bool) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(client)
+	ctx, cancel := context.WithTimeout(client, longestHold)
 	giveUp, stopped := time.AfterFunc(Patience, cancel), make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -25,11 +25,12 @@ type desk struct {
 
 func newDesk(takes time.Duration) *desk {
 	d := &desk{takes: takes}
-	d.Line = New(func(parties []*Party[string]) bool {
+	d.Line = New(func(parties []*Party[string]) Outcome {
 		var dials []string
 		for _, p := range parties {
 			dials = append(dials, strings.Join(p.Dials, "+"))
 		}
+		slices.Sort(dials)
 		d.mu.Lock()
 		d.calls = append(d.calls, strings.Join(dials, " "))
 		d.mu.Unlock()
@@ -37,7 +38,7 @@ func newDesk(takes time.Duration) *desk {
 		for _, p := range parties {
 			p.Done()
 		}
-		return true
+		return Wrote
 	})
 	return d
 }
@@ -81,14 +82,16 @@ func TestTheLineGoesByRankAndThenInOrderAndAFailoverPassesIt(t *testing.T) {
 		d.dial(t.Context(), First, "b1")
 		d.dial(t.Context(), First, "a1")
 		d.dial(t.Context(), Owned, "c1")
-		d.dial(t.Context(), Riding, "d1")
+		d.dial(t.Context(), Unread, "d1")
 		d.dial(t.Context(), First, "b2")
 		d.dial(t.Context(), First, "e1")
+		d.dial(t.Context(), Running, "f1")
+		d.dial(t.Context(), Unread, "g1")
 		began := time.Now()
 		if err := d.Wait(t.Context(), "e", Passing, "e2"); err != nil || time.Since(began) != d.takes {
 			t.Errorf("a failover took %v: %v", time.Since(began), err)
 		}
-		d.expect(t, "z1", "e2", "c1 d1", "b1+b2", "a1", "e1")
+		d.expect(t, "z1", "e2", "d1 g1", "f1", "c1", "b1+b2", "a1", "e1")
 	})
 }
 
@@ -138,6 +141,9 @@ func TestAFullLineRefusesAtOnce(t *testing.T) {
 		if err := d.Wait(t.Context(), "b", First, ""); !errors.Is(err, ErrFull) || time.Since(began) > 0 {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
+		if err := d.Wait(t.Context(), "c", Unread, ""); err != nil {
+			t.Errorf("one whose lesson may be running: %v", err)
+		}
 		d.all.Wait()
 	})
 }
@@ -146,13 +152,13 @@ func TestAPartyThatRestsIsJoinedByItsRoommatesAndHoldsUpNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDesk(0)
 		serve, rested := d.call, false
-		d.call = func(parties []*Party[string]) bool {
+		d.call = func(parties []*Party[string]) Outcome {
 			if rested {
 				return serve(parties)
 			}
 			rested = true
 			parties[0].Again(time.Second)
-			return true
+			return Wrote
 		}
 		for _, name := range []string{"a1", "a2", "b1"} {
 			d.dial(t.Context(), First, name)
@@ -177,12 +183,12 @@ func TestSlowDisksAreNotTakenForAQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond, syncTakes = 50, 200 * time.Millisecond
 		var calls atomic.Int64
-		l := New(func(parties []*Party[int]) bool {
+		l := New(func(parties []*Party[int]) Outcome {
 			time.Sleep(syncTakes * time.Duration(4+calls.Add(1)%5) / 2)
 			for _, p := range parties {
 				p.Done()
 			}
-			return true
+			return Wrote
 		})
 		var all sync.WaitGroup
 		for i := range 30 * perSecond {
@@ -197,7 +203,7 @@ func TestSlowDisksAreNotTakenForAQueue(t *testing.T) {
 }
 
 func TestADialIsHeldForAsLongAsItIsToldSo(t *testing.T) {
-	for toldFor, want := range map[time.Duration]time.Duration{0: Patience, time.Minute: 59*time.Second + queuedAfter + Patience} {
+	for toldFor, want := range map[time.Duration]time.Duration{0: Patience, time.Minute: 59*time.Second + queuedAfter + Patience, time.Hour: longestHold} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			ctx, stop := Hold(t.Context(), func() bool { return time.Since(began) < toldFor })
@@ -212,9 +218,10 @@ func TestADialIsHeldForAsLongAsItIsToldSo(t *testing.T) {
 func TestACallThatIsSlowHasFewerRoomsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := window{size: 8}
+		w.noteWrite(time.Millisecond)
 		leave := w.enter(w.size)
-		time.Sleep(slowCall + time.Millisecond)
-		if leave(true); w.size != 6 {
+		time.Sleep(slowWrite + time.Millisecond)
+		if leave(Wrote); w.size != 6 {
 			t.Errorf("the next call has %d rooms", w.size)
 		}
 	})

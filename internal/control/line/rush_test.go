@@ -29,6 +29,7 @@ type rush struct {
 	busyUntil                      time.Time
 	rooms                          map[string]record
 	dials, calls, writes, refusals int
+	longest                        time.Duration // of the calls
 	waits                          []time.Duration
 }
 
@@ -47,6 +48,7 @@ func (r *rush) pay(units float64) {
 	r.busyUntil = time.Now().Add(max(time.Until(r.busyUntil), 0) + time.Duration(units*float64(r.unit)))
 	wait := time.Until(r.busyUntil)
 	r.calls++
+	r.longest = max(r.longest, wait)
 	r.mu.Unlock()
 	time.Sleep(wait)
 }
@@ -57,13 +59,21 @@ func (r *rush) record(room string) record {
 	return r.rooms[room]
 }
 
-// call reads unless the node owns every room, and writes those that are its own or nobody's.
-func (r *rush) call(node int, parties []*Party[*owner]) bool {
-	for _, p := range parties {
-		if at := r.record(p.Room).owner; at == nil || at.node != node {
-			r.pay(1 + 0.1*float64(len(parties)))
-			break
+// call reads, or writes the rooms that are the node's own or nobody's.
+func (r *rush) call(node int, parties []*Party[*owner]) Outcome {
+	if parties[0].Reads {
+		r.pay(1 + 0.1*float64(len(parties)))
+		for _, p := range parties {
+			switch at := r.record(p.Room).owner; {
+			case at == nil:
+				p.Next(First)
+			case at.node == node:
+				p.Next(Owned)
+			default:
+				answer(p, at.node)
+			}
 		}
+		return Read
 	}
 	for len(parties) > 0 {
 		read := map[*Party[*owner]]record{}
@@ -90,7 +100,7 @@ func (r *rush) call(node int, parties []*Party[*owner]) bool {
 			}
 		}
 	}
-	return true
+	return Wrote
 }
 
 func answer(p *Party[*owner], node int) {
@@ -105,16 +115,14 @@ func relayOf(node int) protocol.Relay {
 }
 
 // serve is a node's part in a dial.
-func (r *rush) serve(client context.Context, node int, room string, routed bool, say func(failover.Event)) {
+func (r *rush) serve(client context.Context, node int, room string, say func(failover.Event)) {
 	if r.count(&r.dials); node == 0 && !wait.Sleep(client, r.door) {
 		return
 	}
 	ctx, stop := Hold(client, func() bool { say(failover.Event{Kind: failover.Queued}); return true })
-	rank, found := First, &owner{}
+	rank, found := Unread, &owner{}
 	if at := r.record(room).owner; at != nil && at.node == node {
 		rank = Owned
-	} else if routed {
-		rank = Riding
 	}
 	err := r.lines[node].Wait(ctx, room, rank, found)
 	if stop(); client.Err() != nil {
@@ -154,9 +162,8 @@ func (r *rush) join(room int) {
 			case failover.Dial:
 				socket, hangUp := context.WithCancel(stay)
 				hangUps[a.URL] = hangUp
-				routed := m.Seen().Epoch != 0
 				r.busy.Go(func() {
-					r.serve(socket, node, fmt.Sprint(room), routed, func(e failover.Event) {
+					r.serve(socket, node, fmt.Sprint(room), func(e failover.Event) {
 						if e.URL = a.URL; !r.deaf || e.Kind != failover.Queued {
 							events <- e
 						}
@@ -169,7 +176,7 @@ func (r *rush) join(room int) {
 				r.waits = append(r.waits, time.Since(began))
 				r.mu.Unlock()
 				leave()
-				r.serve(context.Background(), (node+1)%rushNodes, fmt.Sprint(room), true, func(failover.Event) {})
+				r.serve(context.Background(), (node+1)%rushNodes, fmt.Sprint(room), func(failover.Event) {})
 				return
 			default:
 			}
@@ -188,7 +195,8 @@ func (r *rush) play() (in int) {
 		r.rooms = map[string]record{}
 	}
 	for node := range rushNodes {
-		r.lines = append(r.lines, New(func(parties []*Party[*owner]) bool { return r.call(node, parties) }))
+		r.lines = append(r.lines, New(func(parties []*Party[*owner]) Outcome { return r.call(node, parties) }))
+		r.lines[node].NoteWrite(3 * r.unit) // its registration
 	}
 	const people = rushRate * int(rushLasts/time.Second)
 	random := rand.New(rand.NewPCG(9, 0))
@@ -214,7 +222,7 @@ func TestARushOnASlowStoreCostsOnlyWaiting(t *testing.T) {
 		rush *rush
 		most costs
 	}{
-		"a store at 60%":  {&rush{unit: sixtyPercent}, costs{2, 1.5, 0.7, 0.5}},
+		"a store at 60%":  {&rush{unit: sixtyPercent}, costs{2, 1.6, 0.55, 0.3}},
 		"roommates apart": {&rush{unit: sixtyPercent, apart: true}, costs{2, 0.9, 1, 1.3}},
 		"a store at 30%":  {&rush{unit: 2 * sixtyPercent}, costs{2, 0.75, 0.6, 4}},
 		"a stall":         {&rush{unit: sixtyPercent / 2, stall: 2 * time.Second}, costs{2, 2.3, 1, 0.6}},
@@ -228,6 +236,9 @@ func TestARushOnASlowStoreCostsOnlyWaiting(t *testing.T) {
 					waited += wait.Seconds()
 				}
 				got := costs{float64(r.dials) / people, float64(r.calls) / people, float64(r.writes) / people, waited / people}
+				if r.longest > r.stall+time.Second {
+					t.Errorf("a takeover would have waited %v for the store", r.longest)
+				}
 				if r.refusals > 0 || got.dials > most.dials || got.calls > most.calls || got.writes > most.writes || got.waitSeconds > most.waitSeconds {
 					t.Errorf("%d refusals, and for each person %+.3v, where the bounds are %+v", r.refusals, got, most)
 				}

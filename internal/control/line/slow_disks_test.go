@@ -7,36 +7,38 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
-// A join's read and write then take 0.9 to 2.5 s, however few rooms they have.
+// A join's read and its write then take 0.45 to 1.25 s each, however few rooms they have.
 func TestDisksThatSyncInAFifthOfASecondLetInAHundredASecond(t *testing.T) {
 	const perSecond, seconds = 100, 20
 	var admitted atomic.Int64
 	var inTime int64
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int64
-		l := New(func(parties []*Party[int]) (answered bool) {
-			time.Sleep(900*time.Millisecond + time.Duration(calls.Add(1)%5)*400*time.Millisecond)
+		l := New(func(parties []*Party[int]) Outcome {
+			time.Sleep(450*time.Millisecond + time.Duration(calls.Add(1)%5)*200*time.Millisecond)
+			if parties[0].Reads {
+				for _, p := range parties {
+					p.Next(First)
+				}
+				return Read
+			}
 			for _, p := range parties {
 				p.Done()
 			}
 			admitted.Add(int64(len(parties)))
-			return true
+			return Wrote
 		})
 		var all sync.WaitGroup
 		for i := range seconds * perSecond {
-			all.Go(func() { _ = l.Wait(t.Context(), fmt.Sprint(i), First, i) })
+			all.Go(func() { _ = l.Wait(t.Context(), fmt.Sprint(i), Unread, i) })
 			time.Sleep(time.Second / perSecond)
 		}
 		inTime = admitted.Load()
 		all.Wait()
 	})
-	knownbug.Expect(t, "slow-disks-shut-the-line", func(t testing.TB) {
-		if inTime < (seconds-5)*perSecond {
-			t.Errorf("%d a second got in", inTime/seconds)
-		}
-	})
+	if inTime < (seconds-5)*perSecond {
+		t.Errorf("%d a second got in", inTime/seconds)
+	}
 }

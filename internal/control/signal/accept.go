@@ -10,6 +10,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/control/token"
 	"github.com/brightbay/brightrelay/internal/platform/stack"
+	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
 // Dial is a client's request for a channel, by any Carrier.
@@ -69,7 +70,9 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	if dial.Join.Seen.Welcomed() {
 		passed = h.door.resuming.Wait(c.present) == nil
 	} else {
-		done, passed = h.door.pass(c.present, known.Room, h.find(known.Room) != nil)
+		done, passed = h.door.pass(c.present, known.Room, h.find(known.Room) != nil, func() bool {
+			return h.Directory.Locate(c.present, known, room.ClientKey(known.Member, dial.Join.Client)).Owner.ID != ""
+		})
 	}
 	defer done()
 	if stop(); !passed {

@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -22,6 +23,10 @@ func TestNoTokenIsJudgedBeforeThePeersHaveVotedOnTheTime(t *testing.T) {
 type holdingDirectory struct{ Directory }
 
 func (holdingDirectory) Holds(string, protocol.Join) bool { return true }
+
+func (holdingDirectory) Locate(context.Context, token.Claims, string) protocol.Route {
+	return protocol.Route{}
+}
 
 func TestADialThatWaitsForAProcessorIsToldSoUntilItsClientGoes(t *testing.T) {
 	keys, err := pki.Generate(t.TempDir())

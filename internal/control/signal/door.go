@@ -11,6 +11,9 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
 )
 
+// locateAfter is longer than most dials of a rush wait at the door.
+const locateAfter = time.Second
+
 // pacer is a shard.Pacer.
 type pacer interface {
 	Wait(context.Context) error
@@ -52,23 +55,38 @@ func (d *door) enter(who dialler) (leave func(), ok bool) {
 }
 
 // pass returns once a dial may go on, or its client has gone. Call done once it is admitted or refused.
-// The members of a running lesson have a line of their own.
-func (d *door) pass(ctx context.Context, roomID string, isRunning bool) (done func(), passed bool) {
-	if isRunning {
-		return func() {}, d.running.Wait(ctx) == nil
+// The members of a running lesson have a line of their own. That it runs elsewhere takes a read to tell, so only a dial that has waited asks.
+func (d *door) pass(ctx context.Context, roomID string, runsHere bool, runsElsewhere func() bool) (done func(), passed bool) {
+	if !runsHere {
+		p, isRunning := d.joinParty(roomID), false
+		for ask, waits := time.After(locateAfter), true; waits; {
+			select {
+			case <-ask:
+				isRunning = runsElsewhere()
+				waits = !isRunning
+			case <-p.passed:
+				waits = false
+			case <-ctx.Done():
+				waits = false
+			}
+		}
+		if !d.leaveParty(roomID, p) {
+			return func() { d.newLessons.Charge(-shard.SessionPrice) }, ctx.Err() == nil
+		} else if !isRunning {
+			return func() {}, false
+		}
 	}
-	p := d.joinParty(roomID)
-	select {
-	case <-p.passed:
-	case <-ctx.Done():
-	}
+	return func() {}, d.running.Wait(ctx) == nil
+}
+
+// leaveParty fails once the party has passed.
+func (d *door) leaveParty(roomID string, p *party) (left bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.parties[roomID] == p {
+	if left = d.parties[roomID] == p; left {
 		p.dials--
-		return func() {}, false
 	}
-	return func() { d.newLessons.Charge(-shard.SessionPrice) }, ctx.Err() == nil
+	return left
 }
 
 func (d *door) joinParty(roomID string) *party {

@@ -38,7 +38,7 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		var passed []string
 		dial := func(ctx context.Context, roomID string, isHere bool) {
 			go func() {
-				done, ok := d.pass(ctx, roomID, isHere)
+				done, ok := d.pass(ctx, roomID, isHere, func() bool { return roomID == "chess" })
 				defer done()
 				mu.Lock()
 				defer mu.Unlock()
@@ -56,13 +56,16 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		dial(t.Context(), "maths", false)
 		dial(t.Context(), "maths", false)
 		dial(t.Context(), "music", true)
+		dial(t.Context(), "chess", false) // which runs elsewhere
+		time.Sleep(locateAfter)
+		synctest.Wait()
 		crowd.open <- struct{}{}
 		synctest.Wait()
 		paid := shard.DialPrice + shard.SessionPrice // by the one who waited
 		for len(crowd.charged) > 0 {
 			paid += <-crowd.charged
 		}
-		if !slices.Equal(passed, []string{"music", "maths", "maths"}) || paid != 2*shard.DialPrice {
+		if !slices.Equal(passed, []string{"music", "chess", "maths", "maths"}) || paid != 2*shard.DialPrice {
 			t.Errorf("passed %q, and paid %v", passed, paid)
 		}
 		close(crowd.open)

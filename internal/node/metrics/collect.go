@@ -78,7 +78,7 @@ func (c Sources) readLocked() (all []prometheus.Metric) {
 	out := sink(func(m prometheus.Metric) { all = append(all, m) })
 	out.load(c.Load())
 	out.standing(c.Standing())
-	out.gauge("dials_waiting", "Dials that wait in line for the store.", float64(c.Waiting()))
+	out.gauge("dials_waiting", "Dials that wait in line for the store, or for space.", float64(c.Waiting()))
 	unrecorded, untold, unstored := c.Unrecorded()
 	out.gauge("lessons_unrecorded", "Lessons that should be recorded, and have no recorder.", float64(unrecorded))
 	out.gauge("people_unrecorded", "Members of recorded rooms whose clients have not confirmed that they were told.", float64(untold))

@@ -64,7 +64,7 @@ func (r *Room) Promote(owner string, epoch uint64) {
 	passedOver := min(epoch-r.Epoch-1, uint64(len(standbys)))
 	successors := slices.DeleteFunc(standbys[passedOver:], func(name string) bool { return name == owner })
 	r.retire(epoch)
-	r.Owner, r.Attended = owner, r.Used // the old owner's release may not have set it
+	r.Owner = owner
 	r.SetStandbys(successors)
 }
 

@@ -37,8 +37,6 @@ type Report struct {
 	Queued bool `json:"queued,omitempty"`
 	// Strain is how often its own delay has halved the pace at which it takes new lessons.
 	Strain float64 `json:"strain,omitempty"`
-	// Choked says that this leaves too little to wait for.
-	Choked bool `json:"choked,omitempty"`
 	// Dropped says that it has lost heartbeats within the last minute, as it would behind a full network.
 	Dropped bool `json:"dropped,omitempty"`
 	// Wary says that it wants no lesson from a peer just now.
@@ -68,8 +66,6 @@ type Report struct {
 	Largest  int `json:"largest,omitempty"`
 	Limit    int `json:"limit"`
 	Capacity int `json:"capacity,omitempty"`
-	// UsualLimit, unless zero, is the Limit that it had until its machine stalled a moment ago.
-	UsualLimit int `json:"usual_limit,omitempty"`
 	// Seats counts those rooms' people, and SeatLimit is to it what Limit is to Reserved. Zero is no limit.
 	Seats     int `json:"seats,omitempty"`
 	SeatLimit int `json:"seat_limit,omitempty"`

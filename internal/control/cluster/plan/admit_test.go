@@ -28,7 +28,8 @@ func full() *fixture {
 
 func TestARefusalHoldsForTheRoomsOtherMembers(t *testing.T) {
 	f := full()
-	r, first := f.admit(room.Room{ID: "r"})
+	r := room.Room{ID: "r"}
+	first := f.AdmitOrRefuse(f.now, noon, &r, []string{"client0"}, SpaceWithin)
 	f.Remove("first", 9)
 	f.run(10 * time.Second)
 	second := f.Admit(f.now, noon.Add(10*time.Second), &r, []string{"client0"}, true)
@@ -54,12 +55,12 @@ func TestALessonThatHasBegunIsNotRefusedOnceItsListsAreEmpty(t *testing.T) {
 	}{
 		"all have left":              {leave, nil},
 		"the room has been released": {func(r *room.Room) { leave(r); r.Release() }, nil},
-		"they left a relay that kept no such fact": {func(r *room.Room) {
+		"it has moved with nobody in it yet": {func(r *room.Room) {
 			r.Owner, r.Standby, r.Clients, r.Used = "old", "n0", nil, noon
 			r.Promote("n0", 2)
-		}, nil},
-		"that was yesterday's lesson": {func(r *room.Room) { dropDeparted(r, room.Presence{}, noon.Add(-24*time.Hour)) }, ErrFull},
-		"only the API has used it":    {func(r *room.Room) { r.Clients, r.Used = nil, noon }, ErrFull},
+		}, ErrNotNow},
+		"that was yesterday's lesson": {func(r *room.Room) { dropDeparted(r, room.Presence{}, noon.Add(-24*time.Hour)) }, ErrNotNow},
+		"only the API has used it":    {func(r *room.Room) { r.Clients, r.Used = nil, noon }, ErrNotNow},
 	} {
 		r := running("r", 2, "n0")
 		c.history(&r)
@@ -79,7 +80,7 @@ func TestALessonThatItsOwnerHasSeenIsNotRefusedThoughItsRecordHasForgotten(t *te
 	}
 	r.Epoch++
 	f.write(r)
-	if _, err := f.admit(f.room("r")); !errors.Is(err, ErrFull) {
+	if _, err := f.admit(f.room("r")); !errors.Is(err, ErrNotNow) {
 		t.Errorf("under a later epoch: got %v", err)
 	}
 }
@@ -99,19 +100,8 @@ func TestSpaceThatIsOnlyPromisedIsWaitedFor(t *testing.T) {
 	f.Remove("first", 9)
 	_, _ = f.admit(room.Room{ID: "slow"})
 	f.run(time.Second) // its write has not landed
-	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrSpaceSoon) {
+	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrNotNow) {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestALessonWaitsForTheMeasureOfACrowdToSettle(t *testing.T) {
-	for filling, want := range map[bool]error{false: ErrFull, true: ErrSpaceSoon} {
-		f := full()
-		f.health.Filling = filling
-		f.run(time.Second)
-		if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, want) {
-			t.Errorf("filling is %v: got %v", filling, err)
-		}
 	}
 }
 

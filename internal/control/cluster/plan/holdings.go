@@ -42,6 +42,8 @@ type holdings struct {
 	bySize         map[int]int
 	// partners counts, for each peer, the rooms that we both serve, and owners those of them that are its own.
 	partners, owners map[string]int
+	// backed is the cost, for each peer, of its running rooms whose first standby this relay is.
+	backed map[string]int
 }
 
 type held struct {
@@ -73,7 +75,7 @@ type held struct {
 func newHoldings(relay string) *holdings {
 	return &holdings{
 		relay: relay, held: map[string]*held{}, gone: map[string]int64{}, bySize: map[int]int{},
-		partners: map[string]int{}, owners: map[string]int{},
+		partners: map[string]int{}, owners: map[string]int{}, backed: map[string]int{},
 	}
 }
 
@@ -223,6 +225,14 @@ func (hs *holdings) age(now time.Duration) {
 	}
 }
 
+// owed is the cost of the lessons that this relay may be about to take over. No new one gets their space.
+func (p *Planner) owed() (streams int) {
+	for name := range p.silentSince {
+		streams += p.rooms.backed[name]
+	}
+	return streams
+}
+
 func (hs *holdings) largest() (most int) {
 	for size := range hs.bySize {
 		most = max(most, size)
@@ -236,7 +246,9 @@ func (hs *holdings) tally(h *held, sign int) {
 		return
 	case h.Owner != hs.relay:
 		hs.standbys += sign
-		add(hs.owners, h.Owner, sign)
+		if add(hs.owners, h.Owner, sign); h.Standby == hs.relay && len(h.Clients) > 0 {
+			add(hs.backed, h.Owner, sign*cost(h.Room))
+		}
 	case h.running:
 		hs.reserved += sign * cost(h.Room)
 		hs.seats += sign * seatsOf(h.Room)

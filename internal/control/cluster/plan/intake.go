@@ -22,8 +22,6 @@ const (
 	calmPlaces = 0.3
 	// From spentStrain on, a relay takes too few for a crowd to wait for it.
 	spentStrain, mostStrain = 4, 6
-	// That is believed at once of a network that has filled a queue, and otherwise after spentBelievedAfter.
-	spentBelievedAfter = 8 * time.Second
 )
 
 func paceOf(cores, strain float64) float64 { return fullPace * cores * math.Exp2(-strain) }
@@ -34,7 +32,7 @@ type intake struct {
 	halted bool
 	// ceiling is in streams. It rises at the pace, and leads the load by a second of that at most.
 	ceiling, pace float64
-	at, freshAt   time.Duration // the last update, and the last at which it was not spent
+	at            time.Duration // of the last update
 }
 
 // note is due every detect.PingEvery. A relay that has stood still for longer has learnt nothing meanwhile.
@@ -42,9 +40,6 @@ func (in *intake) note(now time.Duration, strainPerSecond, cores float64, load i
 	elapsed := min(now-in.at, 2*detect.PingEvery).Seconds()
 	wasFree := in.strain == 0
 	in.at, in.strain = now, min(max(in.strain+strainPerSecond*elapsed, 0), mostStrain)
-	if in.strain < spentStrain {
-		in.freshAt = now
-	}
 	if wasFree {
 		in.ceiling = float64(load)
 	}
@@ -92,31 +87,7 @@ func (p *Planner) takesNow() bool {
 // invites reports whether peers may send lessons here. They get only what this relay's own dials leave of its pace.
 func (p *Planner) invites() bool { return p.intake.leads(p.rooms.reserved, 0.5) }
 
-func (p *Planner) spent(now time.Duration) bool {
-	return p.intake.strain >= spentStrain && (p.network.choked(now) || now-p.intake.freshAt >= spentBelievedAfter)
-}
-
 // Brimful reports whether this relay's network has no room for more than it carries now.
 func (p *Planner) Brimful(now time.Duration) bool {
 	return p.intake.strain >= spentStrain && p.network.choked(now)
-}
-
-// outlook is what a lesson that no relay takes now can hope for.
-type outlook struct {
-	// paced relays will soon take it, and spent ones will not.
-	paced, spent int
-}
-
-// outlookOf leaves out the hosts of the store, which take nothing beside such relays.
-func (p *Planner) outlookOf(candidates []candidate, cost int) (o outlook) {
-	for _, c := range candidates {
-		switch {
-		case p.hostsStore(c.name):
-		case c.spent:
-			o.spent++
-		case c.strain > 0 && c.reserved+cost <= c.limit, c.closed && c.limit == 0:
-			o.paced++
-		}
-	}
-	return o
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -57,29 +56,11 @@ func TestALessonThatHasBegunIsNotPaced(t *testing.T) {
 	}
 }
 
-func TestALessonIsRefusedOnlyOnceMostRelaysAreSpent(t *testing.T) {
-	for _, c := range []struct {
-		spent          int
-		patient, later error
-	}{{1, ErrSpaceSoon, ErrUndecided}, {3, ErrSpaceSoon, ErrUndecided}, {4, ErrSpaceSoon, ErrFull}, {8, ErrFull, ErrFull}} {
-		f := newFixture(9)
-		f.health.Capacity = 0
-		for i := range 8 {
-			f.report(fmt.Sprint("n", i+1), func(r *detect.Report) { r.Wary, r.Strain, r.Choked = true, 1, i < c.spent })
-		}
-		for patient, want := range map[bool]error{true: c.patient, false: c.later} {
-			if err := f.Admit(f.now, noon, &room.Room{ID: "r"}, []string{"ann"}, patient); !errors.Is(err, want) {
-				t.Errorf("with %d spent, and patient = %v: %v", c.spent, patient, err)
-			}
-		}
-	}
-}
-
 func TestAStrainedPeerGetsOnlyThisRelaysPartOfItsPace(t *testing.T) {
 	candidates := []candidate{{name: "here", closed: true, reached: true, limit: 5000, cores: 8}, {name: "strained", strain: 5, limit: 5000, cores: 8}}
 	p, sent := newPlacer(), 0
 	for i := range 100 {
-		if owner, _ := p.choose(time.Hour, fmt.Sprint(i), 2, candidates); owner != "" {
+		if owner := p.choose(time.Hour, fmt.Sprint(i), 2, candidates); owner != "" {
 			sent++
 		}
 	}

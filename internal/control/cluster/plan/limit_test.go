@@ -8,7 +8,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
-	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -44,17 +43,17 @@ func TestMembersWhoStayAwayAreBookedAgainstTheCapacityAndNotTheSlack(t *testing.
 		f.placer.reported(id)
 	}
 	seat(4, 1)
-	expect("while the others may be just behind their tutors", "a", ErrSpaceSoon)
+	expect("while the others may be just behind their tutors", "a", ErrNotNow)
 	f.run(gathersIn)
 	expect("while the tutors wait", "b", nil)
 	seat(6, 2)
 	f.run(gathersIn)
-	expect("when lessons that have begun would not fit if all came", "c", ErrFull)
+	expect("when lessons that have begun would not fit if all came", "c", ErrNotNow)
 	f.Remove("4", 100)
 	f.Remove("5", 100)
 	seat(4, 8)
 	f.run(gathersIn)
-	expect("once all have come", "d", ErrFull)
+	expect("once all have come", "d", ErrNotNow)
 }
 
 // pairBesideTutors offers a pair to a relay that carries six classes, where so many tutors have waited alone for ten minutes.
@@ -116,21 +115,20 @@ func TestALessonWaitsToSeeWhetherThoseBeforeItStayAlone(t *testing.T) {
 	f := newFixture(1)
 	f.health.Capacity = carried * class
 	f.seatTutors(carried, 0)
-	ask := func(patient bool) error {
-		return f.Admit(f.now, noon, &room.Room{ID: "next", Members: make([]room.Member, 8)}, []string{"tutor"}, patient)
+	ask := func() error {
+		return f.Admit(f.now, noon, &room.Room{ID: "next", Members: make([]room.Member, 8)}, []string{"tutor"}, false)
 	}
-	if err := ask(true); !errors.Is(err, ErrSpaceSoon) {
+	if err := ask(); !errors.Is(err, ErrNotNow) {
 		t.Errorf("just after the tutors: %v", err)
-	}
-	if err := ask(false); !errors.Is(err, store.ErrUnavailable) {
-		t.Errorf("when its patience ends before that is known: %v", err)
 	}
 	for i := range carried {
 		r := f.room(fmt.Sprint("class", i))
 		r.Clients = append(r.Clients, "student")
 		f.write(r)
 	}
-	if err := ask(false); !errors.Is(err, ErrFull) {
+	f.run(gathersIn)
+	f.upkeep()
+	if err := ask(); !errors.Is(err, ErrNotNow) {
 		t.Errorf("once their lessons have begun: %v", err)
 	}
 }
@@ -146,7 +144,7 @@ func TestNoLessonIsRefusedForGoodForRoomsWhoseTutorsAreOnTheirWay(t *testing.T) 
 		f.write(r)
 	}
 	r := room.Room{ID: "next", Members: make([]room.Member, 8)}
-	if err := f.Admit(f.now, noon, &r, []string{"tutor"}, false); !errors.Is(err, store.ErrUnavailable) {
+	if err := f.Admit(f.now, noon, &r, []string{"tutor"}, false); !errors.Is(err, ErrNotNow) {
 		t.Errorf("got %v", err)
 	}
 }

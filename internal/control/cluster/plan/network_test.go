@@ -25,8 +25,8 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 		want      error
 	}{
 		{true, 6 * time.Second, nil},
-		{true, 6 * time.Second, ErrUndecided},
-		{true, 12 * time.Second, ErrFull},
+		{true, 6 * time.Second, ErrNotNow},
+		{true, 12 * time.Second, ErrNotNow},
 		{false, 5 * time.Second, nil},
 	} {
 		f.health.Congested, f.health.People = step.congested, 50
@@ -67,18 +67,6 @@ func TestRelaysThatCarryOnlyOneSchoolRefuseNobodyElse(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-func TestOneChokedRelayEndsTheWaitForThoseThatAreOnlyWary(t *testing.T) {
-	for choked, want := range map[bool]error{false: ErrUndecided, true: ErrFull} {
-		f := newFixture(3)
-		f.health.Capacity = 0
-		f.report("n1", func(r *detect.Report) { r.Limit, r.Wary = 0, true })
-		f.report("n2", func(r *detect.Report) { r.Limit, r.Choked = 0, choked })
-		if _, err := f.begin(2); !errors.Is(err, want) {
-			t.Errorf("with choked = %v: %v", choked, err)
-		}
-	}
 }
 
 func TestAPeerWhosePongsAreAllLostLivesWhileItsPingsSayThatItStruggles(t *testing.T) {

@@ -62,18 +62,13 @@ func TestARelayWhoseNetworkWasFullRelievesOnlyOneThatIsWorseOffButTakesADeadPeer
 }
 
 func TestAStarvedRelayThatMissesItsPeersDoesNotCallTheClusterFull(t *testing.T) {
-	for peersLimit, want := range map[int]error{3000: ErrUndecided, 0: ErrFull} {
-		f := newFixture(3)
-		for _, peer := range []string{"n1", "n2"} {
-			f.report(peer, func(r *detect.Report) { r.Limit = peersLimit })
-		}
-		f.health.Starved = true
-		f.now += 500 * time.Millisecond
-		f.Tick(f.now, f.health)
-		r := room.Room{ID: "new", Members: make([]room.Member, 2)}
-		if err := f.Admit(f.now, noon, &r, []string{"client"}, false); !errors.Is(err, want) {
-			t.Errorf("with peers whose limit is %d: %v", peersLimit, err)
-		}
+	f := newFixture(3)
+	f.health.Starved = true
+	f.now += 500 * time.Millisecond
+	f.Tick(f.now, f.health)
+	r := room.Room{ID: "new", Members: make([]room.Member, 2)}
+	if err := f.AdmitOrRefuse(f.now, noon, &r, []string{"client"}, 0); !errors.Is(err, ErrNotNow) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestABurstOfRoomsIsSpreadBeforeAnyReportShowsIt(t *testing.T) {
 		{name: "busy", reserved: 50, limit: 100, cores: 1}, {name: "shunned", limit: 100, cores: 1, shunned: true},
 	}
 	for i := range 75 {
-		owner, _ := p.choose(time.Hour, fmt.Sprint(i), 2, candidates)
+		owner := p.choose(time.Hour, fmt.Sprint(i), 2, candidates)
 		rooms[owner]++
 	}
 	if want := map[string]int{"small": 25, "large": 50}; !maps.Equal(rooms, want) {
@@ -37,7 +37,7 @@ func TestABurstOfRoomsIsSpreadBeforeAnyReportShowsIt(t *testing.T) {
 func TestARelayKeepsAClientThatReachedItOnlyWhileItIsNearlyTheEmptiest(t *testing.T) {
 	for reserved, want := range map[int]string{1050: "reached", 1160: "other"} {
 		candidates := []candidate{{name: "other", reserved: 1000, limit: 4000, cores: 8}, {name: "reached", reserved: reserved, limit: 4000, cores: 8, reached: true}}
-		if owner, _ := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
+		if owner := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
 			t.Errorf("with %d streams: got %s, want %s", reserved, owner, want)
 		}
 	}
@@ -46,7 +46,7 @@ func TestARelayKeepsAClientThatReachedItOnlyWhileItIsNearlyTheEmptiest(t *testin
 func TestOneClassMoreSendsNoClientAway(t *testing.T) {
 	for reserved, want := range map[int]string{66: "reached", 80: "other"} {
 		candidates := []candidate{{name: "other", reserved: 10, limit: 4000, cores: 8}, {name: "reached", reserved: reserved, largest: 56, limit: 4000, cores: 8, reached: true}}
-		if owner, _ := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
+		if owner := newPlacer().choose(time.Hour, "room", 2, candidates); owner != want {
 			t.Errorf("with %d streams: got %s, want %s", reserved, owner, want)
 		}
 	}
@@ -60,16 +60,15 @@ func TestNoRoomIsPlacedBeyondTheLimit(t *testing.T) {
 		at        time.Duration
 		cost      int
 		owner     string
-		soon      bool
 	}{
-		{"too large", "class", 0, 6, "", false},
-		{"fits", "one", 0, 4, "a", true},
-		{"a retry does not count twice", "one", 0, 4, "a", true},
-		{"the space is promised", "two", 0, 2, "", true},
-		{"that room was never stored", "two", ReportLag, 2, "a", true},
+		{"too large", "class", 0, 6, ""},
+		{"fits", "one", 0, 4, "a"},
+		{"a retry does not count twice", "one", 0, 4, "a"},
+		{"the space is promised", "two", 0, 2, ""},
+		{"that room was never stored", "two", ReportLag, 2, "a"},
 	} {
-		if owner, soon := p.choose(time.Hour+test.at, test.room, test.cost, candidates); owner != test.owner || soon != test.soon {
-			t.Errorf("%s: got %q, %v", test.why, owner, soon)
+		if owner := p.choose(time.Hour+test.at, test.room, test.cost, candidates); owner != test.owner {
+			t.Errorf("%s: got %q", test.why, owner)
 		}
 	}
 }
@@ -132,7 +131,7 @@ func TestAnEmptyRelayGetsOnlyItsPartOfARush(t *testing.T) {
 	for every, want := range map[time.Duration][2]int{time.Second: {200, 200}, 40 * time.Millisecond: {15, 30}} {
 		p, got := newPlacer(), map[string]int{}
 		for i := range 200 {
-			owner, _ := p.choose(time.Duration(i)*every, fmt.Sprint(i), 2, candidates)
+			owner := p.choose(time.Duration(i)*every, fmt.Sprint(i), 2, candidates)
 			got[owner]++
 		}
 		if got["empty"] < want[0] || got["empty"] > want[1] || got["empty"]+got["here"] != 200 {

@@ -51,7 +51,7 @@ type candidate struct {
 	distance        int     // from the room's region
 	shunned         bool    // it is chosen only if no other has space
 	strain          float64 // as in its report
-	closed, spent   bool    // it takes no lesson just now; nor is it worth waiting for
+	closed          bool    // it takes no lesson just now
 	reached         bool    // it is the one that chooses, and the client has reached it
 }
 
@@ -93,9 +93,8 @@ func newPlacer() *placer {
 	return &placer{recent: map[string]placed{}, pending: map[string]int{}}
 }
 
-// choose returns the least loaded of the nearest candidates with space for a room. If there is
-// none, soon says that one may have space once the reports have caught up.
-func (p *placer) choose(now time.Duration, roomID string, cost int, candidates []candidate) (owner string, soon bool) {
+// choose returns the least loaded of the nearest candidates with space for a room, if there is one.
+func (p *placer) choose(now time.Duration, roomID string, cost int, candidates []candidate) (owner string) {
 	p.reported(roomID)
 	p.expire(now)
 	var best *candidate
@@ -111,7 +110,6 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		if c.closed || p.hasUsedPace(c, len(candidates)) {
 			continue
 		}
-		soon = soon || c.reserved+cost <= c.limit
 		load := float64(c.reserved + p.pending[c.name])
 		if int(load)+cost > c.limit {
 			continue
@@ -124,16 +122,29 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 		}
 	}
 	if best == nil {
-		return "", soon
+		return ""
 	}
 	lag := ReportLag
 	if best.reached {
 		lag = writeLag
 	}
-	p.recent[roomID] = placed{best.name, cost, now + lag}
-	p.pending[best.name] += cost
+	p.hold(roomID, placed{best.name, cost, now + lag})
 	p.lately = append(p.lately, placed{best.name, cost, now + rushOver})
-	return best.name, soon
+	return best.name
+}
+
+func (p *placer) hold(roomID string, choice placed) {
+	p.recent[roomID] = choice
+	p.pending[choice.relay] += choice.cost
+}
+
+// release forgets a room's choice, and returns it if it could still stand.
+func (p *placer) release(now time.Duration, roomID string, cost int) placed {
+	choice := p.recent[roomID]
+	if p.reported(roomID); now >= choice.until || choice.cost != cost {
+		return placed{}
+	}
+	return choice
 }
 
 // swamped tells which relays have had their part of the latest choices.
@@ -150,6 +161,12 @@ func (p *placer) swamped(now time.Duration, among []candidate) func(candidate) b
 	return func(c candidate) bool {
 		return sent[c.name] >= max(leastSent, fairTimes*float64(len(p.lately))*c.cores/cores)
 	}
+}
+
+// hasUsedShare reports whether a peer has been sent this relay's part of its free space, since its report.
+// Every node with a crowd would otherwise fill all of it, and the excess would go from relay to relay, for a write and a dial each time.
+func (p *placer) hasUsedShare(c candidate, senders int) bool {
+	return !c.reached && p.pending[c.name]*senders > c.limit-c.reserved
 }
 
 // hasUsedPace reports whether a strained peer has had this relay's part of its pace. It would pass more on, for a write each.

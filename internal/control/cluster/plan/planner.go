@@ -40,9 +40,7 @@ type Health struct {
 	Reserve int
 	// Margin is the part that a neighbour's death must leave, in case the cores slow down too.
 	Margin int
-	// Filling says that a crowd has just come, and that Capacity may soon be higher.
-	Filling bool
-	Cores   float64
+	Cores  float64
 	// Busy is the share of its time for which each shard works, and Shed the streams that it has paused for lack of CPU.
 	Busy            []float64
 	Shed            []int
@@ -84,7 +82,6 @@ type Planner struct {
 	overload       overload
 	network        network
 	intake         intake
-	limits         recentLimits
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -149,7 +146,6 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 		p.noteShortages(now)
 		p.noteNetwork(now)
 		p.noteIntake(now)
-		p.limits.add(now, p.cpuLimit(now))
 		pings = p.callsToDeparted()
 	}
 	if p.Peers.HearsNobody(now) {
@@ -192,7 +188,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
-		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Choked: p.spent(now),
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(),
 		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),
@@ -201,8 +197,8 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 	}
 	fill := float64(p.rooms.reserved-p.rooms.absent) / float64(max(p.survivable(), 1))
 	r.Fill = math.Round(1000*max(fill, float64(p.rooms.seats)/float64(cmp.Or(p.seats(), math.MaxInt)))) / 1000
-	if !p.network.full {
-		r.Limit, r.UsualLimit = p.cpuLimit(now), p.limitBeforeStall(now)
+	if !p.network.full && !p.shortage.present(now) {
+		r.Limit = max(p.limit(p.bounded(p.health.Capacity))-p.owed(), 0)
 	}
 	p.reportSeats(&r)
 	return r

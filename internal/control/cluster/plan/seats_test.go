@@ -32,7 +32,7 @@ func TestARelayTakesOnlyTheLessonsThatItHasConnectionsFor(t *testing.T) {
 				t.Fatalf("a lesson of %d went to %q: %v", members, owner, err)
 			}
 		}
-		if _, err := f.begin(members); !errors.Is(err, ErrFull) && !errors.Is(err, ErrUndecided) {
+		if _, err := f.begin(members); !errors.Is(err, ErrNotNow) {
 			t.Errorf("one more of %d got %v", members, err)
 		}
 		f.report("n2", func(r *detect.Report) { r.Reserved, r.SeatLimit = 2000, 1000 })

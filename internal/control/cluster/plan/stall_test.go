@@ -17,26 +17,16 @@ func TestAStallRefusesNoLessonForGoodUntilItLasts(t *testing.T) {
 		stalled, asked := newFixture(2), newFixture(2)
 		stalled.reports["n1"], asked.health.Capacity = detect.Report{Draining: true}, 0
 		stall(&stalled.health)
-		for _, want := range []error{ErrUndecided, ErrUndecided, ErrFull} {
+		for i, want := range []error{ErrNotNow, ErrNotNow, ErrFull} {
 			stalled.run(4 * time.Second)
 			asked.reports["n1"] = stalled.Report(stalled.now)
 			asked.run(time.Second)
 			for through, f := range map[string]*fixture{"itself": stalled, "a peer": asked} {
-				if err := f.Admit(f.now, noon, &room.Room{ID: "r"}, []string{"ann"}, false); !errors.Is(err, want) {
+				if err := f.AdmitOrRefuse(f.now, noon, &room.Room{ID: "r"}, []string{"ann"}, time.Duration(i+1)*4*time.Second); !errors.Is(err, want) {
 					t.Errorf("%s, through %s: got %v, want %v", name, through, err, want)
 				}
 			}
 		}
-	}
-}
-
-func TestAStallKeepsNoLessonWaitingThatDidNotFitBefore(t *testing.T) {
-	f := full()
-	f.run(stallLasts + time.Second)
-	f.health.Starved = true
-	f.run(time.Second)
-	if _, err := f.admit(room.Room{ID: "r"}); !errors.Is(err, ErrFull) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"time"
 
 	"github.com/brightbay/brightrelay/internal/store"
 )
@@ -54,19 +53,12 @@ func (p *Planner) amongFellows() bool { return len(p.ring.neighboursOf(p.self.Na
 
 // sparingStore leaves out each host of the store while a relay that is as near has space, or may have soon.
 // It takes nothing beside full networks: the store then needs its own for the crowd that waits, and for every takeover.
-func (p *Planner) sparingStore(now time.Duration, candidates []candidate, cost int, patient bool) []candidate {
-	waits := patient && p.mayGrow(now)
-	filled := slices.ContainsFunc(candidates, func(c candidate) bool { return c.spent || c.closed })
+func (p *Planner) sparingStore(candidates []candidate, cost int, patient bool) []candidate {
+	filled := slices.ContainsFunc(candidates, func(c candidate) bool { return c.closed || c.strain >= spentStrain })
 	return slices.DeleteFunc(slices.Clone(candidates), func(host candidate) bool {
-		if !p.hostsStore(host.name) {
-			return false
-		}
-		return filled || slices.ContainsFunc(candidates, func(c candidate) bool {
-			if !patient {
-				c.reserved += p.placer.pending[c.name]
-			}
-			return !p.hostsStore(c.name) && c.distance <= host.distance && (waits || c.reserved+cost <= c.limit)
-		})
+		return p.hostsStore(host.name) && (filled || slices.ContainsFunc(candidates, func(c candidate) bool {
+			return !p.hostsStore(c.name) && c.distance <= host.distance && (patient || c.reserved+p.placer.pending[c.name]+cost <= c.limit)
+		}))
 	})
 }
 

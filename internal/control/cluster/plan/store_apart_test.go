@@ -32,9 +32,9 @@ func newHost(relays int) *fixture {
 
 // placesOnHost reports whether a lesson whose first member dials n0 goes to a member of the store.
 func (f *fixture) placesOnHost() bool {
-	f.run(time.Second)
+	f.run(writeLag) // until the last choice is forgotten
 	r := room.Room{ID: "maths", Members: make([]room.Member, 2)}
-	return f.Admit(f.now, noon, &r, []string{"tab"}, true) == nil && slices.Contains(hosts, r.Owner)
+	return f.Admit(f.now, noon, &r, []string{"tab"}, false) == nil && slices.Contains(hosts, r.Owner)
 }
 
 func TestTheStoreIsApartFromWhenAClusterIsLargeUntilItHasLongBeenSmall(t *testing.T) {
@@ -55,7 +55,7 @@ func TestAHostTakesWhatFitsNowhereElseButNothingBesideFullNetworks(t *testing.T)
 	f := newHost(18)
 	fill := func(choked bool) {
 		for i := len(hosts); i < 18; i++ {
-			f.reports[fmt.Sprint("n", i)] = detect.Report{Reserved: 100, Limit: 100, Cores: 8, Choked: choked}
+			f.reports[fmt.Sprint("n", i)] = detect.Report{Reserved: 100, Limit: 100, Cores: 8, Wary: choked}
 		}
 	}
 	f.reports["n1"], f.reports["n2"] = detect.Report{Reserved: 100, Limit: 3000}, detect.Report{Reserved: 100, Limit: 3000}

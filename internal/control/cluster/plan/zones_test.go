@@ -343,7 +343,7 @@ func TestAChoiceWhoseWriteHasLostBooksNothing(t *testing.T) {
 	if attempt := lost.Clone(); f.Admit(f.now, noon, &attempt, []string{"ann"}, false) != nil {
 		t.Fatal("the first room is refused")
 	}
-	if err := f.Admit(f.now, noon, &next, []string{"bo"}, false); !errors.Is(err, store.ErrUnavailable) {
+	if err := f.Admit(f.now, noon, &next, []string{"bo"}, false); !errors.Is(err, ErrNotNow) {
 		t.Errorf("while that write is under way, the next room gets %v", err)
 	}
 	lost.Owner = "n9"
@@ -357,7 +357,7 @@ func TestOneNodesRefusalHoldsAtTheOthers(t *testing.T) {
 	full.health.Capacity = 1
 	full.run(time.Second)
 	for _, f := range []*fixture{full, empty} {
-		if err := f.Admit(f.now, noon, &r, []string{"ann"}, false); !errors.Is(err, ErrFull) {
+		if err := f.AdmitOrRefuse(f.now, noon, &r, []string{"ann"}, SpaceWithin); !errors.Is(err, ErrFull) {
 			t.Fatalf("got %v", err)
 		}
 	}

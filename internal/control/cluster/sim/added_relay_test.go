@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestNoLessonIsRefusedBesideAnEmptyRelay(t *testing.T) {
@@ -25,11 +23,9 @@ func TestNoLessonIsRefusedBesideAnEmptyRelay(t *testing.T) {
 		lessons = append(lessons, w.newLesson(2, time.Second))
 	}
 	w.run(10 * time.Second)
-	knownbug.Expect(t, "full-beside-an-empty-relay", func(t testing.TB) {
-		for _, l := range lessons {
-			if l.clients[0].refused {
-				t.Fatalf("%s is refused, and the new relay has %d streams of 600", l.id, w.load[added.name])
-			}
+	for _, l := range lessons {
+		if !l.clients[0].playing {
+			t.Fatalf("%s has not begun, and the new relay has %d streams of 600", l.id, w.load[added.name])
 		}
-	})
+	}
 }

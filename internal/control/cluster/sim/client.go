@@ -256,6 +256,8 @@ func (c *client) receive(s *socket, m protocol.Message) {
 		s.relay, event.Kind, event.Relay, event.Connection = m.Relay, failover.Welcomed, m.Relay, m.Connection
 	case protocol.TypeIsolated:
 		event.Kind = failover.Isolated
+	case protocol.TypeQueued:
+		event.Kind = failover.Queued
 	case protocol.TypeError:
 		event.Kind, event.Code, event.Final = failover.Refused, m.Error.Code, m.Error.Final
 	}

@@ -225,7 +225,9 @@ func TestManyBurstsOfLossThatMeetTheClientsTooRefuseNobody(t *testing.T) {
 	for seed := range uint64(3) {
 		refused += newWorld(1+seed, 5, 3, 600).refusedInBursts(0.1)
 	}
-	knownbug.Over(t, "burst-of-loss-refuses-lessons", "the count of lessons that have not begun", refused, 0, 16)
+	if refused > 0 {
+		t.Errorf("%d lessons have not begun", refused)
+	}
 }
 
 func (w *world) burstOfLoss(in time.Duration) {

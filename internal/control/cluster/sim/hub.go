@@ -77,9 +77,10 @@ func (h *host) step(event func(*lesson.Lesson)) {
 }
 
 func (p *process) warnIfIsolated() {
-	tell := func(l *lesson.Lesson) { l.StoreAnswered(p.planner.Storeless(p.now())) }
-	if p.planner.Isolated(p.now()) {
-		tell = (*lesson.Lesson).Isolated
+	tell := func(l *lesson.Lesson) {
+		if l.StoreAnswered(p.planner.Storeless(p.now())); p.planner.Isolated(p.now()) {
+			l.Isolated()
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.hosts)) {
 		p.with(id, tell)
@@ -166,7 +167,12 @@ func (h *host) admitParty() {
 	for _, j := range party {
 		clients = append(clients, j.Client)
 	}
-	h.p.admit(h.class.id, clients, func(r room.Room, err error) {
+	queued := func() {
+		for _, j := range h.joiners {
+			socketOf(j.Channel).toClient(protocol.Message{Type: protocol.TypeQueued})
+		}
+	}
+	h.p.admit(h.class.id, clients, queued, func(r room.Room, err error) {
 		admission := lesson.Admission{Record: r, Route: h.p.planner.Route(r)}
 		if errors.Is(err, plan.ErrFull) {
 			admission.Refusal = protocol.NewError(protocol.CodeFull, err.Error())

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// answeredWithin is the longest that a dial may wait for space, with its calls.
+const answeredWithin = 12 * time.Second
+
 // rushInto limits the relays' cards to so many people each, in turn, and sends pairs for 15 s. Heartbeats go round the queues.
 // It returns how many got in, and the longest queue.
 func (w *world) rushInto(people []int, pairs int) (admitted int, longest time.Duration) {
@@ -17,7 +20,7 @@ func (w *world) rushInto(people []int, pairs int) (admitted int, longest time.Du
 	for i := range pairs {
 		w.after(time.Duration(i)*15*time.Second/time.Duration(pairs), func() { w.newLesson(2, 300*ms) })
 	}
-	for end := w.now + 22*time.Second; w.now < end; w.run(100 * ms) {
+	for end := w.now + 15*time.Second + answeredWithin; w.now < end; w.run(100 * ms) {
 		longest = max(longest, w.longestQueue())
 	}
 	for _, l := range w.lessons[first:] {

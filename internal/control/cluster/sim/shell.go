@@ -162,28 +162,39 @@ func (p *process) upkeep(next func()) {
 	p.w.store.update(p, chores.Write, writeWithin, edit{change: tend}, func(results []result) { p.applyResults(results); next() })
 }
 
-// admit makes sure that a room has an owner, and lists the clients if that is this relay.
-func (p *process) admit(id string, clients []string, done func(room.Room, error)) {
+// admit makes sure that a room has an owner, and lists the clients if that is this relay. It calls queued while they wait for space.
+func (p *process) admit(id string, clients []string, queued func(), done func(room.Room, error)) {
 	if !p.joined {
 		done(room.Room{}, errUnavailable)
 		return
 	}
-	deadline, patient, full, orphan := p.w.now+admitWithin, true, false, room.Room{}
+	deadline, waited, full, orphan := p.w.now+admitWithin, time.Duration(0), false, room.Room{}
 	admit := func(r *room.Room) error {
 		plan.ReleaseOrphan(r, orphan)
-		err := p.planner.Admit(p.now(), p.wall(), r, clients, patient)
+		waited = max(waited, p.planner.WaitedElsewhere(p.now(), p.wall(), *r))
+		err := p.planner.AdmitOrRefuse(p.now(), p.wall(), r, clients, waited)
 		if full = errors.Is(err, plan.ErrFull); full {
 			return nil
 		}
 		return err
 	}
 	var join func()
+	var review func(room.Room)
+	review = func(r room.Room) {
+		if p.planner.Answers(p.now(), new(plan.Review), r, waited) {
+			deadline = p.w.now + admitWithin
+			join()
+			return
+		}
+		queued()
+		waited += detect.PingEvery
+		p.after(detect.PingEvery, func() { review(r) })
+	}
 	join = func() {
 		p.w.store.update(p, []string{id}, deadline-p.w.now, edit{change: admit}, func(results []result) {
 			switch r, err := results[0].room, results[0].err; {
-			case errors.Is(err, plan.ErrSpaceSoon):
-				patient = false
-				p.after(plan.ReportLag, join)
+			case errors.Is(err, plan.ErrNotNow):
+				review(p.apply(r))
 			case err != nil:
 				done(r, err)
 			case full:

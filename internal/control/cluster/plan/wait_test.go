@@ -1,0 +1,100 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/store/room"
+)
+
+// await reviews a lesson as the line does, and returns its answer and the whole wait.
+func (f *fixture) await(r *room.Room, waited time.Duration) (time.Duration, error) {
+	for ; !f.Answers(f.now, new(Review), *r, waited) && waited < time.Minute; waited += detect.PingEvery {
+		f.run(detect.PingEvery)
+	}
+	return waited, f.AdmitOrRefuse(f.now, noon, r, []string{"ann"}, waited)
+}
+
+func TestWhateverKeepsTheRelaysShutAWaitEndsInTenSeconds(t *testing.T) {
+	for name, shut := range map[string]func(*detect.Report){
+		"full":  func(r *detect.Report) { r.Reserved = r.Limit },
+		"paced": func(r *detect.Report) { r.Wary, r.Strain = true, 1 },
+		"spent": func(r *detect.Report) { r.Wary, r.Strain, r.Limit = true, mostStrain, 0 },
+	} {
+		f, r := newFixture(9), room.Room{ID: "r"}
+		f.health.Capacity = 0
+		for peer := range f.reports {
+			f.report(peer, shut)
+		}
+		if waited, err := f.await(&r, 0); waited != SpaceWithin || !errors.Is(err, ErrFull) || !WasRefused(r, noon, 0) {
+			t.Errorf("%s: %v after %v", name, err, waited)
+		}
+	}
+}
+
+func TestTimeWithoutAStoreIsNoWaitForSpace(t *testing.T) {
+	f := full()
+	f.storeless = true
+	f.run(20 * time.Second)
+	f.storeless = false
+	if waited, err := f.await(&room.Room{ID: "r"}, 20*time.Second); waited < 20*time.Second+SpaceWithin || !errors.Is(err, ErrFull) {
+		t.Errorf("%v after %v", err, waited)
+	}
+}
+
+func TestALessonThatIsPassedOnGetsNoNewBound(t *testing.T) {
+	sender, owner, r := newFixture(2), full(), room.Room{ID: "r"}
+	sender.health.Capacity = 0
+	sender.run(time.Second)
+	if _, err := sender.await(&r, 8*time.Second); err != nil || r.Owner != "n1" {
+		t.Fatalf("got %v, on %q", err, r.Owner)
+	}
+	r.Owner = "n0"
+	owner.write(r)
+	if waited := owner.WaitedElsewhere(owner.now, noon.Add(time.Second), r); waited != 9*time.Second {
+		t.Errorf("it has waited %v", waited)
+	}
+	if owner.run(awaitedFor); owner.WaitedElsewhere(owner.now, noon.Add(awaitedFor), r) != 0 {
+		t.Error("a dial that came long after that inherits the wait")
+	}
+}
+
+func TestSpaceThatComesFreeIsHeldForTheOldestLesson(t *testing.T) {
+	f, old, young := full(), room.Room{ID: "old"}, room.Room{ID: "young"}
+	f.Remove("first", 9)
+	pass := new(Review)
+	if !f.Answers(f.now, pass, old, 2*time.Second) || f.Answers(f.now, pass, young, time.Second) {
+		t.Error("the review has not chosen just the older")
+	}
+	_, second := f.admit(young)
+	if _, first := f.admit(old); first != nil || !errors.Is(second, ErrNotNow) {
+		t.Errorf("the older gets %v, and the younger %v", first, second)
+	}
+}
+
+func TestALessonFindsTheOneRelayWithSpaceAmongHundreds(t *testing.T) {
+	f, r := newFixture(400), room.Room{ID: "r"}
+	f.health.Capacity = 0
+	for i := 1; i < 400; i++ {
+		if i != 250 {
+			f.reports[fmt.Sprint("n", i)] = detect.Report{Reserved: 3000, Limit: 3000, Capacity: 4500, Cores: 8}
+		}
+	}
+	f.run(21 * time.Second)
+	if waited, err := f.await(&r, 0); err != nil || r.Owner != "n250" || waited > time.Second {
+		t.Errorf("got %v on %q, after %v", err, r.Owner, waited)
+	}
+}
+
+func TestNoNewLessonGetsTheSpaceOfOneThatIsAboutToBeTakenOver(t *testing.T) {
+	f := newFixture(3)
+	before := f.Report(f.now).Limit
+	f.write(running("class", 8, "n1", "n0"))
+	delete(f.reports, "n1")
+	if f.run(time.Second); f.Report(f.now).Limit != before-56 {
+		t.Errorf("the limit went from %d to %d", before, f.Report(f.now).Limit)
+	}
+}
