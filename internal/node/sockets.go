@@ -46,6 +46,7 @@ func (n *node) listenAll() (s *sockets, err error) {
 		}
 		n.atEnd(func() { _ = (*want.listener).Close() })
 	}
+	acknowledgeWithReplies(s.http)
 	s.http = thinListener{s.http}
 	peer := s.calls.Addr().(*net.TCPAddr)
 	if s.heartbeats, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(peer.AddrPort())); err != nil {

@@ -30,3 +30,12 @@ func retryEvenly(conn *net.TCPConn) {
 		}
 	})
 }
+
+// acknowledgeWithReplies spares a listener's connections the bare ACKs of a ClientHello and a first request, whose replies follow at once.
+func acknowledgeWithReplies(listener net.Listener) {
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+		}
+	}
+}

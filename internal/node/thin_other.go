@@ -5,3 +5,5 @@ package node
 import "net"
 
 func retryEvenly(*net.TCPConn) {}
+
+func acknowledgeWithReplies(net.Listener) {}

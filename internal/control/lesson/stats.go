@@ -93,8 +93,8 @@ func (l *Lesson) sample(s *Session) {
 	s.standing.note(s.level())
 }
 
-// sendQuality tells a client of its link's last sample, and of the others'.
-func (l *Lesson) sendQuality(s *Session) {
+// sendQuality tells a client of its link's last sample, and of the others'. A ping that is nearly due goes with it.
+func (l *Lesson) sendQuality(s *Session, pings bool) {
 	if s.sampled == (media.PeerStats{}) {
 		return
 	}
@@ -111,7 +111,10 @@ func (l *Lesson) sendQuality(s *Session) {
 	if s.features.Adaptive || s.features.Copies {
 		report.Recent, report.TURN, report.Others = s.recent, s.tunnelled(), l.otherLinks(s)
 	}
-	l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report})
+	pings = pings && l.mayCheck(s)
+	if l.send(s, protocol.Message{Type: protocol.TypeQuality, Quality: report, BeforePing: pings}); pings {
+		l.check(s)
+	}
 }
 
 // otherLinks leaves out those who only watch, since a publisher adapts to each link that it is told of.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/lesson/reach"
+	"github.com/brightbay/brightrelay/internal/control/protocol"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -68,5 +69,31 @@ func TestAReplyCountsHoweverLateTheNextQuestionComes(t *testing.T) {
 				t.Errorf("questions that are %v late: wrong at number %d", late, question)
 			}
 		}
+	}
+}
+
+func TestAQuietRoomsPingsGoWithItsQualityMessages(t *testing.T) {
+	const upkeeps = 10
+	p := newPair(t)
+	c := p.connect()
+	c.session.media.(*fakePeer).stats.MediaBytes = 1
+	pings, announced := 0, 0
+	for range upkeeps * upkeepEvery / reach.UnreachedEvery {
+		p.a.wait(reach.UnreachedEvery)
+		for _, ping := range emitted[Ping](p.a)[pings:] {
+			p.a.Pong(c, ping.ID, true)
+			pings++
+		}
+		if question, _ := p.a.Ask(false, Quiet{Room: time.Hour, Relay: time.Hour}); len(question.Unsignalled) > 0 {
+			t.Fatal("a channel that answers is taken for dead")
+		}
+	}
+	for _, m := range p.a.sent(c, protocol.TypeQuality) {
+		if m.BeforePing {
+			announced++
+		}
+	}
+	if pings != upkeeps || announced != pings {
+		t.Errorf("%d upkeeps made %d pings, of which %d went with a message", upkeeps, pings, announced)
 	}
 }

@@ -16,9 +16,24 @@ type Quiet struct {
 
 // check pings a session's channel. A channel has one such ping under way at most.
 func (l *Lesson) check(s *Session) {
-	if c := s.channel; c != nil && c.checkID == 0 && l.since(c.checkedAt) >= reach.PingQuietEvery-reach.UnreachedEvery/2 {
+	if c := s.channel; l.mayCheck(s) {
 		c.checkedAt, c.checkID = l.now, l.ping(c, 0)
 	}
+}
+
+func (l *Lesson) mayCheck(s *Session) bool {
+	c := s.channel
+	return c != nil && c.checkID == 0 && l.since(c.checkedAt) >= reach.PingQuietEvery-reach.UnreachedEvery/2
+}
+
+// lastHeard returns the session whose channel is the likeliest to answer, if any has one.
+func (l *Lesson) lastHeard() (latest *Session) {
+	for _, s := range l.sessions {
+		if s.channel != nil && (latest == nil || s.heardAt.After(latest.heardAt)) {
+			latest = s
+		}
+	}
+	return latest
 }
 
 // unsignalled returns the members who should have a channel here, if nobody in the room has one that answers.
@@ -27,12 +42,8 @@ func (l *Lesson) unsignalled(outside Quiet) (members []string) {
 	if !l.owned() { // a standby loses no room by this, so any client will do
 		quiet = outside.Relay
 	}
-	var latest *Session
 	for _, s := range l.sessions {
 		e := &s.evidence
-		if s.channel != nil && (latest == nil || s.heardAt.After(latest.heardAt)) {
-			latest = s
-		}
 		quiet = min(quiet, l.since(s.heardAt))
 		switch isDue := s.mirrored() && s.stage == connected && (l.owned() || l.record.Standby == l.config.Relay); {
 		case !isDue:
@@ -45,7 +56,7 @@ func (l *Lesson) unsignalled(outside Quiet) (members []string) {
 	}
 	quiet = min(quiet, waited)
 	for _, s := range l.sessions {
-		if quiet >= reach.PongLasts && s == latest || quiet >= reach.PongLasts+reach.PingQuietEvery {
+		if quiet >= reach.PongLasts && s == l.lastHeard() || quiet >= reach.PongLasts+reach.PingQuietEvery {
 			l.check(s)
 		}
 	}

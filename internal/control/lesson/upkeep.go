@@ -38,8 +38,9 @@ func (l *Lesson) upkeep() {
 		l.reviewStanding(s)
 		l.renewToken(s)
 	}
+	witness := l.lastHeard()
 	for _, s := range l.sessions {
-		l.sendQuality(s)
+		l.sendQuality(s, s == witness && s.mirrored())
 	}
 	l.reviewHearing()
 	l.reviewRecorder()

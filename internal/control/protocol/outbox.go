@@ -20,8 +20,9 @@ const CompressFrom = 1100
 // Outbox sends messages in order, and never makes its caller wait. It has a
 // goroutine only while it has messages, since most sessions are idle.
 type Outbox struct {
-	limit int
-	conn  *websocket.Conn
+	limit    int
+	conn     *websocket.Conn
+	gatherer *gatherer // nil on a client
 
 	mu       sync.Mutex
 	queue    []Message
@@ -46,9 +47,9 @@ func (o *Outbox) Send(m Message) {
 		return
 	}
 	o.queue = append(o.queue, m)
-	if !o.writing {
+	if !o.writing && !m.BeforePing {
 		o.writing = true
-		go o.write()
+		go o.write(context.Background(), false)
 	}
 }
 
@@ -70,9 +71,23 @@ func (o *Outbox) closeWhenWritten() {
 	}
 }
 
-func (o *Outbox) write() {
+// Ping returns nil once the peer has answered one. It goes with any message that has waited for it.
+func (o *Outbox) Ping(ctx context.Context) error {
+	o.mu.Lock()
+	waited := !o.writing && len(o.queue) > 0
+	o.writing = o.writing || waited
+	o.mu.Unlock()
+	if waited {
+		o.write(ctx, true)
+	}
+	return o.conn.Ping(ctx)
+}
+
+// write sends what is queued. If a ping follows, the last of it leaves only with that.
+func (o *Outbox) write(ctx context.Context, pingFollows bool) {
 	stack.Grow()
 	for {
+		o.gatherer.hold(false)
 		o.mu.Lock()
 		batch, closeDue := o.queue, o.closeDue
 		o.queue, o.writing = nil, len(batch) > 0
@@ -83,12 +98,19 @@ func (o *Outbox) write() {
 			}
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), writeWithin)
-		for _, m := range batch {
-			if err := wsjson.Write(ctx, o.conn, m); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, writeWithin)
+		for i := range batch {
+			o.gatherer.hold(pingFollows || i < len(batch)-1 || o.hasQueued())
+			if err := wsjson.Write(ctx, o.conn, &batch[i]); err != nil {
 				_ = o.conn.CloseNow()
 			}
 		}
 		cancel()
 	}
+}
+
+func (o *Outbox) hasQueued() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queue) > 0
 }

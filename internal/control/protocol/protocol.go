@@ -91,6 +91,9 @@ type Message struct {
 
 	Playback quality.Playback `json:"playback,omitzero"`
 	Time     time.Time        `json:"time,omitzero"` // of day
+
+	// BeforePing promises that its carrier is about to be pinged. It may wait for that, so that the two share a segment.
+	BeforePing bool `json:"-"`
 }
 
 // Route says which relays serve a room.

@@ -125,7 +125,7 @@ func TestOnlyTheFieldsOfAMessagesOwnTypeAreRead(t *testing.T) {
 
 func TestEveryFieldIsReadForSomeType(t *testing.T) {
 	var m Message
-	read := map[string]any{"type": nil}
+	read := map[string]any{"type": nil, "-": nil} // the second is never written
 	for _, m.Type = range []Type{
 		TypeRoute, TypeWelcome, TypeOffer, TypeRoster, TypePaused, TypeQuality, TypeNeeds, TypeToken, TypeError, TypeState, TypeView, TypeSwitched, TypeValue,
 		TypePlayback, TypeScreenLost, TypeCheck,

@@ -45,16 +45,16 @@ type webSocket struct {
 func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Carrier, error) {
 	// A client may flood the WebSocket's own pings or pongs, which Read never returns.
 	frames := rate.NewLimiter(messagesPerSecond, messagesPerSecond)
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
+	conn, outbox, err := protocol.Accept(w, r, &websocket.AcceptOptions{
 		Subprotocols: []string{protocol.Subprotocol}, CompressionMode: protocol.Compression, CompressionThreshold: protocol.CompressFrom,
 		InsecureSkipVerify: true, // any page may connect: the token is the authority, and no cookie is read
 		OnPingReceived:     func(ctx context.Context, _ []byte) bool { return frames.Wait(ctx) == nil },
 		OnPongReceived:     func(ctx context.Context, _ []byte) { _ = frames.Wait(ctx) },
-	})
+	}, maxUnsent)
 	if err != nil {
 		return nil, err
 	}
-	return webSocket{protocol.NewOutbox(conn, maxUnsent), conn}, nil
+	return webSocket{outbox, conn}, nil
 }
 
 func (s webSocket) Read() ([]byte, error) {
@@ -65,5 +65,4 @@ func (s webSocket) Read() ([]byte, error) {
 	return data, err
 }
 
-func (s webSocket) SetReadLimit(bytes int64)       { s.conn.SetReadLimit(bytes) }
-func (s webSocket) Ping(ctx context.Context) error { return s.conn.Ping(ctx) }
+func (s webSocket) SetReadLimit(bytes int64) { s.conn.SetReadLimit(bytes) }
