@@ -39,8 +39,11 @@ func newRunner(h *Hub, roomID string) *runner {
 func (r *runner) step(event func(*lesson.Lesson)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lesson.SetTime(time.Now())
-	event(r.lesson)
+	now := time.Now()
+	r.lesson.SetTime(now)
+	if event(r.lesson); r.lesson.Deadline().Equal(now) { // what it has made due at once needs no timer, and no goroutine
+		r.lesson.Tick()
+	}
 	switch deadline := r.lesson.Deadline(); {
 	case deadline.IsZero() || deadline.Equal(r.deadline):
 	case r.timer == nil:
