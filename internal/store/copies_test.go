@@ -21,7 +21,7 @@ func copiesSent(t *testing.T, answersOthers, losesMember bool) int32 {
 		s := &Store{opened: time.Now(), endpoints: []*endpoint{{name: "a", conn: &grpc.ClientConn{}}}}
 		s.latency.Store(int64(usual))
 		if answersOthers {
-			time.AfterFunc(usual, func() { s.noteAnswer(0, usual) })
+			time.AfterFunc(usual, func() { s.noteAnswer(t.Context(), 0, usual) })
 		}
 		if losesMember {
 			time.AfterFunc(usual, func() { s.endpoints[0].suspectedAt.Store(new(time.Now())) })
@@ -54,4 +54,32 @@ func TestASlowStoreThatMayHaveLostItsLeaderGetsAWriteAgain(t *testing.T) {
 	if copies := copiesSent(t, false, true); copies != 2 {
 		t.Errorf("it got %d copies", copies)
 	}
+}
+
+func TestAWriteToSlowDisksIsNotSentAgainBecauseReadsAreQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{opened: time.Now(), endpoints: []*endpoint{{name: "a", conn: &grpc.ClientConn{}}, {name: "b", conn: &grpc.ClientConn{}}}}
+		call := func(ctx context.Context, takes time.Duration) int32 {
+			var copies atomic.Int32
+			_, _ = hedged(ctx, s, func(ctx context.Context, _ pb.KVClient) (none struct{}, _ error) {
+				copies.Add(1)
+				wait.Sleep(ctx, takes)
+				return none, ctx.Err()
+			})
+			return copies.Load()
+		}
+		write := context.WithValue(t.Context(), writing{}, true)
+		for i := range 20 {
+			for range 30 {
+				call(t.Context(), 10*time.Millisecond)
+			}
+			if copies := call(write, 600*time.Millisecond); i >= 4 && copies != 1 {
+				t.Errorf("write %d was sent %d times", i, copies)
+			}
+		}
+		time.Sleep(CallTimeout)
+		if copies := call(write, 600*time.Millisecond); copies != 2 {
+			t.Errorf("long after the last, a slow write was sent %d times", copies)
+		}
+	})
 }

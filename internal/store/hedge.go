@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -41,11 +42,20 @@ const (
 
 // hedgeDelay follows how long answers take. Copies help when one member is slow.
 // When all are, copies would multiply their load and keep them so.
-func (s *Store) hedgeDelay() time.Duration {
-	return min(max(s.lateAnswer(), minHedgeDelay), resendAfter)
+func (s *Store) hedgeDelay(ctx context.Context) time.Duration {
+	return min(max(s.lateAnswer(ctx), minHedgeDelay), resendAfter)
 }
 
-func (s *Store) lateAnswer() time.Duration { return 3 * time.Duration(s.latency.Load()) }
+// writing, in a context, marks a call that waits for the disks. Beside slow ones it takes several times as long as a read.
+type writing struct{}
+
+func (s *Store) lateAnswer(ctx context.Context) time.Duration {
+	usual := s.latency.Load()
+	if ctx.Value(writing{}) != nil && time.Since(s.opened)-time.Duration(s.wroteAt.Load()) < CallTimeout {
+		usual = max(usual, s.writeLatency.Load())
+	}
+	return 3 * time.Duration(usual)
+}
 
 // Busy reports whether answers have been slow, so that work that can wait should.
 func (s *Store) Busy() bool { return time.Duration(s.latency.Load()) > minHedgeDelay/2 }
@@ -67,12 +77,15 @@ func (s *Store) mayLackLeader(since time.Time) bool {
 	})
 }
 
-func (s *Store) noteAnswer(endpoint int, took time.Duration) {
+func (s *Store) noteAnswer(ctx context.Context, endpoint int, took time.Duration) {
 	const weight = 8 // so that one call that sat through an election adds little
 	s.endOutage()
 	s.preferred.Store(int32(endpoint))
-	mean := s.latency.Load()
-	s.latency.Store(mean + (int64(took)-mean)/weight)
+	add := func(mean *atomic.Int64) { mean.Add((int64(took) - mean.Load()) / weight) }
+	if add(&s.latency); ctx.Value(writing{}) != nil {
+		add(&s.writeLatency)
+		s.wroteAt.Store(int64(time.Since(s.opened)))
+	}
 }
 
 // schedule decides when one call is sent to which endpoint.
@@ -141,7 +154,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 	plan := s.newSchedule(began)
 	send := func() {
 		sent := time.Now()
-		i := plan.take(sent, s.hedgeDelay())
+		i := plan.take(sent, s.hedgeDelay(ctx))
 		go func() {
 			value, err := call(ctx, s.kvOf(s.endpoints[i]))
 			select {
@@ -159,7 +172,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				s.noteAnswer(a.endpoint, a.took)
+				s.noteAnswer(ctx, a.endpoint, a.took)
 				return a.value, nil
 			}
 			if err := final(a.err); err != nil {
@@ -184,7 +197,7 @@ func hedged[T any](ctx context.Context, s *Store, call func(context.Context, pb.
 		case <-wait.After(time.Until(plan.when())):
 			// Answers may have slowed since the last copy left. In a rush, one more of every change would double the queue.
 			// Other calls wait likewise, unless the copy may have gone to a leader that has died.
-			if usual := plan.sentAt.Add(s.lateAnswer()); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || !s.mayLackLeader(plan.sentAt)) {
+			if usual := plan.sentAt.Add(s.lateAnswer(ctx)); usual.After(time.Now()) && (ctx.Value(refusable{}) != nil || !s.mayLackLeader(plan.sentAt)) {
 				plan.due = usual
 				continue
 			}

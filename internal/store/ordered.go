@@ -59,6 +59,9 @@ func (s *Store) sendLabelled(ctx context.Context, request *pb.TxnRequest, floorN
 	if ctx.Value(refusable{}) != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, member.RefusableHeader, "1")
 	}
+	if slices.ContainsFunc(request.Success, isWrite) {
+		ctx = context.WithValue(ctx, writing{}, true)
+	}
 	return hedged(ctx, s, func(ctx context.Context, kv pb.KVClient) (*pb.TxnResponse, error) {
 		response, err := kv.Txn(ctx, labelled)
 		if err == nil && (s.sourceOf(known.label.answering(labelled, response), response.Header) != known || response.Header.Revision < floor) {

@@ -82,6 +82,8 @@ type Store struct {
 	endpoints         []*endpoint
 	preferred         atomic.Int32 // the endpoint that answered last
 	latency           atomic.Int64 // the mean time to an answer, as a Duration
+	writeLatency      atomic.Int64 // the same for writes alone
+	wroteAt           atomic.Int64 // when the last of those was answered, as a Duration since opened
 	latest            atomic.Int64 // the highest revision in any answer
 	version           atomic.Int64 // the cluster's
 	lostUntil         atomic.Int64 // the latest room.Rollback's

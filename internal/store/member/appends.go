@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +18,8 @@ type singleAppends struct {
 	rafthttp.Transporter
 	// unanswered maps each follower to the logPlace of the last entries that it was sent.
 	unanswered sync.Map
+	// sentAt shows that the loop which syncs the log runs. It sends in each turn, and each heartbeat makes one.
+	sentAt atomic.Pointer[time.Time]
 }
 
 // logPlace is the index that entries follow, and the term of the leader who sends them.
@@ -24,6 +28,7 @@ type logPlace struct{ term, index uint64 }
 func placeOf(m *raftpb.Message) logPlace { return logPlace{m.GetTerm(), m.GetIndex()} }
 
 func (s *singleAppends) Send(messages []*raftpb.Message) {
+	s.sentAt.Store(new(time.Now()))
 	for i, m := range messages {
 		if m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 {
 			continue

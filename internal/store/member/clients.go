@@ -65,7 +65,8 @@ func (m *server) newClientServer(etcd *running) *grpc.Server {
 	}
 	return v3rpc.Server(etcd.EtcdServer, nil, refuseDamaged,
 		grpc.InTapHandle(m.refuseMisdirected),
-		grpc.ChainUnaryInterceptor(refuseUnsupported, refuseOverQuota, refuseLost, newIntake().intercept, arrearsOf(etcd).intercept, m.dateLabel),
+		grpc.ChainUnaryInterceptor(refuseUnsupported, refuseOverQuota, refuseLost, newIntake().intercept, arrearsOf(etcd).intercept, m.dateLabel,
+			m.newReadIndex(etcd).intercept),
 		grpc.ChainStreamInterceptor(gatherSpares, func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			return handle(service, gaplessStream{stream, etcd, etcd.badScans.Load()})
 		}),

@@ -14,6 +14,7 @@ func (m *server) routes() http.Handler {
 	mux.HandleFunc("GET "+statusPath, m.serveStatus)
 	mux.HandleFunc("GET "+clockPath, m.serveClock)
 	mux.HandleFunc("GET "+readPath, m.serveRead)
+	mux.HandleFunc("GET "+standingPath, m.serveStanding)
 	mux.HandleFunc("POST "+imagePath, m.serveImage)
 	mux.HandleFunc("POST "+refusalPath, m.serveRefusal)
 	mux.HandleFunc("POST "+resetPath+"{peer}", m.serveReset)

@@ -23,7 +23,7 @@ type promptRaft struct {
 }
 
 // filterMessages must come before etcd starts, and before its handlers are made.
-func filterMessages(etcd *etcdserver.EtcdServer, security *tls.Config) {
+func filterMessages(etcd *etcdserver.EtcdServer, security *tls.Config) *singleAppends {
 	sender := private[rafthttp.Transporter](etcd, "r", "transport")
 	transport := (*sender).(*rafthttp.Transport)
 	appends := &singleAppends{Transporter: transport}
@@ -31,6 +31,7 @@ func filterMessages(etcd *etcdserver.EtcdServer, security *tls.Config) {
 	watchStreams(etcd, transport, security)
 	transport.Raft = promptRaft{etcd, appends}
 	*sender = appends
+	return appends
 }
 
 func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {

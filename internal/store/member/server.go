@@ -26,11 +26,12 @@ type server struct {
 	keys    *pki.Keys
 	log     *slog.Logger
 	clock   func() time.Time
-	peers   *http.Client
 	port    *http.Server
 	door    *door
 	streams streams
 	callers chan string // the addresses of members that have called a store of one
+	// keptPeers keeps its connections, and peers does not.
+	peers, keptPeers *http.Client
 
 	// disk is held for reading while the files are read, and for writing while
 	// they are replaced and etcd starts on them.
@@ -51,6 +52,7 @@ type server struct {
 type running struct {
 	*etcdserver.EtcdServer
 	*guard
+	appends  *singleAppends
 	raft     http.Handler
 	recheck  chan struct{}             // asks for a check of the disk now
 	caughtUp atomic.Pointer[time.Time] // when the last read that succeeded began
@@ -66,7 +68,8 @@ func newServer(o orders, listener net.Listener, log *slog.Logger) (*server, erro
 	m := &server{
 		config: o, keys: keys, clock: time.Now, log: log, door: newDoor(listener.Addr()), streams: streams{readers: map[net.Conn]string{}},
 		callers: make(chan string, 1), donorPatience: time.Minute,
-		peers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
+		peers:     &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableKeepAlives: true}},
+		keptPeers: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS(), DisableCompression: true}},
 	}
 	m.waiting.Store(new("starting"))
 	m.port = &http.Server{
@@ -137,9 +140,9 @@ func (m *server) startEtcd() error {
 	if err := guard.stand(etcd); err != nil {
 		return err
 	}
-	filterMessages(etcd, m.keys.ClientTLS())
+	appends := filterMessages(etcd, m.keys.ClientTLS())
 	etcd.Start()
-	m.etcd.Store(&running{EtcdServer: etcd, guard: guard, recheck: make(chan struct{}, 1), raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
+	m.etcd.Store(&running{EtcdServer: etcd, guard: guard, appends: appends, recheck: make(chan struct{}, 1), raft: etcdhttp.NewPeerHandler(config.Logger, etcd)})
 	return nil
 }
 

@@ -41,7 +41,7 @@ func (w *wire) SendMsg(message any) error {
 func TestASpareWatchGathersEventsInOrderAndHoldsNoNotice(t *testing.T) {
 	const progress = ""
 	steps := []struct {
-		at  time.Duration
+		ms  int
 		key string
 	}{{0, "a"}, {10, "b"}, {20, "c"}, {110, "d"}, {120, layout.Notice}, {130, "e"}, {140, progress}, {500, "f"}, {510, "after the last message"}}
 	for header, want := range map[string]string{
@@ -52,7 +52,7 @@ func TestASpareWatchGathersEventsInOrderAndHoldsNoNotice(t *testing.T) {
 			w := &wire{ctx: metadata.NewIncomingContext(t.Context(), metadata.Pairs(header, "1")), began: time.Now()}
 			must(0, gatherSpares(nil, w, nil, func(_ any, stream grpc.ServerStream) error {
 				for revision, step := range steps {
-					time.Sleep(time.Until(w.began.Add(step.at * time.Millisecond)))
+					time.Sleep(time.Until(w.began.Add(time.Duration(step.ms) * time.Millisecond)))
 					response := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(revision)}}
 					if step.key != progress {
 						response.Events = []*mvccpb.Event{{Kv: &mvccpb.KeyValue{Key: []byte(layout.Assigned + "n/" + step.key), ModRevision: int64(revision)}}}
