@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,10 @@ import (
 
 // applyAtOnce rooms are applied together, since each may wait for its shard's next turn.
 const applyAtOnce = 128
+
+// tendAtOnce rooms of one relay's upkeep are in the store together. No member refuses those, and when all lessons
+// end at the same time every other call waits behind them.
+const tendAtOnce = 50
 
 // roomLocks keep a room's records from overtaking each other on the way to the hub.
 // There are enough that rooms which are applied together seldom share one.
@@ -118,6 +123,15 @@ func (c *Cluster) ownedRecord(id string) room.Room {
 		}
 		return room.Room{ID: id}
 	})
+}
+
+// writeInTurn is write for chores. Once the store fails, it leaves the rest to the next round.
+func (c *Cluster) writeInTurn(ctx context.Context, ids []string, change func(*room.Room)) {
+	for some := range slices.Chunk(ids, tendAtOnce) {
+		if c.write(ctx, some, change) == len(some) {
+			return
+		}
+	}
 }
 
 // write changes rooms, applies what the store then holds, and returns how many failed.

@@ -19,7 +19,7 @@ func (c *Cluster) upkeep(ctx context.Context) {
 	if ask(c, (*plan.Planner).Storeless) > writeWithin {
 		return
 	}
-	c.write(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
+	c.writeInTurn(ctx, append(chores.Write, c.toObserve(presence, chores.Write)...), func(r *room.Room) {
 		now := c.config.Clock.Now()
 		present := c.presence(r.ID)
 		tended := ask(c, func(p *plan.Planner, _ time.Duration) bool { return p.Tend(now, r, chores, present) })
