@@ -159,6 +159,9 @@ func (s *server) storeCall(ctx context.Context, r *http.Request, edit store.Chan
 			if refusal = verdict(recalled, refusal, isRemoval, *record, edited); errors.Is(refusal, errForgotten) {
 				return refusal
 			} else if refusal == nil {
+				if s.ExpectChange != nil {
+					s.ExpectChange(*record)
+				}
 				edited.CountDenials(*record, now)
 				edited.NoteRulings(*record, r.PathValue("member"), byMember(r), now)
 				*record, c.mayBeStored = edited, true

@@ -53,6 +53,8 @@ type Config struct {
 	// ServesSince, unless nil, returns when this node began to answer recorders, or zero.
 	ServesSince func() time.Time
 	Links       Links
+	// ExpectChange, unless nil, is told of the record that a call is about to replace. It must not wait.
+	ExpectChange func(room.Room)
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger

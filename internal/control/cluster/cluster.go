@@ -97,6 +97,8 @@ type Cluster struct {
 	portsSilent, keysDisputed atomic.Bool
 	// questions maps each open question to the channel for its answer.
 	questions sync.Map
+	// askers maps each room to the last asker whose question came too soon.
+	askers sync.Map
 	// lastPings maps each peer to the stamp of its last ping.
 	lastPings sync.Map
 	// emptyInOutage holds when each room was last read as empty: see peek.

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -52,14 +53,46 @@ func (c *Cluster) hasApplied(ctx context.Context, relay string, r room.Room) boo
 	return false
 }
 
+// ExpectChange asks a room's owner about the next record while that is being stored, so that the answer is under way when the store's comes.
+func (c *Cluster) ExpectChange(r room.Room) {
+	c.mu.Lock()
+	addr, known := c.addrs[r.Owner]
+	c.mu.Unlock()
+	if known && r.Owner != c.name && len(r.Clients) > 0 {
+		c.send(heartbeat{To: r.Owner, Run: c.origin.UnixNano(), Ask: &version{r.ID, r.Revision + 1}}, addr)
+	}
+}
+
+type asker struct {
+	heartbeat
+	addr netip.AddrPort
+}
+
 // onAsk says nothing until the answer is yes.
 func (c *Cluster) onAsk(h heartbeat, from netip.AddrPort) {
+	waiting := &asker{h, from}
+	c.askers.Store(h.Ask.Room, waiting) // first, or the record could come in between
+	if !c.answer(waiting, *h.Ask) {
+		time.AfterFunc(store.CallTimeout, func() { c.askers.CompareAndDelete(h.Ask.Room, waiting) })
+	}
+}
+
+// answerAsker follows each record that is applied.
+func (c *Cluster) answerAsker(r room.Room) {
+	if waiting, ok := c.askers.Load(r.ID); ok && r.Revision >= waiting.(*asker).Ask.Revision {
+		c.answer(waiting.(*asker), version{r.ID, r.Revision})
+	}
+}
+
+func (c *Cluster) answer(to *asker, v version) (applied bool) {
 	c.mu.Lock()
-	applied := c.planner.Confirms(h.Ask.Room, h.Ask.Revision)
+	applied = c.planner.Confirms(v.Room, v.Revision)
 	c.mu.Unlock()
 	if applied {
-		c.send(heartbeat{To: h.From, Run: h.Run, Applied: h.Ask}, from)
+		c.askers.CompareAndDelete(v.Room, to)
+		c.send(heartbeat{To: to.From, Run: to.Run, Applied: &v}, to.addr)
 	}
+	return applied
 }
 
 func (c *Cluster) onApplied(h heartbeat) {

@@ -111,6 +111,7 @@ func (c *Cluster) apply(r room.Room) (room.Room, protocol.Route) {
 			move, _ = p.Arrival(r.ID)
 		}
 	})
+	c.answerAsker(r)
 	c.reportMove(r, c.name, move)
 	return r, route
 }
