@@ -16,12 +16,12 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// maxWatching requests are served at once. Each holds one piece.
+// maxWatching requests are served at once. Each holds one piece, and may borrow spare ones.
 const maxWatching = 128
 
 // Links serves the videos of the cluster's links. It must come after Open, and before Run.
 func (s *Service) Links() http.Handler {
-	watching, mux := make(chan struct{}, maxWatching), http.NewServeMux()
+	watching, spare, mux := make(chan struct{}, maxWatching), make(chan struct{}, sparePieces), http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "private, no-store")
@@ -29,7 +29,7 @@ func (s *Service) Links() http.Handler {
 		select {
 		case watching <- struct{}{}:
 			defer func() { <-watching }()
-			s.serveLink(w, r)
+			s.serveLink(w, r, spare)
 		default:
 			refuseLink(w, http.StatusServiceUnavailable, "", "Too many people are watching. Try again in a moment.")
 		}
@@ -44,7 +44,7 @@ func refuseLink(w http.ResponseWriter, status int, state apiclient.LinkState, te
 	http.Error(w, text, status)
 }
 
-func (s *Service) serveLink(w http.ResponseWriter, r *http.Request) {
+func (s *Service) serveLink(w http.ResponseWriter, r *http.Request, spare chan struct{}) {
 	token := strings.TrimSuffix(r.URL.Path[strings.LastIndexByte(r.URL.Path, '/')+1:], ".mp4") // a proxy may keep its prefix
 	if strings.Contains(r.Header.Get("Range"), ",") {                                          // each range could cost a read of the archive, and a server may ignore them
 		r.Header.Del("Range")
@@ -52,6 +52,8 @@ func (s *Service) serveLink(w http.ResponseWriter, r *http.Request) {
 	file, err := s.openLink(r.Context(), token, r.Method == http.MethodGet && r.Header.Get("Range") != "")
 	switch {
 	case err == nil:
+		file.spare = spare
+		defer file.close()
 		w.Header().Set(apiclient.LinkStateHeader, string(apiclient.LinkReady))
 		w.Header().Set("Content-Type", "video/mp4")
 		w.Header().Set("Etag", `"`+file.Edition+`"`)

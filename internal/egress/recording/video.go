@@ -20,7 +20,7 @@ import (
 
 // A link's MP4 lies in the archive, so that every recorder serves the same bytes. It can always be made again.
 
-// pieceBytes is what one request holds in memory.
+// pieceBytes is what a request reads at a time.
 const pieceBytes = 2 << 20
 
 func videosFolder(id string) string { return archive.RoomFolder(id) + "videos/" }
@@ -208,29 +208,3 @@ func (v video) open(ctx context.Context, a archive.Archive) (*pieces, error) {
 }
 
 var errBroken = fmt.Errorf("a piece of the video is missing: %w", fs.ErrNotExist)
-
-// pieces is a stored video, for one goroutine.
-type pieces struct {
-	index
-	read   func(number int64) ([]byte, error)
-	number int64
-	data   []byte // of that piece
-}
-
-func (p *pieces) ReadAt(into []byte, offset int64) (n int, err error) {
-	for n < len(into) {
-		at := offset + int64(n)
-		if at/pieceBytes != p.number {
-			if p.data, err = p.read(at / pieceBytes); err != nil {
-				p.number = -1
-				return n, err
-			}
-			p.number = at / pieceBytes
-		}
-		if at%pieceBytes >= int64(len(p.data)) {
-			return n, fs.ErrInvalid
-		}
-		n += copy(into[n:], p.data[at%pieceBytes:])
-	}
-	return n, nil
-}
