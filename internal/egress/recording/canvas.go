@@ -5,8 +5,7 @@ import (
 	"context"
 	"fmt"
 	"image"
-	"io"
-	"slices"
+	"os"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/track"
@@ -17,9 +16,6 @@ const (
 	// holdMS is how long a picture stays while the next ones are lost.
 	holdMS = 5000
 )
-
-// pictureBytes is the canvas in yuv420p.
-var pictureBytes = canvasSize.X * canvasSize.Y * 3 / 2
 
 // canvas lays the videos out. Each stretch of one format has an ffmpeg of its own to decode it: in one filter graph,
 // a change of size would restart every filter, and a change of codec is not possible at all.
@@ -61,23 +57,20 @@ func newCanvas(e *Exporter, r Cut) *canvas {
 }
 
 // paint writes each picture of the recording. Screens that are shown at once form a grid within their area.
-func (c *canvas) paint(ctx context.Context, w io.Writer) error {
+func (c *canvas) paint(ctx context.Context, w *os.File) error {
 	defer func() {
 		for _, t := range c.tiles {
 			_, _ = t.decoder.stop(), t.coming.stop() // what they have yet to read is past the end
 		}
 	}()
-	const black, grey = 16, 128
-	luma := pictureBytes * 2 / 3
-	blank := append(slices.Repeat([]byte{black}, luma), slices.Repeat([]byte{grey}, luma/2)...)
-	picture := make([]byte, pictureBytes)
+	picture := newSheet()
 	reel, err := newReel(w, c.cut.LengthMS()*framesPerSecond/1000+1)
 	if err != nil {
 		return cmp.Or(ctx.Err(), errFFmpegEnded)
 	}
 	for n := range reel.length {
-		copy(picture, blank)
 		at := c.cut.toRecording(timeOf(n))
+		var cells []cell
 		var screens []*tile
 		for _, t := range c.tiles {
 			switch err := c.advance(ctx, t, pictureAt(at)); {
@@ -87,12 +80,13 @@ func (c *canvas) paint(ctx context.Context, w io.Writer) error {
 			case t.Source == track.Screen:
 				screens = append(screens, t)
 			case t.seat(at):
-				c.draw(picture, t, 0, 1)
+				cells = append(cells, t.cell(0, 1))
 			}
 		}
-		for cell, t := range screens {
-			c.draw(picture, t, cell, columnsFor(len(screens)))
+		for i, t := range screens {
+			cells = append(cells, t.cell(i, columnsFor(len(screens))))
 		}
+		picture.draw(cells)
 		if picture, err = reel.add(n, picture); err != nil {
 			return cmp.Or(ctx.Err(), errFFmpegEnded)
 		}
@@ -153,34 +147,4 @@ func (c *canvas) advance(ctx context.Context, t *tile, n int64) error {
 		t.picture = nil
 	}
 	return nil
-}
-
-// draw puts a tile's picture in one cell of a square grid over its area.
-func (c *canvas) draw(picture []byte, t *tile, cell, columns int) {
-	from, size := t.picture, t.area.Size().Div(2*columns).Mul(2)
-	area := image.Rectangle{Max: size}.Add(t.area.Min).Add(image.Pt(cell%columns*size.X, cell/columns*size.Y))
-	for _, scale := range []int{1, 2, 2} {
-		plane, source, area := canvasSize.Div(scale), t.area.Size().Div(scale), image.Rectangle{area.Min.Div(scale), area.Max.Div(scale)}
-		for y := range area.Dy() {
-			shrink(picture[(area.Min.Y+y)*plane.X+area.Min.X:][:area.Dx()], from[y*columns*source.X:], source.X, columns)
-		}
-		picture, from = picture[plane.X*plane.Y:], from[source.X*source.Y:]
-	}
-}
-
-// shrink fills a row with the means of squares of so many pixels a side.
-func shrink(row, from []byte, stride, by int) {
-	if by == 1 {
-		copy(row, from)
-		return
-	}
-	for x := range row {
-		sum := 0
-		for y := range by {
-			for _, value := range from[y*stride+x*by:][:by] {
-				sum += int(value)
-			}
-		}
-		row[x] = byte(sum / (by * by))
-	}
 }

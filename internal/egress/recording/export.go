@@ -108,7 +108,7 @@ func (e *Exporter) encode(ctx context.Context, r Cut, dir string, output []strin
 	if err := encoder.Start(); err != nil {
 		return err
 	}
-	err = canvas.paint(ctx, pictures)
+	err = canvas.paint(ctx, pictures.(*os.File))
 	_ = pictures.Close()
 	if err != nil && !errors.Is(err, errFFmpegEnded) {
 		cancel()

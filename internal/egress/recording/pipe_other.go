@@ -5,3 +5,5 @@ package recording
 import "os"
 
 func widen(*os.File) {}
+
+func lend(*os.File, []byte) int { return 0 }
