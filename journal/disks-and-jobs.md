@@ -17,7 +17,31 @@ The last two rows are a container that restarts under a new host name, or an ima
 
 The plan was to go by the store's `spooled` alone. That is stale if the store was down while the spool filled, and it let each new machine unlist an original that was running. The first build also let a certain copy forget its original by the last row's rule. That gained nothing but the same risk, and was dropped.
 
-A restore cannot know the disks that came after its backup. Markers in the archive would find most of them, but not in a cluster with no archive. So `unknown-holders` stands for them until the operator forgets it.
+A restore cannot know the disks that came after its backup. Markers in the archive find most of them, but not in a cluster with no archive. So `unknown-holders` stands for them until the operator forgets it.
+
+### Generations
+
+[A clone of a volume](bugs/clone-passes-for-its-disk.md) passes every row above. Only what its original did afterwards tells them apart. So a disk raises a count when it lists itself, when a spool begins or ceases to fill, and each 20 s while it has files or lessons. It notes the count on itself first, and then in the store.
+
+| Option | Verdict |
+| --- | --- |
+| Go by the record's revision, which needs no new field | By reasoning: a restore or another holder's leave changes it too, so plain restarts would pass for clones. |
+| Count only when a spool fills | This was the earlier objection: the store may be down just then. A count that runs with the lesson has passed the clone by that time. |
+| A new ID for each process, which forgets the last | By reasoning: a crash loop outruns the list of former IDs, and a backup's list could then never end. |
+| Add one each time | Two running twins would count in step. The count is therefore the time, and at least one more. |
+| **The ID stays, and a disk that is behind takes another** | Chosen. |
+
+The count goes in a call's query, since a node of 0.7 refuses an unknown field. Such a node drops it from the record, which hides a clone until the next raise, and accuses no disk.
+
+### Markers of spools
+
+If [every node's disk goes back with the store](bugs/unnoticed-snapshot-forgets-a-spool.md), only the archive is left to remember a later spool.
+
+| Option | Verdict |
+| --- | --- |
+| `unknown-holders` whenever a node starts alone on a new disk | By reasoning: it misses disks that went back, and stops all erasures after each restart of nodes that have no disk. |
+| One count of all listings, in the store and in the archive | By reasoning: a recorder that starts after the return overtakes it. |
+| **A marker for each spool, and a note in the store of each that was forgotten** | Chosen. The operator's `holders forget` reaches no archive, so the note tells a spent marker from a lost spool. The next erasure removes that marker. |
 
 ## Jobs
 

@@ -216,7 +216,8 @@ func TestACopyOfAStoreKeepsItsOwnPastAndAnyLaterBackupShowsThatItIsOne(t *testin
 	expectAnswer(t, n.removeAnn(t), api.CodePending, restoresWait)
 }
 
-func TestAnErasureWaitsForASpoolThatASnapshotLacks(t *testing.T) {
+// It has not reached the archive, so the bytes of every place are those of a plain restart.
+func TestAnErasureWaitsForASpoolThatLeftNoTrace(t *testing.T) {
 	t.Parallel()
 	s, dir, snapshot := newSite(t), t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
 	s.start("first", "--data-dir", dir).stop()

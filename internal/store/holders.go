@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -47,6 +48,7 @@ func (s *Store) Holder(ctx context.Context, id string) (room.Holder, error) {
 
 // Work registers a holder if need be, and returns what it has yet to apply. The cursor that is given counts only for a new one.
 // It also raises the counter to that, since a disk may remember more than a store that has gone back.
+// A disk that the record has passed changes nothing, and sees that by the generation.
 func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 	keys := []string{layout.Holders + h.ID, layout.LastJob}
 	for {
@@ -56,13 +58,16 @@ func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 		}
 		stored := decodeOrZero[room.Holder](found[0], s.noteUnreadable)
 		switch {
+		case stored.HasPassed(h.Generation):
+			return room.Work{Generation: stored.Generation}, nil
 		case h.Cursor > decodeOrZero[room.JobCounter](found[1], s.noteUnreadable).Last:
 			_, err = s.RaiseCounter(ctx, room.JobCounter{Last: h.Cursor})
-		case stored.Kind != h.Kind || h.Host != "" && (stored.Host != h.Host || stored.Place != h.Place || stored.Spooled != h.Spooled): // an archive may have many paths
+		case stored.Kind != h.Kind || stored.Generation < h.Generation ||
+			h.Host != "" && (stored.Host != h.Host || stored.Place != h.Place || stored.Spooled != h.Spooled): // an archive may have many paths
 			err = s.register(ctx, h, room.MaxJobNumber)
 		default:
 			work, err := s.workAt(ctx, stored.Cursor, found[1], revision)
-			if work.Revision, work.Failure = found[0].ModRevision, stored.Failure; err == nil {
+			if work.Revision, work.Failure, work.Generation = found[0].ModRevision, stored.Failure, stored.Generation; err == nil {
 				work.Owed, err = stored.Progress().Owed(room.JobPage{Jobs: work.Jobs, More: work.More}, jobsAtOnce, s.jobsAt(ctx, revision))
 			}
 			return work, err
@@ -77,8 +82,10 @@ func (s *Store) Work(ctx context.Context, h room.Holder) (room.Work, error) {
 func (s *Store) register(ctx context.Context, h room.Holder, limit room.JobNumber) error {
 	_, err := s.swap(ctx, []string{layout.Holders + h.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		next := h.Plain()
-		if current[0] != nil {
-			next = h.With(s.holderIn(current[0]).Progress()).SetBack(limit)
+		if next.Generation = h.Generation; current[0] != nil {
+			stored := s.holderIn(current[0])
+			next = h.With(stored.Progress()).SetBack(limit)
+			next.Generation = max(h.Generation, stored.Generation)
 		}
 		return []*pb.RequestOp{jsonOp(layout.Holders+h.ID, next)}, nil
 	})
@@ -121,19 +128,58 @@ func (s *Store) rewind(ctx context.Context, to room.Progress, which func(room.Ho
 
 // ForgetHolder declares one empty. What it had yet to erase may have gone to an archive or to its heir, if it has one, so those come to owe it.
 func (s *Store) ForgetHolder(ctx context.Context, id, heir string) error {
+	return s.ForgetDisk(ctx, id, heir, 0)
+}
+
+// ForgetDisk is ForgetHolder on the word of a disk with some generation. It returns room.ErrClone if the record has passed that.
+func (s *Store) ForgetDisk(ctx context.Context, id, heir string, generation room.Millis) error {
 	key := layout.Holders + id
 	_, err := s.swap(ctx, []string{key}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 		if current[0] == nil {
 			return nil, ErrNoHolder
 		}
 		gone := s.holderIn(current[0])
+		if gone.HasPassed(generation) {
+			return nil, room.ErrClone
+		}
 		owed, err := s.JobsAfter(ctx, gone.Cursor)
 		if err == nil && len(owed.Jobs) > 0 {
 			err = s.rewind(ctx, gone.Progress(), func(h room.Holder) bool { return h.Inherits(gone, heir) })
 		}
-		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, err
+		writes := []*pb.RequestOp{deleteOp(key), fenceOp(key)}
+		if gone.Kind == room.RecorderSpool { // a node of release 0.7 may have dropped its generation
+			writes = append(writes, jsonOp(layout.Forgotten+id, forgotten{max(gone.Generation, room.MillisOf(time.Now()))}))
+		}
+		return writes, err
 	})
 	return err
+}
+
+type forgotten struct {
+	Generation room.Millis `json:"generation"`
+}
+
+// RecallSpools lists each spool that the store has neither listed nor forgotten since its marker was written, and returns the markers of the forgotten.
+// Only a store that has gone back, or that is new to the archive, lacks one.
+func (s *Store) RecallSpools(ctx context.Context, markers []room.SpoolMarker) (spent []room.SpoolMarker, err error) {
+	holders, err := s.Holders(ctx)
+	for _, m := range markers {
+		if err != nil || slices.ContainsFunc(holders, func(h room.Holder) bool { return h.ID == m.ID }) {
+			continue
+		}
+		var isSpent bool
+		_, err = s.swap(ctx, []string{layout.Holders + m.ID, layout.Forgotten + m.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+			isSpent = current[0] == nil && decodeOrZero[forgotten](current[1], s.noteUnreadable).Generation >= m.Generation
+			if current[0] != nil || isSpent {
+				return nil, nil
+			}
+			return []*pb.RequestOp{jsonOp(layout.Holders+m.ID, m.Holder())}, nil
+		})
+		if err == nil && isSpent {
+			spent = append(spent, m)
+		}
+	}
+	return spent, err
 }
 
 // RestoreHolders stores a backup's. One that has registered since goes back to the cursor that it had then.

@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/compat"
@@ -190,4 +192,48 @@ func TestAnArchiveInheritsOnlyWhatAForgottenSpoolOwes(t *testing.T) {
 	must(t, errors.Join(s.Confirm(t.Context(), "recorder", p), s.ForgetHolder(t.Context(), "recorder", "")))
 	s.expectWaiting(stuck, "recordings")
 	s.expectWaiting(later)
+}
+
+func TestADiskThatTheStoreHasPassedChangesNothing(t *testing.T) {
+	t.Parallel()
+	s, ctx := newErasing(t), t.Context()
+	disk := room.Holder{ID: "spool", Kind: room.RecorderSpool, Host: "one", Place: "/a", Spooled: true, Generation: 7}
+	clone, older := room.Holder{ID: disk.ID, Kind: disk.Kind, Host: "two", Place: "/a", Generation: 6}, disk
+	older.Place, older.Generation = "/b", 0
+	for _, h := range []room.Holder{clone, disk, older, disk, clone} {
+		_, err := s.Work(ctx, h)
+		must(t, err)
+	}
+	work, err := s.Work(ctx, clone)
+	stored, unread := s.Holder(ctx, disk.ID)
+	if must(t, errors.Join(err, unread)); work.Generation != 7 || work.Revision != 0 || !reflect.DeepEqual(stored, disk) {
+		t.Errorf("the clone gets %+v, and the store has %+v", work, stored)
+	}
+	if err := s.ForgetDisk(ctx, disk.ID, "", 6); !errors.Is(err, room.ErrClone) {
+		t.Error("the clone's leave got", err)
+	}
+	must(t, s.ForgetDisk(ctx, disk.ID, "", 7))
+}
+
+func TestOnlyASpoolThatTheStoreHasNoRecordOfIsRecalled(t *testing.T) {
+	t.Parallel()
+	s, ctx := newErasing(t), t.Context()
+	for _, id := range []string{"listed", "forgotten", "back"} {
+		_, err := s.Work(ctx, room.Holder{ID: id, Kind: room.RecorderSpool, Host: "one", Place: "/a", Generation: 7})
+		must(t, err)
+	}
+	must(t, errors.Join(s.ForgetHolder(ctx, "forgotten", ""), s.ForgetHolder(ctx, "back", "")))
+	later := room.MillisOf(time.Now().Add(time.Hour))
+	markers := []room.SpoolMarker{{ID: "forgotten", Generation: 7}, {ID: "listed", Generation: 7}, {ID: "back", Generation: later}, {ID: "lost", Generation: 7}}
+	spent, err := s.RecallSpools(ctx, markers)
+	holders, unread := s.Holders(ctx)
+	must(t, errors.Join(err, unread))
+	holders = slices.DeleteFunc(holders, func(h room.Holder) bool { return h.ID == string(h.Kind) })
+	if !slices.Equal(spent, markers[:1]) || len(holders) != 3 || holders[0].ID != "back" || holders[1].Host != "one" || holders[2].ID != "lost" {
+		t.Errorf("%v are spent, and the holders are %v", spent, holders)
+	}
+	must(t, s.ForgetHolder(ctx, "back", ""))
+	if spent, err = s.RecallSpools(ctx, markers[2:3]); err != nil || len(spent) != 1 {
+		t.Errorf("once forgotten, it gives %v, %v", spent, err)
+	}
 }

@@ -1,6 +1,6 @@
-# A clone of a volume cannot be told from the volume
+# A clone of a volume could not be told from the volume
 
-**State.** Open.
+**State.** Fixed, but for a clone that has all that its original ever said to the store.
 
 **Found by.** The author of the holders, by reading. A model tester then showed it on the real programs.
 
@@ -9,6 +9,10 @@ The cautious side of the same doubt: with no archive, an idle relay died and cam
 
 **Cause.** Such a clone has the same bytes, inodes and births as its original.
 
-**Why it is open.** A count on the disk that the store also keeps would show a clone that is behind. But a disk that has gone back to a snapshot looks the same, and a spool fills while the store is down, so the count may be stale just when it matters. That was only thought through, and not built.
+**Fix.** A disk that is in use [keeps counting, and the store follows](../disks-and-jobs.md#generations). One that is behind the store takes a new ID, and can neither confirm for the old one nor forget it. An empty relay's disk that is not behind ends its old ID under any name.
 
-**Test.** `TestACloneOfASpoolsVolumeIsAnotherHolder` and `TestAnEmptyDiskKeepsItsIDUnderAnotherName` are expected to fail.
+**What is open.** A clone passes if its original stopped, or lost the store for good, within 20 s of the cloning, and no spool began or ceased to fill meanwhile. Both disks then have the same count and the same bytes, but for those seconds. Nothing can tell which is the original, and treating each as a copy would leave a holder behind at every crash.
+
+**Test.** `TestACloneOfASpoolsVolumeIsAnotherHolder`, `TestACloneOfARelaysVolumeConfirmsNothingForIt`, `TestAnEmptyDiskEndsItsFormerIDUnderAnotherName` and `TestADiskThatTheStoreHasPassedChangesNothing`. `TestACloneOfAStoppedSpoolIsAnotherHolder` is expected to fail.
+
+**Cost.** One small file and one write to the store each 20 s, for each recorder with lessons and each relay whose disk has reports or a draft. A disk that is put back to a snapshot counts as a clone, so the operator must forget its old ID.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -92,13 +93,36 @@ func (c *Client) ForgetHolder(ctx context.Context, id, heir string) error {
 }
 
 // ForgetOriginal is ForgetHolder by a spool that may be only a copy. That is refused with CodeRelayAlive if the original may have other files.
-func (c *Client) ForgetOriginal(ctx context.Context, id, heir string, kind room.Copy) error {
-	return c.do(ctx, http.MethodDelete, holderPath(id)+"?"+url.Values{"heir": {heir}, "copy": {string(kind)}}.Encode(), nil, nil)
+func (c *Client) ForgetOriginal(ctx context.Context, id, heir string, kind room.Copy, generation room.Millis) error {
+	query := url.Values{"heir": {heir}, "generation": {fmt.Sprint(int64(generation))}}
+	if kind != room.OwnFolder {
+		query.Set("copy", string(kind))
+	}
+	return c.do(ctx, http.MethodDelete, holderPath(id)+"?"+query.Encode(), nil, nil)
 }
 
 // Work registers a holder, and returns what it has yet to apply.
 func (c *Client) Work(ctx context.Context, h room.Holder) (room.Work, error) {
-	return request[room.Work](ctx, c, http.MethodPut, holderPath(h.ID), h)
+	// A node of release 0.7 would refuse the generation in the body.
+	return request[room.Work](ctx, c, http.MethodPut, fmt.Sprint(holderPath(h.ID), "?generation=", int64(h.Generation)), h.Plain())
+}
+
+// SpoolMarkers are some of an archive's.
+type SpoolMarkers struct {
+	Markers []room.SpoolMarker `json:"markers"`
+}
+
+// RecallSpools has the cluster list the spools that it has no record of, and returns the markers of those that it has forgotten.
+func (c *Client) RecallSpools(ctx context.Context, markers []room.SpoolMarker) (spent []room.SpoolMarker, _ error) {
+	const atOnce = 500
+	for some := range slices.Chunk(markers, atOnce) {
+		answer, err := request[SpoolMarkers](ctx, c, http.MethodPost, "/v1/spools", SpoolMarkers{some})
+		if err != nil && CodeOf(err) != CodeNotFound { // as from release 0.7
+			return nil, err
+		}
+		spent = append(spent, answer.Markers...)
+	}
+	return spent, nil
 }
 
 // Confirm answers Work.

@@ -48,6 +48,7 @@ func TestTheDescriptionCoversEveryRouteAndCode(t *testing.T) {
 	e, err := r.Erase(ctx, apiclient.ErasureRequest{Room: new("gone")})
 	must(t, errors.Join(err, errOf(r.Erasure(ctx, e.ID)), r.EraseReport(ctx, "gone"), errOf(r.Holders(ctx))))
 	must(t, errors.Join(errOf(r.Work(ctx, room.Holder{ID: "h", Kind: room.RecorderSpool, Place: "/a"})), r.Confirm(ctx, "h", room.Progress{}), r.ForgetHolder(ctx, "h", "")))
+	must(t, errOf(r.RecallSpools(ctx, []room.SpoolMarker{{ID: "h", Generation: 1}})))
 	teach(t, r.stores.Stores[0], "b", 1)
 	must(t, errors.Join(errOf(r.Lessons(ctx, "b", apiclient.LessonQuery{})), errOf(r.Lesson(ctx, lessonOn("b", 0))), r.EndLesson(ctx, "b")))
 

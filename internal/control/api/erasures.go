@@ -232,10 +232,24 @@ func plain(holders []room.Holder) []room.Holder {
 func (s *server) forgetHolder(r *http.Request) (any, error) {
 	ctx, cancel := whileWanted(r)
 	defer cancel()
-	if err := s.checkCopy(ctx, r.PathValue("holder"), room.Copy(r.URL.Query().Get("copy"))); err != nil {
+	generation, err := generationOf(r)
+	if err = cmp.Or(err, s.checkCopy(ctx, r.PathValue("holder"), room.Copy(r.URL.Query().Get("copy")))); err != nil {
 		return nil, err
 	}
-	return nil, s.Store.ForgetHolder(ctx, r.PathValue("holder"), r.URL.Query().Get("heir"))
+	if err = s.Store.ForgetDisk(ctx, r.PathValue("holder"), r.URL.Query().Get("heir"), generation); errors.Is(err, room.ErrClone) {
+		err = errOnlyACopy
+	}
+	return nil, err
+}
+
+var errOnlyACopy = &Error{Code: apiclient.CodeRelayAlive, Message: "that spool is in use, or has files that its copy may lack"}
+
+func generationOf(r *http.Request) (room.Millis, error) {
+	generation, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("generation"), "0"), 10, 64)
+	if err != nil || generation < 0 {
+		return 0, invalid("generation", "must be a whole number")
+	}
+	return room.Millis(generation), nil
 }
 
 // checkCopy keeps a machine's image from speaking for its original.
@@ -251,7 +265,7 @@ func (s *server) checkCopy(ctx context.Context, id string, kind room.Copy) error
 	}
 	h, err := s.Store.Holder(ctx, id)
 	if err == nil && (holdings.HearsSpool(id) || kind == room.EmptyFolder && (h.Spooled || holdings.HasFiles(id))) {
-		return &Error{Code: apiclient.CodeRelayAlive, Message: "that spool is in use, or has files that its copy may lack"}
+		return errOnlyACopy
 	}
 	return err
 }
@@ -260,6 +274,9 @@ func (s *server) holdersWork(r *http.Request) (any, error) {
 	h, err := readBody[room.Holder](r, maxBody)
 	if h.ID = r.PathValue("holder"); cmp.Or(err, h.Validate()) != nil {
 		return nil, cmp.Or(err, h.Validate())
+	}
+	if h.Generation, err = generationOf(r); err != nil {
+		return nil, err
 	}
 	work, err := s.Store.Work(r.Context(), h)
 	work.Jobs = append(room.Jobs{}, work.Jobs...)
@@ -272,6 +289,15 @@ func (s *server) confirmWork(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return nil, s.Store.Confirm(r.Context(), r.PathValue("holder"), p)
+}
+
+func (s *server) recallSpools(r *http.Request) (any, error) {
+	asked, err := readBody[apiclient.SpoolMarkers](r, maxBody)
+	if err := cmp.Or(err, validateEach("markers", asked.Markers)); err != nil {
+		return nil, err
+	}
+	spent, err := s.Store.RecallSpools(r.Context(), asked.Markers)
+	return apiclient.SpoolMarkers{Markers: append([]room.SpoolMarker{}, spent...)}, err
 }
 
 // restoreErasures stores those of another store's backup. Holders come first, so that no job passes for done without them.

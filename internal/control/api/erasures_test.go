@@ -153,7 +153,7 @@ func TestACopyOfASpoolForgetsNoOriginalThatRunsOrHasFiles(t *testing.T) {
 	for id, spooled := range map[string]bool{"runs": false, "full": true, "moved": true, "empty": false} {
 		must(t, errOf(r.Work(ctx, room.Holder{ID: id, Kind: room.RecorderSpool, Host: "first", Place: "/spool/0", Spooled: spooled})))
 	}
-	wantCode(t, "before any recorder is heard", r.ForgetOriginal(ctx, "empty", "heir", room.EmptyFolder), CodeUnavailable)
+	wantCode(t, "before any recorder is heard", r.ForgetOriginal(ctx, "empty", "heir", room.EmptyFolder, 1), CodeUnavailable)
 	for _, c := range []struct {
 		id   string
 		kind room.Copy
@@ -162,7 +162,7 @@ func TestACopyOfASpoolForgetsNoOriginalThatRunsOrHasFiles(t *testing.T) {
 		var err error = &Error{Code: CodeUnavailable}
 		for ; CodeOf(err) == CodeUnavailable; time.Sleep(100 * time.Millisecond) {
 			r.cluster.holdings.Report("runs.recorder", apiclient.Holdings{})
-			err = r.ForgetOriginal(ctx, c.id, "heir", c.kind)
+			err = r.ForgetOriginal(ctx, c.id, "heir", c.kind, 1)
 		}
 		if _, unlisted := r.stores.Stores[0].Holder(ctx, c.id); CodeOf(err) != c.want || (unlisted == nil) != (c.want != "") {
 			t.Errorf("%+v: got %v, and then %v", c, err, unlisted)

@@ -238,18 +238,20 @@ paths:
       parameters:
         - {name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}
         - {name: copy, in: query, schema: {type: string, enum: [moved, empty]}, description: "For `brightrelay record`, if the heir may have only a copy. The answer is `relay_alive` if the original may have other files."}
+        - {name: generation, in: query, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}
       responses:
         "204": {description: No erasure waits for it. The archive applies again those that did.}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: holdersWork
       summary: For `brightrelay record`, register a holder and read its pending erasures
+      parameters: [{name: generation, in: query, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
       responses:
         "200":
           description: The erasures after its cursor, in order.
-          content: {application/json: {schema: {type: object, required: [cursor, jobs, counter, revision], properties: {cursor: {type: integer}, jobs: {type: array, items: {type: object}}, more: {type: boolean}, counter: {type: object}, revision: {type: integer}, failure: {type: string}, owed: {type: object}}}}}
+          content: {application/json: {schema: {type: object, required: [cursor, jobs, counter, revision], properties: {cursor: {type: integer}, jobs: {type: array, items: {type: object}}, more: {type: boolean}, counter: {type: object}, revision: {type: integer}, failure: {type: string}, generation: {type: integer}, owed: {type: object}}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: confirmWork
@@ -258,6 +260,17 @@ paths:
         content: {application/json: {schema: {type: object, required: [revision, cursor], properties: {revision: {type: integer}, cursor: {type: integer}, seen: {type: integer}, turn: {type: integer}, failed: {type: array, items: {type: array, items: {type: integer}}}, failure: {type: string}}}}}
       responses:
         "204": {description: "It has moved, unless the holder has changed since that revision."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spools:
+    post:
+      operationId: recallSpools
+      summary: For `brightrelay record`, list the spools that have marked an archive, and that the store has no record of
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SpoolMarkers"}}}
+      responses:
+        "200":
+          description: The markers of those that have been forgotten.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SpoolMarkers"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/recordings:
     post:
@@ -915,6 +928,11 @@ components:
         cursor: {type: integer, description: It has applied every erasure up to this ID.}
         spooled: {type: boolean, description: A recorder's files do not reach the archive.}
         failure: {type: string, description: Why it could not apply one.}
+    SpoolMarkers:
+      type: object
+      required: [markers]
+      properties:
+        markers: {type: array, items: {type: object, required: [id, generation], properties: {id: {type: string}, generation: {type: integer}}}}
     BackupPage:
       type: object
       additionalProperties: false

@@ -102,6 +102,7 @@ func (s *server) routes() map[string]handler {
 		"DELETE /v1/holders/{holder}":                  plainChange(s.forgetHolder),
 		"PUT /v1/holders/{holder}":                     s.holdersWork,
 		"PATCH /v1/holders/{holder}":                   s.confirmWork,
+		"POST /v1/spools":                              s.recallSpools,
 		"POST /v1/recordings":                          s.claimLessons,
 		"PUT /v1/recorders/{recorder}":                 s.reportHoldings,
 		linkRoute:                                      s.makeLink,

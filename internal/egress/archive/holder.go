@@ -14,6 +14,7 @@ import (
 type Registry interface {
 	Work(ctx context.Context, h room.Holder) (room.Work, error)
 	Confirm(ctx context.Context, id string, p room.Progress) error
+	RecallSpools(ctx context.Context, markers []room.SpoolMarker) (spent []room.SpoolMarker, err error)
 }
 
 // Holding applies the cluster's jobs to one disk or archive. Any number of processes may do so for the same one.
@@ -21,6 +22,8 @@ type Holding struct {
 	Registry Registry
 	// Holder has the cursor at which to register, if there is no Place.
 	Holder room.Holder
+	// Generation is a disk's. Every call fails with room.ErrClone once the store's has passed it.
+	Generation *Generation
 	// Place, unless nil, keeps a cursor of its own among its Notes. That shows when it has been put back to an earlier state.
 	Place Archive
 	Notes NoteFolder
@@ -53,7 +56,14 @@ func (h Holding) register(ctx context.Context) (work room.Work, own room.JobNumb
 			}
 		}
 		before, own := work, h.Holder.Cursor
-		if work, err = h.Registry.Work(ctx, h.Holder); err != nil || h.Place == nil || work.Cursor <= own && work.Progress().LastSeen() <= seen {
+		h.Holder.Generation = h.Generation.Count()
+		if work, err = h.Registry.Work(ctx, h.Holder); err == nil && h.Generation != nil && work.Generation > h.Holder.Generation {
+			if work.Generation > h.Generation.Count() {
+				return room.Work{}, own, room.ErrClone
+			}
+			continue // this process has just advanced it
+		}
+		if err != nil || h.Place == nil || work.Cursor <= own && work.Progress().LastSeen() <= seen {
 			return work, own, err
 		}
 		if work.Revision == before.Revision { // or else another process may just have moved both
@@ -98,6 +108,8 @@ type round struct {
 	failed  map[room.JobNumber]bool
 	retries int // that failed
 	failure error
+	// recalled is the counter when the archive's spools last were.
+	recalled room.JobNumber
 }
 
 // CatchUp applies all that is pending, and returns the counter that it has seen. A job that fails holds up no other.
@@ -138,7 +150,7 @@ func (r *round) apply(ctx context.Context, work room.Work) (p room.Progress, tri
 	isOver := func() bool { return tried && time.Since(began) > confirmEvery || ctx.Err() != nil }
 	try := func(j room.Job) (err error) {
 		if (room.Holder{Kind: r.Holder.Kind}).Owes(j) {
-			err = r.Apply(ctx, r.Place, j)
+			err = cmp.Or(r.Apply(ctx, r.Place, j), r.recall(ctx, work.Counter.Last, j))
 		}
 		tried, r.failed[j.Number], r.failure = true, err != nil, cmp.Or(r.failure, err)
 		return err
@@ -170,6 +182,16 @@ func (r *round) apply(ctx context.Context, work room.Work) (p room.Progress, tri
 		}
 	}
 	return p, tried
+}
+
+// recall has an archive look for lost spools once for all the jobs that it knows of.
+func (r *round) recall(ctx context.Context, counter room.JobNumber, j room.Job) (err error) {
+	if r.Holder.Kind == r.Holder.Kind.Archive() && !j.Reports && r.recalled < j.Number {
+		if err = r.recallSpools(ctx); err == nil {
+			r.recalled = counter
+		}
+	}
+	return err
 }
 
 func failureOf(err error) string {

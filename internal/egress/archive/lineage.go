@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -34,15 +36,17 @@ type Former struct {
 	ID   string    `json:"id"`
 	Copy room.Copy `json:"copy,omitempty"`
 	// Recorder is the last that it had.
-	Recorder string `json:"recorder,omitempty"`
+	Recorder   string      `json:"recorder,omitempty"`
+	Generation room.Millis `json:"generation,omitempty"`
 }
 
 // lineage is what a spool's folder says of itself.
 type lineage struct {
 	// holder is the ID that it had on the machine host, when its lock had the Birth.
 	holder, host string
-	Birth        string   `json:"birth"`
-	Formers      []Former `json:"formers,omitempty"`
+	Birth        string      `json:"birth"`
+	Generation   room.Millis `json:"generation,omitempty"`
+	Formers      []Former    `json:"formers,omitempty"`
 }
 
 func (f *lockedFolder) readLineage() {
@@ -74,7 +78,7 @@ func (s *Spools) succeed(f *lockedFolder) {
 		return
 	}
 	kind := f.kind()
-	for _, former := range append(slices.Clone(f.Formers), Former{ID: f.holder, Recorder: f.label.Recorder}) {
+	for _, former := range append(slices.Clone(f.Formers), Former{ID: f.holder, Recorder: f.label.Recorder, Generation: f.Generation}) {
 		if former.Copy != room.EmptyFolder && kind != room.OwnFolder {
 			former.Copy = kind
 		}
@@ -102,6 +106,24 @@ func (s *Spools) replace(recorder string) {
 	}
 }
 
+// NoteGeneration writes the spool's to its folder.
+func (s *Spools) NoteGeneration(generation room.Millis) error {
+	s.Generation = generation
+	return s.keepLineage()
+}
+
+// Disown gives a spool that has proved to be a clone an ID of its own.
+func (s *Spools) Disown() error {
+	former := s.label.Recorder
+	_, process, _ := strings.Cut(former, ".")
+	s.replace(former)
+	s.Holder, s.Generation = newSpoolID(), 0
+	s.label.Recorder = s.Holder + "." + process
+	return cmp.Or(s.keepLineage(), s.Identified(s.label.Archive, s.ids...))
+}
+
+func newSpoolID() string { return "recorder-" + rand.Text()[:12] }
+
 // keepLineage writes the ID first. A crash between the two then leaves the former one listed, and lets no copy pass for its original.
 func (s *Spools) keepLineage() error {
 	if own := s.own; own.holder != s.Holder || own.host != hostname {
@@ -110,8 +132,8 @@ func (s *Spools) keepLineage() error {
 		}
 		own.holder, own.host = s.Holder, hostname
 	}
-	now := lineage{s.Holder, hostname, Birth(s.own.directory, lockFile), slices.Clone(s.Formers)}
-	if now.Birth == s.own.Birth && slices.Equal(now.Formers, s.own.Formers) {
+	now := lineage{s.Holder, hostname, Birth(s.own.directory, lockFile), s.Generation, slices.Clone(s.Formers)}
+	if now.Birth == s.own.Birth && now.Generation == s.own.Generation && slices.Equal(now.Formers, s.own.Formers) {
 		return nil
 	}
 	text, _ := json.Marshal(now) // it has only strings

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,6 +64,8 @@ type Spools struct {
 	Replaced []string
 	// Holder is the spool's ID as one. It stays with the folder for good, and no copy has it.
 	Holder string
+	// Generation is the last that was noted under that ID.
+	Generation room.Millis
 	// Formers are the latest holders whose folders this spool has taken over. A restore may list one again.
 	Formers []Former
 	label   Label
@@ -119,9 +120,9 @@ func OpenSpools(archive Archive, dir string, label Label, limit int64, log *slog
 		if len(f.files) > 0 && label.Archive == "" {
 			label.Archive = f.label.Archive
 		}
-		s := &Spools{label: label, own: f, Holder: "recorder-" + rand.Text()[:12]}
+		s := &Spools{label: label, own: f, Holder: newSpoolID()}
 		if f.holder != "" && !f.isCopy() && f.kind() == room.OwnFolder {
-			s.Holder = f.holder
+			s.Holder, s.Generation = f.holder, f.Generation
 		}
 		s.label.Recorder = s.Holder + "." + label.Recorder
 		s.succeed(f)

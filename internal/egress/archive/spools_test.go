@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -162,7 +161,7 @@ func TestOnlyTheVeryFolderOnTheSameMachineKeepsItsID(t *testing.T) {
 		check(t, next.Close())
 		again := must(OpenSpools(a, dir, label, 100, nil))
 		check(t, again.Close())
-		formers, keeps := []Former{{original.Holder, c.want, original.Label().Recorder}}, !c.isCopied && !c.isElsewhere
+		formers, keeps := []Former{{original.Holder, c.want, original.Label().Recorder, 0}}, !c.isCopied && !c.isElsewhere
 		if keeps || c.isCopied {
 			formers = nil
 		}
@@ -170,20 +169,4 @@ func TestOnlyTheVeryFolderOnTheSameMachineKeepsItsID(t *testing.T) {
 			t.Errorf("%+v: the holders are %s, %s and %s, which follows %+v", c, original.Holder, next.Holder, again.Holder, again.Formers)
 		}
 	}
-}
-
-func TestACloneOfASpoolsVolumeIsAnotherHolder(t *testing.T) {
-	a, label, dir, clone := must(Open(t.TempDir())), Label{"one", "/a", "1", ""}, t.TempDir(), t.TempDir()
-	original := must(OpenSpools(a, dir, label, 100, nil))
-	check(t, errors.Join(original.Close(), os.CopyFS(clone, os.DirFS(dir))))
-	folder := filepath.Join(clone, "0")
-	sameBirth := `{"birth": "` + Birth(&directory{root: folder}, lockFile) + `"}` // as a copy of the blocks finds it
-	check(t, os.WriteFile(filepath.Join(folder, lineageFile), []byte(sameBirth), 0o600))
-	next := must(OpenSpools(a, clone, label, 100, nil))
-	check(t, next.Close())
-	knownbug.Expect(t, "clone-passes-for-its-disk", func(t testing.TB) {
-		if next.Holder == original.Holder {
-			t.Error("it has its original's ID")
-		}
-	})
 }

@@ -35,10 +35,16 @@ func (s registry) Work(ctx context.Context, h room.Holder) (work room.Work, err 
 		work, err = relay.Work(ctx, h)
 		return err == nil, err
 	})
-	if s.heed(work.Counter.Last); h.Kind == room.RecorderSpool && unlessOlder(err) == nil {
-		s.enlisted.Store(true)
-	}
+	s.heed(work.Counter.Last)
 	return work, err
+}
+
+func (s registry) RecallSpools(ctx context.Context, markers []room.SpoolMarker) (spent []room.SpoolMarker, err error) {
+	err = s.askRelays(func(relay *apiclient.Client) (_ bool, err error) {
+		spent, err = relay.RecallSpools(ctx, markers)
+		return err == nil, err
+	})
+	return spent, err
 }
 
 func (s registry) Confirm(ctx context.Context, id string, p room.Progress) error {
@@ -51,9 +57,7 @@ func (s registry) Confirm(ctx context.Context, id string, p room.Progress) error
 // forget takes a spool off the list, unless that proves to be another than this one has taken over. If it is not this one, this is its heir.
 func (s *Service) forget(ctx context.Context, spool archive.Former, heir string) (isGone bool, err error) {
 	err = s.askRelays(func(relay *apiclient.Client) (_ bool, err error) {
-		if spool.Copy == room.OwnFolder {
-			err = relay.ForgetHolder(ctx, spool.ID, heir)
-		} else if err = relay.ForgetOriginal(ctx, spool.ID, heir, spool.Copy); apiclient.CodeOf(err) == apiclient.CodeRelayAlive {
+		if err = relay.ForgetOriginal(ctx, spool.ID, heir, spool.Copy, max(1, spool.Generation)); apiclient.CodeOf(err) == apiclient.CodeRelayAlive {
 			return true, nil
 		}
 		isGone = unlessOlder(err) == nil
@@ -115,7 +119,8 @@ func (s *Service) hasUnstored() bool {
 
 func (s *Service) spoolHolding(ctx context.Context) archive.Holding {
 	host, _ := os.Hostname() // it is only shown
-	spool := room.Holder{ID: s.spools.Holder, Kind: room.RecorderSpool, Host: host, Place: s.spoolDir, Spooled: s.hasUnstored()}
+	self := s.self.Load()
+	spool := room.Holder{ID: self.holder, Kind: room.RecorderSpool, Host: host, Place: s.spoolDir, Spooled: s.hasUnstored()}
 	if s.ledger.lastJob() == 0 {
 		_ = s.askRelays(func(relay *apiclient.Client) (bool, error) { // or else the spool's registration fails too
 			claims, err := relay.ClaimLessons(ctx, "", 0)
@@ -126,14 +131,12 @@ func (s *Service) spoolHolding(ctx context.Context) archive.Holding {
 	if counter := s.ledger.lastJob(); s.spoolIsEmpty(ctx) {
 		spool.Cursor = counter // so that it makes no job pending again
 	}
-	s.saidSpooled.Store(spool.Spooled)
-	return archive.Holding{Registry: registry{s}, Holder: spool, Apply: s.applyToSpool}
+	return archive.Holding{Registry: registry{s}, Holder: spool, Generation: self.generation, Apply: s.applyToSpool}
 }
 
 // learnJobs needs no archive, so one that hangs keeps no session in a void folder.
 func (s *Service) learnJobs(ctx context.Context) error {
-	h := s.spoolHolding(ctx)
-	work, err := h.Register(ctx)
+	h, work, err := s.register(ctx)
 	jobs := work.Next().Unseen.Jobs
 	for _, retry := range work.Next().Retries {
 		jobs = append(jobs, retry.Job)
@@ -150,6 +153,10 @@ func (s *Service) learnJobs(ctx context.Context) error {
 
 func (s *Service) tendSpool(ctx context.Context) error {
 	_, err := s.spoolHolding(ctx).CatchUp(ctx)
+	if errors.Is(err, room.ErrClone) {
+		s.learning.Wake()
+		return nil
+	}
 	return err
 }
 

@@ -78,7 +78,7 @@ func (s *Service) keepAsking(ctx context.Context, url string) {
 		err := s.claim(ctx, relay, limit)
 		if holdings := s.holdings.Load(); err == nil && (holdings != reported || time.Since(reportedAt) >= recorders.ReportEvery) {
 			reported, reportedAt = holdings, time.Now()
-			err = relay.API.ReportHoldings(ctx, s.name, *holdings)
+			err = relay.API.ReportHoldings(ctx, s.self.Load().name, *holdings)
 		}
 		if err != nil && ctx.Err() == nil {
 			warn.Do(func() { s.Log.Warn("a relay cannot be asked for lessons", "url", url, "error", err) })
@@ -117,7 +117,7 @@ func (s *Service) giveUpIfIdle(refusal error) {
 }
 
 func (s *Service) claim(ctx context.Context, relay Credentials, limit int) error {
-	claims, err := relay.API.ClaimLessons(ctx, s.name, limit)
+	claims, err := relay.API.ClaimLessons(ctx, s.self.Load().name, limit)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -50,7 +50,7 @@ type Service struct {
 	FFmpeg string
 	Log    *slog.Logger
 
-	name     string // of this process
+	self     atomic.Pointer[identity]
 	ledger   *ledger
 	record   func(context.Context, Config) (Stats, error)
 	tasks    sync.WaitGroup
@@ -67,7 +67,7 @@ type Service struct {
 	spoolDir                     string
 	enlisted                     atomic.Bool // the spool, as a holder
 	learning, inSpool, inArchive archive.Chore
-	// saidSpooled is as the store lists the spool.
+	// saidSpooled is as the spool was when its generation last advanced.
 	saidSpooled atomic.Bool
 
 	mu                 sync.Mutex
@@ -89,21 +89,22 @@ type lessonInHand struct {
 // Open must come before Run. It locks one of the spools in a directory, and returns that one's.
 func (s *Service) Open(spools string, limit int64) (dir string, err error) {
 	s.bound = archive.Bind(archive.Binding{Kind: room.RecordingsArchive, Archive: s.Archive, Location: s.Location, Offer: s.offerArchive, Log: s.Log})
-	s.name, s.Archive, s.ledger, s.record = rand.Text(), s.bound, newLedger(s.bound), Record
+	s.Archive, s.ledger, s.record = s.bound, newLedger(s.bound), Record
 	s.relays, s.lessons, s.prompt = map[string]*apiclient.Client{}, map[string]*lessonInHand{}, map[takeID]time.Time{}
 	s.archives = map[string]string{}
 	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
 	defer cancel()
 	_ = s.bound.Check(ctx) // Run goes on trying, and tells
 	id, _ := s.bound.Identity()
-	label := archive.Label{Recorder: s.name, Place: archive.PlaceOf(s.Location), Archive: id, URL: s.API.URL}
+	label := archive.Label{Recorder: rand.Text(), Place: archive.PlaceOf(s.Location), Archive: id, URL: s.API.URL}
 	if s.spools, err = archive.OpenSpools(s.ledger, spools, label, limit, s.Log); err != nil {
 		return "", err
 	}
 	if archive.IsDirectory(s.bound.Archive, s.spools.Dir()) {
 		return "", errors.Join(archive.ErrOwnSpool, s.spools.Close())
 	}
-	s.name, s.spoolDir, s.formersDue = s.spools.Label().Recorder, s.spools.Dir(), map[archive.Former]time.Time{}
+	s.spoolDir, s.formersDue = s.spools.Dir(), map[archive.Former]time.Time{}
+	s.identify()
 	s.learning, s.inSpool, s.inArchive = archive.NewChore(), archive.NewChore(), archive.NewChore()
 	s.studio, s.linkWarning.Interval = newStudio(s.Archive, s.FFmpeg, filepath.Join(s.spoolDir, archive.Scratch), s.Log), time.Minute
 	return s.spoolDir, nil
@@ -124,6 +125,7 @@ func (s *Service) Run(ctx context.Context) error {
 		})
 	})
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
+	s.chore(ctx, spoolsEvery, s.markSpool, "the archive does not show this spool")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
 	s.chore(ctx, leftoversEvery, s.announceLeftovers, "a recording will be announced later")
@@ -155,10 +157,10 @@ func (s *Service) farewell(ctx context.Context) {
 	ctx, cancel = context.WithTimeout(ctx, farewellWithin/2)
 	defer cancel()
 	for _, relay := range s.answering() {
-		s.tasks.Go(func() { _ = relay.ReportHoldings(ctx, s.name, *s.holdings.Load()) }) // or else the last report lapses
+		s.tasks.Go(func() { _ = relay.ReportHoldings(ctx, s.self.Load().name, *s.holdings.Load()) }) // or else the last report lapses
 	}
 	if s.spoolIsEmpty(ctx) {
-		_, _ = s.forget(ctx, archive.Former{ID: s.spools.Holder}, "") // or else erasures wait for the next recorder here
+		s.leaveHolders(ctx)
 	}
 	s.tasks.Wait()
 	if left := s.spools.Bytes(); left > 0 {
@@ -194,7 +196,7 @@ func (s *Service) takeStock(ctx context.Context) error {
 		}
 		s.replaced = slices.Clone(s.spools.Replaced)
 	}
-	if s.publish(); s.saidSpooled.Load() != s.hasUnstored() {
+	if s.publish(); s.enlisted.Load() && s.mustAdvance() {
 		s.learning.Wake()
 	}
 	return err

@@ -102,6 +102,14 @@ func (w *world) answer(r *http.Request) any {
 		return nil
 	case "GET /v1/holders":
 		return apiclient.HolderList{Holders: w.registry.Holders()}
+	case "POST /v1/spools":
+		var asked apiclient.SpoolMarkers
+		read(&asked)
+		spent, err := w.registry.RecallSpools(r.Context(), asked.Markers)
+		if err != nil {
+			return &apiclient.Error{Code: apiclient.CodeUnavailable}
+		}
+		return apiclient.SpoolMarkers{Markers: spent}
 	case "POST /v1/archive":
 		var offer room.ArchiveName
 		if read(&offer); w.named.ID == "" && offer.ID != "" {
@@ -149,19 +157,23 @@ func (w *world) answer(r *http.Request) any {
 
 func (w *world) answerHolder(r *http.Request, id string, read func(any)) (answer any) {
 	var err error
+	generation, _ := strconv.ParseInt(r.URL.Query().Get("generation"), 10, 64)
 	switch r.Method {
 	case http.MethodPut:
 		var h room.Holder
 		read(&h)
+		h.Generation = room.Millis(generation)
 		answer, err = w.registry.Work(r.Context(), h)
 	case http.MethodPatch:
 		var p room.Progress
 		read(&p)
 		err = w.registry.Confirm(r.Context(), id, p)
 	default:
-		err = w.registry.ForgetHolder(r.Context(), id, r.URL.Query().Get("heir"))
+		err = w.registry.ForgetDisk(r.Context(), id, r.URL.Query().Get("heir"), room.Millis(generation))
 	}
-	if err != nil {
+	if errors.Is(err, room.ErrClone) {
+		return &apiclient.Error{Code: apiclient.CodeRelayAlive}
+	} else if err != nil {
 		return &apiclient.Error{Code: apiclient.CodeUnavailable}
 	}
 	return answer

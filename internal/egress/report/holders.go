@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +23,9 @@ import (
 // diskIDs has one empty file, whose name is the disk's ID as a holder. It stays for good, so that any backup's list can end.
 // Under diskUsers, another is named by that ID, the relay that uses it and the archive.Birth of the first.
 const diskIDs, diskUsers = string(archive.ReportNotes) + ".holder/", string(archive.ReportNotes) + ".user/"
+
+// Under diskGenerations, empty files are named by the ID and a generation. The highest counts.
+const diskGenerations = string(archive.ReportNotes) + ".generation/"
 
 // unlistWithin is short, since the store may be stopping too.
 const unlistWithin = time.Second
@@ -44,6 +49,10 @@ func (k *Keeper) identify(ctx context.Context) error {
 	if err == nil {
 		err = archive.Ensure(ctx, disk, diskIDs+id, nil)
 	}
+	var generation room.Millis
+	if err == nil {
+		generation, err = k.generationOf(ctx, id)
+	}
 	if err != nil {
 		return err
 	}
@@ -51,8 +60,52 @@ func (k *Keeper) identify(ctx context.Context) error {
 		_, _ = disk.Remove(ctx, diskUsers) // a full disk must still apply jobs
 		_ = archive.Ensure(ctx, disk, diskUsers+id+"/"+k.config.Relay+"~"+archive.Birth(disk, diskIDs+id), nil)
 	}
-	k.diskID = id
+	k.diskID, k.generation = id, archive.NewGeneration(generation)
 	return nil
+}
+
+func (k *Keeper) generationOf(ctx context.Context, id string) (generation room.Millis, err error) {
+	files, err := k.config.Disk.Files(ctx, diskGenerations+id+"/")
+	for _, file := range files {
+		noted, _ := strconv.ParseInt(path.Base(file.Name), 10, 64)
+		generation = max(generation, room.Millis(noted))
+	}
+	return generation, err
+}
+
+// advance lists the disk with a higher generation. It needs the turn of listing.
+func (k *Keeper) advance(ctx context.Context) error {
+	h, err := k.diskHolding(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = h.Advance(ctx, func(generation room.Millis) error {
+		disk := k.config.Disk
+		earlier, _ := disk.Files(ctx, diskGenerations) // or else they go next time
+		name := fmt.Sprint(diskGenerations, k.diskID, "/", int64(generation))
+		err := archive.Ensure(ctx, disk, name, nil)
+		for _, file := range earlier {
+			if err == nil && file.Name != name {
+				_, _ = disk.Remove(ctx, file.Name)
+			}
+		}
+		return err
+	})
+	if errors.Is(err, room.ErrClone) {
+		if err = k.disown(ctx); err == nil {
+			err = k.advance(ctx)
+		}
+	}
+	k.listed = k.listed || err == nil
+	return err
+}
+
+// disown has a disk that has proved to be a clone take another ID. It needs the turn of listing.
+func (k *Keeper) disown(ctx context.Context) error {
+	k.config.Log.Warn("this disk is an earlier copy of another, for which erasures wait until it returns or is forgotten", "holder", k.diskID)
+	k.diskID, k.listed = "", false
+	_, err := k.config.Disk.Remove(ctx, diskIDs)
+	return err
 }
 
 // userOf finds none on the disk of an earlier release.
@@ -64,6 +117,7 @@ func (k *Keeper) userOf(ctx context.Context, id string) (relay, birth string) {
 }
 
 // isCopyOf is true for an ID that was born on another disk. So it is for another relay's, unless the disk has its reports and that relay has ended.
+// An empty disk may be one of many images, so it keeps no such ID. But it ends that, unless the store knows of a later generation.
 func (k *Keeper) isCopyOf(ctx context.Context, id string) (bool, error) {
 	relay, birth := k.userOf(ctx, id)
 	switch {
@@ -73,11 +127,19 @@ func (k *Keeper) isCopyOf(ctx context.Context, id string) (bool, error) {
 		return true, nil
 	case relay == k.config.Relay:
 		return false, nil
-	case k.diskIsEmpty(ctx):
-		return true, nil
 	}
 	alive, _, err := k.Cluster.Living(ctx)
-	return slices.Contains(alive, relay), err
+	if runs := slices.Contains(alive, relay); runs || err != nil || !k.diskIsEmpty(ctx) {
+		return runs, err
+	}
+	generation, err := k.generationOf(ctx, id)
+	if err == nil && generation != 0 {
+		err = k.Registry.ForgetDisk(ctx, id, "", generation)
+	}
+	if errors.Is(err, store.ErrNoHolder) || errors.Is(err, room.ErrClone) {
+		err = nil
+	}
+	return true, err
 }
 
 func (k *Keeper) diskHolding(ctx context.Context) (archive.Holding, error) {
@@ -87,7 +149,7 @@ func (k *Keeper) diskHolding(ctx context.Context) (archive.Holding, error) {
 	}
 	return archive.Holding{
 		Registry: k.Registry, Holder: room.Holder{ID: k.diskID, Kind: room.RelayDisk, Host: k.config.Relay, Place: k.config.DiskPath},
-		Place: disk, Notes: archive.ReportNotes, Behind: k.dropUnjudged,
+		Generation: k.generation, Place: disk, Notes: archive.ReportNotes, Behind: k.dropUnjudged,
 		Apply: func(ctx context.Context, disk archive.Archive, j room.Job) error {
 			err := k.heedRestored(ctx, j)
 			return cmp.Or(err, purge(ctx, disk, j.Room, k.erased(j.Room)), k.awaitDraft(ctx, j.Room))
@@ -107,22 +169,25 @@ func (k *Keeper) heedRestored(ctx context.Context, j room.Job) error {
 // enlist must come between begin and each write to the disk.
 func (k *Keeper) enlist(ctx context.Context) error {
 	_, err := archive.InTurn(ctx, k.listing, func() (Reply, error) {
-		if k.listed {
-			return Reply{}, nil
+		if !k.listed {
+			return Reply{}, k.list(ctx)
+		} else if k.generation.IsDue() {
+			k.diskChore.Wake()
 		}
-		h, err := k.diskHolding(ctx)
-		if err = cmp.Or(err, k.learn(ctx, room.MaxJobNumber)); err != nil {
-			return Reply{}, err
-		}
-		if k.diskIsEmpty(ctx) { // so it owes no job, and makes none pending again
-			err = archive.ReportNotes.SetCursor(ctx, k.config.Disk, k.Counter())
-		}
-		if err == nil {
-			_, err = h.Register(ctx)
-		}
-		k.listed = err == nil
-		return Reply{}, err
+		return Reply{}, nil
 	})
+	return err
+}
+
+// list needs the turn of listing.
+func (k *Keeper) list(ctx context.Context) error {
+	err := k.learn(ctx, room.MaxJobNumber)
+	if err == nil && k.diskIsEmpty(ctx) { // so it owes no job, and makes none pending again
+		err = archive.ReportNotes.SetCursor(ctx, k.config.Disk, k.Counter())
+	}
+	if err == nil {
+		err = k.advance(ctx)
+	}
 	return err
 }
 
@@ -131,10 +196,14 @@ func (k *Keeper) diskIsEmpty(ctx context.Context) bool {
 	return err == nil && len(folders) == 0 && !k.holdsDraft()
 }
 
+func (k *Keeper) diskIsInUse(ctx context.Context) bool {
+	return k.isWriting(func(w *writing) bool { return w.place == k.config.Disk }) || !k.diskIsEmpty(ctx)
+}
+
 // unlist takes the disk off the list if it is empty, and reports whether it is.
 func (k *Keeper) unlist(ctx context.Context) (empty bool, err error) {
 	reply, err := archive.InTurn(ctx, k.listing, func() (Reply, error) {
-		if k.isWriting(func(w *writing) bool { return w.place == k.config.Disk }) || !k.diskIsEmpty(ctx) {
+		if k.diskIsInUse(ctx) {
 			return Reply{}, nil
 		}
 		k.listed = false
@@ -143,8 +212,10 @@ func (k *Keeper) unlist(ctx context.Context) (empty bool, err error) {
 			err = k.identify(ctx)
 		}
 		if len(ids) > 0 && err == nil {
-			if err = k.Registry.ForgetHolder(ctx, k.diskID, ""); errors.Is(err, store.ErrNoHolder) {
+			if err = k.Registry.ForgetDisk(ctx, k.diskID, "", k.generation.Count()); errors.Is(err, store.ErrNoHolder) {
 				err = nil
+			} else if errors.Is(err, room.ErrClone) {
+				err = k.disown(ctx)
 			}
 		}
 		return Reply{Takes: true}, err
@@ -159,13 +230,24 @@ func (k *Keeper) tendDisk(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := k.enlist(ctx); err != nil {
-		return err
-	}
 	var h archive.Holding
-	_, err := archive.InTurn(ctx, k.listing, func() (_ Reply, err error) { h, err = k.diskHolding(ctx); return Reply{}, err })
+	_, err := archive.InTurn(ctx, k.listing, func() (_ Reply, err error) {
+		if !k.listed {
+			err = k.list(ctx)
+		} else if k.generation.IsDue() && k.diskIsInUse(ctx) {
+			err = k.advance(ctx)
+		}
+		if err == nil {
+			h, err = k.diskHolding(ctx)
+		}
+		return Reply{}, err
+	})
 	if err == nil {
 		_, err = h.CatchUp(ctx)
+	}
+	if errors.Is(err, room.ErrClone) { // a twin has advanced first
+		_, err = archive.InTurn(ctx, k.listing, func() (Reply, error) { return Reply{}, k.advance(ctx) })
+		k.diskChore.Wake()
 	}
 	return err
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/egress/archive"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -76,8 +75,7 @@ func TestACopyOfADiskIsAnotherHolderUnderTheSameNameToo(t *testing.T) {
 	})
 }
 
-func TestAnEmptyDiskKeepsItsIDUnderAnotherName(t *testing.T) {
-	var waiting []room.Holder
+func TestAnEmptyDiskEndsItsFormerIDUnderAnotherName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startInZones(t, nil, func(c *Config) { c.Disk = directory(t) }, "")[0]
 		time.Sleep(time.Second)
@@ -86,14 +84,38 @@ func TestAnEmptyDiskKeepsItsIDUnderAnotherName(t *testing.T) {
 		r.registry().Down.Store(false)
 		r.restart(t, func(c *Config) { c.Relay = "another" })
 		j := r.start(room.Job{})
-		time.Sleep(time.Minute)
-		waiting = r.registry().Waiting(j)
-	})
-	knownbug.Expect(t, "clone-passes-for-its-disk", func(t testing.TB) {
-		if len(waiting) > 0 {
-			t.Errorf("it waits for %v", waiting)
+		if time.Sleep(time.Minute); len(r.registry().Waiting(j)) > 0 {
+			t.Errorf("it waits for %v", r.registry().Waiting(j))
 		}
 	})
+}
+
+// The disk is put back to what its clone has, so the inodes and births are the same.
+func TestACloneOfARelaysVolumeConfirmsNothingForIt(t *testing.T) {
+	for _, name := range []string{"a", "another"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startInZones(t, nil, func(c *Config) { c.Disk = directory(t) }, "")[0]
+			time.Sleep(time.Minute)
+			disk, original := r.config.Disk, r.registry().Holders()[0].ID
+			cloned := namesOf(must(disk.Files(t.Context(), "reports/")))
+			r.teach(10 * time.Minute)
+			r.kill()
+			for _, name := range namesOf(must(disk.Files(t.Context(), "reports/"))) {
+				if !slices.Contains(cloned, name) {
+					must(disk.Remove(t.Context(), name))
+				}
+			}
+			for _, name := range cloned {
+				must(0, archive.Ensure(t.Context(), disk, name, nil))
+			}
+			r.restart(t, func(c *Config) { c.Relay = name })
+			j := r.start(room.Job{})
+			time.Sleep(time.Minute)
+			if waiting := r.registry().Waiting(j); len(waiting) != 1 || waiting[0].ID != original || len(r.registry().Holders()) != 2 {
+				t.Errorf("as %s, it waits for %v of %v", name, waiting, r.registry().Holders())
+			}
+		})
+	}
 }
 
 // slowAndLocked takes three seconds over a part, and keeps it while it is locked.

@@ -72,7 +72,7 @@ type Registry interface {
 	DraftKey(ctx context.Context) (key string, counter room.JobNumber, err error)
 	RaiseCounter(ctx context.Context, to room.JobCounter) (room.JobCounter, error)
 	OtherPlaces(ctx context.Context, kind room.HolderKind, places []string) ([]string, error)
-	ForgetHolder(ctx context.Context, id, heir string) error
+	ForgetDisk(ctx context.Context, id, heir string, generation room.Millis) error
 	EachErasure(ctx context.Context, visit func(room.Erasure) error) error
 	DropErasures(ctx context.Context, before time.Time) error
 }
@@ -108,9 +108,10 @@ type Keeper struct {
 	archiveListed           atomic.Bool  // as a holder
 	diskChore, archiveChore archive.Chore
 
-	listing archive.Turns // guards the next two
-	diskID  string
-	listed  bool // the disk, as a holder
+	listing    archive.Turns // guards the next two
+	diskID     string
+	generation *archive.Generation // under that ID
+	listed     bool                // the disk, as a holder
 
 	mu        sync.Mutex
 	open      map[source]*part

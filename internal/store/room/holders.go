@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -42,6 +43,30 @@ type Holder struct {
 	Spooled bool `json:"spooled,omitempty"`
 	// Failure is why it could not apply one.
 	Failure string `json:"failure,omitempty"`
+	// Generation rises on a disk that is in use, and then in the store. It is zero for an archive, and for a disk of release 0.7.
+	Generation Millis `json:"generation,omitempty"`
+}
+
+// ErrClone is for a disk whose generation is below the store's. It is a clone or a snapshot, so another disk with its ID may have more.
+var ErrClone = errors.New("this disk is an earlier copy of the holder whose ID it has")
+
+// HasPassed reports whether a disk with some generation is such a copy.
+func (h Holder) HasPassed(generation Millis) bool {
+	return generation != 0 && generation < h.Generation
+}
+
+// SpoolMarker is an archive's evidence that a store has listed a spool.
+type SpoolMarker struct {
+	ID         string `json:"id"`
+	Generation Millis `json:"generation"`
+}
+
+// Validate is for one from a recorder.
+func (m SpoolMarker) Validate() error { return ValidateID("id", m.ID) }
+
+// Holder stands for the spool in a store that has lost its record.
+func (m SpoolMarker) Holder() Holder {
+	return Holder{ID: m.ID, Kind: RecorderSpool, Place: "a spool that has served this archive, and that the store had no record of", Generation: m.Generation}
 }
 
 // UnknownHolders stands for the disks that began to keep files after a restored backup or snapshot was made. Only the operator forgets it.
@@ -76,8 +101,11 @@ func (h Holder) Owing(other Progress) Holder {
 // SetBack returns the holder as owing every job after a number.
 func (h Holder) SetBack(to JobNumber) Holder { return h.Owing(Progress{Cursor: to}) }
 
-// Plain returns the holder as it is shown and backed up: owing every job after its cursor.
-func (h Holder) Plain() Holder { return h.With(Progress{Cursor: h.Cursor, Failure: h.Failure}) }
+// Plain returns the holder as it is shown and backed up: owing every job after its cursor, and with no generation.
+func (h Holder) Plain() Holder {
+	h.Generation = 0
+	return h.With(Progress{Cursor: h.Cursor, Failure: h.Failure})
+}
 
 // Inherits reports whether the holder may have got files from one that is forgotten, and which names an heir or none.
 func (h Holder) Inherits(gone Holder, heir string) bool {
@@ -113,9 +141,10 @@ type Work struct {
 	Jobs    Jobs       `json:"jobs"`
 	More    bool       `json:"more,omitempty"`
 	Counter JobCounter `json:"counter"`
-	// Revision is that of the holder's record, and Failure is in it.
-	Revision int64  `json:"revision"`
-	Failure  string `json:"failure,omitempty"`
+	// Revision is that of the holder's record, and Failure and Generation are in it.
+	Revision   int64  `json:"revision"`
+	Failure    string `json:"failure,omitempty"`
+	Generation Millis `json:"generation,omitempty"`
 	// Owed is nil from a node of release 0.7, which takes no Seen or Failed.
 	Owed *Owed `json:"owed,omitempty"`
 }

@@ -25,6 +25,7 @@ type Registry struct {
 	draftKey  string
 	jobs      room.Jobs
 	holders   map[string]*record
+	forgotten map[string]room.Millis
 	revisions int64
 	page      int
 	dated     []room.Erasure
@@ -149,18 +150,21 @@ func (r *Registry) JobsAfter(_ context.Context, cursor room.JobNumber) (work roo
 func (r *Registry) Work(_ context.Context, h room.Holder) (work room.Work, err error) {
 	err = r.call(func() {
 		if r.counter.Last = max(r.counter.Last, h.Cursor); r.holders == nil {
-			r.holders = map[string]*record{}
+			r.holders, r.forgotten = map[string]*record{}, map[string]room.Millis{}
 		}
 		if r.holders[h.ID] == nil {
 			r.holders[h.ID] = &record{}
 			r.write(r.holders[h.ID], h)
 		}
 		known := r.holders[h.ID]
-		if h.Spooled != known.Spooled {
+		if work.Generation = known.Generation; known.HasPassed(h.Generation) {
+			return
+		} else if h.Spooled != known.Spooled || h.Generation > known.Generation {
+			h.Generation = max(h.Generation, known.Generation)
 			r.write(known, h.With(known.Progress()))
 		}
 		work = r.after(known.Cursor)
-		work.Revision, work.Failure = known.revision, known.Failure
+		work.Revision, work.Failure, work.Generation = known.revision, known.Failure, known.Generation
 		work.Owed, _ = known.Progress().Owed(room.JobPage{Jobs: work.Jobs, More: work.More}, r.pageSize(), r.read)
 	})
 	return work, err
@@ -176,9 +180,36 @@ func (r *Registry) Confirm(_ context.Context, id string, p room.Progress) error 
 }
 
 // ForgetHolder passes over one that is not listed.
-func (r *Registry) ForgetHolder(_ context.Context, id, heir string) error {
-	return r.call(func() {
+func (r *Registry) ForgetHolder(ctx context.Context, id, heir string) error {
+	return r.ForgetDisk(ctx, id, heir, 0)
+}
+
+// RecallSpools implements archive.Registry.
+func (r *Registry) RecallSpools(_ context.Context, markers []room.SpoolMarker) (spent []room.SpoolMarker, err error) {
+	err = r.call(func() {
+		for _, m := range markers {
+			if r.holders[m.ID] == nil && r.forgotten[m.ID] >= m.Generation {
+				spent = append(spent, m)
+			} else if r.holders[m.ID] == nil {
+				r.holders[m.ID] = &record{}
+				r.write(r.holders[m.ID], m.Holder())
+			}
+		}
+	})
+	return spent, err
+}
+
+// ForgetDisk passes over one that is not listed.
+func (r *Registry) ForgetDisk(_ context.Context, id, heir string, generation room.Millis) error {
+	var refusal error
+	err := r.call(func() {
 		gone := r.holders[id]
+		if gone != nil && gone.HasPassed(generation) {
+			refusal = room.ErrClone
+			return
+		} else if gone != nil {
+			r.forgotten[id] = max(gone.Generation, room.MillisOf(time.Now()))
+		}
 		delete(r.holders, id)
 		for _, h := range r.holders {
 			if gone != nil && r.jobs.Last() > gone.Cursor && h.Inherits(gone.Holder, heir) {
@@ -186,6 +217,7 @@ func (r *Registry) ForgetHolder(_ context.Context, id, heir string) error {
 			}
 		}
 	})
+	return cmp.Or(err, refusal)
 }
 
 // EachErasure visits the dated ones.

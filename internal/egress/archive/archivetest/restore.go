@@ -1,6 +1,7 @@
 package archivetest
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -30,6 +31,7 @@ func (r *Registry) Rebuild(b *Backup) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.counter, r.draftKey, r.jobs, r.holders, b.isRestored = room.JobCounter{}, "", nil, map[string]*record{}, false
+	r.forgotten = map[string]room.Millis{}
 }
 
 // RestoreBackup does what the API does with another store's.
@@ -61,5 +63,21 @@ func (r *Registry) KeepJobs(keep int) {
 	}
 	if dropped := len(passed) - keep; dropped > 0 {
 		r.counter.Dropped, r.jobs = max(r.counter.Dropped, passed[dropped-1].Number), r.jobs[dropped:]
+	}
+}
+
+// Snapshot returns a function that puts the store back to the present, with no sign of that.
+func (r *Registry) Snapshot() (putBack func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	counter, jobs, holders, forgotten := r.counter, slices.Clone(r.jobs), map[string]*record{}, map[string]room.Millis{}
+	maps.Copy(forgotten, r.forgotten)
+	for id, h := range r.holders {
+		holders[id] = new(*h)
+	}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.counter, r.jobs, r.holders, r.forgotten = counter, jobs, holders, forgotten
 	}
 }
