@@ -106,7 +106,8 @@ func (c *Client) obeyPermissions(roster []Person) {
 	// The counts show a denial that has come and gone. The first are from before this stay, and an older cluster has none.
 	was, _ := c.ownEntry(c.people)
 	heeded := *cmp.Or(c.denials, &me.Denials)
-	denied := me.Denied&^was.Denied | me.Denials.Above(heeded)&^c.switchedOnSinceLifting(was, me)
+	spared, changed := c.switchedOnSinceLifting(was, me), me.Denials.Above(heeded)
+	denied := (me.Denied &^ was.Denied).Barred() | (changed&^spared).Barred()&^spared
 	c.denials = new(heeded.RaisedTo(me.Denials, track.AllSources))
 	defer c.sayWishes()
 	if denied == 0 {
@@ -128,8 +129,14 @@ func (c *Client) switchedOnSinceLifting(was, me Person) (sources track.SourceSet
 	c.outgoing.mu.Lock()
 	defer c.outgoing.mu.Unlock()
 	lifted := was.Denied &^ me.Denied &^ me.LeftOn
+	var barred track.SourceSet // by any change but a lifting
 	for i, source := range track.Sources {
-		if lifted.Has(source) && me.Denials[i] == was.Denials[i]+1 && c.now-c.outgoing.onAt[i] <= rosterWithin {
+		if more := me.Denials[i] - was.Denials[i]; more > 1 || more == 1 && !lifted.Has(source) || me.Denied.Has(source) {
+			barred |= track.SetOf(source)
+		}
+	}
+	for i, source := range track.Publishable {
+		if (lifted.Barred() &^ barred.Barred()).Has(source) && c.now-c.outgoing.onAt[i] <= rosterWithin {
 			sources |= track.SetOf(source)
 		}
 	}

@@ -102,8 +102,8 @@ type outgoing struct {
 	mu         sync.Mutex
 	open       bool // there is a connection to send on
 	state      TrackState
-	onAt       [3]time.Duration                // when each of track.Sources was last switched on
-	payloaders map[Stream]*codecs.VP8Payloader // each numbers its own pictures
+	onAt       [len(track.Publishable)]time.Duration // when each was last switched on
+	payloaders map[Stream]*codecs.VP8Payloader       // each numbers its own pictures
 	packets    []queued
 	payloads   []byte
 }
@@ -120,8 +120,8 @@ func (o *outgoing) setState(state TrackState) (old TrackState) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	old, o.state = o.state, state
-	for i, source := range track.Sources {
-		if one := track.SetOf(source); old.Without(one) == old && state.Without(one) != state {
+	for i, source := range track.Publishable {
+		if !old.Sends(source) && state.Sends(source) {
 			o.onAt[i] = Now()
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
 	"github.com/brightbay/brightrelay/internal/control/api"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAScreensSoundIsApartFromTheVoiceAndOnlyForProgramsThatAsk(t *testing.T) {
@@ -95,16 +95,33 @@ func TestALockOfTheMicrophoneSilencesAScreen(t *testing.T) {
 	})
 	t.Cleanup(b.Close)
 	b.await(t, "the screen's sound", func() bool { return heard.Load() > 0 })
-	must(t, func(ctx context.Context) error {
-		_, err := cluster.Nodes[0].API().SetPermissions(ctx, roomID, "a", client.Permissions{MayPublish: []client.Source{client.Screen}})
-		return err
-	})
-	locked := latest.Load()
-	knownbug.Expect(t, "relay-passes-a-muted-members-screen-sound", func(t testing.TB) {
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-			if heard.Load() > locked {
-				t.Fatal("sound that was written after the lock is heard")
-			}
+	allow := func(sources ...client.Source) {
+		must(t, func(ctx context.Context) error {
+			_, err := cluster.Nodes[0].API().SetPermissions(ctx, roomID, "a", client.Permissions{MayPublish: sources})
+			return err
+		})
+	}
+	shown := func(what string, is func(client.Person) bool) {
+		b.await(t, what, func() bool {
+			return slices.ContainsFunc(b.people, func(p client.Person) bool { return p.Member == "a" && is(p) })
+		})
+	}
+	writeMore := func() {
+		for until := latest.Load() + 25; latest.Load() < until; {
+			time.Sleep(10 * time.Millisecond)
 		}
+	}
+	allow(client.Screen)
+	locked := latest.Load()
+	shown("a screen with no sound", func(p client.Person) bool { return p.State.Screen && !p.State.ScreenAudio })
+	writeMore()
+	allow(client.Microphone, client.Screen)
+	shown("the lock's end", func(p client.Person) bool { return !p.Denied.Has(client.Microphone) })
+	if writeMore(); heard.Load() > locked {
+		t.Fatal("sound that was written after the lock is heard")
+	}
+	b.await(t, "the sound, once it is switched on again", func() bool {
+		a.SetTrackState(client.TrackState{Screen: true, ScreenAudio: true})
+		return heard.Load() > locked
 	})
 }

@@ -26,7 +26,7 @@ const (
 	Microphone = track.Microphone
 	Camera     = track.Camera
 	Screen     = track.Screen
-	// ScreenAudio is the sound of what a screen shows. It needs the permission for the Screen.
+	// ScreenAudio is the sound of what a screen shows. It needs the permissions for the Screen and the Microphone.
 	ScreenAudio = track.ScreenAudio
 )
 

@@ -35,7 +35,7 @@ func (p *Peer) SetAccess(now time.Duration, access Access) {
 	p.applyOff(now)
 	for _, s := range p.up.streams {
 		for _, sub := range s.subscriptions {
-			if access.Denied.Has(s.id.Permission()) {
+			if access.Denied.Barred().Has(s.id) {
 				sub.repair.Spoil(0, sub.repair.Next())
 			}
 		}

@@ -8,13 +8,16 @@ import (
 	"github.com/brightbay/brightrelay/internal/track"
 )
 
-func TestAnAddedScreensSoundObeysTheScreensLockAndNotTheMicrophones(t *testing.T) {
+func TestAnAddedScreensSoundObeysBothLocksAndOnlyItsOwnSwitch(t *testing.T) {
 	const ssrc = 77
 	for _, c := range []struct {
 		denied track.Source
 		off    []track.Source
 		sent   bool
-	}{{track.Microphone, []track.Source{track.Microphone}, true}, {track.Screen, nil, false}, {"", []track.Source{track.ScreenAudio}, false}} {
+	}{
+		{track.Camera, []track.Source{track.Microphone}, true}, {"", []track.Source{track.ScreenAudio}, false},
+		{track.Microphone, nil, false}, {track.Screen, nil, false},
+	} {
 		p := newPair(t, DefaultBudget)
 		p.publisher.SetAccess(p.now, Access{Denied: track.SetOf(c.denied)})
 		p.publisher.SetOff(p.now, c.off)

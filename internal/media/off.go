@@ -18,7 +18,7 @@ func (p *Peer) SetOff(now time.Duration, off []track.Source) {
 
 func (p *Peer) applyOff(now time.Duration) {
 	for _, s := range p.up.streams {
-		s.setOff(now, p.switchedOff.Has(s.id) || p.access.Denied.Has(s.id.Permission()))
+		s.setOff(now, p.switchedOff.Has(s.id) || p.access.Denied.Barred().Has(s.id))
 	}
 }
 

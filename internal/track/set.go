@@ -24,6 +24,14 @@ func SetOf(sources ...Source) (set SourceSet) {
 // Has reports whether a source is in the set.
 func (s SourceSet) Has(source Source) bool { return s&SetOf(source) != 0 }
 
+// Barred is all that a member may not send who is denied these. Someone whose microphone is locked is not to be heard in any way.
+func (s SourceSet) Barred() SourceSet {
+	if s.Has(Microphone) || s.Has(Screen) {
+		return s | SetOf(ScreenAudio)
+	}
+	return s
+}
+
 // List is in the order of Publishable, and never nil.
 func (s SourceSet) List() []Source {
 	return slices.DeleteFunc(slices.Clone(Publishable[:]), func(source Source) bool { return !s.Has(source) })

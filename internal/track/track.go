@@ -30,14 +30,6 @@ func (s Source) Known() bool { return slices.Contains(Publishable[:], s) }
 // Video reports whether the source gives pictures.
 func (s Source) Video() bool { return s != Microphone && s != ScreenAudio }
 
-// Permission is the one of Sources that a member needs to publish this.
-func (s Source) Permission() Source {
-	if s == ScreenAudio {
-		return Screen
-	}
-	return s
-}
-
 // Further reports whether the source is beyond the three that every client knows. A connection
 // gets an m-line for it when it is first sent, and only clients that ask are told of it.
 func (s Source) Further() bool { return s != Microphone && s != Camera && s != Screen }

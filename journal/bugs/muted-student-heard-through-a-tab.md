@@ -10,6 +10,6 @@
 
 **Fix:** the SDK drops that sound if the microphone has been locked at any time since the share was asked for, and says so with `screen_audio_forbidden`. The seeded test found the case of a lock that ends while the picker is open.
 
-**Cost:** a member who may publish a screen and no microphone shares no sound from a browser. The relay and the Go client still go by the screen's permission, so against a page that ignores the SDK the tutor must lock the screen too.
+**Cost:** a member who may publish a screen and no microphone shares no sound from a browser. [The relay and the Go client followed later](relay-passes-a-muted-members-screen-sound.md).
 
 **Test:** `web/test/wishes.test.js` and `web/test/switches.test.js`.

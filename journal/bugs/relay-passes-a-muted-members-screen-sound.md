@@ -1,13 +1,15 @@
-# The relay passes on the screen's sound of a member whose microphone is locked
+# The relay passed on the screen's sound of a member whose microphone is locked
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** a model, while it fixed [the same fault in the browser SDK](muted-student-heard-through-a-tab.md).
 
-**How it shows:** a tutor locks the microphone of a member who shares a screen with sound. If that member is a Go client, or a page with the SDK of release 0.7, the sound goes on. A lock of the screen ends it.
+**How it showed:** a tutor locked the microphone of a member who shared a screen with sound. If that member was a Go client, or a page with the SDK of release 0.7, the sound went on.
 
-**Cause:** `Source.Permission` in `internal/track` gives a screen's sound the screen's permission alone, and the relay and the Go client go by that. Only the browser SDK also asks for the microphone's.
+**Cause:** a screen's sound had the screen's permission alone. Only the browser SDK also asked for the microphone's.
 
-**What a fix needs:** that sound must need both permissions in the media core, the roster and the Go client, and stay off after the lock is lifted. Release 0.7 documents that `screen` covers it, so a program that plays a film with no microphone would go silent, and needs an upgrade step.
+**Fix:** `SourceSet.Barred` says what a set of denials bars, and the media core, the roster and the Go client all go by it. The Go client leaves the sound off after the lock, as it does the microphone.
 
-**Test:** `TestALockOfTheMicrophoneSilencesAScreen` in `client`, which is expected to fail.
+**Cost:** a member who may publish a screen and no microphone has no sound, so a program that plays a film needs both. A client of release 0.7 does not know that it was silenced, so its screen is heard again once the lock is lifted.
+
+**Test:** `TestALockOfTheMicrophoneSilencesAScreen` in `client`, and `TestAnAddedScreensSoundObeysBothLocksAndOnlyItsOwnSwitch` for the relay alone.

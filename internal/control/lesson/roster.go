@@ -80,7 +80,7 @@ func (s *Session) describe(member room.Member, to *Session, reaches bool) protoc
 	if reaches {
 		off, person.SmallOffset = s.deniedTracks(member), s.smallOffset
 	}
-	person.State, person.Tracks = s.party.Describe(s.state.Without(off))
+	person.State, person.Tracks = s.party.Describe(s.state.Without(off.Barred()))
 	person.Tracks = to.party.Shown(person.Tracks)
 	person.State.Denials, person.State.Faults, person.State.Measures = track.Denials{}, 0, false
 	return person
@@ -128,7 +128,7 @@ func (l *Lesson) announce() {
 	l.reviewSizes()
 	if l.owned() {
 		for _, s := range l.sessions {
-			allowed := s.state.Without(s.access.Denied)
+			allowed := s.state.Without(s.access.Denied.Barred())
 			s.party.SetScreen(s.party.Screen().After(allowed.Screen))
 			if further := negotiate.FurtherOn(allowed); further != 0 && l.lacks(furtherSources) == nil {
 				s.party.AddSources(further)

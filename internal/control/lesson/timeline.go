@@ -40,7 +40,7 @@ func (s *Session) sentTo(viewer *Session) (sent track.SourceSet) {
 	if slices.Contains(viewer.access.Hidden, s.member()) {
 		return sent
 	}
-	sent = s.party.Sending(s.state) &^ s.access.Denied
+	sent = s.party.Sending(s.state) &^ s.access.Denied.Barred()
 	for _, v := range viewer.views {
 		if v.Member == s.member() && v.Size == track.Off {
 			sent &^= track.SetOf(v.Track)

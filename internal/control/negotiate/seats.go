@@ -159,8 +159,11 @@ func (p publisher) pair() []seat {
 func linesOf(member string, tracks []track.Track) (lines []line) {
 	for _, t := range tracks {
 		for rank, e := range t.Encodings {
-			stream := member
-			if of := t.Source.Permission(); of != track.Microphone && of != track.Camera || rank > 0 {
+			stream, of := member, t.Source
+			if of == track.ScreenAudio {
+				of = track.Screen
+			}
+			if of != track.Microphone && of != track.Camera || rank > 0 {
 				// A browser syncs only one video of a media stream with its audio. A screen shares one with its sound.
 				stream = fmt.Sprint(member, "/", of, rank)
 			}

@@ -17,12 +17,12 @@ type LessonState struct {
 	Video string `json:"video,omitempty"`
 }
 
-// Without returns the state with some tracks off, and any that need their permission.
+// Without returns the state with some tracks off.
 func (s State) Without(off track.SourceSet) State {
 	s.AudioMuted = s.AudioMuted || off.Has(track.Microphone)
 	s.VideoMuted = s.VideoMuted || off.Has(track.Camera)
 	s.Screen = s.Screen && !off.Has(track.Screen)
-	s.ScreenAudio = s.ScreenAudio && !off.Has(track.Screen) && !off.Has(track.ScreenAudio)
+	s.ScreenAudio = s.ScreenAudio && !off.Has(track.ScreenAudio)
 	return s
 }
 

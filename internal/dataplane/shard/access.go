@@ -27,7 +27,7 @@ func (s *Session) SetAccess(access media.Access) {
 			}
 		}
 		for _, own := range s.offered {
-			if access.Denied.Has(own.Source.Permission()) {
+			if access.Denied.Barred().Has(own.Source) {
 				r.recall(own)
 			}
 		}
