@@ -1,6 +1,6 @@
 # A relay that was cut off with its class left a hole in the report
 
-**State:** fixed for a member who receives media. It is open for one who is alone.
+**State:** fixed.
 
 **Found by:** a tester (a model), on real processes, first in a random round.
 
@@ -10,8 +10,8 @@
 
 **Fix:** the sample that spans a move is kept if a later one shows that its relay still served the member.
 
-**What is open:** someone who is alone receives no media, and their samples look like those of a relay that has lost them. No fix was tried for that.
+Someone who is alone receives no media, and one who has moved keeps the old path alive, so their samples look the same. Such a sample now counts as served if the member was not silent in it, and no other relay heard them at its start.
 
 **Cost:** none.
 
-**Test:** `TestAMoveThatAMemberNeverMadeDropsNoSample` in `internal/egress/report`. Its last part is expected to fail.
+**Test:** `TestAMoveThatAMemberNeverMadeDropsNoSample` in `internal/egress/report`.

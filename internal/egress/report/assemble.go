@@ -197,10 +197,17 @@ func dropOutdated(m *quality.Member) {
 		next, _ := slices.BinarySearchFunc(arrivals, at.Add(time.Millisecond), func(e quality.Event, at time.Time) int { return e.Time.Compare(at) })
 		return next > 0 && arrivals[next-1].Relay != relay
 	}
-	isServed := func(s quality.Sample) bool { return s.SilentMS == 0 && s.MediaBps > 0 }
+	// One who is alone gets no media, and one who has moved keeps the old path alive. Only the other relay tells them apart.
+	all := slices.Clone(m.Samples)
+	isServed := func(s quality.Sample) bool {
+		return s.SilentMS == 0 && (s.MediaBps > 0 || !slices.ContainsFunc(all, func(other quality.Sample) bool {
+			isHeard := other.Relay != s.Relay && other.SilentMS < other.DurationMS
+			return isHeard && other.Time.After(s.Start()) && other.Start().Before(s.Start().Add(quality.SampleEvery))
+		}))
+	}
 	stayed := map[string]time.Time{} // by relay: an arrival was lost, or the room moved without the member
 	for _, s := range m.Samples {
-		if isServed(s) && elsewhere(s.Relay, s.Start()) && s.Time.After(stayed[s.Relay]) {
+		if elsewhere(s.Relay, s.Start()) && s.Time.After(stayed[s.Relay]) && isServed(s) {
 			stayed[s.Relay] = s.Time
 		}
 	}
