@@ -28,7 +28,7 @@ React and the classroom reach the record through a symbol, so the SDK's document
 | Keep a source off until its effect has a frame. | It leaves the same repeat in Firefox for a page's own undrawn canvas. The sender is where all changes of track meet. |
 | Refuse a share while its member waits, in the SDK. | The manual lets a page share before it joins. The classroom disables its button. |
 | Have the relay block a screen's sound at a lock of the microphone. | The Go client's manual and the relay's tests promise the screen's permission alone. So at first only the SDK dropped the sound. [The relay now does too](bugs/relay-passes-a-muted-members-screen-sound.md). |
-| Start every new browser muted if its member was ever locked. | Locks outlast lessons, so a child would start muted on each new device for good. |
+| Start every new browser muted if its member was ever locked. | Locks outlast lessons, so a child would start muted on each new device. It was [chosen later](bugs/new-browser-undoes-a-lifted-mute.md), since that costs one press on each. |
 
 These were weighed by reading, and only the chosen design was built.
 

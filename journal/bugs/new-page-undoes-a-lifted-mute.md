@@ -10,6 +10,6 @@
 
 **Fix:** the page saves the time of the last press, for the tab and for the browser, and the SDK compares that with the lock's end. `dev` gives a tab's new member the permissions and the wait of its last.
 
-**Cost:** one number for each device in local storage. A browser that has never shown the classroom still starts with its devices on: no node records whether a member has switched on since a lock.
+**Cost:** one number for each device in local storage. [A browser that had never shown the classroom](new-browser-undoes-a-lifted-mute.md) was mended later.
 
 **Test:** `web/test/switches.test.js`, and `TestAReloadEscapesNoLockAndNoWait` in `internal/node/dev`.

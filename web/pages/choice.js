@@ -3,12 +3,17 @@ import { load, loadShared, save, saveShared } from "./saved.js";
 
 /** @import { Lesson } from "../sdk/index.js" */
 
+/** Stands for the press of someone who has made none in this browser. It is before any lock, however wrong the device's clock is. */
+const NEVER = Date.UTC(2000, 0);
+
 /** What the person has chosen for a device. The buttons, the lists and the next load of the page go by this, and not by what is open. */
 export class Choice extends EventTarget {
   /** The device that they picked, or "" for the default. */
   id = "";
   /** When they last switched it on, by the time of day. A lock that has ended since keeps it off in the next page too. */
   #at = 0;
+  /** Whose choice it is, once it has been resumed. */
+  #of = "";
   #calls = 0;
   #lesson;
   #device;
@@ -38,13 +43,15 @@ export class Choice extends EventTarget {
   }
 
   /**
-   * Does what they chose before a reload. A new tab starts with the device on, as of the last time that this browser switched it on.
+   * Does what they chose before a reload. A new tab starts with the device on, as of the last time that they switched it on in this browser.
+   * @param {string} whose names the member and the room, since a press answers only their locks
    * @param {Promise<unknown>} ready until then it is only shown as starting
    */
-  async resume(ready) {
+  async resume(whose, ready) {
     const local = this.#lesson[LOCAL];
-    const { on, id, at } = load(this.#device, /** @type {{on: boolean, id: string, at?: number}} */ ({ on: true, id: "" }), { on: false, id: "" });
-    this.#date(at ?? loadShared(this.#sharedKey, Date.now()));
+    const { on, id, at, of } = load(this.#device, /** @type {{on: boolean, id: string, at?: number, of?: string}} */ ({ on: true, id: "" }), { on: false, id: "" });
+    this.#of = whose;
+    this.#at = (of === whose && at) || loadShared(this.#sharedKey, NEVER);
     this.#ask(false); // or the id would switch it on
     this.pick(id);
     local.defer(this.#device, on, Math.max(0, Date.now() - this.#at));
@@ -55,7 +62,8 @@ export class Choice extends EventTarget {
 
   /** @param {boolean} on */
   switch(on) {
-    if (on) this.#date(Date.now());
+    if (on) this.#at = Date.now();
+    if (on && this.#of) saveShared(this.#sharedKey, this.#at);
     this.#ask(on);
   }
 
@@ -67,13 +75,7 @@ export class Choice extends EventTarget {
   }
 
   get #sharedKey() {
-    return `brightrelay-${this.#device}-on-at`;
-  }
-
-  /** @param {number} at */
-  #date(at) {
-    this.#at = at;
-    saveShared(this.#sharedKey, Math.max(at, loadShared(this.#sharedKey, at)));
+    return `brightrelay-${this.#device}-on-at-${this.#of}`;
   }
 
   /**
@@ -101,7 +103,7 @@ export class Choice extends EventTarget {
 
   #tell() {
     if (this.#lesson.state === "ended") return;
-    save(this.#device, { on: this.on, id: this.id, at: this.#at });
+    save(this.#device, { on: this.on, id: this.id, at: this.#at, of: this.#of });
     this.dispatchEvent(new Event("change"));
   }
 }

@@ -113,6 +113,19 @@ function linkedMember() {
   return { token, urls: urls.length > 1 ? urls : [...urls, new URL(".", location.href).href] };
 }
 
+/**
+ * A short hash of a token's member and room, which leaves no name on a shared computer.
+ * @param {string | null} token
+ */
+function holderOf(token) {
+  try {
+    const { room, sub } = JSON.parse(atob((token ?? "").split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+    return String([...`${room}/${sub}`].reduce((hash, letter) => Math.imul(hash ^ letter.charCodeAt(0), 0x1000193) >>> 0, 0x811c9dc5));
+  } catch {
+    return "guest"; // of an invitation, or the join says what is wrong with the link
+  }
+}
+
 async function member(check = false) {
   return link.has("invite") ? acceptInvite(check) : linkedMember();
 }
@@ -176,7 +189,7 @@ if (link.has("token") || link.has("invite")) {
   find("#name", HTMLInputElement).value = load("name", "");
   find("#preview", HTMLElement).append(myTile.root);
   const unneeded = link.has("invite") ? Promise.resolve(false) : describeLesson(linkedMember());
-  const choices = setUpControls(lesson, link.has("overlay"), unneeded);
+  const choices = setUpControls(lesson, link.has("overlay"), unneeded, holderOf(link.get("token")));
   myTile.follow(choices);
   setUpCheck(lesson, choices, () => member(true));
   if (!link.has("invite")) prepare();

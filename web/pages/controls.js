@@ -56,8 +56,9 @@ async function showIfBlocked(device) {
  * @param {Lesson} lesson
  * @param {boolean} overlay whether the overlay starts open
  * @param {Promise<boolean>} unneeded whether no device is needed, as this member only watches or the link is dead
+ * @param {string} whose the member and the room
  */
-export function setUpControls(lesson, overlay, unneeded) {
+export function setUpControls(lesson, overlay, unneeded, whose) {
   find("button", HTMLElement, notice).addEventListener("click", () => {
     problems.clear();
     showProblems();
@@ -86,7 +87,7 @@ export function setUpControls(lesson, overlay, unneeded) {
       choices[device].switch(false);
       showProblem(device, "");
     });
-    choices[device].resume(Promise.race([known, new Promise((resolve) => setTimeout(resolve, ROLE_WITHIN_MS))]));
+    choices[device].resume(whose, Promise.race([known, new Promise((resolve) => setTimeout(resolve, ROLE_WITHIN_MS))]));
   }
   return choices;
 }

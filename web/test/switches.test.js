@@ -7,7 +7,6 @@ import { serve } from "./lib/application.js";
 import { chromium, firefox } from "./lib/browser.js";
 import { buildReactPage } from "./lib/clients.js";
 import { browserFor, closeWithoutErrors, clusterFor } from "./lib/fixtures.js";
-import { knownBug } from "./lib/known-bug.js";
 import { sleep, until, WEB } from "./lib/support.js";
 import { Tab } from "./lib/tab.js";
 
@@ -111,12 +110,21 @@ test("switches", async (t) => {
     await closeWithoutErrors([student]);
   });
 
-  await t.test("so does a browser that has never shown the classroom", knownBug("new-browser-undoes-a-lifted-mute"), async (t) => {
-    const { id, members } = await cluster.room({}, {});
-    for (const may_publish of [["camera"], ["camera", "microphone"]]) await change(id, { may_publish });
-    const student = await Tab.join(browser, api, members[1]);
-    t.after(() => closeWithoutErrors([student]));
-    assert.match(await student.shows("first one here"), /Unmute/);
+  await t.test("so does a browser that has never shown the classroom, or in which only someone else has pressed it", async () => {
+    for (const first of [true, false]) {
+      const { id, members } = await cluster.room({}, {});
+      for (const may_publish of [["camera"], ["camera", "microphone"]]) await change(id, { may_publish });
+      if (!first) {
+        await sleep(CLOCK_ERROR_MS);
+        const other = await Tab.lobby(browser, api, members[0]);
+        await other.shows(/Mute\s+Stop video/);
+        for (const shown of [/Unmute/, /\bMute/]) await other.click("#microphone").then(() => other.shows(shown));
+        await closeWithoutErrors([other]);
+      }
+      const student = await Tab.join(browser, api, members[1]);
+      await student.shows(/may use your microphone again[^]*Unmute\s+Stop video/);
+      await closeWithoutErrors([student]);
+    }
   });
 
   await t.test("a lock of the microphone silences a shared screen, and nobody shares or ends the lesson while they wait", async () => {
