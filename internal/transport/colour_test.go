@@ -3,14 +3,12 @@ package transport
 import (
 	"strings"
 	"testing"
-
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func TestAPublisherCanSayThatItsPictureIsInFullRange(t *testing.T) {
-	knownbug.Expect(t, "board-loses-light-greys", func(t testing.TB) {
-		if !strings.Contains(sampleOffer.Marshal(), "rtp-hdrext/color-space") {
-			t.Error("the offer lacks the extension that says so")
+	for _, section := range strings.Split(sampleOffer.Marshal(), "\nm=")[1:] {
+		if says := strings.Contains(section, "a=extmap:9 "+colorSpaceURI); says != strings.HasPrefix(section, "video") {
+			t.Errorf("the extension that says so is offered: %v, in %s", says, section)
 		}
-	})
+	}
 }

@@ -99,6 +99,7 @@ const (
 	absSendTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	captureTimeURI   = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
 	videoTimingURI   = "http://www.webrtc.org/experiments/rtp-hdrext/video-timing"
+	colorSpaceURI    = "http://www.webrtc.org/experiments/rtp-hdrext/color-space"
 	playoutDelayURI  = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 	transportSeqURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	reportRequestURI = "http://www.webrtc.org/experiments/rtp-hdrext/transport-wide-cc-02"
@@ -265,6 +266,9 @@ func (w *sdpWriter) media(l leg, direction string, slot Slot) {
 	}
 	if c.Video && l == uplink && w.setup == "active" { // It tells a slow encoder from a camera that is stamped early.
 		w.line("a=extmap:%d %s", wire.ExtensionVideoTiming, videoTimingURI)
+	}
+	if c.Video && w.setup == "active" { // Chromium sends a canvas in full range, and says so nowhere else.
+		w.line("a=extmap:%d %s", wire.ExtensionColorSpace, colorSpaceURI)
 	}
 	if c.Video && l == downlink && w.reportRequests {
 		w.line("a=extmap:%d %s", wire.ExtensionReportRequest, reportRequestURI)

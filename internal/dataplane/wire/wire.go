@@ -15,6 +15,7 @@ const (
 	ExtensionReportRequest = 6 // in its place, with a request for a report
 	ExtensionVideoTiming   = 7 // publisher to subscriber
 	ExtensionPlayoutDelay  = 8 // relay to a subscriber who asks
+	ExtensionColorSpace    = 9 // publisher to subscriber
 
 	// RelaySSRC is the sender of the relay's own RTCP. No stream may use it.
 	RelaySSRC = 0x62726c79
