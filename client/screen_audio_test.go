@@ -90,6 +90,10 @@ func TestALockOfTheMicrophoneSilencesAScreen(t *testing.T) {
 			if f.Stream.Track == client.ScreenAudio {
 				heard.Store(binary.BigEndian.Uint32(f.Data[1:]))
 			}
+		}, OnPeople: func(people []client.Person) {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.people = people
 		}})
 		return err
 	})
